@@ -1,0 +1,15 @@
+# Everything is built with the release profile, so that RocksDB is compiled once.
+.PHONY: build up test
+
+build:
+	@scripts/setup build
+	cargo build --release --locked
+
+up: build
+	target/release/stratum up --nodes 5 --dir .stratum
+
+test:
+	@scripts/setup test
+	cargo fmt --all --check
+	cargo clippy --release --locked --workspace --all-targets -- -D warnings
+	cargo test --release --locked --workspace

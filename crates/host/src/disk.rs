@@ -1,0 +1,67 @@
+//! Files, and what a loss of power does to them.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+/// A node's data folder. Paths are relative to it.
+///
+/// Every call may block, so make it inside [`Host::unblock`](crate::Host::unblock). A loss of
+/// power may keep or drop any part of what was written to a file since its last
+/// [`sync`](File::sync), and any change to a folder since its last [`sync_dir`](Disk::sync_dir).
+pub trait Disk: Send + Sync {
+    /// Opens a file that exists.
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+
+    /// Makes an empty file, or empties the one that is there.
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>>;
+
+    /// Makes a folder, and its parents, durably, if it is missing.
+    fn create_dir(&self, path: &Path) -> io::Result<()>;
+
+    /// The names in a folder, sorted.
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>>;
+
+    /// Moves a file, replacing `to` in one step.
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+
+    /// Removes a file. Whoever has it open can still read it.
+    fn remove(&self, path: &Path) -> io::Result<()>;
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()>;
+
+    /// The whole of a small file, or `None` if there is no such file.
+    fn read_whole(&self, path: &Path) -> io::Result<Option<Vec<u8>>> {
+        let file = match self.open(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            opened => opened?,
+        };
+        let mut contents = vec![0; file.size()? as usize];
+        file.read_at(0, &mut contents)?;
+        Ok(Some(contents))
+    }
+
+    /// Durably gives a small file new contents. A crash leaves the old or the new, never a mix.
+    fn replace_whole(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
+        let draft = path.with_extension("draft");
+        let file = self.create(&draft)?;
+        file.write_at(0, contents)?;
+        file.sync()?;
+        self.rename(&draft, path)?;
+        self.sync_dir(path.parent().unwrap_or(Path::new("")))
+    }
+}
+
+pub trait File: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+
+    /// Fills all of `buffer`, or fails.
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
+
+    /// Writes all of `bytes`, growing the file if needed. A failure may have written some.
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    /// Makes what was written durable. After a failure, what the file holds is unknown, and a
+    /// later success proves nothing about it.
+    fn sync(&self) -> io::Result<()>;
+}

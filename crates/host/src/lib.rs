@@ -1,0 +1,24 @@
+//! Everything that protocol code may know of the world: a clock, tasks, a network, a disk and
+//! randomness. The same code runs on a [`real`] host and on a simulated one.
+//!
+//! A seed replays exactly only if protocol code keeps to these rules:
+//! - no `std::time`, `tokio::time`, `tokio::spawn`, `std::fs`, threads or other randomness;
+//! - every `tokio::select!` is `biased`;
+//! - nothing depends on the order of a hash map, or on an address in memory.
+//!
+//! The channels and locks of `tokio::sync` need no runtime, and are fine.
+
+mod disk;
+mod host;
+mod metrics;
+mod network;
+pub mod real;
+mod task;
+mod time;
+
+pub use disk::{Disk, File};
+pub use host::{Host, Machine, TimedOut};
+pub use metrics::{Counter, Gauge, Histogram, Metrics};
+pub use network::{Connection, Listener, Network};
+pub use task::{Task, yield_now};
+pub use time::{Instant, WallTime};

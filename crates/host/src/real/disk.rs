@@ -1,0 +1,95 @@
+//! A folder of the operating system's.
+
+use std::fs::{self, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::{Disk, File};
+
+pub(super) struct Folder {
+    root: PathBuf,
+    /// The lock is on the folder itself, so that emptying the folder cannot release it.
+    _lock: fs::File,
+}
+
+impl Folder {
+    pub fn lock(root: &Path) -> io::Result<Self> {
+        create_durably(root)?;
+        let folder = fs::File::open(root)?;
+        folder.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::other(format!(
+                "another process is using {}; stop it, or give this node a data folder of its own",
+                root.display()
+            )),
+            TryLockError::Error(error) => error,
+        })?;
+        Ok(Self { root: root.to_owned(), _lock: folder })
+    }
+}
+
+fn create_durably(folder: &Path) -> io::Result<()> {
+    if folder.is_dir() {
+        return Ok(());
+    }
+    let folder = std::path::absolute(folder)?;
+    let parent = folder.parent().ok_or(io::ErrorKind::NotFound)?;
+    create_durably(parent)?;
+    fs::create_dir_all(&folder)?;
+    fs::File::open(parent)?.sync_all()
+}
+
+impl Disk for Folder {
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(fs::File::options().read(true).write(true).open(self.root.join(path))?))
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        let mut options = fs::File::options();
+        options.read(true).write(true).create(true).truncate(true);
+        Ok(Arc::new(options.open(self.root.join(path))?))
+    }
+
+    fn create_dir(&self, path: &Path) -> io::Result<()> {
+        create_durably(&self.root.join(path))
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        let mut names = fs::read_dir(self.root.join(dir))?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(self.root.join(from), self.root.join(to))
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(self.root.join(path))
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        fs::File::open(self.root.join(dir))?.sync_all()
+    }
+}
+
+impl File for fs::File {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.read_exact_at(buffer, offset)
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+}

@@ -1,0 +1,1 @@
+//! The loglets, and the log storage that they share.

@@ -1,0 +1,96 @@
+//! Requests that await their replies.
+
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+
+use bytes::BytesMut;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_types::NodeId;
+use tokio::sync::oneshot;
+
+use crate::frame::Envelope;
+use crate::{Lane, Peers, Request};
+
+/// Why a call got no reply. In every case the request may have been carried out, or may yet be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    #[error("{0} cannot be reached")]
+    Unreachable(NodeId),
+    #[error("{0} did not answer in time")]
+    TimedOut(NodeId),
+    #[error("{0} is not serving that request")]
+    Unanswered(NodeId),
+}
+
+/// Never used twice, even across restarts, so a late reply cannot pass for a fresh one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct CallId(u64);
+
+type Answer = Result<BytesMut, CallError>;
+
+pub(crate) struct Calls(Mutex<Waiting>);
+
+struct Waiting {
+    last: u64,
+    calls: BTreeMap<CallId, (NodeId, Lane, oneshot::Sender<Answer>)>,
+}
+
+impl Calls {
+    pub fn new(random: u64) -> Self {
+        Self(Mutex::new(Waiting { last: random, calls: BTreeMap::new() }))
+    }
+
+    pub fn begin(&self, to: NodeId, lane: Lane) -> (CallId, oneshot::Receiver<Answer>) {
+        let (answer, answered) = oneshot::channel();
+        let mut waiting = self.0.lock();
+        waiting.last = waiting.last.wrapping_add(1);
+        let id = CallId(waiting.last);
+        waiting.calls.insert(id, (to, lane, answer));
+        (id, answered)
+    }
+
+    pub fn finish(&self, id: CallId, answer: Answer) {
+        let call = self.0.lock().calls.remove(&id);
+        if let Some((_, _, caller)) = call {
+            let _ = caller.send(answer);
+        }
+    }
+
+    pub fn forget(&self, id: CallId) {
+        self.0.lock().calls.remove(&id);
+    }
+
+    /// Fails the calls that went out on a connection that is gone.
+    pub fn abandon(&self, node: NodeId, lane: Lane) {
+        self.0.lock().calls.retain(|_, (to, by, _)| (*to, *by) != (node, lane));
+    }
+}
+
+/// The way back to a caller. Dropping it tells the caller that no reply will come.
+pub struct Responder<R: Request> {
+    peers: Peers,
+    caller: NodeId,
+    unanswered: Option<CallId>,
+    request: PhantomData<fn(R)>,
+}
+
+impl<R: Request> Responder<R> {
+    pub(crate) fn new(peers: Peers, caller: NodeId, id: CallId) -> Self {
+        Self { peers, caller, unanswered: Some(id), request: PhantomData }
+    }
+
+    pub fn reply(mut self, reply: &R::Reply) {
+        if let Some(id) = self.unanswered.take() {
+            self.peers.post(self.caller, R::LANE, Envelope::Reply(id), reply);
+        }
+    }
+}
+
+impl<R: Request> Drop for Responder<R> {
+    fn drop(&mut self) {
+        if let Some(id) = self.unanswered {
+            self.peers.post(self.caller, R::LANE, Envelope::Unanswered(id), &());
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The first words on a connection, which keep strangers out.
+
+use std::io;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_host::Connection;
+use stratum_types::{Incarnation, NodeId, wire};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::Lane;
+use crate::frame::{self, Reader, garbage};
+
+const MAGIC: &[u8; 7] = b"stratum";
+const VERSION: u8 = 1;
+const HANDSHAKE_BYTES_MAX: usize = 4096;
+pub(crate) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// Who a node is.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Identity {
+    /// Nodes that differ in this refuse to talk.
+    pub cluster: String,
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    /// Where peers reach it.
+    pub address: String,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hello {
+    pub from: Identity,
+    pub to: NodeId,
+    pub lane: Lane,
+}
+
+/// The answer to a [`Hello`]: nothing, or why not.
+type Verdict = Result<(), String>;
+
+pub(crate) async fn greet(stream: &mut Box<dyn Connection>, hello: &Hello) -> io::Result<()> {
+    let mut buffer = [&MAGIC[..], &[VERSION]].concat();
+    frame::write(&mut buffer, hello);
+    stream.write_all(&buffer).await?;
+    let frame = Reader::default().next(stream, HANDSHAKE_BYTES_MAX).await?;
+    wire::decode::<Verdict>(&frame).map_err(garbage)?.map_err(garbage)
+}
+
+/// The greeter sends nothing more until it has the verdict, so no later bytes are consumed here.
+pub(crate) async fn admit(stream: &mut Box<dyn Connection>, me: &Identity) -> io::Result<Hello> {
+    let hello = hear(stream).await.and_then(|hello| check(hello, me));
+    let verdict: Verdict = hello.as_ref().map(drop).map_err(ToString::to_string);
+    let mut buffer = Vec::new();
+    frame::write(&mut buffer, &verdict);
+    let sent = stream.write_all(&buffer).await;
+    hello.and_then(|hello| sent.map(|()| hello))
+}
+
+async fn hear(stream: &mut Box<dyn Connection>) -> io::Result<Hello> {
+    let mut preamble = [0; MAGIC.len() + 1];
+    stream.read_exact(&mut preamble).await?;
+    let [magic @ .., version] = preamble;
+    if &magic != MAGIC {
+        return Err(garbage(
+            "this is Stratum's port for peers; clients use the node's other ports",
+        ));
+    }
+    if version != VERSION {
+        return Err(garbage(format!(
+            "the caller speaks peer protocol {version}, not {VERSION}; run matching builds"
+        )));
+    }
+    wire::decode(&Reader::default().next(stream, HANDSHAKE_BYTES_MAX).await?).map_err(garbage)
+}
+
+fn check(hello: Hello, me: &Identity) -> io::Result<Hello> {
+    if hello.from.cluster != me.cluster {
+        return Err(garbage(format!(
+            "{} belongs to cluster {:?} and {} to cluster {:?}; check the addresses in their configs",
+            hello.from.node, hello.from.cluster, me.node, me.cluster
+        )));
+    }
+    if hello.to != me.node {
+        return Err(garbage(format!(
+            "{} expects {} at {}, which is {}; check the addresses in its config",
+            hello.from.node, hello.to, me.address, me.node
+        )));
+    }
+    Ok(hello)
+}

@@ -1,0 +1,128 @@
+//! Accepts connections, and hands each frame to its handler.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use parking_lot::RwLock;
+use stratum_host::{Connection, Listener};
+use stratum_types::NodeId;
+use stratum_types::wire::{self, Malformed};
+
+use crate::calls::CallId;
+use crate::frame::{Envelope, FRAME_BYTES_MAX, Reader, Route};
+use crate::handshake::{self, HANDSHAKE_TIME_MAX, Hello};
+use crate::{CallError, Lane, Peers};
+
+/// Accepting fails when the process is out of files; this lets some close.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+type Handle = dyn Fn(NodeId, Option<CallId>, &[u8]) -> Result<(), Malformed> + Send + Sync;
+
+#[derive(Clone, Default)]
+pub(crate) struct Handlers(Arc<RwLock<foldhash::HashMap<Route, Arc<Handle>>>>);
+
+/// Messages reach a handler for as long as this is kept, or until another takes its place.
+#[must_use = "dropping a handler stops its messages"]
+pub struct Handler {
+    handlers: Handlers,
+    route: Route,
+    handle: Arc<Handle>,
+}
+
+impl Handlers {
+    pub fn add(&self, route: Route, handle: Arc<Handle>) -> Handler {
+        let _replaced = self.0.write().insert(route, handle.clone());
+        Handler { handlers: self.clone(), route, handle }
+    }
+
+    fn find(&self, route: Route) -> Option<Arc<Handle>> {
+        self.0.read().get(&route).cloned()
+    }
+}
+
+impl Drop for Handler {
+    fn drop(&mut self) {
+        let mut handlers = self.handlers.0.write();
+        if handlers.get(&self.route).is_some_and(|handle| Arc::ptr_eq(handle, &self.handle)) {
+            handlers.remove(&self.route);
+        }
+    }
+}
+
+impl Peers {
+    pub(crate) async fn accept_from(self, mut listener: Box<dyn Listener>) {
+        loop {
+            match listener.accept().await {
+                Ok((stream, from)) => self.host().spawn(self.clone().admit(stream, from)).detach(),
+                Err(_) => self.host().sleep(ACCEPT_PAUSE).await,
+            }
+        }
+    }
+
+    async fn admit(self, mut stream: Box<dyn Connection>, origin: String) {
+        let admitting = handshake::admit(&mut stream, self.identity());
+        match self.host().timeout(HANDSHAKE_TIME_MAX, admitting).await {
+            Ok(Ok(Hello { from, lane, .. })) => {
+                self.set_address(from.node, from.address);
+                let link = self.link(from.node);
+                let reader = self.host().spawn(self.clone().read(stream, from.node, lane));
+                let _replaced = link.readers.lock()[lane as usize].replace(reader);
+                // It may have just come back, and somebody may be waiting for that.
+                link.post(Lane::Control, Envelope::Ping, &());
+            }
+            Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
+                tracing::warn!("refused a connection from {origin}: {error}");
+            }
+            Ok(Err(_)) | Err(_) => {}
+        }
+    }
+
+    async fn read(self, mut stream: Box<dyn Connection>, from: NodeId, lane: Lane) {
+        let mut reader = Reader::default();
+        let complaint = loop {
+            match reader.next(&mut stream, FRAME_BYTES_MAX).await {
+                Ok(frame) => match self.deliver(from, lane, frame) {
+                    Ok(()) => {}
+                    Err(error) => break error.to_string(),
+                },
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    break error.to_string();
+                }
+                Err(_) => return,
+            }
+        };
+        tracing::warn!("closed a connection from {from}: {complaint}");
+    }
+
+    pub(crate) fn deliver(
+        &self,
+        from: NodeId,
+        lane: Lane,
+        mut frame: BytesMut,
+    ) -> Result<(), Malformed> {
+        let (envelope, body) = wire::decode_prefix(&frame)?;
+        match envelope {
+            Envelope::Ping => {
+                self.link(from).post(Lane::Control, Envelope::Pong, &self.identity().incarnation);
+            }
+            Envelope::Pong => self.found_up(&self.link(from), wire::decode(body)?),
+            Envelope::Message(route) => {
+                if let Some(handle) = self.handlers().find(route) {
+                    handle(from, None, body)?;
+                }
+            }
+            Envelope::Request(route, id) => match self.handlers().find(route) {
+                Some(handle) => handle(from, Some(id), body)?,
+                None => drop(self.post(from, lane, Envelope::Unanswered(id), &())),
+            },
+            Envelope::Reply(id) => {
+                frame.advance(frame.len() - body.len());
+                self.calls().finish(id, Ok(frame));
+            }
+            Envelope::Unanswered(id) => self.calls().finish(id, Err(CallError::Unanswered(from))),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,30 @@
+//! What can be sent.
+
+use serde::{Deserialize, Serialize};
+use stratum_types::wire::Wire;
+
+/// Each lane to a node is a connection of its own, so that none waits behind another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lane {
+    /// Small and urgent: heartbeats, acknowledgements, barriers, seals.
+    Control,
+    /// Entries on their way into a log.
+    Data,
+    /// Large and patient: backfill and snapshots.
+    Bulk,
+}
+
+impl Lane {
+    pub(crate) const ALL: [Lane; 3] = [Lane::Control, Lane::Data, Lane::Bulk];
+}
+
+pub trait Message: Wire {
+    /// Tells this type from every other on the wire, so it never changes: `"native.store"`.
+    const NAME: &'static str;
+    const LANE: Lane = Lane::Control;
+}
+
+/// A message that is answered, on the same lane.
+pub trait Request: Message {
+    type Reply: Wire;
+}

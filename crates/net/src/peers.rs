@@ -1,0 +1,209 @@
+//! The handle that protocols send and receive through.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use serde::Serialize;
+use stratum_host::Host;
+use stratum_types::{LogId, NodeId, wire};
+use tokio::sync::{Notify, watch};
+
+use crate::calls::{CallId, Calls};
+use crate::frame::{Envelope, Route};
+use crate::inbound::Handlers;
+use crate::link::Link;
+use crate::{CallError, Handler, Identity, Lane, Message, Request, Responder};
+
+/// A node's way to the others, and to itself. Clones share it, and it lasts as long as the node.
+#[derive(Clone)]
+pub struct Peers {
+    shared: Arc<Shared>,
+    /// Zero for the node as a whole, or else one more than a log's number.
+    topic: u32,
+}
+
+struct Shared {
+    host: Host,
+    identity: Identity,
+    addresses: RwLock<BTreeMap<NodeId, String>>,
+    links: RwLock<BTreeMap<NodeId, Arc<Link>>>,
+    handlers: Handlers,
+    calls: Calls,
+    health_changes: watch::Sender<()>,
+    /// Whether anything but pings was sent since the last look.
+    active: AtomicBool,
+    became_active: Notify,
+}
+
+impl Peers {
+    /// Starts listening on `listen`, which is where `identity.address` leads.
+    pub async fn start(host: Host, identity: Identity, listen: &str) -> io::Result<Self> {
+        let listener = host.network().listen(listen).await?;
+        let shared = Shared {
+            calls: Calls::new(host.random()),
+            host: host.clone(),
+            identity,
+            addresses: RwLock::default(),
+            links: RwLock::default(),
+            handlers: Handlers::default(),
+            health_changes: watch::Sender::new(()),
+            active: AtomicBool::new(false),
+            became_active: Notify::new(),
+        };
+        let peers = Self { shared: Arc::new(shared), topic: 0 };
+        host.spawn(peers.clone().accept_from(listener)).detach();
+        host.spawn(peers.clone().watch_health()).detach();
+        Ok(peers)
+    }
+
+    /// The same peers, for one log or shard: what is sent through the result reaches only the
+    /// handlers that were added for the same `log`.
+    pub fn about(&self, log: LogId) -> Self {
+        Self { shared: self.shared.clone(), topic: log.0.wrapping_add(1) }
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.shared.identity.node
+    }
+
+    pub fn identity(&self) -> &Identity {
+        &self.shared.identity
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.shared.host
+    }
+
+    /// Says where a node listens. A node that calls us says so itself.
+    pub fn set_address(&self, node: NodeId, address: String) {
+        self.shared.addresses.write().insert(node, address);
+    }
+
+    pub fn address(&self, node: NodeId) -> Option<String> {
+        self.shared.addresses.read().get(&node).cloned()
+    }
+
+    /// Queues a message. It never waits: `false` means that the queue was full.
+    pub fn send<M: Message>(&self, to: NodeId, message: &M) -> bool {
+        self.post(to, M::LANE, Envelope::Message(Route::of::<M>(self.topic)), message)
+    }
+
+    /// Sends a request now, and returns a future for its reply. A reply belongs to this very
+    /// call, so it was made after the call began.
+    pub fn call<R: Request>(
+        &self,
+        to: NodeId,
+        request: &R,
+        limit: Duration,
+    ) -> impl Future<Output = Result<R::Reply, CallError>> + Send + use<R> {
+        let (id, answered) = self.calls().begin(to, R::LANE);
+        let call = OpenCall { peers: self.clone(), id };
+        if !self.post(to, R::LANE, Envelope::Request(Route::of::<R>(self.topic), id), request) {
+            self.calls().forget(id);
+        }
+        async move {
+            let answer = call.peers.host().timeout(limit, answered).await;
+            let answer = answer.map_err(|_| CallError::TimedOut(to))?;
+            let reply = answer.map_err(|_| CallError::Unreachable(to))??;
+            drop(call);
+            wire::decode(&reply).map_err(|error| {
+                tracing::warn!("{to} sent a bad reply: {error}");
+                CallError::Unanswered(to)
+            })
+        }
+    }
+
+    /// Handles every `M`. The handler runs on the connection's task, so it must be brief.
+    pub fn on<M: Message>(&self, handle: impl Fn(NodeId, M) + Send + Sync + 'static) -> Handler {
+        self.handlers().add(
+            Route::of::<M>(self.topic),
+            Arc::new(move |from, _, body| wire::decode(body).map(|message| handle(from, message))),
+        )
+    }
+
+    /// Handles every `R`, like [`on`](Self::on). The responder may be kept and used later.
+    pub fn serve<R: Request>(
+        &self,
+        handle: impl Fn(NodeId, R, Responder<R>) + Send + Sync + 'static,
+    ) -> Handler {
+        let peers = self.clone();
+        self.handlers().add(
+            Route::of::<R>(self.topic),
+            Arc::new(move |from, id, body| {
+                if let Some(id) = id {
+                    handle(from, wire::decode(body)?, Responder::new(peers.clone(), from, id));
+                }
+                Ok(())
+            }),
+        )
+    }
+
+    /// Changes whenever some node's [`health`](Self::health) or
+    /// [`incarnation`](Self::incarnation) does.
+    pub fn health_changes(&self) -> watch::Receiver<()> {
+        self.shared.health_changes.subscribe()
+    }
+
+    pub(crate) fn post(&self, to: NodeId, by: Lane, head: Envelope, body: &impl Serialize) -> bool {
+        if !self.shared.active.load(Relaxed) && !self.shared.active.swap(true, Relaxed) {
+            self.shared.became_active.notify_waiters();
+        }
+        self.link(to).post(by, head, body)
+    }
+
+    pub(crate) fn link(&self, node: NodeId) -> Arc<Link> {
+        if let Some(link) = self.shared.links.read().get(&node) {
+            return link.clone();
+        }
+        let mut links = self.shared.links.write();
+        let link = links.entry(node).or_insert_with(|| Link::open(self, node));
+        if node != self.me() {
+            link.post(Lane::Control, Envelope::Ping, &());
+        }
+        link.clone()
+    }
+
+    /// The links to other nodes.
+    pub(crate) fn links(&self) -> Vec<Arc<Link>> {
+        self.shared.links.read().values().filter(|link| link.node != self.me()).cloned().collect()
+    }
+
+    pub(crate) fn take_activity(&self) -> bool {
+        self.shared.active.swap(false, Relaxed)
+    }
+
+    pub(crate) async fn until_active(&self) {
+        let became_active = self.shared.became_active.notified();
+        if !self.shared.active.load(Relaxed) {
+            became_active.await;
+        }
+    }
+
+    pub(crate) fn announce_health_change(&self) {
+        self.shared.health_changes.send_replace(());
+    }
+
+    pub(crate) fn calls(&self) -> &Calls {
+        &self.shared.calls
+    }
+
+    pub(crate) fn handlers(&self) -> &Handlers {
+        &self.shared.handlers
+    }
+}
+
+/// Forgets a call whose caller has stopped waiting.
+struct OpenCall {
+    peers: Peers,
+    id: CallId,
+}
+
+impl Drop for OpenCall {
+    fn drop(&mut self) {
+        self.peers.calls().forget(self.id);
+    }
+}

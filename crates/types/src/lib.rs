@@ -1,0 +1,8 @@
+//! Positions, IDs and the encoding that every other crate shares.
+
+mod ids;
+mod position;
+pub mod wire;
+
+pub use ids::{BootId, DiskId, Incarnation, LogId, NodeId, ParseIdError};
+pub use position::Position;

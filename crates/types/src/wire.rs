@@ -1,0 +1,42 @@
+//! How our own types are written to peers, logs and stores.
+//!
+//! The encoding is postcard's: compact, the same bytes for the same value, and without field
+//! names. So a type that is stored may gain enum variants at the end, and nothing else.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// A value that can be stored or sent.
+pub trait Wire: Serialize + DeserializeOwned + Send + 'static {}
+
+impl<T: Serialize + DeserializeOwned + Send + 'static> Wire for T {}
+
+/// Bytes that do not hold the value that they should.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("could not decode {expected}: {cause}")]
+pub struct Malformed {
+    expected: &'static str,
+    cause: postcard::Error,
+}
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    let mut buffer = Vec::new();
+    encode_into(value, &mut buffer);
+    buffer.into()
+}
+
+/// Appends `value` to `buffer`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    postcard::to_io(value, buffer).expect("wire types have known lengths, and a Vec has room");
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    decode_prefix(bytes).map(|(value, _)| value)
+}
+
+/// Decodes the value that `bytes` begins with, and returns what follows it.
+pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
+    postcard::take_from_bytes(bytes)
+        .map_err(|cause| Malformed { expected: std::any::type_name::<T>(), cause })
+}

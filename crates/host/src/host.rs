@@ -79,7 +79,7 @@ impl Host {
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
-        self.machine.spawn(Box::pin(task))
+        self.machine.spawn(Box::pin(self.enter(task)))
     }
 
     /// Runs blocking `work` away from the tasks. It starts now, and runs to its end even if the

@@ -1,18 +1,21 @@
 //! Everything that protocol code may know of the world: a clock, tasks, a network, a disk and
-//! randomness. The same code runs on a [`real`] host and on a simulated one.
+//! randomness. The same code runs on a [`real`] host and on a [`sim`]ulated one.
 //!
 //! A seed replays exactly only if protocol code keeps to these rules:
 //! - no `std::time`, `tokio::time`, `tokio::spawn`, `std::fs`, threads or other randomness;
 //! - every `tokio::select!` is `biased`;
 //! - nothing depends on the order of a hash map, or on an address in memory.
 //!
-//! The channels and locks of `tokio::sync` need no runtime, and are fine.
+//! The channels and locks of `tokio::sync` need no runtime, and are fine. But a `watch` channel wakes
+//! its receivers in a random order, so do not wait on one twice within one `FuturesUnordered`.
 
+mod current;
 mod disk;
 mod host;
 mod metrics;
 mod network;
 pub mod real;
+pub mod sim;
 mod task;
 mod time;
 

@@ -1,0 +1,76 @@
+//! One file: what a reader sees, what the disk holds, and the changes between the two.
+
+use rand::Rng;
+use rand::rngs::SmallRng;
+
+use super::contents::{Contents, split};
+
+const SECTOR: usize = 512;
+
+#[derive(Clone, Default)]
+pub(super) struct Inode {
+    pub cached: Contents,
+    pub durable: Contents,
+    unsynced: Vec<Change>,
+    pub handles: u32,
+}
+
+#[derive(Clone)]
+enum Change {
+    Write(u64, Vec<u8>),
+    Truncate,
+}
+
+/// The share of unsynced changes that survive one fault. None and all are the likeliest cases.
+pub(super) fn survival_rate(random: &mut SmallRng) -> f64 {
+    [0.0, 0.0, 0.5, 0.9, 1.0][random.random_range(0..5)]
+}
+
+impl Inode {
+    pub fn holding(contents: &Contents) -> Self {
+        Self { cached: contents.clone(), durable: contents.clone(), ..Self::default() }
+    }
+
+    pub fn write(&mut self, offset: u64, bytes: &[u8]) {
+        if !bytes.is_empty() {
+            self.cached.write(offset, bytes);
+            self.unsynced.push(Change::Write(offset, bytes.to_vec()));
+        }
+    }
+
+    pub fn truncate(&mut self) {
+        self.cached = Contents::default();
+        self.unsynced.push(Change::Truncate);
+    }
+
+    pub fn save_all(&mut self) {
+        for change in self.unsynced.drain(..) {
+            match change {
+                Change::Write(offset, bytes) => self.durable.write(offset, &bytes),
+                Change::Truncate => self.durable = Contents::default(),
+            }
+        }
+    }
+
+    /// Saves some sectors of the unsynced changes, whatever their order, and forgets the rest.
+    pub fn save_some(&mut self, random: &mut SmallRng) {
+        let rate = survival_rate(random);
+        for change in self.unsynced.drain(..) {
+            match change {
+                Change::Write(offset, bytes) => {
+                    for (at, part) in split(offset, bytes.len(), SECTOR) {
+                        if random.random_bool(rate) {
+                            self.durable.write(at as u64, &bytes[part]);
+                        }
+                    }
+                    // A file's new size can reach the disk without its new bytes.
+                    if random.random_bool(rate) {
+                        self.durable.grow_to(offset + bytes.len() as u64);
+                    }
+                }
+                Change::Truncate if random.random_bool(rate) => self.durable = Contents::default(),
+                Change::Truncate => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! A disk that keeps no more than it promised.
+
+mod contents;
+mod file_system;
+mod inode;
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+
+use self::file_system::{FileId, FileSystem};
+use super::executor::Crashed;
+use super::process::Process;
+use super::world::Crash;
+use crate::{Disk, File};
+
+/// A machine's files at some instant. Taking and keeping one is cheap.
+#[derive(Clone, Default)]
+pub struct DiskCopy(pub(super) FileSystem);
+
+/// A machine's files, and the faults set on them.
+pub(super) struct Drive {
+    pub files: FileSystem,
+    pub latency: Range<Duration>,
+    pub full: bool,
+    pub sync_failing: bool,
+    /// How many more changes succeed before this crash.
+    pub crash_ahead: Option<(u32, Crash)>,
+}
+
+impl Default for Drive {
+    fn default() -> Self {
+        Self {
+            files: FileSystem::default(),
+            latency: Duration::from_micros(100)..Duration::from_millis(2),
+            full: false,
+            sync_failing: false,
+            crash_ahead: None,
+        }
+    }
+}
+
+impl Process {
+    fn use_drive<T>(
+        &self,
+        call: impl FnOnce(&mut Drive, &mut SmallRng) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let world = &mut *self.world.lock();
+        if !world.is_alive(self.id) {
+            return Err(io::Error::other("the simulated process has crashed"));
+        }
+        call(&mut world.machines[self.id.machine].drive, &mut world.random)
+    }
+
+    fn change_drive<T>(
+        &self,
+        call: impl FnOnce(&mut Drive, &mut SmallRng) -> io::Result<T>,
+    ) -> io::Result<T> {
+        self.crash_if_due();
+        self.use_drive(call)
+    }
+
+    fn crash_if_due(&self) {
+        let mut world = self.world.lock();
+        if !world.is_alive(self.id) {
+            return;
+        }
+        match &mut world.machines[self.id.machine].drive.crash_ahead {
+            None => {}
+            Some((calls @ 1.., _)) => *calls -= 1,
+            &mut Some((0, how)) => {
+                world.crash(self.id.machine, how);
+                if world.tasks.running == Some(self.id) && !std::thread::panicking() {
+                    std::panic::resume_unwind(Box::new(Crashed));
+                }
+            }
+        }
+    }
+
+    fn handle(&self, id: FileId) -> Arc<dyn File> {
+        Arc::new(OpenFile { process: self.clone(), id })
+    }
+}
+
+impl Disk for Process {
+    fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        Ok(self.handle(self.use_drive(|drive, _| drive.files.open(path))?))
+    }
+
+    fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
+        let id = self.change_drive(|drive, _| match drive.full {
+            true => Err(ErrorKind::StorageFull.into()),
+            false => drive.files.create(path),
+        })?;
+        Ok(self.handle(id))
+    }
+
+    fn create_dir(&self, path: &Path) -> io::Result<()> {
+        self.change_drive(|drive, _| drive.files.create_dir(path))
+    }
+
+    fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
+        self.use_drive(|drive, _| drive.files.list(dir))
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.change_drive(|drive, _| drive.files.rename(from, to))
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.change_drive(|drive, _| drive.files.remove(path))
+    }
+
+    fn sync_dir(&self, dir: &Path) -> io::Result<()> {
+        self.change_drive(|drive, _| match drive.sync_failing {
+            true => Err(sync_failure()),
+            false => drive.files.sync_dir(dir),
+        })
+    }
+}
+
+fn sync_failure() -> io::Error {
+    io::Error::other("simulated input/output error")
+}
+
+struct OpenFile {
+    process: Process,
+    id: FileId,
+}
+
+impl File for OpenFile {
+    fn size(&self) -> io::Result<u64> {
+        self.process.use_drive(|drive, _| Ok(drive.files.inode(self.id).cached.size()))
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.process.use_drive(|drive, _| drive.files.inode(self.id).cached.read(offset, buffer))
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.process.change_drive(|drive, _| {
+            let inode = drive.files.inode(self.id);
+            let room = inode.cached.size().saturating_sub(offset) as usize;
+            if drive.full && bytes.len() > room {
+                inode.write(offset, &bytes[..room]);
+                return Err(ErrorKind::StorageFull.into());
+            }
+            inode.write(offset, bytes);
+            Ok(())
+        })
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.process.change_drive(|drive, random| {
+            let inode = drive.files.inode(self.id);
+            if drive.sync_failing {
+                inode.save_some(random);
+                return Err(sync_failure());
+            }
+            inode.save_all();
+            Ok(())
+        })
+    }
+}
+
+impl Drop for OpenFile {
+    fn drop(&mut self) {
+        let _crashed = self.process.use_drive(|drive, _| {
+            drive.files.close(self.id);
+            Ok(())
+        });
+    }
+}

@@ -1,0 +1,220 @@
+//! Sockets, and the packets on their way between them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
+use std::task::Waker;
+use std::time::Duration;
+
+use rand::Rng;
+
+use super::{Backlog, wake};
+use crate::sim::timers::Event;
+use crate::sim::world::{Crash, MachineId, World};
+
+/// The longest that a sender waits to send again what a cut held back.
+const RETRANSMIT_MAX: Duration = Duration::from_millis(200);
+
+/// From, and to.
+pub(in crate::sim) type Route = (MachineId, MachineId);
+
+/// The two ends of a connection differ in the lowest bit.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::sim) struct SocketId(u64);
+
+impl SocketId {
+    pub(super) fn peer(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+
+    pub(super) fn port(self) -> u16 {
+        0x8000 | self.0 as u16
+    }
+}
+
+pub(in crate::sim) struct Fabric {
+    pub latency: Range<Duration>,
+    pub delays: BTreeMap<Route, Duration>,
+    /// The probability of a spike, and the longest.
+    pub spikes: (f64, Duration),
+    cuts: BTreeSet<Route>,
+    pub(super) ports: BTreeMap<(MachineId, u16), Backlog>,
+    /// Both ends stay until both are closed.
+    sockets: BTreeMap<SocketId, Socket>,
+    opened: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Socket {
+    pub machine: MachineId,
+    state: State,
+    /// What is on its way here, and the earliest that each may arrive.
+    inbound: VecDeque<(Duration, Packet)>,
+    pub received: VecDeque<u8>,
+    /// Bytes on their way or received. The peer may send no more than a window of them.
+    pub unread: usize,
+    pub peer_finished: bool,
+    pub reset: bool,
+    pub reader: Option<Waker>,
+    pub writer: Option<Waker>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum State {
+    #[default]
+    Open,
+    Closed,
+    /// Its machine lost power, and has not booted since.
+    Forgotten,
+}
+
+pub(super) enum Packet {
+    Data(Vec<u8>),
+    Finish,
+    Reset,
+}
+
+impl Default for Fabric {
+    fn default() -> Self {
+        Self {
+            latency: Duration::from_micros(50)..Duration::from_micros(250),
+            delays: BTreeMap::new(),
+            spikes: (0.0, Duration::ZERO),
+            cuts: BTreeSet::new(),
+            ports: BTreeMap::new(),
+            sockets: BTreeMap::new(),
+            opened: 0,
+        }
+    }
+}
+
+impl Fabric {
+    pub fn cut(&mut self, route: Route) {
+        self.cuts.insert(route);
+    }
+
+    pub(super) fn is_cut(&self, route: Route) -> bool {
+        self.cuts.contains(&route)
+    }
+
+    /// Makes a connection, and returns the client's end.
+    pub(super) fn open(&mut self, (client, server): Route) -> SocketId {
+        self.opened += 1;
+        let id = SocketId(self.opened * 2);
+        self.sockets.insert(id, Socket { machine: client, ..Socket::default() });
+        self.sockets.insert(id.peer(), Socket { machine: server, ..Socket::default() });
+        id
+    }
+
+    pub(super) fn socket(&mut self, id: SocketId) -> &mut Socket {
+        self.sockets.get_mut(&id).expect("a connection is kept until both ends close")
+    }
+
+    fn route_to(&self, id: SocketId) -> Route {
+        (self.sockets[&id.peer()].machine, self.sockets[&id].machine)
+    }
+
+    fn sockets_on(&self, machine: MachineId, state: State) -> Vec<SocketId> {
+        let matching =
+            self.sockets.iter().filter(|(_, s)| s.machine == machine && s.state == state);
+        matching.map(|(id, _)| *id).collect()
+    }
+}
+
+impl World {
+    pub(super) fn latency(&mut self, route: Route) -> Duration {
+        let usual = self.between(self.network.latency.clone());
+        let added = self.network.delays.get(&route).copied().unwrap_or_default();
+        let (probability, longest) = self.network.spikes;
+        let spiked = probability > 0.0 && self.random.random_bool(probability);
+        usual + added + if spiked { self.between(Duration::ZERO..longest) } else { Duration::ZERO }
+    }
+
+    pub(super) fn send(&mut self, from: SocketId, packet: Packet) {
+        let to = from.peer();
+        let arrival = self.now + self.latency(self.network.route_to(to));
+        let inbound = &mut self.network.socket(to).inbound;
+        inbound.push_back((arrival, packet));
+        if inbound.len() == 1 {
+            self.timers.set(arrival, Event::Deliver(to));
+        }
+    }
+
+    /// Hands a socket, in order, the packets whose time has come.
+    pub fn deliver(&mut self, id: SocketId) {
+        if !self.network.sockets.contains_key(&id) || self.network.is_cut(self.network.route_to(id))
+        {
+            return;
+        }
+        let (now, socket) = (self.now, self.network.socket(id));
+        let mut unwanted = false;
+        while let Some((_, packet)) = socket.inbound.pop_front_if(|(arrival, _)| *arrival <= now) {
+            match (packet, socket.state) {
+                (Packet::Data(bytes), State::Open) => socket.received.extend(&bytes),
+                (Packet::Data(_), State::Closed) => unwanted = true,
+                (Packet::Data(_), State::Forgotten) => {}
+                (Packet::Finish, _) => socket.peer_finished = true,
+                (Packet::Reset, _) => {
+                    socket.reset = true;
+                    wake(&mut socket.writer);
+                }
+            }
+            wake(&mut socket.reader);
+        }
+        if let Some((arrival, _)) = socket.inbound.front() {
+            self.timers.set(*arrival, Event::Deliver(id));
+        }
+        if unwanted {
+            self.send(id, Packet::Reset);
+        }
+    }
+
+    pub fn heal(&mut self, healed: impl Fn(Route) -> bool) {
+        let network = &self.network;
+        let is_freed = |route| network.is_cut(route) && healed(route);
+        let freed: Vec<_> =
+            network.sockets.keys().copied().filter(|&id| is_freed(network.route_to(id))).collect();
+        self.network.cuts.retain(|&route| !healed(route));
+        for id in freed {
+            let resent = self.now + self.between(Duration::ZERO..RETRANSMIT_MAX);
+            if let Some((arrival, _)) = self.network.socket(id).inbound.front_mut() {
+                *arrival = resent.max(*arrival);
+                self.timers.set(*arrival, Event::Deliver(id));
+            }
+        }
+    }
+
+    pub(super) fn close(&mut self, id: SocketId) {
+        let socket = self.network.socket(id);
+        let graceful = socket.state == State::Open && socket.received.is_empty();
+        socket.state = State::Closed;
+        socket.received = VecDeque::new();
+        wake(&mut socket.reader);
+        wake(&mut socket.writer);
+        if self.network.socket(id.peer()).state == State::Closed {
+            self.network.sockets.remove(&id);
+            self.network.sockets.remove(&id.peer());
+        } else {
+            self.send(id, if graceful { Packet::Finish } else { Packet::Reset });
+        }
+    }
+
+    pub fn end_connections(&mut self, machine: MachineId, how: Crash) {
+        self.network.ports.retain(|(owner, _), _| *owner != machine);
+        for id in self.network.sockets_on(machine, State::Open) {
+            if how == Crash::Kill {
+                self.close(id);
+                continue;
+            }
+            self.network.socket(id).state = State::Forgotten;
+            // Of what it wrote, the rest had not left the machine.
+            let sent = &mut self.network.socket(id.peer()).inbound;
+            sent.truncate(self.random.random_range(0..=sent.len()));
+        }
+    }
+
+    pub fn reset_forgotten_connections(&mut self, machine: MachineId) {
+        for id in self.network.sockets_on(machine, State::Forgotten) {
+            self.close(id);
+        }
+    }
+}

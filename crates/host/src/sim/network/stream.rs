@@ -1,0 +1,94 @@
+//! One end of a connection.
+
+use std::io::{self, ErrorKind};
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::fabric::{Packet, SocketId};
+use super::wake;
+use crate::sim::process::Process;
+
+/// The most that can be written and not yet read: both kernels' buffers together.
+const WINDOW_BYTES: usize = 256 << 10;
+/// A larger write arrives in parts, and a loss of power can cut it short.
+const PACKET_BYTES_MAX: usize = 16 << 10;
+
+pub(super) struct Stream {
+    pub process: Process,
+    pub socket: SocketId,
+}
+
+impl AsyncRead for Stream {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let mut world = self.process.world.lock();
+        if !world.is_alive(self.process.id) {
+            return Poll::Ready(Err(ErrorKind::ConnectionAborted.into()));
+        }
+        let socket = world.network.socket(self.socket);
+        let (available, _) = socket.received.as_slices();
+        if !available.is_empty() {
+            let count = available.len().min(buffer.remaining());
+            buffer.put_slice(&available[..count]);
+            socket.received.drain(..count);
+            socket.unread -= count;
+            wake(&mut world.network.socket(self.socket.peer()).writer);
+        } else if socket.reset && !socket.peer_finished {
+            return Poll::Ready(Err(ErrorKind::ConnectionReset.into()));
+        } else if !socket.peer_finished {
+            socket.reader = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl AsyncWrite for Stream {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        let mut world = self.process.world.lock();
+        if !world.is_alive(self.process.id) || world.network.socket(self.socket).reset {
+            return Poll::Ready(Err(ErrorKind::BrokenPipe.into()));
+        }
+        let unread = &mut world.network.socket(self.socket.peer()).unread;
+        let count = bytes.len().min(WINDOW_BYTES - *unread);
+        *unread += count;
+        if count == 0 && !bytes.is_empty() {
+            world.network.socket(self.socket).writer = Some(context.waker().clone());
+            return Poll::Pending;
+        }
+        for part in bytes[..count].chunks(PACKET_BYTES_MAX) {
+            world.send(self.socket, Packet::Data(part.to_vec()));
+        }
+        Poll::Ready(Ok(count))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut world = self.process.world.lock();
+        if world.is_alive(self.process.id) {
+            world.send(self.socket, Packet::Finish);
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        let mut world = self.process.world.lock();
+        if world.is_alive(self.process.id) {
+            world.close(self.socket);
+        }
+    }
+}

@@ -21,7 +21,7 @@ pub struct Malformed {
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    let mut buffer = Vec::new();
+    let mut buffer = Vec::with_capacity(size(value));
     encode_into(value, &mut buffer);
     buffer.into()
 }
@@ -29,6 +29,15 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 /// Appends `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
     postcard::to_io(value, buffer).expect("wire types have known lengths, and a Vec has room");
+}
+
+/// Writes `value` at the start of `room`, which must be [`size`] bytes long at least.
+pub fn encode_at<T: Serialize + ?Sized>(value: &T, room: &mut [u8]) {
+    postcard::to_slice(value, room).expect("the caller measured the value");
+}
+
+pub fn size<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::experimental::serialized_size(value).expect("wire types have known lengths")
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {

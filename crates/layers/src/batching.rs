@@ -1,0 +1,50 @@
+//! Puts all the commands that are waiting into one entry, so that they share the cost of the log
+//! and of every layer below. It never waits for more.
+
+use stratum_stack::{Context, Entry, Fault, Layer, Outcome, Proposal, ReplyTo, Txn};
+use stratum_types::wire;
+
+pub struct Batching;
+
+impl Batching {
+    pub fn new(_: Context<Self>) -> Self {
+        Self
+    }
+}
+
+impl Layer for Batching {
+    const NAME: &'static str = "batching";
+    const OPTIONAL: bool = true;
+
+    /// The length of each command that follows.
+    type Header = Vec<usize>;
+
+    fn wrap(&self, proposals: &mut Vec<Proposal>) {
+        if proposals.len() < 2 || proposals.iter().any(Proposal::has_attachments) {
+            return;
+        }
+        let lengths = proposals.iter().map(|proposal| proposal.bytes().len()).collect();
+        let mut batch = Proposal::joining(proposals.iter().map(Proposal::bytes));
+        batch.wrap::<Self>(&lengths);
+        let proposers = proposals.drain(..).map(Proposal::into_reply_to).collect();
+        batch.redirect(|_| ReplyTo::new(|outcome| share_out(outcome, proposers)));
+        proposals.push(batch);
+    }
+
+    fn apply(&self, txn: &mut Txn, lengths: Vec<usize>, mut rest: Entry) -> Result<Outcome, Fault> {
+        let mut outcomes = Vec::with_capacity(lengths.len());
+        for length in lengths {
+            outcomes.push(rest.split_to(length)?.apply(txn)?);
+        }
+        Ok(Ok(wire::encode(&outcomes)))
+    }
+}
+
+/// Gives each proposer its own outcome, or the failure of the whole.
+fn share_out(outcome: Outcome, proposers: Vec<ReplyTo>) {
+    let outcomes: Vec<Outcome> = match outcome {
+        Ok(outcomes) => wire::decode(&outcomes).expect("`apply` has just encoded them"),
+        Err(failure) => vec![Err(failure); proposers.len()],
+    };
+    proposers.into_iter().zip(outcomes).for_each(|(proposer, outcome)| proposer.send(outcome));
+}

@@ -1,0 +1,3 @@
+//! The layers: one file or folder each. None knows another, or any database.
+
+pub mod batching;

@@ -1,0 +1,123 @@
+//! What a layer may do outside `apply`.
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use stratum_host::Host;
+use stratum_net::Peers;
+use stratum_store::{Incoming, Store};
+use stratum_types::{NodeId, Position};
+use tokio::sync::watch;
+
+use crate::replica::Shared;
+use crate::{Condition, Failure, Fault, Layer, Log, Outcome, Proposal, Tag, View};
+
+/// Given to a layer when it is made.
+pub struct Context<L> {
+    shared: Arc<Shared>,
+    /// How many layers are below.
+    depth: usize,
+    layer: PhantomData<fn(L)>,
+}
+
+impl<L> Clone for Context<L> {
+    fn clone(&self) -> Self {
+        Self { shared: self.shared.clone(), depth: self.depth, layer: PhantomData }
+    }
+}
+
+impl<L: Layer> Context<L> {
+    const TAG: Tag = Tag::of(L::NAME);
+
+    pub(crate) fn new(shared: Arc<Shared>, depth: usize) -> Self {
+        Self { shared, depth, layer: PhantomData }
+    }
+
+    /// Sends an entry of the layer's own, now, through the layers below it and ahead of waiting
+    /// commands. The outcome comes once this replica has played it.
+    pub fn propose(&self, header: &L::Header) -> impl Future<Output = Outcome> + Send + use<L> {
+        self.shared.inbox.push_urgent(self.depth, Proposal::of(Self::TAG, header))
+    }
+
+    /// The layer's keyspace as this replica has applied it, which may be old.
+    pub fn view(&self) -> Result<View, Failure> {
+        Ok(self.shared.view()?.of(Self::TAG))
+    }
+
+    /// The layer's keyspace with everything that was committed before this call.
+    pub async fn barrier(&self) -> Result<View, Failure> {
+        Ok(self.shared.barrier().await?.of(Self::TAG))
+    }
+
+    /// Changes with every run that is played, and when the replica stops or resumes.
+    pub fn condition(&self) -> watch::Receiver<Condition> {
+        self.shared.condition.subscribe()
+    }
+
+    /// Makes the player ask [`Layer::hold`] again.
+    pub fn nudge(&self) {
+        self.shared.nudged.notify_one();
+    }
+
+    /// Stops this replica.
+    pub fn report(&self, fault: Fault) {
+        self.shared.report(fault);
+    }
+
+    /// Replaces the state of a [stranded](Condition::Stranded) replica, which then plays on.
+    pub async fn install(&self, checkpoint: Box<dyn Incoming>) -> Result<(), Fault> {
+        self.shared.install(checkpoint).await
+    }
+
+    /// Asks that the log be kept from `position` on, for as long as the result is.
+    pub fn pin(&self, position: Position) -> TrimPin {
+        self.shared.pins.lock().push(position);
+        TrimPin { shared: self.shared.clone(), position }
+    }
+
+    /// The earliest position that a layer on this replica has pinned.
+    pub fn pinned(&self) -> Option<Position> {
+        self.shared.pins.lock().iter().min().copied()
+    }
+
+    pub fn host(&self) -> &Host {
+        self.shared.peers.host()
+    }
+
+    /// Reaches this shard's layers on other nodes.
+    pub fn peers(&self) -> &Peers {
+        &self.shared.peers
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.shared.peers.me()
+    }
+
+    /// The host's metrics, labelled with this shard.
+    pub fn metrics(&self) -> &stratum_host::Metrics {
+        &self.shared.metrics
+    }
+
+    pub fn log(&self) -> &dyn Log {
+        &*self.shared.log
+    }
+
+    /// For flushes and checkpoints. Only the player writes.
+    pub fn store(&self) -> Arc<dyn Store> {
+        self.shared.store.clone()
+    }
+}
+
+pub struct TrimPin {
+    shared: Arc<Shared>,
+    position: Position,
+}
+
+impl Drop for TrimPin {
+    fn drop(&mut self) {
+        let mut pins = self.shared.pins.lock();
+        if let Some(index) = pins.iter().position(|&pin| pin == self.position) {
+            pins.swap_remove(index);
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! The contract of a database.
+
+use stratum_types::wire::Wire;
+
+use crate::{Fault, Txn};
+
+/// A deterministic state machine, and nothing more: it knows of no log, peer, disk or crash.
+///
+/// Reads are not part of the contract. They are plain functions of a [`View`](crate::View).
+pub trait Database: Send + Sync + 'static {
+    /// Marks this database's entries and keys, so it never changes.
+    const NAME: &'static str;
+
+    type Command: Wire;
+    type Reply: Wire;
+    /// Why a command changed nothing. Every replica rejects it alike.
+    type Rejection: Wire;
+    /// News for this node's [`Feed`](crate::Feed)s, such as what watches wait for.
+    type Event: Send + Sync + 'static;
+
+    /// Runs on every replica, for every command, in log order.
+    ///
+    /// The result must follow from `txn` and `command` alone: no clock but [`Txn::now`], no
+    /// randomness, no memory of its own. It must not panic, whatever the command, since that
+    /// would stop every replica. A rejection takes back the command's writes and events.
+    fn apply(
+        &self,
+        txn: &mut Txn,
+        command: Self::Command,
+        events: &mut Vec<Self::Event>,
+    ) -> Result<Self::Reply, Abort<Self::Rejection>>;
+}
+
+/// What a database said to a command.
+pub type Answer<D> = Result<<D as Database>::Reply, <D as Database>::Rejection>;
+
+/// Why [`Database::apply`] stopped early.
+#[derive(Debug)]
+pub enum Abort<Rejection> {
+    /// The command's doing: it becomes the answer.
+    Rejected(Rejection),
+    /// This replica's trouble, passed on from the transaction by `?`.
+    Fault(Fault),
+}
+
+impl<Rejection> From<Fault> for Abort<Rejection> {
+    fn from(fault: Fault) -> Self {
+        Self::Fault(fault)
+    }
+}

@@ -1,0 +1,84 @@
+//! An entry on its way up.
+//!
+//! An entry is `tag header tag header … tag command`. Each tag says who reads what follows, so an
+//! entry means the same whatever the stack has since become, and a layer that added no header
+//! costs it nothing.
+
+use bytes::{Buf, Bytes};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use stratum_types::wire;
+
+use crate::replica::Levels;
+use crate::{Database, Fault, Outcome, Txn};
+
+/// The short form of a layer's or a database's name, which begins its headers and its keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tag(pub(crate) [u8; 2]);
+
+impl Tag {
+    pub const fn of(name: &str) -> Self {
+        // The first byte is below 0xff, so that every keyspace has a key after its end.
+        let [first, second, ..] = xxhash_rust::const_xxh3::xxh3_64(name.as_bytes()).to_le_bytes();
+        Self([first % 0xff, second])
+    }
+
+    pub const fn bytes(self) -> [u8; 2] {
+        self.0
+    }
+}
+
+/// What is left of an entry once the layers below have taken their headers.
+pub struct Entry<'a> {
+    bytes: Bytes,
+    levels: &'a Levels,
+}
+
+impl<'a> Entry<'a> {
+    pub(crate) fn new(bytes: Bytes, levels: &'a Levels) -> Self {
+        Self { bytes, levels }
+    }
+
+    /// Hands the entry to whoever its next tag names. Nothing left gives an empty answer.
+    pub fn apply(mut self, txn: &mut Txn) -> Result<Outcome, Fault> {
+        if self.bytes.is_empty() {
+            return Ok(Ok(Bytes::new()));
+        }
+        let (index, level) = self.levels.find(self.take()?)?;
+        txn.as_level(index, level.tag, |txn| level.machine.apply(txn, self))
+    }
+
+    /// Takes the first `length` bytes as an entry of their own, without copying.
+    pub fn split_to(&mut self, length: usize) -> Result<Self, Fault> {
+        if length > self.bytes.len() {
+            return Err(unreadable("it is shorter than its header says"));
+        }
+        Ok(Self::new(self.bytes.split_to(length), self.levels))
+    }
+
+    /// A command that a layer kept for later, as an entry to apply now.
+    pub fn revive(&self, command: Addressed) -> Self {
+        Self::new(command.0, self.levels)
+    }
+
+    pub(crate) fn take<T: DeserializeOwned>(&mut self) -> Result<T, Fault> {
+        let (value, rest) = wire::decode_prefix(&self.bytes).map_err(unreadable)?;
+        self.bytes.advance(self.bytes.len() - rest.len());
+        Ok(value)
+    }
+}
+
+pub(crate) fn unreadable(why: impl std::fmt::Display) -> Fault {
+    Fault::Fatal(format!("cannot read an entry of the log ({why}); upgrade this node"))
+}
+
+/// A command together with the database that it is for. A layer can keep one, as a timer does,
+/// and [`revive`](Entry::revive) it without knowing what it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addressed(Bytes);
+
+impl Addressed {
+    pub fn to<D: Database>(command: &D::Command) -> Self {
+        Self(wire::encode(&(const { Tag::of(D::NAME) }, command)))
+    }
+}

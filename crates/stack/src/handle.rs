@@ -1,0 +1,122 @@
+//! How a door uses its database.
+
+use std::any::Any;
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use stratum_host::Host;
+use stratum_types::wire;
+use tokio::sync::oneshot;
+
+use crate::feed::Feeds;
+use crate::replica::Shared;
+use crate::{
+    Answer, Database, Failure, FailureKind, Fault, Feed, Layer, Proposal, Replica, ReplyTo, Tag,
+    View,
+};
+
+/// One database on one replica. Clones share it, and any thread may use it.
+pub struct Handle<D: Database> {
+    pub(crate) replica: Replica,
+    pub(crate) feeds: Arc<Feeds<D::Event>>,
+}
+
+impl<D: Database> Clone for Handle<D> {
+    fn clone(&self) -> Self {
+        Self { replica: self.replica.clone(), feeds: self.feeds.clone() }
+    }
+}
+
+impl<D: Database> Handle<D> {
+    const TAG: Tag = Tag::of(D::NAME);
+
+    /// Prepares a command. Await the result, or finish it with [`then`](Proposing::then).
+    pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
+        let proposal = Proposal::of(Self::TAG, command);
+        Proposing { shared: self.replica.shared(), proposal, database: PhantomData }
+    }
+
+    /// A view that shows every write that anyone was told of, or saw, before this call. One view
+    /// serves all of the reads that had arrived by then.
+    pub async fn read(&self) -> Result<View, Failure> {
+        match self.try_read() {
+            Some(view) => Ok(view),
+            None => Ok(self.replica.shared().barrier().await?.of(Self::TAG)),
+        }
+    }
+
+    /// Like [`read`](Self::read), if that takes no waiting, as at a leaseholder.
+    pub fn try_read(&self) -> Option<View> {
+        // In this order: the view must be no older than the state that was vouched for.
+        self.replica.is_current().then(|| self.read_stale().ok()).flatten()
+    }
+
+    /// Whatever this replica has applied, which may be old.
+    pub fn read_stale(&self) -> Result<View, Failure> {
+        Ok(self.replica.shared().view()?.of(Self::TAG))
+    }
+
+    /// Passes on a fault that a read met, so that the replica rebuilds. The client gets the result.
+    pub fn report(&self, fault: Fault) -> Failure {
+        self.replica.shared().report(fault.clone());
+        fault.into()
+    }
+
+    pub fn feed(&self) -> Feed<D::Event> {
+        self.feeds.open()
+    }
+
+    /// A layer of this stack, for what it offers outside the log.
+    pub fn layer<L: Layer>(&self) -> Option<Arc<L>> {
+        self.replica.layer()
+    }
+
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    pub fn host(&self) -> &Host {
+        self.replica.shared().peers.host()
+    }
+}
+
+/// A command that has not been sent yet. Commands sent from one node enter the log in the order
+/// sent, but any of them may fail alone. The answer comes once this replica has applied it, which
+/// may take as long as an outage does: set a deadline.
+#[must_use = "nothing is sent until this is awaited, or finished with `then`"]
+pub struct Proposing<'a, D> {
+    shared: &'a Shared,
+    proposal: Proposal,
+    database: PhantomData<D>,
+}
+
+impl<D: Database> Proposing<'_, D> {
+    /// Adds something for a layer, such as a request's ID for the sessions layer.
+    pub fn with(mut self, attachment: impl Any + Send) -> Self {
+        self.proposal.attach(attachment);
+        self
+    }
+
+    /// Sends the command. `receive` must be brief, and may run before this returns.
+    pub fn then(mut self, receive: impl FnOnce(Result<Answer<D>, Failure>) + Send + 'static) {
+        let decode = |answer: bytes::Bytes| {
+            wire::decode(&answer).map_err(|error| {
+                FailureKind::Invalid.because(format!("the answer is another request's: {error}"))
+            })
+        };
+        self.proposal.redirect(|_| ReplyTo::new(move |outcome| receive(outcome.and_then(decode))));
+        self.shared.inbox.push(self.proposal);
+    }
+}
+
+impl<D: Database> IntoFuture for Proposing<'_, D> {
+    type Output = Result<Answer<D>, Failure>;
+    type IntoFuture = BoxFuture<'static, Self::Output>;
+
+    fn into_future(self) -> Self::IntoFuture {
+        let (answer, answered) = oneshot::channel();
+        self.then(move |result| drop(answer.send(result)));
+        Box::pin(async move { answered.await.expect("a proposer is always told") })
+    }
+}

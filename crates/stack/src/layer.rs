@@ -1,0 +1,56 @@
+//! The contract of a layer.
+
+use std::sync::Arc;
+
+use stratum_host::Instant;
+use stratum_types::Position;
+use stratum_types::wire::Wire;
+
+use crate::{Entry, Fault, Outcome, Proposal, Txn, View};
+
+/// A small replicated state machine with a header and a keyspace of its own. It knows neither
+/// its neighbours nor any database. Only `apply` is required.
+#[allow(unused_variables)]
+pub trait Layer: Send + Sync + Sized + 'static {
+    /// Marks this layer's headers and keys, so it never changes.
+    const NAME: &'static str;
+    /// Whether it may be switched off. Then `wrap`, `is_current` and `run` are left out; the rest
+    /// still see the entries that it wrapped before.
+    const OPTIONAL: bool = false;
+
+    type Header: Wire;
+
+    /// Down: sees all that is waiting, in order, and may wrap, merge or answer any of it.
+    fn wrap(&self, proposals: &mut Vec<Proposal>) {}
+
+    /// Up: gets each entry that has this layer's header, and passes on `rest`, or does not.
+    /// What it writes, passes on and returns must be deterministic, as for a database.
+    fn apply(&self, txn: &mut Txn, header: Self::Header, rest: Entry) -> Result<Outcome, Fault>;
+
+    /// Replaces whatever the layer keeps in memory: at the start, and after a snapshot.
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        Ok(())
+    }
+
+    /// Writes out what it keeps in memory, at the end of each run of entries. Runs end at
+    /// different places on different replicas, and the keyspace must not show where.
+    fn save(&self, txn: &mut Txn) {}
+
+    /// A run is in the store, and `view` shows it.
+    fn played(&self, view: &View) {}
+
+    /// Keeps this replica from applying `position` until then, or until the layer nudges it.
+    fn hold(&self, position: Position) -> Option<Instant> {
+        None
+    }
+
+    /// Vouches that no replica has applied more than this one, so a read needs no barrier.
+    fn is_current(&self) -> bool {
+        false
+    }
+
+    /// The layer's own work on this node: timers, messages, proposals. It may be stopped anywhere.
+    fn run(self: Arc<Self>) -> impl Future<Output = ()> + Send {
+        async {}
+    }
+}

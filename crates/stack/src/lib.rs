@@ -1,0 +1,38 @@
+//! The stack: what stands between a log and a database.
+//!
+//! A [`Database`] is a deterministic state machine. A [`Layer`] is a smaller one that wraps
+//! entries on their way down to the log, and unwraps them on their way up. A [`Stack`] puts them
+//! in order, and starting it gives a [`Replica`], which a door uses through a [`Handle`].
+//!
+//! Read `database.rs` and `layer.rs` first. `state/` is what they read and write, and `replica/`
+//! is the machinery that calls them.
+
+mod context;
+mod database;
+mod entry;
+mod errors;
+mod feed;
+mod handle;
+mod layer;
+mod log;
+mod proposal;
+mod replica;
+mod stack;
+mod state;
+pub mod testing;
+
+pub use context::{Context, TrimPin};
+pub use database::{Abort, Answer, Database};
+pub use entry::{Addressed, Entry, Tag};
+pub use errors::{Failure, FailureKind, Fault, Outcome};
+pub use feed::{Feed, Played};
+pub use handle::{Handle, Proposing};
+pub use layer::Layer;
+pub use log::{Log, Members, Trimmed, Urgency};
+pub use proposal::{Proposal, ReplyTo};
+pub use replica::{Condition, Replica};
+pub use stack::{Parts, Stack};
+pub use state::{Mark, Read, Tally, Txn, View};
+pub use stratum_host::WallTime;
+pub use stratum_store::Direction;
+pub use stratum_types::Position;

@@ -1,0 +1,57 @@
+//! All that the stack needs of a log. It is declared here so that no database depends on a real
+//! one, even indirectly.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use stratum_types::{NodeId, Position};
+
+use crate::Failure;
+
+#[async_trait]
+pub trait Log: Send + Sync {
+    /// Adds an entry once, after those appended here before, or calls `failed`. It never waits:
+    /// success shows by reading.
+    fn append(&self, entry: Bytes, urgency: Urgency, failed: Box<dyn FnOnce(Failure) + Send>);
+
+    /// Waits for committed entries at `from`, and returns at least one. It may be cancelled.
+    async fn read(&self, from: Position, bytes_max: usize) -> Result<Vec<Bytes>, Trimmed>;
+
+    /// How far this node knows the log to be committed.
+    fn committed(&self) -> Position;
+
+    /// A position past everything that was committed before this call.
+    async fn barrier(&self) -> Result<Position, Failure>;
+
+    /// Says why an append would be refused just now, if it would.
+    fn check(&self) -> Result<(), Failure>;
+
+    async fn trim(&self, before: Position) -> Result<(), Failure>;
+
+    /// The first position still kept, as far as this node knows.
+    fn trimmed(&self) -> Position;
+
+    fn members(&self) -> Members;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// A client's work, which is refused under overload.
+    Normal,
+    /// A layer's own small entry, which is not.
+    Urgent,
+}
+
+/// The entries asked for are gone; only a snapshot leads past them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Trimmed;
+
+/// Who plays a log, as far as this node knows.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Members {
+    pub replicas: Vec<NodeId>,
+    /// Where appends are cheapest, and so the place for work that one replica does for all.
+    /// It is a hint: for a moment, two nodes may each believe that they lead.
+    pub leader: NodeId,
+    /// On how many disks the log keeps an entry before it counts as saved.
+    pub quorum: usize,
+}

@@ -1,0 +1,113 @@
+//! An entry on its way down.
+
+use std::any::Any;
+
+use bytes::Bytes;
+use serde::Serialize;
+use smallvec::SmallVec;
+use stratum_types::wire;
+
+use crate::{FailureKind, Layer, Outcome, Tag};
+
+/// Left free in front of a body, so that wrapping it does not move it.
+const HEADROOM: usize = 64;
+
+pub struct Proposal {
+    /// The entry so far is `buffer[start..]`.
+    buffer: Vec<u8>,
+    start: usize,
+    attachments: SmallVec<[Box<dyn Any + Send>; 1]>,
+    reply_to: ReplyTo,
+}
+
+/// Whoever waits for a proposal's outcome. They are told exactly once, even if this is dropped.
+pub struct ReplyTo(Option<Box<dyn FnOnce(Outcome) + Send>>);
+
+impl ReplyTo {
+    /// `receive` runs on the player, so it must be brief.
+    pub fn new(receive: impl FnOnce(Outcome) + Send + 'static) -> Self {
+        Self(Some(Box::new(receive)))
+    }
+
+    pub fn send(mut self, outcome: Outcome) {
+        if let Some(receive) = self.0.take() {
+            receive(outcome);
+        }
+    }
+}
+
+impl Drop for ReplyTo {
+    fn drop(&mut self) {
+        if let Some(receive) = self.0.take() {
+            let why = "the replica lost track of this request, which may still take effect";
+            receive(Err(FailureKind::OutcomeUnknown.because(why)));
+        }
+    }
+}
+
+impl Proposal {
+    /// A proposal whose body is `parts`, end to end. Nobody waits for it yet.
+    pub fn joining<'a>(parts: impl Iterator<Item = &'a [u8]> + Clone) -> Self {
+        let mut buffer =
+            Vec::with_capacity(HEADROOM + parts.clone().map(<[u8]>::len).sum::<usize>());
+        buffer.resize(HEADROOM, 0);
+        parts.for_each(|part| buffer.extend_from_slice(part));
+        Self { buffer, start: HEADROOM, attachments: SmallVec::new(), reply_to: ReplyTo(None) }
+    }
+
+    pub(crate) fn of(tag: Tag, body: &impl Serialize) -> Self {
+        let mut buffer = Vec::with_capacity(HEADROOM + wire::size(&(tag, body)));
+        buffer.resize(HEADROOM, 0);
+        wire::encode_into(&(tag, body), &mut buffer);
+        Self { buffer, start: HEADROOM, attachments: SmallVec::new(), reply_to: ReplyTo(None) }
+    }
+
+    /// Puts `L`'s header in front.
+    pub fn wrap<L: Layer>(&mut self, header: &L::Header) {
+        self.prepend(&(const { Tag::of(L::NAME) }, header));
+    }
+
+    pub(crate) fn prepend(&mut self, header: &impl Serialize) {
+        let size = wire::size(header);
+        if size > self.start {
+            self.buffer.splice(..0, std::iter::repeat_n(0, size + HEADROOM));
+            self.start += size + HEADROOM;
+        }
+        self.start -= size;
+        wire::encode_at(header, &mut self.buffer[self.start..]);
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.buffer[self.start..]
+    }
+
+    pub(crate) fn attach(&mut self, attachment: impl Any + Send) {
+        self.attachments.push(Box::new(attachment));
+    }
+
+    /// Takes what the proposer [attached](crate::Proposing::with) for this layer. A proposal that
+    /// reaches the log with something still attached is refused: the layer for it is missing.
+    pub fn detach<T: Any>(&mut self) -> Option<T> {
+        let index = self.attachments.iter().position(|attachment| attachment.is::<T>())?;
+        self.attachments.remove(index).downcast().ok().map(|attachment| *attachment)
+    }
+
+    /// Whether a layer further down still has to see this proposal by itself.
+    pub fn has_attachments(&self) -> bool {
+        !self.attachments.is_empty()
+    }
+
+    /// Puts a layer between the outcome and whoever waited for it.
+    pub fn redirect(&mut self, intercept: impl FnOnce(ReplyTo) -> ReplyTo) {
+        self.reply_to = intercept(std::mem::replace(&mut self.reply_to, ReplyTo(None)));
+    }
+
+    /// Ends the proposal here. The caller owes the proposer an outcome.
+    pub fn into_reply_to(self) -> ReplyTo {
+        self.reply_to
+    }
+
+    pub(crate) fn into_entry(self) -> (Bytes, ReplyTo) {
+        (Bytes::from(self.buffer).slice(self.start..), self.reply_to)
+    }
+}

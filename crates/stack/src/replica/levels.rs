@@ -1,0 +1,193 @@
+//! The layers and databases of one stack, with their types erased.
+
+use std::any::Any;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use stratum_host::Instant;
+use stratum_types::{Position, wire};
+use tokio::sync::Notify;
+
+use super::switches::Switches;
+use crate::entry::unreadable;
+use crate::feed::Feeds;
+use crate::{Abort, Answer, Database, Entry, Fault, Layer, Outcome, Proposal, Tag, Txn, View};
+
+/// Bottom up: the switches, the layers, the databases.
+pub(crate) struct Levels(Vec<Level>);
+
+pub(crate) struct Level {
+    pub name: &'static str,
+    pub tag: Tag,
+    pub optional: bool,
+    pub machine: Arc<dyn Machine>,
+    on: AtomicBool,
+    switched: Notify,
+}
+
+impl Levels {
+    pub fn new() -> Self {
+        let mut levels = Self(Vec::new());
+        levels.add_layer(Switches);
+        levels
+    }
+
+    pub fn add_layer<L: Layer>(&mut self, layer: L) {
+        self.add(L::NAME, L::OPTIONAL, Arc::new(layer));
+    }
+
+    pub fn add_database<D: Database>(&mut self, database: D) {
+        let served = Served { database, events: Mutex::default(), feeds: Arc::new(Feeds::new()) };
+        self.add(D::NAME, false, Arc::new(served));
+    }
+
+    fn add(&mut self, name: &'static str, optional: bool, machine: Arc<dyn Machine>) {
+        let tag = Tag::of(name);
+        if let Ok((_, other)) = self.find(tag) {
+            panic!("{name:?} and {:?} have the same tag; rename the newer one", other.name);
+        }
+        let (on, switched) = (AtomicBool::new(true), Notify::new());
+        self.0.push(Level { name, tag, optional, machine, on, switched });
+    }
+
+    pub fn find(&self, tag: Tag) -> Result<(usize, &Level), Fault> {
+        let found = self.iter().enumerate().find(|(_, level)| level.tag == tag);
+        found.ok_or_else(|| unreadable("it is for a layer or database that this build lacks"))
+    }
+
+    pub fn get<M: Machine>(&self) -> Option<Arc<M>> {
+        self.iter()
+            .find_map(|level| (level.machine.clone() as Arc<dyn Any + Send + Sync>).downcast().ok())
+    }
+
+    pub fn switch_off_only(&self, off: &BTreeSet<Tag>) {
+        for level in self.iter() {
+            level.on.store(!off.contains(&level.tag), Relaxed);
+            level.switched.notify_one();
+        }
+    }
+}
+
+impl std::ops::Deref for Levels {
+    type Target = [Level];
+
+    fn deref(&self) -> &[Level] {
+        &self.0
+    }
+}
+
+impl Level {
+    pub fn is_on(&self) -> bool {
+        self.on.load(Relaxed)
+    }
+
+    /// Does the layer's own work whenever it is switched on.
+    pub async fn run(&self) {
+        loop {
+            self.until_switched(true).await;
+            let working = async {
+                self.machine.clone().run().await;
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = self.until_switched(false) => {}
+                () = working => {}
+            }
+        }
+    }
+
+    async fn until_switched(&self, on: bool) {
+        while self.is_on() != on {
+            self.switched.notified().await;
+        }
+    }
+}
+
+/// [`Layer`], in a form that fits in a list. A database is one that passes nothing on.
+#[allow(unused_variables)]
+pub(crate) trait Machine: Any + Send + Sync {
+    fn apply(&self, txn: &mut Txn, entry: Entry) -> Result<Outcome, Fault>;
+    fn load(&self, view: &View) -> Result<(), Fault>;
+    /// A run is in the store, and is about to be shown.
+    fn announce(&self, view: &View) {}
+    fn wrap(&self, proposals: &mut Vec<Proposal>) {}
+    fn save(&self, txn: &mut Txn) {}
+    fn played(&self, view: &View) {}
+    fn hold(&self, position: Position) -> Option<Instant> {
+        None
+    }
+    fn is_current(&self) -> bool {
+        false
+    }
+    fn run(self: Arc<Self>) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+}
+
+impl<L: Layer> Machine for L {
+    fn apply(&self, txn: &mut Txn, mut entry: Entry) -> Result<Outcome, Fault> {
+        Layer::apply(self, txn, entry.take()?, entry)
+    }
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        Layer::load(self, view)
+    }
+    fn wrap(&self, proposals: &mut Vec<Proposal>) {
+        Layer::wrap(self, proposals);
+    }
+    fn save(&self, txn: &mut Txn) {
+        Layer::save(self, txn);
+    }
+    fn played(&self, view: &View) {
+        Layer::played(self, view);
+    }
+    fn hold(&self, position: Position) -> Option<Instant> {
+        Layer::hold(self, position)
+    }
+    fn is_current(&self) -> bool {
+        Layer::is_current(self)
+    }
+    fn run(self: Arc<Self>) -> BoxFuture<'static, ()> {
+        Box::pin(Layer::run(self))
+    }
+}
+
+pub(crate) struct Served<D: Database> {
+    database: D,
+    /// Those of the run being applied.
+    events: Mutex<Vec<D::Event>>,
+    pub feeds: Arc<Feeds<D::Event>>,
+}
+
+impl<D: Database> Machine for Served<D> {
+    fn apply(&self, txn: &mut Txn, mut entry: Entry) -> Result<Outcome, Fault> {
+        let mut events = self.events.lock();
+        let (mark, earlier_events) = (txn.mark(), events.len());
+        let answer: Answer<D> = match self.database.apply(txn, entry.take()?, &mut events) {
+            Ok(reply) => Ok(reply),
+            Err(Abort::Fault(fault)) => return Err(fault),
+            Err(Abort::Rejected(rejection)) => {
+                txn.roll_back(mark);
+                events.truncate(earlier_events);
+                Err(rejection)
+            }
+        };
+        Ok(Ok(wire::encode(&answer)))
+    }
+
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        self.events.lock().clear();
+        self.feeds.publish(view, Arc::new([]), true);
+        Ok(())
+    }
+
+    fn announce(&self, view: &View) {
+        let mut events = self.events.lock();
+        if !events.is_empty() {
+            self.feeds.publish(view, events.drain(..).collect(), false);
+        }
+    }
+}

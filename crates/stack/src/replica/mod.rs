@@ -1,0 +1,116 @@
+//! A running stack. `proposer` is the way down, and `player` the way up.
+
+mod inbox;
+mod levels;
+mod player;
+mod proposer;
+mod recovery;
+mod shared;
+mod switches;
+
+use std::sync::Arc;
+
+use stratum_host::Task;
+use stratum_types::LogId;
+use tokio::sync::watch;
+
+pub(crate) use self::levels::Levels;
+use self::levels::Served;
+pub use self::shared::Condition;
+pub(crate) use self::shared::Shared;
+use self::switches::{Switch, Switches};
+use crate::{Database, Failure, FailureKind, Handle, Layer, Members, Position, Proposal};
+
+/// One node's copy of one shard. Clones share it.
+#[derive(Clone)]
+pub struct Replica {
+    shared: Arc<Shared>,
+    levels: Arc<Levels>,
+}
+
+impl Replica {
+    pub(crate) fn start(shared: Arc<Shared>, levels: Levels) -> (Self, Task) {
+        let replica = Self { shared, levels: Arc::new(levels) };
+        let host = replica.shared.peers.host();
+        let loaded = replica.load();
+        if let Ok(view) = &loaded {
+            replica.shared.resume(view.clone());
+        }
+        let mut tasks = vec![
+            host.spawn(replica.clone().keep_playing(loaded)),
+            host.spawn(replica.clone().keep_proposing()),
+        ];
+        tasks.extend((0..replica.levels.len()).map(|index| {
+            let levels = replica.levels.clone();
+            host.spawn(async move { levels[index].run().await })
+        }));
+        let shared = replica.shared.clone();
+        let running = Task::stopped_by(move || {
+            drop(tasks);
+            shared.stop(Condition::Halted("it was shut down".into()));
+            shared.inbox.close();
+        });
+        (replica, running)
+    }
+
+    /// The way to a database, if this stack serves it.
+    pub fn database<D: Database>(&self) -> Option<Handle<D>> {
+        let feeds = self.levels.get::<Served<D>>()?.feeds.clone();
+        Some(Handle { replica: self.clone(), feeds })
+    }
+
+    pub fn layer<L: Layer>(&self) -> Option<Arc<L>> {
+        self.levels.get()
+    }
+
+    /// The layers that can be switched, and whether each is on.
+    pub fn switches(&self) -> Vec<(&'static str, bool)> {
+        let optional = self.levels.iter().filter(|level| level.optional);
+        optional.map(|level| (level.name, level.is_on())).collect()
+    }
+
+    /// Switches a layer on or off on every replica, through the log.
+    pub async fn switch(&self, layer: &str, on: bool) -> Result<(), Failure> {
+        let Some(level) = self.levels.iter().find(|level| level.optional && level.name == layer)
+        else {
+            let names: Vec<_> = self.switches().into_iter().map(|(name, _)| name).collect();
+            let why = format!("{layer:?} cannot be switched; these can: {}", names.join(", "));
+            return Err(FailureKind::Invalid.because(why));
+        };
+        let switch = Proposal::of(Switches::TAG, &Switch { layer: level.tag, on });
+        self.shared.inbox.push_urgent(0, switch).await.map(drop)
+    }
+
+    /// Waits until this replica has applied all that was committed before the call.
+    pub async fn catch_up(&self) -> Result<Position, Failure> {
+        Ok(self.shared.barrier().await?.position())
+    }
+
+    /// Changes with every run that is played, and when the replica stops or resumes.
+    pub fn condition(&self) -> watch::Receiver<Condition> {
+        self.shared.condition.subscribe()
+    }
+
+    /// Says why a write would be refused just now, if it would.
+    pub fn check_writable(&self) -> Result<(), Failure> {
+        self.shared.condition.borrow().check()?;
+        self.shared.log.check()
+    }
+
+    pub fn shard(&self) -> LogId {
+        self.shared.shard
+    }
+
+    pub fn members(&self) -> Members {
+        self.shared.log.members()
+    }
+
+    /// Whether a layer vouches that a read here needs no barrier just now.
+    pub fn is_current(&self) -> bool {
+        self.levels.iter().any(|level| level.is_on() && level.machine.is_current())
+    }
+
+    pub(crate) fn shared(&self) -> &Shared {
+        &self.shared
+    }
+}

@@ -1,0 +1,148 @@
+//! The way up: from the log, through each layer's `apply`, to the store.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+
+use bytes::Bytes;
+use stratum_host::Instant;
+use stratum_types::{Position, wire};
+
+use super::Replica;
+use super::inbox::Ticket;
+use super::switches::Switches;
+use crate::{Entry, Fault, Outcome, Read, Tag, Trimmed, Txn, View};
+
+/// The player's own keyspace, and in it the first position that is not applied.
+pub(super) const PLAYER: Tag = Tag::of("player");
+const CURSOR: &[u8] = b"cursor";
+
+const RUN_BYTES_MAX: usize = 1 << 20;
+/// A longer run is worth a hand-off to another thread, and would hold up this one's messages.
+const INLINE_BYTES_MAX: usize = 128 << 10;
+
+/// Why playing stopped.
+pub(super) enum Stop {
+    Trimmed,
+    Fault(Fault),
+}
+
+impl From<Fault> for Stop {
+    fn from(fault: Fault) -> Self {
+        Self::Fault(fault)
+    }
+}
+
+/// A run that is in the store and has not been shown yet.
+struct Run {
+    view: View,
+    outcomes: Vec<(Ticket, Outcome)>,
+    switched: bool,
+}
+
+impl Replica {
+    /// Reads the store's cursor, and has every layer reload.
+    pub(super) fn load(&self) -> Result<View, Fault> {
+        let snapshot = self.shared.store.snapshot();
+        let unplaced = View::new(snapshot.clone(), Position::ZERO, PLAYER);
+        super::recovery::check_not_condemned(&unplaced)?;
+        let view = View::new(snapshot, unplaced.get_value(CURSOR)?.unwrap_or_default(), PLAYER);
+        for level in self.levels.iter() {
+            level.machine.load(&view.clone().of(level.tag))?;
+        }
+        self.follow_switches(&view)?;
+        Ok(view)
+    }
+
+    pub(super) async fn play(&self, mut view: View) -> Result<Infallible, Stop> {
+        let mut entries = VecDeque::new();
+        loop {
+            tokio::select! {
+                biased;
+                fault = self.shared.until_reported() => return Err(fault.into()),
+                ready = self.until_playable(view.position(), &mut entries) => ready?,
+            }
+            let is_light = entries.iter().map(Bytes::len).sum::<usize>() <= INLINE_BYTES_MAX;
+            let run = if is_light && !self.shared.store.is_congested() {
+                self.apply(view, &mut entries)?
+            } else {
+                let replica = self.clone();
+                let applying = move || replica.apply(view, &mut entries).map(|run| (run, entries));
+                let (run, rest) = self.shared.peers.host().unblock(applying).await?;
+                entries = rest;
+                run
+            };
+            view = self.show(run)?;
+            stratum_host::yield_now().await;
+        }
+    }
+
+    /// Waits until `entries` begins with the one at `position`, and no layer holds it back.
+    async fn until_playable(
+        &self,
+        position: Position,
+        entries: &mut VecDeque<Bytes>,
+    ) -> Result<(), Stop> {
+        if entries.is_empty() {
+            let read = self.shared.log.read(position, RUN_BYTES_MAX).await;
+            *entries = read.map_err(|Trimmed| Stop::Trimmed)?.into();
+        }
+        let host = self.shared.peers.host();
+        while let Some(until) = self.held_until(position) {
+            let _ = host.timeout(until - host.now(), self.shared.nudged.notified()).await;
+        }
+        Ok(())
+    }
+
+    fn held_until(&self, position: Position) -> Option<Instant> {
+        self.levels.iter().filter_map(|level| level.machine.hold(position)).max()
+    }
+
+    /// Applies as many of `entries` as it may, and stores the result with the cursor.
+    fn apply(&self, base: View, entries: &mut VecDeque<Bytes>) -> Result<Run, Fault> {
+        let mut txn = Txn::new(base, PLAYER, self.levels.iter().map(|level| level.name));
+        let mut outcomes = Vec::new();
+        while !txn.run_ends() && !entries.is_empty() && self.held_until(txn.position()).is_none() {
+            let mut entry = Entry::new(entries.pop_front().unwrap_or_default(), &self.levels);
+            let ticket = entry.take()?;
+            let outcome = entry.apply(&mut txn)?;
+            txn.end_entry()?;
+            if self.shared.inbox.issued(ticket) {
+                outcomes.push((ticket, outcome));
+            }
+        }
+        for level in self.levels.iter() {
+            txn.as_owner(level.tag, |txn| level.machine.save(txn));
+        }
+        let cursor = txn.position();
+        txn.put(CURSOR, wire::encode(&cursor));
+        self.shared.store.write(&mut txn.changes())?;
+        let view = View::new(self.shared.store.snapshot(), cursor, PLAYER);
+        Ok(Run { view, outcomes, switched: txn.tallies()[0].applied > 0 })
+    }
+
+    /// Events go out first, so that a door can send them before anything that shows the change.
+    fn show(&self, Run { view, outcomes, switched }: Run) -> Result<View, Fault> {
+        if switched {
+            self.follow_switches(&view)?;
+        }
+        let mut theirs = view.clone();
+        for level in self.levels.iter() {
+            theirs = theirs.of(level.tag);
+            level.machine.announce(&theirs);
+        }
+        self.shared.publish(view.clone());
+        for level in self.levels.iter() {
+            theirs = theirs.of(level.tag);
+            level.machine.played(&theirs);
+        }
+        for (ticket, outcome) in outcomes {
+            self.shared.inbox.finish(ticket, outcome);
+        }
+        Ok(view)
+    }
+
+    fn follow_switches(&self, view: &View) -> Result<(), Fault> {
+        self.levels.switch_off_only(&Switches::off(&view.clone().of(Switches::TAG))?);
+        Ok(())
+    }
+}

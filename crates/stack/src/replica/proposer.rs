@@ -1,0 +1,65 @@
+//! The way down: from the inbox, through each layer's `wrap`, to the log.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Replica;
+use crate::{Failure, FailureKind, Proposal, Urgency};
+
+/// How soon commands that wait for room in flight learn of an outage.
+const OUTAGE_CHECK: Duration = Duration::from_millis(50);
+
+impl Replica {
+    pub(super) async fn keep_proposing(self) {
+        let inbox = &self.shared.inbox;
+        loop {
+            for (depth, proposal) in inbox.take_urgent() {
+                self.send_down(vec![proposal], depth, Urgency::Urgent);
+            }
+            if let Err(why) = self.check_writable() {
+                inbox.refuse_commands(&why);
+            }
+            let round = inbox.take_round();
+            if !round.is_empty() {
+                self.send_down(round, self.levels.len(), Urgency::Normal);
+                if inbox.has_commands() {
+                    stratum_host::yield_now().await;
+                }
+            } else if inbox.has_commands() {
+                let _ =
+                    self.shared.peers.host().timeout(OUTAGE_CHECK, inbox.stirred.notified()).await;
+            } else {
+                inbox.stirred.notified().await;
+            }
+        }
+    }
+
+    /// Passes proposals through the lowest `depth` levels, top down, and appends what comes out.
+    fn send_down(&self, mut proposals: Vec<Proposal>, depth: usize, urgency: Urgency) {
+        for level in self.levels[..depth].iter().rev().filter(|level| level.is_on()) {
+            level.machine.wrap(&mut proposals);
+        }
+        for proposal in proposals {
+            if let Err(why) = self.check_sendable(&proposal) {
+                proposal.into_reply_to().send(Err(why));
+                continue;
+            }
+            let (ticket, entry) = self.shared.inbox.launch(proposal, urgency);
+            let shared = Arc::downgrade(&self.shared);
+            let failed = move |failure| {
+                if let Some(shared) = shared.upgrade() {
+                    shared.inbox.finish(ticket, Err(failure));
+                }
+            };
+            self.shared.log.append(entry, urgency, Box::new(failed));
+        }
+    }
+
+    fn check_sendable(&self, proposal: &Proposal) -> Result<(), Failure> {
+        if proposal.has_attachments() {
+            let why = "the request needs a layer that this shard lacks or has switched off";
+            return Err(FailureKind::Invalid.because(why));
+        }
+        self.shared.condition.borrow().check()
+    }
+}

@@ -1,0 +1,154 @@
+//! What the player, the proposer, the layers and the doors of one replica have in common.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_host::Metrics;
+use stratum_net::Peers;
+use stratum_store::{Incoming, Store};
+use stratum_types::{LogId, Position};
+use tokio::sync::{Notify, watch};
+
+use super::inbox::Inbox;
+use crate::{Failure, FailureKind, Fault, Log, Parts, View};
+
+/// A read that this replica cannot catch up to by then is better off at another.
+const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub enum Condition {
+    /// It has applied this much, and goes on.
+    Playing(View),
+    /// It is about to play from a new store.
+    Loading,
+    /// It needs another replica's state, for this reason.
+    Stranded(String),
+    /// It needs an operator, for this reason.
+    Halted(String),
+}
+
+impl Condition {
+    pub fn view(&self) -> Result<&View, Failure> {
+        let state = match self {
+            Self::Playing(view) => return Ok(view),
+            Self::Loading => "is loading its store".to_owned(),
+            Self::Stranded(why) => format!("is waiting for a snapshot, since {why}"),
+            Self::Halted(why) => format!("has stopped: {why}"),
+        };
+        Err(FailureKind::Unavailable.because(format!("this replica {state}; try another node")))
+    }
+
+    pub(super) fn check(&self) -> Result<(), Failure> {
+        self.view().map(drop)
+    }
+}
+
+pub(crate) struct Shared {
+    pub shard: LogId,
+    pub log: Arc<dyn Log>,
+    pub store: Arc<dyn Store>,
+    pub peers: Peers,
+    pub metrics: Metrics,
+    pub inbox: Inbox,
+    pub condition: watch::Sender<Condition>,
+    pub nudged: Notify,
+    pub pins: Mutex<Vec<Position>>,
+    /// A fault found outside the player, until the player has stopped for it.
+    fault: Mutex<Option<Fault>>,
+    reported: Notify,
+}
+
+impl Shared {
+    pub fn new(Parts { shard, log, store, peers }: Parts) -> Self {
+        Self {
+            shard,
+            log,
+            store,
+            metrics: peers.host().metrics().labelled("shard", shard),
+            inbox: Inbox::new(peers.host().random()),
+            peers: peers.about(shard),
+            condition: watch::Sender::new(Condition::Loading),
+            nudged: Notify::new(),
+            pins: Mutex::default(),
+            fault: Mutex::default(),
+            reported: Notify::new(),
+        }
+    }
+
+    pub fn view(&self) -> Result<View, Failure> {
+        self.condition.borrow().view().cloned()
+    }
+
+    /// A view with everything that was committed before this call.
+    pub async fn barrier(&self) -> Result<View, Failure> {
+        let applied = self.view()?.position();
+        let tail = self.log.barrier().await?;
+        if tail < applied {
+            let fault = Fault::Fatal(format!(
+                "it has applied {applied} entries of a log that has only {tail}, so the log lost \
+                 data or this store is another log's"
+            ));
+            self.report(fault.clone());
+            return Err(fault.into());
+        }
+        let mut condition = self.condition.subscribe();
+        let is_settled =
+            |now: &Condition| !matches!(now, Condition::Playing(view) if view.position() < tail);
+        let catching_up =
+            async { condition.wait_for(is_settled).await.ok().map(|now| now.view().cloned()) };
+        let caught_up = self.peers.host().timeout(CATCH_UP_WAIT_MAX, catching_up).await;
+        caught_up.ok().flatten().unwrap_or_else(|| {
+            Err(FailureKind::Unavailable.because("this replica is behind; try another node"))
+        })
+    }
+
+    /// Stops reads at once, and the player after the run that it is in.
+    pub fn report(&self, fault: Fault) {
+        self.condition.send_if_modified(|condition| {
+            let was_playing = matches!(condition, Condition::Playing(_));
+            if was_playing {
+                *self.fault.lock() = Some(fault);
+                *condition = Condition::Loading;
+            }
+            was_playing
+        });
+        self.reported.notify_one();
+    }
+
+    pub(super) async fn until_reported(&self) -> Fault {
+        loop {
+            if let Some(fault) = self.fault.lock().take() {
+                return fault;
+            }
+            self.reported.notified().await;
+        }
+    }
+
+    /// Shows a newer view, unless a fault was reported meanwhile.
+    pub(super) fn publish(&self, view: View) {
+        self.condition.send_modify(|condition| {
+            if let Condition::Playing(shown) = condition {
+                *shown = view;
+            }
+        });
+    }
+
+    pub(super) fn stop(&self, condition: Condition) {
+        self.condition.send_replace(condition);
+        self.inbox.abandon_in_flight();
+    }
+
+    pub(super) fn resume(&self, view: View) {
+        *self.fault.lock() = None;
+        self.condition.send_replace(Condition::Playing(view));
+    }
+
+    pub async fn install(&self, checkpoint: Box<dyn Incoming>) -> Result<(), Fault> {
+        let is_stranded = matches!(*self.condition.borrow(), Condition::Stranded(_));
+        assert!(is_stranded, "the store was replaced under a player that may be writing to it");
+        self.peers.host().unblock(|| checkpoint.install()).await?;
+        self.condition.send_replace(Condition::Loading);
+        Ok(())
+    }
+}

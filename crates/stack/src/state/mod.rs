@@ -1,0 +1,10 @@
+//! What layers and databases read and write. Each sees only its own keyspace.
+
+mod merge;
+mod read;
+mod txn;
+mod view;
+
+pub use read::Read;
+pub use txn::{Mark, Tally, Txn};
+pub use view::View;

@@ -1,0 +1,68 @@
+//! Reading, the same way inside a transaction and outside.
+
+use bytes::{Buf, Bytes};
+use serde::de::DeserializeOwned;
+use smallvec::SmallVec;
+use stratum_store::{Direction, Rows};
+use stratum_types::wire;
+
+use crate::{Fault, Tag};
+
+/// A key as the store has it: its owner's tag, then the owner's key.
+pub(super) type StoreKey = SmallVec<[u8; 48]>;
+
+/// One layer's or database's keys, in byte order.
+pub trait Read {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault>;
+
+    /// The keys and values with `from <= key < until`, or with no end if there is no `until`.
+    fn range(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        direction: Direction,
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_, Self>;
+
+    /// A value that was written by [`Txn::put_value`](crate::Txn::put_value).
+    fn get_value<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>, Fault> {
+        Ok(self.get(key)?.map(|bytes| wire::decode(&bytes)).transpose()?)
+    }
+
+    /// The keys that begin with `prefix`, and their values, in order.
+    fn with_prefix(
+        &self,
+        prefix: &[u8],
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_, Self> {
+        self.range(prefix, after_prefix(prefix).as_deref(), Direction::Forward)
+    }
+}
+
+/// The first key after all that begin with `prefix`, if there is one.
+fn after_prefix(prefix: &[u8]) -> Option<StoreKey> {
+    let last = prefix.iter().rposition(|&byte| byte != 0xff)?;
+    let mut after = StoreKey::from_slice(&prefix[..=last]);
+    after[last] += 1;
+    Some(after)
+}
+
+pub(super) fn store_key(owner: Tag, key: &[u8]) -> StoreKey {
+    let mut full = StoreKey::from_slice(&owner.0);
+    full.extend_from_slice(key);
+    full
+}
+
+/// A range in the store's terms. The end is never before the start.
+pub(super) fn store_range(owner: Tag, from: &[u8], until: Option<&[u8]>) -> (StoreKey, StoreKey) {
+    let until = match until {
+        Some(until) => store_key(owner, until.max(from)),
+        None => after_prefix(&owner.0).expect("no tag begins with 0xff"),
+    };
+    (store_key(owner, from), until)
+}
+
+/// Takes the owner's tag off a row's key.
+pub(super) fn untag(row: <Rows as Iterator>::Item) -> Result<(Bytes, Bytes), Fault> {
+    let (mut key, value) = row?;
+    key.advance(size_of::<Tag>());
+    Ok((key, value))
+}

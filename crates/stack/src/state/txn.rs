@@ -1,0 +1,234 @@
+//! The one transaction in which a run of entries is applied.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::Serialize;
+use stratum_host::{Host, WallTime};
+use stratum_store::{Change, Direction};
+use stratum_types::{Position, wire};
+
+use super::merge::merge;
+use super::read::{StoreKey, store_key, store_range, untag};
+use crate::{Fault, Read, Tag, View};
+
+/// Reads see the writes made so far. All of them reach the store together, or none does.
+pub struct Txn {
+    base: View,
+    /// Whose keyspace is in use.
+    owner: Tag,
+    /// In the order made, so that a suffix can be taken back.
+    writes: Vec<Write>,
+    /// Each written key's latest place in `writes`.
+    latest: BTreeMap<StoreKey, usize>,
+    asks: Vec<(Tag, Box<dyn Any + Send>)>,
+    position: Position,
+    now: WallTime,
+    run_ends: bool,
+    tallies: Vec<Tally>,
+    stopwatch: Option<Host>,
+}
+
+struct Write {
+    key: StoreKey,
+    value: Option<Bytes>,
+    replaces: Option<usize>,
+}
+
+/// A point in a transaction, within one entry.
+#[derive(Clone, Copy)]
+pub struct Mark {
+    writes: usize,
+    asks: usize,
+}
+
+/// What one layer or database did in this run.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    pub name: &'static str,
+    pub applied: u64,
+    /// How many of those were [timed](Txn::time_this_entry).
+    pub timed: u32,
+    /// What the timed ones took, together with everything above them.
+    pub took: Duration,
+}
+
+/// For databases and layers.
+impl Txn {
+    pub fn put(&mut self, key: &[u8], value: impl Into<Bytes>) {
+        self.write(key, Some(value.into()));
+    }
+
+    pub fn put_value(&mut self, key: &[u8], value: &impl Serialize) {
+        self.put(key, wire::encode(value));
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        self.write(key, None);
+    }
+
+    /// The entry being applied. One entry may hold many commands.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The same on every replica, and never earlier than before. It is zero without a time layer.
+    pub fn now(&self) -> WallTime {
+        self.now
+    }
+
+    /// Leaves a request, such as for a timer, to the layer below that takes requests of this type.
+    pub fn ask(&mut self, request: impl Any + Send) {
+        self.asks.push((self.owner, Box::new(request)));
+    }
+
+    fn write(&mut self, key: &[u8], value: Option<Bytes>) {
+        let key = store_key(self.owner, key);
+        let replaces = self.latest.insert(key.clone(), self.writes.len());
+        self.writes.push(Write { key, value, replaces });
+    }
+}
+
+/// For layers.
+impl Txn {
+    /// Takes the requests of one type that were left since this was last called, in order, each
+    /// with who left it. Every request must be taken before its entry ends.
+    pub fn take_asks<T: Any>(&mut self) -> Vec<(Tag, T)> {
+        let taken = self.asks.extract_if(.., |(_, request)| request.is::<T>());
+        taken.filter_map(|(asker, request)| Some((asker, *request.downcast().ok()?))).collect()
+    }
+
+    /// Sets [`now`](Self::now) for the rest of this entry.
+    pub fn set_now(&mut self, now: WallTime) {
+        self.now = now;
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { writes: self.writes.len(), asks: self.asks.len() }
+    }
+
+    /// The writes to every keyspace since `mark`, in the order made.
+    pub fn writes_since(&self, mark: Mark) -> impl Iterator<Item = Change<'_>> {
+        self.writes[mark.writes..].iter().map(|write| (&write.key[..], write.value.as_ref()))
+    }
+
+    /// Makes this entry the run's last, so that every replica gets a view of just this position.
+    pub fn end_run(&mut self) {
+        self.run_ends = true;
+    }
+
+    /// Times the rest of this entry into the [`tallies`](Self::tallies).
+    pub fn time_this_entry(&mut self, clock: &Host) {
+        self.stopwatch = Some(clock.clone());
+    }
+
+    /// One for each layer and database, bottom up. They differ between replicas.
+    pub fn tallies(&self) -> &[Tally] {
+        &self.tallies
+    }
+}
+
+/// For the player.
+impl Txn {
+    pub(crate) fn new(base: View, owner: Tag, names: impl Iterator<Item = &'static str>) -> Self {
+        Self {
+            position: base.position(),
+            base,
+            owner,
+            writes: Vec::new(),
+            latest: BTreeMap::new(),
+            asks: Vec::new(),
+            now: WallTime::default(),
+            run_ends: false,
+            tallies: names.map(|name| Tally { name, ..Tally::default() }).collect(),
+            stopwatch: None,
+        }
+    }
+
+    pub(crate) fn as_owner<T>(&mut self, owner: Tag, work: impl FnOnce(&mut Self) -> T) -> T {
+        let below = std::mem::replace(&mut self.owner, owner);
+        let result = work(self);
+        self.owner = below;
+        result
+    }
+
+    /// Like `as_owner`, and counted in the tally at `index`.
+    pub(crate) fn as_level<T>(
+        &mut self,
+        index: usize,
+        tag: Tag,
+        work: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let began = self.stopwatch.as_ref().map(Host::now);
+        let result = self.as_owner(tag, work);
+        let tally = &mut self.tallies[index];
+        tally.applied += 1;
+        if let (Some(began), Some(clock)) = (began, &self.stopwatch) {
+            tally.timed += 1;
+            tally.took += clock.now() - began;
+        }
+        result
+    }
+
+    pub(crate) fn roll_back(&mut self, mark: Mark) {
+        self.asks.truncate(mark.asks);
+        for Write { key, replaces, .. } in self.writes.drain(mark.writes..).rev() {
+            match replaces {
+                Some(earlier) => self.latest.insert(key, earlier),
+                None => self.latest.remove(&key),
+            };
+        }
+    }
+
+    pub(crate) fn end_entry(&mut self) -> Result<(), Fault> {
+        if !self.asks.is_empty() {
+            return Err(Fault::Fatal(
+                "a request was left for a layer that this stack lacks".into(),
+            ));
+        }
+        (self.now, self.stopwatch) = (WallTime::default(), None);
+        self.position += 1;
+        Ok(())
+    }
+
+    pub(crate) fn run_ends(&self) -> bool {
+        self.run_ends
+    }
+
+    /// The last write to each key, in key order.
+    pub(crate) fn changes(&self) -> impl Iterator<Item = Change<'_>> {
+        self.latest.values().map(|&index| self.change(index))
+    }
+
+    fn change(&self, index: usize) -> Change<'_> {
+        (&self.writes[index].key, self.writes[index].value.as_ref())
+    }
+}
+
+impl Read for Txn {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        let key = store_key(self.owner, key);
+        match self.latest.get(&key) {
+            Some(&index) => Ok(self.writes[index].value.clone()),
+            None => Ok(self.base.snapshot.get(&key)?),
+        }
+    }
+
+    fn range(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        direction: Direction,
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
+        let (from, until) = store_range(self.owner, from, until);
+        let stored = self.base.snapshot.range(&from, &until, direction);
+        let changes = self.latest.range(from..until).map(|(_, &index)| self.change(index));
+        let rows = match direction {
+            Direction::Forward => merge(stored, changes, direction),
+            Direction::Backward => merge(stored, changes.rev(), direction),
+        };
+        rows.map(untag)
+    }
+}

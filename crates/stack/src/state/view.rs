@@ -1,0 +1,55 @@
+//! The state at one position.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stratum_store::{Direction, Rows, Snapshot};
+use stratum_types::Position;
+
+use super::read::{store_key, store_range, untag};
+use crate::{Fault, Read, Tag};
+
+/// One keyspace as it was at one position. It never changes, and any thread may read it. Keeping
+/// it for long keeps old data on disk.
+#[derive(Clone)]
+pub struct View {
+    pub(super) snapshot: Arc<dyn Snapshot>,
+    position: Position,
+    owner: Tag,
+}
+
+impl View {
+    pub(crate) fn new(snapshot: Arc<dyn Snapshot>, position: Position, owner: Tag) -> Self {
+        Self { snapshot, position, owner }
+    }
+
+    /// The first entry that this does not show.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// Every keyspace, in the store's own terms. Replicas at one position have the same.
+    pub fn everything(&self) -> Rows<'_> {
+        self.snapshot.range(&[], &[0xff], Direction::Forward)
+    }
+
+    pub(crate) fn of(self, owner: Tag) -> Self {
+        Self { owner, ..self }
+    }
+}
+
+impl Read for View {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        Ok(self.snapshot.get(&store_key(self.owner, key))?)
+    }
+
+    fn range(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        direction: Direction,
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
+        let (from, until) = store_range(self.owner, from, until);
+        self.snapshot.range(&from, &until, direction).map(untag)
+    }
+}

@@ -1,0 +1,89 @@
+//! What every store promises.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// What the store holds cannot be trusted, and must be replaced.
+    #[error("the local store is damaged: {0}")]
+    Damaged(String),
+    /// The disk is full or failing. What was flushed before is still good.
+    #[error("the local store cannot use its disk: {0}")]
+    Disk(String),
+}
+
+impl From<std::io::Error> for StoreError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Disk(error.to_string())
+    }
+}
+
+/// A key and its new value, or `None` to delete it.
+pub type Change<'a> = (&'a [u8], Option<&'a Bytes>);
+
+/// Keys and their values, in order. It ends after an error.
+pub type Rows<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes), StoreError>> + 'a>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Forward,
+    Backward,
+}
+
+/// One thread writes, and any may read. Calls marked *slow* belong in `Host::unblock`.
+pub trait Store: Send + Sync {
+    /// Everything written so far. It is cheap, and it survives `clear` and `install`.
+    fn snapshot(&self) -> Arc<dyn Snapshot>;
+
+    /// Makes all of the changes or none. Keys come in order, each once.
+    fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError>;
+
+    /// Whether `write` is likely to be slow just now.
+    fn is_congested(&self) -> bool;
+
+    /// Makes every earlier write durable. *Slow.*
+    fn flush(&self) -> Result<(), StoreError>;
+
+    /// Durably forgets everything. *Slow.*
+    fn clear(&self) -> Result<(), StoreError>;
+
+    /// Freezes everything written so far as files, for another store of the same kind. *Slow.*
+    fn checkpoint(&self) -> Result<Box<dyn Checkpoint>, StoreError>;
+
+    /// Makes room for another store's checkpoint, discarding any that was half received. *Slow.*
+    fn receive(&self) -> Result<Box<dyn Incoming>, StoreError>;
+}
+
+/// The store at one instant.
+pub trait Snapshot: Send + Sync {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
+
+    /// The rows with `from <= key < until`.
+    fn range(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CheckpointFile {
+    pub name: String,
+    pub size: u64,
+}
+
+/// Holds its disk space until it is dropped.
+pub trait Checkpoint: Send + Sync {
+    fn files(&self) -> Vec<CheckpointFile>;
+
+    /// *Slow.*
+    fn read(&self, file: &str, offset: u64, length: usize) -> Result<Bytes, StoreError>;
+}
+
+/// A checkpoint on its way in. The store keeps its own contents meanwhile.
+pub trait Incoming: Send + Sync {
+    /// Adds to the end of a file, making it if need be. *Slow.*
+    fn append(&mut self, file: &str, bytes: &[u8]) -> Result<(), StoreError>;
+
+    /// Checks what was received, and durably makes it the store's contents. A failure or a crash
+    /// leaves the old contents or the new. Nobody may write to the store meanwhile. *Slow.*
+    fn install(self: Box<Self>) -> Result<(), StoreError>;
+}

@@ -1,0 +1,141 @@
+//! A store for simulation. It flushes to one file on the host's disk, so crashes, old disks and
+//! flipped bits affect it as they would a real one.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use imbl::OrdMap;
+use parking_lot::Mutex;
+use stratum_host::Disk;
+use stratum_types::wire;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{
+    Change, Checkpoint, CheckpointFile, Direction, Incoming, Rows, Snapshot, Store, StoreError,
+};
+
+type Map = OrdMap<Bytes, Bytes>;
+
+#[derive(Clone)]
+pub struct MemoryStore {
+    disk: Arc<dyn Disk>,
+    file: PathBuf,
+    rows: Arc<Mutex<Map>>,
+}
+
+impl MemoryStore {
+    /// A damaged file counts as an empty store. *Slow.*
+    pub fn open(disk: Arc<dyn Disk>, file: impl Into<PathBuf>) -> Result<Self, StoreError> {
+        let file = file.into();
+        let rows = disk.read_whole(&file)?.and_then(|image| from_image(&image).ok());
+        Ok(Self { disk, file, rows: Arc::new(Mutex::new(rows.unwrap_or_default())) })
+    }
+
+    fn replace(&self, rows: Map) -> Result<(), StoreError> {
+        self.disk.replace_whole(&self.file, &to_image(&rows))?;
+        *self.rows.lock() = rows;
+        Ok(())
+    }
+}
+
+fn to_image(rows: &Map) -> Vec<u8> {
+    let mut image = Vec::new();
+    wire::encode_into(&rows.iter().collect::<Vec<_>>(), &mut image);
+    image.extend(xxh3_64(&image).to_le_bytes());
+    image
+}
+
+fn from_image(image: &[u8]) -> Result<Map, StoreError> {
+    image
+        .split_last_chunk()
+        .filter(|(rows, checksum)| xxh3_64(rows).to_le_bytes() == **checksum)
+        .and_then(|(rows, _)| wire::decode::<Vec<(Bytes, Bytes)>>(rows).ok())
+        .map(Map::from_iter)
+        .ok_or_else(|| StoreError::Damaged("its file failed its checksum".into()))
+}
+
+impl Store for MemoryStore {
+    fn snapshot(&self) -> Arc<dyn Snapshot> {
+        Arc::new(self.rows.lock().clone())
+    }
+
+    fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
+        let mut rows = self.rows.lock();
+        for (key, value) in changes {
+            match value {
+                Some(value) => rows.insert(Bytes::copy_from_slice(key), value.clone()),
+                None => rows.remove(key),
+            };
+        }
+        Ok(())
+    }
+
+    fn is_congested(&self) -> bool {
+        false
+    }
+
+    fn flush(&self) -> Result<(), StoreError> {
+        Ok(self.disk.replace_whole(&self.file, &to_image(&self.rows.lock()))?)
+    }
+
+    fn clear(&self) -> Result<(), StoreError> {
+        self.replace(Map::new())
+    }
+
+    fn checkpoint(&self) -> Result<Box<dyn Checkpoint>, StoreError> {
+        Ok(Box::new(Image(to_image(&self.rows.lock()).into())))
+    }
+
+    fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {
+        Ok(Box::new(IncomingImage { store: self.clone(), image: Vec::new() }))
+    }
+}
+
+impl Snapshot for Map {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        Ok(OrdMap::get(self, key).cloned())
+    }
+
+    fn range(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
+        if from >= until {
+            return Box::new(std::iter::empty());
+        }
+        let bounds = Bytes::copy_from_slice(from)..Bytes::copy_from_slice(until);
+        let rows = OrdMap::range(self, bounds).map(|(key, value)| Ok((key.clone(), value.clone())));
+        match direction {
+            Direction::Forward => Box::new(rows),
+            Direction::Backward => Box::new(rows.rev()),
+        }
+    }
+}
+
+struct Image(Bytes);
+
+impl Checkpoint for Image {
+    fn files(&self) -> Vec<CheckpointFile> {
+        vec![CheckpointFile { name: "image".into(), size: self.0.len() as u64 }]
+    }
+
+    fn read(&self, _: &str, offset: u64, length: usize) -> Result<Bytes, StoreError> {
+        let wanted = self.0.get(offset as usize..).and_then(|rest| rest.get(..length));
+        let wanted = wanted.ok_or_else(|| StoreError::Disk("read past a file's end".into()))?;
+        Ok(self.0.slice_ref(wanted))
+    }
+}
+
+struct IncomingImage {
+    store: MemoryStore,
+    image: Vec<u8>,
+}
+
+impl Incoming for IncomingImage {
+    fn append(&mut self, _: &str, bytes: &[u8]) -> Result<(), StoreError> {
+        self.image.extend(bytes);
+        Ok(())
+    }
+
+    fn install(self: Box<Self>) -> Result<(), StoreError> {
+        self.store.replace(from_image(&self.image)?)
+    }
+}

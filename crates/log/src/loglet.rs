@@ -1,36 +1,65 @@
 //! The contract of one segment's log.
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use stratum_types::{LogId, sequence_number};
+use std::ops::Range;
+use std::time::Duration;
 
-sequence_number! {
-    /// A place in one loglet. Every loglet starts at zero.
-    Offset
+use async_trait::async_trait;
+use tokio::sync::watch;
+
+use crate::{Offset, Record, Unavailable};
+
+/// One node's handle on one segment's log.
+///
+/// Only [`seal`](Self::seal), and reading after it, must survive failures. Anything else may stop
+/// working for good, so long as the loglet says so in its [`condition`](Self::condition).
+#[async_trait]
+pub trait Loglet: Send + Sync {
+    /// Hands records over, without waiting. One handle's records enter once each and in order, and
+    /// only a seal can lose any: then it loses all the later ones too. Read to learn which entered.
+    fn append(&self, records: Vec<Record>);
+
+    /// How far this node knows the records to be committed: durable, and inside every end that
+    /// `seal` can return. It keeps up with the loglet by itself.
+    fn committed(&self) -> watch::Receiver<Offset>;
+
+    /// One or more records from the start of `range`, about `bytes_max` of them at most. The
+    /// range must be committed, or lie inside the end that the chain records.
+    async fn read(
+        &self,
+        range: Range<Offset>,
+        bytes_max: usize,
+    ) -> Result<Vec<Record>, Unavailable>;
+
+    /// Proves that no seal had finished when the call began, and returns a bound on all that was
+    /// committed by then. Unless the loglet is sealed, it will commit that far.
+    async fn check_tail(&self) -> Result<Offset, Unavailable>;
+
+    /// Lets go of the records below `before`, which are committed.
+    fn trim(&self, before: Offset);
+
+    /// Fails if a seal begun now could not be finished. Changes nothing.
+    async fn check_sealable(&self) -> Result<(), Unavailable>;
+
+    /// Stops the loglet for good, and returns an end: all that is or will be committed lies below
+    /// it, and all that lies below it is durable. Anyone may call this at any time, and two callers
+    /// may be given different ends. The one that gets into the chain is the truth.
+    async fn seal(&self) -> Result<Offset, Unavailable>;
+
+    fn condition(&self) -> watch::Receiver<Condition>;
 }
 
-sequence_number! {
-    /// Counts a log's segments. A number is used once, by the segment that won the chain.
-    SegmentNumber
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct LogletId {
-    pub log: LogId,
-    pub segment: SegmentNumber,
-}
-
-/// Lets an appender recognise its own record in the log, which is how it learns the outcome.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AppendId {
-    /// Drawn at random by each appender.
-    pub writer: u64,
-    pub sequence: u64,
-}
-
-/// What a loglet stores.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
-    pub id: AppendId,
-    pub payload: Bytes,
+/// How a loglet looks from this node. It decides when to act, never what is true.
+///
+/// Many nodes see the same trouble at once. Each is given a different `turn`, which is how long
+/// to leave it to the others, so that usually only one acts.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Condition {
+    #[default]
+    Sound,
+    /// It works, but a new segment would do better.
+    Impaired { why: String, turn: Duration },
+    /// It will commit nothing more, and needs replacing.
+    Halted { why: String, turn: Duration },
+    /// This node can neither use it nor replace it.
+    OutOfReach(Unavailable),
 }

@@ -1,0 +1,167 @@
+//! Which loglet holds which positions.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratum_types::wire::{self, Malformed};
+use stratum_types::{LogId, Position};
+
+use crate::{LogletConfig, Offset, SegmentNumber};
+
+/// The MetaStore register that holds a log's chain.
+pub fn chain_key(log: LogId) -> String {
+    format!("chain/{log}")
+}
+
+/// A log's segments, oldest first. Each ends where the next starts, and the last is live.
+///
+/// That end is the only truth: a record that some disk holds beyond it never happened.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Chain {
+    /// Never empty. Numbers rise, and starts never fall.
+    segments: Vec<Segment>,
+    /// The first position still kept. It lies in the first segment.
+    trimmed: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Segment {
+    pub number: SegmentNumber,
+    /// The position of the loglet's offset zero.
+    pub start: Position,
+    pub config: LogletConfig,
+    /// Why it was opened.
+    pub reason: String,
+}
+
+impl Segment {
+    pub fn position(&self, offset: Offset) -> Position {
+        self.start + offset.0
+    }
+
+    /// The offset of `position`, or zero if that comes before this segment.
+    pub fn offset(&self, position: Position) -> Offset {
+        Offset(position.max(self.start) - self.start)
+    }
+}
+
+impl Chain {
+    /// The chain of a new log.
+    pub fn new(config: LogletConfig) -> Self {
+        let (number, start) = (SegmentNumber::ZERO, Position::ZERO);
+        let first = Segment { number, start, config, reason: "the log was founded".into() };
+        Self { segments: vec![first], trimmed: start }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        wire::encode(self)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        wire::decode(bytes)
+    }
+
+    pub fn segments(&self) -> &[Segment] {
+        &self.segments
+    }
+
+    pub fn first(&self) -> &Segment {
+        &self.segments[0]
+    }
+
+    pub fn live(&self) -> &Segment {
+        &self.segments[self.segments.len() - 1]
+    }
+
+    /// The first position still kept.
+    pub fn trimmed(&self) -> Position {
+        self.trimmed
+    }
+
+    /// The segment that holds `position`, or will.
+    pub fn locate(&self, position: Position) -> Option<&Segment> {
+        let begun = self.segments.partition_point(|segment| segment.start <= position);
+        (position >= self.trimmed).then(|| &self.segments[begun - 1])
+    }
+
+    /// Where a segment ends, unless it is live. For one that was trimmed away, this is the start
+    /// of what is left, which may be later.
+    pub fn end_of(&self, number: SegmentNumber) -> Option<Position> {
+        let next = self.segments.partition_point(|segment| segment.number <= number);
+        self.segments.get(next).map(|segment| segment.start)
+    }
+
+    /// The offsets of `segment` that are still kept. Those of the live one have no end.
+    pub fn kept(&self, segment: &Segment) -> Range<Offset> {
+        let end = self.end_of(segment.number).map_or(Offset::MAX, |end| segment.offset(end));
+        segment.offset(self.trimmed)..end
+    }
+
+    /// This chain with the live segment ended at `end`, and a new one after it.
+    pub(crate) fn extended(&self, end: Offset, config: LogletConfig, reason: &str) -> Self {
+        let ended = self.live();
+        let mut segments = self.segments.clone();
+        // An empty segment's servers may have the only copies left of earlier segments, so it is
+        // dropped only if they are all named again.
+        if end == Offset::ZERO && ended.config.servers.iter().all(|s| config.servers.contains(s)) {
+            segments.pop();
+        }
+        let (number, start) = (ended.number + 1, ended.position(end));
+        segments.push(Segment { number, start, config, reason: reason.into() });
+        Self { segments, ..*self }.trimmed_to(self.trimmed)
+    }
+
+    /// This chain without the positions below `before`, which must be committed.
+    pub(crate) fn trimmed_to(mut self, before: Position) -> Self {
+        self.trimmed = self.trimmed.max(before);
+        let begun = self.segments.partition_point(|segment| segment.start <= self.trimmed);
+        self.segments.drain(..begun - 1);
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_types::NodeId;
+
+    use super::*;
+
+    fn on(server: u32) -> LogletConfig {
+        let servers = vec![NodeId(server)];
+        LogletConfig { kind: "test".into(), servers, sequencer: None, details: Bytes::new() }
+    }
+
+    /// A chain whose ended segments have these lengths, each followed by one on that server.
+    fn chain(steps: &[(u64, u32)]) -> Chain {
+        let extend = |chain: Chain, &(end, server)| chain.extended(Offset(end), on(server), "");
+        steps.iter().fold(Chain::new(on(1)), extend)
+    }
+
+    fn numbers(chain: &Chain) -> Vec<u64> {
+        chain.segments().iter().map(|segment| segment.number.0).collect()
+    }
+
+    #[test]
+    fn a_position_belongs_to_the_last_segment_that_starts_at_or_before_it() {
+        let chain = chain(&[(10, 2), (0, 3), (5, 3)]);
+        let holder = |position| chain.locate(Position(position)).unwrap().number.0;
+        assert_eq!([0, 9, 10, 14, 15, 99].map(holder), [0, 0, 2, 2, 3, 3]);
+    }
+
+    #[test]
+    fn an_empty_segment_is_dropped_unless_it_alone_names_a_server() {
+        assert_eq!(numbers(&chain(&[(10, 1), (0, 1)])), [0, 2]);
+        assert_eq!(numbers(&chain(&[(10, 2), (0, 3)])), [0, 1, 2]);
+        assert_eq!(chain(&[(10, 1), (0, 1)]).end_of(SegmentNumber(1)), Some(Position(10)));
+    }
+
+    #[test]
+    fn a_trim_drops_whole_segments_and_never_goes_back() {
+        let chain = chain(&[(10, 1), (5, 1)]).trimmed_to(Position(12)).trimmed_to(Position(3));
+        assert_eq!(numbers(&chain), [1, 2]);
+        assert_eq!(chain.kept(chain.first()), Offset(2)..Offset(5));
+        assert_eq!(chain.locate(Position(11)), None);
+        assert_eq!(numbers(&chain.trimmed_to(Position(15))), [2]);
+    }
+}

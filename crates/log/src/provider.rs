@@ -1,0 +1,70 @@
+//! Where loglets come from.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratum_types::{LogId, NodeId};
+
+use crate::{Chain, Loglet, LogletId, Unavailable};
+
+/// All that a node needs in order to open a loglet. It never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogletConfig {
+    /// Such as `native` or `local`.
+    pub kind: String,
+    /// The nodes that store the records. None do, for a loglet on an outside engine.
+    pub servers: Vec<NodeId>,
+    /// The node that orders the records.
+    pub sequencer: Option<NodeId>,
+    /// Whatever else this kind of loglet needs.
+    pub details: Bytes,
+}
+
+/// What the next segment should have. The rest stays as it is, or is chosen to suit.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Change {
+    pub kind: Option<String>,
+    pub servers: Option<Vec<NodeId>>,
+    pub sequencer: Option<NodeId>,
+    /// Kept in the chain, for people.
+    pub reason: String,
+}
+
+impl Change {
+    /// Asks for a new segment, and nothing more.
+    pub fn because(reason: impl Into<String>) -> Self {
+        Self { reason: reason.into(), ..Self::default() }
+    }
+
+    pub(crate) fn is_met_by(&self, config: &LogletConfig) -> bool {
+        self.kind.as_ref().is_none_or(|kind| *kind == config.kind)
+            && self.servers.as_ref().is_none_or(|servers| *servers == config.servers)
+            && self.sequencer.is_none_or(|node| Some(node) == config.sequencer)
+    }
+}
+
+/// Every kind of loglet that a node knows, for all of its logs.
+#[async_trait]
+pub trait LogletProvider: Send + Sync {
+    /// Fails only if `config` makes no sense to this version of the program.
+    fn open(&self, id: LogletId, config: &LogletConfig) -> Result<Arc<dyn Loglet>, Unavailable>;
+
+    /// Proposes a loglet that would work now in place of `current`. If it needs a new sequencer,
+    /// it tries not to pick `shunned`. Changes nothing.
+    async fn plan(
+        &self,
+        log: LogId,
+        current: &LogletConfig,
+        change: &Change,
+        shunned: Option<NodeId>,
+    ) -> Result<LogletConfig, Unavailable>;
+
+    /// Is told of each newer chain, so that it can restore the copies of what the chain keeps and
+    /// free the rest.
+    fn adopt(&self, log: LogId, chain: Arc<Chain>);
+
+    /// What this node must still do, in words, before it plays its full part in the log.
+    fn backlog(&self, log: LogId) -> Option<String>;
+}

@@ -1,0 +1,154 @@
+//! The log that everything else stands on.
+
+mod appender;
+mod barrier;
+mod failover;
+mod reconfigure;
+mod shared;
+mod status;
+mod view;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stratum_host::{Host, Task};
+use stratum_types::{LogId, Position};
+use tokio::sync::{oneshot, watch};
+
+use self::appender::Appender;
+use self::barrier::Barriers;
+use self::shared::Shared;
+pub use self::status::Status;
+use crate::{AppendError, Chain, Change, LogletProvider, MetaStore, Trimmed, Unavailable};
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How much may await its outcome before appends are refused: a fifth of a second at 150 MB/s,
+    /// which covers a failover.
+    pub pending_bytes_max: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { pending_bytes_max: 32 << 20 }
+    }
+}
+
+/// One node's handle on a log. Clones share it, and it closes with the last of them.
+///
+/// Each log server and each replica keeps one open. Between them they replace a failed loglet,
+/// and callers see only a short delay.
+#[derive(Clone)]
+pub struct VirtualLog {
+    shared: Arc<Shared>,
+    appender: Arc<Appender>,
+    barriers: Arc<Barriers>,
+    _tasks: Arc<[Task]>,
+}
+
+impl VirtualLog {
+    /// Waits until this node has heard of the log's chain.
+    pub async fn open(
+        host: Host,
+        id: LogId,
+        meta: Arc<dyn MetaStore>,
+        loglets: Arc<dyn LogletProvider>,
+        settings: Settings,
+    ) -> Self {
+        let shared = Shared::open(host.clone(), id, meta, loglets).await;
+        let appender = Appender::new(shared.clone(), settings.pending_bytes_max);
+        let barriers = Barriers::new(shared.clone());
+        let tasks = [
+            host.spawn(shared.clone().follow_chain()),
+            host.spawn(shared.clone().follow_commits()),
+            host.spawn(shared.clone().fail_over()),
+            host.spawn(appender.clone().hand_over()),
+            host.spawn(appender.clone().resolve()),
+            host.spawn(barriers.clone().run_rounds()),
+        ];
+        Self { shared, appender, barriers, _tasks: tasks.into() }
+    }
+
+    pub fn id(&self) -> LogId {
+        self.shared.id
+    }
+
+    /// Appends an entry, once, after those of earlier calls. It never waits.
+    ///
+    /// `on_outcome` must be brief. It gets a refusal before this returns; otherwise it is called
+    /// when the entry is committed, however many failovers that takes.
+    pub fn append(
+        &self,
+        payload: Bytes,
+        on_outcome: impl FnOnce(Result<Position, AppendError>) + Send + 'static,
+    ) {
+        self.appender.append(payload, Box::new(on_outcome));
+    }
+
+    /// Like [`append`](Self::append), but with room of its own, so that small control entries get
+    /// through when data is refused as overload.
+    pub fn append_urgent(
+        &self,
+        payload: Bytes,
+        on_outcome: impl FnOnce(Result<Position, AppendError>) + Send + 'static,
+    ) {
+        self.appender.append_urgent(payload, Box::new(on_outcome));
+    }
+
+    /// [Appends](Self::append) now, and returns a future for the outcome.
+    pub fn append_async(
+        &self,
+        payload: Bytes,
+    ) -> impl Future<Output = Result<Position, AppendError>> + Send + use<> {
+        let (tell, outcome) = oneshot::channel();
+        self.append(payload, |outcome| drop(tell.send(outcome)));
+        async { outcome.await.unwrap_or(Err(AppendError::OutcomeUnknown)) }
+    }
+
+    /// Waits until the entry at `from` is committed, and returns it with about `bytes_max` of
+    /// those that follow. Safe to cancel.
+    pub async fn read(&self, from: Position, bytes_max: usize) -> Result<Vec<Bytes>, Trimmed> {
+        let records = self.shared.read(from, bytes_max).await?;
+        Ok(records.into_iter().map(|record| record.payload).collect())
+    }
+
+    /// How far this node knows the log to be committed. The log may be further on.
+    pub fn committed(&self) -> Position {
+        self.shared.committed()
+    }
+
+    /// A committed position that covers everything committed anywhere before this call. Whoever
+    /// has applied the log that far may answer a linearizable read.
+    pub fn barrier(&self) -> impl Future<Output = Result<Position, Unavailable>> + Send + use<> {
+        self.barriers.join_next_round()
+    }
+
+    /// Gives up the entries below `before`, or as many of them as this node knows are committed.
+    pub async fn trim(&self, before: Position) -> Result<(), Unavailable> {
+        self.shared.trim(before).await
+    }
+
+    /// The first position still kept, as far as this node knows.
+    pub fn trimmed(&self) -> Position {
+        self.shared.chain.borrow().trimmed()
+    }
+
+    /// Seals the live segment and opens one that meets `change`. Returns once that one works.
+    pub async fn reconfigure(&self, change: Change) -> Result<(), Unavailable> {
+        self.shared.reconfigure(&change).await?;
+        self.barrier().await.map(drop)
+    }
+
+    /// The newest chain that this node knows.
+    pub fn chain(&self) -> Arc<Chain> {
+        self.shared.chain.borrow().clone()
+    }
+
+    pub fn watch_chain(&self) -> watch::Receiver<Arc<Chain>> {
+        self.shared.chain.subscribe()
+    }
+
+    pub fn status(&self) -> Status {
+        self.shared.status()
+    }
+}

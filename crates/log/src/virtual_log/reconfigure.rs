@@ -1,0 +1,91 @@
+//! Changes to the chain: a new segment, and a trim.
+
+use std::sync::Arc;
+
+use stratum_types::Position;
+
+use super::shared::Shared;
+use super::view::View;
+use crate::{Chain, Change, LogletConfig, Swap, Unavailable, chain_key};
+
+/// How often a change is tried while others keep winning the chain.
+const RACES_MAX: usize = 8;
+
+impl Shared {
+    pub async fn reconfigure(&self, change: &Change) -> Result<(), Unavailable> {
+        let mut view = self.refresh().await?;
+        for _ in 0..RACES_MAX {
+            let replacing = async {
+                let successor = self.prepare(&view, change).await?;
+                self.replace(&view, successor, &change.reason).await
+            };
+            self.while_live(view.chain.live().number, replacing).await.transpose()?;
+            view = self.view();
+            if change.is_met_by(&view.chain.live().config) {
+                return Ok(());
+            }
+        }
+        Err(Unavailable(format!("other changes to {} keep coming first; try again", self.id)))
+    }
+
+    /// The chain as it is now, which also shows that the MetaStore is up.
+    pub async fn refresh(&self) -> Result<Arc<View>, Unavailable> {
+        self.adopt(&self.meta.read(&chain_key(self.id)).await?)
+    }
+
+    /// Plans the live segment's successor, and checks that nothing stands in the way. A seal
+    /// cannot be taken back, so a log that works must not get one that nobody can finish.
+    pub async fn prepare(&self, view: &View, change: &Change) -> Result<LogletConfig, Unavailable> {
+        let (segment, loglet) = view.live();
+        // One death should not cost both a failover and an election.
+        let planning = self.provider.plan(self.id, &segment.config, change, self.meta.leader());
+        let ((), successor) = futures::future::try_join(loglet.check_sealable(), planning).await?;
+        Ok(successor)
+    }
+
+    /// Seals the live segment of `view`, and sees that another follows it: `successor`, unless
+    /// somebody else is quicker.
+    pub async fn replace(
+        &self,
+        view: &View,
+        successor: LogletConfig,
+        reason: &str,
+    ) -> Result<(), Unavailable> {
+        let (sealed, loglet) = view.live();
+        tracing::info!("sealing segment {} of {}: {reason}", sealed.number, self.id);
+        self.metrics.counter("log_seals", "Seals that this node began").inc();
+        let end = loglet.seal().await?;
+        self.update_chain(|chain| {
+            let still_live = chain.live().number == sealed.number;
+            still_live.then(|| chain.extended(end, successor.clone(), reason))
+        })
+        .await
+    }
+
+    pub async fn trim(&self, before: Position) -> Result<(), Unavailable> {
+        let before = before.min(self.committed());
+        self.update_chain(|chain| {
+            (chain.trimmed() < before).then(|| chain.clone().trimmed_to(before))
+        })
+        .await
+    }
+
+    /// Swaps in what `update` makes of the chain, until it has nothing left to change.
+    async fn update_chain(
+        &self,
+        update: impl Fn(&Chain) -> Option<Chain>,
+    ) -> Result<(), Unavailable> {
+        let mut view = self.view();
+        while let Some(updated) = update(&view.chain) {
+            view = match self.meta.swap(&chain_key(self.id), view.version, updated.encode()).await?
+            {
+                Swap::Done(register) => self.adopt(&register)?,
+                Swap::Lost(register) => {
+                    self.host.mark("log.swap_lost");
+                    self.adopt(&register)?
+                }
+            };
+        }
+        Ok(())
+    }
+}

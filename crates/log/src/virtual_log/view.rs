@@ -1,0 +1,55 @@
+//! One version of the chain, with its loglets opened.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stratum_types::LogId;
+use tokio::sync::watch;
+
+use crate::{
+    Chain, Condition, Loglet, LogletId, LogletProvider, Segment, SegmentNumber, Unavailable,
+    Version, Versioned,
+};
+
+pub(super) struct View {
+    pub version: Version,
+    pub chain: Arc<Chain>,
+    /// The live loglet's.
+    pub condition: watch::Receiver<Condition>,
+    loglets: BTreeMap<SegmentNumber, Arc<dyn Loglet>>,
+}
+
+impl View {
+    /// Keeps the handles of the `earlier` view, since appends are in order only within one handle.
+    pub fn open(
+        log: LogId,
+        register: &Versioned,
+        provider: &dyn LogletProvider,
+        earlier: Option<&View>,
+    ) -> Result<Arc<Self>, Unavailable> {
+        let chain = Chain::decode(&register.value).map_err(|why| Unavailable(why.to_string()))?;
+        let mut loglets = BTreeMap::new();
+        for Segment { number, config, .. } in chain.segments() {
+            let loglet = match earlier.and_then(|view| view.loglets.get(number)) {
+                Some(loglet) => loglet.clone(),
+                None => provider.open(LogletId { log, segment: *number }, config)?,
+            };
+            loglets.insert(*number, loglet);
+        }
+        let condition = loglets[&chain.live().number].condition();
+        let view = Self { version: register.version, chain: Arc::new(chain), condition, loglets };
+
+        provider.adopt(log, view.chain.clone());
+        let first = view.chain.first();
+        view.loglet(first).trim(view.chain.kept(first).start);
+        Ok(Arc::new(view))
+    }
+
+    pub fn loglet(&self, segment: &Segment) -> &Arc<dyn Loglet> {
+        &self.loglets[&segment.number]
+    }
+
+    pub fn live(&self) -> (&Segment, &Arc<dyn Loglet>) {
+        (self.chain.live(), self.loglet(self.chain.live()))
+    }
+}

@@ -1,1 +1,3 @@
 //! The loglets, and the log storage that they share.
+
+pub mod storage;

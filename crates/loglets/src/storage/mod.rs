@@ -1,0 +1,151 @@
+//! One node's log files, shared by all of its loglets.
+//!
+//! Writes queue up, and the `writer` puts all that are waiting into one *commit*: one write and
+//! one sync at the end of the newest file. A commit keeps its records in checksummed *chunks*,
+//! which the index points to. A *manifest* names the files, and remembers what must outlive them.
+//!
+//! - `format`: commits and the manifest, as bytes.
+//! - `state`: what is known in memory.
+//! - `writer`, `reader` and `recovery`: the ways in, out and back.
+//! - `upkeep`: preparing and freeing files and looking for damage, all off the commit path.
+
+mod format;
+mod reader;
+mod recovery;
+mod settings;
+mod shared;
+mod state;
+mod upkeep;
+mod writer;
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use stratum_host::{Host, Task};
+use stratum_log::{LogletId, Offset, Record};
+use stratum_types::DiskId;
+use tokio::sync::watch;
+
+pub use settings::Settings;
+use shared::Shared;
+
+/// Something to store. Storage keeps no protocol rules: it takes records after a seal too.
+#[derive(Clone, Debug)]
+pub enum Write {
+    /// Records from `first` on. They may repeat, overlap, leave holes or fill them, but an offset
+    /// must always be given the same record. With no records, this only raises `committed`.
+    Records { loglet: LogletId, first: Offset, committed: Offset, records: Vec<Record> },
+    /// Seals this segment and every earlier one of its log, for good.
+    Seal { loglet: LogletId },
+    /// Drops this segment's records before `before`, and every earlier segment's.
+    Trim { loglet: LogletId, before: Offset },
+}
+
+/// What is durable of one loglet. No field goes back while the [`DiskId`] stays the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    /// Past every record ever stored, and at least `committed`. A record that is missing below
+    /// it may have been stored and lost, so it must not be taken for absent.
+    pub tail: Offset,
+    /// The highest commit point written.
+    pub committed: Offset,
+    pub sealed: bool,
+    /// The first offset that is not trimmed, or [`Offset::MAX`] once a later segment is.
+    pub trimmed: Offset,
+}
+
+/// The disk refused a write or a sync. This process acknowledges nothing more, though a write
+/// that got this error may still be there after a restart.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("log storage has stopped: {cause}; {advice}, then restart this node")]
+pub struct Failed {
+    cause: Arc<str>,
+    advice: &'static str,
+}
+
+impl From<io::Error> for Failed {
+    fn from(error: io::Error) -> Self {
+        let advice = match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => "make room on its disk",
+            _ => "check or replace its disk",
+        };
+        Self { cause: error.to_string().into(), advice }
+    }
+}
+
+/// A handle to the node's log files. Dropping the last clone stops all work on them.
+#[derive(Clone)]
+pub struct Storage {
+    shared: Arc<Shared>,
+    _tasks: Arc<[Task]>,
+}
+
+impl Storage {
+    /// Recovers what the disk holds. All that it then reports is durable.
+    pub async fn open(host: Host, settings: Settings) -> io::Result<Self> {
+        let recovered = recovery::recover(&host).await?;
+        let shared = Arc::new(Shared::new(host.clone(), settings, recovered));
+        let rotation = upkeep::Rotation::start(shared.clone()).await?;
+        let tasks = [
+            host.spawn(writer::run(shared.clone())),
+            host.spawn(rotation.run()),
+            host.spawn(upkeep::relocate(shared.clone())),
+            host.spawn(upkeep::scrub(shared.clone())),
+        ];
+        Ok(Self { shared, _tasks: tasks.into() })
+    }
+
+    /// Changes when the disk is found empty, or has lost something and cannot tell what.
+    pub fn disk_id(&self) -> DiskId {
+        self.shared.disk_id
+    }
+
+    /// Queues `write` without waiting, so callers must shed load by [`Self::queued_bytes`].
+    ///
+    /// Writes become durable, and callbacks run, in the order of these calls. A callback runs on
+    /// a task, with no lock held, and is given the loglet's summary as of its own write.
+    pub fn write(
+        &self,
+        write: Write,
+        on_durable: impl FnOnce(Result<Summary, Failed>) + Send + 'static,
+    ) {
+        writer::submit(&self.shared, write, Box::new(on_durable));
+    }
+
+    /// The size of the writes that are not durable yet.
+    pub fn queued_bytes(&self) -> usize {
+        self.shared.state.lock().queue.unfinished_bytes()
+    }
+
+    pub fn summary(&self, loglet: LogletId) -> Summary {
+        self.shared.state.lock().ledger.summary(loglet)
+    }
+
+    /// The records from `from` up to `until`, the first that is not held, or `bytes_max`; but at
+    /// least one if `from` is held. A record is held from the call that writes it, before it is
+    /// durable. Recent ones come from memory, without waiting.
+    pub async fn read(
+        &self,
+        loglet: LogletId,
+        from: Offset,
+        until: Offset,
+        bytes_max: usize,
+    ) -> Vec<Record> {
+        reader::read(&self.shared, loglet, from..until, bytes_max).await
+    }
+
+    /// The first stretch of `range` that is neither held nor trimmed.
+    pub fn first_missing(&self, loglet: LogletId, range: Range<Offset>) -> Option<Range<Offset>> {
+        self.shared.state.lock().first_missing(loglet, range)
+    }
+
+    /// Counts the times since `open` that records failed their checksum and became missing.
+    pub fn damage(&self) -> watch::Receiver<u64> {
+        self.shared.damage.subscribe()
+    }
+
+    pub fn failure(&self) -> watch::Receiver<Option<Failed>> {
+        self.shared.failure.subscribe()
+    }
+}

@@ -1,0 +1,64 @@
+//! Sizes and paces.
+
+use std::time::Duration;
+
+const KIB: usize = 1 << 10;
+const MIB: usize = 1 << 20;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The size of a quiet node's files. They grow with the traffic, up to `file_bytes_max`.
+    pub file_bytes_min: u64,
+    pub file_bytes_max: u64,
+    /// How many emptied files are kept to be used again.
+    pub spare_files_max: usize,
+    /// Above this traffic new files are not filled with zeros first, which would double it.
+    pub zeroing_bytes_per_second_max: u64,
+    /// A commit takes no further write once it is this large.
+    pub commit_bytes_max: usize,
+    /// A chunk takes no further record once it is this large. Its records share one checksum
+    /// and one index entry, so they are read together and lost together.
+    pub chunk_bytes_max: usize,
+    /// The memory for records that are already durable.
+    pub cache_bytes_max: usize,
+    /// For this long at most, damage to the very last commit would pass for a torn write.
+    pub vouch_interval: Duration,
+    /// The scrub checks `scrub_bytes` of records every `scrub_interval`.
+    pub scrub_interval: Duration,
+    pub scrub_bytes: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            file_bytes_min: 256 * KIB as u64,
+            file_bytes_max: 32 * MIB as u64,
+            spare_files_max: 8,
+            zeroing_bytes_per_second_max: 32 * MIB as u64,
+            commit_bytes_max: 4 * MIB,
+            chunk_bytes_max: 64 * KIB,
+            cache_bytes_max: 16 * MIB,
+            vouch_interval: Duration::from_secs(5),
+            // 68 GB a day.
+            scrub_interval: Duration::from_secs(10),
+            scrub_bytes: 8 * MIB,
+        }
+    }
+}
+
+impl Settings {
+    /// So small that a few kilobytes of records roll, recycle and leave the cache. For tests.
+    pub fn tiny() -> Self {
+        Self {
+            file_bytes_min: 2 * KIB as u64,
+            file_bytes_max: 8 * KIB as u64,
+            spare_files_max: 2,
+            commit_bytes_max: 4 * KIB,
+            chunk_bytes_max: 512,
+            cache_bytes_max: 2 * KIB,
+            vouch_interval: Duration::from_millis(500),
+            scrub_interval: Duration::from_secs(1),
+            ..Self::default()
+        }
+    }
+}

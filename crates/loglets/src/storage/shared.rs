@@ -1,0 +1,72 @@
+//! What the handle and the tasks have in common.
+
+use std::io;
+
+use parking_lot::Mutex;
+use stratum_host::{Counter, Gauge, Histogram, Host};
+use stratum_types::DiskId;
+use tokio::sync::{Notify, watch};
+
+use super::recovery::Recovered;
+use super::state::State;
+use super::{Failed, Settings};
+
+pub struct Shared {
+    pub host: Host,
+    pub settings: Settings,
+    pub disk_id: DiskId,
+    /// Never held across I/O or a callback.
+    pub state: Mutex<State>,
+    pub wake_writer: Notify,
+    pub wake_rotation: Notify,
+    pub wake_relocation: Notify,
+    pub damage: watch::Sender<u64>,
+    pub failure: watch::Sender<Option<Failed>>,
+    pub metrics: Metrics,
+}
+
+pub struct Metrics {
+    pub commit_seconds: Histogram,
+    pub written_bytes: Counter,
+    pub damaged_chunks: Counter,
+    pub file_bytes: Gauge,
+}
+
+impl Shared {
+    pub fn new(host: Host, settings: Settings, recovered: Recovered) -> Self {
+        let all = host.metrics();
+        let metrics = Metrics {
+            commit_seconds: all.seconds("storage_commit_seconds", "Time to write and sync a commit"),
+            written_bytes: all.counter("storage_written_bytes", "Bytes committed to log files"),
+            damaged_chunks: all.counter("storage_damaged_chunks", "Chunks of records found damaged"),
+            file_bytes: all.gauge("storage_file_bytes", "Size of the log files in use"),
+        };
+        Self {
+            host,
+            settings,
+            disk_id: recovered.disk_id,
+            state: Mutex::new(recovered.state),
+            wake_writer: Notify::new(),
+            wake_rotation: Notify::new(),
+            wake_relocation: Notify::new(),
+            damage: watch::Sender::new(0),
+            failure: watch::Sender::new(None),
+            metrics,
+        }
+    }
+
+    pub fn check_health(&self) -> Result<(), Failed> {
+        self.failure.borrow().clone().map_or(Ok(()), Err)
+    }
+
+    /// Stops acknowledging for good: a sync that succeeds after one has failed proves nothing.
+    pub fn fail(&self, error: io::Error) -> Failed {
+        self.check_health().err().unwrap_or_else(|| {
+            let failed = Failed::from(error);
+            self.host.mark("storage.failed");
+            tracing::error!("{failed}");
+            self.failure.send_replace(Some(failed.clone()));
+            failed
+        })
+    }
+}

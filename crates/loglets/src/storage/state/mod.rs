@@ -1,0 +1,72 @@
+//! What storage knows in memory. Nothing here does I/O.
+
+mod cache;
+mod files;
+mod index;
+mod ledger;
+mod queue;
+mod runs;
+
+use std::ops::Range;
+
+use stratum_log::{LogletId, Offset};
+
+pub use cache::{Batch, Cache};
+pub use files::{Files, LogFile};
+pub use index::{Index, Piece};
+pub use ledger::{Change, Ledger};
+pub use queue::{OnDurable, Queue, Queued};
+
+use super::Summary;
+use super::format::Chunk;
+
+/// `ledger`, `index` and `files` tell only of what is durable.
+#[derive(Default)]
+pub struct State {
+    pub ledger: Ledger,
+    pub index: Index,
+    pub files: Files,
+    pub cache: Cache,
+    pub queue: Queue,
+    /// Whether there are commits that the manifest does not vouch for.
+    pub manifest_is_behind: bool,
+}
+
+impl State {
+    pub fn apply(&mut self, change: Change) -> Summary {
+        self.ledger.apply(change);
+        if let Change::Trim { loglet, before } = change {
+            self.index.trim(loglet, before);
+        }
+        self.ledger.summary(change.loglet())
+    }
+
+    pub fn add_chunk(&mut self, loglet: LogletId, chunk: Chunk) {
+        self.index.insert(loglet, self.untrimmed(loglet, chunk.offsets()), chunk);
+    }
+
+    /// Makes the records of a damaged chunk missing, and says whether there were any. The cache
+    /// lets go of them too, or it would hide the hole from the backfill.
+    pub fn drop_chunk(&mut self, loglet: LogletId, chunk: &Chunk) -> bool {
+        let dropped = self.index.remove(loglet, chunk);
+        for offsets in &dropped {
+            self.cache.forget_durable(loglet, offsets.clone());
+        }
+        !dropped.is_empty()
+    }
+
+    pub fn first_missing(&self, loglet: LogletId, range: Range<Offset>) -> Option<Range<Offset>> {
+        let mut rest = self.untrimmed(loglet, range);
+        loop {
+            let not_on_disk = self.index.first_gap(loglet, rest.clone())?;
+            rest.start = not_on_disk.end;
+            if let Some(missing) = self.cache.first_gap(loglet, not_on_disk) {
+                return Some(missing);
+            }
+        }
+    }
+
+    fn untrimmed(&self, loglet: LogletId, offsets: Range<Offset>) -> Range<Offset> {
+        offsets.start.max(self.ledger.trimmed(loglet))..offsets.end
+    }
+}

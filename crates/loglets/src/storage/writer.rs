@@ -1,0 +1,131 @@
+//! Group commit: whatever is waiting, from all logs, takes one write and one sync.
+//!
+//! One commit is under way at a time. Recovery rests on that: only the last can be torn.
+
+use std::io;
+use std::sync::Arc;
+
+use stratum_log::Offset;
+
+use super::format::{CommitBuilder, Directory};
+use super::shared::Shared;
+use super::state::{Change, OnDurable, Queued, State};
+use super::{Failed, Summary, Write};
+
+pub fn submit(shared: &Shared, write: Write, on_durable: OnDurable) {
+    let mut state = shared.state.lock();
+    let (change, batch) = match write {
+        Write::Records { loglet, first, committed, mut records } => {
+            records.truncate(usize::try_from(Offset::MAX - first).unwrap_or(usize::MAX));
+            let batch = (!records.is_empty()).then(|| state.cache.add(loglet, first, records));
+            let tail = batch.as_ref().map_or(committed, |batch| batch.offsets().end);
+            (Change::Advance { loglet, tail, committed }, batch)
+        }
+        Write::Seal { loglet } => (Change::Seal { loglet }, None),
+        Write::Trim { loglet, before } => (Change::Trim { loglet, before }, None),
+    };
+    state.queue.push(Queued { change, batch, on_durable });
+    drop(state);
+    shared.wake_writer.notify_one();
+}
+
+type Answer = (OnDurable, Result<Summary, Failed>);
+
+pub async fn run(shared: Arc<Shared>) {
+    let mut answers: Vec<Answer> = Vec::new();
+    loop {
+        // The next commit starts before the last one's callbacks run, to keep the disk busy.
+        let writes = shared.state.lock().queue.take(shared.settings.commit_bytes_max);
+        let commit = (!writes.is_empty()).then(|| start_commit(&shared, &writes));
+        answers.drain(..).for_each(|(on_durable, outcome)| on_durable(outcome));
+        let Some(commit) = commit else {
+            shared.wake_writer.notified().await;
+            continue;
+        };
+        answers = match commit.await {
+            Ok(synced) => acknowledge(&shared, writes, synced),
+            Err(failed) => refuse(&mut shared.state.lock(), writes, &failed),
+        };
+    }
+}
+
+struct Synced {
+    directory: Directory,
+    bytes: usize,
+}
+
+/// Starts to put `writes` on the disk, unless storage has failed.
+fn start_commit<'a>(
+    shared: &'a Shared,
+    writes: &[Queued],
+) -> impl Future<Output = Result<Synced, Failed>> + use<'a> {
+    let started = shared.host.now();
+    let syncing = shared.check_health().map(|()| shared.host.unblock(plan_commit(shared, writes)));
+    async move {
+        let synced = syncing?.await.map_err(|error| shared.fail(error))?;
+        shared.metrics.commit_seconds.observe((shared.host.now() - started).as_secs_f64());
+        shared.metrics.written_bytes.inc_by(synced.bytes as u64);
+        shared.check_health().map(|()| synced)
+    }
+}
+
+/// Picks the commit's address, and returns the blocking work. That includes the copying and the
+/// checksums, to keep them off the thread that runs the node's tasks.
+fn plan_commit(shared: &Shared, writes: &[Queued]) -> impl FnOnce() -> io::Result<Synced> + use<> {
+    let contents: Vec<_> = writes.iter().map(|write| (write.change, write.batch.clone())).collect();
+    let bytes = writes.iter().map(Queued::bytes).sum::<usize>();
+    let files = &mut shared.state.lock().files;
+    if files.roll_if_full() {
+        shared.wake_rotation.notify_one();
+    }
+    let (file, salt) = (files.active().handle.clone(), files.active().listed.salt);
+    let address = files.next_commit_address();
+    let mut commit =
+        CommitBuilder::new(address, files.last_commit_end(), shared.settings.chunk_bytes_max);
+    move || {
+        // With room for the directory.
+        commit.reserve(bytes + bytes / 64);
+        for (change, batch) in contents {
+            commit.add_change(change);
+            if let Some(batch) = batch {
+                commit.add_records(batch.loglet, batch.first, &batch.records);
+            }
+        }
+        let (stored, directory) = commit.finish(salt);
+        file.write_at(address.byte, &stored)?;
+        file.sync()?;
+        Ok(Synced { directory, bytes: stored.len() })
+    }
+}
+
+fn acknowledge(shared: &Shared, writes: Vec<Queued>, synced: Synced) -> Vec<Answer> {
+    let state = &mut *shared.state.lock();
+    state.files.note_commit(synced.bytes);
+    for (loglet, chunk) in synced.directory.chunks {
+        state.add_chunk(loglet, chunk);
+    }
+    let trims = writes.iter().any(|write| matches!(write.change, Change::Trim { .. }));
+    let was_vouched_for = !std::mem::replace(&mut state.manifest_is_behind, true);
+    if trims || was_vouched_for {
+        shared.wake_rotation.notify_one();
+    }
+    let answer = |write: Queued| {
+        state.queue.finish(&write);
+        if let Some(batch) = write.batch {
+            state.cache.mark_durable(batch, shared.settings.cache_bytes_max);
+        }
+        (write.on_durable, Ok(state.apply(write.change)))
+    };
+    writes.into_iter().map(answer).collect()
+}
+
+fn refuse(state: &mut State, writes: Vec<Queued>, failed: &Failed) -> Vec<Answer> {
+    let answer = |write: Queued| {
+        state.queue.finish(&write);
+        if let Some(batch) = &write.batch {
+            state.cache.evict(batch);
+        }
+        (write.on_durable, Err(failed.clone()))
+    };
+    writes.into_iter().map(answer).collect()
+}

@@ -23,8 +23,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use stratum_host::{Host, Task};
-use stratum_log::{LogletId, Offset, Record};
-use stratum_types::DiskId;
+use stratum_log::{LogletId, Offset, Record, SegmentNumber};
+use stratum_types::{DiskId, LogId};
 use tokio::sync::watch;
 
 pub use settings::Settings;
@@ -40,6 +40,9 @@ pub enum Write {
     Seal { loglet: LogletId },
     /// Drops this segment's records before `before`, and every earlier segment's.
     Trim { loglet: LogletId, before: Offset },
+    /// Drops the records written so far to this log's segments before `before`. Unlike trimmed
+    /// ones they count as missing and may be written again. Summaries stay as they are.
+    Forget { log: LogId, before: SegmentNumber },
 }
 
 /// What is durable of one loglet. No field goes back while the [`DiskId`] stays the same.

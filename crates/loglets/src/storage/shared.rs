@@ -36,9 +36,11 @@ impl Shared {
     pub fn new(host: Host, settings: Settings, recovered: Recovered) -> Self {
         let all = host.metrics();
         let metrics = Metrics {
-            commit_seconds: all.seconds("storage_commit_seconds", "Time to write and sync a commit"),
+            commit_seconds: all
+                .seconds("storage_commit_seconds", "Time to write and sync a commit"),
             written_bytes: all.counter("storage_written_bytes", "Bytes committed to log files"),
-            damaged_chunks: all.counter("storage_damaged_chunks", "Chunks of records found damaged"),
+            damaged_chunks: all
+                .counter("storage_damaged_chunks", "Chunks of records found damaged"),
             file_bytes: all.gauge("storage_file_bytes", "Size of the log files in use"),
         };
         Self {

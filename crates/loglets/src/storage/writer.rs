@@ -5,9 +5,9 @@
 use std::io;
 use std::sync::Arc;
 
-use stratum_log::Offset;
+use stratum_log::{LogletId, Offset};
 
-use super::format::{CommitBuilder, Directory};
+use super::format::{Address, CommitBuilder, Directory};
 use super::shared::Shared;
 use super::state::{Change, OnDurable, Queued, State};
 use super::{Failed, Summary, Write};
@@ -23,6 +23,10 @@ pub fn submit(shared: &Shared, write: Write, on_durable: OnDurable) {
         }
         Write::Seal { loglet } => (Change::Seal { loglet }, None),
         Write::Trim { loglet, before } => (Change::Trim { loglet, before }, None),
+        Write::Forget { log, before } => {
+            let loglet = LogletId { log, segment: before };
+            (Change::Forget { loglet, written_before: Address::default() }, None)
+        }
     };
     state.queue.push(Queued { change, batch, on_durable });
     drop(state);
@@ -104,19 +108,19 @@ fn acknowledge(shared: &Shared, writes: Vec<Queued>, synced: Synced) -> Vec<Answ
     for (loglet, chunk) in synced.directory.chunks {
         state.add_chunk(loglet, chunk);
     }
-    let trims = writes.iter().any(|write| matches!(write.change, Change::Trim { .. }));
+    let frees = |change: &Change| matches!(change, Change::Trim { .. } | Change::Forget { .. });
     let was_vouched_for = !std::mem::replace(&mut state.manifest_is_behind, true);
-    if trims || was_vouched_for {
+    if synced.directory.changes.iter().any(frees) || was_vouched_for {
         shared.wake_rotation.notify_one();
     }
-    let answer = |write: Queued| {
+    let answer = |(write, change): (Queued, Change)| {
         state.queue.finish(&write);
         if let Some(batch) = write.batch {
             state.cache.mark_durable(batch, shared.settings.cache_bytes_max);
         }
-        (write.on_durable, Ok(state.apply(write.change)))
+        (write.on_durable, Ok(state.apply(change)))
     };
-    writes.into_iter().map(answer).collect()
+    writes.into_iter().zip(synced.directory.changes).map(answer).collect()
 }
 
 fn refuse(state: &mut State, writes: Vec<Queued>, failed: &Failed) -> Vec<Answer> {

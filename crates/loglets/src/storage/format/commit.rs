@@ -44,20 +44,27 @@ impl CommitBuilder {
         self.buffer.reserve(bytes);
     }
 
-    pub fn add_change(&mut self, change: Change) {
+    pub fn add_change(&mut self, mut change: Change) {
+        if let Change::Forget { written_before, .. } = &mut change {
+            // A gap of one byte ends the chunk, so that none has records from both sides.
+            self.buffer.push(0);
+            *written_before = self.address.plus(self.buffer.len());
+        }
         self.directory.changes.push(change);
     }
 
     pub fn add_records(&mut self, loglet: LogletId, first: Offset, records: &[Record]) {
         let chunks = &mut self.directory.chunks;
         for (offset, record) in (first.0..).map(Offset).zip(records) {
+            let address = self.address.plus(self.buffer.len());
             let continues = chunks.last().is_some_and(|(owner, chunk)| {
                 *owner == loglet
                     && chunk.offsets().end == offset
+                    && chunk.end_byte() == address.byte
                     && (chunk.bytes as usize) < self.chunk_bytes_max
             });
             if !continues {
-                chunks.push((loglet, Chunk::empty(self.address.plus(self.buffer.len()), offset)));
+                chunks.push((loglet, Chunk::empty(address, offset)));
             }
             chunks.last_mut().expect("one was pushed").1.push(record, &mut self.buffer);
         }

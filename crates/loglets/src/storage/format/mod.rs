@@ -47,8 +47,8 @@ impl Salt {
     }
 }
 
-/// A byte in a log file.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// A byte in a log file. What is written later has a higher address.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Address {
     pub file: FileNumber,
     pub byte: u64,

@@ -55,7 +55,8 @@ impl Cache {
     /// Holds `records` at least until they are reported durable or evicted.
     pub fn add(&mut self, loglet: LogletId, first: Offset, records: Vec<Record>) -> Arc<Batch> {
         let stored_bytes = records.iter().map(stored_bytes).sum();
-        let batch = Arc::new(Batch { serial: self.next_serial, loglet, first, records, stored_bytes });
+        let batch =
+            Arc::new(Batch { serial: self.next_serial, loglet, first, records, stored_bytes });
         self.next_serial += 1;
         self.runs.insert(loglet, batch.offsets(), batch.clone());
         batch
@@ -79,6 +80,12 @@ impl Cache {
 
     pub fn forget_durable(&mut self, loglet: LogletId, offsets: Range<Offset>) {
         self.runs.remove(loglet, offsets, |held| held.serial < self.first_undurable_serial);
+    }
+
+    pub fn forget_durable_loglets(&mut self, loglets: Range<LogletId>) {
+        for loglet in self.runs.loglets(loglets) {
+            self.forget_durable(loglet, Offset::ZERO..Offset::MAX);
+        }
     }
 
     /// The records from the start of `offsets` up to the first that is not in memory.

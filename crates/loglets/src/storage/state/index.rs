@@ -5,8 +5,9 @@ use std::ops::Range;
 
 use stratum_log::{LogletId, Offset};
 
+use super::earlier_than;
 use super::runs::Runs;
-use crate::storage::format::{Chunk, FileNumber};
+use crate::storage::format::{Address, Chunk, FileNumber};
 
 /// About what a chunk costs in its commit's directory. Counting it keeps a file that is full of
 /// tiny live chunks from looking mostly empty.
@@ -42,11 +43,16 @@ impl Index {
     }
 
     pub fn trim(&mut self, loglet: LogletId, before: Offset) {
-        let is_earlier = |other: &LogletId| other.log == loglet.log && *other < loglet;
-        for earlier in self.runs.loglets().filter(is_earlier).collect::<Vec<_>>() {
+        for earlier in self.runs.loglets(earlier_than(loglet)) {
             self.release(earlier, Offset::ZERO..Offset::MAX, |_| true);
         }
         self.release(loglet, Offset::ZERO..before, |_| true);
+    }
+
+    pub fn remove_loglets(&mut self, loglets: Range<LogletId>, written_before: Address) {
+        for loglet in self.runs.loglets(loglets) {
+            self.release(loglet, Offset::ZERO..Offset::MAX, |held| held.address < written_before);
+        }
     }
 
     /// The pieces from the start of `offsets` up to the first hole.
@@ -62,7 +68,7 @@ impl Index {
     /// The pieces of all loglets that come after `last`, or all of them.
     pub fn after(&self, last: Option<&Piece>) -> impl Iterator<Item = Piece> {
         let last = last.map(|piece| (piece.loglet, piece.offsets.end));
-        self.runs.loglets().flat_map(move |loglet| {
+        self.runs.loglets(..).into_iter().flat_map(move |loglet| {
             let from = match last {
                 Some((reached, _)) if loglet < reached => Offset::MAX,
                 Some((reached, end)) if loglet == reached => end,

@@ -6,26 +6,44 @@ use serde::{Deserialize, Serialize};
 use stratum_log::{LogletId, Offset, SegmentNumber};
 use stratum_types::LogId;
 
+use super::earlier_than;
 use crate::storage::Summary;
+use crate::storage::format::Address;
 
 /// What a write does to the ledger.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Change {
-    Advance { loglet: LogletId, tail: Offset, committed: Offset },
-    Seal { loglet: LogletId },
-    Trim { loglet: LogletId, before: Offset },
+    Advance {
+        loglet: LogletId,
+        tail: Offset,
+        committed: Offset,
+    },
+    Seal {
+        loglet: LogletId,
+    },
+    Trim {
+        loglet: LogletId,
+        before: Offset,
+    },
+    /// Concerns the segments before `loglet`. The commit that takes this fills in the address.
+    Forget {
+        loglet: LogletId,
+        written_before: Address,
+    },
 }
 
 impl Change {
     pub fn loglet(&self) -> LogletId {
-        let (Self::Advance { loglet, .. } | Self::Seal { loglet } | Self::Trim { loglet, .. }) =
-            self;
+        let (Self::Advance { loglet, .. }
+        | Self::Seal { loglet }
+        | Self::Trim { loglet, .. }
+        | Self::Forget { loglet, .. }) = self;
         *loglet
     }
 }
 
 /// Every change only raises a value, so recovery may apply changes twice and in any order.
-/// Nothing is ever forgotten, at the price of about ten stored bytes a segment.
+/// No entry is ever removed, at the price of about a dozen stored bytes a segment.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
     loglets: BTreeMap<LogletId, Progress>,
@@ -36,6 +54,8 @@ pub struct Ledger {
 struct Progress {
     tail: Offset,
     committed: Offset,
+    /// Chunks before this address are dead, though they may still lie in a file that is in use.
+    forgotten_before: Address,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -70,11 +90,16 @@ impl Ledger {
                 let bounds = self.logs.entry(loglet.log).or_default();
                 bounds.trimmed_before = bounds.trimmed_before.max((loglet.segment, before));
             }
+            Change::Forget { loglet, written_before } => {
+                for (_, progress) in self.loglets.range_mut(earlier_than(loglet)) {
+                    progress.forgotten_before = progress.forgotten_before.max(written_before);
+                }
+            }
         }
     }
 
     pub fn summary(&self, loglet: LogletId) -> Summary {
-        let Progress { tail, committed } = self.loglets.get(&loglet).copied().unwrap_or_default();
+        let Progress { tail, committed, .. } = self.progress(loglet);
         let bounds = self.bounds(loglet.log);
         let sealed = bounds.sealed_through >= Some(loglet.segment);
         Summary { tail, committed, sealed, trimmed: bounds.trimmed(loglet.segment) }
@@ -82,6 +107,14 @@ impl Ledger {
 
     pub fn trimmed(&self, loglet: LogletId) -> Offset {
         self.bounds(loglet.log).trimmed(loglet.segment)
+    }
+
+    pub fn forgotten_before(&self, loglet: LogletId) -> Address {
+        self.progress(loglet).forgotten_before
+    }
+
+    fn progress(&self, loglet: LogletId) -> Progress {
+        self.loglets.get(&loglet).copied().unwrap_or_default()
     }
 
     fn bounds(&self, log: LogId) -> Bounds {

@@ -9,7 +9,7 @@ mod runs;
 
 use std::ops::Range;
 
-use stratum_log::{LogletId, Offset};
+use stratum_log::{LogletId, Offset, SegmentNumber};
 
 pub use cache::{Batch, Cache};
 pub use files::{Files, LogFile};
@@ -35,14 +35,21 @@ pub struct State {
 impl State {
     pub fn apply(&mut self, change: Change) -> Summary {
         self.ledger.apply(change);
-        if let Change::Trim { loglet, before } = change {
-            self.index.trim(loglet, before);
+        match change {
+            Change::Trim { loglet, before } => self.index.trim(loglet, before),
+            Change::Forget { loglet, written_before } => {
+                self.index.remove_loglets(earlier_than(loglet), written_before);
+                self.cache.forget_durable_loglets(earlier_than(loglet));
+            }
+            Change::Advance { .. } | Change::Seal { .. } => {}
         }
         self.ledger.summary(change.loglet())
     }
 
     pub fn add_chunk(&mut self, loglet: LogletId, chunk: Chunk) {
-        self.index.insert(loglet, self.untrimmed(loglet, chunk.offsets()), chunk);
+        if chunk.address >= self.ledger.forgotten_before(loglet) {
+            self.index.insert(loglet, self.untrimmed(loglet, chunk.offsets()), chunk);
+        }
     }
 
     /// Makes the records of a damaged chunk missing, and says whether there were any. The cache
@@ -69,4 +76,9 @@ impl State {
     fn untrimmed(&self, loglet: LogletId, offsets: Range<Offset>) -> Range<Offset> {
         offsets.start.max(self.ledger.trimmed(loglet))..offsets.end
     }
+}
+
+/// The segments of the same log that come before `loglet`.
+fn earlier_than(loglet: LogletId) -> Range<LogletId> {
+    LogletId { segment: SegmentNumber::ZERO, ..loglet }..loglet
 }

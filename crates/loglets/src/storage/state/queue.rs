@@ -21,6 +21,10 @@ impl Queued {
     pub fn bytes(&self) -> usize {
         WRITE_OVERHEAD_BYTES + self.batch.as_ref().map_or(0, |batch| batch.stored_bytes)
     }
+
+    fn forgets(&self) -> bool {
+        matches!(self.change, Change::Forget { .. })
+    }
 }
 
 #[derive(Default)]
@@ -28,11 +32,13 @@ pub struct Queue {
     waiting: VecDeque<Queued>,
     /// Of the writes that are waiting, and those that are taken but not finished.
     unfinished_bytes: usize,
+    unfinished_forgets: usize,
 }
 
 impl Queue {
     pub fn push(&mut self, write: Queued) {
         self.unfinished_bytes += write.bytes();
+        self.unfinished_forgets += usize::from(write.forgets());
         self.waiting.push_back(write);
     }
 
@@ -50,6 +56,11 @@ impl Queue {
 
     pub fn finish(&mut self, write: &Queued) {
         self.unfinished_bytes -= write.bytes();
+        self.unfinished_forgets -= usize::from(write.forgets());
+    }
+
+    pub fn is_forgetting(&self) -> bool {
+        self.unfinished_forgets > 0
     }
 
     pub fn unfinished_bytes(&self) -> usize {

@@ -1,7 +1,7 @@
 //! A map from runs of offsets, in many loglets, to where their records are.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Range, RangeBounds};
 
 use rangemap::RangeMap;
 use stratum_log::{LogletId, Offset};
@@ -76,7 +76,7 @@ impl<V: Clone + Eq> Runs<V> {
     }
 
     /// The loglets that have runs, in order.
-    pub fn loglets(&self) -> impl Iterator<Item = LogletId> {
-        self.0.keys().copied()
+    pub fn loglets(&self, among: impl RangeBounds<LogletId>) -> Vec<LogletId> {
+        self.0.range(among).map(|(&loglet, _)| loglet).collect()
     }
 }

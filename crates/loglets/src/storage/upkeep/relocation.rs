@@ -58,10 +58,12 @@ async fn empty(shared: &Shared, files: &BTreeSet<FileNumber>) {
 /// These are ordinary duplicates, so a crash or a trim in the meantime needs no care.
 async fn write_again(shared: &Shared, loaded: Vec<(Piece, Option<Vec<Record>>)>) {
     let mut last_written = None;
-    for (Piece { loglet, offsets, .. }, records) in loaded {
-        let Some(records) = records else { continue };
+    for (piece, records) in loaded {
+        let Some(records) = records.filter(|_| is_wanted(shared, &piece)) else { continue };
+        let Piece { loglet, offsets, .. } = piece;
         shared.host.mark("storage.records_relocated");
-        let write = Write::Records { loglet, first: offsets.start, committed: Offset::ZERO, records };
+        let write =
+            Write::Records { loglet, first: offsets.start, committed: Offset::ZERO, records };
         let (done, written) = oneshot::channel();
         writer::submit(shared, write, Box::new(|outcome| drop(done.send(outcome))));
         last_written = Some(written);
@@ -70,4 +72,11 @@ async fn write_again(shared: &Shared, loaded: Vec<(Piece, Option<Vec<Record>>)>)
         // A failure is reported by the writer, and leaves the old copies in use.
         drop(written.await);
     }
+}
+
+/// Writing records again behind a `Forget` would bring them back. The next pass gets the rest.
+fn is_wanted(shared: &Shared, piece: &Piece) -> bool {
+    let state = shared.state.lock();
+    !state.queue.is_forgetting()
+        && piece.chunk.address >= state.ledger.forgotten_before(piece.loglet)
 }

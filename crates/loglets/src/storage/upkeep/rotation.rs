@@ -24,7 +24,8 @@ impl Rotation {
     /// Gives the writer its first file, and makes what recovery decided durable.
     pub async fn start(shared: Arc<Shared>) -> io::Result<Self> {
         let now = shared.host.now();
-        let supply = Arc::new(Mutex::new(Supply::new(shared.host.clone(), shared.settings.clone())));
+        let supply =
+            Arc::new(Mutex::new(Supply::new(shared.host.clone(), shared.settings.clone())));
         let mut rotation = Self { shared, supply, saved_at: now, prepared_at: (now, 0) };
         rotation.turn().await?;
         Ok(rotation)

@@ -9,6 +9,7 @@
 
 mod context;
 mod database;
+mod directory;
 mod entry;
 mod errors;
 mod feed;
@@ -23,6 +24,7 @@ pub mod testing;
 
 pub use context::{Context, TrimPin};
 pub use database::{Abort, Answer, Database};
+pub use directory::{Dataset, DatasetId, Directory, Doors, HashRange};
 pub use entry::{Addressed, Entry, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};
 pub use feed::{Feed, Played};

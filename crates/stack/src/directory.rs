@@ -1,0 +1,99 @@
+//! All that the door of a sharded database knows of the cluster.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use serde::{Deserialize, Serialize};
+use stratum_types::LogId;
+
+use crate::{Database, Failure, Handle};
+
+/// Says where a database's datasets (tables, say) are, as one node sees it.
+#[async_trait]
+pub trait Directory<D: Database>: Send + Sync {
+    /// Spreads a new dataset over `shards` shards, or over the cluster's usual number if that is
+    /// zero. Returns false, and changes nothing, if there already is one of this name.
+    async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure>;
+
+    /// Cheap, and possibly out of date.
+    fn find(&self, name: &str) -> Option<Arc<Dataset>>;
+
+    /// Waits until [`find`](Self::find) knows of every dataset that was created before this call.
+    async fn refresh(&self) -> Result<(), Failure>;
+
+    /// This node's replica of a shard, in whatever condition. Cheap.
+    fn replica(&self, shard: LogId) -> Option<Handle<D>>;
+
+    /// The doors of the nodes that have a replica of a shard. Only ever a hint.
+    fn doors(&self, shard: LogId) -> Doors;
+
+    /// This node's door, as [`doors`](Self::doors) would name it.
+    fn own_door(&self) -> &str;
+}
+
+/// Begins a dataset's keys. It is never given to a second dataset, even one of the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DatasetId(pub u32);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dataset {
+    pub id: DatasetId,
+    /// In order, and covering every hash once.
+    pub ranges: Vec<HashRange>,
+}
+
+/// The part of a dataset whose hashes lie in `first_hash..=last_hash`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HashRange {
+    pub first_hash: u64,
+    pub last_hash: u64,
+    pub shard: LogId,
+}
+
+/// Addresses as `host:port`, best first.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Doors {
+    /// Clients spread their reads over all of these, so list only those that read cheaply.
+    pub readers: Vec<String>,
+    /// Every replica, since any of them takes writes.
+    pub writers: Vec<String>,
+}
+
+impl Dataset {
+    /// Gives each of `shards`, of which there must be some, an equal share of the hashes.
+    pub fn spread(id: DatasetId, shards: &[LogId]) -> Self {
+        assert!(!shards.is_empty(), "a dataset needs a shard");
+        let boundary = |index: usize| ((index as u128) << 64) / shards.len() as u128;
+        let ranges = shards.iter().enumerate().map(|(index, &shard)| HashRange {
+            first_hash: boundary(index) as u64,
+            last_hash: (boundary(index + 1) - 1) as u64,
+            shard,
+        });
+        Self { id, ranges: ranges.collect() }
+    }
+
+    pub fn shard_of(&self, hash: u64) -> LogId {
+        self.ranges[self.ranges.partition_point(|range| range.last_hash < hash)].shard
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spread_ranges_cover_every_hash_once() {
+        for count in 1..=7 {
+            let shards: Vec<_> = (0..count).map(LogId).collect();
+            let dataset = Dataset::spread(DatasetId(1), &shards);
+            let mut next = Some(0);
+            for range in &dataset.ranges {
+                assert_eq!(Some(range.first_hash), next);
+                assert_eq!(dataset.shard_of(range.first_hash), range.shard);
+                assert_eq!(dataset.shard_of(range.last_hash), range.shard);
+                next = range.last_hash.checked_add(1);
+            }
+            assert_eq!(next, None);
+        }
+    }
+}

@@ -12,7 +12,11 @@ use crate::Message;
 use crate::calls::CallId;
 
 const PREFIX_BYTES: usize = 8;
-const READ_BYTES_MIN: usize = 16 << 10;
+/// Reads start small, for a node has many idle connections, and grow while they come back full.
+const READ_BYTES_MIN: usize = 4 << 10;
+const READ_BYTES_MAX: usize = 256 << 10;
+/// A buffer that grew past this for one burst is given back.
+pub(crate) const SPARE_BYTES_MAX: usize = 4 << 20;
 pub(crate) const FRAME_BYTES_MAX: usize = 64 << 20;
 
 /// Which handler a message is for.
@@ -54,6 +58,7 @@ pub(crate) fn write(buffer: &mut Vec<u8>, contents: &impl Serialize) {
 #[derive(Default)]
 pub(crate) struct Reader {
     buffer: BytesMut,
+    read_bytes: usize,
 }
 
 impl Reader {
@@ -69,6 +74,9 @@ impl Reader {
         }
         self.fill(stream, length).await?;
         let frame = self.buffer.split_to(length);
+        if length > SPARE_BYTES_MAX {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
         if xxh3_64(&frame) as u32 != checksum {
             return Err(garbage("a frame failed its checksum"));
         }
@@ -77,8 +85,14 @@ impl Reader {
 
     async fn fill(&mut self, from: &mut (impl AsyncRead + Unpin), bytes: usize) -> io::Result<()> {
         while self.buffer.len() < bytes {
-            self.buffer.reserve((bytes - self.buffer.len()).max(READ_BYTES_MIN));
-            if from.read_buf(&mut self.buffer).await? == 0 {
+            if self.read_bytes >= READ_BYTES_MAX {
+                // A flood on this connection must leave time for the others.
+                stratum_host::yield_now().await;
+            }
+            let wanted = (self.read_bytes * 2).clamp(READ_BYTES_MIN, READ_BYTES_MAX);
+            self.buffer.reserve(wanted.max(bytes - self.buffer.len()));
+            self.read_bytes = from.read_buf(&mut self.buffer).await?;
+            if self.read_bytes == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }

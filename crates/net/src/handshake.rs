@@ -8,11 +8,13 @@ use stratum_host::Connection;
 use stratum_types::{Incarnation, NodeId, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::Lane;
 use crate::frame::{self, Reader, garbage};
+use crate::{Lane, Peers};
 
 const MAGIC: &[u8; 7] = b"stratum";
 const VERSION: u8 = 1;
+/// The caller's last word. A node that was paused finds many hellos whose callers have given up.
+const STILL_HERE: u8 = 1;
 const HANDSHAKE_BYTES_MAX: usize = 4096;
 pub(crate) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(1);
 
@@ -42,17 +44,20 @@ pub(crate) async fn greet(stream: &mut Box<dyn Connection>, hello: &Hello) -> io
     frame::write(&mut buffer, hello);
     stream.write_all(&buffer).await?;
     let frame = Reader::default().next(stream, HANDSHAKE_BYTES_MAX).await?;
-    wire::decode::<Verdict>(&frame).map_err(garbage)?.map_err(garbage)
+    wire::decode::<Verdict>(&frame).map_err(garbage)?.map_err(garbage)?;
+    stream.write_u8(STILL_HERE).await
 }
 
 /// The greeter sends nothing more until it has the verdict, so no later bytes are consumed here.
-pub(crate) async fn admit(stream: &mut Box<dyn Connection>, me: &Identity) -> io::Result<Hello> {
-    let hello = hear(stream).await.and_then(|hello| check(hello, me));
+pub(crate) async fn admit(stream: &mut Box<dyn Connection>, peers: &Peers) -> io::Result<Hello> {
+    let hello = hear(stream).await.and_then(|hello| check(hello, peers));
     let verdict: Verdict = hello.as_ref().map(drop).map_err(ToString::to_string);
     let mut buffer = Vec::new();
     frame::write(&mut buffer, &verdict);
     let sent = stream.write_all(&buffer).await;
-    hello.and_then(|hello| sent.map(|()| hello))
+    let hello = hello?;
+    sent?;
+    stream.read_u8().await.map(|_| hello)
 }
 
 async fn hear(stream: &mut Box<dyn Connection>) -> io::Result<Hello> {
@@ -72,7 +77,8 @@ async fn hear(stream: &mut Box<dyn Connection>) -> io::Result<Hello> {
     wire::decode(&Reader::default().next(stream, HANDSHAKE_BYTES_MAX).await?).map_err(garbage)
 }
 
-fn check(hello: Hello, me: &Identity) -> io::Result<Hello> {
+fn check(hello: Hello, peers: &Peers) -> io::Result<Hello> {
+    let me = peers.identity();
     if hello.from.cluster != me.cluster {
         return Err(garbage(format!(
             "{} belongs to cluster {:?} and {} to cluster {:?}; check the addresses in their configs",
@@ -83,6 +89,12 @@ fn check(hello: Hello, me: &Identity) -> io::Result<Hello> {
         return Err(garbage(format!(
             "{} expects {} at {}, which is {}; check the addresses in its config",
             hello.from.node, hello.to, me.address, me.node
+        )));
+    }
+    if peers.answers_elsewhere(&hello.from) {
+        return Err(garbage(format!(
+            "{} calls from {} but is running at another address; give each node an ID of its own",
+            hello.from.node, hello.from.address
         )));
     }
     Ok(hello)

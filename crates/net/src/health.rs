@@ -1,15 +1,14 @@
 //! Who answers. It is only ever a hint: it decides when to act, never what is true.
 //!
-//! A node pings just the peers that it deals with, often while it talks to them and rarely when
-//! idle. A pong proves both directions, so a one-way cut shows too.
+//! A node pings the peers that it is sending to often, those that it has asked about rarely, and
+//! the rest never. A pong proves both directions, so a one-way cut shows too.
 
 use std::time::Duration;
 
 use stratum_types::{Incarnation, NodeId};
 
-use crate::frame::Envelope;
 use crate::link::Link;
-use crate::{Lane, Peers};
+use crate::{Identity, Peers};
 
 const TICK: Duration = Duration::from_millis(100);
 /// Silence is counted in our own ticks, not in time, so that a node which was itself paused or
@@ -26,7 +25,7 @@ pub enum Health {
     Up,
     /// It has not answered for half a second: paused, cut off, or without power.
     Silent,
-    /// Nothing listens at its address.
+    /// Nothing listens at its address, or it hung up on us as a dying process does.
     Gone,
 }
 
@@ -45,26 +44,64 @@ pub(crate) struct Vitals {
     health: Health,
     incarnation: Option<Incarnation>,
     ticks_unanswered: u32,
+    /// How many more ticks the link counts as busy, after its last message.
+    ticks_busy: u32,
+    /// Somebody has asked about the node.
+    watched: bool,
+}
+
+impl Vitals {
+    fn needs_every_tick(&self) -> bool {
+        self.ticks_busy > 0 || (self.ticks_unanswered > 0 && !self.health.is_down())
+    }
+}
+
+impl Link {
+    pub fn seems_up(&self) -> bool {
+        self.vitals.lock().health.is_up()
+    }
 }
 
 impl Peers {
     /// Asking about a node starts watching it.
     pub fn health(&self, node: NodeId) -> Health {
-        if node == self.me() { Health::Up } else { self.link(node).vitals.lock().health }
+        if node == self.me() { Health::Up } else { self.watch(node).0 }
     }
 
     /// The life in which `node` last answered. It may have ended since.
     pub fn incarnation(&self, node: NodeId) -> Option<Incarnation> {
-        if node == self.me() {
-            return Some(self.identity().incarnation);
+        if node == self.me() { Some(self.identity().incarnation) } else { self.watch(node).1 }
+    }
+
+    fn watch(&self, node: NodeId) -> (Health, Option<Incarnation>) {
+        let link = self.link(node);
+        let mut vitals = link.vitals.lock();
+        if !std::mem::replace(&mut vitals.watched, true) {
+            self.note_use(&link);
+            link.ping();
         }
-        self.link(node).vitals.lock().incarnation
+        (vitals.health, vitals.incarnation)
+    }
+
+    /// Whether another process with the caller's ID is up at another address.
+    pub(crate) fn answers_elsewhere(&self, caller: &Identity) -> bool {
+        if caller.node == self.me() {
+            return true;
+        }
+        let link = self.link(caller.node);
+        // What we know may be old. If so, the caller's next attempt will find it corrected.
+        self.note_use(&link);
+        let vitals = link.vitals.lock();
+        vitals.health.is_up()
+            && vitals.incarnation != Some(caller.incarnation)
+            && self.address(caller.node).as_ref() != Some(&caller.address)
     }
 
     pub(crate) fn found_up(&self, link: &Link, incarnation: Incarnation) {
         self.update(link, |vitals| {
-            *vitals =
-                Vitals { health: Health::Up, incarnation: Some(incarnation), ticks_unanswered: 0 };
+            vitals.health = Health::Up;
+            vitals.incarnation = Some(incarnation);
+            vitals.ticks_unanswered = 0;
         });
     }
 
@@ -85,33 +122,37 @@ impl Peers {
     }
 
     pub(crate) async fn watch_health(self) {
-        let mut quiet_ticks = 0;
+        let mut next_idle_tick = self.host().now();
         loop {
-            self.host().sleep(TICK).await;
-            let awaited = self.links().iter().any(|link| {
-                let vitals = link.vitals.lock();
-                vitals.ticks_unanswered > 0 && !vitals.health.is_down()
-            });
-            quiet_ticks = if self.take_activity() || awaited { 0 } else { quiet_ticks + 1 };
-            if quiet_ticks >= TICKS_TO_IDLE {
-                quiet_ticks = TICKS_TO_IDLE;
-                let _ = self.host().timeout(IDLE_TICK, self.until_active()).await;
+            let idle_tick = self.host().now() >= next_idle_tick;
+            if idle_tick {
+                next_idle_tick = self.host().now() + IDLE_TICK;
             }
-            self.links().iter().for_each(|link| self.ping(link));
+            self.links().iter().for_each(|link| self.tick(link, idle_tick));
+            self.host().sleep(TICK).await;
+            if !self.links().iter().any(|link| link.vitals.lock().needs_every_tick()) {
+                let rest = next_idle_tick - self.host().now();
+                let _ = self.host().timeout(rest, self.until_used()).await;
+            }
         }
     }
 
-    fn ping(&self, link: &Link) {
+    fn tick(&self, link: &Link, idle_tick: bool) {
         self.update(link, |vitals| {
-            if vitals.ticks_unanswered == TICKS_TO_SILENT {
-                vitals.ticks_unanswered = 0;
+            let busy = if link.take_use() { TICKS_TO_IDLE } else { vitals.ticks_busy };
+            vitals.ticks_busy = busy.saturating_sub(1);
+            if !(vitals.needs_every_tick() || (idle_tick && vitals.watched)) {
+                return;
+            }
+            if vitals.ticks_unanswered < TICKS_TO_SILENT {
+                vitals.ticks_unanswered += 1;
+            } else {
+                link.reset();
                 if !vitals.health.is_down() {
                     vitals.health = Health::Silent;
                 }
-                link.reset();
             }
-            vitals.ticks_unanswered += 1;
+            link.ping();
         });
-        link.post(Lane::Control, Envelope::Ping, &());
     }
 }

@@ -1,7 +1,7 @@
 //! Accepts connections, and hands each frame to its handler.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
@@ -28,13 +28,14 @@ pub(crate) struct Handlers(Arc<RwLock<foldhash::HashMap<Route, Arc<Handle>>>>);
 pub struct Handler {
     handlers: Handlers,
     route: Route,
-    handle: Arc<Handle>,
+    handle: Weak<Handle>,
 }
 
 impl Handlers {
     pub fn add(&self, route: Route, handle: Arc<Handle>) -> Handler {
-        let _replaced = self.0.write().insert(route, handle.clone());
-        Handler { handlers: self.clone(), route, handle }
+        let handler = Handler { handlers: self.clone(), route, handle: Arc::downgrade(&handle) };
+        let _replaced = self.0.write().insert(route, handle);
+        handler
     }
 
     fn find(&self, route: Route) -> Option<Arc<Handle>> {
@@ -45,14 +46,27 @@ impl Handlers {
 impl Drop for Handler {
     fn drop(&mut self) {
         let mut handlers = self.handlers.0.write();
-        if handlers.get(&self.route).is_some_and(|handle| Arc::ptr_eq(handle, &self.handle)) {
-            handlers.remove(&self.route);
+        let current = handlers.get(&self.route).map(Arc::downgrade);
+        if current.is_some_and(|current| current.ptr_eq(&self.handle)) {
+            // The closure may own other handlers, whose drops take the lock.
+            let _removed = handlers.remove(&self.route);
+            drop(handlers);
         }
+    }
+}
+
+/// A handler often holds its own [`Handler`], and a simulation ends many thousands of nodes.
+struct DropHandlers(Handlers);
+
+impl Drop for DropHandlers {
+    fn drop(&mut self) {
+        let _unlocked_first = std::mem::take(&mut *self.0.0.write());
     }
 }
 
 impl Peers {
     pub(crate) async fn accept_from(self, mut listener: Box<dyn Listener>) {
+        let _when_the_node_ends = DropHandlers(self.handlers().clone());
         loop {
             match listener.accept().await {
                 Ok((stream, from)) => self.host().spawn(self.clone().admit(stream, from)).detach(),
@@ -62,7 +76,7 @@ impl Peers {
     }
 
     async fn admit(self, mut stream: Box<dyn Connection>, origin: String) {
-        let admitting = handshake::admit(&mut stream, self.identity());
+        let admitting = handshake::admit(&mut stream, &self);
         match self.host().timeout(HANDSHAKE_TIME_MAX, admitting).await {
             Ok(Ok(Hello { from, lane, .. })) => {
                 self.set_address(from.node, from.address);
@@ -70,10 +84,12 @@ impl Peers {
                 let reader = self.host().spawn(self.clone().read(stream, from.node, lane));
                 let _replaced = link.readers.lock()[lane as usize].replace(reader);
                 // It may have just come back, and somebody may be waiting for that.
-                link.post(Lane::Control, Envelope::Ping, &());
+                link.ping();
             }
             Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
-                tracing::warn!("refused a connection from {origin}: {error}");
+                if self.is_new_complaint(&error) {
+                    tracing::warn!("refused a connection from {origin}: {error}");
+                }
             }
             Ok(Err(_)) | Err(_) => {}
         }

@@ -5,6 +5,7 @@
 //! usually arrive in order. Any may be lost, or be very late. Protocols resend for themselves.
 
 mod calls;
+mod dial;
 mod frame;
 mod handshake;
 mod health;

@@ -5,29 +5,31 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
-use stratum_host::{Connection, Task};
+use stratum_host::{Connection, Host, Task};
 use stratum_types::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Notify;
 
-use crate::frame::{self, Envelope, FRAME_BYTES_MAX, Reader};
-use crate::handshake::{self, HANDSHAKE_TIME_MAX, Hello};
+use crate::frame::{self, Envelope, FRAME_BYTES_MAX, Reader, SPARE_BYTES_MAX};
 use crate::health::Vitals;
-use crate::{Lane, Peers};
+use crate::{Lane, Peers, dial};
 
 /// What a lane holds for a node that is not reading. Later frames are dropped.
 const QUEUE_BYTES_MAX: usize = 16 << 20;
-/// A buffer that grew past this for one burst is given back.
-const SPARE_BYTES_MAX: usize = 4 << 20;
+/// A connection this new is not reset: a distant node may not have had time to answer on it.
+const YOUTH: Duration = Duration::from_millis(1500);
 const REDIAL_PAUSE: Duration = Duration::from_millis(40);
 
 pub(crate) struct Link {
     pub node: NodeId,
     pub vitals: Mutex<Vitals>,
+    /// Whether anything but a ping was sent since the last look.
+    used: AtomicBool,
     outboxes: [Outbox; 3],
     /// What reads the node's connections to us. A new one replaces one that may be half dead.
     pub readers: Mutex<[Option<Task>; 3]>,
@@ -45,6 +47,7 @@ impl Link {
         let link = Arc::new(Self {
             node,
             vitals: Mutex::default(),
+            used: AtomicBool::new(false),
             outboxes: Default::default(),
             readers: Mutex::default(),
         });
@@ -75,6 +78,19 @@ impl Link {
         true
     }
 
+    pub fn ping(&self) {
+        self.post(Lane::Control, Envelope::Ping, &());
+    }
+
+    /// Says whether this is the first use since the last look.
+    pub fn mark_use(&self) -> bool {
+        !self.used.load(Relaxed) && !self.used.swap(true, Relaxed)
+    }
+
+    pub fn take_use(&self) -> bool {
+        self.used.swap(false, Relaxed)
+    }
+
     /// Drops the connections. After a cut, a new one works sooner than TCP's backoff would allow.
     pub fn reset(&self) {
         self.outboxes.iter().for_each(|outbox| outbox.reset.notify_waiters());
@@ -85,45 +101,39 @@ impl Link {
         if self.node == peers.me() {
             return outbox.loop_back(&peers, lane).await;
         }
-        let mut last_complaint = String::new();
+        let (host, mut last_complaint) = (peers.host(), String::new());
         loop {
             outbox.until_filled().await;
-            let dialled = self.dial(&peers, lane).await;
-            let failure = match dialled {
+            let error = match dial::dial(&peers, self.node, lane).await {
                 Ok(stream) => {
-                    outbox.pour_into(stream).await;
-                    None
+                    outbox.pour_into(host, stream).await;
+                    self.drop_queue(&peers, lane);
+                    // If the node died, dialling again will say so at once.
+                    self.ping();
+                    continue;
                 }
-                Err(error) => Some(error),
+                // The node came back just as the dial ran out. Nothing was sent, so nothing is lost.
+                Err(error) if error.kind() == io::ErrorKind::TimedOut && self.seems_up() => {
+                    peers.note_use(&self); // so that pings find out if it is not up after all
+                    continue;
+                }
+                Err(error) => error,
             };
-            *outbox.frames.lock() = Vec::new();
-            peers.calls().abandon(self.node, lane);
-            let Some(error) = failure else {
-                // If the node died, dialling again will say so at once.
-                self.post(Lane::Control, Envelope::Ping, &());
-                continue;
-            };
+            self.drop_queue(&peers, lane);
+            if dial::found_nobody(&error) {
+                peers.found_gone(&self);
+            }
             if error.kind() == io::ErrorKind::InvalidData && error.to_string() != last_complaint {
                 last_complaint = error.to_string();
                 tracing::warn!("cannot talk to {}: {error}", self.node);
             }
-            if error.kind() == io::ErrorKind::ConnectionRefused {
-                peers.found_gone(&self);
-            }
-            peers.host().sleep(peers.host().jitter(REDIAL_PAUSE)).await;
+            host.sleep(host.jitter(REDIAL_PAUSE)).await;
         }
     }
 
-    async fn dial(&self, peers: &Peers, lane: Lane) -> io::Result<Box<dyn Connection>> {
-        let address = peers.address(self.node).ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let hello = Hello { from: peers.identity().clone(), to: self.node, lane };
-        let dialling = async {
-            let mut stream = peers.host().network().connect(&address).await?;
-            handshake::greet(&mut stream, &hello).await?;
-            Ok(stream)
-        };
-        let dialled = peers.host().timeout(HANDSHAKE_TIME_MAX, dialling).await;
-        dialled.unwrap_or_else(|_| Err(io::ErrorKind::TimedOut.into()))
+    fn drop_queue(&self, peers: &Peers, lane: Lane) {
+        *self.outboxes[lane as usize].frames.lock() = Vec::new();
+        peers.calls().abandon(self.node, lane);
     }
 }
 
@@ -143,7 +153,7 @@ impl Outbox {
     }
 
     /// Writes until the connection is closed, broken or reset.
-    async fn pour_into(&self, stream: Box<dyn Connection>) {
+    async fn pour_into(&self, host: &Host, stream: Box<dyn Connection>) {
         let (mut from_peer, mut to_peer) = tokio::io::split(stream);
         let writing = async {
             let mut batch = Vec::new();
@@ -151,9 +161,13 @@ impl Outbox {
                 self.take(&mut batch).await;
             }
         };
+        let reset = async {
+            host.sleep(YOUTH).await;
+            self.reset.notified().await;
+        };
         tokio::select! {
             biased;
-            () = self.reset.notified() => {}
+            () = reset => {}
             _ = from_peer.read_u8() => {} // the peer never writes, so this is the close
             () = writing => {}
         }

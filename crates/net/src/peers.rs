@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use stratum_host::Host;
 use stratum_types::{LogId, NodeId, wire};
@@ -34,9 +33,9 @@ struct Shared {
     handlers: Handlers,
     calls: Calls,
     health_changes: watch::Sender<()>,
-    /// Whether anything but pings was sent since the last look.
-    active: AtomicBool,
-    became_active: Notify,
+    last_complaint: Mutex<String>,
+    /// Wakes the watch on health when a quiet link is used.
+    link_used: Notify,
 }
 
 impl Peers {
@@ -51,8 +50,8 @@ impl Peers {
             links: RwLock::default(),
             handlers: Handlers::default(),
             health_changes: watch::Sender::new(()),
-            active: AtomicBool::new(false),
-            became_active: Notify::new(),
+            last_complaint: Mutex::default(),
+            link_used: Notify::new(),
         };
         let peers = Self { shared: Arc::new(shared), topic: 0 };
         host.spawn(peers.clone().accept_from(listener)).detach();
@@ -149,10 +148,15 @@ impl Peers {
     }
 
     pub(crate) fn post(&self, to: NodeId, by: Lane, head: Envelope, body: &impl Serialize) -> bool {
-        if !self.shared.active.load(Relaxed) && !self.shared.active.swap(true, Relaxed) {
-            self.shared.became_active.notify_waiters();
+        let link = self.link(to);
+        self.note_use(&link);
+        link.post(by, head, body)
+    }
+
+    pub(crate) fn note_use(&self, link: &Link) {
+        if link.mark_use() {
+            self.shared.link_used.notify_one();
         }
-        self.link(to).post(by, head, body)
     }
 
     pub(crate) fn link(&self, node: NodeId) -> Arc<Link> {
@@ -162,7 +166,7 @@ impl Peers {
         let mut links = self.shared.links.write();
         let link = links.entry(node).or_insert_with(|| Link::open(self, node));
         if node != self.me() {
-            link.post(Lane::Control, Envelope::Ping, &());
+            link.ping();
         }
         link.clone()
     }
@@ -172,19 +176,18 @@ impl Peers {
         self.shared.links.read().values().filter(|link| link.node != self.me()).cloned().collect()
     }
 
-    pub(crate) fn take_activity(&self) -> bool {
-        self.shared.active.swap(false, Relaxed)
-    }
-
-    pub(crate) async fn until_active(&self) {
-        let became_active = self.shared.became_active.notified();
-        if !self.shared.active.load(Relaxed) {
-            became_active.await;
-        }
+    pub(crate) async fn until_used(&self) {
+        self.shared.link_used.notified().await;
     }
 
     pub(crate) fn announce_health_change(&self) {
         self.shared.health_changes.send_replace(());
+    }
+
+    /// Whether a refused caller is news. One that is misconfigured calls many times a second.
+    pub(crate) fn is_new_complaint(&self, complaint: &io::Error) -> bool {
+        let complaint = complaint.to_string();
+        std::mem::replace(&mut *self.shared.last_complaint.lock(), complaint.clone()) != complaint
     }
 
     pub(crate) fn calls(&self) -> &Calls {

@@ -1,0 +1,52 @@
+//! Opens a connection to a node.
+
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use futures::future::select_all;
+use stratum_host::{Connection, Host};
+use stratum_types::NodeId;
+
+use crate::handshake::{self, HANDSHAKE_TIME_MAX, Hello};
+use crate::{Lane, Peers};
+
+/// TCP tries again only after a second, which every healed cut would have to wait out. So further
+/// attempts start this far apart, and the first to get any answer decides.
+const ATTEMPT_GAP: Duration = Duration::from_millis(200);
+const ATTEMPTS: u32 = 5;
+
+pub(crate) async fn dial(peers: &Peers, to: NodeId, lane: Lane) -> io::Result<Box<dyn Connection>> {
+    let address = peers.address(to).ok_or(ErrorKind::AddrNotAvailable)?;
+    let hello = Hello { from: peers.identity().clone(), to, lane };
+    let dialling = async {
+        let mut stream = connect(peers.host(), &address).await?;
+        handshake::greet(&mut stream, &hello).await?;
+        Ok(stream)
+    };
+    let start = peers.host().now();
+    match peers.host().timeout(HANDSHAKE_TIME_MAX, dialling).await {
+        Ok(Ok(stream)) => Ok(stream),
+        // A late failure says nothing about the node: if we were paused, it gave up on us.
+        Ok(Err(error)) if peers.host().now() - start < HANDSHAKE_TIME_MAX * 9 / 10 => Err(error),
+        Ok(Err(_)) | Err(_) => Err(ErrorKind::TimedOut.into()),
+    }
+}
+
+/// Whether a dial failed as it does when the machine is there and the process is not. A dying
+/// process may take a connection, and close it a moment later.
+pub(crate) fn found_nobody(error: &io::Error) -> bool {
+    use ErrorKind::{BrokenPipe, ConnectionRefused, ConnectionReset, UnexpectedEof};
+    matches!(error.kind(), ConnectionRefused | ConnectionReset | BrokenPipe | UnexpectedEof)
+}
+
+async fn connect(host: &Host, address: &str) -> io::Result<Box<dyn Connection>> {
+    let attempts = (0..ATTEMPTS).map(|attempt| {
+        Box::pin(async move {
+            if attempt > 0 {
+                host.sleep(ATTEMPT_GAP * attempt).await;
+            }
+            host.network().connect(address).await
+        })
+    });
+    select_all(attempts).await.0
+}

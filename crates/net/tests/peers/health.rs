@@ -1,0 +1,107 @@
+//! How soon a node finds out, in virtual time, and that it blames nobody else.
+
+use stratum_net::Health::{Gone, Silent, Up};
+
+use crate::node::{N1, N2, N3, Node, ms, pair};
+
+#[test]
+fn a_killed_node_is_gone_at_once_and_returns_in_a_new_life() {
+    pair(async |sim, n1, n2| {
+        assert_eq!(n1.peers.incarnation(N2), Some(n2.peers.identity().incarnation));
+        sim.machine("n2").kill();
+        assert!(n1.until(N2, Gone).await < ms(5));
+        sim.sleep(sim.between(ms(0)..ms(3000))).await;
+        let n2 = Node::boot(sim, N2).await;
+        n2.peers.health(N1);
+        assert!(n1.until(N2, Up).await < ms(50));
+        assert_eq!(n1.peers.incarnation(N2), Some(n2.peers.identity().incarnation));
+    });
+}
+
+#[test]
+fn a_node_killed_again_in_the_middle_of_a_handshake_is_gone_as_quickly() {
+    pair(async |sim, n1, _n2| {
+        let _n2 = Node::boot(sim, N2).await;
+        sim.machine("n2").pause();
+        sim.sleep(ms(10)).await;
+        sim.machine("n2").kill();
+        assert!(n1.until(N2, Gone).await < ms(50));
+    });
+}
+
+#[test]
+fn a_busy_node_finds_silence_in_half_a_second() {
+    pair(async |sim, n1, _n2| {
+        n1.keep_busy(N2);
+        sim.sleep(sim.between(ms(0)..ms(300))).await;
+        if sim.chance(0.5) {
+            sim.machine("n2").pause()
+        } else {
+            sim.machine("n2").lose_power()
+        }
+        assert!((ms(495)..ms(610)).contains(&n1.until(N2, Silent).await));
+    });
+}
+
+#[test]
+fn an_idle_node_finds_silence_within_two_seconds() {
+    pair(async |sim, n1, _n2| {
+        sim.machine("n2").pause();
+        assert!(n1.until(N2, Silent).await < ms(2000));
+    });
+}
+
+#[test]
+fn a_one_way_cut_shows_on_both_sides_and_heals_quickly() {
+    pair(async |sim, n1, n2| {
+        n1.keep_busy(N2);
+        n2.keep_busy(N1);
+        sim.cut("n1", "n2");
+        assert!(n1.until(N2, Silent).await + n2.until(N1, Silent).await < ms(610));
+        sim.sleep(sim.between(ms(0)..ms(10_000))).await;
+        sim.heal_all();
+        let healing = n1.until(N2, Up).await + n2.until(N1, Up).await;
+        assert!(healing < ms(400), "{healing:?}");
+    });
+}
+
+#[test]
+fn a_node_that_was_paused_blames_nobody() {
+    pair(async |sim, n1, n2| {
+        n1.keep_busy(N2);
+        n2.keep_busy(N1);
+        let changes = n1.peers.health_changes();
+        sim.machine("n1").pause_after(sim.below(200) as u32);
+        sim.sleep(sim.between(ms(500)..ms(10_000))).await;
+        sim.machine("n1").resume();
+        sim.sleep(ms(2000)).await;
+        assert!(!changes.has_changed().unwrap());
+        assert_eq!(n2.peers.health(N1), Up);
+    });
+}
+
+#[test]
+fn a_distant_node_stays_up() {
+    pair(async |sim, n1, _n2| {
+        sim.set_latency(ms(110)..ms(130));
+        n1.keep_busy(N3);
+        let _n3 = Node::boot(sim, N3).await;
+        assert!(n1.until(N3, Up).await < ms(3000));
+        let changes = n1.peers.health_changes();
+        sim.sleep(ms(5000)).await;
+        assert!(!changes.has_changed().unwrap());
+    });
+}
+
+#[test]
+fn a_node_met_once_is_not_pinged_for_ever() {
+    pair(async |sim, n1, _n2| {
+        n1.keep_busy(N2);
+        let _n3 = Node::boot(sim, N3).await;
+        n1.echo(N3).await.unwrap();
+        sim.machine("n3").kill();
+        sim.sleep(ms(3000)).await;
+        let mut port = sim.machine("n3").boot().network().listen("n3:7000").await.unwrap();
+        assert!(sim.host().timeout(ms(5000), port.accept()).await.is_err());
+    });
+}

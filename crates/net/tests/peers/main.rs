@@ -1,0 +1,7 @@
+//! The peer network, on the simulator and on real sockets.
+
+mod health;
+mod loopback;
+mod messages;
+mod node;
+mod strangers;

@@ -9,7 +9,7 @@ use stratum_types::wire::Wire;
 use crate::{Entry, Fault, Outcome, Proposal, Txn, View};
 
 /// A small replicated state machine with a header and a keyspace of its own. It knows neither
-/// its neighbours nor any database. Only `apply` is required.
+/// its neighbours nor any database. It implements only the hooks that it needs.
 #[allow(unused_variables)]
 pub trait Layer: Send + Sync + Sized + 'static {
     /// Marks this layer's headers and keys, so it never changes.
@@ -25,7 +25,9 @@ pub trait Layer: Send + Sync + Sized + 'static {
 
     /// Up: gets each entry that has this layer's header, and passes on `rest`, or does not.
     /// What it writes, passes on and returns must be deterministic, as for a database.
-    fn apply(&self, txn: &mut Txn, header: Self::Header, rest: Entry) -> Result<Outcome, Fault>;
+    fn apply(&self, txn: &mut Txn, header: Self::Header, rest: Entry) -> Result<Outcome, Fault> {
+        rest.apply(txn)
+    }
 
     /// Replaces whatever the layer keeps in memory: at the start, and after a snapshot.
     fn load(&self, view: &View) -> Result<(), Fault> {

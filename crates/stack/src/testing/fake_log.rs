@@ -1,0 +1,168 @@
+//! A log in memory, shared by all replicas, that a test can steer.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use stratum_types::{NodeId, Position};
+use tokio::sync::watch;
+
+use crate::{Failure, FailureKind, Log, Members, Trimmed, Urgency};
+
+/// The replicas are `n1`, `n2` and so on, and `n1` leads. It works on any host.
+#[derive(Clone)]
+pub struct FakeLog(Arc<watch::Sender<State>>);
+
+struct State {
+    kept: VecDeque<Bytes>,
+    trimmed: Position,
+    members: Members,
+    cut_off: BTreeSet<NodeId>,
+    /// The nodes whose appends are held back, and those appends.
+    delayed: BTreeMap<NodeId, Vec<Bytes>>,
+    barriers: u64,
+}
+
+impl State {
+    fn tail(&self) -> Position {
+        self.trimmed + self.kept.len() as u64
+    }
+}
+
+impl FakeLog {
+    pub fn new(replicas: u32) -> Self {
+        let members = Members {
+            replicas: (1..=replicas).map(NodeId).collect(),
+            leader: NodeId(1),
+            quorum: replicas as usize / 2 + 1,
+        };
+        Self(Arc::new(watch::Sender::new(State {
+            kept: VecDeque::new(),
+            trimmed: Position::ZERO,
+            members,
+            cut_off: BTreeSet::new(),
+            delayed: BTreeMap::new(),
+            barriers: 0,
+        })))
+    }
+
+    /// The log as one node sees it.
+    pub fn at(&self, node: NodeId) -> Arc<dyn Log> {
+        Arc::new(Access { state: self.0.clone(), node })
+    }
+
+    pub fn set_leader(&self, node: NodeId) {
+        self.0.send_modify(|state| state.members.leader = node);
+    }
+
+    /// A node that is cut off reads nothing, and its appends and barriers are refused.
+    pub fn set_cut_off(&self, node: NodeId, cut_off: bool) {
+        self.0.send_modify(|state| {
+            state.cut_off.retain(|&other| other != node);
+            state.cut_off.extend(cut_off.then_some(node));
+        });
+    }
+
+    /// Keeps a node's appends out of the log until [`land_appends`](Self::land_appends).
+    pub fn delay_appends(&self, node: NodeId) {
+        self.0.send_modify(|state| _ = state.delayed.entry(node).or_default());
+    }
+
+    pub fn land_appends(&self, node: NodeId) {
+        self.0.send_modify(|state| {
+            state.kept.extend(state.delayed.remove(&node).unwrap_or_default())
+        });
+    }
+
+    pub fn trim(&self, before: Position) {
+        self.0.send_modify(|state| {
+            let before = before.clamp(state.trimmed, state.tail());
+            state.kept.drain(..(before - state.trimmed) as usize);
+            state.trimmed = before;
+        });
+    }
+
+    pub fn trimmed(&self) -> Position {
+        self.0.borrow().trimmed
+    }
+
+    pub fn tail(&self) -> Position {
+        self.0.borrow().tail()
+    }
+
+    /// How many barriers were asked for.
+    pub fn barriers(&self) -> u64 {
+        self.0.borrow().barriers
+    }
+}
+
+struct Access {
+    state: Arc<watch::Sender<State>>,
+    node: NodeId,
+}
+
+#[async_trait]
+impl Log for Access {
+    fn append(&self, entry: Bytes, _: Urgency, failed: Box<dyn FnOnce(Failure) + Send>) {
+        if let Err(why) = self.check() {
+            return failed(why);
+        }
+        self.state.send_modify(|state| match state.delayed.get_mut(&self.node) {
+            Some(delayed) => delayed.push(entry),
+            None => state.kept.push_back(entry),
+        });
+    }
+
+    async fn read(&self, from: Position, bytes_max: usize) -> Result<Vec<Bytes>, Trimmed> {
+        let mut changes = self.state.subscribe();
+        let is_ready = |state: &State| from < state.tail() && !state.cut_off.contains(&self.node);
+        let state = changes.wait_for(is_ready).await.expect("this holds the sender");
+        if from < state.trimmed {
+            return Err(Trimmed);
+        }
+        let mut bytes = 0;
+        let has_room = |entry: &&Bytes| {
+            bytes += entry.len();
+            bytes <= bytes_max.max(entry.len())
+        };
+        Ok(state
+            .kept
+            .range((from - state.trimmed) as usize..)
+            .take_while(has_room)
+            .cloned()
+            .collect())
+    }
+
+    fn committed(&self) -> Position {
+        self.state.borrow().tail()
+    }
+
+    async fn barrier(&self) -> Result<Position, Failure> {
+        self.check()?;
+        self.state.send_if_modified(|state| {
+            state.barriers += 1;
+            false
+        });
+        Ok(self.committed())
+    }
+
+    fn check(&self) -> Result<(), Failure> {
+        if self.state.borrow().cut_off.contains(&self.node) {
+            return Err(FailureKind::Unavailable.because("the test has cut this node off"));
+        }
+        Ok(())
+    }
+
+    async fn trim(&self, before: Position) -> Result<(), Failure> {
+        self.check().map(|()| FakeLog(self.state.clone()).trim(before))
+    }
+
+    fn trimmed(&self) -> Position {
+        self.state.borrow().trimmed
+    }
+
+    fn members(&self) -> Members {
+        self.state.borrow().members.clone()
+    }
+}

@@ -1,0 +1,90 @@
+//! Replicas of one stack, each on a simulated machine, over a [`FakeLog`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stratum_host::Task;
+use stratum_host::sim::{Sim, SimMachine};
+use stratum_net::{Identity, Peers};
+use stratum_store::MemoryStore;
+use stratum_types::{BootId, DiskId, Incarnation, LogId, NodeId};
+
+use super::FakeLog;
+use crate::{Database, Handle, Parts, Replica, Stack};
+
+/// Nodes are numbered from 1.
+pub struct TestShard {
+    pub log: FakeLog,
+    sim: Sim,
+    size: u32,
+    build: Box<dyn Fn(Parts) -> Stack + Send + Sync>,
+    replicas: BTreeMap<u32, (Replica, Task)>,
+}
+
+impl TestShard {
+    pub async fn start(
+        sim: &Sim,
+        size: u32,
+        build: impl Fn(Parts) -> Stack + Send + Sync + 'static,
+    ) -> Self {
+        let (log, build) = (FakeLog::new(size), Box::new(build));
+        let mut shard = Self { log, sim: sim.clone(), size, build, replicas: BTreeMap::new() };
+        for node in 1..=size {
+            shard.restart(node).await;
+        }
+        shard
+    }
+
+    /// Kills a node if it runs, and starts it from what its store had flushed.
+    pub async fn restart(&mut self, node: u32) {
+        let host = self.machine(node).boot();
+        let address = |node| format!("n{node}:7000");
+        let identity = Identity {
+            cluster: "test".into(),
+            node: NodeId(node),
+            incarnation: Incarnation { disk: DiskId(0), boot: BootId(host.random()) },
+            address: address(node),
+        };
+        let peers =
+            Peers::start(host.clone(), identity, &address(node)).await.expect("a free port");
+        (1..=self.size).for_each(|other| peers.set_address(NodeId(other), address(other)));
+        let store = Arc::new(MemoryStore::open(host.disk(), "store").expect("a working disk"));
+        let parts = Parts { shard: LogId(1), log: self.log.at(NodeId(node)), store, peers };
+        self.replicas.insert(node, (self.build)(parts).start());
+    }
+
+    pub fn machine(&self, node: u32) -> SimMachine {
+        self.sim.machine(&format!("n{node}"))
+    }
+
+    /// Cuts a node off from its peers and from the log.
+    pub fn isolate(&self, node: u32) {
+        self.sim.isolate(&format!("n{node}"));
+        self.log.set_cut_off(NodeId(node), true);
+    }
+
+    pub fn heal(&self) {
+        self.sim.heal_all();
+        (1..=self.size).for_each(|node| self.log.set_cut_off(NodeId(node), false));
+    }
+
+    pub fn replica(&self, node: u32) -> &Replica {
+        &self.replicas[&node].0
+    }
+
+    pub fn database<D: Database>(&self, node: u32) -> Handle<D> {
+        self.replica(node).database().expect("the stack serves that database")
+    }
+
+    /// Waits until a node has applied the whole log, and returns everything in its store.
+    pub async fn contents(&self, node: u32) -> Vec<(Bytes, Bytes)> {
+        let mut condition = self.replica(node).condition();
+        let tail = self.log.tail();
+        let playing =
+            condition.wait_for(|now| now.view().is_ok_and(|view| view.position() >= tail));
+        let playing = playing.await.expect("the replica is kept");
+        let view = playing.view().expect("it was just seen playing");
+        view.everything().collect::<Result<_, _>>().expect("a store in memory")
+    }
+}

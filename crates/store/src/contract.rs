@@ -52,7 +52,7 @@ pub trait Store: Send + Sync {
     /// Freezes everything written so far as files, for another store of the same kind. *Slow.*
     fn checkpoint(&self) -> Result<Box<dyn Checkpoint>, StoreError>;
 
-    /// Makes room for another store's checkpoint, discarding any that was half received. *Slow.*
+    /// Makes room for another store's checkpoint. *Slow.*
     fn receive(&self) -> Result<Box<dyn Incoming>, StoreError>;
 }
 
@@ -78,7 +78,8 @@ pub trait Checkpoint: Send + Sync {
     fn read(&self, file: &str, offset: u64, length: usize) -> Result<Bytes, StoreError>;
 }
 
-/// A checkpoint on its way in. The store keeps its own contents meanwhile.
+/// A checkpoint on its way in. The store keeps its own contents meanwhile, and dropping this
+/// discards what was received.
 pub trait Incoming: Send + Sync {
     /// Adds to the end of a file, making it if need be. *Slow.*
     fn append(&mut self, file: &str, bytes: &[u8]) -> Result<(), StoreError>;

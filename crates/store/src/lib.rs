@@ -5,8 +5,12 @@
 
 mod contract;
 mod memory;
+#[cfg(feature = "rocksdb")]
+mod rocks;
 
 pub use contract::{
     Change, Checkpoint, CheckpointFile, Direction, Incoming, Rows, Snapshot, Store, StoreError,
 };
 pub use memory::MemoryStore;
+#[cfg(feature = "rocksdb")]
+pub use rocks::{RocksEngine, RocksStore};

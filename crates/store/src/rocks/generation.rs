@@ -1,0 +1,108 @@
+//! One RocksDB database. A store moves to a new one when it is cleared or replaced, and readers of
+//! the old one carry on until they are done.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions};
+
+use crate::{Direction, Rows, Snapshot, StoreError};
+
+pub(super) struct Generation {
+    pub number: u64,
+    /// Taken only to be closed.
+    db: Option<DB>,
+    retired: AtomicBool,
+}
+
+impl Generation {
+    pub fn folder(root: &Path, number: u64) -> PathBuf {
+        root.join(format!("generation-{number}"))
+    }
+
+    pub fn open(root: &Path, number: u64, options: &Options) -> Result<Arc<Self>, StoreError> {
+        let db = DB::open(options, Self::folder(root, number))?;
+        Ok(Arc::new(Self { number, db: Some(db), retired: AtomicBool::new(false) }))
+    }
+
+    pub fn db(&self) -> &DB {
+        self.db.as_ref().expect("open until dropped")
+    }
+
+    /// Has the files removed once the last reader is gone.
+    pub fn retire(&self) {
+        self.retired.store(true, Relaxed);
+    }
+
+    /// Reads every block, so that its checksum is checked.
+    pub fn verify(&self) -> Result<(), StoreError> {
+        let mut options = ReadOptions::default();
+        options.fill_cache(false);
+        let mut rows = self.db().raw_iterator_opt(options);
+        rows.seek_to_first();
+        while rows.valid() {
+            rows.next();
+        }
+        Ok(rows.status()?)
+    }
+
+    pub fn snapshot(self: Arc<Self>) -> Arc<dyn Snapshot> {
+        Arc::new(Frozen::new(self, |generation| generation.db().snapshot()))
+    }
+}
+
+impl Drop for Generation {
+    fn drop(&mut self) {
+        // The last reader may be a thread that must not wait for gigabytes to be removed.
+        if let Some(db) = self.db.take_if(|_| self.retired.load(Relaxed)) {
+            std::thread::spawn(move || {
+                let folder = db.path().to_owned();
+                drop(db);
+                let _ = fs::remove_dir_all(folder); // else the next start removes it
+            });
+        }
+    }
+}
+
+type RocksSnapshot<'a> = rocksdb::Snapshot<'a>;
+
+self_cell::self_cell! {
+    struct Frozen {
+        owner: Arc<Generation>,
+        #[covariant]
+        dependent: RocksSnapshot,
+    }
+}
+
+impl Snapshot for Frozen {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        Ok(self.borrow_dependent().get_pinned(key)?.map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    fn range(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
+        if from >= until {
+            return Box::new(std::iter::empty());
+        }
+        let mut options = ReadOptions::default();
+        options.set_iterate_range(from..until);
+        let start = match direction {
+            Direction::Forward => IteratorMode::Start,
+            Direction::Backward => IteratorMode::End,
+        };
+        let rows = self.borrow_dependent().iterator_opt(start, options);
+        Box::new(rows.map(|row| Ok(row.map(|(key, value)| (key.into(), value.into()))?)))
+    }
+}
+
+impl From<rocksdb::Error> for StoreError {
+    fn from(error: rocksdb::Error) -> Self {
+        let is_missing = error.as_ref().contains("No such file");
+        match error.kind() {
+            ErrorKind::IOError if !is_missing => Self::Disk(error.into_string()),
+            _ => Self::Damaged(error.into_string()),
+        }
+    }
+}

@@ -1,0 +1,176 @@
+//! The real store: RocksDB, with its write-ahead log off.
+//!
+//! A store's folder holds `current`, which names the generation in use, and that generation's
+//! folder. Anything else there is left over from a transfer.
+
+mod engine;
+mod generation;
+mod transfer;
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::RwLock;
+use rocksdb::properties::{ACTUAL_DELAYED_WRITE_RATE, IS_WRITE_STOPPED};
+use rocksdb::{Options, WriteBatch, WriteOptions};
+
+pub use self::engine::RocksEngine;
+use self::generation::Generation;
+use self::transfer::{ArrivingFiles, LinkedFiles};
+use crate::{Change, Checkpoint, Incoming, Snapshot, Store, StoreError};
+
+const CURRENT: &str = "current";
+
+#[derive(Clone)]
+pub struct RocksStore(Arc<Inner>);
+
+struct Inner {
+    root: PathBuf,
+    options: Options,
+    unlogged: WriteOptions,
+    current: RwLock<Arc<Generation>>,
+    /// The last number given to a generation or a checkpoint.
+    numbered: AtomicU64,
+}
+
+impl RocksStore {
+    /// Opens the store in `root`, whose parent must exist, or makes one. One that is too damaged to open is set aside, in
+    /// case it was the last copy, and an empty one takes its place. *Slow.*
+    pub fn open(engine: &RocksEngine, root: &Path) -> Result<Self, StoreError> {
+        fs::create_dir_all(root)?;
+        let options = engine.options();
+        let generation = match open_current(root, &options) {
+            Ok(Some(generation)) => generation,
+            Ok(None) => start_afresh(root, &options)?,
+            Err(damage @ StoreError::Damaged(_)) => {
+                let aside = set_aside(root)?;
+                tracing::error!("{damage}; it was moved to {}, and will be rebuilt", aside.display());
+                start_afresh(root, &options)?
+            }
+            Err(error) => return Err(error),
+        };
+        let mut unlogged = WriteOptions::default();
+        unlogged.disable_wal(true);
+        let (numbered, current) = (AtomicU64::new(generation.number), RwLock::new(generation));
+        Ok(Self(Arc::new(Inner { root: root.to_owned(), options, unlogged, current, numbered })))
+    }
+
+    fn root(&self) -> &Path {
+        &self.0.root
+    }
+
+    fn options(&self) -> &Options {
+        &self.0.options
+    }
+
+    fn current(&self) -> Arc<Generation> {
+        self.0.current.read().clone()
+    }
+
+    fn next_number(&self) -> u64 {
+        self.0.numbered.fetch_add(1, Relaxed) + 1
+    }
+
+    fn switch_to(&self, generation: Arc<Generation>) -> Result<(), StoreError> {
+        point_at(self.root(), &generation)?;
+        std::mem::replace(&mut *self.0.current.write(), generation).retire();
+        Ok(())
+    }
+}
+
+impl Store for RocksStore {
+    fn snapshot(&self) -> Arc<dyn Snapshot> {
+        self.current().snapshot()
+    }
+
+    fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
+        let mut batch = WriteBatch::default();
+        for (key, value) in changes {
+            match value {
+                Some(value) => batch.put(key, value),
+                None => batch.delete(key),
+            }
+        }
+        Ok(self.current().db().write_opt(batch, &self.0.unlogged)?)
+    }
+
+    fn is_congested(&self) -> bool {
+        let generation = self.current();
+        let is_set = |property| generation.db().property_int_value(property) != Ok(Some(0));
+        is_set(IS_WRITE_STOPPED) || is_set(ACTUAL_DELAYED_WRITE_RATE)
+    }
+
+    fn flush(&self) -> Result<(), StoreError> {
+        Ok(self.current().db().flush()?)
+    }
+
+    fn clear(&self) -> Result<(), StoreError> {
+        self.switch_to(create(self.root(), self.next_number(), self.options())?)
+    }
+
+    fn checkpoint(&self) -> Result<Box<dyn Checkpoint>, StoreError> {
+        let folder = self.root().join(format!("checkpoint-{}", self.next_number()));
+        Ok(Box::new(LinkedFiles::of(self.current().db(), folder)?))
+    }
+
+    fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {
+        Ok(Box::new(ArrivingFiles::as_generation(self.clone(), self.next_number())?))
+    }
+}
+
+/// `None` if there has never been a store here.
+fn open_current(root: &Path, options: &Options) -> Result<Option<Arc<Generation>>, StoreError> {
+    if fs::read_dir(root)?.next().is_none() {
+        return Ok(None);
+    }
+    let pointer = match fs::read(root.join(CURRENT)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        read => read?,
+    };
+    let number = String::from_utf8_lossy(&pointer).trim().parse();
+    let number = number.map_err(|_| StoreError::Damaged(format!("{CURRENT:?} is unreadable")))?;
+    let generation = Generation::open(root, number, options)?;
+    for entry in fs::read_dir(root)? {
+        let leftover = entry?.path();
+        if leftover.is_dir() && leftover != Generation::folder(root, number) {
+            fs::remove_dir_all(leftover)?;
+        }
+    }
+    Ok(Some(generation))
+}
+
+/// Replaces whatever was set aside before.
+fn set_aside(root: &Path) -> io::Result<PathBuf> {
+    let aside = root.with_extension("damaged");
+    if aside.exists() {
+        fs::remove_dir_all(&aside)?;
+    }
+    fs::rename(root, &aside)?;
+    fs::create_dir(root)?;
+    Ok(aside)
+}
+
+fn start_afresh(root: &Path, options: &Options) -> Result<Arc<Generation>, StoreError> {
+    let generation = create(root, 1, options)?;
+    point_at(root, &generation)?;
+    File::open(root.join(".."))?.sync_all()?;
+    Ok(generation)
+}
+
+fn create(root: &Path, number: u64, options: &Options) -> Result<Arc<Generation>, StoreError> {
+    let mut options = options.clone();
+    options.create_if_missing(true);
+    Generation::open(root, number, &options)
+}
+
+fn point_at(root: &Path, generation: &Generation) -> io::Result<()> {
+    let draft = root.join("draft");
+    let mut file = File::create(&draft)?;
+    writeln!(file, "{}", generation.number)?;
+    file.sync_all()?;
+    fs::rename(draft, root.join(CURRENT))?;
+    File::open(root)?.sync_all()
+}

@@ -1,3 +1,6 @@
 //! The layers: one file or folder each. None knows another, or any database.
 
 pub mod batching;
+pub mod lease;
+pub mod snapshot;
+pub mod trim;

@@ -17,7 +17,8 @@ fn with_each_store(test: impl Fn(&dyn Fn(&str) -> Box<dyn Store>)) {
 }
 
 fn write(store: &dyn Store, changes: &[(&str, Option<&'static str>)]) {
-    let changes: Vec<_> = changes.iter().map(|(key, value)| (key, value.map(Bytes::from))).collect();
+    let changes: Vec<_> =
+        changes.iter().map(|(key, value)| (key, value.map(Bytes::from))).collect();
     store.write(&mut changes.iter().map(|(key, value)| (key.as_bytes(), value.as_ref()))).unwrap();
 }
 

@@ -47,7 +47,10 @@ impl RocksStore {
             Ok(None) => start_afresh(root, &options)?,
             Err(damage @ StoreError::Damaged(_)) => {
                 let aside = set_aside(root)?;
-                tracing::error!("{damage}; it was moved to {}, and will be rebuilt", aside.display());
+                tracing::error!(
+                    "{damage}; it was moved to {}, and will be rebuilt",
+                    aside.display()
+                );
                 start_afresh(root, &options)?
             }
             Err(error) => return Err(error),

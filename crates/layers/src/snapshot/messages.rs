@@ -1,0 +1,46 @@
+//! What a receiver asks of a donor. A refusal is a sentence for the receiver's log.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratum_net::{Lane, Message, Request};
+use stratum_stack::Position;
+
+/// Names one checkpoint at one donor.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct LoanId(pub u64);
+
+/// Asks for a fresh checkpoint that reaches this position at least.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Borrow(pub Position);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Manifest {
+    pub loan: LoanId,
+    /// Names and sizes.
+    pub files: Vec<(String, u64)>,
+}
+
+impl Message for Borrow {
+    const NAME: &'static str = "snapshot.borrow";
+}
+
+impl Request for Borrow {
+    type Reply = Result<Manifest, String>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ReadChunk {
+    pub loan: LoanId,
+    pub file: String,
+    pub offset: u64,
+    pub length: u32,
+}
+
+impl Message for ReadChunk {
+    const NAME: &'static str = "snapshot.read_chunk";
+    const LANE: Lane = Lane::Bulk;
+}
+
+impl Request for ReadChunk {
+    type Reply = Result<Bytes, String>;
+}

@@ -1,0 +1,121 @@
+//! Fetches and installs a checkpoint.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use stratum_net::Health;
+use stratum_stack::Condition;
+use stratum_types::NodeId;
+
+use super::Snapshot;
+use super::messages::{Borrow, Manifest, ReadChunk};
+
+const CHUNKS_IN_FLIGHT: usize = 4;
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// A donor must flush before it can lend, which may wait for its compactions.
+const BORROW_WAIT: Duration = Duration::from_secs(60);
+
+impl Snapshot {
+    pub(super) async fn rescue_whenever_stranded(&self) {
+        let (context, host) = (&self.context, self.context.host());
+        let mut condition = context.condition();
+        while condition.wait_for(|now| matches!(now, Condition::Stranded(_))).await.is_ok() {
+            let mut complaint = String::new();
+            while let Err(why) = self.rescue().await {
+                if why != complaint {
+                    tracing::warn!("no snapshot yet: {why}");
+                    complaint = why;
+                }
+                host.sleep(host.jitter(RETRY_PAUSE)).await;
+            }
+            host.mark("snapshot.installed");
+            context.metrics().counter("snapshots_installed", "Snapshots installed").inc();
+        }
+    }
+
+    async fn rescue(&self) -> Result<(), String> {
+        let trimmed = self.context.log().trimmed();
+        let _pin = self.context.pin(trimmed);
+        let mut refusals = Vec::new();
+        for donor in self.donors() {
+            let borrowing = self.context.peers().call(donor, &Borrow(trimmed), BORROW_WAIT);
+            let result = match borrowing.await.unwrap_or_else(|error| Err(error.to_string())) {
+                Ok(manifest) => self.fetch(donor, manifest).await,
+                Err(why) => Err(why),
+            };
+            match result {
+                Ok(()) => return Ok(()),
+                Err(why) => refusals.push(format!("{donor}: {why}")),
+            }
+        }
+        refusals.sort();
+        Err(format!("no other replica could give one ({})", refusals.join("; ")))
+    }
+
+    /// In random order, but with the leader, which is the busiest, last.
+    fn donors(&self) -> Vec<NodeId> {
+        let (context, members) = (&self.context, self.context.log().members());
+        let mut donors = members.replicas;
+        donors.retain(|&node| node != context.me() && !context.peers().health(node).is_down());
+        donors.sort_by_cached_key(|&node| (node == members.leader, context.host().random()));
+        donors
+    }
+
+    async fn fetch(&self, donor: NodeId, manifest: Manifest) -> Result<(), String> {
+        let (host, store) = (self.context.host(), self.context.store());
+        let size: u64 = manifest.files.iter().map(|(_, size)| size).sum();
+        tracing::info!("fetching a snapshot of {size} bytes from {donor}");
+        let mut incoming = host.unblock(move || store.receive()).await.map_err(text)?;
+        let mut chunks = futures::stream::iter(self.chunks_of(manifest))
+            .map(|chunk| self.fetch_chunk(donor, chunk))
+            .buffered(CHUNKS_IN_FLIGHT);
+        let mut due = host.now();
+        while let Some(fetched) = chunks.next().await {
+            let (file, bytes) = fetched?;
+            let share = bytes.len() as f64 / self.settings.bytes_per_second_max as f64;
+            due = (due + Duration::from_secs_f64(share)).max(host.now());
+            let appending = move || incoming.append(&file, &bytes).map(|()| incoming);
+            incoming = host.unblock(appending).await.map_err(text)?;
+            host.sleep_until(due).await;
+        }
+        self.context.install(incoming).await.map_err(text)
+    }
+
+    /// An empty file is one empty chunk.
+    fn chunks_of(&self, Manifest { loan, files }: Manifest) -> Vec<ReadChunk> {
+        let step = self.settings.chunk_bytes;
+        let chunks_of_file = |(file, size): (String, u64)| {
+            (0..size.max(1)).step_by(step).map(move |offset| {
+                let length = (size - offset).min(step as u64) as u32;
+                ReadChunk { loan, file: file.clone(), offset, length }
+            })
+        };
+        files.into_iter().flat_map(chunks_of_file).collect()
+    }
+
+    /// Rides out a broken connection or a short pause, so that the transfer resumes where it was.
+    async fn fetch_chunk(
+        &self,
+        donor: NodeId,
+        chunk: ReadChunk,
+    ) -> Result<(String, Bytes), String> {
+        let (host, peers, patience) =
+            (self.context.host(), self.context.peers(), self.settings.patience);
+        let deadline = host.now() + patience;
+        loop {
+            match peers.call(donor, &chunk, patience / 2).await {
+                Ok(read) => return Ok((chunk.file, read?)),
+                Err(error) if host.now() > deadline || peers.health(donor) == Health::Gone => {
+                    return Err(text(error));
+                }
+                Err(_) => host.mark("snapshot.resumed"),
+            }
+            host.sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+fn text(error: impl ToString) -> String {
+    error.to_string()
+}

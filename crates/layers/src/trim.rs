@@ -1,0 +1,186 @@
+//! Trims the log to what the replicas' stores have made durable.
+//!
+//! Once an entry is trimmed, stores are its only copies. So the log is cut only where a quorum of
+//! replicas, asked just now, have flushed since they last started: a report from before a restart
+//! may be about a disk that is gone. Beyond that quorum a replica is waited for, to spare it a
+//! snapshot, but not for ever.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_host::Instant;
+use stratum_net::{Message, Request};
+use stratum_stack::{Context, Fault, Layer, Position, View};
+use stratum_types::NodeId;
+
+const REPORT_WAIT: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// How often a store that has changed is flushed. A restart replays about this much.
+    pub flush_every: Duration,
+    /// How long the log is kept for a replica that does not answer.
+    pub absence_max: Duration,
+    /// How long it is kept for one that answers and stays where it is, as while it fetches a
+    /// snapshot.
+    pub standstill_max: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            flush_every: Duration::from_secs(10),
+            absence_max: Duration::from_secs(10),
+            standstill_max: Duration::from_secs(300),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct AskProgress;
+
+impl Message for AskProgress {
+    const NAME: &'static str = "trim.progress";
+}
+
+impl Request for AskProgress {
+    type Reply = Progress;
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Progress {
+    /// What its store durably holds, if that is known and to be trusted.
+    flushed: Option<Position>,
+    /// Where it would have to read the log from, after a restart or a snapshot.
+    needs: Position,
+}
+
+/// What the trimmer last heard from one replica.
+struct Claimant {
+    needs: Position,
+    heard: Instant,
+    moved: Instant,
+}
+
+pub struct Trim {
+    context: Context<Self>,
+    settings: Settings,
+    flushed: Mutex<Flushed>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Flushed {
+    /// Counts the stores that this replica has played from; a flush of an earlier one is void.
+    store: u64,
+    loaded_at: Position,
+    position: Option<Position>,
+}
+
+impl Trim {
+    pub fn with(settings: Settings) -> impl FnOnce(Context<Self>) -> Self {
+        move |context| Self { context, settings, flushed: Mutex::default() }
+    }
+
+    fn progress(&self) -> Progress {
+        let Flushed { loaded_at, position, .. } = *self.flushed.lock();
+        let flushed = position.filter(|_| self.context.view().is_ok());
+        let needs = self.context.pinned().unwrap_or(position.unwrap_or(loaded_at));
+        Progress { flushed, needs }
+    }
+
+    async fn keep_flushing(&self) {
+        let host = self.context.host();
+        loop {
+            // Replicas flush at different moments, so that they are never all slow at once.
+            host.sleep(self.settings.flush_every / 2 + host.jitter(self.settings.flush_every / 2))
+                .await;
+            let before = *self.flushed.lock();
+            let Ok(applied) = self.context.view().map(|view| view.position()) else { continue };
+            if before.position == Some(applied) {
+                continue;
+            }
+            let store = self.context.store();
+            let result = host.unblock(move || store.flush()).await;
+            let mut flushed = self.flushed.lock();
+            match result {
+                _ if flushed.store != before.store => {}
+                Ok(()) => flushed.position = Some(applied),
+                Err(error) => self.context.report(error.into()),
+            }
+        }
+    }
+
+    async fn keep_trimming(&self) {
+        let (host, log) = (self.context.host(), self.context.log());
+        let mut claimants = BTreeMap::new();
+        loop {
+            host.sleep(self.settings.flush_every / 4).await;
+            if log.members().leader != self.context.me() || log.trimmed() == log.committed() {
+                claimants.clear();
+                continue;
+            }
+            let safe = self.survey(&mut claimants).await;
+            let point = safe.min(self.still_needed(&claimants));
+            if point > log.trimmed() && log.trim(point).await.is_ok() {
+                host.mark("trim.trimmed");
+            }
+        }
+    }
+
+    /// Asks every replica, and returns how far a quorum has flushed.
+    async fn survey(&self, claimants: &mut BTreeMap<NodeId, Claimant>) -> Position {
+        let members = self.context.log().members();
+        let ask = |&node| self.context.peers().call(node, &AskProgress, REPORT_WAIT);
+        let answers = join_all(members.replicas.iter().map(ask)).await;
+        let now = self.context.host().now();
+        let mut flushed = Vec::new();
+        claimants.retain(|node, _| members.replicas.contains(node));
+        for (&node, answer) in members.replicas.iter().zip(answers) {
+            // One that was never heard from gets the benefit of the doubt, once.
+            let unheard = Claimant { needs: self.context.log().trimmed(), heard: now, moved: now };
+            let claimant = claimants.entry(node).or_insert(unheard);
+            let Ok(progress) = answer else { continue };
+            flushed.extend(progress.flushed);
+            let moved = if progress.needs == claimant.needs { claimant.moved } else { now };
+            *claimant = Claimant { needs: progress.needs, heard: now, moved };
+        }
+        flushed.sort_unstable_by(|a, b| b.cmp(a));
+        flushed.get(members.quorum - 1).copied().unwrap_or_default()
+    }
+
+    /// The first position that a replica worth waiting for still needs.
+    fn still_needed(&self, claimants: &BTreeMap<NodeId, Claimant>) -> Position {
+        let now = self.context.host().now();
+        let is_awaited = |claimant: &&Claimant| {
+            now - claimant.heard < self.settings.absence_max
+                && now - claimant.moved < self.settings.standstill_max
+        };
+        let needs = claimants.values().filter(is_awaited).map(|claimant| claimant.needs);
+        needs.min().unwrap_or(Position::MAX)
+    }
+}
+
+impl Layer for Trim {
+    const NAME: &'static str = "trim";
+
+    /// It needs no entries, so trimming can empty an idle log.
+    type Header = ();
+
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        let mut flushed = self.flushed.lock();
+        *flushed = Flushed { store: flushed.store + 1, loaded_at: view.position(), position: None };
+        Ok(())
+    }
+
+    async fn run(self: Arc<Self>) {
+        let trim = self.clone();
+        let _serving = self.context.peers().serve(move |_, AskProgress, responder| {
+            responder.reply(&trim.progress());
+        });
+        futures::join!(self.keep_flushing(), self.keep_trimming());
+    }
+}

@@ -1,0 +1,113 @@
+use std::time::Duration;
+
+use stratum_host::sim::Sim;
+use stratum_layers::lease::{Lease, Settings};
+use stratum_stack::testing::{Add, Counters, TestShard};
+use stratum_stack::{Fault, Handle, Stack};
+use stratum_types::NodeId;
+
+const ONE: Add = Add { counter: 0, amount: 1 };
+const MILLISECOND: Duration = Duration::from_millis(1);
+
+/// Runs `test` on three replicas of which the first holds the lease, for several seeds.
+fn with_lease_at_n1(test: impl AsyncFn(&Sim, TestShard) + Copy + 'static) {
+    for seed in 0..20 {
+        let sim = Sim::new(seed);
+        sim.clone().run(async move {
+            let stack =
+                |parts| Stack::over(parts).layer(Lease::with(Settings::default())).serve(Counters);
+            let shard = TestShard::start(&sim, 3, stack).await;
+            read_until_leased(&sim, &shard.database(1)).await;
+            test(&sim, shard).await;
+        });
+    }
+}
+
+async fn read_until_leased(sim: &Sim, counters: &Handle<Counters>) {
+    while counters.try_read().is_none() {
+        sim.host().sleep(MILLISECOND).await;
+    }
+}
+
+/// What a node would answer without a barrier, if it would.
+fn local_count(shard: &TestShard, node: u32) -> Option<u64> {
+    shard.database::<Counters>(node).try_read().map(|view| Counters::get(&view, 0).unwrap())
+}
+
+#[test]
+fn the_holder_has_every_write_that_a_follower_has_shown() {
+    with_lease_at_n1(async |_, shard| {
+        for count in 1..=50 {
+            assert_eq!(shard.database::<Counters>(2).propose(&ONE).await, Ok(Ok(count)));
+            assert_eq!(local_count(&shard, 1), Some(count));
+        }
+        assert_eq!((local_count(&shard, 2), shard.log.barriers()), (None, 0));
+    });
+}
+
+#[test]
+fn a_write_waits_out_a_holder_that_is_paused_or_cut_off_even_with_a_slow_clock() {
+    with_lease_at_n1(async |sim, shard| {
+        shard.machine(1).set_drift(-10_000);
+        shard.machine(2).set_drift(10_000);
+        sim.host().sleep(sim.between(Duration::ZERO..MILLISECOND * 200)).await;
+        if sim.chance(0.5) {
+            shard.machine(1).pause()
+        } else {
+            shard.isolate(1)
+        }
+        shard.database::<Counters>(2).propose(&ONE).await.unwrap().unwrap();
+        assert_eq!(local_count(&shard, 1), None);
+        assert!(sim.marks().contains_key("lease.waited_out"));
+    });
+}
+
+#[test]
+fn a_restarted_follower_still_waits_for_the_holder() {
+    with_lease_at_n1(async |_, mut shard| {
+        shard.isolate(1);
+        shard.restart(2).await;
+        shard.database::<Counters>(2).propose(&ONE).await.unwrap().unwrap();
+        assert_eq!(local_count(&shard, 1), None);
+    });
+}
+
+#[test]
+fn a_holder_that_rebuilds_does_not_serve_under_its_old_claim() {
+    with_lease_at_n1(async |sim, shard| {
+        shard.database::<Counters>(2).propose(&ONE).await.unwrap().unwrap();
+        shard.database::<Counters>(1).report(Fault::Damaged("a test says so".into()));
+        for _ in 0..1000 {
+            assert_ne!(local_count(&shard, 1), Some(0));
+            sim.host().sleep(MILLISECOND).await;
+        }
+        assert_eq!(local_count(&shard, 1), Some(1));
+    });
+}
+
+#[test]
+fn the_lease_follows_the_leader_and_an_idle_shard_lets_it_go() {
+    with_lease_at_n1(async |sim, shard| {
+        shard.log.set_leader(NodeId(3));
+        read_until_leased(sim, &shard.database(3)).await;
+        assert_eq!(local_count(&shard, 1), None);
+        sim.host().sleep(MILLISECOND * 2000).await;
+        let tail = shard.log.tail();
+        sim.host().sleep(MILLISECOND * 2000).await;
+        assert_eq!(shard.log.tail(), tail);
+        assert_eq!(shard.replica(2).layer::<Lease>().unwrap().holder(), None);
+    });
+}
+
+#[test]
+fn it_can_be_switched_off_and_on_under_reads() {
+    with_lease_at_n1(async |sim, shard| {
+        shard.replica(2).switch("lease", false).await.unwrap();
+        for _ in 0..500 {
+            assert_eq!(local_count(&shard, 1), None);
+            sim.host().sleep(MILLISECOND).await;
+        }
+        shard.replica(3).switch("lease", true).await.unwrap();
+        read_until_leased(sim, &shard.database(1)).await;
+    });
+}

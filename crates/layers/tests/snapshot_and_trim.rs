@@ -1,0 +1,113 @@
+use std::time::Duration;
+
+use stratum_host::sim::Sim;
+use stratum_layers::snapshot::{self, Snapshot};
+use stratum_layers::trim::{self, Trim};
+use stratum_stack::testing::{Add, Counters, TestShard};
+use stratum_stack::{Fault, Parts, Position, Stack};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A transfer takes some seconds, so that faults can land in the middle of one.
+fn stack(parts: Parts) -> Stack {
+    let slow =
+        snapshot::Settings { bytes_per_second_max: 500, chunk_bytes: 100, ..Default::default() };
+    let eager = trim::Settings { flush_every: SECOND, ..Default::default() };
+    Stack::over(parts).layer(Snapshot::with(slow)).layer(Trim::with(eager)).serve(Counters)
+}
+
+fn with_five_replicas(test: impl AsyncFn(&Sim, TestShard) + Copy + 'static) {
+    for seed in 0..5 {
+        let sim = Sim::new(seed);
+        sim.clone().run(async move { test(&sim, TestShard::start(&sim, 5, stack).await).await });
+    }
+}
+
+async fn write_for(sim: &Sim, shard: &TestShard, seconds: u64) {
+    for counter in 0..seconds * 10 {
+        shard.database::<Counters>(1).propose(&Add { counter, amount: 1 }).await.unwrap().unwrap();
+        sim.host().sleep(SECOND / 10).await;
+    }
+}
+
+/// Leaves n5 just restarted, empty and behind the trim point.
+async fn strand_n5(sim: &Sim, shard: &mut TestShard) {
+    shard.machine(5).wipe();
+    write_for(sim, shard, 20).await;
+    assert!(shard.log.trimmed() > Position::ZERO, "a dead replica held trimming back");
+    shard.restart(5).await;
+}
+
+fn installs(sim: &Sim) -> u64 {
+    sim.marks().get("snapshot.installed").copied().unwrap_or(0)
+}
+
+#[test]
+fn what_is_trimmed_survives_a_loss_of_power_everywhere() {
+    with_five_replicas(async |sim, mut shard| {
+        write_for(sim, &shard, 5).await;
+        let before = shard.contents(1).await;
+        assert!(shard.log.trimmed() > Position::ZERO);
+        (1..=5).for_each(|node| shard.machine(node).lose_power());
+        for node in 1..=5 {
+            shard.restart(node).await;
+            assert_eq!(shard.contents(node).await, before);
+        }
+        assert_eq!(installs(sim), 0);
+    });
+}
+
+#[test]
+fn nothing_is_trimmed_on_the_word_of_a_minority() {
+    with_five_replicas(async |sim, shard| {
+        (3..=5).for_each(|node| shard.machine(node).kill());
+        write_for(sim, &shard, 30).await;
+        assert_eq!(shard.log.trimmed(), Position::ZERO);
+    });
+}
+
+#[test]
+fn one_snapshot_is_enough_while_the_log_moves_on() {
+    with_five_replicas(async |sim, mut shard| {
+        strand_n5(sim, &mut shard).await;
+        write_for(sim, &shard, 20).await;
+        assert_eq!(shard.contents(5).await, shard.contents(1).await);
+        assert_eq!(installs(sim), 1);
+    });
+}
+
+#[test]
+fn a_transfer_resumes_after_a_cut() {
+    with_five_replicas(async |sim, mut shard| {
+        strand_n5(sim, &mut shard).await;
+        sim.host().sleep(SECOND).await;
+        sim.isolate("n5");
+        sim.host().sleep(SECOND * 3).await;
+        sim.heal_all();
+        assert_eq!(shard.contents(5).await, shard.contents(1).await);
+        assert!(sim.marks().contains_key("snapshot.resumed"));
+    });
+}
+
+#[test]
+fn a_transfer_survives_the_death_of_either_side() {
+    with_five_replicas(async |sim, mut shard| {
+        strand_n5(sim, &mut shard).await;
+        sim.host().sleep(SECOND).await;
+        shard.restart(5).await;
+        sim.host().sleep(SECOND).await;
+        assert_eq!(installs(sim), 0);
+        (2..=4).for_each(|donor| shard.machine(donor).kill());
+        assert_eq!(shard.contents(5).await, shard.contents(1).await);
+    });
+}
+
+#[test]
+fn a_damaged_replica_rebuilds_from_a_peer() {
+    with_five_replicas(async |sim, shard| {
+        write_for(sim, &shard, 5).await;
+        shard.database::<Counters>(2).report(Fault::Damaged("a test says so".into()));
+        assert_eq!(shard.contents(2).await, shard.contents(1).await);
+        assert_eq!(installs(sim), 1);
+    });
+}

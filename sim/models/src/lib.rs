@@ -1,0 +1,34 @@
+//! Models of the protocol rules that are our own reasoning, checked state by state.
+//!
+//! Each model has `Bounds`, which keep it finite, and a list of `Weakening`s, one for each rule.
+//! The tests show that no promise breaks as designed, and that one breaks under each weakening.
+//! To print a counterexample, or to search wider than the tests do:
+//!
+//! ```text
+//! cargo run --release -p stratum-models -- meta-store --weaken no-stamp
+//! cargo run --release -p stratum-models -- log --entries 2 --recoverers 2
+//! ```
+//!
+//! No model has a network. A request may be handled at any time after it could have been sent, or
+//! never. A reply is credited to its receiver at once, and the receiver may act on it however late,
+//! which is the same as the reply being in flight for that long.
+
+mod check;
+pub mod lease;
+pub mod log;
+pub mod meta_store;
+mod quorum;
+mod set;
+
+pub use check::{Counterexample, Outcome, check};
+
+/// Guards a step: `require(condition)?` means that the step cannot be taken otherwise.
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+/// Guards a step that may be taken only so many times in a run.
+fn spend(budget: &mut u8) -> Option<()> {
+    *budget = budget.checked_sub(1)?;
+    Some(())
+}

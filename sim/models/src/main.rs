@@ -1,0 +1,44 @@
+//! Checks one model with the bounds given, and prints what it finds.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use stratum_models::{check, lease, log, meta_store};
+
+/// Searches a protocol model for a run that breaks a promise.
+#[derive(Parser)]
+enum Command {
+    /// The MetaStore's restart rule.
+    MetaStore {
+        #[command(flatten)]
+        bounds: meta_store::Bounds,
+        #[arg(long)]
+        weaken: Option<meta_store::Weakening>,
+    },
+    /// Appends, recovery and the read barrier.
+    Log {
+        #[command(flatten)]
+        bounds: log::Bounds,
+        #[arg(long)]
+        weaken: Option<log::Weakening>,
+    },
+    /// Reads at the leaseholder.
+    Lease {
+        #[command(flatten)]
+        bounds: lease::Bounds,
+        #[arg(long)]
+        weaken: Option<lease::Weakening>,
+    },
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::MetaStore { bounds, weaken } => {
+            check(meta_store::MetaStore { bounds, weakening: weaken })
+        }
+        Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
+        Command::Lease { bounds, weaken } => check(lease::Lease { bounds, weakening: weaken }),
+    };
+    println!("{outcome}");
+    if outcome.counterexample.is_some() { ExitCode::FAILURE } else { ExitCode::SUCCESS }
+}

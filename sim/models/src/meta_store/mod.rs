@@ -1,0 +1,165 @@
+//! The MetaStore's restart rule: Raft on five members whose disks may silently go back in time.
+//!
+//! A restarted member takes no part until the larger quorum has answered it twice.
+//!
+//! 1. The *survey* finds the highest ballot. Whoever answers draws a new stamp, and votes only for
+//!    candidates who fetched its present stamp before they began. So a vote that the member has
+//!    forgotten cannot be topped up to a majority afterwards.
+//! 2. The *fence* raises everyone above that ballot, unless its owner answered as leader, and only
+//!    then takes their logs. So neither can a forgotten acknowledgement.
+//!
+//! The best log seen becomes the member's *floor*: it supports no candidate behind it.
+
+mod poll;
+mod raft;
+mod restart;
+mod state;
+
+use stateright::{Model, Property};
+
+use crate::quorum::SERVERS;
+use state::{Ballot, Role, State};
+
+pub const ONE_LEADER: &str = "a ballot has one leader";
+pub const COMMITS_SURVIVE: &str = "every later leader has every committed entry";
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Bounds {
+    /// Ballots that candidates may use: at most 3.
+    #[arg(long, default_value_t = 2)]
+    pub ballots: u8,
+    /// Restarts that keep the disk.
+    #[arg(long, default_value_t = 0)]
+    pub restarts: u8,
+    /// Restarts on an older copy of the disk.
+    #[arg(long, default_value_t = 1)]
+    pub rollbacks: u8,
+    /// Restarts on an empty disk.
+    #[arg(long, default_value_t = 0)]
+    pub wipes: u8,
+    /// How many members may be recovering from a rollback at once: M.
+    #[arg(long, default_value_t = 1)]
+    pub tolerated: u8,
+    /// Let nothing happen between the answers of one round, which leaves room for more faults.
+    #[arg(long)]
+    pub whole_rounds: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Weakening {
+    /// A restarted member takes part at once.
+    NoPoll,
+    /// A round needs only a majority.
+    MajorityPoll,
+    /// Votes need no stamp.
+    NoStamp,
+    /// A restarted member accepts the stamps that it gave out before.
+    StampOutlivesRestart,
+    /// The second round raises nobody's ballot but the poller's.
+    NoFence,
+    /// The fence stops at the highest ballot, even when its owner did not answer as leader.
+    FenceSparesSilentLeader,
+    /// The logs are taken in the survey, before the fence.
+    LogsBeforeFence,
+    /// The log of a leader that the fence spares counts only if it answers the fence too.
+    SparedLogIgnored,
+    /// The poller keeps the ballot on its own disk.
+    KeepOwnBallot,
+    /// The poller compares candidates with its own log only.
+    NoFloor,
+    /// The poller may campaign while its own log is behind its floor.
+    CampaignBelowFloor,
+    /// A member that has polled is no longer a suspect, though still behind its floor.
+    TrustedBelowFloor,
+    /// A restarted leader carries on with its ballot.
+    LeaderResumes,
+    /// A member with an empty disk polls and carries on under its old name.
+    EmptyDiskKeepsSeat,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    Campaign { member: usize, ballot: Ballot },
+    Vote { member: usize, candidate: usize },
+    Append { member: usize, leader: usize },
+    Restart { member: usize },
+    RollBack { member: usize, ballot: Ballot },
+    Wipe { member: usize },
+    Answer { member: usize, poller: usize },
+    AllAnswer { last: usize, poller: usize },
+}
+
+pub struct MetaStore {
+    pub bounds: Bounds,
+    pub weakening: Option<Weakening>,
+}
+
+impl MetaStore {
+    fn has(&self, weakening: Weakening) -> bool {
+        self.weakening == Some(weakening)
+    }
+
+    /// What `other` may do at the request of `member`.
+    fn response(&self, state: &State, member: usize, other: usize) -> Option<Step> {
+        match state.members[member].role {
+            Role::Candidate => Some(Step::Vote { member: other, candidate: member }),
+            Role::Leader => Some(Step::Append { member: other, leader: member }),
+            Role::Polling(_) if self.bounds.whole_rounds => {
+                Some(Step::AllAnswer { last: other, poller: member })
+            }
+            Role::Polling(_) => Some(Step::Answer { member: other, poller: member }),
+            Role::Follower | Role::Gone => None,
+        }
+    }
+}
+
+impl Model for MetaStore {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::new(self.bounds)]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        for member in 0..SERVERS {
+            steps.extend([Step::Restart { member }, Step::Wipe { member }]);
+            steps.push(Step::RollBack { member, ballot: 0 });
+            for ballot in state::owned_ballots(self.bounds.ballots) {
+                steps.push(Step::Campaign { member, ballot });
+                steps.push(Step::RollBack { member, ballot });
+            }
+            let others = (0..SERVERS).filter(|&other| other != member);
+            steps.extend(others.filter_map(|other| self.response(state, member, other)));
+        }
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = *state;
+        match step {
+            Step::Campaign { member, ballot } => self.campaign(&mut next, member, ballot),
+            Step::Vote { member, candidate } => self.vote(&mut next, member, candidate),
+            Step::Append { member, leader } => self.append(&mut next, member, leader),
+            Step::Restart { member } => self.restart(&mut next, member),
+            Step::RollBack { member, ballot } => self.roll_back(&mut next, member, ballot),
+            Step::Wipe { member } => self.wipe(&mut next, member),
+            Step::Answer { member, poller } => self.answer(&mut next, member, poller),
+            Step::AllAnswer { last, poller } => self.all_answer(&mut next, last, poller),
+        }?;
+        next.members.iter_mut().for_each(|member| member.has_forgotten &= !member.is_caught_up());
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_LEADER, |_, state: &State| !state.history.ballot_won_twice),
+            Property::always(COMMITS_SURVIVE, |_, state: &State| state.history.commits_survive()),
+            Property::sometimes("two leaders commit", |_, state: &State| {
+                state.history.committed.iter().flatten().count() >= 2
+            }),
+            Property::sometimes("a member rejoins behind its floor", |_, state: &State| {
+                state.count(|member| member.role.takes_part() && member.is_below_floor()) > 0
+            }),
+        ]
+    }
+}

@@ -1,0 +1,96 @@
+//! The two rounds that a restarted member runs. Each may be answered by different members.
+
+use super::state::{Ballot, Log, Member, Poll, Role, Round, State, fence_above};
+use super::{MetaStore, Weakening::*};
+use crate::quorum::{MAJORITY, SERVERS, larger_quorum};
+use crate::require;
+
+impl MetaStore {
+    pub(super) fn begin_poll(&self, state: &mut State, poller: usize) {
+        let is_free = |&id: &u8| state.count(|other| other.answered.contains(id)) == 0;
+        let id = (0..).find(is_free).expect("there are more IDs than pollers");
+        let highest = state.members[poller].ballot;
+        begin_round(state, poller, id, Round::Survey { highest, leader_log: None });
+    }
+
+    /// Members answer whether or not they have finished polls of their own.
+    pub(super) fn answer(&self, state: &mut State, member: usize, poller: usize) -> Option<()> {
+        let Role::Polling(mut poll) = state.members[poller].role else { return None };
+        let answer = state.members[member];
+        require(answer.role != Role::Gone && state.members[member].answered.insert(poll.id))?;
+        if self.is_suspect(&answer) {
+            poll.suspects = self.bounds.tolerated.min(poll.suspects + 1);
+        }
+        let is_survey = matches!(poll.round, Round::Survey { .. });
+        if is_survey == self.has(LogsBeforeFence) {
+            state.members[poller].raise_floor(answer.log);
+        }
+        match &mut poll.round {
+            Round::Survey { highest, leader_log } => {
+                state.renew_stamp(member);
+                note_ballot(highest, leader_log, &answer);
+            }
+            Round::Fence(_) if self.has(NoFence) => {}
+            Round::Fence(fence) => state.raise(member, *fence),
+        }
+        state.members[poller].role = Role::Polling(poll);
+        if state.count(|other| other.answered.contains(poll.id)) >= self.quorum(poll.suspects) {
+            self.finish_round(state, poller, poll);
+        }
+        Some(())
+    }
+
+    /// Everyone answers, `last` last of all, until the round has its quorum.
+    pub(super) fn all_answer(&self, state: &mut State, last: usize, poller: usize) -> Option<()> {
+        let others = (0..SERVERS).filter(|&member| member != poller && member != last);
+        for member in others.chain([last]) {
+            self.answer(state, member, poller)?;
+            let Role::Polling(poll) = state.members[poller].role else { break };
+            if !state.members[member].answered.contains(poll.id) {
+                break;
+            }
+        }
+        Some(())
+    }
+
+    fn finish_round(&self, state: &mut State, poller: usize, poll: Poll) {
+        let Round::Survey { highest, leader_log } = poll.round else {
+            return state.assume(poller, Role::Follower);
+        };
+        let is_spared = leader_log.is_some() || self.has(FenceSparesSilentLeader);
+        let fence = if is_spared { highest } else { fence_above(highest) };
+        if let Some(log) = leader_log.filter(|_| !self.has(SparedLogIgnored)) {
+            state.members[poller].raise_floor(log);
+        }
+        if !self.has(KeepOwnBallot) {
+            state.raise(poller, fence);
+        }
+        begin_round(state, poller, poll.id, Round::Fence(fence));
+    }
+
+    fn is_suspect(&self, member: &Member) -> bool {
+        if self.has(TrustedBelowFloor) { !member.role.takes_part() } else { !member.is_caught_up() }
+    }
+
+    fn quorum(&self, suspects: u8) -> usize {
+        if self.has(MajorityPoll) {
+            MAJORITY
+        } else {
+            larger_quorum(suspects, self.bounds.tolerated)
+        }
+    }
+}
+
+fn begin_round(state: &mut State, poller: usize, id: u8, round: Round) {
+    state.assume(poller, Role::Polling(Poll { id, round, suspects: 1 }));
+    state.members[poller].answered.insert(id);
+}
+
+fn note_ballot(highest: &mut Ballot, leader_log: &mut Option<Log>, answer: &Member) {
+    if answer.ballot > *highest {
+        (*highest, *leader_log) = (answer.ballot, None);
+    }
+    if answer.ballot == *highest && answer.role == Role::Leader {
+        *leader_log = Some(answer.log);
+    }
+}

@@ -1,0 +1,34 @@
+//! A set of small numbers in one byte, since a search copies and hashes millions of them.
+
+/// Holds numbers below eight. Sets are ordered by the highest number in which they differ.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Set(u8);
+
+impl Set {
+    pub fn contains(self, number: u8) -> bool {
+        self.0 & (1 << number) != 0
+    }
+
+    /// Returns whether the number is new.
+    pub fn insert(&mut self, number: u8) -> bool {
+        let is_new = !self.contains(number);
+        self.0 |= 1 << number;
+        is_new
+    }
+
+    pub fn remove(&mut self, number: u8) {
+        self.0 &= !(1 << number);
+    }
+
+    pub fn below(self, limit: u8) -> Self {
+        Self(self.0 & ((1 << limit) - 1))
+    }
+
+    pub fn includes(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    pub fn highest(self) -> Option<u8> {
+        self.0.checked_ilog2().map(|bit| bit as u8)
+    }
+}

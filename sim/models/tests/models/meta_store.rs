@@ -1,0 +1,30 @@
+use stratum_models::meta_store::*;
+
+const BASE: Bounds =
+    Bounds { ballots: 2, restarts: 0, rollbacks: 1, wipes: 0, tolerated: 1, whole_rounds: true };
+
+cases! { MetaStore:
+    one_rollback = Bounds { whole_rounds: false, ..BASE } => {
+        no_poll: NoPoll breaks ONE_LEADER | COMMITS_SURVIVE,
+        majority_poll: MajorityPoll breaks ONE_LEADER | COMMITS_SURVIVE,
+        keep_own_ballot: KeepOwnBallot breaks ONE_LEADER | COMMITS_SURVIVE,
+        leader_resumes: LeaderResumes breaks ONE_LEADER | COMMITS_SURVIVE,
+        no_stamp: NoStamp breaks COMMITS_SURVIVE,
+        no_fence: NoFence breaks COMMITS_SURVIVE,
+        fence_spares_silent_leader: FenceSparesSilentLeader breaks COMMITS_SURVIVE,
+        logs_before_fence: LogsBeforeFence breaks COMMITS_SURVIVE,
+        spared_log_ignored: SparedLogIgnored breaks COMMITS_SURVIVE,
+        no_floor: NoFloor breaks COMMITS_SURVIVE,
+        campaign_below_floor: CampaignBelowFloor breaks COMMITS_SURVIVE,
+    }
+    rollback_and_restart = Bounds { restarts: 1, ..BASE } => {
+        stamp_outlives_restart: StampOutlivesRestart breaks COMMITS_SURVIVE,
+    }
+    rollback_and_wipe = Bounds { wipes: 1, ..BASE } => {
+        empty_disk_keeps_seat: EmptyDiskKeepsSeat breaks ONE_LEADER | COMMITS_SURVIVE,
+    }
+    two_rollbacks_in_turn = Bounds { rollbacks: 2, ..BASE } => {}
+    two_rollbacks_at_once = Bounds { rollbacks: 2, tolerated: 2, ..BASE } => {
+        trusted_below_floor: TrustedBelowFloor breaks ONE_LEADER | COMMITS_SURVIVE,
+    }
+}

@@ -2,5 +2,8 @@
 
 pub mod batching;
 pub mod lease;
+pub mod liveness;
+pub mod sessions;
 pub mod snapshot;
+pub mod time;
 pub mod trim;

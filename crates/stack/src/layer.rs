@@ -29,6 +29,12 @@ pub trait Layer: Send + Sync + Sized + 'static {
         rest.apply(txn)
     }
 
+    /// Takes what was [asked](Txn::ask) of this layer, at the end of an entry that left requests.
+    /// The entry need not have passed through the layer: a timer below may have begun it.
+    fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
+        Ok(())
+    }
+
     /// Replaces whatever the layer keeps in memory: at the start, and after a snapshot.
     fn load(&self, view: &View) -> Result<(), Fault> {
         Ok(())

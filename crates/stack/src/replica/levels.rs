@@ -115,6 +115,9 @@ pub(crate) trait Machine: Any + Send + Sync {
     /// A run is in the store, and is about to be shown.
     fn announce(&self, view: &View) {}
     fn wrap(&self, proposals: &mut Vec<Proposal>) {}
+    fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
+        Ok(())
+    }
     fn save(&self, txn: &mut Txn) {}
     fn played(&self, view: &View) {}
     fn hold(&self, position: Position) -> Option<Instant> {
@@ -137,6 +140,9 @@ impl<L: Layer> Machine for L {
     }
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         Layer::wrap(self, proposals);
+    }
+    fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
+        Layer::serve_asks(self, txn)
     }
     fn save(&self, txn: &mut Txn) {
         Layer::save(self, txn);

@@ -105,6 +105,11 @@ impl Replica {
             let mut entry = Entry::new(entries.pop_front().unwrap_or_default(), &self.levels);
             let ticket = entry.take()?;
             let outcome = entry.apply(&mut txn)?;
+            if txn.has_asks() {
+                for level in self.levels.iter().rev() {
+                    txn.as_owner(level.tag, |txn| level.machine.serve_asks(txn))?;
+                }
+            }
             txn.end_entry()?;
             if self.shared.inbox.issued(ticket) {
                 outcomes.push((ticket, outcome));

@@ -79,7 +79,7 @@ impl Txn {
         self.now
     }
 
-    /// Leaves a request, such as for a timer, to the layer below that takes requests of this type.
+    /// Leaves a request, such as for a timer, to the layer that takes requests of this type.
     pub fn ask(&mut self, request: impl Any + Send) {
         self.asks.push((self.owner, Box::new(request)));
     }
@@ -182,8 +182,12 @@ impl Txn {
         }
     }
 
+    pub(crate) fn has_asks(&self) -> bool {
+        !self.asks.is_empty()
+    }
+
     pub(crate) fn end_entry(&mut self) -> Result<(), Fault> {
-        if !self.asks.is_empty() {
+        if self.has_asks() {
             return Err(Fault::Fatal(
                 "a request was left for a layer that this stack lacks".into(),
             ));

@@ -1,0 +1,136 @@
+//! Every replica's part: taking its doors' renewals to the judge.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_host::Instant;
+use stratum_net::{Message, Request};
+use stratum_stack::{Condition, Database, Failure, FailureKind, Position, Tag};
+
+use super::judge::GAP_MAX;
+use super::{Key, Liveness};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// Long enough to outlast a change of judge.
+const ASK_WAIT_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Report {
+    pub renewed: BTreeSet<Key>,
+    /// Someone waits to hear how long this one has left.
+    pub asked: Option<Key>,
+}
+
+/// The sender was still the judge after the report came, with the log at `position`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Receipt {
+    pub position: Position,
+    pub left: Option<Duration>,
+}
+
+impl Message for Report {
+    const NAME: &'static str = "liveness.report";
+}
+
+impl Request for Report {
+    type Reply = Receipt;
+}
+
+#[derive(Default)]
+pub(super) struct Renewals {
+    unsent: BTreeSet<Key>,
+    /// There is none while nothing is watched and nothing waits.
+    confirmed: Option<Instant>,
+}
+
+impl Liveness {
+    /// Renews a watch of `D`'s. It never waits, and [`confirmed`](Self::confirmed) tells when it
+    /// has counted.
+    pub fn keep_alive<D: Database>(&self, id: u64) {
+        let mut renewals = self.renewals.lock();
+        renewals.unsent.insert((const { Tag::of(D::NAME) }, id));
+        if renewals.confirmed.is_none() {
+            renewals.confirmed = Some(self.context.host().now());
+            self.needed.notify_one();
+        }
+    }
+
+    /// For each [`keep_alive`](Self::keep_alive) on this node before this instant, either the watch
+    /// lasts a full timeout from that call, or this replica has already applied its end.
+    ///
+    /// It trails the clock by up to half a second. When it trails by a good part of a client's
+    /// timeout, such as a third, the door must drop the client, so that it can move in time.
+    pub fn confirmed(&self) -> Instant {
+        self.renewals.lock().confirmed.unwrap_or_else(|| self.context.host().now())
+    }
+
+    /// Renews a watch, and waits until that has counted. `false` means that it is not watched.
+    pub async fn keep_alive_confirmed<D: Database>(&self, id: u64) -> Result<bool, Failure> {
+        let key = (Tag::of(D::NAME), id);
+        Ok(self.ask(key, BTreeSet::from([key])).await?.is_some())
+    }
+
+    /// How long a watch has left, by the judge's count. `None` means that it is not watched.
+    pub async fn time_left<D: Database>(&self, id: u64) -> Result<Option<Duration>, Failure> {
+        self.ask((Tag::of(D::NAME), id), BTreeSet::new()).await
+    }
+
+    async fn ask(&self, key: Key, renewed: BTreeSet<Key>) -> Result<Option<Duration>, Failure> {
+        let (host, report) = (self.context.host(), Report { renewed, asked: Some(key) });
+        let asking = async {
+            loop {
+                if let Some(receipt) = self.deliver(&report).await {
+                    return receipt.left;
+                }
+                host.sleep(RETRY_PAUSE).await;
+            }
+        };
+        host.timeout(ASK_WAIT_MAX, asking).await.map_err(|_| {
+            FailureKind::Unavailable.because("this node cannot reach the others; try another")
+        })
+    }
+
+    /// The judge sets the pace, by holding each report until its next beat.
+    pub(super) async fn report_while_needed(&self) {
+        let host = self.context.host();
+        loop {
+            let (sent, is_idle) = (host.now(), self.state.lock().watched.is_empty());
+            let mut report = {
+                let mut renewals = self.renewals.lock();
+                if is_idle && renewals.unsent.is_empty() {
+                    return renewals.confirmed = None;
+                }
+                renewals.confirmed.get_or_insert(sent);
+                Report { renewed: std::mem::take(&mut renewals.unsent), asked: None }
+            };
+            if self.deliver(&report).await.is_some() {
+                self.renewals.lock().confirmed = Some(sent);
+            } else {
+                self.renewals.lock().unsent.append(&mut report.renewed);
+            }
+            host.sleep_until(sent + RETRY_PAUSE).await;
+        }
+    }
+
+    async fn deliver(&self, report: &Report) -> Option<Receipt> {
+        if self.state.lock().watched.is_empty() {
+            // Nobody judges then. But this replica may merely be behind.
+            let position = self.context.barrier().await.ok()?.position();
+            return self
+                .state
+                .lock()
+                .watched
+                .is_empty()
+                .then_some(Receipt { position, left: None });
+        }
+        let judge = self.state.lock().term.judge?;
+        let receipt = self.context.peers().call(judge, report, GAP_MAX).await.ok()?;
+        // A renewal may have come too late, and then the door must know of the expiry.
+        let has_applied =
+            |now: &Condition| now.view().is_ok_and(|v| v.position() >= receipt.position);
+        let mut condition = self.context.condition();
+        let applying = async { condition.wait_for(has_applied).await.is_ok() };
+        self.context.host().timeout(GAP_MAX, applying).await.ok()?.then_some(receipt)
+    }
+}

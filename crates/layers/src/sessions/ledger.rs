@@ -1,0 +1,138 @@
+//! All sessions, in memory, and how they reach the store.
+//!
+//! A row for each session would cost as many keys as the commands themselves do. So each change
+//! is a [`Record`], and one entry's records make one page. Now and then, at a point that the log
+//! alone decides, the pages are folded into rows. Loading reads the rows and replays the pages.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratum_stack::{Fault, Position, Read, Txn, View, WallTime};
+use stratum_types::wire;
+
+use super::id::Name;
+use super::roster::Roster;
+use super::window::Window;
+
+const TOTALS: &[u8] = b"t";
+const WINDOW: u8 = b'w';
+const TURN: u8 = b'o';
+const PAGE: u8 = b'p';
+
+/// Folding writes no more keys than this, and loading replays no more bytes than that.
+const FOLD_AT_KEYS: usize = 2048;
+const FOLD_AT_BYTES: usize = 4 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Record {
+    Answered { name: Name, request: u64, settled_below: u64, room: usize, answer: Bytes },
+    Turned(u64, Turn),
+    ForgotWindow(Name),
+    ForgotTurn(u64),
+}
+
+/// Whose turn it is in an ordered session.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Turn {
+    pub epoch: u64,
+    pub sequence: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Totals {
+    /// An unknown session that was issued before this may be a forgotten one.
+    pub issue_floor: WallTime,
+    /// The same for an ordered session and its epoch.
+    pub epoch_floor: u64,
+    pub weight: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Ledger {
+    pub windows: Roster<Name, Window>,
+    pub turns: Roster<u64, Turn>,
+    pub totals: Totals,
+    /// The entries that have a page, and the size of their records.
+    pages: Vec<Position>,
+    page_bytes: usize,
+    /// The last pages, which are not in the store yet. Each is a time, then records.
+    unsaved: Vec<(Position, Vec<u8>)>,
+}
+
+impl Ledger {
+    pub fn record(&mut self, txn: &mut Txn, record: Record) {
+        if self.pages.last() != Some(&txn.position()) {
+            self.pages.push(txn.position());
+            self.unsaved.push((txn.position(), wire::encode(&txn.now()).into()));
+        }
+        let (_, page) = self.unsaved.last_mut().expect("an entry is in one run");
+        let length = page.len();
+        wire::encode_into(&record, page);
+        self.page_bytes += page.len() - length;
+        self.absorb(record, txn.now());
+        let keys = self.pages.len() + self.windows.changed.len() + self.turns.changed.len();
+        if keys >= FOLD_AT_KEYS || self.page_bytes >= FOLD_AT_BYTES {
+            self.fold(txn);
+        }
+    }
+
+    fn absorb(&mut self, record: Record, now: WallTime) {
+        let totals = &mut self.totals;
+        match record {
+            Record::Answered { name, request, settled_below, room, answer } => {
+                // A session from the future ages only once its time has come. Otherwise
+                // forgetting it would raise the floor over every honest one.
+                let window = self.windows.touch(name, now.max(name.issued()));
+                totals.weight -= window.weight;
+                window.keep(request, answer, settled_below, room);
+                totals.weight += window.weight;
+            }
+            Record::Turned(session, turn) => *self.turns.touch(session, now) = turn,
+            Record::ForgotWindow(name) => {
+                totals.weight -= self.windows.remove(name).weight;
+                totals.issue_floor.0 = totals.issue_floor.0.max(name.issued().0.saturating_add(1));
+            }
+            Record::ForgotTurn(session) => {
+                let epoch = self.turns.remove(session).epoch;
+                totals.epoch_floor = totals.epoch_floor.max(epoch.saturating_add(1));
+            }
+        }
+    }
+
+    fn fold(&mut self, txn: &mut Txn) {
+        self.windows.write_rows(txn, WINDOW);
+        self.turns.write_rows(txn, TURN);
+        txn.put_value(TOTALS, &self.totals);
+        self.pages.drain(..).for_each(|position| txn.delete(&page_key(position)));
+        self.unsaved.clear();
+        self.page_bytes = 0;
+    }
+
+    pub fn save(&mut self, txn: &mut Txn) {
+        self.unsaved.drain(..).for_each(|(position, page)| txn.put(&page_key(position), page));
+    }
+
+    pub fn load(view: &View) -> Result<Self, Fault> {
+        let mut ledger = Self {
+            windows: Roster::read_rows(view, WINDOW)?,
+            turns: Roster::read_rows(view, TURN)?,
+            totals: view.get_value(TOTALS)?.unwrap_or_default(),
+            ..Self::default()
+        };
+        for row in view.with_prefix(&[PAGE]) {
+            let (key, page) = row?;
+            let (now, mut records) = wire::decode_prefix(&page)?;
+            ledger.pages.push(Position(u64::from_be_bytes(wire::decode(&key[1..])?)));
+            ledger.page_bytes += records.len();
+            while !records.is_empty() {
+                let (record, rest) = wire::decode_prefix(records)?;
+                ledger.absorb(record, now);
+                records = rest;
+            }
+        }
+        Ok(ledger)
+    }
+}
+
+fn page_key(position: Position) -> Bytes {
+    wire::encode(&(PAGE, position.0.to_be_bytes()))
+}

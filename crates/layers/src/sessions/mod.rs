@@ -1,0 +1,208 @@
+//! Makes retries safe, with [`WriteId`], and keeps a connection's writes in order, with
+//! [`InOrder`]. Both are decided in log order, since a retry can race its original into the log.
+
+mod id;
+mod ledger;
+mod roster;
+mod window;
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_stack::FailureKind::{Expired, Invalid, Overloaded};
+use stratum_stack::{
+    Context, Entry, Failure, Fault, Layer, Outcome, Proposal, Txn, View, WallTime,
+};
+
+use self::id::Name;
+pub use self::id::SessionId;
+use self::ledger::{Ledger, Record, Turn};
+
+/// Attached to a command: it takes effect at most once, and every try gets the first answer.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteId {
+    pub session: SessionId,
+    /// Requests may arrive in any order, and with gaps.
+    pub request: u64,
+    /// The client will never again ask about a request below this.
+    pub settled_below: u64,
+}
+
+/// Attached to a command: it applies only if it is the next of the session's newest epoch.
+/// Otherwise it fails as `Expired`, and the door should close the connection.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct InOrder {
+    pub session: u64,
+    /// One connection. Take it from a counter that all sessions share, such as the log's position:
+    /// once a session is forgotten, unknown sessions must have higher epochs than it had.
+    pub epoch: u64,
+    /// From zero, in each epoch. A command that the database rejects uses up its number.
+    pub sequence: u64,
+}
+
+/// These decide what is applied, so they must be the same on every replica.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub idle_max: Duration,
+    /// Even a full shard keeps a session for this long, so that the floor stays in the past.
+    pub idle_min: Duration,
+    /// Of each kind. An ordered session is forgotten only to make room.
+    pub sessions_max: usize,
+    /// For unsettled answers, each counted as 64 bytes more than it is, which caps their number.
+    pub session_bytes_max: usize,
+    /// From half of this, each session gets only an equal share. At all of it, none may begin.
+    pub shard_bytes_max: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            idle_max: Duration::from_secs(6 * 3600),
+            idle_min: Duration::from_secs(600),
+            sessions_max: 250_000,
+            session_bytes_max: 4 << 20,
+            shard_bytes_max: 256 << 20,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Header {
+    Once { name: Name, request: u64, settled_below: u64 },
+    InOrder(InOrder),
+}
+
+pub struct Sessions {
+    settings: Settings,
+    ledger: Mutex<Ledger>,
+}
+
+impl Sessions {
+    pub fn new(context: Context<Self>) -> Self {
+        Self::with(Settings::default())(context)
+    }
+
+    pub fn with(settings: Settings) -> impl FnOnce(Context<Self>) -> Self {
+        move |_| Self { settings, ledger: Mutex::default() }
+    }
+
+    fn is_full(&self, ledger: &Ledger) -> bool {
+        ledger.windows.len() >= self.settings.sessions_max
+            || ledger.totals.weight >= self.settings.shard_bytes_max
+    }
+
+    /// One for each command keeps up, since each session was begun by a command.
+    fn forget_one_if_idle(&self, ledger: &mut Ledger, txn: &mut Txn) {
+        let idle =
+            if self.is_full(ledger) { self.settings.idle_min } else { self.settings.idle_max };
+        if let Some((used, stalest)) = ledger.windows.stalest()
+            && used + idle <= txn.now()
+        {
+            ledger.record(txn, Record::ForgotWindow(stalest));
+        }
+    }
+
+    /// Says whether a session that is not known may begin.
+    fn admit(&self, ledger: &Ledger, now: WallTime, name: Name) -> Result<(), Failure> {
+        let Settings { idle_min, sessions_max, .. } = self.settings;
+        if name.issued() < ledger.totals.issue_floor {
+            return Err(Expired.because("the session is too old; open a new one"));
+        }
+        // Those from a clock that is ahead stay for long, so they may take only half of the room.
+        let is_early = name.issued() > now + idle_min;
+        if self.is_full(ledger) || (is_early && ledger.windows.len() >= sessions_max / 2) {
+            return Err(Overloaded.because("there are too many sessions; share one, or back off"));
+        }
+        Ok(())
+    }
+
+    /// The outcome of a request that must not be applied now.
+    fn recall(&self, ledger: &Ledger, now: WallTime, name: Name, request: u64) -> Option<Outcome> {
+        if request == u64::MAX {
+            return Some(
+                Err(Invalid.because("the request number is too high; open a new session")),
+            );
+        }
+        match ledger.windows.get(name) {
+            None => self.admit(ledger, now, name).err().map(Err),
+            Some(window) if request < window.closed_below => Some(Err(Expired.because(
+                "the request was settled, or is too far behind; read to learn if it took effect",
+            ))),
+            Some(window) => window.answer(request).cloned().map(Ok),
+        }
+    }
+
+    /// How much a session's answers may weigh.
+    fn room(&self, ledger: &Ledger) -> usize {
+        let (half, most) = (self.settings.shard_bytes_max / 2, self.settings.session_bytes_max);
+        if ledger.totals.weight < half { most } else { most.min(half / (ledger.windows.len() + 1)) }
+    }
+
+    fn apply_in_order(&self, txn: &mut Txn, order: InOrder, rest: Entry) -> Result<Outcome, Fault> {
+        let (ledger, InOrder { session, epoch, sequence }) = (&mut *self.ledger.lock(), order);
+        let known = ledger.turns.get(session).copied();
+        if epoch < known.map_or(ledger.totals.epoch_floor, |turn| turn.epoch) {
+            return Ok(Err(Expired.because("this connection is too old; reconnect")));
+        }
+        if known.is_none()
+            && ledger.turns.len() >= self.settings.sessions_max
+            && let Some((_, stalest)) = ledger.turns.stalest()
+        {
+            ledger.record(txn, Record::ForgotTurn(stalest));
+        }
+        let mut turn =
+            known.filter(|turn| turn.epoch == epoch).unwrap_or(Turn { epoch, sequence: 0 });
+        let outcome = match sequence == turn.sequence {
+            true => rest.apply(txn)?,
+            false => Err(Expired.because("an earlier write of this connection failed; reconnect")),
+        };
+        turn.sequence += u64::from(outcome.is_ok());
+        if known != Some(turn) {
+            ledger.record(txn, Record::Turned(session, turn));
+        }
+        Ok(outcome)
+    }
+}
+
+impl Layer for Sessions {
+    const NAME: &'static str = "sessions";
+    type Header = Header;
+
+    fn wrap(&self, proposals: &mut Vec<Proposal>) {
+        for proposal in proposals {
+            if let Some(WriteId { session, request, settled_below }) = proposal.detach() {
+                proposal.wrap::<Self>(&Header::Once { name: session.name, request, settled_below });
+            } else if let Some(order) = proposal.detach() {
+                proposal.wrap::<Self>(&Header::InOrder(order));
+            }
+        }
+    }
+
+    fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
+        let (name, request, settled_below) = match header {
+            Header::Once { name, request, settled_below } => (name, request, settled_below),
+            Header::InOrder(order) => return self.apply_in_order(txn, order, rest),
+        };
+        let ledger = &mut *self.ledger.lock();
+        self.forget_one_if_idle(ledger, txn);
+        if let Some(outcome) = self.recall(ledger, txn.now(), name, request) {
+            return Ok(outcome);
+        }
+        let outcome = rest.apply(txn)?;
+        if let Ok(answer) = &outcome {
+            let (room, answer) = (self.room(ledger), answer.clone());
+            ledger.record(txn, Record::Answered { name, request, settled_below, room, answer });
+        }
+        Ok(outcome)
+    }
+
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        *self.ledger.lock() = Ledger::load(view)?;
+        Ok(())
+    }
+
+    fn save(&self, txn: &mut Txn) {
+        self.ledger.lock().save(txn);
+    }
+}

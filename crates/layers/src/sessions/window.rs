@@ -1,0 +1,49 @@
+//! The answers that one session may still ask for again.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// What keeping an answer costs besides its own bytes.
+const ANSWER_OVERHEAD: usize = 64;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Window {
+    /// Requests below this may have been applied, and their answers are gone.
+    pub closed_below: u64,
+    /// By request number. A number from `closed_below` up that is not here was never applied.
+    answers: VecDeque<(u64, Bytes)>,
+    pub weight: usize,
+}
+
+impl Window {
+    pub fn answer(&self, request: u64) -> Option<&Bytes> {
+        self.find(request).ok().map(|index| &self.answers[index].1)
+    }
+
+    /// Keeps an answer, then drops the settled ones, and the lowest of the rest down to `room`.
+    pub fn keep(&mut self, request: u64, answer: Bytes, settled_below: u64, room: usize) {
+        self.weight += answer.len() + ANSWER_OVERHEAD;
+        let (Ok(index) | Err(index)) = self.find(request);
+        self.answers.insert(index, (request, answer));
+        self.closed_below = self.closed_below.max(settled_below);
+        while let Some((lowest, answer)) = self.answers.front()
+            && (*lowest < self.closed_below || self.weight > room)
+        {
+            self.closed_below = self.closed_below.max(lowest + 1);
+            self.weight -= answer.len() + ANSWER_OVERHEAD;
+            self.answers.pop_front();
+        }
+        if self.answers.capacity() > 8 * self.answers.len().max(8) {
+            self.answers.shrink_to_fit();
+        }
+    }
+
+    fn find(&self, request: u64) -> Result<usize, usize> {
+        match self.answers.back() {
+            Some((highest, _)) if *highest < request => Err(self.answers.len()),
+            _ => self.answers.binary_search_by_key(&request, |(number, _)| *number),
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! What time one node puts on the entries that it proposes.
+//!
+//! It never reads its own calendar clock for that. It counts on by its steady clock from the later
+//! of two readings: the middle one of the replicas' calendars, and the log's own time.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use stratum_host::{Instant, WallTime};
+use stratum_net::{Message, Peers, Request};
+use stratum_types::NodeId;
+
+const POLL_WAIT: Duration = Duration::from_millis(200);
+/// How far a calendar that has no other to check it can move a running clock, in one poll.
+const LONE_STEP_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadCalendar;
+
+impl Message for ReadCalendar {
+    const NAME: &'static str = "time.read_calendar";
+}
+
+impl Request for ReadCalendar {
+    type Reply = WallTime;
+}
+
+/// What a calendar said, and when.
+pub(super) type Reading = (WallTime, Instant);
+
+#[derive(Default)]
+pub(super) struct Clock {
+    calendars: Option<Reading>,
+    log: Option<Reading>,
+}
+
+impl Clock {
+    /// There is none until the calendars or the log have been read.
+    pub fn read(&self, now: Instant) -> Option<WallTime> {
+        // A little slow, so that a log which has got ahead of the calendars comes back to them.
+        let by_log = self.log.map(|(time, then)| time + (now - then) / 16 * 15);
+        by_log.max(self.calendars.map(|(time, then)| time + (now - then)))
+    }
+
+    pub fn follow_log(&mut self, time: WallTime, now: Instant) {
+        // Starting over at every entry would lose the fractions of a millisecond, which are all
+        // that there is on a busy shard.
+        let log_alone = Self { calendars: None, log: self.log };
+        if time > log_alone.read(now).unwrap_or_default() {
+            self.log = Some((time, now));
+        }
+    }
+
+    /// Takes the lower middle one, which a minority cannot push forward.
+    pub fn follow_calendars(&mut self, readings: &[Reading], now: Instant) {
+        let mut times: Vec<_> = readings.iter().map(|&(time, then)| time + (now - then)).collect();
+        times.sort();
+        let mut middle = times[(times.len() - 1) / 2];
+        if let (&[_], Some((time, then))) = (readings, self.calendars) {
+            middle = middle.min(time + (now - then) + LONE_STEP_MAX);
+        }
+        self.calendars = Some((middle, now));
+    }
+}
+
+/// The calendars of a majority of `replicas` at least.
+pub(super) async fn poll(peers: &Peers, replicas: &[NodeId]) -> Option<Vec<Reading>> {
+    let read = |&node| async move {
+        let time = peers.call(node, &ReadCalendar, POLL_WAIT).await.ok()?;
+        Some((time, peers.host().now()))
+    };
+    let readings: Vec<_> =
+        join_all(replicas.iter().map(read)).await.into_iter().flatten().collect();
+    (readings.len() > replicas.len() / 2).then_some(readings)
+}

@@ -1,0 +1,227 @@
+//! Gives every replica the same [`Txn::now`], and [timers](Timer) that fire in the log.
+
+mod clock;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_stack::{
+    Addressed, Context, Entry, Fault, Layer, Outcome, Proposal, Read, Txn, View, WallTime,
+};
+use stratum_types::wire;
+use tokio::sync::Notify;
+
+use self::clock::{Clock, ReadCalendar};
+
+const NOW: &[u8] = b"now";
+/// Followed by the asker and its key. The value is when the timer is due, and its command.
+const TIMER: &[u8] = b"t";
+
+const TIMERS_PER_TICK_MAX: usize = 256;
+/// How late the leader proposes a tick, so that timers which are close together share one.
+const LEADER_DELAY: Duration = Duration::from_millis(10);
+/// How late any other replica does, in case the leader has not.
+const FALLBACK_DELAY: Duration = Duration::from_millis(500);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// How often a node reads the calendars while it proposes anything.
+const POLL_PAUSE: Duration = Duration::from_secs(10);
+
+/// What a database may [ask](Txn::ask). Each database has keys of its own.
+#[derive(Clone, Debug)]
+pub enum Timer {
+    /// Applies `command` once, in a later entry whose time is `at` or after. It replaces any
+    /// timer with the same key.
+    Set {
+        key: Bytes,
+        at: WallTime,
+        command: Addressed,
+    },
+    Cancel {
+        key: Bytes,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Header {
+    Stamp(WallTime),
+    /// One calendar's word, from a node that knows no better. It counts only in a log with no time.
+    Guess(WallTime),
+    /// A stamp that also fires the timers that are due.
+    Tick(WallTime),
+}
+
+pub struct Time {
+    context: Context<Self>,
+    state: Mutex<State>,
+    /// The first timer may be due sooner than was thought.
+    rescheduled: Notify,
+    stamped: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    now: WallTime,
+    saved: WallTime,
+    /// Every timer's row, by when it is due.
+    timers: BTreeSet<(WallTime, Bytes)>,
+    /// This node's own, and no part of the replicated state.
+    clock: Clock,
+}
+
+impl Time {
+    pub fn new(context: Context<Self>) -> Self {
+        Self {
+            context,
+            state: Mutex::default(),
+            rescheduled: Notify::new(),
+            stamped: Notify::new(),
+        }
+    }
+
+    /// The time that this node would give an entry now.
+    fn stamp(&self) -> Option<WallTime> {
+        self.stamped.notify_one();
+        self.state.lock().clock.read(self.context.host().now())
+    }
+
+    fn fire_due_timers(&self, txn: &mut Txn, tick: &Entry) -> Result<(), Fault> {
+        for _ in 0..TIMERS_PER_TICK_MAX {
+            let first = self.state.lock().timers.first().cloned();
+            let Some((_, row)) = first.filter(|(at, _)| *at <= txn.now()) else { break };
+            let lost = || Fault::Damaged("the store has lost a timer".into());
+            let command = self.remove_timer(txn, row)?.ok_or_else(lost)?;
+            let _nobody_waits = tick.revive(command).apply(txn)?;
+            // The command may have cancelled a timer that is due in this same tick.
+            self.serve_asks(txn)?;
+        }
+        Ok(())
+    }
+
+    fn remove_timer(&self, txn: &mut Txn, row: Bytes) -> Result<Option<Addressed>, Fault> {
+        let Some((at, command)) = txn.get_value(&row)? else { return Ok(None) };
+        txn.delete(&row);
+        self.state.lock().timers.remove(&(at, row));
+        Ok(Some(command))
+    }
+
+    /// How long it is until this node should propose a tick, if it ever should.
+    fn until_tick(&self) -> Option<Duration> {
+        let leads = self.context.log().members().leader == self.context.me();
+        let state = self.state.lock();
+        let (due, now) = (state.timers.first()?.0, state.clock.read(self.context.host().now())?);
+        // Waking when it is due shows whether this node has come to lead meanwhile.
+        let on_time = due + LEADER_DELAY > now;
+        Some(due + if leads || on_time { LEADER_DELAY } else { FALLBACK_DELAY } - now)
+    }
+
+    async fn keep_ticking(&self) {
+        let host = self.context.host();
+        loop {
+            match self.until_tick() {
+                None => self.rescheduled.notified().await,
+                Some(Duration::ZERO) => {
+                    let tick = Header::Tick(self.stamp().unwrap_or_default());
+                    if self.context.propose(&tick).await.is_err() {
+                        host.sleep(RETRY_PAUSE).await;
+                    }
+                }
+                Some(wait) => drop(host.timeout(wait, self.rescheduled.notified()).await),
+            }
+        }
+    }
+
+    async fn keep_reading_calendars(&self) {
+        let (host, mut pause) = (self.context.host(), RETRY_PAUSE);
+        loop {
+            let replicas = self.context.log().members().replicas;
+            if let Some(readings) = clock::poll(self.context.peers(), &replicas).await {
+                self.state.lock().clock.follow_calendars(&readings, host.now());
+                self.rescheduled.notify_one();
+                pause = POLL_PAUSE;
+                host.sleep(pause).await;
+                self.stamped.notified().await;
+            } else {
+                host.sleep(pause).await;
+                pause = pause.max((pause * 2).min(FALLBACK_DELAY));
+            }
+        }
+    }
+}
+
+impl Layer for Time {
+    const NAME: &'static str = "time";
+    type Header = Header;
+
+    fn wrap(&self, proposals: &mut Vec<Proposal>) {
+        let guess = || Header::Guess(self.context.host().wall_time());
+        let header = self.stamp().map_or_else(guess, Header::Stamp);
+        proposals.iter_mut().for_each(|proposal| proposal.wrap::<Self>(&header));
+    }
+
+    fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
+        let mut state = self.state.lock();
+        state.now = match header {
+            Header::Stamp(time) | Header::Tick(time) => state.now.max(time),
+            Header::Guess(time) if state.now == WallTime::default() => time,
+            Header::Guess(_) => state.now,
+        };
+        txn.set_now(state.now);
+        drop(state);
+        if let Header::Tick(_) = header {
+            self.fire_due_timers(txn, &rest)?;
+        }
+        rest.apply(txn)
+    }
+
+    fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
+        for (asker, timer) in txn.take_asks() {
+            let (Timer::Set { key, .. } | Timer::Cancel { key }) = &timer;
+            let row = Bytes::from([TIMER, &asker.bytes(), key].concat());
+            self.remove_timer(txn, row.clone())?;
+            if let Timer::Set { at, command, .. } = timer {
+                txn.put_value(&row, &(at, command));
+                let mut state = self.state.lock();
+                if state.timers.first().is_none_or(|(first, _)| at < *first) {
+                    self.rescheduled.notify_one();
+                }
+                state.timers.insert((at, row));
+            }
+        }
+        Ok(())
+    }
+
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        let mut timers = BTreeSet::new();
+        for row in view.with_prefix(TIMER) {
+            let (row, value) = row?;
+            timers.insert((wire::decode(&value)?, row));
+        }
+        let now = view.get_value(NOW)?.unwrap_or_default();
+        let mut state = self.state.lock();
+        (state.now, state.saved, state.timers) = (now, now, timers);
+        state.clock.follow_log(now, self.context.host().now());
+        self.rescheduled.notify_one();
+        Ok(())
+    }
+
+    fn save(&self, txn: &mut Txn) {
+        let state = &mut *self.state.lock();
+        if state.saved != state.now {
+            txn.put_value(NOW, &state.now);
+            state.saved = state.now;
+            state.clock.follow_log(state.now, self.context.host().now());
+        }
+    }
+
+    async fn run(self: Arc<Self>) {
+        let host = self.context.host().clone();
+        let _serving = self.context.peers().serve(move |_, ReadCalendar, responder| {
+            responder.reply(&host.wall_time());
+        });
+        futures::future::join(self.keep_ticking(), self.keep_reading_calendars()).await;
+    }
+}

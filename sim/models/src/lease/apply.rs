@@ -71,7 +71,8 @@ impl Lease {
         let old = state.replicas[replica];
         require(at <= old.applied)?;
         let own = if self.has(LeaseSurvivesRestart) { old.own } else { Set::default() };
-        state.replicas[replica] = Replica { applied: at, lease: None, own, read: None, ..old };
+        let read = old.read.filter(|_| self.has(ReadOutlivesStore));
+        state.replicas[replica] = Replica { applied: at, lease: None, own, read, ..old };
         if self.has(RestartSkipsWait) {
             clock::skip_waits(state, replica);
         }

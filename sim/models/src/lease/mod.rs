@@ -52,6 +52,8 @@ pub enum Weakening {
     ClockBeforeArrival,
     /// A read looks at the store first, and at the lease afterwards.
     StoreBeforeLease,
+    /// A read that has checked the lease goes on after the replica reloads an older store.
+    ReadOutlivesStore,
     /// A claim names a node, not a boot.
     LeaseSurvivesRestart,
 }

@@ -27,8 +27,8 @@ impl Lease {
 
     pub(super) fn read(&self, state: &mut State, replica: usize, action: Action) -> Option<()> {
         let Replica { applied, lease, own, read, .. } = state.replicas[replica];
-        require(read.is_some() || state.reads().next().is_none())?;
-        require(own != Set::default())?;
+        let may_begin = own != Set::default() && state.reads().next().is_none();
+        require(read.is_some() || may_begin)?;
         let mut read = read.unwrap_or_default();
         require(self.read_order().get(usize::from(read.actions_done)) == Some(&action))?;
         match action {

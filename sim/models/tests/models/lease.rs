@@ -15,6 +15,7 @@ cases! { Lease:
         announce_before_drop: AnnounceBeforeDrop breaks LINEARIZABLE,
         clock_before_arrival: ClockBeforeArrival breaks LINEARIZABLE,
         store_before_lease: StoreBeforeLease breaks LINEARIZABLE,
+        read_outlives_store: ReadOutlivesStore breaks LINEARIZABLE,
         lease_survives_restart: LeaseSurvivesRestart breaks LINEARIZABLE,
     }
     three_replicas = Bounds { replicas: 3, ..BASE } => {}

@@ -61,6 +61,9 @@ pub trait File: Send + Sync {
     /// Writes all of `bytes`, growing the file if needed. A failure may have written some.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
 
+    /// Cuts the file down to `size`, which is no more than it has.
+    fn truncate(&self, size: u64) -> io::Result<()>;
+
     /// Makes what was written durable. After a failure, what the file holds is unknown, and a
     /// later success proves nothing about it.
     fn sync(&self) -> io::Result<()>;

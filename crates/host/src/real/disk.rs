@@ -89,6 +89,10 @@ impl File for fs::File {
         self.write_all_at(bytes, offset)
     }
 
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.set_len(size)
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.sync_data()
     }

@@ -94,6 +94,7 @@ impl Storage {
             host.spawn(writer::run(shared.clone())),
             host.spawn(rotation.run()),
             host.spawn(upkeep::relocate(shared.clone())),
+            host.spawn(upkeep::remove_surplus(shared.clone())),
             host.spawn(upkeep::scrub(shared.clone())),
         ];
         Ok(Self { shared, _tasks: tasks.into() })

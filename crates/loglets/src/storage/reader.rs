@@ -123,6 +123,7 @@ fn fetch_span(
 /// that the index has let go of the chunk already.
 fn report_damage(shared: &Shared, Piece { loglet, chunk, .. }: &Piece) {
     if !shared.state.lock().drop_chunk(*loglet, chunk) {
+        shared.host.mark("storage.read_overtaken");
         return;
     }
     shared.host.mark("storage.damage_found");

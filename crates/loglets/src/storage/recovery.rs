@@ -60,7 +60,7 @@ impl Recovery {
         }
         for &number in &present {
             match listed.map(|files| files.get(&number)) {
-                Some(None) => disk.remove(&number.path())?,
+                Some(None) => self.state.spares.push_back((number, self.host.now())),
                 listing => self.replay_file(disk, number, listing.flatten().copied())?,
             }
         }
@@ -166,7 +166,7 @@ impl Recovery {
 
 fn list_files(disk: &dyn Disk) -> io::Result<BTreeSet<FileNumber>> {
     disk.create_dir(format::folder())?;
-    // The manifest of a killed process may not be durable yet, and files are removed on its word.
+    // The manifest of a killed process may not be durable yet, and files are reused on its word.
     disk.sync_dir(format::folder())?;
     let names = disk.list(format::folder())?;
     Ok(names.iter().filter_map(|name| FileNumber::from_name(name)).collect())

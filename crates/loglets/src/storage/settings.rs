@@ -10,8 +10,11 @@ pub struct Settings {
     /// The size of a quiet node's files. They grow with the traffic, up to `file_bytes_max`.
     pub file_bytes_min: u64,
     pub file_bytes_max: u64,
-    /// How many emptied files are kept to be used again.
-    pub spare_files_max: usize,
+    /// How many emptied files are kept for good, to be used again.
+    pub spare_files: usize,
+    /// Any more are removed once they have gone unused for this long. A busy node uses up what
+    /// one trim frees before the next, and so never pays for removing files and making new ones.
+    pub surplus_file_life: Duration,
     /// Above this traffic new files are not filled with zeros first, which would double it.
     pub zeroing_bytes_per_second_max: u64,
     /// A commit takes no further write once it is this large.
@@ -33,7 +36,8 @@ impl Default for Settings {
         Self {
             file_bytes_min: 256 * KIB as u64,
             file_bytes_max: 32 * MIB as u64,
-            spare_files_max: 8,
+            spare_files: 2,
+            surplus_file_life: Duration::from_secs(10),
             zeroing_bytes_per_second_max: 32 * MIB as u64,
             commit_bytes_max: 4 * MIB,
             chunk_bytes_max: 64 * KIB,
@@ -52,7 +56,7 @@ impl Settings {
         Self {
             file_bytes_min: 2 * KIB as u64,
             file_bytes_max: 8 * KIB as u64,
-            spare_files_max: 2,
+            surplus_file_life: Duration::from_millis(20),
             commit_bytes_max: 4 * KIB,
             chunk_bytes_max: 512,
             cache_bytes_max: 2 * KIB,

@@ -60,6 +60,14 @@ impl Contents {
         self.pages.resize((self.size as usize).div_ceil(PAGE), None);
     }
 
+    pub fn truncate(&mut self, size: u64) {
+        let size = size.min(self.size);
+        // If the file grows again, the rest of its last page must read as zeros.
+        self.write(size, &ZEROS[..(size.next_multiple_of(PAGE as u64) - size) as usize]);
+        self.size = size;
+        self.pages.truncate((size as usize).div_ceil(PAGE));
+    }
+
     pub fn flip_bit(&mut self, offset: u64) -> io::Result<()> {
         let mut byte = [0];
         self.read(offset, &mut byte)?;

@@ -63,7 +63,7 @@ impl FileSystem {
 
     pub(super) fn create(&mut self, path: &Path) -> io::Result<FileId> {
         if let Ok(id) = self.find(path) {
-            self.inode(id).truncate();
+            self.inode(id).truncate(0);
         } else {
             let to = Some(self.free_to_name(path)?);
             self.last_id += 1;

@@ -18,7 +18,7 @@ pub(super) struct Inode {
 #[derive(Clone)]
 enum Change {
     Write(u64, Vec<u8>),
-    Truncate,
+    Truncate(u64),
 }
 
 /// The share of unsynced changes that survive one fault. None and all are the likeliest cases.
@@ -38,16 +38,16 @@ impl Inode {
         }
     }
 
-    pub fn truncate(&mut self) {
-        self.cached = Contents::default();
-        self.unsynced.push(Change::Truncate);
+    pub fn truncate(&mut self, size: u64) {
+        self.cached.truncate(size);
+        self.unsynced.push(Change::Truncate(size));
     }
 
     pub fn save_all(&mut self) {
         for change in self.unsynced.drain(..) {
             match change {
                 Change::Write(offset, bytes) => self.durable.write(offset, &bytes),
-                Change::Truncate => self.durable = Contents::default(),
+                Change::Truncate(size) => self.durable.truncate(size),
             }
         }
     }
@@ -68,8 +68,8 @@ impl Inode {
                         self.durable.grow_to(offset + bytes.len() as u64);
                     }
                 }
-                Change::Truncate if random.random_bool(rate) => self.durable = Contents::default(),
-                Change::Truncate => {}
+                Change::Truncate(size) if random.random_bool(rate) => self.durable.truncate(size),
+                Change::Truncate(_) => {}
             }
         }
     }

@@ -154,6 +154,13 @@ impl File for OpenFile {
         })
     }
 
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.process.change_drive(|drive, _| {
+            drive.files.inode(self.id).truncate(size);
+            Ok(())
+        })
+    }
+
     fn sync(&self) -> io::Result<()> {
         self.process.change_drive(|drive, random| {
             let inode = drive.files.inode(self.id);

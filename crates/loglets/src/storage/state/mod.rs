@@ -7,8 +7,10 @@ mod ledger;
 mod queue;
 mod runs;
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
+use stratum_host::Instant;
 use stratum_log::{LogletId, Offset, SegmentNumber};
 
 pub use cache::{Batch, Cache};
@@ -18,7 +20,7 @@ pub use ledger::{Change, Ledger};
 pub use queue::{OnDurable, Queue, Queued};
 
 use super::Summary;
-use super::format::Chunk;
+use super::format::{Chunk, FileNumber};
 
 /// `ledger`, `index` and `files` tell only of what is durable.
 #[derive(Default)]
@@ -26,6 +28,10 @@ pub struct State {
     pub ledger: Ledger,
     pub index: Index,
     pub files: Files,
+    /// Files that the manifest no longer lists, and since when; oldest first.
+    pub spares: VecDeque<(FileNumber, Instant)>,
+    /// Unlisted too, but grown too large to keep while no other file was ready.
+    pub overgrown: Vec<FileNumber>,
     pub cache: Cache,
     pub queue: Queue,
     /// Whether there are commits that the manifest does not vouch for.

@@ -1,0 +1,204 @@
+//! Damage either shows as a hole below an unchanged tail, or costs the disk its identity.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use stratum_log::{AppendId, Offset, Record};
+use stratum_loglets::storage::Write;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::model::{loglet, record, records};
+use crate::rig::{Rig, with_seeds};
+
+const MANIFEST: &str = "log/manifest";
+
+/// Three commits of log 0, with offsets 0..2, 2..4 and 4..6.
+async fn write_three_commits(rig: &mut Rig) {
+    for first in [0, 2, 4] {
+        rig.write(records(loglet(0, 0), first..first + 2)).await;
+    }
+}
+
+fn damage_record(rig: &Rig, offset: u64) {
+    let (path, byte) = rig.find(&record(loglet(0, 0), offset).payload);
+    rig.machine.flip_bit(path, byte);
+}
+
+fn missing(rig: &Rig) -> Option<std::ops::Range<Offset>> {
+    rig.storage.first_missing(loglet(0, 0), Offset(0)..Offset(6))
+}
+
+/// The new ID must be durable, and drawn only once for one loss.
+async fn expect_a_new_identity(rig: &mut Rig) {
+    let old = rig.storage.disk_id();
+    rig.machine.lose_power();
+    rig.restart_unchecked().await;
+    assert_ne!(rig.storage.disk_id(), old);
+    rig.machine.lose_power();
+    rig.restart().await;
+}
+
+#[test]
+fn any_flipped_bit_is_a_hole_or_a_new_identity() {
+    let paths = ["storage.hole_recovered", "storage.commit_lost", "storage.manifest_lost"];
+    with_seeds(&paths, async |mut rig| {
+        // What each flip cost, since flipping the same bit again brings that back.
+        let mut lost_to = BTreeMap::new();
+        for _ in 0..5 {
+            rig.churn(60).await;
+            rig.settle().await;
+            rig.machine.lose_power();
+            let (path, size) = rig.sim.pick(&rig.machine.files()).clone();
+            let byte = (size > 0).then(|| rig.sim.below(size));
+            if let Some(byte) = byte {
+                rig.machine.flip_bit(&path, byte);
+            }
+            let (disk_id, before) = (rig.storage.disk_id(), rig.model.clone());
+            rig.restart_unchecked().await;
+            let lost = &before.held - &rig.model.held;
+            let restored = lost_to.insert((path, byte), lost).unwrap_or_default();
+            if rig.storage.disk_id() == disk_id {
+                assert_eq!(rig.model.summaries, before.summaries);
+                assert!(rig.model.held.is_subset(&(&before.held | &restored)));
+            }
+        }
+    });
+}
+
+#[test]
+fn a_bad_payload_is_a_hole_until_it_is_written_again() {
+    with_seeds(&["storage.hole_recovered"], async |mut rig| {
+        write_three_commits(&mut rig).await;
+        let disk_id = rig.storage.disk_id();
+        damage_record(&rig, 2);
+        rig.restart_unchecked().await;
+        assert_eq!(rig.storage.disk_id(), disk_id);
+        assert_eq!(rig.storage.summary(loglet(0, 0)).tail, Offset(6));
+        assert_eq!(missing(&rig), Some(Offset(2)..Offset(4)));
+
+        rig.write(records(loglet(0, 0), 2..4)).await;
+        rig.restart().await;
+        assert_eq!(missing(&rig), None);
+    });
+}
+
+#[test]
+fn damage_to_the_last_commit_of_a_quiet_log_is_not_taken_for_a_torn_write() {
+    with_seeds(&[], async |mut rig| {
+        write_three_commits(&mut rig).await;
+        rig.settle().await;
+        damage_record(&rig, 5);
+        rig.restart_unchecked().await;
+        assert_eq!(rig.storage.summary(loglet(0, 0)).tail, Offset(6));
+        assert_eq!(missing(&rig), Some(Offset(4)..Offset(6)));
+    });
+}
+
+#[test]
+fn a_read_or_the_scrub_turns_damage_into_a_hole_and_says_so() {
+    with_seeds(&["storage.damage_found"], async |mut rig| {
+        write_three_commits(&mut rig).await;
+        let by_read = rig.sim.chance(0.5);
+        if by_read {
+            rig.restart().await;
+        }
+        let mut damage = rig.storage.damage();
+        damage_record(&rig, 3);
+        if by_read {
+            let run = rig.storage.read(loglet(0, 0), Offset(0), Offset(6), usize::MAX).await;
+            assert_eq!(run, [record(loglet(0, 0), 0), record(loglet(0, 0), 1)]);
+        }
+        damage.changed().await.unwrap();
+        assert_eq!(missing(&rig), Some(Offset(2)..Offset(4)));
+        assert_eq!(rig.storage.summary(loglet(0, 0)).tail, Offset(6));
+    });
+}
+
+#[test]
+fn a_bad_header_before_later_commits_costs_the_identity_and_keeps_the_rest() {
+    with_seeds(&["storage.commit_lost"], async |mut rig| {
+        write_three_commits(&mut rig).await;
+        let (path, _) = rig.find(&record(loglet(0, 0), 0).payload);
+        rig.machine.flip_bit(path, rig.sim.below(32));
+        expect_a_new_identity(&mut rig).await;
+        assert_eq!(missing(&rig), Some(Offset(0)..Offset(2)));
+        assert_eq!(rig.model.held.len(), 4);
+    });
+}
+
+#[test]
+fn a_missing_or_emptied_file_costs_the_identity() {
+    with_seeds(&["storage.file_lost", "storage.commit_lost"], async |mut rig| {
+        write_three_commits(&mut rig).await;
+        rig.settle().await;
+        let (disk, (path, _)) = (rig.host.disk(), rig.find(&record(loglet(0, 0), 0).payload));
+        match rig.sim.chance(0.5) {
+            true => disk.remove(&path).and_then(|()| disk.sync_dir(Path::new("log"))).unwrap(),
+            false => disk.create(&path).unwrap().sync().unwrap(),
+        }
+        expect_a_new_identity(&mut rig).await;
+    });
+}
+
+#[test]
+fn a_bad_manifest_costs_the_identity_and_keeps_the_records() {
+    with_seeds(&["storage.manifest_lost"], async |mut rig| {
+        rig.churn(200).await;
+        rig.settle().await;
+        let held = rig.model.held.clone();
+        rig.machine.flip_bit(MANIFEST, rig.sim.below(rig.contents(MANIFEST.as_ref()).len() as u64));
+        expect_a_new_identity(&mut rig).await;
+        assert!(rig.model.held.is_superset(&held));
+    });
+}
+
+#[test]
+fn an_empty_folder_has_a_new_identity() {
+    with_seeds(&[], async |mut rig| {
+        write_three_commits(&mut rig).await;
+        rig.machine.wipe();
+        expect_a_new_identity(&mut rig).await;
+        assert!(rig.model.held.is_empty());
+    });
+}
+
+#[test]
+fn a_later_format_is_refused_and_left_alone() {
+    with_seeds(&[], async |rig| {
+        rig.settle().await;
+        let version = 2_u32.to_le_bytes();
+        let manifest = [&xxh3_64(&version).to_le_bytes()[..], &version].concat();
+        rig.host.disk().replace_whole(MANIFEST.as_ref(), &manifest).unwrap();
+        let files = rig.machine.files();
+        let opened =
+            stratum_loglets::storage::Storage::open(rig.machine.boot(), Default::default());
+        assert!(opened.await.err().unwrap().to_string().contains("in format 2"));
+        assert_eq!(rig.machine.files(), files);
+    });
+}
+
+/// The strongest forgery there is: a real commit of the same file, with the right salt.
+#[test]
+fn a_payload_that_holds_a_commit_is_not_taken_for_one() {
+    with_seeds(&[], async |mut rig| {
+        rig.settle().await;
+        let before = rig.machine.copy_disk();
+        rig.write(Write::Seal { loglet: loglet(1, 3) }).await;
+        let path = Path::new("log/000000000001.log");
+        let payload = rig.contents(path)[..100].to_vec();
+        let forged = Record { id: AppendId { writer: 0, sequence: 0 }, payload: payload.into() };
+        let (first, committed) = (Offset(0), Offset(0));
+        let records = vec![forged];
+        rig.write(Write::Records { loglet: loglet(2, 0), first, committed, records }).await;
+
+        // The real seal and the header around the forgery are torn away, so recovery must search.
+        let mut torn = rig.contents(path);
+        let salt = torn[..8].to_vec();
+        let forgery = memchr::memmem::find_iter(&torn, &salt).nth(2).unwrap();
+        torn[..forgery].fill(0);
+        rig.machine.restore_disk(&before);
+        rig.machine.boot().disk().replace_whole(path, &torn).unwrap();
+        rig.restart_unchecked().await;
+        assert_eq!(rig.model, Default::default());
+    });
+}

@@ -1,0 +1,8 @@
+//! Log storage on a simulated disk. `SEEDS=10000` runs the seeded tests for longer.
+
+mod crashes;
+mod damage;
+mod model;
+mod reads;
+mod rig;
+mod space;

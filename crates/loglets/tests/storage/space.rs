@@ -1,0 +1,68 @@
+//! The files take little more room than the live records need.
+
+use stratum_host::sim::Sim;
+use stratum_log::{Offset, SegmentNumber};
+use stratum_loglets::storage::{Settings, Write};
+use stratum_types::LogId;
+
+use crate::model::{loglet, records};
+use crate::rig::{Rig, with_seeds};
+
+/// The active, ready, spare and slack files, each run over by a commit.
+const FLOOR_BYTES: u64 = 7 * (12 << 10);
+
+#[test]
+fn trimming_or_forgetting_frees_the_disk_and_keeps_tails_and_seals() {
+    with_seeds(&["storage.file_removed"], async |mut rig| {
+        for first in (0..3000).step_by(20) {
+            rig.write(records(loglet(1, 0), first..first + 20)).await;
+        }
+        rig.write(Write::Seal { loglet: loglet(1, 0) }).await;
+        rig.restart().await;
+        assert!(rig.disk_bytes() > 3 * FLOOR_BYTES);
+        let trim = Write::Trim { loglet: loglet(1, 1), before: Offset(0) };
+        let forget = Write::Forget { log: LogId(1), before: SegmentNumber(1) };
+        rig.write(rig.sim.pick(&[trim, forget]).clone()).await;
+        rig.settle().await;
+        assert!(rig.disk_bytes() < FLOOR_BYTES, "{:?}", rig.machine.files());
+
+        rig.machine.lose_power();
+        rig.restart().await;
+        let summary = rig.storage.summary(loglet(1, 0));
+        assert_eq!((summary.tail, summary.sealed), (Offset(3000), true));
+    });
+}
+
+#[test]
+fn a_log_that_is_never_trimmed_pins_no_space_of_the_others() {
+    with_seeds(&["storage.records_relocated"], async |mut rig| {
+        for round in 0..100 {
+            rig.submit(records(loglet(0, 0), round..round + 1));
+            rig.write(records(loglet(1, 0), round * 30..round * 30 + 30)).await;
+        }
+        rig.write(Write::Trim { loglet: loglet(1, 0), before: Offset(3000) }).await;
+        rig.settle().await;
+        assert!(rig.disk_bytes() < FLOOR_BYTES, "{:?}", rig.machine.files());
+        rig.machine.lose_power();
+        rig.restart().await;
+        assert_eq!(rig.model.held.len(), 100);
+    });
+}
+
+#[test]
+fn a_quiet_node_stays_small_through_restarts_and_then_leaves_its_disk_alone() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let mut rig = Rig::new(&sim, Settings::default()).await;
+        for round in 0..20 {
+            rig.write(records(loglet(0, 0), round..round + 1)).await;
+            rig.restart().await;
+            rig.settle().await;
+            assert!(rig.disk_bytes() < 2 << 20, "{:?}", rig.machine.files());
+        }
+        rig.settle().await;
+        rig.machine.kill_after_disk_calls(0);
+        sim.sleep(std::time::Duration::from_secs(600)).await;
+        assert!(rig.machine.is_up());
+    });
+}

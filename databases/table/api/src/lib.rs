@@ -1,0 +1,53 @@
+//! The table store's gRPC protocol: what its door and its clients have in common.
+//!
+//! `table.proto` is the contract, and [`pb`] is made from it. A [`Link`] is the calling end of a
+//! pipeline, for a client and for a node that forwards.
+
+mod batch;
+mod codec;
+mod connect;
+mod failure;
+pub mod fields;
+pub mod limits;
+mod link;
+
+pub use batch::{Batch, BatchWriter};
+pub use connect::{Dial, Stub, stub};
+pub use link::{Link, Lost};
+
+#[allow(clippy::doc_lazy_continuation)]
+pub mod pb {
+    include!(concat!(env!("OUT_DIR"), "/stratum.table.v1.rs"));
+}
+
+/// `table.proto` as a `FileDescriptorSet`, for reflection.
+pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
+/// The hash that places a partition in a [`pb::Route`].
+pub fn partition_hash(partition: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(partition)
+}
+
+impl pb::call::Request {
+    pub fn table(&self) -> &str {
+        match self {
+            Self::Get(get) => &get.table,
+            Self::Scan(scan) => &scan.table,
+            Self::Write(write) => &write.table,
+        }
+    }
+
+    /// Empty if the request names none.
+    pub fn partition(&self) -> &[u8] {
+        let key = match self {
+            Self::Get(get) => get.key.as_ref(),
+            Self::Scan(scan) => return &scan.partition,
+            Self::Write(write) => write.mutations.first().and_then(|first| first.key.as_ref()),
+        };
+        key.map_or(&[], |key| &key.partition)
+    }
+
+    pub fn is_write(&self) -> bool {
+        matches!(self, Self::Write(_))
+    }
+}

@@ -1,0 +1,27 @@
+//! How large things may be.
+
+pub const TABLE_NAME_BYTES_MAX: usize = 255;
+/// For a partition key, and for a sort key.
+pub const KEY_BYTES_MAX: usize = 2048;
+/// For a row's columns with their names, as encoded.
+pub const ROW_BYTES_MAX: usize = 1 << 20;
+/// For a `WriteRequest`, as encoded.
+pub const WRITE_BYTES_MAX: usize = 4 << 20;
+pub const MUTATIONS_MAX: usize = 10_000;
+/// For the stored rows that one write's conditions and adds look at, since every replica must.
+pub const WRITE_READ_BYTES_MAX: usize = 32 << 20;
+/// For the rows in a `WriteResponse`. With them, a message still fits gRPC's usual 4 MiB.
+pub const WRITE_ANSWER_BYTES_MAX: usize = 3 << 20;
+
+pub const PAGE_ROWS_MAX: usize = 1000;
+/// A page ends with the row that takes it to this size.
+pub const PAGE_BYTES_MAX: usize = 1 << 20;
+
+/// For a gRPC message. It is far above the largest write, so that a write that is merely too large
+/// fails alone, and does not end its pipeline.
+pub const MESSAGE_BYTES_MAX: usize = 32 << 20;
+
+/// HTTP/2 windows, wide enough that flow control costs no round trip between calls.
+pub const STREAM_WINDOW: u32 = 4 << 20;
+pub const CONNECTION_WINDOW: u32 = 16 << 20;
+pub const FRAME_BYTES_MAX: u32 = 256 << 10;

@@ -1,0 +1,112 @@
+//! The task behind a link: it opens streams, hands out replies, and watches for silence.
+
+use std::convert::Infallible;
+use std::error::Error;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use prost::Message;
+use tokio::time::{Instant, sleep, timeout};
+use tonic::metadata::MetadataMap;
+
+use super::Shared;
+use crate::{Batch, Dial, pb, stub};
+
+/// How often deadlines are checked while calls are in flight. No call has a timer of its own.
+const TICK: Duration = Duration::from_millis(25);
+const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+const IDLE_MAX: Duration = Duration::from_secs(60);
+
+type Broken = Box<dyn Error + Send + Sync>;
+
+pub(super) struct Driver<D> {
+    pub shared: Arc<Shared>,
+    pub address: String,
+    pub dial: D,
+    pub metadata: MetadataMap,
+    pub silence_max: Duration,
+}
+
+impl<D: Dial> Driver<D> {
+    pub async fn run(self) {
+        loop {
+            self.shared.needed.notified().await;
+            let heard = AtomicBool::new(false);
+            let ended = tokio::select! {
+                biased;
+                Err(broken) = self.converse(&heard) => Err(broken),
+                ended = self.watch(&heard) => ended,
+            };
+            if let Err(broken) = ended {
+                self.shared.suspect.store(true, Relaxed);
+                let why = root_cause(&*broken).to_string();
+                self.shared.ledger.lock().end_stream(why.into());
+                sleep(REDIAL_PAUSE).await;
+            }
+        }
+    }
+
+    async fn converse(&self, heard: &AtomicBool) -> Result<Infallible, Broken> {
+        let shared = self.shared.clone();
+        let stream = shared.ledger.lock().stream();
+        shared.ledger.lock().ping();
+        let calls = futures::stream::poll_fn(move |cx| shared.ledger.lock().poll_batch(stream, cx));
+        let request = tonic::Request::from_parts(self.metadata.clone(), Default::default(), calls);
+        let mut stub = stub(&self.address, self.dial.clone());
+        let mut replies = stub.pipeline(request).await?.into_inner();
+        while let Some(batch) = replies.message().await? {
+            heard.store(true, Relaxed);
+            self.shared.suspect.store(false, Relaxed);
+            self.hand_out(batch)?;
+        }
+        Err("the node ended the stream".into())
+    }
+
+    fn hand_out(&self, batch: Batch) -> Result<(), Broken> {
+        let replies = batch.map(|reply| pb::Reply::decode(reply?));
+        let replies = replies.collect::<Result<Vec<_>, _>>()?;
+        let mut ledger = self.shared.ledger.lock();
+        for reply in replies {
+            ledger.answer(reply.tag, reply.response.ok_or("a reply was of an unknown kind")?);
+        }
+        Ok(())
+    }
+
+    /// Ends the stream once it has long been idle, and fails if the node falls silent.
+    async fn watch(&self, heard: &AtomicBool) -> Result<(), Broken> {
+        loop {
+            self.watch_until_settled(heard).await?;
+            let is_idle = timeout(IDLE_MAX, self.shared.needed.notified()).await.is_err();
+            let mut ledger = self.shared.ledger.lock();
+            if is_idle && ledger.is_settled() {
+                ledger.end_stream("the link was idle".into());
+                return Ok(());
+            }
+        }
+    }
+
+    async fn watch_until_settled(&self, heard: &AtomicBool) -> Result<(), Broken> {
+        // Counted in ticks, so that a pause of this process is not taken for the node's silence.
+        let mut silence = Duration::ZERO;
+        loop {
+            sleep(TICK).await;
+            let mut ledger = self.shared.ledger.lock();
+            ledger.expire(Instant::now());
+            silence = if heard.swap(false, Relaxed) { Duration::ZERO } else { silence + TICK };
+            if silence >= self.silence_max {
+                return Err(format!("the node said nothing for {silence:?}").into());
+            }
+            if ledger.is_settled() && silence.is_zero() {
+                return Ok(());
+            }
+            if !silence.is_zero() {
+                ledger.ping();
+            }
+        }
+    }
+}
+
+fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
+    error.source().map_or(error, root_cause)
+}

@@ -1,0 +1,94 @@
+//! The calling end of a pipeline. `ledger` is the calls in flight, and `driver` is the task that
+//! moves them.
+
+mod driver;
+mod ledger;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::task::JoinHandle;
+use tokio::time::Instant;
+use tonic::metadata::MetadataMap;
+
+use self::driver::Driver;
+use self::ledger::Ledger;
+use crate::Dial;
+use crate::pb::call::Request;
+use crate::pb::reply::Response;
+
+/// One pipeline to one node. It opens when it is needed, and closes when it is idle. Calls made
+/// before its task next runs share a batch.
+pub struct Link {
+    shared: Arc<Shared>,
+    driver: JoinHandle<()>,
+}
+
+#[derive(Default)]
+struct Shared {
+    ledger: Mutex<Ledger>,
+    /// The last stream broke, and the node has not been heard from since.
+    suspect: AtomicBool,
+    /// There is a call to watch over, or somebody wants to know whether the node is back.
+    needed: Notify,
+}
+
+/// A call that got no reply.
+#[derive(Clone, Debug)]
+pub struct Lost {
+    /// If not, the node never saw it.
+    pub may_have_arrived: bool,
+    pub why: Arc<str>,
+}
+
+impl Link {
+    /// A node that owes replies, and for `silence_max` answers not even a ping, is given up on.
+    /// `metadata` goes with every stream.
+    pub fn new(
+        address: &str,
+        dial: impl Dial,
+        metadata: MetadataMap,
+        silence_max: Duration,
+    ) -> Self {
+        let shared = Arc::<Shared>::default();
+        let driver =
+            Driver { shared: shared.clone(), address: address.into(), dial, metadata, silence_max };
+        Self { shared, driver: tokio::spawn(driver.run()) }
+    }
+
+    /// Queues a call now. It is lost soon after `deadline`, if it has no reply by then.
+    pub fn call(
+        &self,
+        request: &Request,
+        deadline: Instant,
+    ) -> impl Future<Output = Result<Response, Lost>> + Send + use<> {
+        let mut ledger = self.shared.ledger.lock();
+        if ledger.is_settled() {
+            self.shared.needed.notify_one();
+        }
+        let reply = ledger.add(request, deadline);
+        async {
+            let closed = |_| Err(Lost { may_have_arrived: true, why: "the link was closed".into() });
+            reply.await.unwrap_or_else(closed)
+        }
+    }
+
+    /// Whether the node is better avoided. While it is, asking has the link try the node again.
+    pub fn is_suspect(&self) -> bool {
+        let suspect = self.shared.suspect.load(Relaxed);
+        if suspect {
+            self.shared.needed.notify_one();
+        }
+        suspect
+    }
+}
+
+impl Drop for Link {
+    fn drop(&mut self) {
+        self.driver.abort();
+        self.shared.ledger.lock().end_stream("the link was closed".into());
+    }
+}

@@ -1,0 +1,108 @@
+//! What can be refused without looking at any data.
+
+use prost::Message;
+use stratum_table_api::limits::{
+    KEY_BYTES_MAX, MUTATIONS_MAX, ROW_BYTES_MAX, TABLE_NAME_BYTES_MAX, WRITE_BYTES_MAX,
+};
+use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::mutation::Change;
+use stratum_table_api::pb::{Code, Failure, Key, Mutation, ScanRequest, WriteRequest};
+
+type Checked = Result<(), Failure>;
+
+/// Refuses the request with the message unless the condition holds.
+macro_rules! require {
+    ($holds:expr, $($message:tt)+) => {
+        if !$holds {
+            return Err(Code::Invalid.because(format!($($message)+)));
+        }
+    };
+}
+
+pub(super) fn request(request: &Request) -> Checked {
+    table_name(request.table())?;
+    match request {
+        Request::Get(get) => key(get.key.as_ref().unwrap_or(&Key::default())),
+        Request::Scan(request) => scan(request),
+        Request::Write(request) => write(request),
+    }
+}
+
+pub(super) fn table_name(name: &str) -> Checked {
+    require!(
+        (1..=TABLE_NAME_BYTES_MAX).contains(&name.len()) && !name.contains(char::is_control),
+        "give the table's name as 1 to {TABLE_NAME_BYTES_MAX} bytes, without control characters"
+    );
+    Ok(())
+}
+
+pub(super) fn row_size(bytes: usize) -> Checked {
+    require!(
+        bytes <= ROW_BYTES_MAX,
+        "the row has {bytes} bytes, and may have {ROW_BYTES_MAX}; spread it over several rows"
+    );
+    Ok(())
+}
+
+fn key(key: &Key) -> Checked {
+    partition(&key.partition)?;
+    key_size("sort key", &key.sort, KEY_BYTES_MAX)
+}
+
+fn partition(name: &[u8]) -> Checked {
+    require!(!name.is_empty(), "the partition key is empty; give it at least one byte");
+    key_size("partition key", name, KEY_BYTES_MAX)
+}
+
+fn key_size(what: &str, key: &[u8], bytes_max: usize) -> Checked {
+    let bytes = key.len();
+    require!(bytes <= bytes_max, "the {what} has {bytes} bytes; shorten it to {bytes_max}");
+    Ok(())
+}
+
+fn scan(scan: &ScanRequest) -> Checked {
+    partition(&scan.partition)?;
+    // A key with a zero added is how to say "just after that key".
+    key_size("scan's start", &scan.from, KEY_BYTES_MAX + 1)?;
+    key_size("scan's end", &scan.to, KEY_BYTES_MAX + 1)
+}
+
+fn write(write: &WriteRequest) -> Checked {
+    if write.encoded_len() > WRITE_BYTES_MAX {
+        return Err(Failure::oversized(write.encoded_len()));
+    }
+    let count = write.mutations.len();
+    require!(
+        (1..=MUTATIONS_MAX).contains(&count),
+        "the write has {count} mutations; give it 1 to {MUTATIONS_MAX}"
+    );
+    require!(
+        write.id.as_ref().is_none_or(|id| id.request > 0),
+        "the request number is 0; number a session's writes from 1"
+    );
+    let no_key = Key::default();
+    let mut keys = write.mutations.iter().map(|mutation| mutation.key.as_ref().unwrap_or(&no_key));
+    keys.clone().try_for_each(key)?;
+    let partition = keys.next().map(|first| &first.partition);
+    require!(
+        keys.all(|key| Some(&key.partition) == partition),
+        "the mutations are in different partitions; send one write for each partition"
+    );
+    write.mutations.iter().try_for_each(change)
+}
+
+fn change(mutation: &Mutation) -> Checked {
+    match &mutation.change {
+        Some(Change::Put(put)) => put.columns.iter().try_for_each(|(name, value)| {
+            require!(value.kind.is_some(), "column {name:.64} has no value; set one, or omit it");
+            column_name(name)
+        }),
+        Some(Change::Add(add)) => column_name(&add.column),
+        Some(Change::Delete(_)) | None => Ok(()),
+    }
+}
+
+fn column_name(name: &str) -> Checked {
+    require!(!name.is_empty(), "a column's name is empty; give it one");
+    Ok(())
+}

@@ -1,0 +1,220 @@
+//! The calls of one stream, from arrival to reply. It has no task of its own: whoever wants the
+//! replies polls it, so a client that stops reading stops its own work and nobody else's.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use stratum_stack::{Dataset, DatasetId, Handle, View};
+use stratum_table_api::partition_hash;
+use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::reply::Response;
+use stratum_table_api::pb::{Code, Failure};
+use stratum_types::LogId;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use super::forward::{Caller, Detour};
+use super::outbox::{Outbox, Owed};
+use super::reads::{Query, Read, ReadyReads};
+use super::writes::{Prepared, Writes};
+use super::{Door, checks, no_such_table};
+use crate::Table;
+
+/// Their replies come whether or not the client is reading, and have to be kept.
+const FORWARDED_READS_MAX: usize = 512;
+
+pub(super) struct Exchange {
+    door: Arc<Door>,
+    caller: Caller,
+    /// Let in since the last poll.
+    arrived: Vec<Call>,
+    waits: FuturesUnordered<BoxFuture<'static, Resumed>>,
+    forwarded_reads: Arc<Semaphore>,
+    ready: VecDeque<ReadyReads>,
+    writes: Writes,
+    pub outbox: Outbox,
+}
+
+struct Call {
+    owed: Owed,
+    request: Request,
+}
+
+/// What a wait ended with.
+enum Resumed {
+    Barrier(Handle<Table>, Vec<Read>, Result<View, Failure>),
+    Refresh(Vec<Call>, Result<(), Failure>),
+    Forward(Owed, Response, Option<OwnedSemaphorePermit>),
+}
+
+/// Where one batch's calls for one shard go.
+enum Destination {
+    Here(Handle<Table>, Vec<Read>),
+    Elsewhere(Detour),
+    Nowhere,
+}
+
+impl Exchange {
+    pub fn new(door: Arc<Door>, caller: Caller) -> Self {
+        Self {
+            caller,
+            arrived: Vec::new(),
+            waits: FuturesUnordered::new(),
+            forwarded_reads: Arc::new(Semaphore::new(FORWARDED_READS_MAX)),
+            ready: VecDeque::new(),
+            writes: Writes::default(),
+            outbox: Outbox::new(door.failures.clone()),
+            door,
+        }
+    }
+
+    /// False while there are reads that only wait for the client to take more replies.
+    pub fn wants_calls(&self) -> bool {
+        self.ready.is_empty()
+    }
+
+    /// Takes a call of `bytes` bytes, which will get exactly one reply.
+    pub fn admit(&mut self, tag: u64, bytes: usize, request: Request) {
+        self.door.calls.inc();
+        let checked = checks::request(&request);
+        match checked.and_then(|()| self.outbox.owe(tag, bytes, request.is_write())) {
+            Ok(owed) => self.arrived.push(Call { owed, request }),
+            Err(failure) => self.outbox.turn_away(tag, failure),
+        }
+    }
+
+    /// Does what can be done now, until the outbox is full. If it is not, the task is woken when
+    /// there is more.
+    pub fn advance(&mut self, context: &mut Context) {
+        let arrived = std::mem::take(&mut self.arrived);
+        let strangers = self.dispatch(arrived);
+        if !strangers.is_empty() {
+            let door = self.door.clone();
+            self.wait(async move { Resumed::Refresh(strangers, door.refresh_directory().await) });
+        }
+        while !self.outbox.is_full()
+            && let Poll::Ready(Some(resumed)) = self.waits.poll_next_unpin(context)
+        {
+            self.resume(resumed);
+        }
+        self.writes.collect(&self.door, &mut self.outbox, context);
+        while self.ready.pop_front_if(|reads| reads.answer(&mut self.outbox)).is_some() {}
+    }
+
+    /// Sends each call toward its shard, and returns those whose table is not known here.
+    fn dispatch(&mut self, calls: Vec<Call>) -> Vec<Call> {
+        let mut strangers = Vec::new();
+        let mut destinations = BTreeMap::new();
+        let mut last_found: Option<(String, Arc<Dataset>)> = None;
+        for call in calls {
+            let name = call.request.table();
+            if last_found.as_ref().is_none_or(|(found, _)| found != name) {
+                last_found = self.door.directory.find(name).map(|table| (name.to_owned(), table));
+            }
+            let Some((_, table)) = &last_found else {
+                strangers.push(call);
+                continue;
+            };
+            let shard = table.shard_of(partition_hash(call.request.partition()));
+            match destinations.entry(shard).or_insert_with(|| self.destination(shard)) {
+                Destination::Here(replica, reads) => self.serve(call, table.id, replica, reads),
+                Destination::Elsewhere(detour) => self.forward(call, detour),
+                Destination::Nowhere => {
+                    let why = format!("a node has no working replica of {shard}; retry shortly");
+                    self.outbox.fail(call.owed, Code::Refused.because(why));
+                }
+            }
+        }
+        for destination in destinations.into_values() {
+            if let Destination::Here(replica, reads) = destination {
+                self.read(replica, reads);
+            }
+        }
+        strangers
+    }
+
+    fn destination(&self, shard: LogId) -> Destination {
+        let Door { directory, forwarder, .. } = &*self.door;
+        let playing = directory.replica(shard).filter(|replica| replica.read_stale().is_ok());
+        match (playing, self.caller) {
+            (Some(replica), _) => Destination::Here(replica, Vec::new()),
+            (None, Caller::Client) => {
+                Destination::Elsewhere(forwarder.detour(directory.doors(shard), directory.own_door()))
+            }
+            (None, Caller::Node) => Destination::Nowhere,
+        }
+    }
+
+    /// Proposes a write now, and adds a read to the shard's others.
+    fn serve(
+        &mut self,
+        Call { owed, request }: Call,
+        table: DatasetId,
+        replica: &Handle<Table>,
+        reads: &mut Vec<Read>,
+    ) {
+        match request {
+            Request::Get(get) => {
+                reads.push(Read { owed, table, query: Query::Get(get.key.unwrap_or_default()) });
+            }
+            Request::Scan(scan) => reads.push(Read { owed, table, query: Query::Scan(scan) }),
+            Request::Write(write) => match Prepared::new(&self.door, table, write) {
+                Ok(write) => self.writes.propose(replica, owed, write, self.door.host.now()),
+                Err(failure) => self.outbox.fail(owed, failure),
+            },
+        }
+    }
+
+    fn read(&mut self, replica: Handle<Table>, reads: Vec<Read>) {
+        if reads.is_empty() {
+            return;
+        }
+        if let Some(view) = replica.try_read() {
+            return self.resume(Resumed::Barrier(replica, reads, Ok(view)));
+        }
+        let door = self.door.clone();
+        self.wait(async move {
+            let view = door.patiently(replica.read()).await;
+            Resumed::Barrier(replica, reads, view)
+        });
+    }
+
+    fn forward(&mut self, Call { owed, request }: Call, detour: &Detour) {
+        let room = (!request.is_write()).then(|| self.forwarded_reads.clone());
+        let sending = detour.send(request);
+        self.wait(async move {
+            let permit = match room {
+                Some(room) => room.acquire_owned().await.ok(),
+                None => None,
+            };
+            Resumed::Forward(owed, sending.await, permit)
+        });
+    }
+
+    fn wait(&mut self, work: impl Future<Output = Resumed> + Send + 'static) {
+        self.waits.push(Box::pin(work));
+    }
+
+    fn resume(&mut self, resumed: Resumed) {
+        match resumed {
+            Resumed::Barrier(replica, reads, Ok(view)) => {
+                self.ready.push_back(ReadyReads { replica, view, reads: reads.into_iter() });
+            }
+            Resumed::Barrier(_, reads, Err(failure)) => {
+                reads.into_iter().for_each(|read| self.outbox.fail(read.owed, failure.clone()));
+            }
+            Resumed::Refresh(calls, Ok(())) => {
+                for Call { owed, request } in self.dispatch(calls) {
+                    self.outbox.fail(owed, no_such_table(request.table()));
+                }
+            }
+            Resumed::Refresh(calls, Err(failure)) => {
+                calls.into_iter().for_each(|call| self.outbox.fail(call.owed, failure.clone()));
+            }
+            Resumed::Forward(owed, response, _permit) => self.outbox.reply(owed, &response),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Passing a call to a node that has a replica of its shard.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_host::{Connection, Counter, Host};
+use stratum_stack::Doors;
+use stratum_table_api::pb::Code;
+use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::reply::Response;
+use stratum_table_api::{Dial, Link};
+use tonic::metadata::{MetadataMap, MetadataValue};
+
+use super::PATIENCE;
+
+/// Marks a stream whose calls have been forwarded once, and must not be again.
+const FORWARDED: &str = "stratum-forwarded";
+const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// A little over the other node's patience, since its own failure says more than ours.
+const WAIT_MAX: Duration = PATIENCE.saturating_add(Duration::from_millis(500));
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Caller {
+    Client,
+    Node,
+}
+
+impl Caller {
+    pub fn of<T>(request: &tonic::Request<T>) -> Self {
+        if request.metadata().contains_key(FORWARDED) { Self::Node } else { Self::Client }
+    }
+}
+
+/// One link to each node, shared by all of this node's streams.
+pub(super) struct Forwarder {
+    dial: HostDial,
+    links: Mutex<BTreeMap<String, Arc<Link>>>,
+    forwarded: Counter,
+}
+
+/// The other nodes with a replica of one shard, in the order to try them.
+pub(super) struct Detour {
+    readers: Arc<[Arc<Link>]>,
+    writers: Arc<[Arc<Link>]>,
+    forwarded: Counter,
+}
+
+impl Forwarder {
+    pub fn new(host: &Host) -> Self {
+        let forwarded = host.metrics().counter("table_forwarded", "Calls passed to another node");
+        Self { dial: HostDial(host.clone()), links: Mutex::default(), forwarded }
+    }
+
+    pub fn detour(&self, Doors { mut readers, writers }: Doors, own_door: &str) -> Detour {
+        let first_reader = self.dial.0.random() as usize % readers.len().max(1);
+        readers.rotate_left(first_reader);
+        let fallbacks = writers.iter().filter(|writer| !readers.contains(writer));
+        Detour {
+            readers: self.links_to(readers.iter().chain(fallbacks), own_door),
+            writers: self.links_to(writers.iter(), own_door),
+            forwarded: self.forwarded.clone(),
+        }
+    }
+
+    fn links_to<'a>(
+        &self,
+        doors: impl Iterator<Item = &'a String>,
+        own_door: &str,
+    ) -> Arc<[Arc<Link>]> {
+        let mut pool = self.links.lock();
+        let (suspects, trusted): (Vec<_>, Vec<_>) = doors
+            .filter(|&door| door != own_door)
+            .map(|door| pool.entry(door.clone()).or_insert_with(|| self.open(door)).clone())
+            .partition(|link| link.is_suspect());
+        trusted.into_iter().chain(suspects).collect()
+    }
+
+    fn open(&self, door: &str) -> Arc<Link> {
+        let mut metadata = MetadataMap::new();
+        metadata.insert(FORWARDED, MetadataValue::from_static("1"));
+        Arc::new(Link::new(door, self.dial.clone(), metadata, SILENCE_MAX))
+    }
+}
+
+impl Detour {
+    /// Tries each node in turn, for as long as it is certain that nothing has changed.
+    pub fn send(&self, request: Request) -> impl Future<Output = Response> + Send + use<> {
+        self.forwarded.inc();
+        let links = if request.is_write() { self.writers.clone() } else { self.readers.clone() };
+        let deadline = tokio::time::Instant::now() + WAIT_MAX;
+        async move {
+            let mut refusal = Code::Refused.because("no other node has a replica; retry shortly");
+            for link in links.iter().take_while(|_| tokio::time::Instant::now() < deadline) {
+                refusal = match link.call(&request, deadline).await {
+                    Ok(Response::Failure(failure)) if failure.code() == Code::Refused => failure,
+                    Ok(response) => return response,
+                    Err(lost) if lost.may_have_arrived && request.is_write() => {
+                        return Response::Failure(Code::OutcomeUnknown.because(format!(
+                            "the write was forwarded ({}); send it again with the same WriteId",
+                            lost.why
+                        )));
+                    }
+                    Err(lost) => Code::Refused
+                        .because(format!("cannot reach a replica ({}); retry shortly", lost.why)),
+                };
+            }
+            Response::Failure(refusal)
+        }
+    }
+}
+
+#[derive(Clone)]
+struct HostDial(Host);
+
+impl Dial for HostDial {
+    type Connection = Box<dyn Connection>;
+
+    async fn dial(&self, address: &str) -> io::Result<Self::Connection> {
+        self.0.network().connect(address).await
+    }
+}

@@ -1,0 +1,84 @@
+//! The table store's gRPC door.
+//!
+//! Every call, unary or pipelined, goes through an `exchange`, which `checks` it and finds its
+//! shard. Then it joins that shard's `reads`, or the stream's `writes`, or is sent `forward` to a
+//! node with a replica. Its reply collects in the `outbox`. A `pipeline` feeds one exchange from a
+//! stream, `service` is the gRPC methods, and `server` is HTTP/2.
+
+mod checks;
+mod exchange;
+mod forward;
+mod outbox;
+mod pipeline;
+mod reads;
+mod server;
+mod service;
+mod writes;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use server::{routes, serve};
+use stratum_host::{Counter, Host};
+use stratum_layers::sessions::Secret;
+use stratum_stack::{Directory, Failure, FailureKind};
+use stratum_table_api::pb::{self, Code};
+
+use self::forward::Forwarder;
+use crate::Table;
+
+/// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// What all of a node's calls share.
+struct Door {
+    host: Host,
+    directory: Arc<dyn Directory<Table>>,
+    secret: Secret,
+    forwarder: Forwarder,
+    calls: Counter,
+    failures: Counter,
+}
+
+impl Door {
+    fn new(host: Host, directory: Arc<dyn Directory<Table>>, secret: Secret) -> Self {
+        let metrics = host.metrics();
+        Self {
+            calls: metrics.counter("table_calls", "Gets, scans and writes received"),
+            failures: metrics.counter("table_failures", "Those answered with a failure"),
+            forwarder: Forwarder::new(&host),
+            host,
+            directory,
+            secret,
+        }
+    }
+
+    /// Gives up on work that changes nothing.
+    async fn patiently<T>(
+        &self,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, pb::Failure> {
+        let late = |_| Code::Refused.because("the cluster did not answer in time; try another node");
+        self.host.timeout(PATIENCE, work).await.map_err(late)?.map_err(translate)
+    }
+
+    /// Must come before any answer that a table does not exist, which is a read like any other.
+    async fn refresh_directory(&self) -> Result<(), pb::Failure> {
+        self.patiently(self.directory.refresh()).await
+    }
+}
+
+fn translate(Failure { kind, message }: Failure) -> pb::Failure {
+    let code = match kind {
+        FailureKind::OutcomeUnknown => Code::OutcomeUnknown,
+        FailureKind::Invalid => Code::Invalid,
+        FailureKind::Unavailable => Code::Refused,
+        FailureKind::Overloaded => Code::Overloaded,
+        FailureKind::Expired => Code::SessionExpired,
+    };
+    code.because(message)
+}
+
+fn no_such_table(name: &str) -> pb::Failure {
+    Code::NoSuchTable.because(format!("there is no table {name:?}; check the name, or create it"))
+}

@@ -1,0 +1,119 @@
+//! The methods of `TableStore`.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use prost::Message;
+use stratum_layers::sessions::SessionId;
+use stratum_stack::{Dataset, Doors};
+use stratum_table_api::Batch;
+use stratum_table_api::pb::table_store_server::TableStore;
+use stratum_table_api::pb::{self, Code, call, reply};
+use tonic::{Request, Response, Status, Streaming};
+
+use super::exchange::Exchange;
+use super::forward::Caller;
+use super::pipeline::Pipeline;
+use super::{Door, checks, no_such_table, translate};
+
+/// New shards may have to be started for it.
+const CREATE_WAIT_MAX: Duration = Duration::from_secs(30);
+
+pub(super) struct Service(pub Arc<Door>);
+
+type Answer<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl TableStore for Service {
+    async fn create_table(
+        &self,
+        request: Request<pb::CreateTableRequest>,
+    ) -> Answer<pb::CreateTableResponse> {
+        let (door, request) = (&self.0, request.into_inner());
+        checks::table_name(&request.table)?;
+        let creating = door.directory.create(&request.table, request.shards);
+        let late = |_| Code::OutcomeUnknown.because("the table is not confirmed yet; ask again");
+        let created = door.host.timeout(CREATE_WAIT_MAX, creating).await.map_err(late)?;
+        Ok(Response::new(pb::CreateTableResponse { created: created.map_err(translate)? }))
+    }
+
+    async fn open_session(
+        &self,
+        _: Request<pb::OpenSessionRequest>,
+    ) -> Answer<pb::OpenSessionResponse> {
+        let session = SessionId::issue(&self.0.host, &self.0.secret);
+        Ok(Response::new(pb::OpenSessionResponse { session: session.to_bytes().to_vec().into() }))
+    }
+
+    async fn routes(&self, request: Request<pb::RoutesRequest>) -> Answer<pb::RoutesResponse> {
+        let table = self.find(&request.get_ref().table).await?;
+        let routes = table.ranges.iter().map(|range| {
+            let Doors { readers, writers } = self.0.directory.doors(range.shard);
+            pb::Route { first_hash: range.first_hash, last_hash: range.last_hash, readers, writers }
+        });
+        Ok(Response::new(pb::RoutesResponse { routes: routes.collect() }))
+    }
+
+    async fn get(&self, request: Request<pb::GetRequest>) -> Answer<pb::GetResponse> {
+        match self.call_alone(call::Request::Get(request.into_inner())).await? {
+            reply::Response::Get(response) => Ok(Response::new(response)),
+            other => Err(failed(other)),
+        }
+    }
+
+    async fn scan(&self, request: Request<pb::ScanRequest>) -> Answer<pb::ScanResponse> {
+        match self.call_alone(call::Request::Scan(request.into_inner())).await? {
+            reply::Response::Scan(response) => Ok(Response::new(response)),
+            other => Err(failed(other)),
+        }
+    }
+
+    async fn write(&self, request: Request<pb::WriteRequest>) -> Answer<pb::WriteResponse> {
+        match self.call_alone(call::Request::Write(request.into_inner())).await? {
+            reply::Response::Write(response) => Ok(Response::new(response)),
+            other => Err(failed(other)),
+        }
+    }
+
+    type PipelineStream = BoxStream<'static, Result<Batch, Status>>;
+
+    async fn pipeline(&self, request: Request<Streaming<Batch>>) -> Answer<Self::PipelineStream> {
+        let exchange = Exchange::new(self.0.clone(), Caller::of(&request));
+        Ok(Response::new(Pipeline::new(exchange, request.into_inner()).into_replies().boxed()))
+    }
+}
+
+impl Service {
+    async fn find(&self, name: &str) -> Result<Arc<Dataset>, pb::Failure> {
+        checks::table_name(name)?;
+        if let Some(table) = self.0.directory.find(name) {
+            return Ok(table);
+        }
+        self.0.refresh_directory().await?;
+        self.0.directory.find(name).ok_or_else(|| no_such_table(name))
+    }
+
+    /// A unary call is a pipeline of one, so that the two cannot come to differ.
+    async fn call_alone(&self, request: call::Request) -> Result<reply::Response, Status> {
+        let mut exchange = Exchange::new(self.0.clone(), Caller::Client);
+        exchange.admit(0, request.encoded_len(), request);
+        let mut replies = poll_fn(|context| {
+            exchange.advance(context);
+            exchange.outbox.take().map_or(Poll::Pending, Poll::Ready)
+        })
+        .await;
+        let reply = replies.next().and_then(|reply| pb::Reply::decode(reply.ok()?).ok());
+        reply.and_then(|reply| reply.response).ok_or_else(|| Status::internal("a garbled reply"))
+    }
+}
+
+fn failed(response: reply::Response) -> Status {
+    match response {
+        reply::Response::Failure(failure) => failure.into(),
+        _ => Status::internal("another node gave a reply of the wrong kind"),
+    }
+}

@@ -1,0 +1,158 @@
+//! One stream's writes, from proposal to reply. They share a mailbox and one timer.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::{Context, Waker};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use stratum_host::Instant;
+use stratum_layers::sessions::{SessionId, WriteId};
+use stratum_stack::{Answer, DatasetId, Failure, Handle};
+use stratum_table_api::pb::reply::Response;
+use stratum_table_api::pb::{self, Code};
+use stratum_table_api::fields;
+
+use super::outbox::{Outbox, Owed};
+use super::{Door, PATIENCE, checks, translate};
+use crate::{Change, Columns, Command, Mutation, Rejection, Table, Written};
+
+const REPLY_WRITE: u32 = 4;
+const RESPONSE_APPLIED: u32 = 1;
+const RESPONSE_VERSION: u32 = 2;
+const RESPONSE_ROW: u32 = 3;
+
+type Outcome = Result<Answer<Table>, Failure>;
+
+/// A write that is fit to propose.
+pub(super) struct Prepared {
+    command: Command,
+    id: Option<WriteId>,
+}
+
+impl Prepared {
+    /// The request must have passed [`checks::request`].
+    pub fn new(door: &Door, table: DatasetId, write: pb::WriteRequest) -> Result<Self, pb::Failure> {
+        let id = write.id.map(|id| write_id(door, &id)).transpose()?;
+        let first_key = write.mutations.first().and_then(|first| first.key.as_ref());
+        let partition = first_key.map(|key| key.partition.clone()).unwrap_or_default();
+        let mutations = write.mutations.into_iter().map(mutation).collect::<Result<_, _>>()?;
+        Ok(Self { command: Command::Write { table, partition, mutations }, id })
+    }
+}
+
+fn write_id(door: &Door, id: &pb::WriteId) -> Result<WriteId, pb::Failure> {
+    let session = SessionId::parse(&id.session, &door.secret).map_err(translate)?;
+    Ok(WriteId { session, request: id.request, settled_below: id.settled_below })
+}
+
+fn mutation(pb::Mutation { key, if_version, change }: pb::Mutation) -> Result<Mutation, pb::Failure> {
+    let change = match change {
+        Some(pb::mutation::Change::Put(put)) => {
+            let columns = Columns::encode(put.columns);
+            checks::row_size(columns.bytes())?;
+            Some(Change::Put(columns))
+        }
+        Some(pb::mutation::Change::Add(add)) => {
+            Some(Change::Add { column: add.column, amount: add.amount })
+        }
+        Some(pb::mutation::Change::Delete(_)) => Some(Change::Delete),
+        None => None,
+    };
+    Ok(Mutation { sort: key.unwrap_or_default().sort, if_version, change })
+}
+
+#[derive(Default)]
+pub(super) struct Writes {
+    /// By the order of proposal, which is also that of their deadlines.
+    in_flight: BTreeMap<u64, (Owed, Instant)>,
+    proposed: u64,
+    mailbox: Arc<Mutex<Mailbox>>,
+    /// Set for the deadline of what was the oldest write then.
+    alarm: Option<BoxFuture<'static, ()>>,
+}
+
+/// Where players leave outcomes.
+#[derive(Default)]
+struct Mailbox {
+    outcomes: VecDeque<(u64, Outcome)>,
+    reader: Option<Waker>,
+}
+
+impl Writes {
+    pub fn propose(&mut self, replica: &Handle<Table>, owed: Owed, write: Prepared, now: Instant) {
+        self.proposed += 1;
+        let (number, mailbox) = (self.proposed, self.mailbox.clone());
+        self.in_flight.insert(number, (owed, now + PATIENCE));
+        let mut proposing = replica.propose(&write.command);
+        if let Some(id) = write.id {
+            proposing = proposing.with(id);
+        }
+        proposing.then(move |outcome| {
+            let mut mailbox = mailbox.lock();
+            mailbox.outcomes.push_back((number, outcome));
+            if let Some(reader) = mailbox.reader.take() {
+                reader.wake();
+            }
+        });
+    }
+
+    /// Replies to the writes that have ended or are overdue. Unless the outbox fills, the task is
+    /// woken when there are more.
+    pub fn collect(&mut self, door: &Door, outbox: &mut Outbox, context: &mut Context) {
+        if self.in_flight.is_empty() {
+            return;
+        }
+        let mut mailbox = self.mailbox.lock();
+        while let Some((number, outcome)) = mailbox.outcomes.pop_front() {
+            if let Some((owed, _)) = self.in_flight.remove(&number) {
+                reply(owed, outcome, outbox);
+            }
+            if outbox.is_full() {
+                return;
+            }
+        }
+        mailbox.reader = Some(context.waker().clone());
+        drop(mailbox);
+        self.give_up_on_overdue(door, outbox, context);
+    }
+
+    fn give_up_on_overdue(&mut self, door: &Door, outbox: &mut Outbox, context: &mut Context) {
+        while let Some((_, &(_, deadline))) = self.in_flight.first_key_value() {
+            let alarm = self.alarm.get_or_insert_with(|| door.host.sleep_until(deadline));
+            if alarm.poll_unpin(context).is_pending() {
+                return;
+            }
+            self.alarm = None;
+            let now = door.host.now();
+            while let Some(oldest) = self.in_flight.first_entry().filter(|it| it.get().1 <= now) {
+                door.host.mark("table.write_overdue");
+                let why = "the write is not confirmed yet; send it again with the same WriteId";
+                outbox.fail(oldest.remove().0, Code::OutcomeUnknown.because(why));
+            }
+        }
+    }
+}
+
+fn reply(owed: Owed, outcome: Outcome, outbox: &mut Outbox) {
+    match outcome {
+        Ok(Ok(written)) => reply_written(owed, &written, outbox),
+        Ok(Err(Rejection::VersionDiffers)) => {
+            outbox.reply(owed, &Response::Write(pb::WriteResponse::default()));
+        }
+        Ok(Err(rejection)) => outbox.fail(owed, Code::Invalid.because(rejection.to_string())),
+        Err(failure) => outbox.fail(owed, translate(failure)),
+    }
+}
+
+fn reply_written(owed: Owed, Written { version, rows }: &Written, outbox: &mut Outbox) {
+    let length = fields::integer_size(true.into())
+        + fields::integer_size(*version)
+        + rows.iter().map(|row| fields::size(row.len())).sum::<usize>();
+    let out = outbox.begin(owed, fields::size(length));
+    fields::begin(REPLY_WRITE, length, out);
+    fields::put_integer(RESPONSE_APPLIED, true.into(), out);
+    fields::put_integer(RESPONSE_VERSION, *version, out);
+    rows.iter().for_each(|row| fields::put(RESPONSE_ROW, row, out));
+}

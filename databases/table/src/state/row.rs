@@ -1,0 +1,74 @@
+//! A row is stored as a `Row` message without its key: the version, then the columns by name.
+//! Protobuf fields may be joined end to end, so a read puts the key in front and is done.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use prost::Message;
+use serde::{Deserialize, Serialize};
+use stratum_stack::Fault;
+use stratum_table_api::{fields, pb};
+
+const ROW_KEY: u32 = 1;
+const ROW_VERSION: u32 = 3;
+const KEY_PARTITION: u32 = 1;
+const KEY_SORT: u32 = 2;
+
+/// The `columns` fields of a `Row` message. The door encodes them once, for all replicas.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Columns(Bytes);
+
+impl Columns {
+    pub fn encode(columns: BTreeMap<String, pb::Value>) -> Self {
+        Self(pb::Row { columns, ..pb::Row::default() }.encode_to_vec().into())
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct StoredRow(pub(super) Bytes);
+
+impl StoredRow {
+    pub(super) fn new(version: u64, columns: &Columns) -> Self {
+        let mut row = Vec::with_capacity(fields::integer_size(version) + columns.bytes());
+        fields::put_integer(ROW_VERSION, version, &mut row);
+        row.extend_from_slice(&columns.0);
+        Self(row.into())
+    }
+
+    pub(super) fn version(&self) -> Result<u64, Fault> {
+        let mut after_field_key = self.0.get(1..).unwrap_or_default();
+        prost::encoding::decode_varint(&mut after_field_key)
+            .map_err(|_| Fault::Damaged("a stored row has no version".into()))
+    }
+
+    pub(super) fn columns(&self) -> Option<BTreeMap<String, pb::Value>> {
+        Some(pb::Row::decode(self.0.clone()).ok()?.columns)
+    }
+
+    /// The size of what [`write_message`](Self::write_message) writes.
+    pub fn message_size(&self, partition: &[u8], sort: &[u8]) -> usize {
+        fields::size(key_size(partition, sort)) + self.0.len()
+    }
+
+    /// Adds the whole `Row` message to `out`.
+    pub fn write_message(&self, partition: &[u8], sort: &[u8], out: &mut Vec<u8>) {
+        fields::begin(ROW_KEY, key_size(partition, sort), out);
+        fields::put(KEY_PARTITION, partition, out);
+        fields::put(KEY_SORT, sort, out);
+        out.extend_from_slice(&self.0);
+    }
+
+    pub fn to_message(&self, partition: &[u8], sort: &[u8]) -> Bytes {
+        let mut message = Vec::with_capacity(self.message_size(partition, sort));
+        self.write_message(partition, sort, &mut message);
+        message.into()
+    }
+}
+
+fn key_size(partition: &[u8], sort: &[u8]) -> usize {
+    fields::size(partition.len()) + fields::size(sort.len())
+}

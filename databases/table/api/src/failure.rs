@@ -1,6 +1,8 @@
 //! Failures, and the gRPC statuses that stand for them.
 
-use tonic::Status;
+use std::error::Error;
+
+use tonic::{ConnectError, Status};
 
 use crate::limits::WRITE_BYTES_MAX;
 use crate::pb::{Code, Failure};
@@ -39,10 +41,24 @@ impl From<Failure> for Status {
     }
 }
 
-/// `UNAVAILABLE` may come from a broken transport, so it proves nothing about the outcome.
 impl From<Status> for Failure {
     fn from(status: Status) -> Self {
-        let found = STATUSES.iter().find(|(code, it)| *it == status.code() && *code != Code::Refused);
-        found.map_or(Code::OutcomeUnknown, |&(code, _)| code).because(status.message())
+        let code = match STATUSES.iter().find(|(_, it)| *it == status.code()) {
+            _ if causes(&status).any(<dyn Error>::is::<ConnectError>) => Code::Refused,
+            // A transport that breaks says the same as a refusal, so that proves nothing.
+            Some((Code::Refused, _)) | None => Code::OutcomeUnknown,
+            Some(&(code, _)) => code,
+        };
+        code.because(root_cause(&status))
     }
+}
+
+fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a (dyn Error + 'static)> {
+    std::iter::successors(Some(error), |&error| error.source())
+}
+
+/// Such as "connection refused", where the error itself only says "transport error".
+pub(crate) fn root_cause(error: &(dyn Error + 'static)) -> String {
+    let root = causes(error).last().unwrap_or(error);
+    root.downcast_ref::<Status>().map_or_else(|| root.to_string(), |status| status.message().into())
 }

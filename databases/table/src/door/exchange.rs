@@ -141,9 +141,9 @@ impl Exchange {
         let playing = directory.replica(shard).filter(|replica| replica.read_stale().is_ok());
         match (playing, self.caller) {
             (Some(replica), _) => Destination::Here(replica, Vec::new()),
-            (None, Caller::Client) => {
-                Destination::Elsewhere(forwarder.detour(directory.doors(shard), directory.own_door()))
-            }
+            (None, Caller::Client) => Destination::Elsewhere(
+                forwarder.detour(directory.doors(shard), directory.own_door()),
+            ),
             (None, Caller::Node) => Destination::Nowhere,
         }
     }

@@ -92,7 +92,7 @@ impl Detour {
         let links = if request.is_write() { self.writers.clone() } else { self.readers.clone() };
         let deadline = tokio::time::Instant::now() + WAIT_MAX;
         async move {
-            let mut refusal = Code::Refused.because("no other node has a replica; retry shortly");
+            let mut refusal = Code::Refused.because("no replica could be tried; retry shortly");
             for link in links.iter().take_while(|_| tokio::time::Instant::now() < deadline) {
                 refusal = match link.call(&request, deadline).await {
                     Ok(Response::Failure(failure)) if failure.code() == Code::Refused => failure,

@@ -20,7 +20,6 @@ use std::time::Duration;
 
 pub use server::{routes, serve};
 use stratum_host::{Counter, Host};
-use stratum_layers::sessions::Secret;
 use stratum_stack::{Directory, Failure, FailureKind};
 use stratum_table_api::pb::{self, Code};
 
@@ -34,14 +33,14 @@ const PATIENCE: Duration = Duration::from_secs(3);
 struct Door {
     host: Host,
     directory: Arc<dyn Directory<Table>>,
-    secret: Secret,
+    secret: Vec<u8>,
     forwarder: Forwarder,
     calls: Counter,
     failures: Counter,
 }
 
 impl Door {
-    fn new(host: Host, directory: Arc<dyn Directory<Table>>, secret: Secret) -> Self {
+    fn new(host: Host, directory: Arc<dyn Directory<Table>>, secret: Vec<u8>) -> Self {
         let metrics = host.metrics();
         Self {
             calls: metrics.counter("table_calls", "Gets, scans and writes received"),
@@ -58,7 +57,8 @@ impl Door {
         &self,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, pb::Failure> {
-        let late = |_| Code::Refused.because("the cluster did not answer in time; try another node");
+        let late =
+            |_| Code::Refused.because("the cluster did not answer in time; try another node");
         self.host.timeout(PATIENCE, work).await.map_err(late)?.map_err(translate)
     }
 

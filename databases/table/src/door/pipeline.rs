@@ -82,7 +82,8 @@ impl Pipeline {
         let mut bytes = 0;
         for _ in 0..TURN_CALLS_MAX {
             if let Some(call) = self.unread.next() {
-                let admitted = call.inspect(|call| bytes += call.len()).and_then(|it| self.admit(it));
+                let admitted =
+                    call.inspect(|call| bytes += call.len()).and_then(|it| self.admit(it));
                 admitted.map_err(|error| Failure::malformed(&error))?;
             } else {
                 match self.input.poll_next_unpin(context) {

@@ -44,10 +44,12 @@ impl ReadyReads {
 
     fn answer_one(&self, Read { owed, table, query }: Read, outbox: &mut Outbox) {
         match query {
-            Query::Get(key) => match Partition::new(table, &key.partition).get(&self.view, &key.sort) {
-                Ok(row) => reply_to_get(owed, &key, row, outbox),
-                Err(fault) => self.fail(owed, fault, outbox),
-            },
+            Query::Get(key) => {
+                match Partition::new(table, &key.partition).get(&self.view, &key.sort) {
+                    Ok(row) => reply_to_get(owed, &key, row, outbox),
+                    Err(fault) => self.fail(owed, fault, outbox),
+                }
+            }
             Query::Scan(scan) => {
                 let partition = Partition::new(table, &scan.partition);
                 match partition.scan(&self.view, &scan.from, &scan.to, scan.limit as usize) {

@@ -9,7 +9,6 @@ use hyper::server::conn::http2;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use stratum_host::{Host, Listener};
-use stratum_layers::sessions::Secret;
 use stratum_stack::Directory;
 use stratum_table_api::DESCRIPTORS;
 use stratum_table_api::limits::{
@@ -32,10 +31,12 @@ const KEEP_ALIVE: Duration = Duration::from_secs(60);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 /// The table store, with gRPC health and reflection. More services may be added to the result.
-pub async fn routes(host: Host, directory: Arc<dyn Directory<Table>>, secret: Secret) -> Routes {
+/// `secret` signs sessions, so it is the same on every node.
+pub async fn routes(host: Host, directory: Arc<dyn Directory<Table>>, secret: Vec<u8>) -> Routes {
     let service = Service(Arc::new(Door::new(host, directory, secret)));
     let tables = TableStoreServer::new(service).max_decoding_message_size(MESSAGE_BYTES_MAX);
-    let tables = Routes::new(tables).into_axum_router().layer(axum::middleware::map_response(recode));
+    let tables =
+        Routes::new(tables).into_axum_router().layer(axum::middleware::map_response(recode));
 
     let (reporter, health) = tonic_health::server::health_reporter();
     reporter.set_serving::<TableStoreServer<Service>>().await;

@@ -46,7 +46,7 @@ impl TableStore for Service {
         _: Request<pb::OpenSessionRequest>,
     ) -> Answer<pb::OpenSessionResponse> {
         let session = SessionId::issue(&self.0.host, &self.0.secret);
-        Ok(Response::new(pb::OpenSessionResponse { session: session.to_bytes().to_vec().into() }))
+        Ok(Response::new(pb::OpenSessionResponse { session: session.to_bytes().into() }))
     }
 
     async fn routes(&self, request: Request<pb::RoutesRequest>) -> Answer<pb::RoutesResponse> {

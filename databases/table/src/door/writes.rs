@@ -10,9 +10,9 @@ use parking_lot::Mutex;
 use stratum_host::Instant;
 use stratum_layers::sessions::{SessionId, WriteId};
 use stratum_stack::{Answer, DatasetId, Failure, Handle};
+use stratum_table_api::fields;
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{self, Code};
-use stratum_table_api::fields;
 
 use super::outbox::{Outbox, Owed};
 use super::{Door, PATIENCE, checks, translate};
@@ -33,7 +33,11 @@ pub(super) struct Prepared {
 
 impl Prepared {
     /// The request must have passed [`checks::request`].
-    pub fn new(door: &Door, table: DatasetId, write: pb::WriteRequest) -> Result<Self, pb::Failure> {
+    pub fn new(
+        door: &Door,
+        table: DatasetId,
+        write: pb::WriteRequest,
+    ) -> Result<Self, pb::Failure> {
         let id = write.id.map(|id| write_id(door, &id)).transpose()?;
         let first_key = write.mutations.first().and_then(|first| first.key.as_ref());
         let partition = first_key.map(|key| key.partition.clone()).unwrap_or_default();
@@ -47,7 +51,9 @@ fn write_id(door: &Door, id: &pb::WriteId) -> Result<WriteId, pb::Failure> {
     Ok(WriteId { session, request: id.request, settled_below: id.settled_below })
 }
 
-fn mutation(pb::Mutation { key, if_version, change }: pb::Mutation) -> Result<Mutation, pb::Failure> {
+fn mutation(
+    pb::Mutation { key, if_version, change }: pb::Mutation,
+) -> Result<Mutation, pb::Failure> {
     let change = match change {
         Some(pb::mutation::Change::Put(put)) => {
             let columns = Columns::encode(put.columns);

@@ -103,7 +103,8 @@ impl Write<'_> {
         let Some(Kind::Integer(value)) = &mut cell.kind else {
             return Err(Rejection::NotAnInteger { mutation }.into());
         };
-        *value = value.checked_add(amount).ok_or(Rejection::Overflow { mutation, value: *value })?;
+        *value =
+            value.checked_add(amount).ok_or(Rejection::Overflow { mutation, value: *value })?;
 
         let row = self.put(mutation, sort, &Columns::encode(columns))?;
         let message = row.to_message(self.partition.name, sort);

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tonic::metadata::MetadataMap;
 
 use super::Shared;
+use crate::failure::root_cause;
 use crate::{Batch, Dial, pb, stub};
 
 /// How often deadlines are checked while calls are in flight. No call has a timer of its own.
@@ -40,7 +41,7 @@ impl<D: Dial> Driver<D> {
             };
             if let Err(broken) = ended {
                 self.shared.suspect.store(true, Relaxed);
-                let why = root_cause(&*broken).to_string();
+                let why = root_cause(&*broken);
                 self.shared.ledger.lock().end_stream(why.into());
                 sleep(REDIAL_PAUSE).await;
             }
@@ -105,8 +106,4 @@ impl<D: Dial> Driver<D> {
             }
         }
     }
-}
-
-fn root_cause<'a>(error: &'a (dyn Error + 'static)) -> &'a dyn Error {
-    error.source().map_or(error, root_cause)
 }

@@ -71,7 +71,8 @@ impl Link {
         }
         let reply = ledger.add(request, deadline);
         async {
-            let closed = |_| Err(Lost { may_have_arrived: true, why: "the link was closed".into() });
+            let closed =
+                |_| Err(Lost { may_have_arrived: true, why: "the link was closed".into() });
             reply.await.unwrap_or_else(closed)
         }
     }

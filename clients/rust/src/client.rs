@@ -1,0 +1,158 @@
+//! A cluster, as a client holds it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_table_api::Stub;
+use stratum_table_api::pb::{self, Code};
+use tokio::time::{Instant, timeout_at};
+
+use crate::nodes::Nodes;
+use crate::retry::{Effect, Retry};
+use crate::routes::Routes;
+use crate::session::{Session, Unsettled};
+use crate::{Error, Table};
+
+/// Creating a table may start new shards, and asking twice would hide who created it.
+const CREATE_PATIENCE: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// How long a call may take, with all of its retries.
+    pub deadline: Duration,
+    /// How long one node gets for a call before another is tried.
+    pub patience: Duration,
+    /// A node that answers nothing for this long is avoided until it is heard from.
+    pub silence_max: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            deadline: Duration::from_secs(10),
+            patience: Duration::from_secs(1),
+            silence_max: Duration::from_millis(750),
+        }
+    }
+}
+
+/// Clones share connections, routes and a session. It lives on the tokio runtime that made it.
+#[derive(Clone)]
+pub struct Client(Arc<Shared>);
+
+struct Shared {
+    settings: Settings,
+    nodes: Nodes,
+    routes: Mutex<BTreeMap<String, Arc<Routes>>>,
+    session: Mutex<Option<Arc<Session>>>,
+    /// Held while a session is opened, so that all waiting writes get the same one.
+    opening: tokio::sync::Mutex<()>,
+}
+
+impl Client {
+    /// Takes the `host:port` of some of the cluster's nodes, and finds the others by itself. It
+    /// connects when it is first used.
+    pub fn new(nodes: impl IntoIterator<Item = impl Into<String>>) -> Result<Self, Error> {
+        Self::with_settings(nodes, Settings::default())
+    }
+
+    pub fn with_settings(
+        nodes: impl IntoIterator<Item = impl Into<String>>,
+        settings: Settings,
+    ) -> Result<Self, Error> {
+        let seeds: Vec<String> = nodes.into_iter().map(Into::into).collect();
+        let has_port = |seed: &String| {
+            seed.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
+        };
+        if seeds.is_empty() || !seeds.iter().all(has_port) {
+            let why = format!("give one or more nodes, each as host:port, instead of {seeds:?}");
+            return Err(Error::Invalid(why));
+        }
+        Ok(Self(Arc::new(Shared {
+            settings,
+            nodes: Nodes::new(&seeds, settings.silence_max),
+            routes: Mutex::default(),
+            session: Mutex::default(),
+            opening: tokio::sync::Mutex::default(),
+        })))
+    }
+
+    /// Creates a table on so many shards, or on as many as the cluster chooses. Returns false if
+    /// it was there already, which may be the work of an attempt whose answer was lost.
+    pub async fn create_table(&self, name: &str, shards: Option<u32>) -> Result<bool, Error> {
+        let retry = Retry::until(Instant::now() + self.settings().deadline, Effect::Changes);
+        let answer = self.ask(retry, CREATE_PATIENCE, |mut stub| async move {
+            let request =
+                pb::CreateTableRequest { table: name.into(), shards: shards.unwrap_or(0) };
+            stub.create_table(request).await
+        });
+        Ok(answer.await?.created)
+    }
+
+    /// Whether the table exists shows when it is used.
+    pub fn table(&self, name: &str) -> Table {
+        let mut routes = self.0.routes.lock();
+        let routes =
+            routes.entry(name.into()).or_insert_with(|| Arc::new(Routes::new(name.into())));
+        Table::new(self.clone(), routes.clone())
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.0.settings
+    }
+
+    pub(crate) fn nodes(&self) -> &Nodes {
+        &self.0.nodes
+    }
+
+    /// Numbers a write, in a new session if there is no live one.
+    pub(crate) async fn begin_write(&self, deadline: Instant) -> Result<Unsettled, Error> {
+        match self.live_session() {
+            Some(session) => Ok(session.begin()),
+            // Boxed, since it is rare and would make every write's future large.
+            None => Ok(Box::pin(self.open_session(deadline)).await?.begin()),
+        }
+    }
+
+    fn live_session(&self) -> Option<Arc<Session>> {
+        self.0.session.lock().clone().filter(|session| session.is_live())
+    }
+
+    async fn open_session(&self, deadline: Instant) -> Result<Arc<Session>, Error> {
+        let late = |_| Error::Refused("no node opened a session in time".into());
+        let _opening = timeout_at(deadline, self.0.opening.lock()).await.map_err(late)?;
+        if let Some(session) = self.live_session() {
+            return Ok(session);
+        }
+        let retry = Retry::until(deadline, Effect::Reads);
+        let answer = self.ask(retry, self.settings().patience, |mut stub| async move {
+            stub.open_session(pb::OpenSessionRequest {}).await
+        });
+        let session = Arc::new(Session::new(answer.await?.session));
+        Ok(self.0.session.lock().insert(session).clone())
+    }
+
+    /// Makes a unary call, of one node after another.
+    pub(crate) async fn ask<T, Asking>(
+        &self,
+        mut retry: Retry,
+        patience: Duration,
+        ask: impl Fn(Stub) -> Asking,
+    ) -> Result<T, Error>
+    where
+        Asking: Future<Output = Result<tonic::Response<T>, tonic::Status>>,
+    {
+        loop {
+            let node = self.nodes().any(&retry.tried);
+            let asking = timeout_at(retry.attempt_deadline(patience), ask(node.stub.clone()));
+            let failure = match asking.await {
+                Ok(Ok(answer)) => return Ok(answer.into_inner()),
+                Ok(Err(status)) => status.into(),
+                Err(_) => Code::OutcomeUnknown.because("no reply came in time"),
+            };
+            retry.after(node, failure).await?;
+        }
+    }
+}

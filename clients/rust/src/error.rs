@@ -1,0 +1,21 @@
+//! How a call can fail, once retrying is over.
+
+/// Every error but [`OutcomeUnknown`](Self::OutcomeUnknown) promises that nothing changed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    /// The same request would fail again.
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    NoSuchTable(String),
+    /// An [`if_version`](crate::Mutation::if_version) did not hold.
+    #[error("a row is not at the expected version, so nothing was written; read it again")]
+    VersionDiffers,
+    /// No node served the call before its deadline. It is safe to make it again.
+    #[error("no node served the request, and nothing changed: {0}")]
+    Refused(String),
+    /// The write may have taken effect, or may yet. Read to find out.
+    #[error("the write may or may not take effect: {0}")]
+    OutcomeUnknown(String),
+}

@@ -1,0 +1,40 @@
+//! The Rust client of Stratum's table store.
+//!
+//! ```no_run
+//! # async fn example() -> Result<(), stratum_client::Error> {
+//! use stratum_client::{Client, Mutation};
+//!
+//! let client = Client::new(["127.0.0.1:7001", "127.0.0.1:7011"])?;
+//! client.create_table("hosts", None).await?;
+//! let hosts = client.table("hosts");
+//!
+//! let version = hosts.put(("rack-7", "web-1"), [("owner", "ada")]).await?;
+//! let handover = Mutation::put("web-1", [("owner", "grace")]).if_version(version);
+//! hosts.write("rack-7", [handover, Mutation::add("totals", "handovers", 1)]).await?;
+//!
+//! if let Some(row) = hosts.get(("rack-7", "web-1")).await? {
+//!     println!("{:?} at version {}", row.columns["owner"], row.version);
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! Share one [`Client`], and make many calls at once: those for the same node travel in batches.
+//! Each call goes straight to a node with its shard, and is retried through other nodes until its
+//! deadline. A write takes effect at most once, however often it is retried.
+
+mod client;
+mod error;
+mod mutation;
+mod nodes;
+mod retry;
+mod routes;
+mod row;
+mod session;
+mod table;
+
+pub use client::{Client, Settings};
+pub use error::Error;
+pub use mutation::{Mutation, Written};
+pub use row::{IntoBytes, Key, Row, Value};
+pub use table::{Page, Scan, Table};

@@ -1,0 +1,81 @@
+//! One call's attempts: whether to try again, when, and what is known of the outcome.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratum_table_api::pb::{Code, Failure};
+use tokio::time::{Instant, sleep_until};
+
+use crate::Error;
+use crate::nodes::Node;
+
+const PAUSE_MIN: Duration = Duration::from_millis(4);
+const PAUSE_MAX: Duration = Duration::from_millis(500);
+/// So many failed nodes are avoided. After that, the first is worth another try.
+const TRIED_MAX: usize = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effect {
+    Reads,
+    Changes,
+}
+
+pub(crate) struct Retry {
+    pub deadline: Instant,
+    /// The nodes that failed most lately.
+    pub tried: Vec<Arc<Node>>,
+    effect: Effect,
+    failures: u32,
+    /// How many attempts got no answer.
+    unanswered: u32,
+}
+
+impl Retry {
+    pub fn until(deadline: Instant, effect: Effect) -> Self {
+        Self { deadline, tried: Vec::new(), effect, failures: 0, unanswered: 0 }
+    }
+
+    /// When to give up on an attempt that starts now. Each gets longer than the last, so that a
+    /// call that is merely slow does get done.
+    pub fn attempt_deadline(&self, patience: Duration) -> Instant {
+        self.deadline.min(Instant::now() + patience.saturating_mul(self.unanswered + 1))
+    }
+
+    pub fn may_have_changed(&self) -> bool {
+        self.effect == Effect::Changes && self.unanswered > 0
+    }
+
+    /// Waits until it is time for another attempt, or says why there will be none.
+    pub async fn after(&mut self, node: Arc<Node>, failure: Failure) -> Result<(), Error> {
+        let code = failure.code();
+        match code {
+            Code::Invalid => return Err(Error::Invalid(failure.message)),
+            Code::NoSuchTable => return Err(Error::NoSuchTable(failure.message)),
+            Code::OutcomeUnknown => self.unanswered += 1,
+            Code::Refused | Code::Overloaded | Code::SessionExpired => {}
+        }
+        let resume = Instant::now() + self.pause(code);
+        if resume >= self.deadline || (code == Code::SessionExpired && self.may_have_changed()) {
+            let why = format!("{}: {}", node.address, failure.message);
+            let error =
+                if self.may_have_changed() { Error::OutcomeUnknown } else { Error::Refused };
+            return Err(error(why));
+        }
+        if self.tried.len() == TRIED_MAX {
+            self.tried.clear();
+        }
+        self.tried.push(node);
+        self.failures += 1;
+        sleep_until(resume).await;
+        Ok(())
+    }
+
+    /// None at first, when most likely just one node is in trouble. Then it doubles.
+    fn pause(&self, code: Code) -> Duration {
+        if self.failures == 0 && code != Code::Overloaded {
+            return Duration::ZERO;
+        }
+        let longest = PAUSE_MAX.min(PAUSE_MIN.saturating_mul(2u32.saturating_pow(self.failures)));
+        rand::random_range(longest / 2..=longest)
+    }
+}

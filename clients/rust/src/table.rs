@@ -1,0 +1,208 @@
+//! Reading and writing one table.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt, stream};
+use stratum_table_api::Lost;
+use stratum_table_api::limits::WRITE_BYTES_MAX;
+use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::reply::Response;
+use stratum_table_api::pb::{self, Code, Failure};
+use tokio::time::Instant;
+
+use crate::nodes::Node;
+use crate::retry::{Effect, Retry};
+use crate::routes::Routes;
+use crate::{Client, Error, IntoBytes, Key, Mutation, Row, Value, Written};
+
+/// Every read shows every write that was acknowledged before the read began.
+#[derive(Clone)]
+pub struct Table {
+    client: Client,
+    routes: Arc<Routes>,
+    deadline: Duration,
+}
+
+/// Which of a partition's rows to read.
+#[derive(Clone, Debug)]
+#[must_use]
+pub struct Scan(pb::ScanRequest);
+
+impl Scan {
+    /// All of them.
+    pub fn of(partition: impl IntoBytes) -> Self {
+        Self(pb::ScanRequest { partition: partition.into_bytes(), ..Default::default() })
+    }
+
+    /// Starts at this sort key.
+    pub fn from(self, sort: impl IntoBytes) -> Self {
+        Self(pb::ScanRequest { from: sort.into_bytes(), ..self.0 })
+    }
+
+    /// Stops before this sort key, unless it is empty.
+    pub fn before(self, sort: impl IntoBytes) -> Self {
+        Self(pb::ScanRequest { to: sort.into_bytes(), ..self.0 })
+    }
+
+    /// Puts at most so many rows in a page. The server has limits of its own.
+    pub fn page_rows(self, limit: u32) -> Self {
+        Self(pb::ScanRequest { limit, ..self.0 })
+    }
+}
+
+/// Rows in order, all from one instant.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Page {
+    pub rows: Vec<Row>,
+    /// If there are more rows, where to [start](Scan::from) for them.
+    pub next: Option<Bytes>,
+}
+
+impl Table {
+    pub(crate) fn new(client: Client, routes: Arc<Routes>) -> Self {
+        Self { deadline: client.settings().deadline, client, routes }
+    }
+
+    /// The same table, on which each call may take this long.
+    pub fn within(&self, deadline: Duration) -> Self {
+        Self { deadline, ..self.clone() }
+    }
+
+    pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Row>, Error> {
+        let Key { partition, sort } = key.into();
+        let get = pb::GetRequest { table: self.name(), key: Some(pb::Key { partition, sort }) };
+        match self.read(Request::Get(get)).await? {
+            Response::Get(found) => Ok(found.row.map(Row::from_message)),
+            _ => Err(Error::Refused(WRONG_KIND.into())),
+        }
+    }
+
+    pub async fn page(&self, Scan(scan): Scan) -> Result<Page, Error> {
+        match self.read(Request::Scan(pb::ScanRequest { table: self.name(), ..scan })).await? {
+            Response::Scan(page) => Ok(Page { rows: rows(page.rows), next: page.next }),
+            _ => Err(Error::Refused(WRONG_KIND.into())),
+        }
+    }
+
+    /// Every page's rows. Each page is from an instant of its own.
+    pub fn scan(&self, scan: Scan) -> impl Stream<Item = Result<Row, Error>> {
+        let pages = stream::try_unfold(Some(scan), move |scan| async move {
+            let Some(scan) = scan else { return Ok(None) };
+            let Page { rows, next } = self.page(scan.clone()).await?;
+            Ok(Some((stream::iter(rows.into_iter().map(Ok)), next.map(|next| scan.from(next)))))
+        });
+        pages.try_flatten()
+    }
+
+    /// Replaces a whole row, and returns its version.
+    pub async fn put(
+        &self,
+        key: impl Into<Key>,
+        columns: impl IntoIterator<Item = (impl Into<String>, impl Into<Value>)>,
+    ) -> Result<u64, Error> {
+        let Key { partition, sort } = key.into();
+        Ok(self.write(partition, [Mutation::put(sort, columns)]).await?.version)
+    }
+
+    /// Adds to an integer column, and returns the sum. A missing row or column counts as zero.
+    pub async fn add(&self, key: impl Into<Key>, column: &str, amount: i64) -> Result<i64, Error> {
+        let Key { partition, sort } = key.into();
+        let written = self.write(partition, [Mutation::add(sort, column, amount)]).await?;
+        match written.rows.first().and_then(|row| row.columns.get(column)) {
+            Some(&Value::Integer(sum)) => Ok(sum),
+            _ => Err(Error::OutcomeUnknown(WRONG_KIND.into())),
+        }
+    }
+
+    /// It is no error if there is no such row.
+    pub async fn delete(&self, key: impl Into<Key>) -> Result<(), Error> {
+        let Key { partition, sort } = key.into();
+        self.write(partition, [Mutation::delete(sort)]).await.map(drop)
+    }
+
+    /// Makes all of the mutations or none. If this is dropped, the write may still take effect.
+    pub async fn write(
+        &self,
+        partition: impl IntoBytes,
+        mutations: impl IntoIterator<Item = Mutation>,
+    ) -> Result<Written, Error> {
+        let partition = partition.into_bytes();
+        let mutations =
+            mutations.into_iter().map(|it| it.into_message(partition.clone())).collect();
+        let write = pb::WriteRequest { table: self.name(), id: None, mutations };
+        match self.write_once(Request::Write(write)).await? {
+            Response::Write(pb::WriteResponse { applied: false, .. }) => Err(Error::VersionDiffers),
+            Response::Write(done) => Ok(Written { version: done.version, rows: rows(done.rows) }),
+            _ => Err(Error::OutcomeUnknown(WRONG_KIND.into())),
+        }
+    }
+
+    fn name(&self) -> String {
+        self.routes.table.clone()
+    }
+
+    async fn read(&self, request: Request) -> Result<Response, Error> {
+        let mut retry = self.begin(&request, Effect::Reads)?;
+        loop {
+            match self.attempt(&request, &retry).await {
+                Ok(response) => return Ok(response),
+                Err((node, failure)) => retry.after(node, failure).await?,
+            }
+        }
+    }
+
+    /// Every attempt has the same ID, unless the session expired before any can have had effect.
+    async fn write_once(&self, mut request: Request) -> Result<Response, Error> {
+        let mut retry = self.begin(&request, Effect::Changes)?;
+        let mut number = self.client.begin_write(retry.deadline).await?;
+        loop {
+            if let Request::Write(write) = &mut request {
+                write.id = Some(number.id());
+            }
+            let (node, failure) = match self.attempt(&request, &retry).await {
+                Ok(response) => return Ok(response),
+                Err(failed) => failed,
+            };
+            let has_expired = failure.code() == Code::SessionExpired;
+            if has_expired {
+                number.expire_session();
+            }
+            retry.after(node, failure).await?;
+            if has_expired {
+                number = self.client.begin_write(retry.deadline).await?;
+            }
+        }
+    }
+
+    /// A huge request is refused here, since it would end a pipeline that other calls share.
+    fn begin(&self, request: &Request, effect: Effect) -> Result<Retry, Error> {
+        match request.encoded_len() {
+            ..=WRITE_BYTES_MAX => Ok(Retry::until(Instant::now() + self.deadline, effect)),
+            bytes => Err(Error::Invalid(Failure::oversized(bytes).message)),
+        }
+    }
+
+    async fn attempt(
+        &self,
+        request: &Request,
+        retry: &Retry,
+    ) -> Result<Response, (Arc<Node>, Failure)> {
+        let node = self.routes.pick(&self.client, request, &retry.tried);
+        let deadline = retry.attempt_deadline(self.client.settings().patience);
+        let failure = match node.link.call(request, deadline).await {
+            Ok(Response::Failure(failure)) => failure,
+            Ok(response) => return Ok(response),
+            Err(Lost { may_have_arrived: true, why }) => Code::OutcomeUnknown.because(&*why),
+            Err(Lost { may_have_arrived: false, why }) => Code::Refused.because(&*why),
+        };
+        Err((node, failure))
+    }
+}
+
+const WRONG_KIND: &str = "a node's reply does not fit the request; check that it runs Stratum";
+
+fn rows(messages: Vec<pb::Row>) -> Vec<Row> {
+    messages.into_iter().map(Row::from_message).collect()
+}

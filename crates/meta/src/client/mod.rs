@@ -1,0 +1,88 @@
+//! The side of the MetaStore that every node has: it gets operations to the leader, by way of any
+//! member that can reach it.
+
+mod poller;
+mod watches;
+
+use std::time::Duration;
+
+pub use poller::keep_polling;
+use stratum_log::MetaError;
+use stratum_net::Peers;
+use stratum_types::NodeId;
+pub use watches::{PrefixWatch, Watches};
+
+use crate::protocol::{Answer, Ask, Operation};
+use crate::reach::{Reach, backoff};
+use crate::view::Directory;
+
+const CALL_TIME_MAX: Duration = Duration::from_secs(2);
+/// Short enough to leave time for another member, if a reply is lost.
+const ATTEMPT_TIME_MAX: Duration = Duration::from_millis(1200);
+const RETRY_MIN: Duration = Duration::from_millis(10);
+const RETRY_MAX: Duration = Duration::from_millis(200);
+
+#[derive(Clone)]
+pub struct Client {
+    pub peers: Peers,
+    pub directory: Directory,
+    pub seeds: Vec<NodeId>,
+}
+
+impl Client {
+    pub async fn ask(&self, operation: Operation) -> Result<Answer, MetaError> {
+        let asking = async {
+            let mut view = self.directory.changes();
+            loop {
+                let winner = view.borrow_and_update().winner;
+                // A request held by an old leader, perhaps a paused one, is not worth waiting for.
+                tokio::select! {
+                    biased;
+                    answer = self.ask_around(&operation) => return answer,
+                    _ = view.wait_for(|view| view.winner != winner) => {}
+                }
+            }
+        };
+        self.peers.host().timeout(CALL_TIME_MAX, asking).await.map_err(|_| {
+            MetaError(format!("none of {:?} could reach a leader", self.contacts(None)))
+        })
+    }
+
+    async fn ask_around(&self, operation: &Operation) -> Answer {
+        let mut rounds = 0;
+        loop {
+            for node in self.contacts(self.directory.view().leader()) {
+                let ask = Ask { operation: operation.clone(), relay: true };
+                if let Ok(reply) = self.peers.call_unless_down(node, ask, ATTEMPT_TIME_MAX).await {
+                    self.directory.learn(reply.view);
+                    if let Some(answer) = reply.answer {
+                        return answer;
+                    }
+                }
+            }
+            self.pause(rounds).await;
+            rounds += 1;
+        }
+    }
+
+    /// Whom to try, in order: `first`, this node if it is a member, the other members from a random
+    /// one on, and the seeds.
+    fn contacts(&self, first: Option<NodeId>) -> Vec<NodeId> {
+        let mut members = Vec::from_iter(self.directory.view().nodes());
+        let start = self.peers.host().random() as usize % members.len().max(1);
+        members.rotate_left(start);
+        members.sort_by_key(|&node| node != self.peers.me());
+        let mut contacts = Vec::new();
+        for node in first.into_iter().chain(members).chain(self.seeds.iter().copied()) {
+            if !contacts.contains(&node) {
+                contacts.push(node);
+            }
+        }
+        contacts
+    }
+
+    async fn pause(&self, failed_rounds: u32) {
+        let host = self.peers.host();
+        host.sleep(host.jitter(backoff(RETRY_MIN, failed_rounds, RETRY_MAX))).await;
+    }
+}

@@ -1,0 +1,92 @@
+//! Replacing a leader. A candidate first *canvasses*, which changes nobody's vote, and stands only
+//! if a majority has lost the leader too and would elect its log. So a member that is cut off, or
+//! has just come back, deposes nobody.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::select_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::report::{Probe, Report};
+use super::{Member, Stamp, majority};
+use crate::protocol::request;
+use crate::raft::{Ballot, LogId, MemberId};
+
+const CANVASS_TIME_MAX: Duration = Duration::from_secs(1);
+/// How long a canvassed member gives the leader to answer. It can be short, because the candidate
+/// has already waited for the leader to fall silent.
+const SECOND_OPINION_TIME_MAX: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Canvass {
+    candidate: MemberId,
+    last_log: Option<LogId>,
+    /// The leader that asked the candidate to take over, if one did.
+    invited_by: Option<Ballot>,
+}
+request!(Canvass, "meta.canvass", Stamp);
+
+/// What the last canvass collected, and the candidate's ballot before it.
+#[derive(Default)]
+pub struct Stamps(Mutex<(Option<Ballot>, BTreeMap<MemberId, Stamp>)>);
+
+impl Stamps {
+    /// A stamp of `voter`'s that was collected before `ballot` began.
+    pub fn of(&self, voter: MemberId, ballot: Ballot) -> Option<Stamp> {
+        let (before, stamps) = &*self.0.lock();
+        stamps.get(&voter).copied().filter(|_| Some(ballot) > *before)
+    }
+}
+
+impl Member {
+    /// Stands for election if a canvass says that this member would win. `None` if it did not.
+    pub(super) async fn campaign(&self, invited_by: Option<Ballot>) -> Option<()> {
+        let me = self.report().await?;
+        if me.last_log < self.gate.admission().least_electable(me.last_log)? {
+            self.host().mark("meta.too_far_behind_to_stand");
+            return None;
+        }
+        self.learn_addresses(&me.membership);
+        let canvass = &Canvass { candidate: self.id, last_log: me.last_log, invited_by };
+        let ask = |id| async move { (id, self.call(id, canvass.clone(), CANVASS_TIME_MAX).await) };
+        let others = me.membership.voter_ids().filter(|&id| id != self.id);
+        let mut asking: Vec<_> = others.map(ask).map(Box::pin).collect();
+        let mut stamps = BTreeMap::new();
+        while !majority(&me.membership, |id| id == self.id || stamps.contains_key(&id)) {
+            if asking.is_empty() {
+                return None;
+            }
+            let ((voter, stamp), _, rest) = select_all(asking).await;
+            stamps.extend(stamp.map(|stamp| (voter, stamp)));
+            asking = rest;
+        }
+        *self.stamps.0.lock() = (Some(me.ballot), stamps);
+        self.raft.trigger().elect(false).await.ok()
+    }
+
+    /// Gives this member's stamp to a candidate that it would vote for.
+    pub(super) async fn answer_canvass(&self, canvass: Canvass) -> Option<Stamp> {
+        let me = self.report().await?;
+        if canvass.last_log < self.gate.admission().least_electable(me.last_log)? {
+            return None;
+        }
+        let is_free =
+            canvass.invited_by == Some(me.ballot) || me.ballot.node_id == canvass.candidate;
+        if !is_free && self.probe_leader(me.ballot, SECOND_OPINION_TIME_MAX).await.is_some() {
+            self.host().mark("meta.leader_defended");
+            return None;
+        }
+        Some(self.gate.stamp().await)
+    }
+
+    /// The report of whoever this member voted for with `ballot`, if that one answers and leads.
+    pub(super) async fn probe_leader(&self, ballot: Ballot, limit: Duration) -> Option<Report> {
+        if ballot.node_id.is_nobody() {
+            return None;
+        }
+        let report = self.call(ballot.node_id, Probe, limit).await?;
+        (report.is_leading && report.ballot >= ballot).then_some(report)
+    }
+}

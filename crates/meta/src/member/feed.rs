@@ -1,0 +1,116 @@
+//! A member's registers, and the long polls that wait for them to change.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use parking_lot::Mutex;
+use stratum_log::Swap;
+use stratum_net::Responder;
+use stratum_types::NodeId;
+
+use crate::protocol::{Changes, Poll, Reply};
+use crate::registers::{Command, Keys, Registers};
+use crate::view::Directory;
+
+pub struct Feed {
+    directory: Directory,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    registers: Registers,
+    /// Whether commits are reaching this member. If not, polls are sent elsewhere.
+    is_current: bool,
+    /// At most one a node.
+    polls: BTreeMap<NodeId, (Poll, Responder<Poll>)>,
+    /// Who waits for what, so that a write does not look at every poll.
+    waiting: BTreeMap<Keys, BTreeSet<NodeId>>,
+}
+
+impl Feed {
+    pub fn new(directory: Directory) -> Self {
+        Self { directory, state: Mutex::default() }
+    }
+
+    pub fn read<T>(&self, look: impl FnOnce(&Registers) -> T) -> T {
+        look(&self.state.lock().registers)
+    }
+
+    pub fn apply(&self, command: Command) -> Option<Swap> {
+        let state = &mut *self.state.lock();
+        let woken = match &command {
+            Command::Swap(write) => state.waiting_for(&write.key),
+            _ => state.polls.keys().copied().collect(),
+        };
+        let outcome = state.registers.apply(command);
+        if !matches!(outcome, Some(Swap::Lost(_))) {
+            woken.into_iter().for_each(|node| self.release(state, node));
+        }
+        outcome
+    }
+
+    pub fn replace(&self, registers: Registers) {
+        let state = &mut *self.state.lock();
+        state.registers = registers;
+        self.release_all(state);
+    }
+
+    /// Also answers every poll, which spreads this node's view.
+    pub fn set_current(&self, is_current: bool) {
+        let state = &mut *self.state.lock();
+        state.is_current = is_current;
+        self.release_all(state);
+    }
+
+    pub fn poll(&self, from: NodeId, poll: Poll, responder: Responder<Poll>) {
+        let state = &mut *self.state.lock();
+        state.take(from);
+        let changes = state.changes(&poll);
+        if poll.at_once || changes.as_ref().is_none_or(|changes| !changes.registers.is_empty()) {
+            return responder.reply(&Reply { answer: changes, view: self.directory.view() });
+        }
+        for (keys, _) in &poll.seen {
+            state.waiting.entry(keys.clone()).or_default().insert(from);
+        }
+        state.polls.insert(from, (poll, responder));
+    }
+
+    fn release(&self, state: &mut State, node: NodeId) {
+        if let Some((poll, responder)) = state.take(node) {
+            responder.reply(&Reply { answer: state.changes(&poll), view: self.directory.view() });
+        }
+    }
+
+    fn release_all(&self, state: &mut State) {
+        while let Some(&node) = state.polls.keys().next() {
+            self.release(state, node);
+        }
+    }
+}
+
+impl State {
+    fn waiting_for(&self, key: &str) -> BTreeSet<NodeId> {
+        let prefixes = self.waiting.range(Keys::Prefix(String::new())..);
+        let by_prefix = prefixes.filter(|(keys, _)| keys.contains(key)).map(|(_, nodes)| nodes);
+        by_prefix.chain(self.waiting.get(&Keys::One(key.to_owned()))).flatten().copied().collect()
+    }
+
+    fn take(&mut self, node: NodeId) -> Option<(Poll, Responder<Poll>)> {
+        let taken = self.polls.remove(&node)?;
+        for (keys, _) in &taken.0.seen {
+            if let Some(nodes) = self.waiting.get_mut(keys)
+                && nodes.remove(&node)
+                && nodes.is_empty()
+            {
+                self.waiting.remove(keys);
+            }
+        }
+        Some(taken)
+    }
+
+    fn changes(&self, poll: &Poll) -> Option<Changes> {
+        let changed = poll.seen.iter().flat_map(|(keys, seen)| self.registers.changed(keys, *seen));
+        let revision = self.registers.revision;
+        self.is_current.then(|| Changes { registers: changed.collect(), revision })
+    }
+}

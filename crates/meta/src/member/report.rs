@@ -1,0 +1,55 @@
+//! What a member says of itself, whatever it is asked.
+
+use std::sync::Arc;
+
+use openraft::ServerState;
+use serde::{Deserialize, Serialize};
+use stratum_types::NodeId;
+
+use super::gate::Admission;
+use super::{Member, Standing};
+use crate::protocol::request;
+use crate::raft::{Ballot, LogId, MemberId, Membership};
+
+/// Asks for a report, and changes nothing.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Probe;
+request!(Probe, "meta.probe", Report);
+
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    pub id: MemberId,
+    pub ballot: Ballot,
+    pub last_log: Option<LogId>,
+    pub committed: Option<LogId>,
+    /// The newest in its log, committed or not.
+    pub membership: Arc<Membership>,
+    /// It won `ballot` in this boot, so its log has every entry ever sent under that ballot.
+    pub is_leading: bool,
+    /// The leader that it is in touch with.
+    pub follows: Option<NodeId>,
+    /// It restarted, and may yet lack something that it once acknowledged.
+    pub is_suspect: bool,
+}
+
+impl Member {
+    /// Reflects every request that Raft was given before. `None` if Raft has stopped.
+    pub(super) async fn report(&self) -> Option<Report> {
+        let (id, is_suspect) = (self.id, self.gate.admission() != Admission::Full);
+        let follows = match *self.node.standing.borrow() {
+            Standing::Following { leader, .. } => Some(leader),
+            _ => None,
+        };
+        let reporting = self.raft.with_raft_state(move |state| Report {
+            id,
+            ballot: state.vote_ref().leader_id,
+            last_log: state.log_ids.last().copied(),
+            committed: state.local_committed().copied(),
+            membership: state.membership_state.effective().clone(),
+            is_leading: state.server_state == ServerState::Leader,
+            follows,
+            is_suspect,
+        });
+        reporting.await.ok()
+    }
+}

@@ -1,0 +1,177 @@
+//! The restart rule. A disk may silently be an older copy of itself, so a member that restarts may
+//! have forgotten votes and acknowledgements, and some of those may not have been counted yet.
+//!
+//! It takes no part until a *large quorum* has answered two rounds:
+//! 1. The **survey** finds the highest ballot. It also changes each member's [`Stamp`], so no
+//!    election that is under way can complete on a forgotten vote.
+//! 2. The **fence** raises each member's vote, so no leader can commit on a forgotten
+//!    acknowledgement, and then finds the best log. A leader that answered the survey is spared:
+//!    its own log covers whatever was acknowledged to it.
+//!
+//! That best log is the member's *floor*. Until its own log gets there, it elects nobody below.
+//!
+//! [`Stamp`]: super::Stamp
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::join_all;
+use openraft::async_runtime::WatchReceiver;
+use serde::{Deserialize, Serialize};
+use stratum_net::Request;
+use stratum_types::{BootId, NodeId};
+
+use super::gate::Admission;
+use super::report::Report;
+use super::{Member, Standing};
+use crate::protocol::request;
+use crate::raft::{Ballot, LogId, MemberId, fence};
+use crate::reach::backoff;
+
+const ROUND_TIME_MAX: Duration = Duration::from_secs(2);
+const RETRY_MIN: Duration = Duration::from_millis(10);
+const RETRY_MAX: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Survey {
+    node: NodeId,
+    boot: BootId,
+}
+request!(Survey, "meta.survey", Report);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Fence(Ballot);
+request!(Fence, "meta.fence", Report);
+
+/// The nodes whose answers would let the member go on.
+type Awaited = BTreeSet<NodeId>;
+
+/// How many of `voters` must answer, so that every majority has a member among them that has
+/// forgotten nothing, even if `tolerated` of the `suspects` that answered have.
+fn large_quorum(voters: usize, suspects: usize, tolerated: usize) -> usize {
+    let majority = voters / 2 + 1;
+    voters.min(voters + 1 - majority + suspects.min(tolerated))
+}
+
+fn best_log<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<LogId> {
+    reports.into_iter().filter_map(|report| report.last_log).max()
+}
+
+impl Member {
+    pub(super) async fn answer_survey(&self, survey: Survey) -> Option<Report> {
+        self.gate.hear_of_restart(survey.node, survey.boot).await;
+        self.report().await
+    }
+
+    pub(super) async fn answer_fence(&self, Fence(ballot): Fence) -> Option<Report> {
+        self.adopt(ballot).await?;
+        self.report().await
+    }
+
+    /// An operator's order: make do with a plain majority, and risk what only the absent hold.
+    pub fn stop_waiting(&self) {
+        self.rollbacks_tolerated.store(0, Relaxed);
+    }
+
+    /// Returns once this member may vote and acknowledge.
+    pub(super) async fn poll_after_restart(&self) {
+        let mut tries = 0;
+        while self.gate.admission() == Admission::None {
+            let mut health = self.peers().health_changes();
+            let polled = async { self.fence_off(&self.survey().await?).await };
+            if let Err(awaited) = polled.await {
+                self.host().mark("meta.restart_awaits_quorum");
+                self.node.stand(Standing::Polling { awaited });
+                let pause = backoff(RETRY_MIN, tries, RETRY_MAX);
+                let _ = self.host().timeout(pause, health.changed()).await;
+                tries += 1;
+            }
+        }
+    }
+
+    /// Returns once this member's disk holds a log as good as its floor.
+    pub(super) async fn reach_floor(&self) {
+        while let Admission::Above { floor } = self.gate.admission() {
+            let mut metrics = self.raft.data_metrics();
+            let reaching = metrics.wait_until(|metrics| metrics.last_log >= floor);
+            if let Ok(Ok(_)) = self.host().timeout(RETRY_MAX, reaching).await {
+                if self.storage.flush().await.is_ok() {
+                    self.gate.admit(Admission::Full);
+                    self.check_leader.notify_one();
+                }
+                return;
+            }
+            // The floor may be an entry that was never committed, and whose only holder has died.
+            // Each poll is sound by itself, so a later and lower floor is as good.
+            if *self.node.standing.borrow() == Standing::Leaderless
+                && let Ok(surveyed) = self.survey().await
+                && best_log(&surveyed) < floor
+                && self.fence_off(&surveyed).await.is_ok()
+            {
+                self.host().mark("meta.floor_lowered");
+            }
+        }
+    }
+
+    async fn survey(&self) -> Result<Vec<Report>, Awaited> {
+        let boot = self.peers().identity().incarnation.boot;
+        let reports = self.poll_large_quorum(Survey { node: self.id.node, boot }).await?;
+        // To go on without a leader that serves the others would depose it, for no gain.
+        let is_absent = |node: &NodeId| reports.iter().all(|report| report.id.node != *node);
+        let leaders: Awaited =
+            reports.iter().filter_map(|it| it.follows).filter(is_absent).collect();
+        if leaders.is_empty() { Ok(reports) } else { Err(leaders) }
+    }
+
+    async fn fence_off(&self, surveyed: &[Report]) -> Result<(), Awaited> {
+        let highest = surveyed.iter().map(|report| report.ballot).max().ok_or_else(Awaited::new)?;
+        let leader = surveyed.iter().find(|report| report.is_leading && report.ballot == highest);
+        let ballot = if leader.is_some() { highest } else { fence(highest) };
+        let fenced = self.poll_large_quorum(Fence(ballot)).await?;
+        self.host().mark(if leader.is_some() { "meta.leader_spared" } else { "meta.fenced" });
+        self.gate.admit(Admission::Above { floor: best_log(fenced.iter().chain(leader)) });
+        Ok(())
+    }
+
+    /// Asks this member and all others, and follows the membership of the best log that answers,
+    /// since our own may be long out of date.
+    async fn poll_large_quorum<R>(&self, request: R) -> Result<Vec<Report>, Awaited>
+    where
+        R: Request<Reply = Report> + Clone,
+    {
+        let mut answers = BTreeMap::<MemberId, Option<Report>>::new();
+        let mut unasked: BTreeSet<_> = self.node.directory.view().voters.into_keys().collect();
+        unasked.insert(self.id);
+        while !unasked.is_empty() {
+            let calls = unasked.iter().map(|&id| self.call(id, request.clone(), ROUND_TIME_MAX));
+            let replies = join_all(calls).await;
+            answers.extend(unasked.into_iter().zip(replies));
+            let best = answers.values().flatten().max_by_key(|report| report.last_log);
+            let membership = &best.ok_or_else(Awaited::new)?.membership;
+            self.learn_addresses(membership);
+            unasked = membership.voter_ids().filter(|id| !answers.contains_key(id)).collect();
+        }
+        let reports: Vec<_> = answers.into_values().flatten().collect();
+        self.check_large_quorum(&reports).map(|()| reports)
+    }
+
+    fn check_large_quorum(&self, reports: &[Report]) -> Result<(), Awaited> {
+        let report_of = |id: &MemberId| reports.iter().find(|report| report.id == *id);
+        report_of(&self.id).ok_or_else(Awaited::new)?;
+        let best = reports.iter().max_by_key(|report| report.last_log).ok_or_else(Awaited::new)?;
+        let tolerated = self.rollbacks_tolerated.load(Relaxed);
+        for voters in best.membership.get_joint_config() {
+            let answered: Vec<_> = voters.iter().filter_map(report_of).collect();
+            let suspects = answered.iter().filter(|report| report.is_suspect).count();
+            if answered.len() < large_quorum(voters.len(), suspects, tolerated) {
+                return Err(voters
+                    .iter()
+                    .filter(|id| report_of(id).is_none())
+                    .map(|id| id.node)
+                    .collect());
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,239 @@
+//! The place for a member that every node has. It is taken in three ways only: by what the disk
+//! holds at start, by an operator's founding, or by a leader's enlisting.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use openraft::EntryPayload;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_host::Task;
+use stratum_net::{Handler, Peers, Responder};
+use tokio::sync::{Semaphore, watch};
+
+use super::gate::{Admission, Gate};
+use super::{Feed, Member, Shared, Standing};
+use crate::Settings;
+use crate::protocol::{Ask, Reply, request};
+use crate::raft::{Entry, LogId, MemberId, Vote};
+use crate::registers::{Command, Roster};
+use crate::storage::{self, Change, Contents, Founding, Loaded, Storage};
+use crate::view::Directory;
+
+/// Clients' operations in progress on one member. More are turned away.
+const OPERATIONS_MAX: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+pub struct Enquire;
+request!(Enquire, "meta.enquire", Occupancy);
+
+#[derive(Serialize, Deserialize)]
+pub enum Occupancy {
+    /// The member that the node would become.
+    Empty(MemberId),
+    Taken(Founding),
+}
+
+/// Makes an empty node the only member of a new store. It then enlists the rest of the roster.
+#[derive(Serialize, Deserialize)]
+pub struct Found {
+    /// From the node's answer to [`Enquire`], so that this cannot act on a later, wiped node.
+    pub founder: MemberId,
+    pub founding: Founding,
+    pub roster: Roster,
+    pub initial: Vec<(String, Bytes)>,
+}
+request!(Found, "meta.found", Founding);
+
+/// Asks which member of this store a node is. An empty node becomes a new one.
+#[derive(Serialize, Deserialize)]
+pub struct Enlist(pub Founding);
+request!(Enlist, "meta.enlist", MemberId);
+
+pub struct Seat {
+    node: Shared,
+    /// Who this node becomes if it is empty.
+    fresh: MemberId,
+    taken: OnceLock<(Founding, MemberId)>,
+    /// The member, from when it has started until it fails.
+    member: Mutex<Option<Arc<Member>>>,
+    running: Mutex<Option<Task>>,
+    room: Arc<Semaphore>,
+}
+
+impl Seat {
+    pub async fn open(
+        peers: Peers,
+        settings: Settings,
+        directory: Directory,
+    ) -> io::Result<Arc<Self>> {
+        let contents = load(&peers).await?;
+        let fresh = MemberId::new(peers.me(), peers.host().random());
+        let feed = Arc::new(Feed::new(directory.clone()));
+        let standing = watch::Sender::new(Standing::Outside);
+        let seat = Arc::new(Self {
+            node: Shared { peers, settings, directory, feed, standing },
+            fresh,
+            taken: OnceLock::new(),
+            member: Mutex::default(),
+            running: Mutex::default(),
+            room: Arc::new(Semaphore::new(OPERATIONS_MAX)),
+        });
+        if let Some(contents) = contents {
+            seat.node.stand(Standing::Polling { awaited: Default::default() });
+            seat.take(contents, Admission::None);
+        }
+        Ok(seat)
+    }
+
+    /// Stops the member, if there is one.
+    pub fn close(&self) {
+        self.running.lock().take();
+        self.member.lock().take();
+    }
+
+    pub fn standing(&self) -> watch::Receiver<Standing> {
+        self.node.standing.subscribe()
+    }
+
+    pub fn member(&self) -> Option<Arc<Member>> {
+        self.member.lock().clone()
+    }
+
+    /// Whether this node votes, and its disk holds all that it ever promised to.
+    pub fn is_full_voter(&self) -> bool {
+        self.member().is_some_and(|member| {
+            member.gate.admission() == Admission::Full
+                && self.node.directory.view().voters.contains_key(&member.id)
+        })
+    }
+
+    pub fn listen(self: &Arc<Self>) -> Vec<Handler> {
+        let peers = &self.node.peers;
+        let [a, b, c, d, e] = std::array::from_fn(|_| self.clone());
+        vec![
+            peers.serve(move |_, Enquire, responder| responder.reply(&a.occupancy())),
+            peers.serve(move |_, found, responder| b.found(found, responder)),
+            peers.serve(move |_, enlist, responder| c.enlist(enlist, responder)),
+            peers.serve(move |_, ask, responder| d.ask(ask, responder)),
+            peers.serve(move |from, poll, responder| e.node.feed.poll(from, poll, responder)),
+        ]
+    }
+
+    fn occupancy(&self) -> Occupancy {
+        let taken = self.taken.get();
+        taken.map_or(Occupancy::Empty(self.fresh), |(founding, _)| Occupancy::Taken(*founding))
+    }
+
+    fn found(self: &Arc<Self>, found: Found, responder: Responder<Found>) {
+        if found.founder == self.fresh {
+            let (founding, _) = self.take(first_log(found), Admission::Full);
+            responder.reply(&founding);
+        }
+    }
+
+    fn enlist(self: &Arc<Self>, Enlist(founding): Enlist, responder: Responder<Enlist>) {
+        let (ours, id) = self.take(Contents::blank(founding, self.fresh), Admission::Full);
+        if ours != founding {
+            tracing::error!("meta/ belongs to another MetaStore; empty it for this node to join");
+        } else if !matches!(*self.node.standing.borrow(), Standing::Failed(_)) {
+            responder.reply(&id);
+        }
+    }
+
+    fn ask(&self, ask: Ask, responder: Responder<Ask>) {
+        let directory = self.node.directory.clone();
+        let reply = move |answer| responder.reply(&Reply { answer, view: directory.view() });
+        let (Some(member), Ok(place)) = (self.member(), self.room.clone().try_acquire_owned())
+        else {
+            return reply(None);
+        };
+        let answering = async move {
+            reply(member.answer(ask).await);
+            drop(place);
+        };
+        self.node.peers.host().spawn(answering).detach();
+    }
+
+    /// Starts a member on `contents`, unless the seat is taken. Returns who has it.
+    fn take(self: &Arc<Self>, contents: Contents, admission: Admission) -> (Founding, MemberId) {
+        *self.taken.get_or_init(|| {
+            let taker = (contents.founding, contents.me);
+            let sitting = self.clone().sit(Storage::new(contents), admission);
+            *self.running.lock() = Some(self.node.peers.host().spawn(sitting));
+            taker
+        })
+    }
+
+    async fn sit(self: Arc<Self>, storage: Storage, admission: Admission) {
+        let host = self.node.peers.host();
+        let serving = async {
+            storage.flush().await.map_err(|error| error.to_string())?;
+            let gate = Gate::new(admission, host.random());
+            let member = Member::start(self.node.clone(), storage.clone(), gate).await?;
+            let _handlers = member.listen();
+            *self.member.lock() = Some(member.clone());
+            Err::<Infallible, _>(member.run().await)
+        };
+        let why = tokio::select! {
+            biased;
+            error = storage.clone().write(host.clone()) => format!("writing meta/log: {error}"),
+            Err(why) = serving => why,
+        };
+        tracing::error!("this MetaStore member is out until the node restarts: {why}");
+        host.mark("meta.member_failed");
+        self.node.stand(Standing::Failed(why));
+        let Some(member) = self.member.lock().take() else { return };
+        // Followers must hear of it: this node still answers their pings.
+        member.nudge_all();
+        let _ = member.raft.shutdown().await;
+    }
+}
+
+/// What the disk holds, if that makes this node a member.
+async fn load(peers: &Peers) -> io::Result<Option<Contents>> {
+    let (host, disk) = (peers.host(), peers.host().disk());
+    match host.unblock(move || storage::load(&*disk)).await? {
+        Loaded::Missing => Ok(None),
+        Loaded::Corrupt => {
+            tracing::error!(
+                "meta/log is corrupt; it was set aside, and this node rejoins as empty"
+            );
+            host.mark("meta.corrupt_file");
+            Ok(None)
+        }
+        Loaded::Found { contents, .. } if contents.me.node != peers.me() => {
+            Err(io::Error::other(format!(
+                "meta/log belongs to {}, not {}; give this node its own data folder",
+                contents.me.node,
+                peers.me()
+            )))
+        }
+        Loaded::Found { contents, torn_tail } => {
+            if torn_tail {
+                host.mark("meta.torn_tail");
+            }
+            // Without a log it would not know whom to poll, so it starts over as a new member.
+            Ok((!contents.is_blank()).then_some(*contents))
+        }
+    }
+}
+
+/// The log of a store whose only member has been told to gather the roster.
+fn first_log(Found { founder, founding, roster, initial }: Found) -> Contents {
+    let vote = Vote::new(0, founder);
+    let address = roster.get(&founder.node).cloned().unwrap_or_default();
+    let alone = BTreeMap::from([(founder, address)]);
+    let payloads = [
+        EntryPayload::Membership(alone.into()),
+        EntryPayload::Normal(Command::Found { roster, initial }),
+    ];
+    let entry = |(index, payload)| Entry { log_id: LogId::new(vote.leader_id, index), payload };
+    let mut contents = Contents::blank(founding, founder);
+    contents.apply(Change::Vote(Vote::new_committed(0, founder)));
+    contents.apply(Change::Append((0..).zip(payloads).map(entry).collect()));
+    contents
+}

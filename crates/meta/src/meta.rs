@@ -1,0 +1,256 @@
+//! The handle that a node holds.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::join_all;
+use stratum_host::Task;
+use stratum_log::{MetaError, MetaStore, Swap, Version, Versioned};
+use stratum_net::{CallError, Handler, Peers};
+use stratum_types::{NodeId, wire};
+use tokio::sync::watch;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::client::{Client, PrefixWatch, Watches, keep_polling};
+use crate::member::{Enquire, Found, Occupancy, Seat};
+use crate::protocol::{Answer, Operation};
+use crate::registers::{Keys, REGISTER_BYTES_MAX, Roster, Write};
+use crate::status::{self, Status};
+use crate::storage::Founding;
+use crate::view::Directory;
+
+pub const MEMBERS_MAX: usize = 5;
+
+const ENQUIRY_TIME_MAX: Duration = Duration::from_secs(2);
+const SETTLE_TIME_MAX: Duration = Duration::from_secs(15);
+const SETTLE_CHECK: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Whom to ask until the members are known. Any node that knows them will do, as long as
+    /// [`Peers`] has its address.
+    pub seeds: Vec<NodeId>,
+    /// How many members' disks may silently go back to older copies at once. With 1, any four of
+    /// five recover from a total loss of power; with 2 that takes all five.
+    pub rollbacks_tolerated: usize,
+    /// How long the log grows before it is compacted.
+    pub entries_per_snapshot: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { seeds: Vec::new(), rollbacks_tolerated: 1, entries_per_snapshot: 4096 }
+    }
+}
+
+/// Why an operator's command failed. Each command is safe to give again.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AdminError {
+    #[error("name from 1 to {MEMBERS_MAX} different nodes, not {0}")]
+    MemberCount(usize),
+    #[error("the address of {0} is not known; add that node to the cluster first")]
+    UnknownNode(NodeId),
+    #[error("{0}; every named member must be running")]
+    Absent(#[from] CallError),
+    #[error("{0} already holds a MetaStore, and a cluster is founded only on empty nodes")]
+    AlreadyFounded(NodeId),
+    #[error("not all the members have joined yet; the change goes on once they can")]
+    Unfinished,
+    #[error("{0} did not take over; it must be a voting member that the leader can reach")]
+    NotHandedOver(NodeId),
+    #[error(transparent)]
+    Unavailable(#[from] MetaError),
+}
+
+/// One node's MetaStore: always a client, and a member if it has been made one. Dropping it stops
+/// both.
+pub struct Meta {
+    client: Client,
+    watches: Arc<Watches>,
+    seat: Arc<Seat>,
+    _handlers: Vec<Handler>,
+    _polling: Task,
+}
+
+impl Meta {
+    /// Reads `meta/` on the host's disk, and waits for no other node.
+    pub async fn start(peers: Peers, settings: Settings) -> io::Result<Arc<Self>> {
+        let (directory, seeds) = (Directory::new(peers.clone()), settings.seeds.clone());
+        let seat = Seat::open(peers.clone(), settings, directory.clone()).await?;
+        let (client, watches) = (Client { peers, directory, seeds }, Arc::<Watches>::default());
+        let _handlers = seat.listen();
+        let polling = keep_polling(client.clone(), watches.clone(), seat.standing());
+        let _polling = client.peers.host().spawn(polling);
+        Ok(Arc::new(Self { client, watches, seat, _handlers, _polling }))
+    }
+
+    /// Founds the store on `members`, which must all answer that they are empty, with `initial` at
+    /// version 1. Returns once they all vote. If they hold the work of an earlier call with the same
+    /// arguments, this only waits for that to finish.
+    pub async fn found(
+        &self,
+        members: Vec<NodeId>,
+        initial: Vec<(String, Bytes)>,
+    ) -> Result<(), AdminError> {
+        let (peers, roster) = (&self.client.peers, self.roster(members)?);
+        initial.iter().try_for_each(|(key, value)| check_size(key, value))?;
+        let request = xxh3_64(&wire::encode(&(Vec::from_iter(roster.keys()), &initial)));
+        let mut empty = Vec::new();
+        for (node, occupancy) in self.enquire(&roster).await? {
+            match occupancy {
+                Occupancy::Empty(id) => empty.push(id),
+                Occupancy::Taken(founding) if founding.request == request => {}
+                Occupancy::Taken(_) => return Err(AdminError::AlreadyFounded(node)),
+            }
+        }
+        let client = Client { seeds: roster.keys().copied().collect(), ..self.client.clone() };
+        if empty.len() == roster.len() {
+            // The lowest node founds alone, so that of two calls at once only one takes effect.
+            let (founder, founding) =
+                (empty[0], Founding { random: peers.host().random(), request });
+            let found = Found { founder, founding, roster, initial };
+            if peers.call(founder.node, &found, ENQUIRY_TIME_MAX).await?.request != request {
+                return Err(AdminError::AlreadyFounded(founder.node));
+            }
+        }
+        until_settled(&client).await
+    }
+
+    /// Moves the store to `nodes`, and returns once they are its voters.
+    pub async fn set_members(&self, nodes: Vec<NodeId>) -> Result<(), AdminError> {
+        self.client.ask(Operation::SetRoster(self.roster(nodes)?)).await?;
+        until_settled(&self.client).await
+    }
+
+    /// Returns once `to` leads. Calls meanwhile see a short delay and no error.
+    pub async fn hand_over_leadership(&self, to: NodeId) -> Result<(), AdminError> {
+        match self.client.ask(Operation::HandOver(to)).await? {
+            Answer::Yes => Ok(()),
+            _ => Err(AdminError::NotHandedOver(to)),
+        }
+    }
+
+    /// Lets this restarted member go on with a plain majority, without the nodes that it awaits.
+    /// If its disk is an older copy, writes that only those nodes still hold may be lost.
+    pub fn stop_waiting(&self) {
+        if let Some(member) = self.seat.member() {
+            member.stop_waiting();
+        }
+    }
+
+    /// Never waits.
+    pub fn status(&self) -> Status {
+        let view = self.client.directory.view();
+        let (members, voting) = (Vec::from_iter(view.nodes()), self.seat.is_full_voter());
+        let is_listed = members.contains(&self.client.peers.me());
+        let (standing, is_fed) = (self.seat.standing(), self.watches.is_fed.load(Relaxed));
+        let awaiting = status::awaiting(&standing.borrow(), is_listed, voting, is_fed);
+        let term = view.winner.map_or(0, |ballot| ballot.term);
+        Status {
+            members,
+            leader: self.leader(),
+            term,
+            voting,
+            caught_up: awaiting.is_none(),
+            awaiting,
+        }
+    }
+
+    /// Every register whose key starts with `prefix`, at one linearizable moment.
+    pub async fn list(&self, prefix: &str) -> Result<BTreeMap<String, Versioned>, MetaError> {
+        self.read_keys(Keys::Prefix(prefix.to_owned())).await
+    }
+
+    pub fn watch_prefix(&self, prefix: &str) -> PrefixWatch {
+        self.watches.prefix(prefix)
+    }
+
+    async fn read_keys(&self, keys: Keys) -> Result<BTreeMap<String, Versioned>, MetaError> {
+        let Answer::Registers(found) = self.client.ask(Operation::Read(keys)).await? else {
+            return Err(wrong_answer());
+        };
+        found.iter().for_each(|(key, value)| self.watches.learn(key, value));
+        Ok(found)
+    }
+
+    fn roster(&self, nodes: Vec<NodeId>) -> Result<Roster, AdminError> {
+        let peers = &self.client.peers;
+        let entry = |node| match node == peers.me() {
+            true => Ok((node, peers.identity().address.clone())),
+            false => peers.address(node).map(|at| (node, at)).ok_or(AdminError::UnknownNode(node)),
+        };
+        let roster = nodes.into_iter().map(entry).collect::<Result<Roster, _>>()?;
+        if !(1..=MEMBERS_MAX).contains(&roster.len()) {
+            return Err(AdminError::MemberCount(roster.len()));
+        }
+        Ok(roster)
+    }
+
+    async fn enquire(&self, roster: &Roster) -> Result<Vec<(NodeId, Occupancy)>, CallError> {
+        let enquiries = roster.keys().map(|&node| async move {
+            Ok((node, self.client.peers.call(node, &Enquire, ENQUIRY_TIME_MAX).await?))
+        });
+        join_all(enquiries).await.into_iter().collect()
+    }
+}
+
+#[async_trait]
+impl MetaStore for Meta {
+    async fn read(&self, key: &str) -> Result<Versioned, MetaError> {
+        Ok(self.read_keys(Keys::One(key.to_owned())).await?.remove(key).unwrap_or_default())
+    }
+
+    async fn swap(&self, key: &str, expected: Version, value: Bytes) -> Result<Swap, MetaError> {
+        check_size(key, &value)?;
+        let token = self.client.peers.host().random();
+        let write = Write { key: key.to_owned(), expected, value, token };
+        let Answer::Swap(swap) = self.client.ask(Operation::Swap(write)).await? else {
+            return Err(wrong_answer());
+        };
+        let (Swap::Done(current) | Swap::Lost(current)) = &swap;
+        self.watches.learn(key, current);
+        Ok(swap)
+    }
+
+    fn watch(&self, key: &str) -> watch::Receiver<Versioned> {
+        self.watches.key(key)
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        self.client.directory.view().leader()
+    }
+}
+
+impl Drop for Meta {
+    fn drop(&mut self) {
+        self.seat.close();
+    }
+}
+
+async fn until_settled(client: &Client) -> Result<(), AdminError> {
+    let host = client.peers.host();
+    let settling = async {
+        while !matches!(client.ask(Operation::IsSettled).await, Ok(Answer::Yes)) {
+            host.sleep(SETTLE_CHECK).await;
+        }
+    };
+    host.timeout(SETTLE_TIME_MAX, settling).await.map_err(|_| AdminError::Unfinished)
+}
+
+fn check_size(key: &str, value: &[u8]) -> Result<(), MetaError> {
+    match key.len() + value.len() {
+        0..=REGISTER_BYTES_MAX => Ok(()),
+        bytes => Err(MetaError(format!(
+            "a register holds at most {REGISTER_BYTES_MAX} bytes, not {bytes}; split it"
+        ))),
+    }
+}
+
+fn wrong_answer() -> MetaError {
+    MetaError("the leader answered another question; do all nodes run the same version?".into())
+}

@@ -1,0 +1,45 @@
+//! The MetaStore as one node sees it, for people and for `/healthz`.
+
+use serde::{Deserialize, Serialize};
+use stratum_types::NodeId;
+
+use crate::member::Standing;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    /// Empty until this node has heard from a leader.
+    pub members: Vec<NodeId>,
+    pub leader: Option<NodeId>,
+    /// Raft's term under the last leader heard of. It grows with each election.
+    pub term: u64,
+    /// This node is a member, and has passed the restart rule in full.
+    pub voting: bool,
+    /// Its watches are live, and if it should be a member it is a voting one that is up to date.
+    pub caught_up: bool,
+    /// What stands in the way, whenever it is not caught up.
+    pub awaiting: Option<String>,
+}
+
+/// What a node is waiting for, in words.
+pub fn awaiting(
+    standing: &Standing,
+    is_listed: bool,
+    voting: bool,
+    is_fed: bool,
+) -> Option<String> {
+    Some(match standing {
+        Standing::Failed(why) => format!("a restart, after a failure in {why}"),
+        Standing::Outside if is_listed => "the leader, to admit this node as a new member".into(),
+        Standing::Outside if is_fed => return None,
+        Standing::Outside => "a member that has a leader, or the founding of the cluster".into(),
+        Standing::Polling { awaited } if awaited.is_empty() => "the other members' answers".into(),
+        Standing::Polling { awaited } => {
+            let names = awaited.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
+            format!("more of {names}: this node restarted, and its disk may be an older copy")
+        }
+        Standing::Leaderless => "a majority of the members, to elect a leader".into(),
+        _ if standing.is_current() && voting && is_fed => return None,
+        Standing::Following { leader, .. } => format!("entries from the leader, {leader}"),
+        Standing::Leading => "its own log, to reach the disk".into(),
+    })
+}

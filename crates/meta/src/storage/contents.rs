@@ -1,0 +1,71 @@
+//! What a member must remember.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use openraft::LogIdOptionExt;
+use serde::{Deserialize, Serialize};
+
+use crate::raft::{Entry, LogId, MemberId, SnapshotMeta, Vote};
+
+/// Tells one MetaStore from another, so that their logs are never mixed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Founding {
+    pub random: u64,
+    /// A hash of what the operator asked for, by which a retry is recognised.
+    pub request: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub meta: SnapshotMeta,
+    pub registers: Bytes,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Contents {
+    pub founding: Founding,
+    pub me: MemberId,
+    pub vote: Option<Vote>,
+    /// It covers at least what was purged.
+    pub snapshot: Option<Snapshot>,
+    pub purged: Option<LogId>,
+    /// By index, with no gap, from just after `purged`.
+    pub entries: BTreeMap<u64, Entry>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Change {
+    Vote(Vote),
+    Append(Vec<Entry>),
+    TruncateAfter(Option<LogId>),
+    Purge(LogId),
+}
+
+impl Contents {
+    pub fn blank(founding: Founding, me: MemberId) -> Self {
+        Self { founding, me, vote: None, snapshot: None, purged: None, entries: BTreeMap::new() }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.entries.is_empty() && self.snapshot.is_none()
+    }
+
+    pub fn last_log_id(&self) -> Option<LogId> {
+        self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
+    }
+
+    pub fn apply(&mut self, change: Change) {
+        match change {
+            Change::Vote(vote) => self.vote = Some(vote),
+            Change::Append(entries) => {
+                self.entries.extend(entries.into_iter().map(|entry| (entry.log_id.index, entry)));
+            }
+            Change::TruncateAfter(last) => drop(self.entries.split_off(&last.next_index())),
+            Change::Purge(last) => {
+                self.entries = self.entries.split_off(&(last.index + 1));
+                self.purged = Some(last);
+            }
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! The file `meta/log`: one frame with the format's version and all the [`Contents`], then one
+//! frame of [`Change`]s for each sync since.
+//!
+//! ```text
+//! frame = length: u64, checksum of the body: u64, checksum of those two: u64, body
+//! ```
+//!
+//! The first frame arrives by rename, and each later one is synced before the next is written. So
+//! only the last can be torn, and a bad frame with a good one after it is corruption.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::{Buf, BufMut};
+use serde::Serialize;
+use stratum_host::{Disk, File};
+use stratum_types::wire;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Change, Contents};
+
+const FOLDER: &str = "meta";
+const PATH: &str = "meta/log";
+/// Where a corrupt file is kept, for people to look at.
+const CORRUPT_PATH: &str = "meta/log.corrupt";
+const VERSION: u8 = 1;
+const HEAD_BYTES: usize = 24;
+
+pub enum Loaded {
+    Missing,
+    /// The file has been moved aside.
+    Corrupt,
+    Found {
+        contents: Box<Contents>,
+        torn_tail: bool,
+    },
+}
+
+pub fn load(disk: &dyn Disk) -> io::Result<Loaded> {
+    let Some(bytes) = disk.read_whole(Path::new(PATH))? else { return Ok(Loaded::Missing) };
+    let loaded = parse(&bytes)?;
+    if matches!(loaded, Loaded::Corrupt) {
+        disk.rename(Path::new(PATH), Path::new(CORRUPT_PATH))?;
+        disk.sync_dir(Path::new(FOLDER))?;
+    }
+    Ok(loaded)
+}
+
+fn parse(bytes: &[u8]) -> io::Result<Loaded> {
+    let Some((first, mut rest)) = split_frame(bytes, 0) else { return Ok(Loaded::Corrupt) };
+    let (version, first) = wire::decode_prefix::<u8>(first).map_err(io::Error::other)?;
+    if version != VERSION {
+        return Err(io::Error::other(format!(
+            "{PATH} has format {version}, and this program reads {VERSION}; run a newer program"
+        )));
+    }
+    let (salt, mut contents): (u64, Box<Contents>) =
+        wire::decode(first).map_err(io::Error::other)?;
+    while let Some((body, after)) = split_frame(rest, salt) {
+        let changes: Vec<Change> = wire::decode(body).map_err(io::Error::other)?;
+        changes.into_iter().for_each(|change| contents.apply(change));
+        rest = after;
+    }
+    if (1..rest.len()).any(|skipped| split_frame(&rest[skipped..], salt).is_some()) {
+        return Ok(Loaded::Corrupt);
+    }
+    Ok(Loaded::Found { contents, torn_tail: !rest.is_empty() })
+}
+
+/// The body of the frame that `bytes` begin with, if it is sound, and what follows it.
+fn split_frame(bytes: &[u8], salt: u64) -> Option<(&[u8], &[u8])> {
+    let (mut head, rest) = bytes.split_at_checked(HEAD_BYTES)?;
+    let head_sum = xxh3_64_with_seed(&head[..16], salt);
+    let (length, body_sum) = (head.get_u64_le(), head.get_u64_le());
+    if head.get_u64_le() != head_sum {
+        return None;
+    }
+    let (body, rest) = rest.split_at_checked(length.try_into().ok()?)?;
+    (xxh3_64_with_seed(body, salt) == body_sum).then_some((body, rest))
+}
+
+fn frame(body: &impl Serialize, salt: u64) -> Vec<u8> {
+    let mut frame = vec![0; HEAD_BYTES];
+    wire::encode_into(body, &mut frame);
+    let (mut head, body) = frame.split_at_mut(HEAD_BYTES);
+    head.put_u64_le(body.len() as u64);
+    head.put_u64_le(xxh3_64_with_seed(body, salt));
+    let head_sum = xxh3_64_with_seed(&frame[..16], salt);
+    (&mut frame[16..]).put_u64_le(head_sum);
+    frame
+}
+
+/// Each write takes the file, and gives it back only if it succeeded.
+pub struct LogFile {
+    disk: Arc<dyn Disk>,
+    /// Seeds the checksums of later frames, so that no register's value can pass for a frame.
+    salt: u64,
+    /// The file and its length, once it has been written.
+    open: Option<(Arc<dyn File>, u64)>,
+}
+
+impl LogFile {
+    pub fn new(disk: Arc<dyn Disk>, salt: u64) -> Self {
+        Self { disk, salt, open: None }
+    }
+
+    pub fn replace(mut self, contents: &Contents) -> io::Result<Self> {
+        let first = frame(&(VERSION, self.salt, contents), 0);
+        self.disk.create_dir(Path::new(FOLDER))?;
+        self.disk.replace_whole(Path::new(PATH), &first)?;
+        self.open = Some((self.disk.open(Path::new(PATH))?, first.len() as u64));
+        Ok(self)
+    }
+
+    pub fn append(mut self, changes: &[Change]) -> io::Result<Self> {
+        let (file, length) = self.open.as_mut().expect("the first write replaces the file");
+        if !changes.is_empty() {
+            let frame = frame(&changes, self.salt);
+            file.write_at(*length, &frame)?;
+            file.sync()?;
+            *length += frame.len() as u64;
+        }
+        Ok(self)
+    }
+}

@@ -1,0 +1,74 @@
+//! Who the members are and who leads, as far as a node has heard. It is a hint, spread on every
+//! reply to a client.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use stratum_net::Peers;
+use stratum_types::NodeId;
+use tokio::sync::watch;
+
+use crate::raft::{Address, Ballot, MemberId, Membership};
+use crate::reach::Reach;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// The highest ballot known to have won.
+    pub winner: Option<Ballot>,
+    /// The voters of the newest membership known to be committed, and its place in the log.
+    pub voters: BTreeMap<MemberId, Address>,
+    pub voters_since: Option<u64>,
+}
+
+impl View {
+    pub fn of(winner: Ballot, committed: &Membership) -> Self {
+        let with_address = |id| Some((id, committed.get_node(&id)?.clone()));
+        Self {
+            winner: Some(winner),
+            voters: committed.voter_ids().filter_map(with_address).collect(),
+            voters_since: committed.log_id().map(|id| id.index),
+        }
+    }
+
+    pub fn leader(&self) -> Option<NodeId> {
+        self.winner.map(|ballot| ballot.node_id.node)
+    }
+
+    pub fn nodes(&self) -> BTreeSet<NodeId> {
+        self.voters.keys().map(|id| id.node).collect()
+    }
+}
+
+/// This node's view. It only moves forward.
+#[derive(Clone)]
+pub struct Directory {
+    peers: Peers,
+    view: watch::Sender<View>,
+}
+
+impl Directory {
+    pub fn new(peers: Peers) -> Self {
+        Self { peers, view: watch::Sender::default() }
+    }
+
+    pub fn view(&self) -> View {
+        self.view.borrow().clone()
+    }
+
+    pub fn changes(&self) -> watch::Receiver<View> {
+        self.view.subscribe()
+    }
+
+    pub fn learn(&self, heard: View) {
+        self.view.send_if_modified(|view| {
+            let (new_leader, new_voters) =
+                (heard.winner > view.winner, heard.voters_since > view.voters_since);
+            view.winner = view.winner.max(heard.winner);
+            if new_voters {
+                heard.voters.iter().for_each(|(id, at)| self.peers.suggest_address(id.node, at));
+                (view.voters, view.voters_since) = (heard.voters, heard.voters_since);
+            }
+            new_leader || new_voters
+        });
+    }
+}

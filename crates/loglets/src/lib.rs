@@ -1,3 +1,17 @@
 //! The loglets, and the log storage that they share.
+//!
+//! - [`native`]: a sequencer and its log servers. It survives any minority of them.
+//! - [`local`]: one node's disk.
+//! - `copies`: what a node holds of each log, and how holes in that are filled.
+//! - [`storage`]: the files beneath all of these.
+//!
+//! [`Loglets`] offers them to a node's virtual logs.
 
+mod copies;
+pub mod local;
+pub mod native;
+mod provider;
 pub mod storage;
+mod words;
+
+pub use provider::{Loglets, Settings};

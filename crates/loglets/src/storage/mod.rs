@@ -152,4 +152,13 @@ impl Storage {
     pub fn failure(&self) -> watch::Receiver<Option<Failed>> {
         self.shared.failure.subscribe()
     }
+
+    pub fn has_failed(&self) -> bool {
+        self.shared.failure.borrow().is_some()
+    }
+
+    pub async fn until_failed(&self) -> Failed {
+        let failure = self.failure().wait_for(Option::is_some).await.map(|it| it.clone());
+        failure.ok().flatten().expect("`self` keeps the sender, and it holds a failure")
+    }
 }

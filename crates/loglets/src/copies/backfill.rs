@@ -1,0 +1,170 @@
+//! Fills whatever holes a log server has, however it came by them: it was slow or away, its disk
+//! is old or empty, a record went bad, or it has only just been added.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_host::{Counter, Host, Instant};
+use stratum_log::{Chain, LogletId, Offset, Record, Segment, SegmentNumber, Unavailable};
+use stratum_types::LogId;
+use tokio::sync::Notify;
+
+use super::Copies;
+
+const CHUNK_BYTES_MAX: usize = 1 << 20;
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// The state of the task that looks after this node's copies of one log.
+#[derive(Default)]
+pub(super) struct Keeper {
+    hole: Notify,
+    new_chain: Notify,
+    stock: Mutex<Stock>,
+}
+
+#[derive(Clone, Default)]
+enum Stock {
+    #[default]
+    Unchecked,
+    /// What is being fetched, or cannot be.
+    Lacking(String),
+    /// Nothing was missing from the chain that has this live segment.
+    Complete(SegmentNumber),
+}
+
+impl Keeper {
+    pub fn note_hole(&self) {
+        self.hole.notify_one();
+    }
+
+    pub fn note_new_chain(&self) {
+        self.new_chain.notify_one();
+    }
+
+    /// Whether this node is to keep the log, and has all that came before `segment`.
+    pub fn has_all_before(&self, segment: SegmentNumber) -> bool {
+        matches!(*self.stock.lock(), Stock::Complete(live) if live >= segment)
+    }
+}
+
+/// The segment whose servers keep the log: the newest that has any.
+pub(super) fn home(chain: &Chain) -> &Segment {
+    let mut newest_first = chain.segments().iter().rev();
+    newest_first.find(|segment| !segment.config.servers.is_empty()).unwrap_or(chain.live())
+}
+
+impl Copies {
+    /// What this node lacks of a log that it is to keep.
+    pub fn backlog(&self, log: LogId) -> Option<String> {
+        let chain = self.chain(log).filter(|chain| self.is_keeper(chain))?;
+        if let Some(failure) = &*self.storage.failure().borrow() {
+            return Some(format!("on {}, {failure}", self.peers.me()));
+        }
+        match self.keeper(log)?.stock.lock().clone() {
+            Stock::Complete(live) if live == chain.live().number => None,
+            Stock::Lacking(what) => Some(format!("{} is backfilling: {what}", self.peers.me())),
+            _ => Some(format!("{} is checking its copies", self.peers.me())),
+        }
+    }
+
+    fn is_keeper(&self, chain: &Chain) -> bool {
+        home(chain).config.servers.contains(&self.peers.me())
+    }
+
+    pub(super) async fn keep(self: Arc<Self>, log: LogId, keeper: Arc<Keeper>) {
+        let mut damage = self.storage.damage();
+        while let Some(chain) = self.chain(log).filter(|_| !self.storage.has_failed()) {
+            let keeping = self.is_keeper(&chain);
+            let done = if keeping {
+                self.backfill(log, &chain, &keeper).await
+            } else {
+                *keeper.stock.lock() = Stock::Unchecked;
+                self.release(log, &chain).await
+            };
+            tokio::select! {
+                biased;
+                () = keeper.new_chain.notified() => {}
+                () = keeper.hole.notified(), if keeping && done => {}
+                _ = damage.changed(), if keeping && done => {}
+                () = async { self.host().sleep(RETRY_PAUSE).await }, if !done => {}
+            }
+        }
+        *keeper.stock.lock() = Stock::Unchecked;
+    }
+
+    /// Goes over the chain once, newest first, since that is what readers want. Returns whether
+    /// nothing is missing now.
+    async fn backfill(&self, log: LogId, chain: &Chain, keeper: &Keeper) -> bool {
+        let mut stock = Stock::Complete(chain.live().number);
+        for segment in chain.segments().iter().rev().filter(|it| !it.config.servers.is_empty()) {
+            let loglet = LogletId { log, segment: segment.number };
+            let mut kept = chain.kept(segment);
+            if segment.number == chain.live().number {
+                kept.end = self.of(loglet).committed().max(kept.start);
+            }
+            if let Err(why) = self.fill(loglet, segment, kept, keeper).await {
+                stock = Stock::Lacking(why.0);
+            }
+        }
+        let done = matches!(stock, Stock::Complete(_));
+        *keeper.stock.lock() = stock;
+        done
+    }
+
+    async fn fill(
+        &self,
+        loglet: LogletId,
+        segment: &Segment,
+        mut range: Range<Offset>,
+        keeper: &Keeper,
+    ) -> Result<(), Unavailable> {
+        while let Some(hole) = self.storage.first_missing(loglet, range.clone()) {
+            let lacking = format!("segment {} from record {}", segment.number, hole.start);
+            *keeper.stock.lock() = Stock::Lacking(lacking);
+            let holders = self.holders(loglet, &segment.config.servers);
+            let records =
+                self.fetch::<true>(loglet, holders, hole.clone(), CHUNK_BYTES_MAX).await?;
+            let bytes = records.iter().map(Record::weight).sum();
+            range.start = hole.start + records.len() as u64;
+            if !self.of(loglet).copy_in(hole.start, range.end, records).await {
+                return Err(Unavailable("the disk has failed".into()));
+            }
+            self.host().mark("copies.backfilled");
+            self.throttle.pay_for(self.host(), bytes).await;
+        }
+        Ok(())
+    }
+}
+
+/// Keeps backfill from crowding out appends.
+pub(super) struct Throttle {
+    bytes_per_second: u64,
+    paid_until: Mutex<Instant>,
+    bytes: Counter,
+}
+
+impl Throttle {
+    /// Credit that builds up while nothing is fetched, so that small holes cost no waiting.
+    const CREDIT_MAX: Duration = Duration::from_millis(20);
+
+    pub fn new(host: &Host, bytes_per_second: u64) -> Self {
+        let bytes = host.metrics().counter("log_backfill_bytes", "Fetched to fill holes");
+        Self { bytes_per_second: bytes_per_second.max(1), paid_until: Mutex::default(), bytes }
+    }
+
+    async fn pay_for(&self, host: &Host, bytes: usize) {
+        self.bytes.inc_by(bytes as u64);
+        let price = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
+        let now = host.now();
+        let debt = {
+            let mut paid_until = self.paid_until.lock();
+            *paid_until = now.max(*paid_until) + price;
+            *paid_until - now
+        };
+        if debt > Self::CREDIT_MAX {
+            host.sleep(debt - Self::CREDIT_MAX).await;
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! What this node holds of each log, whichever kind of loglet wrote it.
+//!
+//! A committed record is the same on every disk, so it may be read from any. Each server of a
+//! log's newest segment keeps a copy of the *whole* chain: it [backfills](backfill) what it lacks,
+//! and a server that the log has left [frees](release) its copies once the others have theirs.
+
+mod backfill;
+mod fetch;
+mod release;
+mod segment;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use stratum_host::Host;
+use stratum_log::{Chain, LogletId, Offset, SegmentNumber};
+use stratum_net::{Handler, Peers};
+use stratum_types::LogId;
+
+use self::backfill::{Keeper, Throttle};
+pub(crate) use self::segment::{Phase, Progress, Refusal, SegmentCopy};
+use crate::storage::{Storage, Write};
+
+pub(crate) struct Copies {
+    pub peers: Peers,
+    pub storage: Storage,
+    throttle: Throttle,
+    logs: Mutex<BTreeMap<LogId, LogCopies>>,
+}
+
+#[derive(Default)]
+struct LogCopies {
+    /// Records can arrive before any chain does.
+    chain: Option<Arc<Chain>>,
+    segments: BTreeMap<SegmentNumber, Arc<SegmentCopy>>,
+    keeper: Arc<Keeper>,
+}
+
+impl Copies {
+    pub fn new(peers: Peers, storage: Storage, backfill_bytes_per_second: u64) -> Arc<Self> {
+        let throttle = Throttle::new(peers.host(), backfill_bytes_per_second);
+        Arc::new(Self { peers, storage, throttle, logs: Mutex::default() })
+    }
+
+    pub fn serve(self: &Arc<Self>) -> [Handler; 3] {
+        [self.serve_fetches::<false>(), self.serve_fetches::<true>(), self.serve_stock_checks()]
+    }
+
+    pub fn host(&self) -> &Host {
+        self.peers.host()
+    }
+
+    pub fn chain(&self, log: LogId) -> Option<Arc<Chain>> {
+        self.logs.lock().get(&log)?.chain.clone()
+    }
+
+    /// This node's copy of a loglet, which may well be empty.
+    pub fn of(&self, id: LogletId) -> Arc<SegmentCopy> {
+        let mut logs = self.logs.lock();
+        let LogCopies { chain, segments, keeper } = logs.entry(id.log).or_default();
+        let load = || {
+            let copy = SegmentCopy::load(id, self.storage.clone(), keeper.clone());
+            chain.iter().for_each(|chain| copy.follow(chain));
+            Arc::new(copy)
+        };
+        segments.entry(id.segment).or_insert_with(load).clone()
+    }
+
+    pub fn adopt(self: &Arc<Self>, log: LogId, chain: Arc<Chain>) {
+        let mut logs = self.logs.lock();
+        let copies = logs.entry(log).or_default();
+        let rank = |chain: &Chain| (chain.live().number, chain.trimmed());
+        if copies.chain.as_ref().is_some_and(|known| rank(known) >= rank(&chain)) {
+            return;
+        }
+        let earlier = copies.chain.replace(chain.clone());
+        copies.segments.values().for_each(|copy| copy.follow(&chain));
+        copies.segments.retain(|number, _| *number >= chain.live().number);
+        let first = LogletId { log, segment: chain.first().number };
+        if earlier.as_ref().map_or(SegmentNumber::ZERO, |it| it.first().number) < first.segment {
+            // This drops the segments before it.
+            self.storage.write(Write::Trim { loglet: first, before: Offset::ZERO }, |_| {});
+        }
+        if earlier.is_none() {
+            self.host().spawn(self.clone().keep(log, copies.keeper.clone())).detach();
+        }
+        copies.keeper.note_new_chain();
+    }
+
+    fn keeper(&self, log: LogId) -> Option<Arc<Keeper>> {
+        Some(self.logs.lock().get(&log)?.keeper.clone())
+    }
+}

@@ -1,0 +1,64 @@
+//! Frees the copies of a log that has moved to other servers, once all of those have their own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use stratum_log::{Chain, LogletId, Segment, SegmentNumber};
+use stratum_net::{Handler, Message, Request};
+use stratum_types::LogId;
+
+use super::Copies;
+use super::backfill::home;
+use crate::storage::Write;
+
+const CHECK_TIME_MAX: Duration = Duration::from_secs(1);
+
+/// Asks a server whether it holds all that is kept of the segments before this one.
+#[derive(Serialize, Deserialize)]
+struct CheckStock {
+    log: LogId,
+    before: SegmentNumber,
+}
+
+impl Message for CheckStock {
+    const NAME: &'static str = "copies.check_stock";
+}
+
+impl Request for CheckStock {
+    type Reply = bool;
+}
+
+impl Copies {
+    pub(super) fn serve_stock_checks(self: &Arc<Self>) -> Handler {
+        let copies = self.clone();
+        self.peers.serve(move |_, CheckStock { log, before }, responder| {
+            responder.reply(&copies.keeper(log).is_some_and(|it| it.has_all_before(before)));
+        })
+    }
+
+    /// Returns whether nothing is left to free.
+    pub(super) async fn release(&self, log: LogId, chain: &Chain) -> bool {
+        let home = home(chain);
+        let before = home.number;
+        let holds_some = |segment: &Segment| {
+            let (loglet, kept) = (LogletId { log, segment: segment.number }, chain.kept(segment));
+            !kept.is_empty() && self.storage.first_missing(loglet, kept.clone()) != Some(kept)
+        };
+        if !chain.segments().iter().filter(|it| it.number < before).any(holds_some) {
+            return true;
+        }
+        let check = |&server| self.peers.call(server, &CheckStock { log, before }, CHECK_TIME_MAX);
+        let answers = join_all(home.config.servers.iter().map(check)).await;
+        if answers.iter().any(|answer| *answer != Ok(true)) {
+            return false;
+        }
+        tracing::info!("freeing this node's copies of {log}, which has moved away");
+        self.host().mark("copies.released");
+        // Awaited, so that a backfill after a move back does not count on what is about to go.
+        let (tell, forgotten) = tokio::sync::oneshot::channel();
+        self.storage.write(Write::Forget { log, before }, |_| _ = tell.send(()));
+        forgotten.await.is_ok()
+    }
+}

@@ -1,0 +1,249 @@
+//! One node's copy of one loglet, and the rules for adding to it.
+//!
+//! **A copy holds every record from the commit point that it knows up to its tail.** It may have
+//! holes, but only among committed records, which others hold. So "my tail is `t`" means that each
+//! record below `t` is either committed or here, and that is all that a sequencer, a barrier or a
+//! seal needs to know.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_log::{Chain, LogletId, Offset, Record};
+use tokio::sync::{Notify, oneshot, watch};
+
+use super::backfill::Keeper;
+use crate::storage::{Storage, Write};
+
+pub(crate) struct SegmentCopy {
+    pub id: LogletId,
+    storage: Storage,
+    keeper: Arc<Keeper>,
+    /// The tail, counting records that are not yet durable. It never falls, and is never below
+    /// `committed`. Every change to the copy is made under this lock, so that storage gets the
+    /// writes in the order in which they were judged.
+    received: Mutex<Offset>,
+    committed: watch::Sender<Offset>,
+    phase: watch::Sender<Phase>,
+    grew: Notify,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Phase {
+    Open,
+    /// From the moment a seal is received, though it may not be durable yet.
+    Sealed,
+    /// The chain has recorded its end.
+    Ended,
+}
+
+/// Where a copy stands.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// Each record below this is either committed or durable here.
+    pub tail: Offset,
+    pub committed: Offset,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Refusal {
+    /// It is sealed, or its disk has failed: it will never take these records.
+    Closed,
+    /// The records from this offset on must come first.
+    Gap(Offset),
+}
+
+impl SegmentCopy {
+    pub(super) fn load(id: LogletId, storage: Storage, keeper: Arc<Keeper>) -> Self {
+        let durable = storage.summary(id);
+        // Only what is committed is trimmed, and only an ended segment is trimmed whole.
+        let (committed, phase) = match durable.trimmed {
+            Offset::MAX => (durable.committed, Phase::Sealed),
+            trimmed if durable.sealed => (durable.committed.max(trimmed), Phase::Sealed),
+            trimmed => (durable.committed.max(trimmed), Phase::Open),
+        };
+        Self {
+            received: Mutex::new(durable.tail.max(committed)),
+            committed: watch::Sender::new(committed),
+            phase: watch::Sender::new(phase),
+            grew: Notify::new(),
+            id,
+            storage,
+            keeper,
+        }
+    }
+
+    pub fn committed(&self) -> Offset {
+        *self.committed.borrow()
+    }
+
+    pub fn watch_committed(&self) -> watch::Receiver<Offset> {
+        self.committed.subscribe()
+    }
+
+    pub fn phase(&self) -> Phase {
+        *self.phase.borrow()
+    }
+
+    pub async fn until(&self, phase: Phase) {
+        let _ = self.phase.subscribe().wait_for(|now| *now >= phase).await;
+    }
+
+    /// Waits until it holds a record that it does not know to be committed.
+    pub async fn until_uncommitted(&self) {
+        loop {
+            let grew = self.grew.notified();
+            if *self.received.lock() > self.committed() {
+                return;
+            }
+            grew.await;
+        }
+    }
+
+    /// Nothing once it is sealed: repairs raise the tail then, and must not count toward a commit.
+    pub fn progress_if_open(&self) -> Option<Progress> {
+        let _unchanging = self.received.lock();
+        (self.phase() == Phase::Open).then(|| self.progress())
+    }
+
+    /// Takes a sequencer's records, and its word on what is committed. With no records, this only
+    /// checks that nothing before `first` is missing.
+    pub fn store(
+        &self,
+        first: Offset,
+        committed: Offset,
+        records: Vec<Record>,
+        on_durable: impl FnOnce(Progress) + Send + 'static,
+    ) -> Result<(), Refusal> {
+        let mut received = self.received.lock();
+        let stored = match self.phase() {
+            Phase::Open => self.write(&mut received, first, committed, records, on_durable),
+            Phase::Sealed | Phase::Ended => Err(Refusal::Closed),
+        };
+        self.raise_committed(&mut received, committed);
+        stored
+    }
+
+    /// Adds records at the tail, for a loglet that has no other copy.
+    pub fn append(&self, records: Vec<Record>, on_durable: impl FnOnce(Progress) + Send + 'static) {
+        let mut received = self.received.lock();
+        if self.phase() == Phase::Open {
+            let first = *received;
+            let _ = self.write(&mut received, first, Offset::ZERO, records, on_durable);
+        }
+    }
+
+    /// Takes records from another copy, seal or no seal. Resolves to whether they became durable.
+    pub fn copy_in(
+        &self,
+        first: Offset,
+        committed: Offset,
+        records: Vec<Record>,
+    ) -> impl Future<Output = bool> + Send + use<> {
+        let (tell, durable) = oneshot::channel();
+        let mut received = self.received.lock();
+        let _ = self.write(&mut received, first, committed, records, |it| _ = tell.send(it));
+        self.raise_committed(&mut received, committed);
+        async { durable.await.is_ok() }
+    }
+
+    /// Refuses all stores from now on. Resolves once that is durable, and so is every store that
+    /// came before it, or to nothing if the disk has failed.
+    pub fn seal(self: &Arc<Self>) -> impl Future<Output = Option<Progress>> + Send + use<> {
+        let (tell, durable) = oneshot::channel();
+        let _unchanging = self.received.lock();
+        self.enter(Phase::Sealed);
+        self.storage.write(Write::Seal { loglet: self.id }, |it| _ = tell.send(it.is_ok()));
+        let copy = self.clone();
+        async move { (durable.await == Ok(true)).then(|| copy.progress()) }
+    }
+
+    /// For this node's own sequencer, which may announce a commit point only if this agrees. So
+    /// the one that this copy knows when it is sealed is the last there will ever be.
+    pub fn commit_if_open(&self, committed: Offset) -> bool {
+        let mut received = self.received.lock();
+        let open = self.phase() == Phase::Open;
+        if open {
+            self.raise_committed(&mut received, committed);
+        }
+        open
+    }
+
+    pub fn learn_committed(&self, committed: Offset) {
+        self.raise_committed(&mut self.received.lock(), committed);
+    }
+
+    pub fn trim(&self, before: Offset) {
+        let mut received = self.received.lock();
+        self.raise_committed(&mut received, before);
+        let durable = self.storage.summary(self.id);
+        if durable.trimmed < before.min(durable.tail) {
+            self.storage.write(Write::Trim { loglet: self.id, before }, |_| {});
+        }
+    }
+
+    /// Learns from `chain` whether the segment has ended, and where.
+    pub(super) fn follow(&self, chain: &Chain) {
+        if self.id.segment >= chain.live().number {
+            return;
+        }
+        let mut received = self.received.lock();
+        self.enter(Phase::Ended);
+        if let Some(segment) = chain.segments().iter().find(|it| it.number == self.id.segment) {
+            self.raise_committed(&mut received, chain.kept(segment).end);
+        }
+    }
+
+    fn progress(&self) -> Progress {
+        let committed = self.committed();
+        Progress { tail: self.storage.summary(self.id).tail.max(committed), committed }
+    }
+
+    fn write(
+        &self,
+        received: &mut Offset,
+        first: Offset,
+        committed: Offset,
+        records: Vec<Record>,
+        on_durable: impl FnOnce(Progress) + Send + 'static,
+    ) -> Result<(), Refusal> {
+        let committed = committed.max(self.committed());
+        if self.storage.has_failed() {
+            return Err(Refusal::Closed);
+        } else if first > committed.max(*received) {
+            return Err(Refusal::Gap(committed.max(*received)));
+        } else if records.is_empty() {
+            return Ok(());
+        } else if first > *received {
+            self.keeper.note_hole();
+        }
+        // What is reported is this write's own end, and not the tail when it is durable: by then
+        // a seal may have come, and a repair after it.
+        let tail = first + records.len() as u64;
+        *received = tail.max(*received);
+        self.storage.write(
+            Write::Records { loglet: self.id, first, committed, records },
+            move |it| {
+                if it.is_ok() {
+                    on_durable(Progress { tail, committed });
+                }
+            },
+        );
+        self.grew.notify_waiters();
+        Ok(())
+    }
+
+    fn raise_committed(&self, received: &mut Offset, committed: Offset) {
+        if committed > self.committed() {
+            self.committed.send_replace(committed);
+        }
+        if committed > *received {
+            *received = committed;
+            self.keeper.note_hole();
+        }
+    }
+
+    fn enter(&self, phase: Phase) {
+        self.phase.send_if_modified(|now| std::mem::replace(now, phase.max(*now)) < phase);
+    }
+}

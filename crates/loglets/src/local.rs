@@ -1,0 +1,159 @@
+//! The local loglet: one node and one disk, with no network on the way to a commit.
+//!
+//! A record is committed when it is durable, so the loglet carries on after a restart. It does not
+//! survive its disk. Other nodes can read it, which is how a log grows from local to native.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use stratum_host::Task;
+use stratum_log::{Change, Condition, Loglet, LogletConfig, LogletId, Offset, Record, Unavailable};
+use stratum_net::Peers;
+use stratum_types::{DiskId, NodeId, wire};
+use tokio::sync::watch;
+
+use crate::copies::{Copies, Phase, SegmentCopy};
+
+pub const KIND: &str = "local";
+/// How long whoever sealed it is given to finish the job.
+const SEAL_GRACE: Duration = Duration::from_millis(200);
+
+/// The first loglet of a log on `node`. It holds nothing: `node` replaces it with one that names
+/// its disk.
+pub fn founding(node: NodeId) -> LogletConfig {
+    config(node, None)
+}
+
+fn config(node: NodeId, disk: Option<DiskId>) -> LogletConfig {
+    let details = wire::encode(&disk);
+    LogletConfig { kind: KIND.into(), servers: vec![node], sequencer: Some(node), details }
+}
+
+pub(crate) fn plan(peers: &Peers, change: &Change) -> Result<LogletConfig, Unavailable> {
+    let me = peers.me();
+    let mut named = change.servers.iter().flatten().chain(&change.sequencer);
+    if named.any(|node| *node != me) {
+        return Err(Unavailable(format!("{me} can open a local loglet only on itself")));
+    }
+    Ok(config(me, Some(peers.identity().incarnation.disk)))
+}
+
+pub(crate) fn open(
+    copies: &Arc<Copies>,
+    id: LogletId,
+    config: &LogletConfig,
+) -> Result<Arc<dyn Loglet>, Unavailable> {
+    let (Some(owner), Ok(disk)) = (config.sequencer, wire::decode(&config.details)) else {
+        return Err(Unavailable(format!("segment {} has a bad local config", id.segment)));
+    };
+    let access = match disk {
+        _ if owner != copies.peers.me() => Access::Barred(format!("only {owner} serves this log")),
+        None => Access::Founding,
+        Some::<DiskId>(disk) if disk == copies.peers.identity().incarnation.disk => Access::Own,
+        Some(_) => Access::Barred(format!("{owner} no longer has the one disk that held this log")),
+    };
+    let copy = copies.of(id);
+    let condition = watch::Sender::new(access.condition());
+    let watcher = matches!(access, Access::Own).then(|| {
+        copy.learn_committed(copies.storage.summary(id).tail);
+        copies.host().spawn(watch_over(copies.clone(), copy.clone(), condition.clone()))
+    });
+    Ok(Arc::new(Local {
+        copies: copies.clone(),
+        copy,
+        owner,
+        access,
+        condition,
+        _watcher: watcher,
+    }))
+}
+
+struct Local {
+    copies: Arc<Copies>,
+    copy: Arc<SegmentCopy>,
+    owner: NodeId,
+    access: Access,
+    condition: watch::Sender<Condition>,
+    _watcher: Option<Task>,
+}
+
+enum Access {
+    Own,
+    Founding,
+    /// It can only be read from here, for this reason.
+    Barred(String),
+}
+
+impl Access {
+    fn condition(&self) -> Condition {
+        match self {
+            Self::Own => Condition::Sound,
+            Self::Founding => {
+                Condition::Halted { why: "the log is new".into(), turn: Duration::ZERO }
+            }
+            Self::Barred(why) => Condition::OutOfReach(Unavailable(why.clone())),
+        }
+    }
+}
+
+async fn watch_over(copies: Arc<Copies>, copy: Arc<SegmentCopy>, tell: watch::Sender<Condition>) {
+    tell.send_replace(tokio::select! {
+        biased;
+        failure = copies.storage.until_failed() => {
+            Condition::OutOfReach(Unavailable(format!("the log's only disk has failed: {failure}")))
+        }
+        () = copy.until(Phase::Sealed) => {
+            Condition::Halted { why: "a seal was left unfinished".into(), turn: SEAL_GRACE }
+        }
+    });
+}
+
+#[async_trait]
+impl Loglet for Local {
+    fn append(&self, records: Vec<Record>) {
+        if let Access::Own = self.access {
+            let copy = self.copy.clone();
+            self.copy.append(records, move |durable| copy.learn_committed(durable.tail));
+        }
+    }
+
+    fn committed(&self) -> watch::Receiver<Offset> {
+        self.copy.watch_committed()
+    }
+
+    async fn read(
+        &self,
+        range: Range<Offset>,
+        bytes_max: usize,
+    ) -> Result<Vec<Record>, Unavailable> {
+        self.copies.read(self.copy.id, &[self.owner], range, bytes_max).await
+    }
+
+    async fn check_tail(&self) -> Result<Offset, Unavailable> {
+        let open = matches!(self.access, Access::Own) && self.copy.phase() == Phase::Open;
+        open.then(|| self.copy.committed()).ok_or(Unavailable("the segment is not open".into()))
+    }
+
+    fn trim(&self, before: Offset) {
+        self.copy.trim(before);
+    }
+
+    async fn check_sealable(&self) -> Result<(), Unavailable> {
+        match &*self.condition.borrow() {
+            Condition::OutOfReach(why) => Err(why.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    async fn seal(&self) -> Result<Offset, Unavailable> {
+        self.check_sealable().await?;
+        let sealed = self.copy.seal().await;
+        sealed.map(|it| it.tail).ok_or(Unavailable("the log's only disk has failed".into()))
+    }
+
+    fn condition(&self) -> watch::Receiver<Condition> {
+        self.condition.subscribe()
+    }
+}

@@ -1,0 +1,156 @@
+//! Decides when a native loglet needs replacing, and whose turn it is to do it.
+
+use std::time::Duration;
+
+use stratum_log::{Condition, Unavailable};
+use stratum_types::NodeId;
+
+use super::handle::Native;
+use super::survey::Outlooks;
+use crate::copies::Phase;
+use crate::words::list;
+
+/// Between one node's turn and the next: longer than a failover usually takes.
+const TURN: Duration = Duration::from_millis(50);
+/// How long whoever should act first is given: the node that sealed, or the one that returned.
+const GRACE: Duration = Duration::from_millis(200);
+/// How often a node that is cut from the sequencer asks whether the others still reach it.
+const RESURVEY_PERIOD: Duration = Duration::from_millis(200);
+/// A stall is counted in ticks, so that a node that was itself paused does not see one.
+const STALL_TICK: Duration = Duration::from_millis(250);
+const TICKS_TO_STALL: u32 = 8;
+
+/// What the handle's other work has run into.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Symptoms {
+    stopped: bool,
+    stalled: bool,
+}
+
+impl Native {
+    /// Says that the loglet was found sealed, or its sequencer stopped.
+    pub fn note_stopped(&self) {
+        self.symptoms.send_if_modified(|it| !std::mem::replace(&mut it.stopped, true));
+    }
+
+    /// Catches whatever keeps a sequencer that answers from committing.
+    pub async fn watch_for_stalls(&self) {
+        loop {
+            self.copy.until_uncommitted().await;
+            let (committed, mut ticks) = (self.copy.committed(), 0);
+            while self.copy.committed() == committed {
+                self.host().sleep(STALL_TICK).await;
+                let excused = matches!(*self.condition.borrow(), Condition::OutOfReach(_));
+                ticks = if excused || self.copy.committed() > committed { 0 } else { ticks + 1 };
+                let stalled = ticks >= TICKS_TO_STALL;
+                self.symptoms
+                    .send_if_modified(|it| std::mem::replace(&mut it.stalled, stalled) != stalled);
+            }
+        }
+    }
+
+    pub async fn monitor(&self) {
+        let (mut health, mut symptoms) = (self.peers().health_changes(), self.symptoms.subscribe());
+        loop {
+            health.mark_unchanged();
+            symptoms.mark_unchanged();
+            let (open, failed) =
+                (self.copy.phase() == Phase::Open, self.copies.storage.has_failed());
+            let found = self.diagnose().await;
+            self.condition.send_if_modified(|known| std::mem::replace(known, found) != *known);
+            tokio::select! {
+                biased;
+                _ = health.changed() => {}
+                _ = symptoms.changed() => {}
+                () = self.copy.until(Phase::Sealed), if open => {}
+                _ = self.copies.storage.until_failed(), if !failed => {}
+                () = async { self.host().sleep(RESURVEY_PERIOD).await }, if self.doubts_sequencer() => {}
+            }
+        }
+    }
+
+    async fn diagnose(&self) -> Condition {
+        let down: Vec<NodeId> = self.roster.nodes().filter(|node| self.is_down(*node)).collect();
+        if self.roster.servers.len() - down.len() < self.roster.majority() {
+            let why = format!("no majority of the log servers answers: awaiting {}", list(down));
+            return Condition::OutOfReach(Unavailable(why));
+        }
+        let (Symptoms { stopped, stalled }, turn) = (*self.symptoms.borrow(), self.turn());
+        let sequencer = self.roster.sequencer;
+        if self.roster.recorded(sequencer).is_none() {
+            return Condition::Halted { why: "the log is new".into(), turn };
+        }
+        if self.copy.phase() != Phase::Open {
+            return Condition::Halted {
+                why: "a seal was left unfinished".into(),
+                turn: GRACE + turn,
+            };
+        }
+        if let Some(trouble) = self.diagnose_sequencer(turn).await {
+            return trouble;
+        }
+        if stopped || stalled {
+            let why = format!("the sequencer {sequencer} no longer commits");
+            return Condition::Halted { why, turn: GRACE + turn };
+        }
+        self.diagnose_returns(turn).unwrap_or(Condition::Sound)
+    }
+
+    async fn diagnose_sequencer(&self, turn: Duration) -> Option<Condition> {
+        let (me, sequencer) = (self.peers().me(), self.roster.sequencer);
+        if me == sequencer && self.copies.storage.has_failed() {
+            return Some(Condition::Impaired { why: format!("the disk of {me} failed"), turn });
+        }
+        if !self.doubts_sequencer() {
+            return None;
+        }
+        let enough = |outlooks: &Outlooks| outlooks.count() >= self.roster.majority();
+        let outlooks = Outlooks::gather(self.peers(), self.roster.nodes().collect(), enough).await;
+        let why = match outlooks.life_of(sequencer) {
+            None => format!("the sequencer {sequencer} does not answer"),
+            Some(life) if !self.roster.is_sequencer(sequencer, life) => {
+                format!("the sequencer {sequencer} restarted")
+            }
+            // Others reach it, and will relay. A change is worth making only if it suits everybody,
+            // or else the next node to be left out would undo it.
+            Some(_) => {
+                let better =
+                    self.roster.contains(me) && !outlooks.answered(sequencer) && outlooks.has_hub();
+                let why = format!("{me} cannot reach the sequencer {sequencer}");
+                return better.then_some(Condition::Impaired { why, turn });
+            }
+        };
+        Some(Condition::Halted { why, turn })
+    }
+
+    /// A server that is back in a new life is of no use to this segment. Taking it into a new one at
+    /// once, even on an idle log, keeps suspects from piling up.
+    fn diagnose_returns(&self, turn: Duration) -> Option<Condition> {
+        let me = self.peers().me();
+        let (node, turn) = if !self.roster.contains(me) {
+            return None;
+        } else if self.is_in_another_life(me) {
+            (me, Duration::ZERO)
+        } else {
+            (self.roster.nodes().find(|node| self.is_in_another_life(*node))?, GRACE + turn)
+        };
+        Some(Condition::Impaired { why: format!("{node} is back"), turn })
+    }
+
+    fn doubts_sequencer(&self) -> bool {
+        self.is_down(self.roster.sequencer) || self.is_in_another_life(self.roster.sequencer)
+    }
+
+    fn is_in_another_life(&self, node: NodeId) -> bool {
+        self.peers().health(node).is_up()
+            && self.peers().incarnation(node) != self.roster.recorded(node)
+    }
+
+    /// Servers go first, starting with a different one for each log.
+    fn turn(&self) -> Duration {
+        let start = self.copy.id.log.0 as usize % self.roster.servers.len();
+        let order = self.roster.nodes().cycle().skip(start).take(self.roster.servers.len());
+        let ahead = order.take_while(|node| *node != self.peers().me());
+        TURN * ahead.filter(|node| !self.is_down(*node)).count() as u32
+    }
+}

@@ -1,0 +1,52 @@
+//! Proposes the servers and the sequencer of a log's next segment.
+
+use std::collections::BTreeSet;
+
+use stratum_log::{Change, LogletConfig, Unavailable};
+use stratum_net::Peers;
+use stratum_types::{LogId, NodeId};
+
+use super::roster::{Roster, majority};
+use super::survey::Outlooks;
+use crate::words::list;
+
+pub(crate) async fn plan(
+    peers: &Peers,
+    log: LogId,
+    current: &LogletConfig,
+    change: &Change,
+    shunned: Option<NodeId>,
+) -> Result<LogletConfig, Unavailable> {
+    let servers = change.servers.as_ref().unwrap_or(&current.servers);
+    check_request(servers, change.sequencer)?;
+    let enough = |outlooks: &Outlooks| {
+        outlooks.count() >= majority(servers.len())
+            && change.sequencer.is_none_or(|node| outlooks.answered(node))
+    };
+    let outlooks = Outlooks::gather(peers, servers.clone(), enough).await;
+
+    // Reach comes first, so that a partial partition ends with a sequencer that nobody minds.
+    let merit = |&(place, &node): &(usize, &NodeId)| {
+        let spread = (place + log.0 as usize) % servers.len();
+        (outlooks.reach_of(node), Some(node) == current.sequencer, Some(node) != shunned, spread)
+    };
+    let best = servers.iter().enumerate().max_by_key(merit).map(|(_, node)| *node);
+    let Some(sequencer) = change.sequencer.or(best).filter(|_| enough(&outlooks)) else {
+        let silent = list(servers.iter().copied().filter(|node| !outlooks.answered(*node)));
+        return Err(Unavailable(format!("a new segment needs more of {silent} to answer")));
+    };
+    let servers = servers.iter().map(|&node| (node, outlooks.life_of(node))).collect();
+    Ok(Roster { sequencer, servers }.config())
+}
+
+fn check_request(servers: &[NodeId], sequencer: Option<NodeId>) -> Result<(), Unavailable> {
+    if servers.is_empty() || BTreeSet::from_iter(servers).len() < servers.len() {
+        return Err(Unavailable("name one or more log servers, each once".into()));
+    }
+    match sequencer.filter(|node| !servers.contains(node)) {
+        Some(node) => {
+            Err(Unavailable(format!("{node} is not a log server, so it cannot sequence")))
+        }
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,213 @@
+//! Gives records their offsets, streams them to the log servers, and commits them in order.
+//!
+//! It lives in memory only, for one segment and one boot. It keeps no committed record: a server
+//! that falls that far behind is skipped forward, and backfills from the others.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, OptionFuture};
+use stratum_log::{LogletId, Offset, Record};
+use stratum_net::Responder;
+use stratum_types::NodeId;
+use tokio::sync::mpsc;
+
+use super::messages::{Forward, Forwarded, Verdict};
+use super::roster::Roster;
+use super::server;
+use super::stream::{Batch, Stream};
+use crate::copies::{Copies, Phase, SegmentCopy};
+
+/// With this much uncommitted, forwarded records are left with their senders.
+const UNCOMMITTED_BYTES_MAX: usize = 64 << 20;
+/// A server that lags and has said nothing for this long is probed.
+const PROBE_PERIOD: Duration = Duration::from_millis(40);
+
+/// It is emptied at every turn, and each sender has a bound on what it has outstanding.
+pub(super) type Inbox = mpsc::UnboundedSender<Event>;
+
+pub(super) enum Event {
+    /// From this node.
+    Append(Vec<Record>),
+    Forward(Forward, Responder<Forward>),
+    Ack(NodeId, Verdict),
+}
+
+pub(super) struct Sequencer {
+    copies: Arc<Copies>,
+    /// This node's own.
+    copy: Arc<SegmentCopy>,
+    majority: usize,
+    /// To the servers that may yet take records.
+    streams: Vec<Stream>,
+    /// How many records were taken from each handle that forwards.
+    taken: BTreeMap<u64, u64>,
+    /// Taken in this turn, and not yet given offsets.
+    arrived: VecDeque<Record>,
+    /// Covers `committed..tail`.
+    uncommitted: VecDeque<Batch>,
+    uncommitted_bytes: usize,
+    committed: Offset,
+    tail: Offset,
+}
+
+impl Sequencer {
+    /// It runs until this node's copy is sealed, or a later sequencer takes its place.
+    pub fn start(copies: &Arc<Copies>, id: LogletId, roster: &Roster) -> Inbox {
+        let sequencer = Self {
+            copies: copies.clone(),
+            copy: copies.of(id),
+            majority: roster.majority(),
+            streams: roster.members().map(|(server, life)| Stream::new(id, server, life)).collect(),
+            taken: BTreeMap::new(),
+            arrived: VecDeque::new(),
+            uncommitted: VecDeque::new(),
+            uncommitted_bytes: 0,
+            committed: Offset::ZERO,
+            tail: Offset::ZERO,
+        };
+        let (inbox, events) = mpsc::unbounded_channel();
+        let copy = sequencer.copy.clone();
+        let running = async move {
+            tokio::select! {
+                biased;
+                () = copy.until(Phase::Sealed) => {}
+                () = sequencer.run(events) => {}
+            }
+        };
+        copies.host().spawn(running).detach();
+        inbox
+    }
+
+    async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Event>) {
+        let mut health = self.copies.peers.health_changes();
+        health.mark_changed();
+        // Set only while some server lags, so that an idle log is silent.
+        let mut probe_timer: Option<BoxFuture<()>> = None;
+        loop {
+            tokio::select! {
+                biased;
+                Ok(()) = health.changed() => self.note_health(),
+                Some(()) = OptionFuture::from(probe_timer.as_mut()) => {
+                    probe_timer = None;
+                    self.probe();
+                }
+                event = inbox.recv() => {
+                    let Some(event) = event else { return };
+                    self.handle(event);
+                    while let Ok(event) = inbox.try_recv() {
+                        self.handle(event);
+                    }
+                }
+            }
+            if !self.commit() {
+                return;
+            }
+            self.sequence();
+            self.send();
+            if probe_timer.is_none() && self.streams.iter().any(|it| it.lags(self.tail)) {
+                probe_timer = Some(self.copies.host().sleep(PROBE_PERIOD));
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Append(records) => self.take(records),
+            Event::Forward(forward, responder) => {
+                responder.reply(&Forwarded::Taken(self.take_forwarded(forward)));
+            }
+            Event::Ack(server, verdict) => {
+                let Some(at) = self.streams.iter().position(|it| it.server == server) else {
+                    return;
+                };
+                match verdict {
+                    Verdict::Stored(progress) => self.streams[at].note(progress),
+                    Verdict::Lost(from) => {
+                        self.copies.host().mark("native.stores_sent_again");
+                        self.streams[at].rewind(from);
+                    }
+                    Verdict::Closed => drop(self.streams.remove(at)),
+                }
+            }
+        }
+    }
+
+    /// Takes each of a handle's records once, and none out of turn.
+    fn take_forwarded(&mut self, Forward { handle, index, mut records, .. }: Forward) -> u64 {
+        let taken = self.taken.get(&handle).copied().unwrap_or(0);
+        let offered = index + records.len() as u64;
+        if index > taken || offered <= taken || self.uncommitted_bytes > UNCOMMITTED_BYTES_MAX {
+            self.copies.host().mark("native.forward_not_taken");
+            return taken;
+        }
+        records.drain(..(taken - index) as usize);
+        self.take(records);
+        self.taken.insert(handle, offered);
+        offered
+    }
+
+    fn take(&mut self, records: Vec<Record>) {
+        self.uncommitted_bytes += records.iter().map(Record::weight).sum::<usize>();
+        self.arrived.extend(records);
+    }
+
+    fn sequence(&mut self) {
+        while !self.arrived.is_empty() {
+            let batch = Batch::cut_from(&mut self.arrived, self.tail);
+            self.tail = batch.end();
+            self.uncommitted.push_back(batch);
+        }
+    }
+
+    /// Commits what a majority has stored. Returns false if it is too late for that.
+    fn commit(&mut self) -> bool {
+        let stored = || self.streams.iter().map(Stream::stored);
+        let has_majority =
+            |tail: &Offset| stored().filter(|it| it >= tail).count() >= self.majority;
+        let Some(point) = stored().filter(has_majority).max().filter(|it| *it > self.committed)
+        else {
+            return true;
+        };
+        assert!(point <= self.tail, "servers hold {point} records, of {} sent", self.tail);
+        if !self.copy.commit_if_open(point) {
+            return false;
+        }
+        self.committed = point;
+        while let Some(batch) = self.uncommitted.pop_front_if(|batch| batch.end() <= point) {
+            self.uncommitted_bytes -= batch.bytes;
+        }
+        true
+    }
+
+    fn send(&mut self) {
+        let Self { copies, copy, .. } = self;
+        for stream in &mut self.streams {
+            if stream.skip_to(self.committed) {
+                copies.host().mark("native.server_skipped");
+            }
+            while let Some(store) = stream.next_store(&self.uncommitted, self.committed) {
+                if stream.server == copies.peers.me() {
+                    server::store(copies, copy, stream.server, store);
+                } else {
+                    copies.peers.send(stream.server, &store);
+                }
+            }
+        }
+    }
+
+    fn probe(&mut self) {
+        for stream in &mut self.streams {
+            if let Some(probe) = stream.probe_if_quiet(self.tail, self.committed) {
+                self.copies.peers.send(stream.server, &probe);
+            }
+        }
+    }
+
+    fn note_health(&mut self) {
+        for stream in &mut self.streams {
+            stream.down = self.copies.peers.health(stream.server).is_down();
+        }
+    }
+}

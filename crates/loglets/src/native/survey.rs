@@ -1,0 +1,77 @@
+//! Asks the log servers who is there, before anything is done that cannot be undone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::stream::{FuturesUnordered, StreamExt};
+use stratum_net::Peers;
+use stratum_types::{Incarnation, NodeId};
+
+use super::messages::{Outlook, Survey};
+
+const SURVEY_TIME_MAX: Duration = Duration::from_secs(1);
+/// Once enough have answered, how much longer those that seem to be up are given.
+const GRACE: Duration = Duration::from_millis(50);
+
+/// The answers to a survey. They are hints, for planning: no promise rests on them.
+#[derive(Default)]
+pub(super) struct Outlooks(BTreeMap<NodeId, Outlook>);
+
+impl Outlooks {
+    pub async fn gather(peers: &Peers, nodes: Vec<NodeId>, enough: impl Fn(&Self) -> bool) -> Self {
+        let survey = Survey(nodes);
+        let ask = |&node| peers.call(node, &survey, SURVEY_TIME_MAX).map(move |it| (node, it));
+        let mut replies: FuturesUnordered<_> = survey.0.iter().map(ask).collect();
+        let mut expected: BTreeSet<NodeId> = survey.0.iter().copied().collect();
+        let (host, mut outlooks, mut deadline) = (peers.host(), Self::default(), None);
+        loop {
+            expected.retain(|node| !peers.health(*node).is_down());
+            let next = if !enough(&outlooks) {
+                replies.next().await
+            } else if expected.is_empty() {
+                None
+            } else {
+                let deadline = *deadline.get_or_insert(host.now() + GRACE);
+                host.timeout(deadline - host.now(), replies.next()).await.unwrap_or(None)
+            };
+            let Some((node, reply)) = next else { return outlooks };
+            expected.remove(&node);
+            outlooks.0.extend(reply.ok().map(|outlook| (node, outlook)));
+        }
+    }
+
+    /// Those that answered.
+    pub fn present(&self) -> impl Iterator<Item = (NodeId, Incarnation)> {
+        self.0.iter().map(|(node, outlook)| (*node, outlook.life))
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn answered(&self, node: NodeId) -> bool {
+        self.0.contains_key(&node)
+    }
+
+    /// The life of a node that somebody can reach: by its own word, or else by another's.
+    pub fn life_of(&self, node: NodeId) -> Option<Incarnation> {
+        let own_word = self.0.get(&node).map(|outlook| outlook.life);
+        own_word.or_else(|| self.sightings().find_map(|(seen, life)| life.filter(|_| seen == node)))
+    }
+
+    /// How many of the surveyed nodes this one can reach.
+    pub fn reach_of(&self, node: NodeId) -> usize {
+        self.0.get(&node).map_or(0, |outlook| outlook.reaches.len())
+    }
+
+    /// Whether one of those that answered reaches every node that any of them does.
+    pub fn has_hub(&self) -> bool {
+        let reached: BTreeSet<NodeId> = self.sightings().map(|(node, _)| node).collect();
+        self.present().any(|(node, _)| self.reach_of(node) == reached.len())
+    }
+
+    fn sightings(&self) -> impl Iterator<Item = (NodeId, Option<Incarnation>)> {
+        self.0.values().flat_map(|outlook| &outlook.reaches).copied()
+    }
+}

@@ -1,0 +1,86 @@
+//! A node's loglets, of every kind.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use stratum_log::{Chain, Change, Loglet, LogletConfig, LogletId, LogletProvider, Unavailable};
+use stratum_net::{Handler, Peers};
+use stratum_types::{LogId, NodeId};
+
+use crate::copies::Copies;
+use crate::storage::Storage;
+use crate::{local, native};
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// How many disks may silently go back to an older copy at once, with nothing lost. Each
+    /// costs one more server in a seal that hears from restarted ones: with 1, any four of five
+    /// recover from a total loss of power, and with 2 it takes all five.
+    pub rollbacks_tolerated: usize,
+    /// How fast this node fetches the copies that it lacks, for all its logs together.
+    pub backfill_bytes_per_second: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { rollbacks_tolerated: 1, backfill_bytes_per_second: 128 << 20 }
+    }
+}
+
+/// Opens loglets for this node and, for as long as it is kept, serves those of the others.
+pub struct Loglets {
+    copies: Arc<Copies>,
+    native: Arc<native::Service>,
+    _handlers: Vec<Handler>,
+}
+
+impl Loglets {
+    /// Call this once in a boot. The incarnation of `peers` must name the disk of `storage`.
+    pub fn start(peers: Peers, storage: Storage, settings: Settings) -> Arc<Self> {
+        let copies = Copies::new(peers, storage, settings.backfill_bytes_per_second);
+        let native = native::Service::new(copies.clone(), settings.rollbacks_tolerated);
+        let handlers = copies.serve().into_iter().chain(native.serve()).collect();
+        Arc::new(Self { copies, native, _handlers: handlers })
+    }
+}
+
+#[async_trait]
+impl LogletProvider for Loglets {
+    fn open(&self, id: LogletId, config: &LogletConfig) -> Result<Arc<dyn Loglet>, Unavailable> {
+        match config.kind.as_str() {
+            native::KIND => native::open(&self.native, id, config),
+            local::KIND => local::open(&self.copies, id, config),
+            other => Err(unknown_kind(other)),
+        }
+    }
+
+    async fn plan(
+        &self,
+        log: LogId,
+        current: &LogletConfig,
+        change: &Change,
+        shunned: Option<NodeId>,
+    ) -> Result<LogletConfig, Unavailable> {
+        let outgrown = current.kind == local::KIND
+            && change.servers.as_ref().is_some_and(|servers| *servers != current.servers);
+        let usual = if outgrown { native::KIND } else { &current.kind };
+        match change.kind.as_deref().unwrap_or(usual) {
+            native::KIND => native::plan(&self.copies.peers, log, current, change, shunned).await,
+            local::KIND => local::plan(&self.copies.peers, change),
+            other => Err(unknown_kind(other)),
+        }
+    }
+
+    fn adopt(&self, log: LogId, chain: Arc<Chain>) {
+        self.copies.adopt(log, chain);
+    }
+
+    fn backlog(&self, log: LogId) -> Option<String> {
+        let chain = self.copies.chain(log)?;
+        native::backlog(&self.copies.peers, &chain.live().config).or(self.copies.backlog(log))
+    }
+}
+
+fn unknown_kind(kind: &str) -> Unavailable {
+    Unavailable(format!("this node knows no loglet of the kind {kind:?}; try native or local"))
+}

@@ -1,8 +1,10 @@
 //! The layers: one file or folder each. None knows another, or any database.
 
 pub mod batching;
+pub mod checksum;
 pub mod lease;
 pub mod liveness;
+pub mod observe;
 pub mod sessions;
 pub mod snapshot;
 pub mod time;

@@ -74,8 +74,10 @@ impl Liveness {
 
     fn hear(&self, report: Report, responder: Responder<Report>) {
         let (now, mut state) = (self.context.host().now(), self.state.lock());
-        for key in report.renewed {
-            state.watched.entry(key).and_modify(|watched| watched.renewed = now);
+        for (key, age) in report.renewed {
+            if let Some(watched) = state.watched.get_mut(&key) {
+                watched.renewed = watched.renewed + (now - watched.renewed).saturating_sub(age);
+            }
         }
         let mut waiting = self.docket.waiting.lock();
         if waiting.len() < WAITING_MAX {

@@ -1,6 +1,6 @@
 //! Every replica's part: taking its doors' renewals to the judge.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,8 @@ const ASK_WAIT_MAX: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Report {
-    pub renewed: BTreeSet<Key>,
+    /// Each with how long ago, so that sending it again and again keeps nobody alive.
+    pub renewed: Vec<(Key, Duration)>,
     /// Someone waits to hear how long this one has left.
     pub asked: Option<Key>,
 }
@@ -39,7 +40,7 @@ impl Request for Report {
 
 #[derive(Default)]
 pub(super) struct Renewals {
-    unsent: BTreeSet<Key>,
+    unconfirmed: BTreeMap<Key, Instant>,
     /// There is none while nothing is watched and nothing waits.
     confirmed: Option<Instant>,
 }
@@ -49,9 +50,10 @@ impl Liveness {
     /// has counted.
     pub fn keep_alive<D: Database>(&self, id: u64) {
         let mut renewals = self.renewals.lock();
-        renewals.unsent.insert((const { Tag::of(D::NAME) }, id));
+        let now = self.context.host().now();
+        renewals.unconfirmed.insert((const { Tag::of(D::NAME) }, id), now);
         if renewals.confirmed.is_none() {
-            renewals.confirmed = Some(self.context.host().now());
+            renewals.confirmed = Some(now);
             self.needed.notify_one();
         }
     }
@@ -68,15 +70,19 @@ impl Liveness {
     /// Renews a watch, and waits until that has counted. `false` means that it is not watched.
     pub async fn keep_alive_confirmed<D: Database>(&self, id: u64) -> Result<bool, Failure> {
         let key = (Tag::of(D::NAME), id);
-        Ok(self.ask(key, BTreeSet::from([key])).await?.is_some())
+        Ok(self.ask(key, vec![(key, Duration::ZERO)]).await?.is_some())
     }
 
     /// How long a watch has left, by the judge's count. `None` means that it is not watched.
     pub async fn time_left<D: Database>(&self, id: u64) -> Result<Option<Duration>, Failure> {
-        self.ask((Tag::of(D::NAME), id), BTreeSet::new()).await
+        self.ask((Tag::of(D::NAME), id), Vec::new()).await
     }
 
-    async fn ask(&self, key: Key, renewed: BTreeSet<Key>) -> Result<Option<Duration>, Failure> {
+    async fn ask(
+        &self,
+        key: Key,
+        renewed: Vec<(Key, Duration)>,
+    ) -> Result<Option<Duration>, Failure> {
         let (host, report) = (self.context.host(), Report { renewed, asked: Some(key) });
         let asking = async {
             loop {
@@ -96,18 +102,18 @@ impl Liveness {
         let host = self.context.host();
         loop {
             let (sent, is_idle) = (host.now(), self.state.lock().watched.is_empty());
-            let mut report = {
+            let renewed = {
                 let mut renewals = self.renewals.lock();
-                if is_idle && renewals.unsent.is_empty() {
+                if is_idle && renewals.unconfirmed.is_empty() {
                     return renewals.confirmed = None;
                 }
                 renewals.confirmed.get_or_insert(sent);
-                Report { renewed: std::mem::take(&mut renewals.unsent), asked: None }
+                renewals.unconfirmed.iter().map(|(&key, &at)| (key, sent - at)).collect()
             };
-            if self.deliver(&report).await.is_some() {
-                self.renewals.lock().confirmed = Some(sent);
-            } else {
-                self.renewals.lock().unsent.append(&mut report.renewed);
+            if self.deliver(&Report { renewed, asked: None }).await.is_some() {
+                let mut renewals = self.renewals.lock();
+                renewals.confirmed = Some(sent);
+                renewals.unconfirmed.retain(|_, at| *at >= sent);
             }
             host.sleep_until(sent + RETRY_PAUSE).await;
         }

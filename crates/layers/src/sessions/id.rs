@@ -15,7 +15,7 @@ pub struct SessionId {
 
 /// The part that goes into the log: the time of issue, then a random number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Name([u8; 16]);
+pub(super) struct Name([u8; 16]);
 
 impl SessionId {
     /// `secret` is the cluster's: random, and the same on every node.

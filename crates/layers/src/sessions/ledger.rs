@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use stratum_stack::{Fault, Position, Read, Txn, View, WallTime};
 use stratum_types::wire;
 
+use super::Once;
 use super::id::Name;
 use super::roster::Roster;
 use super::window::Window;
@@ -24,7 +25,7 @@ const FOLD_AT_BYTES: usize = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Record {
-    Answered { name: Name, request: u64, settled_below: u64, room: usize, answer: Bytes },
+    Answered { once: Once, room: usize, answer: Bytes },
     Turned(u64, Turn),
     ForgotWindow(Name),
     ForgotTurn(u64),
@@ -59,7 +60,7 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
-    pub fn record(&mut self, txn: &mut Txn, record: Record) {
+    pub fn record(&mut self, txn: &Txn, record: Record) {
         if self.pages.last() != Some(&txn.position()) {
             self.pages.push(txn.position());
             self.unsaved.push((txn.position(), wire::encode(&txn.now()).into()));
@@ -69,16 +70,17 @@ impl Ledger {
         wire::encode_into(&record, page);
         self.page_bytes += page.len() - length;
         self.absorb(record, txn.now());
+    }
+
+    pub fn should_fold(&self) -> bool {
         let keys = self.pages.len() + self.windows.changed.len() + self.turns.changed.len();
-        if keys >= FOLD_AT_KEYS || self.page_bytes >= FOLD_AT_BYTES {
-            self.fold(txn);
-        }
+        keys >= FOLD_AT_KEYS || self.page_bytes >= FOLD_AT_BYTES
     }
 
     fn absorb(&mut self, record: Record, now: WallTime) {
         let totals = &mut self.totals;
         match record {
-            Record::Answered { name, request, settled_below, room, answer } => {
+            Record::Answered { once: Once { name, request, settled_below }, room, answer } => {
                 // A session from the future ages only once its time has come. Otherwise
                 // forgetting it would raise the floor over every honest one.
                 let window = self.windows.touch(name, now.max(name.issued()));
@@ -98,7 +100,7 @@ impl Ledger {
         }
     }
 
-    fn fold(&mut self, txn: &mut Txn) {
+    pub fn fold(&mut self, txn: &mut Txn) {
         self.windows.write_rows(txn, WINDOW);
         self.turns.write_rows(txn, TURN);
         txn.put_value(TOTALS, &self.totals);

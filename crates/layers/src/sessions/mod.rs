@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use stratum_host::Host;
 use stratum_stack::FailureKind::{Expired, Invalid, Overloaded};
 use stratum_stack::{
     Context, Entry, Failure, Fault, Layer, Outcome, Proposal, Txn, View, WallTime,
@@ -69,11 +70,22 @@ impl Default for Settings {
 
 #[derive(Serialize, Deserialize)]
 pub enum Header {
-    Once { name: Name, request: u64, settled_below: u64 },
+    Once(Once),
     InOrder(InOrder),
 }
 
+/// A [`WriteId`] as the log has it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Once {
+    name: Name,
+    request: u64,
+    settled_below: u64,
+}
+
+type Applied = Result<Outcome, Fault>;
+
 pub struct Sessions {
+    host: Host,
     settings: Settings,
     ledger: Mutex<Ledger>,
 }
@@ -84,7 +96,7 @@ impl Sessions {
     }
 
     pub fn with(settings: Settings) -> impl FnOnce(Context<Self>) -> Self {
-        move |_| Self { settings, ledger: Mutex::default() }
+        move |context| Self { host: context.host().clone(), settings, ledger: Mutex::default() }
     }
 
     fn is_full(&self, ledger: &Ledger) -> bool {
@@ -93,12 +105,13 @@ impl Sessions {
     }
 
     /// One for each command keeps up, since each session was begun by a command.
-    fn forget_one_if_idle(&self, ledger: &mut Ledger, txn: &mut Txn) {
+    fn forget_one_if_idle(&self, ledger: &mut Ledger, txn: &Txn) {
         let idle =
             if self.is_full(ledger) { self.settings.idle_min } else { self.settings.idle_max };
         if let Some((used, stalest)) = ledger.windows.stalest()
             && used + idle <= txn.now()
         {
+            self.host.mark("sessions.forgot");
             ledger.record(txn, Record::ForgotWindow(stalest));
         }
     }
@@ -118,7 +131,8 @@ impl Sessions {
     }
 
     /// The outcome of a request that must not be applied now.
-    fn recall(&self, ledger: &Ledger, now: WallTime, name: Name, request: u64) -> Option<Outcome> {
+    fn recall(&self, ledger: &Ledger, now: WallTime, once: Once) -> Option<Outcome> {
+        let Once { name, request, .. } = once;
         if request == u64::MAX {
             return Some(
                 Err(Invalid.because("the request number is too high; open a new session")),
@@ -139,8 +153,26 @@ impl Sessions {
         if ledger.totals.weight < half { most } else { most.min(half / (ledger.windows.len() + 1)) }
     }
 
-    fn apply_in_order(&self, txn: &mut Txn, order: InOrder, rest: Entry) -> Result<Outcome, Fault> {
-        let (ledger, InOrder { session, epoch, sequence }) = (&mut *self.ledger.lock(), order);
+    fn apply_once(&self, ledger: &mut Ledger, txn: &mut Txn, once: Once, rest: Entry) -> Applied {
+        if let Some(outcome) = self.recall(ledger, txn.now(), once) {
+            return Ok(outcome);
+        }
+        let outcome = rest.apply(txn)?;
+        if let Ok(answer) = &outcome {
+            let (room, answer) = (self.room(ledger), answer.clone());
+            ledger.record(txn, Record::Answered { once, room, answer });
+        }
+        Ok(outcome)
+    }
+
+    fn apply_in_order(
+        &self,
+        ledger: &mut Ledger,
+        txn: &mut Txn,
+        at: InOrder,
+        rest: Entry,
+    ) -> Applied {
+        let InOrder { session, epoch, sequence } = at;
         let known = ledger.turns.get(session).copied();
         if epoch < known.map_or(ledger.totals.epoch_floor, |turn| turn.epoch) {
             return Ok(Err(Expired.because("this connection is too old; reconnect")));
@@ -172,7 +204,8 @@ impl Layer for Sessions {
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         for proposal in proposals {
             if let Some(WriteId { session, request, settled_below }) = proposal.detach() {
-                proposal.wrap::<Self>(&Header::Once { name: session.name, request, settled_below });
+                let once = Once { name: session.name, request, settled_below };
+                proposal.wrap::<Self>(&Header::Once(once));
             } else if let Some(order) = proposal.detach() {
                 proposal.wrap::<Self>(&Header::InOrder(order));
             }
@@ -180,21 +213,16 @@ impl Layer for Sessions {
     }
 
     fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
-        let (name, request, settled_below) = match header {
-            Header::Once { name, request, settled_below } => (name, request, settled_below),
-            Header::InOrder(order) => return self.apply_in_order(txn, order, rest),
-        };
         let ledger = &mut *self.ledger.lock();
+        if ledger.should_fold() {
+            self.host.mark("sessions.folded");
+            ledger.fold(txn);
+        }
         self.forget_one_if_idle(ledger, txn);
-        if let Some(outcome) = self.recall(ledger, txn.now(), name, request) {
-            return Ok(outcome);
+        match header {
+            Header::Once(once) => self.apply_once(ledger, txn, once, rest),
+            Header::InOrder(order) => self.apply_in_order(ledger, txn, order, rest),
         }
-        let outcome = rest.apply(txn)?;
-        if let Ok(answer) = &outcome {
-            let (room, answer) = (self.room(ledger), answer.clone());
-            ledger.record(txn, Record::Answered { name, request, settled_below, room, answer });
-        }
-        Ok(outcome)
     }
 
     fn load(&self, view: &View) -> Result<(), Fault> {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use stratum_host::Task;
 use stratum_host::sim::{Sim, SimMachine};
 use stratum_net::{Identity, Peers};
-use stratum_store::MemoryStore;
+use stratum_store::{MemoryStore, Store};
 use stratum_types::{BootId, DiskId, Incarnation, LogId, NodeId};
 
 use super::FakeLog;
@@ -75,6 +75,11 @@ impl TestShard {
 
     pub fn database<D: Database>(&self, node: u32) -> Handle<D> {
         self.replica(node).database().expect("the stack serves that database")
+    }
+
+    /// For flushing it before a restart, or damaging it.
+    pub fn store(&self, node: u32) -> &dyn Store {
+        &*self.replica(node).shared().store
     }
 
     /// Waits until a node has applied the whole log, and returns everything in its store.

@@ -1,0 +1,168 @@
+//! What the layers cost: `cargo bench -p stratum-layers`.
+//!
+//! One replica on one thread, over a log in memory, so that nothing but the stack and RocksDB is
+//! measured. The stacks take short turns, so that whatever else the machine does hits all alike.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use stratum_host::{Task, real};
+use stratum_layers::batching::Batching;
+use stratum_layers::checksum::Checksum;
+use stratum_layers::lease::{self, Lease};
+use stratum_layers::liveness::Liveness;
+use stratum_layers::observe::Observe;
+use stratum_layers::sessions::{SessionId, Sessions, WriteId};
+use stratum_layers::snapshot::{self, Snapshot};
+use stratum_layers::time::Time;
+use stratum_layers::trim::{self, Trim};
+use stratum_net::{Identity, Peers};
+use stratum_stack::testing::FakeLog;
+use stratum_stack::{Abort, Database, Handle, Parts, Read, Stack, Txn};
+use stratum_store::{RocksEngine, RocksStore};
+use stratum_types::{BootId, DiskId, Incarnation, LogId, NodeId};
+use tokio::sync::Semaphore;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const LAYERS: [&str; 8] =
+    ["observe", "snapshot", "trim", "lease", "checksum", "time", "liveness", "sessions"];
+const ROWS: u64 = 100_000;
+const ROW: &[u8] = &[7; 600];
+const TURNS: usize = 61;
+const COMMANDS_PER_TURN: u64 = 8192;
+
+/// Reads a row and replaces it, as a table does. With no row it does nothing.
+struct Rows;
+
+impl Database for Rows {
+    const NAME: &'static str = "rows";
+    type Command = Option<(u64, Bytes)>;
+    type Reply = bool;
+    type Rejection = ();
+    type Event = ();
+
+    fn apply(&self, txn: &mut Txn, put: Self::Command, _: &mut Vec<()>) -> Result<bool, Abort<()>> {
+        let Some((key, row)) = put else { return Ok(false) };
+        let existed = txn.get(&key.to_be_bytes())?.is_some();
+        txn.put(&key.to_be_bytes(), row);
+        Ok(existed)
+    }
+}
+
+/// Batching, and the layers named.
+fn stack(parts: Parts, layers: &[&str]) -> Stack {
+    let below = layers.iter().fold(Stack::over(parts), |stack, &layer| match layer {
+        "observe" => stack.layer(Observe::new),
+        "snapshot" => stack.layer(Snapshot::with(snapshot::Settings::default())),
+        "trim" => stack.layer(Trim::with(trim::Settings::default())),
+        "lease" => stack.layer(Lease::with(lease::Settings::default())),
+        "checksum" => stack.layer(Checksum::new),
+        "time" => stack.layer(Time::new),
+        "liveness" => stack.layer(Liveness::new),
+        _ => stack,
+    });
+    let batched = below.layer(Batching::new);
+    if layers.contains(&"sessions") { batched.layer(Sessions::new) } else { batched }.serve(Rows)
+}
+
+#[derive(Clone, Copy)]
+struct Load {
+    writes_rows: bool,
+    sessions: u64,
+    /// Commands sent at once, and so in one entry.
+    batch: u64,
+}
+
+struct Subject {
+    rows: Handle<Rows>,
+    log: FakeLog,
+    /// None without the sessions layer.
+    sessions: Vec<SessionId>,
+    sent: u64,
+    _running: (Task, tempfile::TempDir),
+}
+
+impl Subject {
+    async fn start(layers: &[&str], load: Load) -> Self {
+        let (folder, log, node) = (tempfile::tempdir().unwrap(), FakeLog::new(1), NodeId(1));
+        let host = real::host(folder.path(), None).unwrap();
+        let incarnation = Incarnation { disk: DiskId(0), boot: BootId(0) };
+        let address = "127.0.0.1:0";
+        let identity =
+            Identity { cluster: "bench".into(), node, incarnation, address: address.into() };
+        let peers = Peers::start(host.clone(), identity, address).await.unwrap();
+        let store = RocksStore::open(&RocksEngine::new(1 << 30), &folder.path().join("store"));
+        let parts =
+            Parts { shard: LogId(1), log: log.at(node), store: Arc::new(store.unwrap()), peers };
+        let (replica, task) = stack(parts, layers).start();
+        let sessions = if layers.contains(&"sessions") { load.sessions } else { 0 };
+        let sessions = (0..sessions).map(|_| SessionId::issue(&host, b"secret")).collect();
+        Self { rows: replica.database().unwrap(), log, sessions, sent: 0, _running: (task, folder) }
+    }
+
+    async fn take_turn(&mut self, load: Load) -> Duration {
+        let (began, answers) = (Instant::now(), Arc::new(Semaphore::new(0)));
+        for _ in 0..COMMANDS_PER_TURN / load.batch {
+            (0..load.batch).for_each(|_| self.send(load, answers.clone()));
+            answers.acquire_many(load.batch as u32).await.unwrap().forget();
+            self.log.trim(self.log.tail());
+        }
+        began.elapsed()
+    }
+
+    fn send(&mut self, load: Load, answers: Arc<Semaphore>) {
+        self.sent += 1;
+        let key = (self.sent.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % ROWS;
+        let mut proposing = self.rows.propose(&load.writes_rows.then_some((key, Bytes::from(ROW))));
+        if let Some(&session) = self.sessions.get((self.sent % load.sessions) as usize) {
+            // Together the sessions leave about 8,192 answers unsettled.
+            let request = self.sent / load.sessions;
+            let settled_below = request.saturating_sub(8192 / load.sessions);
+            proposing = proposing.with(WriteId { session, request, settled_below });
+        }
+        proposing.then(move |answer| {
+            answer.unwrap().unwrap();
+            answers.add_permits(1);
+        });
+    }
+}
+
+/// Nanoseconds a command for each stack: the median turn, and the mean of all.
+async fn measure(stacks: &[&[&str]], load: Load) -> Vec<(f64, f64)> {
+    let mut subjects = Vec::new();
+    for layers in stacks {
+        subjects.push((Subject::start(layers, load).await, Vec::new()));
+    }
+    for _ in 0..TURNS {
+        for (subject, turns) in &mut subjects {
+            turns.push(subject.take_turn(load).await.as_nanos() as f64 / COMMANDS_PER_TURN as f64);
+        }
+    }
+    let summarise = |(_, mut turns): (Subject, Vec<f64>)| {
+        turns.sort_by(f64::total_cmp);
+        (turns[TURNS / 2], turns.iter().sum::<f64>() / TURNS as f64)
+    };
+    subjects.into_iter().map(summarise).collect()
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    let stacks: Vec<_> = std::iter::once(&[][..]).chain(LAYERS.chunks(1)).collect();
+    let costs = measure(&stacks, Load { writes_rows: false, sessions: 32, batch: 128 }).await;
+    println!("A command that does nothing, 128 an entry, down and up (median turn):");
+    println!("  the player and batching {:4.0} ns", costs[0].0);
+    for (layer, (cost, _)) in LAYERS.iter().zip(&costs[1..]) {
+        println!("  {layer:23} {:+4.0} ns", cost - costs[0].0);
+    }
+    println!("Writes of 600-byte rows a second (all turns):");
+    println!("  sessions  an entry  batching alone  full stack");
+    for (sessions, batch) in [(32, 1024), (32, 128), (32, 16), (60_000, 128)] {
+        let costs = measure(&[&[], &LAYERS], Load { writes_rows: true, sessions, batch }).await;
+        let (alone, full) = (1e9 / costs[0].1, 1e9 / costs[1].1);
+        let share = 100.0 * full / alone;
+        println!("  {sessions:8}  {batch:8}  {alone:14.0}  {full:10.0}  {share:.0}%");
+    }
+}

@@ -1,0 +1,98 @@
+//! Comparing digests between replicas.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use stratum_net::{Message, Request};
+use stratum_stack::{Context, Fault, Position};
+use stratum_types::NodeId;
+
+use super::{Checksum, Witness};
+
+/// How long a replica is waited for that is silent or behind. One at work is waited for.
+const PATIENCE: Duration = Duration::from_secs(3);
+const ASK_PAUSE_MAX: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Question {
+    /// The rolling digest after the entry at this position.
+    Rolling(Position),
+    /// The digest of the state before this position.
+    Whole(Position),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Testimony {
+    Digest(u128),
+    Working,
+    Behind,
+    /// It skipped that position, or has forgotten it.
+    Unknown,
+}
+
+impl Message for Question {
+    const NAME: &'static str = "checksum.question";
+}
+
+impl Request for Question {
+    type Reply = Testimony;
+}
+
+impl Witness {
+    pub(super) fn testify(&self, question: Question) -> Testimony {
+        let applied = self.context.view().map(|view| view.position()).unwrap_or_default();
+        let state = self.state.lock();
+        let (position, known) = match question {
+            Question::Whole(position) => (position, state.audits.get(&position).copied()),
+            Question::Rolling(position) => {
+                let index = state.history.binary_search_by_key(&position, |&(at, _)| at).ok();
+                (position, index.map(|index| Testimony::Digest(state.history[index].1.into())))
+            }
+        };
+        known.unwrap_or(if applied <= position { Testimony::Behind } else { Testimony::Unknown })
+    }
+
+    /// Stops this replica if a majority agrees on another digest. `false` means that no majority
+    /// agreed on any.
+    pub(super) async fn stand_trial(&self, store: u64, question: Question, mine: u128) -> bool {
+        let digests = gather(&self.context, question).await;
+        let votes = |digest| digests.values().filter(|&&other| other == Some(digest)).count();
+        let agreed = digests.values().flatten().find(|&&digest| votes(digest) > digests.len() / 2);
+        if agreed.is_some_and(|&agreed| agreed != mine) {
+            self.context.host().mark("checksum.diverged");
+            let why = format!("its digest for {question:?} is not the majority's");
+            self.report(store, Fault::Damaged(why));
+        } else if agreed.is_none() && digests.values().flatten().any(|&other| other != mine) {
+            tracing::error!("replicas differ on {question:?}, with no majority: {digests:x?}");
+        }
+        agreed.is_some()
+    }
+}
+
+/// Every replica's answer, this one's included.
+pub(super) async fn gather(
+    context: &Context<Checksum>,
+    question: Question,
+) -> BTreeMap<NodeId, Option<u128>> {
+    let replicas = context.log().members().replicas;
+    let digests = join_all(replicas.iter().map(|&node| ask(context, node, question))).await;
+    replicas.into_iter().zip(digests).collect()
+}
+
+async fn ask(context: &Context<Checksum>, node: NodeId, question: Question) -> Option<u128> {
+    let host = context.host();
+    let (mut give_up, mut pause) = (host.now() + PATIENCE, Duration::from_millis(10));
+    while host.now() < give_up {
+        match context.peers().call(node, &question, give_up - host.now()).await {
+            Ok(Testimony::Digest(digest)) => return Some(digest),
+            Ok(Testimony::Unknown) => return None,
+            Ok(Testimony::Working) => give_up = host.now() + PATIENCE,
+            Ok(Testimony::Behind) | Err(_) => {}
+        }
+        host.sleep(pause).await;
+        pause = (pause * 2).min(ASK_PAUSE_MAX);
+    }
+    None
+}

@@ -1,0 +1,280 @@
+//! Lets a replica notice by itself that it has diverged, so that it stops and rebuilds.
+//!
+//! A rolling digest of what each entry wrote is cheap, and catches a wrong `apply` within seconds.
+//! A digest of the whole state is dear, and also catches damage to what nobody has read. Either
+//! way a replica judges only itself, and only against a majority (`jury.rs`).
+
+mod jury;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_host::Task;
+use stratum_net::Handler;
+use stratum_stack::{Context, Entry, Fault, Layer, Outcome, Position, Proposal, Read, Txn, View};
+use stratum_types::{NodeId, wire};
+use tokio::sync::Notify;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
+
+use self::jury::{Question, Testimony};
+
+const ROLLING: &[u8] = b"rolling";
+
+/// Rolling digests are kept for this many entries, for replicas that are a little behind.
+const HISTORY_MAX: usize = 4096;
+/// Whole digests are kept, or waiting to be made, for this many positions.
+const AUDITS_MAX: usize = 8;
+const PROPOSAL_WAIT_MAX: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// How often a replica that has applied anything compares its rolling digest.
+    pub compare_every: Duration,
+    /// About how often the leader has the whole state compared.
+    pub verify_every: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { compare_every: Duration::from_secs(2), verify_every: Duration::from_secs(12 * 3600) }
+    }
+}
+
+/// Every replica's digest of its whole state at one position, or `None` if it gave none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verdict {
+    pub position: Position,
+    pub digests: BTreeMap<NodeId, Option<String>>,
+}
+
+impl Verdict {
+    /// Whether all answered, and all alike.
+    pub fn ok(&self) -> bool {
+        let first = self.digests.values().next();
+        self.digests.values().all(|digest| digest.is_some() && Some(digest) == first)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Header {
+    Roll,
+    /// Has every replica digest its state as of just after this entry.
+    Audit,
+}
+
+pub struct Checksum {
+    witness: Arc<Witness>,
+    settings: Settings,
+    rolled: Notify,
+    // These two work while the layer is switched off, too.
+    _testifying: Handler,
+    _auditing: Task,
+}
+
+/// What this replica can tell of its own state.
+struct Witness {
+    context: Context<Checksum>,
+    state: Mutex<State>,
+    audit_waits: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// Counts the stores that this replica has played from. A finding about an earlier one is void.
+    store: u64,
+    /// The rolling digest after each of the latest entries, and whether the last is in the store.
+    history: VecDeque<(Position, u64)>,
+    is_saved: bool,
+    /// The position that the run being applied ends at, if it is to be audited.
+    audit_at: Option<Position>,
+    audits: BTreeMap<Position, Testimony>,
+    unaudited: VecDeque<View>,
+}
+
+impl Checksum {
+    pub fn new(context: Context<Self>) -> Self {
+        Self::with(Settings::default())(context)
+    }
+
+    pub fn with(settings: Settings) -> impl FnOnce(Context<Self>) -> Self {
+        move |context| {
+            let (peers, host) = (context.peers().clone(), context.host().clone());
+            let witness =
+                Arc::new(Witness { context, state: Mutex::default(), audit_waits: Notify::new() });
+            let asked = witness.clone();
+            Self {
+                _testifying: peers
+                    .serve(move |_, question, responder| responder.reply(&asked.testify(question))),
+                _auditing: host.spawn(witness.clone().keep_auditing()),
+                witness,
+                settings,
+                rolled: Notify::new(),
+            }
+        }
+    }
+
+    /// Has every replica digest its whole state at one position, which takes as long as reading
+    /// it all does. One that differs from the majority rebuilds.
+    pub async fn verify(&self) -> Verdict {
+        let context = &self.witness.context;
+        let outcome = context.host().timeout(PROPOSAL_WAIT_MAX, context.propose(&Header::Audit));
+        let Some(position) = outcome.await.ok().and_then(|at| wire::decode(&at.ok()?).ok()) else {
+            let digests = context.log().members().replicas.into_iter().map(|node| (node, None));
+            return Verdict { position: context.log().committed(), digests: digests.collect() };
+        };
+        let digests = jury::gather(context, Question::Whole(position)).await.into_iter();
+        let digests = digests.map(|(node, digest)| (node, digest.map(|d| format!("{d:032x}"))));
+        Verdict { position, digests: digests.collect() }
+    }
+
+    fn roll(&self, txn: &mut Txn, rest: Entry) -> Result<Outcome, Fault> {
+        let mark = txn.mark();
+        let outcome = rest.apply(txn)?;
+        let mut state = self.witness.state.lock();
+        let before = state.history.back().map_or(0, |&(_, digest)| digest);
+        let digest = txn.writes_since(mark).fold(before, |digest, (key, value)| {
+            let digest = xxh3_64_with_seed(key, digest);
+            value.map_or(digest, |value| xxh3_64_with_seed(value, digest))
+        });
+        if state.history.len() == HISTORY_MAX {
+            state.history.pop_front();
+        }
+        state.history.push_back((txn.position(), digest));
+        state.is_saved = false;
+        Ok(outcome)
+    }
+
+    async fn keep_comparing(&self) {
+        loop {
+            self.rolled.notified().await;
+            self.witness.context.host().sleep(self.settings.compare_every).await;
+            let (store, latest) = {
+                let state = self.witness.state.lock();
+                (state.store, state.history.back().copied())
+            };
+            if let Some((position, digest)) = latest
+                && !self
+                    .witness
+                    .stand_trial(store, Question::Rolling(position), digest.into())
+                    .await
+            {
+                self.rolled.notify_one();
+            }
+        }
+    }
+
+    async fn keep_verifying(&self) {
+        let context = &self.witness.context;
+        loop {
+            context.host().sleep(context.host().jitter(self.settings.verify_every)).await;
+            if context.log().members().leader == context.me() {
+                let _each_replica_judges_itself = context.propose(&Header::Audit).await;
+            }
+        }
+    }
+}
+
+impl Witness {
+    async fn keep_auditing(self: Arc<Self>) {
+        loop {
+            let (store, view) = {
+                let mut state = self.state.lock();
+                (state.store, state.unaudited.pop_front())
+            };
+            let Some(view) = view else {
+                self.audit_waits.notified().await;
+                continue;
+            };
+            let position = view.position();
+            let digest = self.context.host().unblock(move || digest_everything(&view)).await;
+            let testimony = digest.clone().map_or(Testimony::Unknown, Testimony::Digest);
+            self.state.lock().audits.entry(position).and_modify(|audit| *audit = testimony);
+            match digest {
+                Ok(digest) => _ = self.stand_trial(store, Question::Whole(position), digest).await,
+                Err(fault) => self.report(store, fault),
+            }
+        }
+    }
+
+    fn report(&self, store: u64, fault: Fault) {
+        if self.state.lock().store == store {
+            self.context.report(fault);
+        }
+    }
+}
+
+fn digest_everything(view: &View) -> Result<u128, Fault> {
+    let mut hasher = Xxh3Default::new();
+    for row in view.everything() {
+        let (key, value) = row?;
+        for part in [key, value] {
+            hasher.update(&(part.len() as u64).to_le_bytes());
+            hasher.update(&part);
+        }
+    }
+    Ok(hasher.digest128())
+}
+
+impl Layer for Checksum {
+    const NAME: &'static str = "checksum";
+    const OPTIONAL: bool = true;
+
+    type Header = Header;
+
+    fn wrap(&self, proposals: &mut Vec<Proposal>) {
+        proposals.iter_mut().for_each(|proposal| proposal.wrap::<Self>(&Header::Roll));
+    }
+
+    fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
+        match header {
+            Header::Roll => self.roll(txn, rest),
+            Header::Audit => {
+                txn.end_run();
+                self.witness.state.lock().audit_at = Some(txn.position() + 1);
+                Ok(Ok(wire::encode(&(txn.position() + 1))))
+            }
+        }
+    }
+
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        let history = view.get_value(ROLLING)?.into_iter().collect();
+        let state = &mut *self.witness.state.lock();
+        // A verdict that is being gathered should still show what this replica found.
+        let mut audits = std::mem::take(&mut state.audits);
+        audits.retain(|_, audit| matches!(audit, Testimony::Digest(_)));
+        *state =
+            State { store: state.store + 1, history, is_saved: true, audits, ..State::default() };
+        self.rolled.notify_one();
+        Ok(())
+    }
+
+    fn save(&self, txn: &mut Txn) {
+        let state = &mut *self.witness.state.lock();
+        if let (false, Some(latest)) = (state.is_saved, state.history.back()) {
+            txn.put_value(ROLLING, latest);
+            state.is_saved = true;
+            self.rolled.notify_one();
+        }
+    }
+
+    fn played(&self, view: &View) {
+        let mut state = self.witness.state.lock();
+        let Some(position) = state.audit_at.take() else { return };
+        state.audits.entry(position).or_insert(Testimony::Working);
+        state.unaudited.push_back(view.clone());
+        if state.audits.len() > AUDITS_MAX {
+            state.audits.pop_first();
+        }
+        if state.unaudited.len() > AUDITS_MAX {
+            state.unaudited.pop_front();
+        }
+        self.witness.audit_waits.notify_one();
+    }
+
+    async fn run(self: Arc<Self>) {
+        futures::join!(self.keep_comparing(), self.keep_verifying());
+    }
+}

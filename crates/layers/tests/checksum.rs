@@ -1,0 +1,156 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::time::Duration;
+
+use bytes::Bytes;
+use stratum_host::sim::Sim;
+use stratum_layers::checksum::{Checksum, Settings, Verdict};
+use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
+use stratum_stack::{Abort, Database, Parts, Stack, Txn};
+use stratum_types::NodeId;
+
+const SECOND: Duration = Duration::from_secs(1);
+const VERIFY_EVERY: Duration = Duration::from_secs(600);
+
+/// Counters that miscount once, on the node that `victim` names.
+struct Flaky {
+    node: NodeId,
+    victim: Arc<AtomicU32>,
+}
+
+impl Database for Flaky {
+    const NAME: &'static str = "flaky";
+    type Command = Add;
+    type Reply = u64;
+    type Rejection = Overflow;
+    type Event = Add;
+
+    fn apply(
+        &self,
+        txn: &mut Txn,
+        mut add: Add,
+        events: &mut Vec<Add>,
+    ) -> Result<u64, Abort<Overflow>> {
+        add.amount +=
+            u64::from(self.victim.compare_exchange(self.node.0, 0, SeqCst, SeqCst).is_ok());
+        Counters.apply(txn, add, events)
+    }
+}
+
+fn with_replicas(replicas: u32, test: impl AsyncFn(&Sim, TestShard, &AtomicU32)) {
+    for seed in 0..10 {
+        let (sim, victim) = (Sim::new(seed), Arc::new(AtomicU32::new(0)));
+        let chosen = victim.clone();
+        let stack = move |parts: Parts| {
+            let flaky = Flaky { node: parts.peers.me(), victim: chosen.clone() };
+            let settings = Settings { verify_every: VERIFY_EVERY, ..Settings::default() };
+            Stack::over(parts).layer(Checksum::with(settings)).serve(flaky)
+        };
+        sim.run(async { test(&sim, TestShard::start(&sim, replicas, stack).await, &victim).await });
+    }
+}
+
+async fn write(shard: &TestShard, node: u32, times: u64) {
+    for counter in 0..times {
+        let add = Add { counter, amount: 1 };
+        shard.database::<Flaky>(node).propose(&add).await.unwrap().unwrap();
+    }
+}
+
+async fn verify(shard: &TestShard, node: u32) -> Verdict {
+    shard.replica(node).layer::<Checksum>().unwrap().verify().await
+}
+
+fn rot(shard: &TestShard, node: u32) {
+    let stray = Bytes::from("nobody wrote this");
+    shard.store(node).write(&mut [(&b"stray"[..], Some(&stray))].into_iter()).unwrap();
+}
+
+fn rebuilds(sim: &Sim) -> u64 {
+    sim.marked("stack.replayed_from_the_start")
+}
+
+#[test]
+fn a_replica_that_applies_wrongly_rebuilds_and_no_other_does_even_if_it_proposed() {
+    with_replicas(3, async |sim, shard, victim| {
+        write(&shard, 1, 5).await;
+        victim.store(1 + sim.seed() as u32 % 3, SeqCst);
+        write(&shard, 1, 5).await;
+        sim.sleep(SECOND * 30).await;
+        assert_eq!((sim.marked("checksum.diverged"), rebuilds(sim)), (1, 1));
+        assert!(verify(&shard, 2).await.ok());
+    });
+}
+
+#[test]
+fn nobody_rebuilds_until_there_is_a_majority() {
+    with_replicas(3, async |sim, shard, victim| {
+        shard.isolate(3);
+        victim.store(2, SeqCst);
+        write(&shard, 1, 5).await;
+        sim.sleep(SECOND * 30).await;
+        assert_eq!(rebuilds(sim), 0);
+        shard.heal();
+        sim.sleep(SECOND * 30).await;
+        assert_eq!(rebuilds(sim), 1);
+        assert!(verify(&shard, 2).await.ok());
+    });
+}
+
+#[test]
+fn restarts_lag_and_switching_raise_no_alarm() {
+    with_replicas(5, async |sim, mut shard, _| {
+        for _ in 0..30 {
+            let node = 2 + sim.below(4) as u32;
+            shard.log.set_cut_off(NodeId(node), true);
+            write(&shard, 1, 1 + sim.below(20)).await;
+            shard.replica(1).switch("checksum", sim.chance(0.7)).await.unwrap();
+            if sim.chance(0.5) {
+                shard.store(node).flush().unwrap();
+                shard.restart(node).await;
+            }
+            sim.sleep(sim.between(Duration::ZERO..SECOND * 4)).await;
+            shard.heal();
+            let (first, second, ()) =
+                futures::join!(verify(&shard, node), verify(&shard, 1), write(&shard, 1, 10));
+            assert!(first.ok() && second.ok(), "{first:?} {second:?}");
+        }
+        assert_eq!(rebuilds(sim), 0);
+    });
+}
+
+#[test]
+fn verify_finds_damage_that_nobody_has_read_even_with_the_layer_off() {
+    with_replicas(3, async |sim, shard, _| {
+        shard.replica(1).switch("checksum", false).await.unwrap();
+        write(&shard, 1, 5).await;
+        rot(&shard, 2);
+        let verdict = verify(&shard, 1 + sim.seed() as u32 % 3).await;
+        let digest = |node| verdict.digests[&NodeId(node)].as_ref().unwrap();
+        assert!(!verdict.ok() && digest(1) == digest(3) && digest(1) != digest(2));
+        assert_eq!(verdict.position, shard.log.tail());
+        sim.sleep(SECOND * 10).await;
+        assert!(verify(&shard, 2).await.ok() && rebuilds(sim) == 1);
+    });
+}
+
+#[test]
+fn damage_is_found_unasked_in_the_end() {
+    with_replicas(3, async |sim, shard, _| {
+        rot(&shard, 1);
+        sim.sleep(VERIFY_EVERY + SECOND * 10).await;
+        assert_eq!(rebuilds(sim), 1);
+    });
+}
+
+#[test]
+fn verify_waits_for_a_slow_replica_and_names_a_silent_one() {
+    with_replicas(3, async |_, shard, _| {
+        shard.machine(2).set_disk_latency(SECOND * 60..SECOND * 61);
+        shard.isolate(3);
+        let verdict = verify(&shard, 1).await;
+        let answered: Vec<_> = verdict.digests.values().map(Option::is_some).collect();
+        assert_eq!((verdict.ok(), answered), (false, vec![true, true, false]));
+        assert!(!verify(&shard, 3).await.ok());
+    });
+}

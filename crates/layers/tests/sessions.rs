@@ -1,0 +1,251 @@
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stratum_host::sim::Sim;
+use stratum_layers::batching::Batching;
+use stratum_layers::sessions::{InOrder, SessionId, Sessions, Settings, WriteId};
+use stratum_layers::time::Time;
+use stratum_stack::FailureKind::{self, Expired, Invalid, Overloaded};
+use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
+use stratum_stack::{Answer, Stack};
+use stratum_types::NodeId;
+
+const SECRET: &[u8] = b"the cluster's secret";
+const ONE: Add = Add { counter: 0, amount: 1 };
+const MINUTE: Duration = Duration::from_secs(60);
+
+type Told = Result<Answer<Counters>, FailureKind>;
+
+fn brief() -> Settings {
+    Settings { idle_max: MINUTE * 10, idle_min: MINUTE, ..Settings::default() }
+}
+
+fn with_shard(settings: Settings, test: impl AsyncFn(&Sim, TestShard)) {
+    for seed in 0..3 {
+        let sim = Sim::new(seed);
+        let stack = move |parts| {
+            let below = Stack::over(parts).layer(Time::new).layer(Batching::new);
+            below.layer(Sessions::with(settings)).serve(Counters)
+        };
+        sim.run(async { test(&sim, TestShard::start(&sim, 3, stack).await).await });
+    }
+}
+
+fn open(shard: &TestShard, node: u32) -> SessionId {
+    SessionId::issue(shard.database::<Counters>(node).host(), SECRET)
+}
+
+fn id(session: SessionId, request: u64) -> WriteId {
+    WriteId { session, request, settled_below: 0 }
+}
+
+/// Sends at once, whether or not the result is awaited.
+fn send<T: Send + 'static>(
+    shard: &TestShard,
+    node: u32,
+    add: Add,
+    attachment: T,
+) -> impl Future<Output = Told> + use<T> {
+    let sent = shard.database::<Counters>(node).propose(&add).with(attachment).into_future();
+    async { sent.await.map_err(|failure| failure.kind) }
+}
+
+async fn count(shard: &TestShard) -> u64 {
+    Counters::get(&shard.database::<Counters>(1).read().await.unwrap(), 0).unwrap()
+}
+
+async fn flush_and_restart(shard: &mut TestShard, node: u32) {
+    shard.contents(node).await;
+    shard.store(node).flush().unwrap();
+    shard.restart(node).await;
+}
+
+#[test]
+fn reordered_retries_through_any_node_apply_once_and_get_the_first_answer() {
+    with_shard(brief(), async |sim, shard| {
+        let session = open(&shard, 1);
+        let mut requests: Vec<u64> = (0..900).map(|index| index / 3 * 2).collect();
+        sim.shuffle(&mut requests);
+        let tries =
+            requests.iter().map(|&n| send(&shard, 1 + sim.below(3) as u32, ONE, id(session, n)));
+        let mut first = BTreeMap::new();
+        for (request, told) in requests.iter().zip(join_all(tries).await) {
+            assert_eq!(*first.entry(request).or_insert(told), Ok(told.unwrap()));
+        }
+        assert_eq!(count(&shard).await, 300);
+    });
+}
+
+#[test]
+fn a_retry_gets_the_first_answer_even_if_that_was_a_rejection() {
+    with_shard(brief(), async |_, mut shard| {
+        let session = open(&shard, 1);
+        assert_eq!(send(&shard, 1, ONE, id(session, 1)).await, Ok(Ok(1)));
+        let too_much = Add { counter: 0, amount: u64::MAX };
+        assert_eq!(send(&shard, 1, too_much, id(session, 2)).await, Ok(Err(Overflow)));
+        flush_and_restart(&mut shard, 2).await;
+        assert_eq!(send(&shard, 2, ONE, id(session, 2)).await, Ok(Err(Overflow)));
+    });
+}
+
+#[test]
+fn an_original_that_lands_after_its_retry_was_settled_is_refused() {
+    with_shard(brief(), async |sim, shard| {
+        let session = open(&shard, 1);
+        shard.log.delay_appends(NodeId(2));
+        let original = send(&shard, 2, ONE, id(session, 1));
+        sim.sleep(MINUTE).await;
+        assert_eq!(send(&shard, 1, ONE, id(session, 1)).await, Ok(Ok(1)));
+        let next = WriteId { session, request: 2, settled_below: 2 };
+        assert_eq!(send(&shard, 1, ONE, next).await, Ok(Ok(2)));
+        shard.log.land_appends(NodeId(2));
+        assert_eq!((original.await, count(&shard).await), (Err(Expired), 2));
+        assert_eq!(send(&shard, 1, ONE, id(session, u64::MAX)).await, Err(Invalid));
+    });
+}
+
+#[test]
+fn a_session_that_never_settles_loses_old_answers_and_never_applies_twice() {
+    with_shard(Settings { session_bytes_max: 1000, ..brief() }, async |_, shard| {
+        let session = open(&shard, 1);
+        join_all((1..=100).map(|request| send(&shard, 1, ONE, id(session, request)))).await;
+        let again =
+            join_all((1..=100).map(|request| send(&shard, 2, ONE, id(session, request)))).await;
+        assert_eq!((again[0], again[99]), (Err(Expired), Ok(Ok(100))));
+        assert_eq!(count(&shard).await, 100);
+    });
+}
+
+#[test]
+fn greedy_sessions_leave_a_share_for_a_modest_one() {
+    with_shard(Settings { shard_bytes_max: 20_000, ..brief() }, async |_, shard| {
+        for _ in 0..3 {
+            let greedy = open(&shard, 1);
+            join_all((1..=500).map(|request| send(&shard, 1, ONE, id(greedy, request)))).await;
+        }
+        let modest = open(&shard, 1);
+        for request in (1..=20).rev() {
+            assert!(send(&shard, 1, ONE, id(modest, request)).await.is_ok());
+        }
+    });
+}
+
+#[test]
+fn a_forgotten_session_stays_forgotten() {
+    with_shard(brief(), async |sim, mut shard| {
+        let (idle, busy) = (open(&shard, 1), open(&shard, 1));
+        send(&shard, 1, ONE, id(busy, 0)).await.unwrap().unwrap();
+        send(&shard, 1, ONE, id(idle, 1)).await.unwrap().unwrap();
+        for request in 1..=4 {
+            sim.sleep(MINUTE * 4).await;
+            send(&shard, 1, ONE, id(busy, request)).await.unwrap().unwrap();
+        }
+        flush_and_restart(&mut shard, 2).await;
+        for (node, request) in [(1, 1), (2, 1), (2, 2)] {
+            assert_eq!(send(&shard, node, ONE, id(idle, request)).await, Err(Expired));
+        }
+        assert_eq!(send(&shard, 2, ONE, id(open(&shard, 2), 1)).await, Ok(Ok(7)));
+    });
+}
+
+#[test]
+fn a_session_from_the_far_future_does_not_raise_the_floor() {
+    with_shard(brief(), async |sim, shard| {
+        sim.sleep(MINUTE).await;
+        shard.machine(3).step_wall_clock(365 * 86_400_000);
+        let early = open(&shard, 3);
+        assert_eq!(send(&shard, 3, ONE, id(early, 1)).await, Ok(Ok(1)));
+        for count in 2..=3 {
+            sim.sleep(MINUTE * 15).await;
+            assert_eq!(send(&shard, 1, ONE, id(open(&shard, 1), 1)).await, Ok(Ok(count)));
+        }
+        assert_eq!(send(&shard, 3, ONE, id(early, 1)).await, Ok(Ok(1)));
+    });
+}
+
+#[test]
+fn a_full_shard_refuses_new_sessions_until_an_old_one_can_be_forgotten() {
+    with_shard(Settings { sessions_max: 1, ..brief() }, async |sim, shard| {
+        let old = open(&shard, 1);
+        assert_eq!(send(&shard, 1, ONE, id(old, 1)).await, Ok(Ok(1)));
+        sim.sleep(MINUTE / 2).await;
+        let new = open(&shard, 1);
+        assert_eq!(send(&shard, 1, ONE, id(new, 1)).await, Err(Overloaded));
+        sim.sleep(MINUTE * 2).await;
+        assert_eq!(send(&shard, 1, ONE, id(new, 1)).await, Ok(Ok(2)));
+        assert_eq!(send(&shard, 1, ONE, id(old, 1)).await, Err(Expired));
+    });
+}
+
+#[test]
+fn only_an_issued_session_parses() {
+    let sim = Sim::new(0);
+    let session = SessionId::issue(&sim.host(), SECRET);
+    let bytes = session.to_bytes();
+    assert_eq!(SessionId::parse(&bytes, SECRET), Ok(session));
+    assert!(SessionId::parse(&bytes, b"another secret").is_err());
+    for index in 0..bytes.len() {
+        let mut forged = bytes.clone();
+        forged[index] ^= 1;
+        assert!(SessionId::parse(&forged, SECRET).is_err());
+        assert!(SessionId::parse(&bytes[..index], SECRET).is_err());
+    }
+}
+
+fn turn(session: u64, epoch: u64, sequence: u64) -> InOrder {
+    InOrder { session, epoch, sequence }
+}
+
+#[test]
+fn nothing_applies_after_a_lost_write_of_the_same_connection() {
+    with_shard(brief(), async |_, shard| {
+        let too_much = Add { counter: 0, amount: u64::MAX };
+        assert_eq!(send(&shard, 1, ONE, turn(7, 1, 0)).await, Ok(Ok(1)));
+        assert_eq!(send(&shard, 1, too_much, turn(7, 1, 1)).await, Ok(Err(Overflow)));
+        assert_eq!(send(&shard, 1, ONE, turn(7, 1, 2)).await, Ok(Ok(2)));
+        for sequence in [2, 4, 5] {
+            assert_eq!(send(&shard, 1, ONE, turn(7, 1, sequence)).await, Err(Expired));
+        }
+        assert_eq!(send(&shard, 2, ONE, turn(7, 2, 0)).await, Ok(Ok(3)));
+    });
+}
+
+#[test]
+fn an_old_connection_is_shut_out_by_a_newer_one_also_once_the_session_is_forgotten() {
+    with_shard(Settings { sessions_max: 1, ..brief() }, async |_, mut shard| {
+        assert_eq!(send(&shard, 2, ONE, turn(7, 20, 1)).await, Err(Expired));
+        assert_eq!(send(&shard, 1, ONE, turn(7, 10, 0)).await, Err(Expired));
+        assert_eq!(send(&shard, 2, ONE, turn(8, 30, 0)).await, Ok(Ok(1)));
+        flush_and_restart(&mut shard, 1).await;
+        assert_eq!(send(&shard, 1, ONE, turn(7, 10, 0)).await, Err(Expired));
+        assert_eq!(send(&shard, 1, ONE, turn(7, 40, 0)).await, Ok(Ok(2)));
+    });
+}
+
+/// n1 plays entry by entry, n2 restarts again and again, and n3 plays it all at once.
+#[test]
+fn replicas_store_the_same_wherever_their_runs_end() {
+    with_shard(Settings { sessions_max: 900, ..brief() }, async |sim, mut shard| {
+        shard.log.set_cut_off(NodeId(3), true);
+        let mut sessions = Vec::new();
+        for round in 0..400 {
+            sessions.extend((0..4).map(|_| open(&shard, 1)));
+            let writes = (0..8).map(|_| {
+                let (session, request) = (*sim.pick(&sessions), round + sim.below(20));
+                let once = WriteId { session, request, settled_below: round.saturating_sub(30) };
+                let ordered = turn(sim.below(2000), round, sim.below(2));
+                futures::future::join(send(&shard, 1, ONE, once), send(&shard, 1, ONE, ordered))
+            });
+            join_all(writes).await;
+            sim.sleep(Duration::from_secs(2)).await;
+            if sim.chance(0.05) {
+                flush_and_restart(&mut shard, 2).await;
+            }
+        }
+        shard.heal();
+        let expected = shard.contents(1).await;
+        assert!(shard.contents(2).await == expected && shard.contents(3).await == expected);
+        assert!(sim.marked("sessions.folded") >= 3 && sim.marked("sessions.forgot") > 0);
+    });
+}

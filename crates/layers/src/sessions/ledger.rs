@@ -29,6 +29,7 @@ pub(super) enum Record {
     Turned(u64, Turn),
     ForgotWindow(Name),
     ForgotTurn(u64),
+    Ended(u64),
 }
 
 /// Whose turn it is in an ordered session.
@@ -93,6 +94,7 @@ impl Ledger {
                 totals.weight -= self.windows.remove(name).weight;
                 totals.issue_floor.0 = totals.issue_floor.0.max(name.issued().0.saturating_add(1));
             }
+            Record::Ended(session) => _ = self.turns.remove(session),
             Record::ForgotTurn(session) => {
                 let epoch = self.turns.remove(session).epoch;
                 totals.epoch_floor = totals.epoch_floor.max(epoch.saturating_add(1));

@@ -42,13 +42,18 @@ pub struct InOrder {
     pub sequence: u64,
 }
 
+/// What a database may [ask](Txn::ask): drop this ordered session, since it will itself reject
+/// whatever more comes from it.
+#[derive(Clone, Copy, Debug)]
+pub struct Ended(pub u64);
+
 /// These decide what is applied, so they must be the same on every replica.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     pub idle_max: Duration,
     /// Even a full shard keeps a session for this long, so that the floor stays in the past.
     pub idle_min: Duration,
-    /// Of each kind. An ordered session is forgotten only to make room.
+    /// Of each kind. An ordered session that has not [`Ended`] goes only to make room.
     pub sessions_max: usize,
     /// For unsettled answers, each counted as 64 bytes more than it is, which caps their number.
     pub session_bytes_max: usize,
@@ -223,6 +228,16 @@ impl Layer for Sessions {
             Header::Once(once) => self.apply_once(ledger, txn, once, rest),
             Header::InOrder(order) => self.apply_in_order(ledger, txn, order, rest),
         }
+    }
+
+    fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
+        for (_, Ended(session)) in txn.take_asks() {
+            let ledger = &mut *self.ledger.lock();
+            if ledger.turns.get(session).is_some() {
+                ledger.record(txn, Record::Ended(session));
+            }
+        }
+        Ok(())
     }
 
     fn load(&self, view: &View) -> Result<(), Fault> {

@@ -74,6 +74,11 @@ impl Chain {
         &self.segments[self.segments.len() - 1]
     }
 
+    pub fn segment(&self, number: SegmentNumber) -> Option<&Segment> {
+        let at = self.segments.binary_search_by_key(&number, |segment| segment.number).ok()?;
+        Some(&self.segments[at])
+    }
+
     /// The first position still kept.
     pub fn trimmed(&self) -> Position {
         self.trimmed

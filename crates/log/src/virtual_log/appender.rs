@@ -13,8 +13,8 @@ use stratum_host::Counter;
 use stratum_types::Position;
 use tokio::sync::Notify;
 
-use super::shared::Shared;
-use crate::{AppendError, AppendId, Loglet, PAYLOAD_BYTES_MAX, Record, SegmentNumber, Trimmed};
+use super::shared::{REREAD_PAUSE, Shared};
+use crate::{AppendError, AppendId, Loglet, PAYLOAD_BYTES_MAX, Record, SegmentNumber};
 
 /// Beyond the usual bound, so that urgent entries fit when that is reached.
 const URGENT_BYTES_MAX: usize = 2 * PAYLOAD_BYTES_MAX;
@@ -137,11 +137,19 @@ impl Appender {
                 self.to_hand_over.notify_one();
                 continue;
             }
-            match self.log.read(scanned, SCAN_BYTES_MAX).await {
-                Ok(records) => self.recognise(scanned, &records),
-                Err(Trimmed { .. }) => self.give_up(),
-            }
+            self.scan(segment, scanned).await;
             stratum_host::yield_now().await;
+        }
+    }
+
+    /// Unlike a reader, this looks below the trim point too, for as long as the records are there.
+    async fn scan(&self, segment: SegmentNumber, from: Position) {
+        let (committed, view) = (self.log.committed(), self.log.view());
+        let Some(segment) = view.chain.segment(segment) else { return self.give_up() };
+        match view.read(segment, from, committed, SCAN_BYTES_MAX).await {
+            Ok(records) => self.recognise(from, &records),
+            Err(_) if from < view.chain.trimmed() => self.give_up(),
+            Err(_) => self.log.host.sleep(REREAD_PAUSE).await,
         }
     }
 

@@ -6,6 +6,7 @@ mod failover;
 mod reconfigure;
 mod shared;
 mod status;
+mod trim;
 mod view;
 
 use std::sync::Arc;
@@ -62,6 +63,7 @@ impl VirtualLog {
             host.spawn(shared.clone().follow_chain()),
             host.spawn(shared.clone().follow_commits()),
             host.spawn(shared.clone().fail_over()),
+            host.spawn(shared.clone().carry_out_trims()),
             host.spawn(appender.clone().hand_over()),
             host.spawn(appender.clone().resolve()),
             host.spawn(barriers.clone().run_rounds()),

@@ -1,8 +1,6 @@
-//! Changes to the chain: a new segment, and a trim.
+//! Ends the live segment and opens the next: prepare, seal, swap.
 
 use std::sync::Arc;
-
-use stratum_types::Position;
 
 use super::shared::Shared;
 use super::view::View;
@@ -62,16 +60,8 @@ impl Shared {
         .await
     }
 
-    pub async fn trim(&self, before: Position) -> Result<(), Unavailable> {
-        let before = before.min(self.committed());
-        self.update_chain(|chain| {
-            (chain.trimmed() < before).then(|| chain.clone().trimmed_to(before))
-        })
-        .await
-    }
-
     /// Swaps in what `update` makes of the chain, until it has nothing left to change.
-    async fn update_chain(
+    pub async fn update_chain(
         &self,
         update: impl Fn(&Chain) -> Option<Chain>,
     ) -> Result<(), Unavailable> {

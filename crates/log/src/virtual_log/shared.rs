@@ -15,7 +15,7 @@ use crate::{
     chain_key,
 };
 
-const REREAD_PAUSE: Duration = Duration::from_millis(50);
+pub(super) const REREAD_PAUSE: Duration = Duration::from_millis(50);
 
 pub(super) struct Shared {
     pub host: Host,
@@ -145,8 +145,7 @@ impl Shared {
             let (committed, view) = (self.committed(), self.view());
             let first_kept = view.chain.trimmed();
             let segment = view.chain.locate(from).ok_or(Trimmed { first_kept })?;
-            let end = view.chain.kept(segment).end.min(segment.offset(committed));
-            match view.loglet(segment).read(segment.offset(from)..end, bytes_max).await {
+            match view.read(segment, from, committed, bytes_max).await {
                 Ok(records) => return Ok(records),
                 Err(why) => tracing::debug!("cannot read {} at {from} yet: {why}", self.id),
             }

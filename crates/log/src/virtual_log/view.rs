@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use stratum_types::LogId;
+use stratum_types::{LogId, Position};
 use tokio::sync::watch;
 
 use crate::{
-    Chain, Condition, Loglet, LogletId, LogletProvider, Segment, SegmentNumber, Unavailable,
-    Version, Versioned,
+    Chain, Condition, Loglet, LogletId, LogletProvider, Record, Segment, SegmentNumber,
+    Unavailable, Version, Versioned,
 };
 
 pub(super) struct View {
@@ -38,11 +38,20 @@ impl View {
         }
         let condition = loglets[&chain.live().number].condition();
         let view = Self { version: register.version, chain: Arc::new(chain), condition, loglets };
-
         provider.adopt(log, view.chain.clone());
-        let first = view.chain.first();
-        view.loglet(first).trim(view.chain.kept(first).start);
         Ok(Arc::new(view))
+    }
+
+    /// Reads at `from`, within `segment` and below `committed`.
+    pub async fn read(
+        &self,
+        segment: &Segment,
+        from: Position,
+        committed: Position,
+        bytes_max: usize,
+    ) -> Result<Vec<Record>, Unavailable> {
+        let end = self.chain.kept(segment).end.min(segment.offset(committed));
+        self.loglet(segment).read(segment.offset(from)..end, bytes_max).await
     }
 
     pub fn loglet(&self, segment: &Segment) -> &Arc<dyn Loglet> {

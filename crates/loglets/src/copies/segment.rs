@@ -189,7 +189,7 @@ impl SegmentCopy {
         }
         let mut received = self.received.lock();
         self.enter(Phase::Ended);
-        if let Some(segment) = chain.segments().iter().find(|it| it.number == self.id.segment) {
+        if let Some(segment) = chain.segment(self.id.segment) {
             self.raise_committed(&mut received, chain.kept(segment).end);
         }
     }

@@ -99,7 +99,9 @@ impl Native {
     async fn diagnose_sequencer(&self, turn: Duration) -> Option<Condition> {
         let (me, sequencer) = (self.peers().me(), self.roster.sequencer);
         if me == sequencer && self.copies.storage.has_failed() {
-            return Some(Condition::Impaired { why: format!("the disk of {me} failed"), turn });
+            // Nobody else knows, so there is no turn to wait for.
+            let why = format!("the disk of {me} failed");
+            return Some(Condition::Impaired { why, turn: Duration::ZERO });
         }
         if !self.doubts_sequencer() {
             return None;

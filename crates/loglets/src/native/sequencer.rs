@@ -138,8 +138,10 @@ impl Sequencer {
     fn take_forwarded(&mut self, Forward { handle, index, mut records, .. }: Forward) -> u64 {
         let taken = self.taken.get(&handle).copied().unwrap_or(0);
         let offered = index + records.len() as u64;
+        if index < taken {
+            self.copies.host().mark("native.forward_repeated");
+        }
         if index > taken || offered <= taken || self.uncommitted_bytes > UNCOMMITTED_BYTES_MAX {
-            self.copies.host().mark("native.forward_not_taken");
             return taken;
         }
         records.drain(..(taken - index) as usize);

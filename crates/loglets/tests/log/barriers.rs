@@ -1,0 +1,80 @@
+//! A barrier is never stale, and never hangs.
+
+use futures::future::join_all;
+use stratum_loglets::native;
+use stratum_types::Position;
+
+use crate::cluster::{FIVE, ms, simulate};
+
+#[test]
+fn one_round_serves_every_read_that_was_waiting() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        let end = cluster.append(1, 3).await;
+        let barriers = join_all((0..1000).map(|_| cluster.log(4).barrier())).await;
+        assert!(barriers.iter().all(|barrier| *barrier == Ok(end)));
+        let metrics = cluster.node(4).peers.host().metrics().render();
+        assert!(metrics.contains("stratum_log_barrier_rounds_total{log=\"s1\"} 1\n"), "{metrics}");
+    });
+}
+
+#[test]
+fn a_read_does_not_join_a_round_that_is_in_flight() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.delay(&[1, 2, 3, 4], 5, ms(200));
+        let early = cluster.log(5).barrier();
+        cluster.sim.sleep(ms(20)).await;
+        let end = cluster.append(1, 1).await;
+        assert_eq!(cluster.log(5).barrier().await, Ok(end));
+        assert_eq!(early.await, Ok(Position::ZERO));
+    });
+}
+
+#[test]
+fn late_replies_do_not_confirm_a_sequencer_that_was_sealed_unawares() {
+    simulate(&[], async |cluster| {
+        let config = cluster.plan(native::KIND, &FIVE).await;
+        let (sequencer, sealer) = (cluster.loglet(1, &config), cluster.loglet(2, &config));
+        cluster.delay(&[2, 3, 4, 5], 1, ms(300));
+        let early = cluster.on(1, {
+            let sequencer = sequencer.clone();
+            async move { sequencer.check_tail().await }
+        });
+        cluster.sim.sleep(ms(20)).await;
+        sealer.seal().await.unwrap();
+        assert!(sequencer.check_tail().await.is_err());
+        assert!(early.await.unwrap().is_ok());
+    });
+}
+
+#[test]
+fn a_barrier_that_saw_a_record_which_a_seal_cut_off_is_still_readable() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        let end = cluster.append(1, 3).await;
+        cluster.cut(&[1], &[3, 4, 5]);
+        drop(cluster.log(1).append_async("on n1 and n2 only".into()));
+        cluster.sim.sleep(ms(20)).await;
+        cluster.machine(1).kill();
+        cluster.delay(&[2], 3, ms(100));
+        let barrier = cluster.log(2).barrier().await.unwrap();
+        assert!(end <= barrier && barrier <= cluster.log(2).committed());
+    });
+}
+
+#[test]
+fn a_barrier_rides_out_a_failover_and_fails_without_a_majority() {
+    simulate(&["log.barrier_started_over"], async |cluster| {
+        cluster.found_five().await;
+        let end = cluster.append(1, 3).await;
+        cluster.loglet(3, &cluster.log(3).chain().live().config).seal().await.unwrap();
+        assert_eq!(cluster.log(2).barrier().await, Ok(end));
+
+        [3, 4, 5].into_iter().for_each(|node| cluster.machine(node).pause());
+        let began = cluster.sim.elapsed();
+        let refusal = cluster.log(1).barrier().await.unwrap_err();
+        assert!(refusal.0.ends_with("awaiting n3, n4, n5"), "{refusal}");
+        assert!(cluster.sim.elapsed() - began < ms(2000));
+    });
+}

@@ -1,0 +1,108 @@
+//! Servers that come back with an old or an empty disk.
+
+use crate::cluster::{Cluster, FIVE, ms, simulate};
+
+/// Commits entries on n1, n2 and n3 only, kills the first two, and has n3 `forget`. The three that
+/// are left are a majority that knows nothing of those entries, so it must wait.
+async fn a_majority_that_forgot(cluster: &Cluster, forget: impl AsyncFnOnce()) {
+    cluster.meta.set_down(true);
+    cluster.cut(&[4, 5], &[1, 2, 3]);
+    cluster.append(1, 10).await;
+    [1, 2].into_iter().for_each(|node| cluster.machine(node).lose_power());
+    forget().await;
+    cluster.start(&[3]).await;
+    // Whatever the cut held back dies with its senders.
+    cluster.sim.sleep(ms(3000)).await;
+    cluster.sim.heal_all();
+    cluster.meta.set_down(false);
+
+    cluster.sim.sleep(ms(8000)).await;
+    for node in [3, 4, 5] {
+        let status = cluster.log(node).status();
+        assert_eq!(status.segment.0, 0);
+        assert!(status.awaiting.as_ref().unwrap().contains("more of n1, n2"), "{status:?}");
+        assert!(cluster.log(node).barrier().await.is_err());
+        assert!(cluster.log(node).append_async("refused".into()).await.is_err());
+    }
+}
+
+#[test]
+fn an_empty_disk_does_not_testify_even_after_another_restart() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        a_majority_that_forgot(cluster, async || {
+            cluster.machine(3).wipe();
+            cluster.boot(&[3]).await;
+        })
+        .await;
+        // With n3 out, a restarted n2 is the only witness, and it too might have forgotten.
+        cluster.start(&[2]).await;
+        cluster.sim.sleep(ms(3000)).await;
+        assert_eq!(cluster.log(2).status().segment.0, 0);
+        cluster.start(&[1]).await;
+        cluster.settle(&FIVE).await;
+        cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn an_old_disk_needs_one_more_witness() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.append(1, 5).await;
+        let old = cluster.machine(3).copy_disk();
+        a_majority_that_forgot(cluster, async || cluster.machine(3).restore_disk(&old)).await;
+        cluster.start(&[2]).await;
+        cluster.settle(&[2, 3, 4, 5]).await;
+        cluster.check(&[2, 3, 4, 5]).await;
+    });
+}
+
+#[test]
+fn a_server_that_forgot_a_seal_does_not_help_a_deposed_sequencer() {
+    simulate(&["native.store_for_another_life"], async |cluster| {
+        let config = cluster.plan("native", &FIVE).await;
+        let (deposed, old) = (cluster.loglet(1, &config), cluster.machine(3).copy_disk());
+        cluster.cut(&[1, 2], &[4, 5]);
+        cluster.loglet(4, &config).seal().await.unwrap();
+        cluster.machine(3).restore_disk(&old);
+        cluster.boot(&[3]).await;
+        cluster.sim.sleep(ms(3000)).await;
+
+        deposed.append(crate::cluster::records(0, 0..3));
+        cluster.sim.sleep(ms(1000)).await;
+        assert_eq!(deposed.committed().borrow().0, 0);
+        assert!(deposed.check_tail().await.is_err());
+    });
+}
+
+#[test]
+fn any_four_recover_from_a_total_loss_of_power() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.append(2, 20).await;
+        let mut order = FIVE;
+        cluster.sim.shuffle(&mut order);
+        order.into_iter().for_each(|node| cluster.machine(node).lose_power());
+        cluster.start(&order[1..]).await;
+        cluster.settle(&order[1..]).await;
+        cluster.append(order[1], 5).await;
+        cluster.check(&order[1..]).await;
+    });
+}
+
+#[test]
+fn every_disk_can_be_wiped_in_turn_on_an_idle_log() {
+    simulate(&["copies.backfilled"], async |cluster| {
+        cluster.found_five().await;
+        for node in FIVE {
+            cluster.append(node, 10).await;
+            cluster.machine(node).wipe();
+            cluster.start(&[node]).await;
+            assert!(!cluster.log(node).status().current);
+            cluster.settle(&[node]).await;
+            assert_eq!(cluster.census(node).await, (10 * u64::from(node), 0));
+        }
+        cluster.check(&FIVE).await;
+    });
+}

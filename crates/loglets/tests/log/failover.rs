@@ -1,0 +1,150 @@
+//! The log gets past failures by itself. Times here are simulated, so they are exact.
+
+use std::time::Duration;
+
+use stratum_log::AppendError;
+use stratum_types::NodeId;
+
+use crate::cluster::{Cluster, FIVE, ms, simulate, simulate_seeds};
+
+/// Does `harm` to a busy log, and returns how long the next append through n3 then takes.
+async fn stall_after(cluster: &Cluster, harm: impl FnOnce()) -> Duration {
+    cluster.found_five().await;
+    let harming = async {
+        cluster.sim.sleep(cluster.sim.between(ms(200)..ms(300))).await;
+        harm();
+        let began = cluster.sim.elapsed();
+        cluster.append(3, 1).await;
+        cluster.sim.elapsed() - began
+    };
+    tokio::join!(biased; harming, cluster.append_paced(2, 400, 16, ms(1))).0
+}
+
+#[test]
+fn a_killed_sequencer_is_replaced_at_once() {
+    simulate(&["log.failover"], async |cluster| {
+        let stall = stall_after(cluster, || cluster.machine(1).kill()).await;
+        assert!(stall < ms(150), "{stall:?}");
+        cluster.check(&[2, 3, 4, 5]).await;
+    });
+}
+
+#[test]
+fn a_paused_sequencer_is_replaced_and_wakes_to_no_harm() {
+    simulate(&["log.failover"], async |cluster| {
+        let stall = stall_after(cluster, || cluster.machine(1).pause()).await;
+        assert!(stall < ms(1000), "{stall:?}");
+        let waking = async { cluster.machine(1).resume() };
+        tokio::join!(biased; cluster.append(1, 5), waking);
+        cluster.settle(&FIVE).await;
+        cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn a_sequencer_never_resumes_after_a_restart() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.append(1, 5).await;
+        cluster.meta.set_down(true);
+        cluster.start(&[1]).await;
+        let held_back = async {
+            cluster.sim.sleep(ms(500)).await;
+            assert_eq!(cluster.log(2).committed().0, 5);
+            cluster.meta.set_down(false);
+        };
+        tokio::join!(biased; cluster.append(1, 5), held_back);
+        cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn a_sequencer_whose_disk_fails_hands_over() {
+    simulate(&["log.failover"], async |cluster| {
+        stall_after(cluster, || cluster.machine(1).set_sync_failing(true)).await;
+        cluster.append(1, 5).await;
+        let status = cluster.log(1).status();
+        assert!(status.sequencer != Some(NodeId(1)) && !status.current, "{status:?}");
+        cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn a_paused_server_stalls_nothing_and_is_skipped_forward() {
+    simulate_seeds(2, &["native.server_skipped", "copies.backfilled"], async |cluster| {
+        cluster.found_five().await;
+        cluster.machine(5).pause();
+        for _ in 0..30 {
+            let began = cluster.sim.elapsed();
+            cluster.append_paced(2, 8, 64 << 10, Duration::ZERO).await;
+            assert!(cluster.sim.elapsed() - began < ms(50));
+        }
+        cluster.machine(5).resume();
+        let end = cluster.append(2, 1).await;
+        cluster.eventually("n5 hears", || cluster.log(5).committed() == end).await;
+        cluster.sim.sleep(ms(500)).await;
+        assert_eq!(cluster.census(5).await, (241, 0));
+        assert_eq!(cluster.log(5).status().segment.0, 0);
+    });
+}
+
+#[test]
+fn one_cut_link_moves_the_sequencer_once() {
+    simulate(&[], async |cluster| {
+        stall_after(cluster, || cluster.cut(&[1], &[2])).await;
+        cluster.sim.sleep(ms(10_000)).await;
+        cluster.append(1, 5).await;
+        assert_eq!(cluster.log(1).status().segment.0, 1);
+        cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn in_a_ring_every_node_works_through_its_neighbours() {
+    simulate(&["native.forward_relayed", "native.commit_polled"], async |cluster| {
+        cluster.found_five().await;
+        for (one, other) in [(1, 3), (3, 5), (5, 2), (2, 4), (4, 1)] {
+            cluster.cut(&[one], &[other]);
+        }
+        cluster.sim.sleep(ms(5000)).await;
+        let segment = cluster.log(1).status().segment;
+        for node in FIVE {
+            cluster.append_paced(node, 20, 16, ms(50)).await;
+        }
+        assert_eq!(cluster.log(1).status().segment, segment, "the log flaps");
+        cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn in_a_star_the_hub_takes_over() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        for spoke in [1, 3, 4] {
+            cluster.cut(&[spoke], &[3, 4, 5].map(|other| if other == spoke { 1 } else { other }));
+        }
+        cluster.append(2, 5).await;
+        assert_eq!(cluster.log(2).status().sequencer, Some(NodeId(2)));
+        cluster.check(&[2]).await;
+    });
+}
+
+#[test]
+fn without_a_sequencer_or_a_metastore_appends_are_refused_with_both_reasons() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.append(2, 5).await;
+        cluster.meta.set_down(true);
+        cluster.machine(1).kill();
+        cluster.sim.sleep(ms(3000)).await;
+        let Err(AppendError::Unavailable(why)) = cluster.log(2).append_async("no".into()).await
+        else {
+            panic!("the append was not refused");
+        };
+        assert!(why.0.contains("n1 does not answer") && why.0.contains("MetaStore"), "{why}");
+        cluster.meta.set_down(false);
+        cluster.settle(&[2, 3, 4, 5]).await;
+        cluster.append(2, 5).await;
+        cluster.check(&[2, 3, 4, 5]).await;
+    });
+}

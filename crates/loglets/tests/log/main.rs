@@ -1,0 +1,11 @@
+//! The loglets and the virtual log on simulated machines, one story a test.
+
+mod appends;
+mod barriers;
+mod cluster;
+mod contract;
+mod copies;
+mod disks;
+mod distant;
+mod failover;
+mod seals;

@@ -1,0 +1,146 @@
+//! The ways in which others' seals went wrong, tried on the native loglet.
+
+use futures::future::join_all;
+use stratum_log::{Change, Offset, SegmentNumber};
+use stratum_loglets::native;
+use stratum_types::Position;
+
+use crate::cluster::{Cluster, FIVE, ms, records, segment, simulate};
+
+fn durably(cluster: &Cluster, holds: impl Fn(bool, Offset) -> bool) -> Vec<u32> {
+    let summary = |node: u32| cluster.node(node).storage.summary(segment(0));
+    FIVE.into_iter().filter(|node| holds(summary(*node).sealed, summary(*node).tail)).collect()
+}
+
+#[test]
+fn a_seal_waits_until_it_is_durable_on_a_majority_and_no_longer() {
+    simulate(&[], async |cluster| {
+        let config = cluster.plan(native::KIND, &FIVE).await;
+        cluster.machine(3).set_disk_latency(ms(300)..ms(400));
+        cluster.machine(4).pause();
+        cluster.machine(5).pause();
+        let began = cluster.sim.elapsed();
+        cluster.loglet(2, &config).seal().await.unwrap();
+        assert_eq!(durably(cluster, |sealed, _| sealed), [1, 2, 3]);
+        assert!(cluster.sim.elapsed() - began < ms(1000));
+    });
+}
+
+#[test]
+fn a_sequencer_that_has_vouched_commits_nothing_on_late_acks() {
+    simulate(&["native.sequencer_vouched"], async |cluster| {
+        let config = cluster.plan(native::KIND, &FIVE).await;
+        let sequencer = cluster.loglet(1, &config);
+        cluster.boot(&[6]).await;
+        cluster.delay(&[2, 3, 4, 5], 1, ms(200));
+        cluster.delay(&[4, 5], 6, ms(200));
+        sequencer.append(records(0, 0..5));
+        cluster.eventually("all store", || durably(cluster, |_, it| it.0 == 5) == FIVE).await;
+        assert_eq!(cluster.loglet(6, &config).seal().await, Ok(Offset::ZERO));
+        cluster.sim.sleep(ms(1000)).await;
+        assert_eq!(*sequencer.committed().borrow(), Offset::ZERO);
+    });
+}
+
+#[test]
+fn a_repair_passes_the_seal_and_starts_above_what_is_trimmed() {
+    simulate(&["native.tail_repaired"], async |cluster| {
+        let config = cluster.plan(native::KIND, &FIVE).await;
+        let handles = [1, 2, 3].map(|node| cluster.loglet(node, &config));
+        cluster.cut(&[1], &[4, 5]);
+        handles[0].append(records(0, 0..5));
+        for handle in &handles {
+            handle.committed().wait_for(|it| it.0 == 5).await.unwrap();
+            handle.trim(Offset(5));
+        }
+        cluster.cut(&[1], &[3]);
+        handles[0].append(records(0, 5..8));
+        cluster.sim.sleep(ms(20)).await;
+        cluster.machine(1).kill();
+        cluster.machine(3).kill();
+
+        assert_eq!(cluster.loglet(4, &config).seal().await, Ok(Offset(8)));
+        assert_eq!(durably(cluster, |sealed, tail| sealed && tail.0 == 8), [2, 4, 5]);
+        cluster.machine(2).kill();
+        let read = cluster.loglet(5, &config).read(Offset(5)..Offset(8), 1000).await;
+        assert_eq!(read, Ok(records(0, 5..8)));
+    });
+}
+
+#[test]
+fn a_server_that_cannot_supply_its_tail_is_discounted_and_another_awaited() {
+    simulate(&["native.seal_reply_discounted"], async |cluster| {
+        let config = cluster.plan(native::KIND, &FIVE).await;
+        cluster.cut(&[1], &[3, 4, 5]);
+        cluster.loglet(1, &config).append(records(0, 0..3));
+        cluster.sim.sleep(ms(20)).await;
+        cluster.machine(1).kill();
+
+        // n2 answers the seal first, and is dead by the time that its records are wanted.
+        cluster.delay(&[4], 3, ms(50));
+        cluster.delay(&[5], 3, ms(300));
+        let sealer = cluster.loglet(3, &config);
+        let end = cluster.on(3, async move { sealer.seal().await });
+        cluster.sim.sleep(ms(30)).await;
+        cluster.machine(2).kill();
+        assert_eq!(end.await.unwrap(), Ok(Offset::ZERO));
+        assert_eq!(durably(cluster, |sealed, _| sealed), [2, 3, 4, 5]);
+    });
+}
+
+#[test]
+fn every_node_may_reconfigure_and_trim_at_once() {
+    simulate(&["log.swap_lost"], async |cluster| {
+        cluster.found_five().await;
+        cluster.append(1, 10).await;
+        let logs = FIVE.map(|node| cluster.log(node));
+        let seals = logs.iter().map(|log| log.reconfigure(Change::because("a race")));
+        let trims = [4, 3, 2].map(|before| logs[0].trim(Position(before)));
+        let (_, seals, trims) = tokio::join!(
+            biased;
+            cluster.append_paced(2, 50, 16, ms(1) / 4),
+            join_all(seals),
+            join_all(trims),
+        );
+        assert!(seals.iter().chain(&trims).all(Result::is_ok), "{seals:?}");
+        assert_eq!(logs[3].trimmed(), Position(4));
+        cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn a_seal_that_was_abandoned_is_finished_and_a_waiting_reader_follows() {
+    simulate(&["log.failover"], async |cluster| {
+        cluster.found_five().await;
+        let end = cluster.append(1, 3).await;
+        let log = cluster.log(4);
+        let reader = cluster.on(4, async move { log.read(end, 100).await });
+        cluster.boot(&[6]).await;
+        cluster.loglet(6, &cluster.log(1).chain().live().config).seal().await.unwrap();
+        cluster.machine(6).kill();
+
+        let is_replaced = || cluster.log(1).status().segment == SegmentNumber(1);
+        cluster.eventually("the idle log has a new segment", is_replaced).await;
+        cluster.append(2, 1).await;
+        assert_eq!(cluster.soon(reader).await.unwrap().unwrap().len(), 1);
+    });
+}
+
+#[test]
+fn a_healthy_log_is_not_sealed_when_the_job_could_not_be_finished() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.meta.set_down(true);
+        assert!(cluster.log(2).reconfigure(Change::because("a test")).await.is_err());
+        cluster.start(&[5]).await;
+        cluster.sim.sleep(ms(3000)).await;
+        cluster.append(5, 3).await;
+
+        cluster.cut(&[4, 5], &[1, 2, 3]);
+        cluster.meta.set_down(false);
+        let refusal = cluster.log(4).reconfigure(Change::because("a test")).await.unwrap_err();
+        assert!(refusal.0.contains("n1, n2, n3"), "{refusal}");
+        assert!(!cluster.node(4).storage.summary(segment(0)).sealed);
+        cluster.check(&[1, 2, 3]).await;
+    });
+}

@@ -1,0 +1,181 @@
+//! Four nodes in this process. Nodes 1 to 3 have a replica of both shards, and node 4 has none.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_client::{Client, Settings};
+use stratum_host::{Host, Task};
+use stratum_layers::batching::Batching;
+use stratum_layers::sessions::Sessions;
+use stratum_layers::time::Time;
+use stratum_net::{Identity, Peers};
+use stratum_stack::testing::FakeLog;
+use stratum_stack::{
+    Dataset, DatasetId, Directory, Doors, Failure, FailureKind, Handle, Parts, Stack,
+};
+use stratum_store::MemoryStore;
+use stratum_table::{Table, door};
+use stratum_table_api::pb::table_store_client::TableStoreClient;
+use stratum_table_api::{Stub, partition_hash};
+use stratum_types::{BootId, DiskId, Incarnation, LogId, NodeId};
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+use crate::relay::Relay;
+
+pub const TABLE: &str = "things";
+pub const NO_REPLICA: u32 = 4;
+const SHARDS: [LogId; 2] = [LogId(0), LogId(1)];
+
+type Tables = Mutex<BTreeMap<String, Arc<Dataset>>>;
+
+pub struct Cluster {
+    pub logs: [FakeLog; 2],
+    pub map: Arc<Map>,
+    nodes: Vec<Node>,
+}
+
+pub struct Node {
+    pub relay: Relay,
+    pub host: Host,
+    /// Dropping these stops its replicas, and leaves its door open.
+    pub players: Vec<Task>,
+    _door: Task,
+    _folder: TempDir,
+}
+
+/// What a MetaStore would hold.
+#[derive(Default)]
+pub struct Map {
+    pub is_down: AtomicBool,
+    tables: Tables,
+    doors: Mutex<Vec<String>>,
+}
+
+/// It learns of tables only when it is refreshed, even of those that it created.
+struct StaleDirectory {
+    map: Arc<Map>,
+    known: Tables,
+    replicas: BTreeMap<LogId, Handle<Table>>,
+    own_door: String,
+}
+
+#[tonic::async_trait]
+impl Directory<Table> for StaleDirectory {
+    async fn create(&self, name: &str, _: u32) -> Result<bool, Failure> {
+        let mut tables = self.map.tables.lock();
+        let (id, is_new) = (DatasetId(tables.len() as u32), !tables.contains_key(name));
+        tables.entry(name.into()).or_insert_with(|| Arc::new(Dataset::spread(id, &SHARDS)));
+        Ok(is_new)
+    }
+
+    fn find(&self, name: &str) -> Option<Arc<Dataset>> {
+        self.known.lock().get(name).cloned()
+    }
+
+    async fn refresh(&self) -> Result<(), Failure> {
+        if self.map.is_down.load(Relaxed) {
+            return Err(FailureKind::Unavailable.because("the test has taken the map down"));
+        }
+        *self.known.lock() = self.map.tables.lock().clone();
+        Ok(())
+    }
+
+    fn replica(&self, shard: LogId) -> Option<Handle<Table>> {
+        self.replicas.get(&shard).cloned()
+    }
+
+    fn doors(&self, _: LogId) -> Doors {
+        let doors = self.map.doors.lock().clone();
+        Doors { readers: doors.clone(), writers: doors }
+    }
+
+    fn own_door(&self) -> &str {
+        &self.own_door
+    }
+}
+
+impl Cluster {
+    /// With an empty table called [`TABLE`].
+    pub async fn start() -> Self {
+        let logs = [FakeLog::new(3), FakeLog::new(3)];
+        let mut cluster = Self { logs, map: Arc::default(), nodes: Vec::new() };
+        for node in 1..=NO_REPLICA {
+            cluster.nodes.push(cluster.start_node(NodeId(node)).await);
+        }
+        assert!(cluster.client(&[1]).create_table(TABLE, None).await.unwrap());
+        cluster
+    }
+
+    async fn start_node(&self, node: NodeId) -> Node {
+        let folder = tempfile::tempdir().unwrap();
+        let host = stratum_host::real::host(folder.path(), None).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let relay = Relay::to(listener.local_addr().unwrap().to_string()).await;
+        let (mut replicas, mut players) = (BTreeMap::new(), Vec::new());
+        if node.0 != NO_REPLICA {
+            self.map.doors.lock().push(relay.address.clone());
+            let peers = lone_peers(&host, node).await;
+            for (shard, log) in SHARDS.into_iter().zip(&self.logs) {
+                let store = Arc::new(MemoryStore::open(host.disk(), shard.to_string()).unwrap());
+                let parts = Parts { shard, log: log.at(node), store, peers: peers.clone() };
+                let stack = Stack::over(parts).layer(Time::new).layer(Batching::new);
+                let (replica, player) = stack.layer(Sessions::new).serve(Table).start();
+                replicas.insert(shard, replica.database().unwrap());
+                players.push(player);
+            }
+        }
+        let (map, own_door) = (self.map.clone(), relay.address.clone());
+        let directory = StaleDirectory { map, known: Tables::default(), replicas, own_door };
+        let routes = door::routes(host.clone(), Arc::new(directory), b"secret".into()).await;
+        let serving = host.spawn(door::serve(host.clone(), Box::new(listener), routes));
+        Node { relay, host, players, _door: serving, _folder: folder }
+    }
+
+    pub fn node(&self, node: u32) -> &Node {
+        &self.nodes[node as usize - 1]
+    }
+
+    pub fn stop_replicas(&mut self, node: u32) {
+        self.nodes[node as usize - 1].players.clear();
+    }
+
+    /// It has a minute for each call, since the machine may be busy.
+    pub fn client(&self, seeds: &[u32]) -> Client {
+        let seeds = seeds.iter().map(|&node| &self.node(node).relay.address);
+        let settings = Settings { deadline: Duration::from_secs(60), ..Settings::default() };
+        Client::with_settings(seeds, settings).unwrap()
+    }
+
+    pub async fn channel(&self, node: u32) -> tonic::transport::Channel {
+        let url = format!("http://{}", self.node(node).relay.address);
+        tonic::transport::Endpoint::new(url).unwrap().connect().await.unwrap()
+    }
+
+    /// A plain gRPC client of one node, with gRPC's usual limit on what it receives.
+    pub async fn stub(&self, node: u32) -> Stub {
+        TableStoreClient::new(self.channel(node).await)
+    }
+}
+
+impl Node {
+    pub fn count(&self, counter: &'static str) -> u64 {
+        self.host.metrics().counter(counter, "").get()
+    }
+}
+
+/// A partition that lives on `logs[shard]`.
+pub fn partition_on(shard: u64) -> String {
+    let mut names = (0..).map(|number| format!("p{number}"));
+    names.find(|name| partition_hash(name.as_bytes()) >> 63 == shard).unwrap()
+}
+
+/// The layers used here send no messages.
+async fn lone_peers(host: &Host, node: NodeId) -> Peers {
+    let incarnation = Incarnation { disk: DiskId(0), boot: BootId(0) };
+    let identity = Identity { cluster: "test".into(), node, incarnation, address: String::new() };
+    Peers::start(host.clone(), identity, "127.0.0.1:0").await.unwrap()
+}

@@ -1,0 +1,9 @@
+//! Doors and clients over real sockets, on fake logs.
+
+mod bad_input;
+mod calls;
+mod client;
+mod cluster;
+mod faults;
+mod raw;
+mod relay;

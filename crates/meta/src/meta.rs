@@ -104,8 +104,8 @@ impl Meta {
         for (node, occupancy) in self.enquire(&roster).await? {
             match occupancy {
                 Occupancy::Empty(id) => empty.push(id),
-                Occupancy::Taken(founding) if founding.request == request => {}
-                Occupancy::Taken(_) => return Err(AdminError::AlreadyFounded(node)),
+                Occupancy::Taken(founding, _) if founding.request == request => {}
+                Occupancy::Taken(..) => return Err(AdminError::AlreadyFounded(node)),
             }
         }
         let client = Client { seeds: roster.keys().copied().collect(), ..self.client.clone() };

@@ -9,7 +9,7 @@ use stratum_types::NodeId;
 
 use crate::raft::MemberId;
 use crate::registers::{Keys, Revision, Roster, Write};
-use crate::view::View;
+use crate::view::{Recency, View};
 
 /// Gives a request its name on the wire, its reply, and a lane if not the control lane.
 macro_rules! request {
@@ -81,6 +81,7 @@ pub enum Answer {
 pub struct Poll {
     /// What is watched, and up to where the node has seen it.
     pub seen: Vec<(Keys, Revision)>,
+    pub view: Recency,
     /// Answer even if nothing has changed.
     pub at_once: bool,
 }

@@ -20,6 +20,9 @@ pub struct View {
     pub voters_since: Option<u64>,
 }
 
+/// Enough of a view to tell whether another has news for it.
+pub type Recency = (Option<Ballot>, Option<u64>);
+
 impl View {
     pub fn of(winner: Ballot, committed: &Membership) -> Self {
         let with_address = |id| Some((id, committed.get_node(&id)?.clone()));
@@ -28,6 +31,14 @@ impl View {
             voters: committed.voter_ids().filter_map(with_address).collect(),
             voters_since: committed.log_id().map(|id| id.index),
         }
+    }
+
+    pub fn recency(&self) -> Recency {
+        (self.winner, self.voters_since)
+    }
+
+    pub fn has_news_for(&self, (winner, voters_since): Recency) -> bool {
+        self.winner > winner || self.voters_since > voters_since
     }
 
     pub fn leader(&self) -> Option<NodeId> {
@@ -61,14 +72,13 @@ impl Directory {
 
     pub fn learn(&self, heard: View) {
         self.view.send_if_modified(|view| {
-            let (new_leader, new_voters) =
-                (heard.winner > view.winner, heard.voters_since > view.voters_since);
+            let is_news = heard.has_news_for(view.recency());
             view.winner = view.winner.max(heard.winner);
-            if new_voters {
+            if heard.voters_since > view.voters_since {
                 heard.voters.iter().for_each(|(id, at)| self.peers.suggest_address(id.node, at));
                 (view.voters, view.voters_since) = (heard.voters, heard.voters_since);
             }
-            new_leader || new_voters
+            is_news
         });
     }
 }

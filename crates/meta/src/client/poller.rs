@@ -56,7 +56,8 @@ async fn poll_while_fed(client: &Client, watches: &Watches, node: NodeId) -> boo
     let mut has_answered = false;
     loop {
         let seen = watches.interests();
-        let poll = Poll { seen: seen.clone(), at_once: !has_answered };
+        let view = client.directory.view().recency();
+        let poll = Poll { seen: seen.clone(), view, at_once: !has_answered };
         let reply = tokio::select! {
             biased;
             reply = client.peers.call_unless_down(node, poll, limit) => reply,

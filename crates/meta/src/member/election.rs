@@ -8,35 +8,61 @@ use std::time::Duration;
 use futures::future::select_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use stratum_host::Instant;
+use stratum_types::NodeId;
 
 use super::report::{Probe, Report};
 use super::{Member, Stamp, majority};
 use crate::protocol::request;
 use crate::raft::{Ballot, LogId, MemberId};
 
-const CANVASS_TIME_MAX: Duration = Duration::from_secs(1);
-/// How long a canvassed member gives the leader to answer. It can be short, because the candidate
-/// has already waited for the leader to fall silent.
+pub const PROBE_TIME_MAX: Duration = Duration::from_secs(1);
+const CANVASS_TIME_MAX: Duration = Duration::from_secs(2);
+const BID_TIME_MAX: Duration = Duration::from_secs(3);
+/// How long a canvassed member gives a leader that the candidate has already found to be down.
 const SECOND_OPINION_TIME_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Canvass {
     candidate: MemberId,
     last_log: Option<LogId>,
+    /// The leader that the candidate finds down, if that is why it canvasses.
+    down: Option<NodeId>,
     /// The leader that asked the candidate to take over, if one did.
     invited_by: Option<Ballot>,
 }
 request!(Canvass, "meta.canvass", Stamp);
 
-/// What the last canvass collected, and the candidate's ballot before it.
+/// This member's latest bid for leadership. Raft's network takes each voter's stamp from here.
 #[derive(Default)]
-pub struct Stamps(Mutex<(Option<Ballot>, BTreeMap<MemberId, Stamp>)>);
+pub struct Candidacy(Mutex<Bid>);
 
-impl Stamps {
+#[derive(Default)]
+struct Bid {
+    /// The candidate's ballot before it canvassed.
+    before: Option<Ballot>,
+    /// Of a bare majority, less those whose votes are in.
+    stamps: BTreeMap<MemberId, Stamp>,
+    expires: Instant,
+}
+
+impl Candidacy {
     /// A stamp of `voter`'s that was collected before `ballot` began.
-    pub fn of(&self, voter: MemberId, ballot: Ballot) -> Option<Stamp> {
-        let (before, stamps) = &*self.0.lock();
-        stamps.get(&voter).copied().filter(|_| Some(ballot) > *before)
+    pub fn stamp(&self, voter: MemberId, ballot: Ballot) -> Option<Stamp> {
+        let bid = self.0.lock();
+        bid.stamps.get(&voter).copied().filter(|_| Some(ballot) > bid.before)
+    }
+
+    pub fn answered(&self, voter: MemberId, ballot: Ballot) {
+        let mut bid = self.0.lock();
+        if Some(ballot) > bid.before {
+            bid.stamps.remove(&voter);
+        }
+    }
+
+    pub fn awaits_votes(&self, now: Instant) -> bool {
+        let bid = self.0.lock();
+        !bid.stamps.is_empty() && now < bid.expires
     }
 }
 
@@ -49,7 +75,8 @@ impl Member {
             return None;
         }
         self.learn_addresses(&me.membership);
-        let canvass = &Canvass { candidate: self.id, last_log: me.last_log, invited_by };
+        let down = Some(me.ballot.node_id.node).filter(|&node| self.peers().health(node).is_down());
+        let canvass = &Canvass { candidate: self.id, last_log: me.last_log, down, invited_by };
         let ask = |id| async move { (id, self.call(id, canvass.clone(), CANVASS_TIME_MAX).await) };
         let others = me.membership.voter_ids().filter(|&id| id != self.id);
         let mut asking: Vec<_> = others.map(ask).map(Box::pin).collect();
@@ -62,7 +89,8 @@ impl Member {
             stamps.extend(stamp.map(|stamp| (voter, stamp)));
             asking = rest;
         }
-        *self.stamps.0.lock() = (Some(me.ballot), stamps);
+        let expires = self.host().now() + BID_TIME_MAX;
+        *self.candidacy.0.lock() = Bid { before: Some(me.ballot), stamps, expires };
         self.raft.trigger().elect(false).await.ok()
     }
 
@@ -74,19 +102,21 @@ impl Member {
         }
         let is_free =
             canvass.invited_by == Some(me.ballot) || me.ballot.node_id == canvass.candidate;
-        if !is_free && self.probe_leader(me.ballot, SECOND_OPINION_TIME_MAX).await.is_some() {
+        let is_doubted = canvass.down == Some(me.ballot.node_id.node);
+        let limit = if is_doubted { SECOND_OPINION_TIME_MAX } else { PROBE_TIME_MAX };
+        if !is_free && self.probe_leader(me.ballot, limit).await.is_some() {
             self.host().mark("meta.leader_defended");
             return None;
         }
         Some(self.gate.stamp().await)
     }
 
-    /// The report of whoever this member voted for with `ballot`, if that one answers and leads.
+    /// The report of whoever this member voted for with `ballot`, if that one leads or may yet.
     pub(super) async fn probe_leader(&self, ballot: Ballot, limit: Duration) -> Option<Report> {
         if ballot.node_id.is_nobody() {
             return None;
         }
         let report = self.call(ballot.node_id, Probe, limit).await?;
-        (report.is_leading && report.ballot >= ballot).then_some(report)
+        ((report.is_leading || report.is_standing) && report.ballot >= ballot).then_some(report)
     }
 }

@@ -55,7 +55,14 @@ impl Feed {
         self.release_all(state);
     }
 
-    /// Also answers every poll, which spreads this node's view.
+    /// Answers every poll whenever this node's view changes.
+    pub async fn spread_view(&self) {
+        let mut view = self.directory.changes();
+        while view.changed().await.is_ok() {
+            self.release_all(&mut self.state.lock());
+        }
+    }
+
     pub fn set_current(&self, is_current: bool) {
         let state = &mut *self.state.lock();
         state.is_current = is_current;
@@ -65,9 +72,10 @@ impl Feed {
     pub fn poll(&self, from: NodeId, poll: Poll, responder: Responder<Poll>) {
         let state = &mut *self.state.lock();
         state.take(from);
-        let changes = state.changes(&poll);
-        if poll.at_once || changes.as_ref().is_none_or(|changes| !changes.registers.is_empty()) {
-            return responder.reply(&Reply { answer: changes, view: self.directory.view() });
+        let (answer, view) = (state.changes(&poll), self.directory.view());
+        let has_news = answer.as_ref().is_none_or(|changes| !changes.registers.is_empty());
+        if poll.at_once || has_news || view.has_news_for(poll.view) {
+            return responder.reply(&Reply { answer, view });
         }
         for (keys, _) in &poll.seen {
             state.waiting.entry(keys.clone()).or_default().insert(from);

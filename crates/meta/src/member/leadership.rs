@@ -1,6 +1,7 @@
 //! Makes sure that there is a leader, in place of Raft's heartbeats and election timer. A member
 //! looks again whenever its circumstances change, and otherwise only every few seconds.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use stratum_net::Health;
 use stratum_types::{Incarnation, NodeId};
 
+use super::election::PROBE_TIME_MAX;
 use super::report::Report;
 use super::{Member, Standing, majority};
 use crate::protocol::{For, request};
@@ -18,7 +20,7 @@ use crate::reach::backoff;
 
 /// The safety net under lost messages.
 const IDLE_CHECK: Duration = Duration::from_secs(5);
-const PROBE_TIME_MAX: Duration = Duration::from_secs(1);
+
 /// A follower that is further behind the leader than this sends watches elsewhere.
 const LAG_MAX: Duration = Duration::from_millis(250);
 /// A leader steps aside if its peers seem up and yet no majority answers for this long.
@@ -29,9 +31,9 @@ const HAND_OVER_TIME_MAX: Duration = Duration::from_millis(500);
 const STAGGER: Duration = Duration::from_millis(12);
 const CANVASS_PAUSE_MIN: Duration = Duration::from_millis(20);
 const CANVASS_PAUSE_MAX: Duration = Duration::from_millis(400);
-/// The time that an election is given. It doubles while elections fail, to suit slow disks.
-const ELECTION_TIME_MIN: Duration = Duration::from_millis(100);
-const ELECTION_TIME_MAX: Duration = Duration::from_secs(4);
+/// The pause after an election that nobody won. It doubles each time, which ends any duel.
+const DUEL_PAUSE_MIN: Duration = Duration::from_millis(40);
+const DUEL_PAUSE_MAX: Duration = Duration::from_secs(2);
 
 /// Tells a member to look again now.
 #[derive(Serialize, Deserialize)]
@@ -48,7 +50,7 @@ struct Circumstances {
     /// The newest membership and the committed one.
     memberships: [Option<LogId>; 2],
     is_outside: bool,
-    members: Vec<(Health, Option<Incarnation>)>,
+    members: BTreeMap<MemberId, (Health, Option<Incarnation>)>,
 }
 
 /// Counts the elections that a member has seen since it last had a leader.
@@ -59,7 +61,7 @@ struct Elections {
 }
 
 impl Elections {
-    /// How long to leave the election that `vote` is part of, if any, to finish.
+    /// How long to hold back once it is clear that `vote` gave this member no leader.
     fn patience(&mut self, vote: Vote) -> Duration {
         if vote.committed || vote.leader_id.node_id.is_nobody() {
             return Duration::ZERO;
@@ -67,19 +69,21 @@ impl Elections {
         if self.last.replace(vote.leader_id).is_some_and(|last| last.term < vote.leader_id.term) {
             self.count += 1;
         }
-        backoff(ELECTION_TIME_MIN, self.count, ELECTION_TIME_MAX)
+        backoff(DUEL_PAUSE_MIN, self.count, DUEL_PAUSE_MAX)
     }
 }
 
 impl Member {
     pub(super) async fn keep_a_leader(&self) -> Infallible {
-        let (mut elections, mut was_leader) = (Elections::default(), false);
+        let mut elections = Elections::default();
+        let mut followers = BTreeSet::new();
         loop {
             let now = self.circumstances();
-            if std::mem::replace(&mut was_leader, now.is_leader) && !now.is_leader {
-                // Nothing else would tell followers that can still reach this member.
-                self.nudge_all();
-            }
+            // Nothing else tells a follower that it was removed, or that its leader stepped aside.
+            let led =
+                if now.is_leader { now.members.keys().copied().collect() } else { BTreeSet::new() };
+            followers.difference(&led).for_each(|&id| self.nudge(id, None));
+            followers = led;
             tokio::select! {
                 biased;
                 () = self.until_changed(&now) => {}
@@ -130,7 +134,7 @@ impl Member {
             memberships: [*newest.log_id(), *server.committed_membership_config.log_id()],
             is_outside: view.voters_since >= newest.log_id().map(|id| id.index)
                 && !view.voters.contains_key(&self.id),
-            members: newest.nodes().map(|(id, _)| vitals(id.node)).collect(),
+            members: newest.nodes().map(|(&id, _)| (id, vitals(id.node))).collect(),
         }
     }
 
@@ -210,20 +214,22 @@ impl Member {
     /// Campaigns for as long as the member that this one voted for does not lead.
     async fn find_leader(&self, now: &Circumstances, elections: &mut Elections) -> Report {
         let patience = elections.patience(now.vote);
-        let mut pause = self.host().jitter(patience) + STAGGER * self.place_in_line(now.vote);
+
         let mut tries = 0;
         loop {
-            if let Some(leader) = self.probe_leader(now.vote.leader_id, PROBE_TIME_MAX).await {
-                return leader;
-            }
+            let chosen = match self.probe_leader(now.vote.leader_id, PROBE_TIME_MAX).await {
+                Some(leader) if leader.is_leading => return leader,
+                chosen => chosen,
+            };
             self.node.stand(Standing::Leaderless);
-            if !pause.is_zero() {
-                self.host().sleep(pause).await;
+            if chosen.is_none() {
+                self.host()
+                    .sleep(self.host().jitter(patience) + STAGGER * self.place_in_line(now.vote))
+                    .await;
+                self.campaign(None).await;
             }
-            self.campaign(None).await;
-            pause = Duration::ZERO;
             let retry = backoff(CANVASS_PAUSE_MIN, tries, CANVASS_PAUSE_MAX);
-            self.host().sleep(self.host().jitter(retry.max(patience))).await;
+            self.host().sleep(self.host().jitter(retry)).await;
             tries += 1;
         }
     }
@@ -242,14 +248,15 @@ impl Member {
         let mut metrics = self.raft.data_metrics();
         let is_level = metrics.borrow_watched().last_applied >= report.committed;
         self.announce(report.ballot);
-        if !self.node.standing.borrow().is_current() {
+        let is_fed = report.membership.get_node(&self.id).is_some();
+        if !(is_fed && self.node.standing.borrow().is_current()) {
             self.node.stand(Standing::Following { leader, is_current: false });
         }
-        if !is_level || !self.server().vote.committed {
+        if is_fed && !(is_level && self.server().vote.committed) {
             // The leader may believe that this member holds what it has forgotten.
             self.nudge(report.id, None);
         }
-        let levelling = metrics.wait_until(|metrics| metrics.last_applied >= report.committed);
+        let levelling = metrics.wait_until(|it| is_fed && it.last_applied >= report.committed);
         let is_current = self.host().timeout(LAG_MAX, levelling).await.is_ok();
         self.node.stand(Standing::Following { leader, is_current });
         is_current

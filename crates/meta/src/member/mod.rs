@@ -2,6 +2,7 @@
 //!
 //! - [`seat`]: how a node becomes a member, and stops being one.
 //! - [`restart`]: what a member must learn before its disk, which may be an old copy, counts again.
+//!   It polls a [`large_quorum`].
 //! - [`gate`]: Raft's requests pass here, and are refused until then.
 //! - [`leadership`]: watching the leader, leading, and stepping aside. [`election`]: replacing it.
 //! - [`roster`]: the leader brings the membership in line with the nodes and disks that exist.
@@ -10,6 +11,7 @@
 mod election;
 mod feed;
 mod gate;
+mod large_quorum;
 mod leadership;
 mod report;
 mod restart;
@@ -22,7 +24,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
-pub use election::Stamps;
+pub use election::Candidacy;
 pub use feed::Feed;
 pub use gate::Stamp;
 use openraft::async_runtime::WatchReceiver;
@@ -97,7 +99,7 @@ pub struct Member {
     raft: Raft,
     storage: Storage,
     gate: Gate,
-    stamps: Arc<Stamps>,
+    candidacy: Arc<Candidacy>,
     /// [`Settings::rollbacks_tolerated`], until an operator lowers it.
     rollbacks_tolerated: AtomicUsize,
     /// The ballot of a leader that has asked this member to take over.
@@ -110,10 +112,10 @@ pub struct Member {
 
 impl Member {
     async fn start(node: Shared, storage: Storage, gate: Gate) -> Result<Arc<Self>, String> {
-        let (id, stamps) = (storage.read(|contents| contents.me), Arc::<Stamps>::default());
+        let (id, candidacy) = (storage.read(|contents| contents.me), Arc::<Candidacy>::default());
         let (host, entries) = (node.peers.host().clone(), node.settings.entries_per_snapshot);
         let machine = StateMachine::new(host, storage.clone(), node.feed.clone(), entries);
-        let network = Network { peers: node.peers.clone(), stamps: stamps.clone() };
+        let network = Network { peers: node.peers.clone(), candidacy: candidacy.clone() };
         let raft = Raft::new(id, raft::config(entries), network, storage.clone(), machine).await;
         let raft = raft.map_err(|error| error.to_string())?;
         Ok(Arc::new(Self {
@@ -123,7 +125,7 @@ impl Member {
             raft,
             storage,
             gate,
-            stamps,
+            candidacy,
             invitation: Mutex::default(),
             writes: RwLock::default(),
             check_leader: Notify::new(),
@@ -135,7 +137,8 @@ impl Member {
     async fn run(&self) -> String {
         let duties = async {
             self.poll_after_restart().await;
-            tokio::join!(biased; self.keep_a_leader(), self.reach_floor(), self.keep_roster())
+            let spreading = self.node.feed.spread_view();
+            tokio::join!(biased; self.keep_a_leader(), self.reach_floor(), self.keep_roster(), spreading)
         };
         let mut metrics = self.raft.metrics();
         tokio::select! {
@@ -207,11 +210,7 @@ impl Member {
 
     /// Tells this node, and those that poll it, that `ballot` leads.
     fn announce(&self, ballot: Ballot) {
-        let before = self.node.directory.view();
         self.node.directory.learn(View::of(ballot, &self.server().committed_membership_config));
-        if self.node.directory.view() != before {
-            self.node.feed.set_current(self.node.standing.borrow().is_current());
-        }
     }
 
     fn learn_addresses(&self, membership: &Membership) {

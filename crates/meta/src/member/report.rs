@@ -26,6 +26,8 @@ pub struct Report {
     pub membership: Arc<Membership>,
     /// It won `ballot` in this boot, so its log has every entry ever sent under that ballot.
     pub is_leading: bool,
+    /// It stands with `ballot`, and votes are still on their way.
+    pub is_standing: bool,
     /// The leader that it is in touch with.
     pub follows: Option<NodeId>,
     /// It restarted, and may yet lack something that it once acknowledged.
@@ -40,6 +42,7 @@ impl Member {
             Standing::Following { leader, .. } => Some(leader),
             _ => None,
         };
+        let awaits_votes = self.candidacy.awaits_votes(self.host().now());
         let reporting = self.raft.with_raft_state(move |state| Report {
             id,
             ballot: state.vote_ref().leader_id,
@@ -47,6 +50,7 @@ impl Member {
             committed: state.local_committed().copied(),
             membership: state.membership_state.effective().clone(),
             is_leading: state.server_state == ServerState::Leader,
+            is_standing: state.server_state == ServerState::Candidate && awaits_votes,
             follows,
             is_suspect,
         });

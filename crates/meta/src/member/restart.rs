@@ -1,7 +1,7 @@
 //! The restart rule. A disk may silently be an older copy of itself, so a member that restarts may
 //! have forgotten votes and acknowledgements, and some of those may not have been counted yet.
 //!
-//! It takes no part until a *large quorum* has answered two rounds:
+//! It takes no part until a [large quorum](super::large_quorum) has answered two rounds:
 //! 1. The **survey** finds the highest ballot. It also changes each member's [`Stamp`], so no
 //!    election that is under way can complete on a forgotten vote.
 //! 2. The **fence** raises each member's vote, so no leader can commit on a forgotten
@@ -12,24 +12,21 @@
 //!
 //! [`Stamp`]: super::Stamp
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
-use stratum_net::Request;
+
 use stratum_types::{BootId, NodeId};
 
 use super::gate::Admission;
+use super::large_quorum::Awaited;
 use super::report::Report;
 use super::{Member, Standing};
 use crate::protocol::request;
-use crate::raft::{Ballot, LogId, MemberId, fence};
+use crate::raft::{Ballot, LogId, fence};
 use crate::reach::backoff;
 
-const ROUND_TIME_MAX: Duration = Duration::from_secs(2);
 const RETRY_MIN: Duration = Duration::from_millis(10);
 const RETRY_MAX: Duration = Duration::from_millis(250);
 
@@ -44,16 +41,6 @@ request!(Survey, "meta.survey", Report);
 pub struct Fence(Ballot);
 request!(Fence, "meta.fence", Report);
 
-/// The nodes whose answers would let the member go on.
-type Awaited = BTreeSet<NodeId>;
-
-/// How many of `voters` must answer, so that every majority has a member among them that has
-/// forgotten nothing, even if `tolerated` of the `suspects` that answered have.
-fn large_quorum(voters: usize, suspects: usize, tolerated: usize) -> usize {
-    let majority = voters / 2 + 1;
-    voters.min(voters + 1 - majority + suspects.min(tolerated))
-}
-
 fn best_log<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<LogId> {
     reports.into_iter().filter_map(|report| report.last_log).max()
 }
@@ -67,11 +54,6 @@ impl Member {
     pub(super) async fn answer_fence(&self, Fence(ballot): Fence) -> Option<Report> {
         self.adopt(ballot).await?;
         self.report().await
-    }
-
-    /// An operator's order: make do with a plain majority, and risk what only the absent hold.
-    pub fn stop_waiting(&self) {
-        self.rollbacks_tolerated.store(0, Relaxed);
     }
 
     /// Returns once this member may vote and acknowledge.
@@ -131,47 +113,6 @@ impl Member {
         let fenced = self.poll_large_quorum(Fence(ballot)).await?;
         self.host().mark(if leader.is_some() { "meta.leader_spared" } else { "meta.fenced" });
         self.gate.admit(Admission::Above { floor: best_log(fenced.iter().chain(leader)) });
-        Ok(())
-    }
-
-    /// Asks this member and all others, and follows the membership of the best log that answers,
-    /// since our own may be long out of date.
-    async fn poll_large_quorum<R>(&self, request: R) -> Result<Vec<Report>, Awaited>
-    where
-        R: Request<Reply = Report> + Clone,
-    {
-        let mut answers = BTreeMap::<MemberId, Option<Report>>::new();
-        let mut unasked: BTreeSet<_> = self.node.directory.view().voters.into_keys().collect();
-        unasked.insert(self.id);
-        while !unasked.is_empty() {
-            let calls = unasked.iter().map(|&id| self.call(id, request.clone(), ROUND_TIME_MAX));
-            let replies = join_all(calls).await;
-            answers.extend(unasked.into_iter().zip(replies));
-            let best = answers.values().flatten().max_by_key(|report| report.last_log);
-            let membership = &best.ok_or_else(Awaited::new)?.membership;
-            self.learn_addresses(membership);
-            unasked = membership.voter_ids().filter(|id| !answers.contains_key(id)).collect();
-        }
-        let reports: Vec<_> = answers.into_values().flatten().collect();
-        self.check_large_quorum(&reports).map(|()| reports)
-    }
-
-    fn check_large_quorum(&self, reports: &[Report]) -> Result<(), Awaited> {
-        let report_of = |id: &MemberId| reports.iter().find(|report| report.id == *id);
-        report_of(&self.id).ok_or_else(Awaited::new)?;
-        let best = reports.iter().max_by_key(|report| report.last_log).ok_or_else(Awaited::new)?;
-        let tolerated = self.rollbacks_tolerated.load(Relaxed);
-        for voters in best.membership.get_joint_config() {
-            let answered: Vec<_> = voters.iter().filter_map(report_of).collect();
-            let suspects = answered.iter().filter(|report| report.is_suspect).count();
-            if answered.len() < large_quorum(voters.len(), suspects, tolerated) {
-                return Err(voters
-                    .iter()
-                    .filter(|id| report_of(id).is_none())
-                    .map(|id| id.node)
-                    .collect());
-            }
-        }
         Ok(())
     }
 }

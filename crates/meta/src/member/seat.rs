@@ -34,7 +34,7 @@ request!(Enquire, "meta.enquire", Occupancy);
 pub enum Occupancy {
     /// The member that the node would become.
     Empty(MemberId),
-    Taken(Founding),
+    Taken(Founding, MemberId),
 }
 
 /// Makes an empty node the only member of a new store. It then enlists the rest of the roster.
@@ -125,7 +125,7 @@ impl Seat {
 
     fn occupancy(&self) -> Occupancy {
         let taken = self.taken.get();
-        taken.map_or(Occupancy::Empty(self.fresh), |(founding, _)| Occupancy::Taken(*founding))
+        taken.map_or(Occupancy::Empty(self.fresh), |&(founding, id)| Occupancy::Taken(founding, id))
     }
 
     fn found(self: &Arc<Self>, found: Found, responder: Responder<Found>) {

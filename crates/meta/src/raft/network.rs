@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use stratum_net::{Lane, Peers, Request};
 
 use super::{Address, LogId, MemberId, SnapshotMeta, Types, Vote};
-use crate::member::{Stamp, Stamps};
+use crate::member::{Candidacy, Stamp};
 use crate::protocol::{For, request};
 use crate::reach::Reach;
 
@@ -56,7 +56,7 @@ request!(SnapshotPiece, "meta.snapshot", Vote, Lane::Bulk);
 #[derive(Clone)]
 pub struct Network {
     pub peers: Peers,
-    pub stamps: Arc<Stamps>,
+    pub candidacy: Arc<Candidacy>,
 }
 
 pub struct Link {
@@ -80,9 +80,18 @@ impl Link {
         limit: Duration,
     ) -> Result<R::Reply, Unreachable<Types>> {
         let (peers, node) = (&self.network.peers, self.to.node);
-        let _ = peers.host().timeout(DOWN_WAIT_MAX, peers.until_not_down(node)).await;
         let reply = peers.call_unless_down(node, For { member: self.to, request }, limit).await;
         reply.map_err(|error| Unreachable::new(&error))
+    }
+
+    async fn call_when_up<R: Request>(
+        &self,
+        request: R,
+        limit: Duration,
+    ) -> Result<R::Reply, Unreachable<Types>> {
+        let peers = &self.network.peers;
+        let _ = peers.host().timeout(DOWN_WAIT_MAX, peers.until_not_down(self.to.node)).await;
+        self.call(request, limit).await
     }
 }
 
@@ -94,10 +103,12 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        Ok(self.call(Append(request), CALL_TIME_MAX).await?.map_err(|refusal| match refusal {
-            AppendRefusal::Conflict(log_id) => AppendError::Conflict { log_id, hint: None },
-            AppendRefusal::HigherVote(vote) => AppendError::HigherVote(vote),
-        }))
+        Ok(self.call_when_up(Append(request), CALL_TIME_MAX).await?.map_err(
+            |refusal| match refusal {
+                AppendRefusal::Conflict(log_id) => AppendError::Conflict { log_id, hint: None },
+                AppendRefusal::HigherVote(vote) => AppendError::HigherVote(vote),
+            },
+        ))
     }
 
     async fn vote(
@@ -105,9 +116,12 @@ impl RaftNetworkV2<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        let stamp = self.network.stamps.of(self.to, request.vote.leader_id);
+        let (candidacy, ballot) = (&self.network.candidacy, request.vote.leader_id);
+        let stamp = candidacy.stamp(self.to, ballot);
         let stamp = stamp.ok_or_else(|| Unreachable::from_string("it was not canvassed"))?;
-        Ok(self.call(RequestVote { request, stamp }, CALL_TIME_MAX).await?)
+        let reply = self.call(RequestVote { request, stamp }, CALL_TIME_MAX).await;
+        candidacy.answered(self.to, ballot);
+        Ok(reply?)
     }
 
     async fn full_snapshot(
@@ -124,7 +138,7 @@ impl RaftNetworkV2<Types> for Link {
                 let (meta, is_last) = (snapshot.meta.clone(), rest.is_empty());
                 let piece = SnapshotPiece { vote, meta, offset, bytes, is_last };
                 offset += piece.bytes.len();
-                let their_vote = self.call(piece, PIECE_TIME_MAX).await?;
+                let their_vote = self.call_when_up(piece, PIECE_TIME_MAX).await?;
                 if is_last {
                     return Ok(SnapshotResponse::new(their_vote));
                 }

@@ -1,0 +1,91 @@
+//! The member's file.
+
+use crate::cluster::{Cluster, for_seeds, millis};
+
+const LOG: &str = "meta/log";
+
+fn log_bytes(cluster: &Cluster, node: u32) -> u64 {
+    cluster.machine(node).files().into_iter().find(|(path, _)| path == LOG).unwrap().1
+}
+
+#[test]
+fn the_log_is_compacted_and_a_laggard_gets_a_snapshot_in_pieces() {
+    for_seeds(0..2, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [laggard, a, b, _] = cluster.others(&[leader]);
+        cluster.machine(laggard).kill();
+        for key in ["a", "b", "c"] {
+            cluster.put(leader, key, vec![7; 900_000]).await.unwrap();
+        }
+        for _ in 0..1_000 {
+            cluster.put(leader, "k", vec![1; 4_000]).await.unwrap();
+            cluster.sim.sleep(millis(10)).await;
+        }
+        assert!([leader, a, b].iter().all(|&node| log_bytes(&cluster, node) < 3_300_000));
+
+        cluster.boot(laggard).await;
+        cluster.until_caught_up([laggard]).await;
+        assert!(cluster.sim.marked("meta.snapshot_received") > 0);
+        let to = stratum_types::NodeId(laggard);
+        cluster.on(a, async move |meta| meta.hand_over_leadership(to).await).await.unwrap();
+        assert_eq!(cluster.read(laggard, "c").await.unwrap().value, vec![7; 900_000]);
+    });
+}
+
+#[test]
+fn a_bad_last_frame_is_dropped_and_any_other_means_rejoining_as_empty() {
+    for_seeds(0..40, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [victim, ..] = cluster.others::<4>(&[leader]);
+        let before_last = log_bytes(&cluster, victim);
+        cluster.put(leader, "k", "v").await.unwrap();
+        cluster.sim.sleep(millis(100)).await;
+        cluster.machine(victim).kill();
+
+        let in_last = cluster.sim.chance(0.3);
+        let last_bytes = log_bytes(&cluster, victim) - before_last;
+        let offset = match in_last {
+            true => before_last + last_bytes - 1 - cluster.sim.below(30),
+            false => cluster.sim.below(before_last),
+        };
+        cluster.machine(victim).flip_bit(LOG, offset);
+        cluster.boot(victim).await;
+        assert_eq!(cluster.sim.marked("meta.torn_tail"), in_last as u64);
+        assert_eq!(cluster.sim.marked("meta.corrupt_file"), !in_last as u64);
+        cluster.until("it votes", || cluster.status(victim).voting).await;
+        cluster.until_caught_up([victim]).await;
+    });
+}
+
+#[test]
+fn a_failing_disk_takes_its_member_out_and_the_node_carries_on_as_a_client() {
+    for_seeds(0..20, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [follower, third, ..] = cluster.others::<4>(&[leader]);
+        cluster.machine(leader).set_sync_failing(true);
+        cluster.machine(follower).set_disk_full(true);
+        cluster.put(leader, "k", "acknowledged").await.unwrap();
+        cluster.sim.sleep(millis(100)).await;
+        for node in [leader, follower] {
+            assert!(cluster.status(node).awaiting.unwrap().contains("meta/log"));
+            assert_eq!(cluster.read(node, "k").await.unwrap().value, "acknowledged");
+        }
+
+        cluster.machine(third).set_sync_failing(true);
+        assert!(cluster.put(third, "k", "on two disks only").await.is_err());
+    });
+}
+
+#[test]
+fn another_nodes_disk_is_refused() {
+    for_seeds(0..1, 2, async |cluster| {
+        cluster.found(1).await;
+        cluster.machine(2).restore_disk(&cluster.machine(1).copy_disk());
+        let host = cluster.machine(2).boot();
+        let identity = crate::cluster::identity(&host, 2, "n2:1".into());
+        let peers = stratum_net::Peers::start(host, identity, "n2:1").await.unwrap();
+        let refusal =
+            stratum_meta::Meta::start(peers, cluster.settings.clone()).await.err().unwrap();
+        assert!(refusal.to_string().contains("belongs to n1"));
+    });
+}

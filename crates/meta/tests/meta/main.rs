@@ -1,0 +1,12 @@
+//! The MetaStore from outside, on simulated machines unless a file says otherwise.
+
+mod cluster;
+mod disks;
+mod failover;
+mod founding;
+mod history;
+mod membership;
+mod random_faults;
+mod registers;
+mod restarts;
+mod sockets;

@@ -1,0 +1,71 @@
+use std::cell::Cell;
+
+use stratum_log::MetaStore;
+use stratum_meta::AdminError;
+
+use crate::cluster::{Cluster, for_seeds, ids, millis};
+
+async fn set_members(cluster: &Cluster, nodes: &[u32]) -> Result<(), AdminError> {
+    let nodes = ids(nodes.to_vec());
+    cluster.on(7, async move |meta| meta.set_members(nodes).await).await
+}
+
+#[test]
+fn the_store_grows_moves_and_shrinks_under_load() {
+    for_seeds(0..20, 12, async |cluster| {
+        cluster.found(1).await;
+        let watches = Vec::from_iter((1..=12).map(|node| cluster.meta(node).watch("k")));
+        let has_moved = Cell::new(false);
+        let writing = async {
+            while !has_moved.get() {
+                cluster.put(11, "k", "v").await.unwrap();
+            }
+        };
+        let moving = async {
+            for nodes in [&[1, 2, 3][..], &[6, 7, 8, 9, 10], &[1, 2, 8, 9, 12], &[4]] {
+                set_members(&cluster, nodes).await.unwrap();
+                let agree = || (1..=12).all(|it| cluster.status(it).members == ids(nodes.to_vec()));
+                assert!(cluster.until("all know the members", agree).await < millis(500));
+                cluster.until_caught_up(1..=12).await;
+            }
+            has_moved.set(true);
+        };
+        tokio::join!(biased; moving, writing);
+
+        let newest = cluster.read(11, "k").await.unwrap();
+        cluster.until("all see it", || watches.iter().all(|it| *it.borrow() == newest)).await;
+    });
+}
+
+#[test]
+fn a_dead_member_is_replaced_and_a_dead_newcomer_is_waited_for() {
+    for_seeds(0..10, 8, async |cluster| {
+        cluster.found(5).await;
+        cluster.machine(5).kill();
+        cluster.machine(8).kill();
+        set_members(&cluster, &[1, 2, 3, 4, 6]).await.unwrap();
+
+        assert_eq!(set_members(&cluster, &[1, 7, 8]).await, Err(AdminError::Unfinished));
+        assert_eq!(cluster.status(1).members, ids([1, 2, 3, 4, 6]));
+        cluster.put(7, "k", "v").await.unwrap();
+        cluster.boot(8).await;
+        cluster.until("it has moved", || cluster.status(1).members == ids([1, 7, 8])).await;
+
+        cluster.boot(5).await;
+        cluster.until_caught_up(1..=8).await;
+        assert!(!cluster.status(5).voting);
+    });
+}
+
+#[test]
+fn a_bad_roster_is_refused() {
+    for_seeds(0..1, 7, async |cluster| {
+        cluster.found(3).await;
+        assert_eq!(set_members(&cluster, &[]).await, Err(AdminError::MemberCount(0)));
+        assert_eq!(
+            set_members(&cluster, &[1, 2, 3, 4, 5, 6]).await,
+            Err(AdminError::MemberCount(6))
+        );
+        assert!(matches!(set_members(&cluster, &[9]).await, Err(AdminError::UnknownNode(_))));
+    });
+}

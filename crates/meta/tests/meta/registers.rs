@@ -1,0 +1,83 @@
+//! Calls and watches. Node 6 is not a member.
+
+use stratum_log::{MetaStore, Swap, Version, Versioned};
+use stratum_meta::REGISTER_BYTES_MAX;
+
+use crate::cluster::{for_seeds, millis, name};
+
+#[test]
+fn a_swap_takes_effect_only_at_the_expected_version() {
+    for_seeds(0..2, 6, async |cluster| {
+        cluster.found(5).await;
+        let swapping = cluster.on(6, async |meta| {
+            assert_eq!(meta.read("k").await, Ok(Versioned::default()));
+            let first = Versioned { version: Version(1), value: "a".into() };
+            assert_eq!(meta.swap("k", Version(0), "a".into()).await, Ok(Swap::Done(first.clone())));
+            assert_eq!(*meta.watch("k").borrow(), first);
+            for wrong in [Version(0), Version(2), Version::MAX] {
+                assert_eq!(meta.swap("k", wrong, "b".into()).await, Ok(Swap::Lost(first.clone())));
+            }
+            let refusal = meta.swap("k", Version(1), vec![0; REGISTER_BYTES_MAX].into()).await;
+            assert!(refusal.unwrap_err().0.contains("at most"));
+        });
+        swapping.await;
+    });
+}
+
+#[test]
+fn a_prefix_is_listed_whole_and_watched_by_deltas() {
+    for_seeds(0..5, 6, async |cluster| {
+        cluster.found(5).await;
+        for key in ["node", "node/1", "node/2", "node0"] {
+            cluster.put(1, key, "old").await.unwrap();
+        }
+        let mut watch = cluster.meta(6).watch_prefix("node/");
+        let listed = cluster.on(2, async |meta| meta.list("node/").await).await.unwrap();
+        assert_eq!(Vec::from_iter(listed.keys()), ["node/1", "node/2"]);
+        assert_eq!(watch.changed().await, listed);
+
+        cluster.put(1, "node0", "new").await.unwrap();
+        cluster.put(1, "node/2", "new").await.unwrap();
+        assert_eq!(Vec::from_iter(watch.changed().await.into_keys()), ["node/2"]);
+        assert_eq!(cluster.meta(6).watch_prefix("node/").changed().await.len(), 2);
+    });
+}
+
+#[test]
+fn a_commit_reaches_every_watch_without_waiting_for_a_timer() {
+    for_seeds(0..5, 40, async |cluster| {
+        cluster.found(5).await;
+        let watches = Vec::from_iter((1..=40).map(|node| cluster.meta(node).watch("k")));
+        for version in 1..=5 {
+            cluster.sim.sleep(millis(7_300)).await;
+            cluster.put(6, "k", "v").await.unwrap();
+            let all_see = || watches.iter().all(|watch| watch.borrow().version == Version(version));
+            assert!(cluster.until("all see it", all_see).await <= millis(5));
+        }
+    });
+}
+
+#[test]
+fn a_watch_outlives_the_member_that_feeds_it() {
+    for_seeds(0..5, 6, async |cluster| {
+        cluster.found(5).await;
+        let watch = cluster.meta(6).watch("k");
+        // The watch moves on only when it must, so going round the members strikes its own.
+        for (fault, victim) in (0..4).flat_map(|fault| (1..=5).map(move |node| (fault, node))) {
+            let others = cluster.others::<4>(&[victim]);
+            match fault {
+                0 => cluster.machine(victim).kill(),
+                1 => cluster.machine(victim).pause(),
+                2 => cluster.sim.isolate(&name(victim)),
+                _ => others.iter().for_each(|&other| cluster.cut_both_ways(victim, other)),
+            }
+            let before = watch.borrow().version;
+            cluster.put(others[0], "k", "v").await.unwrap();
+            let lag = cluster.until("it is seen", || watch.borrow().version > before).await;
+            assert!(lag < millis(2_500), "{lag:?}");
+            cluster.sim.heal_all();
+            cluster.boot(victim).await;
+            cluster.until_caught_up(1..=6).await;
+        }
+    });
+}

@@ -1,0 +1,175 @@
+//! Old and empty disks.
+
+use stratum_log::{MetaStore, Version};
+
+use crate::cluster::{Cluster, for_seeds, ids, millis, name};
+
+#[test]
+fn any_four_of_five_recover_from_a_total_loss_of_power() {
+    for_seeds(0..50, 5, async |cluster| {
+        cluster.found(5).await;
+        cluster.put(1, "k", "acknowledged").await.unwrap();
+        let in_flight =
+            cluster.try_on(2, async |meta| meta.swap("j", Version(0), "v".into()).await);
+        let outage = async {
+            cluster.sim.sleep(cluster.sim.between(millis(0)..millis(3))).await;
+            (1..=5).for_each(|node| cluster.machine(node).lose_power());
+        };
+        tokio::join!(biased; in_flight, outage);
+
+        let [a, b, c, d, dead] = cluster.others(&[]);
+        for node in [a, b, c] {
+            cluster.boot(node).await;
+        }
+        assert!(cluster.read(a, "k").await.is_err());
+        let awaiting = cluster.status(a).awaiting.unwrap();
+        assert!(awaiting.contains(&name(d)) && awaiting.contains(&name(dead)), "{awaiting}");
+
+        cluster.boot(d).await;
+        cluster.until_caught_up([a, b, c, d]).await;
+        assert_eq!(cluster.read(a, "k").await.unwrap().value, "acknowledged");
+    });
+}
+
+/// Commits a write on a bare majority, of which two then die and the third forgets it. Returns
+/// the one that forgot, and one that still holds the write.
+async fn leave_a_majority_that_never_heard_of_a_write(cluster: &Cluster) -> (u32, u32) {
+    let leader = cluster.found(5).await;
+    let [forgetful, witness, c, d] = cluster.others(&[leader]);
+    let old_disk = cluster.machine(forgetful).copy_disk();
+    cluster.cut_both_ways(leader, c);
+    cluster.cut_both_ways(leader, d);
+    cluster.put(leader, "k", "acknowledged").await.unwrap();
+    cluster.machine(forgetful).restore_disk(&old_disk);
+    cluster.machine(leader).lose_power();
+    cluster.machine(witness).lose_power();
+    cluster.boot(forgetful).await;
+    (forgetful, witness)
+}
+
+#[test]
+fn an_old_disk_does_not_help_a_majority_forget_a_write() {
+    for_seeds(0..20, 5, async |cluster| {
+        let (forgetful, witness) = leave_a_majority_that_never_heard_of_a_write(&cluster).await;
+        cluster.sim.sleep(millis(10_000)).await;
+        assert!(cluster.read(forgetful, "k").await.is_err());
+        cluster.boot(witness).await;
+        cluster.until_caught_up([forgetful, witness]).await;
+        assert_eq!(cluster.read(forgetful, "k").await.unwrap().value, "acknowledged");
+    });
+}
+
+#[test]
+fn an_operator_may_go_on_without_the_absent_and_lose_that_write() {
+    for_seeds(0..5, 5, async |cluster| {
+        let (forgetful, _) = leave_a_majority_that_never_heard_of_a_write(&cluster).await;
+        cluster.sim.sleep(millis(1_000)).await;
+        cluster.meta(forgetful).stop_waiting();
+        cluster.until_caught_up([forgetful]).await;
+        assert_eq!(cluster.read(forgetful, "k").await.unwrap().version, Version::ZERO);
+    });
+}
+
+#[test]
+fn an_idle_leader_refills_a_member_that_lost_what_it_acknowledged() {
+    for_seeds(0..20, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [forgetful, ..] = cluster.others::<4>(&[leader]);
+        let old_disk = cluster.machine(forgetful).copy_disk();
+        for _ in 0..*cluster.sim.pick(&[3, 100]) {
+            cluster.put(leader, "k", "v").await.unwrap();
+        }
+        cluster.sim.sleep(millis(100)).await;
+        cluster.machine(forgetful).restore_disk(&old_disk);
+        cluster.boot(forgetful).await;
+        let took = cluster.until_caught_up([forgetful]).await;
+        assert!(took < millis(500), "{took:?}");
+    });
+}
+
+#[test]
+fn a_floor_whose_only_holder_died_is_given_up() {
+    let lowered = std::cell::Cell::new(0);
+    for_seeds(0..10, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [a, b, c, d] = cluster.others(&[leader]);
+        [a, b, c, d].iter().for_each(|&node| cluster.machine(node).lose_power());
+        let alone = cluster.on(leader, async |meta| meta.swap("k", Version(0), "v".into()).await);
+        assert!(alone.await.is_err());
+
+        // The holder answers the polls, but can neither stand nor send its entry.
+        cluster.machine(leader).kill();
+        cluster.boot(leader).await;
+        cluster.sim.sleep(millis(1_000)).await;
+        let fenced = cluster.sim.marked("meta.fenced");
+        for node in [a, b, c] {
+            cluster.boot(node).await;
+        }
+        cluster.until("two have a floor", || cluster.sim.marked("meta.fenced") >= fenced + 2).await;
+        cluster.machine(leader).lose_power();
+        cluster.boot(d).await;
+        cluster.until_caught_up([a, b, c, d]).await;
+        cluster.put(a, "j", "v").await.unwrap();
+        lowered.set(lowered.get() + cluster.sim.marked("meta.floor_lowered"));
+    });
+    assert!(lowered.get() > 0);
+}
+
+#[test]
+fn two_members_wiped_at_once_rejoin_and_then_carry_the_store() {
+    for_seeds(0..30, 5, async |cluster| {
+        cluster.found(5).await;
+        cluster.put(1, "k", "kept").await.unwrap();
+        let [a, b, c, d, _] = cluster.others(&[]);
+        [a, b].iter().for_each(|&node| cluster.machine(node).wipe());
+        for node in [a, b] {
+            cluster.boot(node).await;
+        }
+        assert!(!cluster.status(a).voting);
+        cluster.until("both vote", || cluster.status(a).voting && cluster.status(b).voting).await;
+        cluster.until_caught_up(1..=5).await;
+
+        [c, d].iter().for_each(|&node| cluster.machine(node).kill());
+        assert_eq!(cluster.read(a, "k").await.unwrap().value, "kept");
+        assert_eq!(cluster.status(a).members, ids(1..=5));
+    });
+}
+
+#[test]
+fn a_disk_from_before_a_wipe_rejoins_too() {
+    for_seeds(0..10, 5, async |cluster| {
+        cluster.found(5).await;
+        let ancient = cluster.machine(3).copy_disk();
+        cluster.machine(3).wipe();
+        cluster.boot(3).await;
+        cluster.until("it votes", || cluster.status(3).voting).await;
+        cluster.put(1, "k", "v").await.unwrap();
+        cluster.machine(3).restore_disk(&ancient);
+        cluster.boot(3).await;
+        cluster.until_caught_up(1..=5).await;
+        assert!(cluster.status(3).voting);
+    });
+}
+
+#[test]
+fn a_founder_put_back_to_when_it_was_alone_does_not_start_a_second_store() {
+    for_seeds(0..30, 5, async |cluster| {
+        let copying = async {
+            let has_log = || cluster.machine(1).files().iter().any(|(path, _)| path == "meta/log");
+            cluster.until("it is founded", has_log).await;
+            cluster.sim.sleep(cluster.sim.between(millis(0)..millis(30))).await;
+            cluster.machine(1).copy_disk()
+        };
+        let (_, early) = tokio::join!(biased; cluster.found(5), copying);
+        cluster.put(2, "k", "acknowledged").await.unwrap();
+
+        cluster.sim.isolate("n1");
+        cluster.machine(1).restore_disk(&early);
+        cluster.boot(1).await;
+        cluster.sim.sleep(millis(3_000)).await;
+        assert_eq!(cluster.status(1).leader, None);
+        cluster.sim.heal_all();
+        cluster.until_caught_up(1..=5).await;
+        assert_eq!(cluster.read(1, "k").await.unwrap().value, "acknowledged");
+    });
+}

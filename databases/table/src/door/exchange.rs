@@ -195,7 +195,9 @@ impl Exchange {
     }
 
     fn wait(&mut self, work: impl Future<Output = Resumed> + Send + 'static) {
-        self.waits.push(Box::pin(work));
+        // A turn has limits of its own. Under tokio's, every wait past the limit would be polled in
+        // vain, in every turn.
+        self.waits.push(Box::pin(tokio::task::unconstrained(work)));
     }
 
     fn resume(&mut self, resumed: Resumed) {

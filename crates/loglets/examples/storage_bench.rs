@@ -75,11 +75,14 @@ async fn run_node(options: &Options, folder: &Path, latencies: &Latencies) {
         settings.zeroing_bytes_per_second_max = rate;
     }
     let host = stratum_host::real::host(folder, None).unwrap();
-    let storage = Storage::open(host, settings).await.unwrap();
+    let storage = Storage::open(host.clone(), settings.clone()).await.unwrap();
     offer_load(options, &storage, latencies).await;
     drop(storage);
     // Lets the work that has already left for the blocking threads end.
     tokio::time::sleep(Duration::from_secs(1)).await;
+    let restarted = Instant::now();
+    Storage::open(host, settings).await.unwrap();
+    println!("recovered in {:.0?}", restarted.elapsed());
     std::fs::remove_dir_all(folder).unwrap();
 }
 

@@ -134,6 +134,7 @@ impl Recovery {
         for &change in &commit.directory.changes {
             self.state.apply(change);
         }
+        while self.state.index.sweep() {}
         for (loglet, chunk) in intact {
             self.state.add_chunk(loglet, chunk);
         }

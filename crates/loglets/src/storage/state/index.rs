@@ -1,4 +1,4 @@
-//! Where each durable, untrimmed record is, and so how much of each file is still needed.
+//! Where each durable record is, and so how much of each file is still needed.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -13,10 +13,15 @@ use crate::storage::format::{Address, Chunk, FileNumber};
 /// tiny live chunks from looking mostly empty.
 const CHUNK_OVERHEAD_BYTES: u64 = 64;
 
+/// Keeps one sweep well under a millisecond.
+const SWEEP_PIECES_MAX: usize = 1024;
+
 #[derive(Default)]
 pub struct Index {
     runs: Runs<Chunk>,
     live_bytes: BTreeMap<FileNumber, u64>,
+    /// Trim points that `runs` may still have pieces below. Reads go by the ledger's.
+    unswept: BTreeMap<LogletId, Offset>,
 }
 
 /// Some of the records of one chunk.
@@ -42,11 +47,23 @@ impl Index {
         self.release(loglet, chunk.offsets(), |held| held == chunk)
     }
 
+    /// Leaves the work to `sweep`, since there may be hundreds of thousands of pieces to remove.
     pub fn trim(&mut self, loglet: LogletId, before: Offset) {
-        for earlier in self.runs.loglets(earlier_than(loglet)) {
-            self.release(earlier, Offset::ZERO..Offset::MAX, |_| true);
+        let earlier = self.runs.loglets(earlier_than(loglet)).into_iter();
+        for (loglet, before) in earlier.map(|earlier| (earlier, Offset::MAX)).chain([(loglet, before)]) {
+            let unswept = self.unswept.entry(loglet).or_default();
+            *unswept = before.max(*unswept);
         }
-        self.release(loglet, Offset::ZERO..before, |_| true);
+    }
+
+    /// Removes some of the trimmed pieces, and says whether to call again.
+    pub fn sweep(&mut self) -> bool {
+        let Some((loglet, before)) = self.unswept.pop_first() else { return false };
+        let left = self.runs.within(loglet, Offset::ZERO..before).nth(SWEEP_PIECES_MAX);
+        let left_from = left.map(|(offsets, _)| offsets.start);
+        self.release(loglet, Offset::ZERO..left_from.unwrap_or(before), |_| true);
+        self.unswept.extend(left_from.map(|_| (loglet, before)));
+        true
     }
 
     pub fn remove_loglets(&mut self, loglets: Range<LogletId>, written_before: Address) {

@@ -4,7 +4,7 @@
 use std::io;
 use std::sync::Arc;
 
-use stratum_host::Instant;
+use stratum_host::{Instant, yield_now};
 
 use super::preparation::Preparer;
 use crate::storage::Settings;
@@ -29,6 +29,9 @@ impl Rotation {
 
     pub async fn run(mut self) {
         while self.shared.check_health().is_ok() {
+            while self.shared.state.lock().index.sweep() {
+                yield_now().await;
+            }
             self.shared.wake_relocation.notify_one();
             if self.wait_for_work().await
                 && let Err(error) = self.turn().await

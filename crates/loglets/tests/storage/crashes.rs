@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stratum_host::sim::Sim;
+use stratum_log::Offset;
 use stratum_loglets::storage::{Settings, Write};
 
 use crate::model::{loglet, records};
@@ -78,6 +79,27 @@ fn power_may_fail_at_every_single_disk_call() {
             return;
         }
     }
+}
+
+/// The killed process may leave a manifest that can be read but is not durable.
+#[test]
+fn power_may_fail_while_recovering_from_a_kill_that_cut_a_trim_short() {
+    with_seeds(&["storage.file_recycled"], async |mut rig| {
+        for first in (0..1000).step_by(200) {
+            for first in (first..first + 200).step_by(20) {
+                rig.write(records(loglet(1, 0), first..first + 20)).await;
+            }
+            rig.settle().await;
+            rig.machine.kill_after_disk_calls(rig.sim.below(9) as u32);
+            rig.submit(Write::Trim { loglet: loglet(1, 0), before: Offset(first + 200) });
+            rig.sim.sleep(Duration::from_secs(1)).await;
+            let host = rig.machine.boot();
+            rig.machine.lose_power_after_disk_calls(rig.sim.below(6) as u32);
+            try_open(&host, &Settings::tiny()).await;
+            rig.machine.lose_power();
+            rig.restart().await;
+        }
+    });
 }
 
 #[test]

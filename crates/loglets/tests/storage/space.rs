@@ -1,5 +1,7 @@
 //! The files take little more room than the live records need.
 
+use std::time::Duration;
+
 use stratum_host::sim::Sim;
 use stratum_log::{Offset, SegmentNumber};
 use stratum_loglets::storage::{Settings, Write};
@@ -50,6 +52,21 @@ fn a_log_that_is_never_trimmed_pins_no_space_of_the_others() {
 }
 
 #[test]
+fn records_that_are_forgotten_while_they_move_stay_forgotten() {
+    with_seeds(&["storage.records_relocated"], async |mut rig| {
+        for round in 0..30 {
+            rig.submit(records(loglet(0, 0), round..round + 1));
+            rig.write(records(loglet(1, 0), round * 30..round * 30 + 30)).await;
+        }
+        rig.write(Write::Trim { loglet: loglet(1, 0), before: Offset(900) }).await;
+        rig.sim.sleep(rig.sim.between(Duration::ZERO..Duration::from_millis(4))).await;
+        rig.write(Write::Forget { log: LogId(0), before: SegmentNumber(1) }).await;
+        rig.settle().await;
+        assert_eq!(rig.observe().await, rig.model);
+    });
+}
+
+#[test]
 fn a_quiet_node_stays_small_through_restarts_and_then_leaves_its_disk_alone() {
     let sim = Sim::new(0);
     sim.run(async {
@@ -62,7 +79,7 @@ fn a_quiet_node_stays_small_through_restarts_and_then_leaves_its_disk_alone() {
         }
         rig.settle().await;
         rig.machine.kill_after_disk_calls(0);
-        sim.sleep(std::time::Duration::from_secs(600)).await;
+        sim.sleep(Duration::from_secs(600)).await;
         assert!(rig.machine.is_up());
     });
 }

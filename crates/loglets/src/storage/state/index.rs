@@ -50,7 +50,9 @@ impl Index {
     /// Leaves the work to `sweep`, since there may be hundreds of thousands of pieces to remove.
     pub fn trim(&mut self, loglet: LogletId, before: Offset) {
         let earlier = self.runs.loglets(earlier_than(loglet)).into_iter();
-        for (loglet, before) in earlier.map(|earlier| (earlier, Offset::MAX)).chain([(loglet, before)]) {
+        for (loglet, before) in
+            earlier.map(|earlier| (earlier, Offset::MAX)).chain([(loglet, before)])
+        {
             let unswept = self.unswept.entry(loglet).or_default();
             *unswept = before.max(*unswept);
         }

@@ -11,7 +11,7 @@ mod switches;
 use std::sync::Arc;
 
 use stratum_host::Task;
-use stratum_types::LogId;
+use stratum_types::{LogId, NodeId};
 use tokio::sync::watch;
 
 pub(crate) use self::levels::Levels;
@@ -99,6 +99,10 @@ impl Replica {
 
     pub fn shard(&self) -> LogId {
         self.shared.shard
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.shared.peers.me()
     }
 
     pub fn members(&self) -> Members {

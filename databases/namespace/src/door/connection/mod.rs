@@ -1,0 +1,138 @@
+//! One session's requests, taken in the order sent.
+//!
+//! Writes are proposed without waiting for each other. Anything else waits for the writes before
+//! it, and holds back the writes after it. While it waits, `exchange` keeps the socket moving.
+
+mod exchange;
+mod reads;
+mod watching;
+mod writes;
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use stratum_host::Instant;
+
+use self::writes::Writes;
+use super::Door;
+use super::hangup::Hangup;
+use super::mailbox::Mailbox;
+use super::socket::Socket;
+use crate::machine::Command;
+use crate::model::acl::Credentials;
+use crate::model::{Code, Tenure, Zxid};
+use crate::protocol::{Request, Shape, Tagged, opcode};
+
+/// A client that pipelines leaves other tasks a turn after this many requests.
+const STEPS_PER_TURN: u64 = 128;
+
+pub(super) struct Connection<'a> {
+    door: &'a Door,
+    socket: &'a mut Socket,
+    mailbox: Arc<Mailbox>,
+    tenure: Tenure,
+    credentials: Credentials,
+    /// Requests that have arrived and have not been begun, each with its size.
+    backlog: VecDeque<(Tagged, usize)>,
+    backlog_bytes: usize,
+    writes: Writes,
+    /// How many requests have arrived, and how many have been answered. Pings do not count.
+    received: u64,
+    answered: u64,
+    /// This replica has applied all that was committed before this many requests had arrived.
+    fresh_until: u64,
+    /// The request that is being timed, and when it arrived.
+    timed: Option<(u64, Instant)>,
+    steps: u64,
+    is_closing: bool,
+}
+
+impl<'a> Connection<'a> {
+    /// For a client that the hub has attached. Dropping this detaches it.
+    pub fn new(
+        door: &'a Door,
+        socket: &'a mut Socket,
+        mailbox: Arc<Mailbox>,
+        tenure: Tenure,
+        credentials: Credentials,
+    ) -> Self {
+        Self {
+            door,
+            socket,
+            mailbox,
+            tenure,
+            credentials,
+            backlog: VecDeque::new(),
+            backlog_bytes: 0,
+            writes: Writes::default(),
+            received: 0,
+            answered: 0,
+            fresh_until: 0,
+            timed: None,
+            steps: 0,
+            is_closing: false,
+        }
+    }
+
+    pub async fn run(mut self) -> Result<Infallible, Hangup> {
+        self.take_requests()?;
+        loop {
+            self.until(|this| !this.backlog.is_empty() && !this.socket.is_congested()).await?;
+            if let Some((request, bytes)) = self.backlog.pop_front() {
+                self.backlog_bytes -= bytes;
+                self.serve(request, bytes).await?;
+                self.pace().await;
+            }
+        }
+    }
+
+    async fn serve(&mut self, Tagged { xid, request }: Tagged, bytes: usize) -> Result<(), Hangup> {
+        match request {
+            Request::Write(steps, shape) => {
+                let (tenure, credentials) = (self.tenure, self.credentials.clone());
+                self.write(xid, Command::Write { tenure, credentials, steps }, shape, bytes).await
+            }
+            Request::Read { query, watch } => self.read(xid, query, watch).await,
+            Request::Watch(request) => self.manage_watches(xid, request).await,
+            Request::Auth { scheme, secret } => {
+                let result = self.credentials.authenticate(&scheme, &secret.unwrap_or_default());
+                self.acknowledge(xid, result).await?;
+                result.map_err(|_| Hangup::Finished)
+            }
+            Request::Close => {
+                self.is_closing = true;
+                let shape = Shape::Single(opcode::CLOSE_SESSION);
+                self.write(xid, Command::Close(self.tenure), shape, bytes).await?;
+                self.until(|this| this.writes.is_empty()).await?;
+                Err(Hangup::Finished)
+            }
+            Request::Refused(code) => self.acknowledge(xid, Err(code)).await,
+            Request::Unknown => {
+                self.acknowledge(xid, Err(Code::Unimplemented)).await?;
+                Err(Hangup::Finished)
+            }
+        }
+    }
+
+    /// Replies in turn, but with no zxid: a client that logs in on a new connection has yet to
+    /// restore its watches, and must not think that it has heard of everything up to now.
+    async fn acknowledge(&mut self, xid: i32, result: Result<(), Code>) -> Result<(), Hangup> {
+        self.until(|this| this.writes.is_empty()).await?;
+        self.reply(xid, Zxid::default(), result)
+    }
+
+    async fn pace(&mut self) {
+        self.steps += 1;
+        if self.steps.is_multiple_of(STEPS_PER_TURN) {
+            stratum_host::yield_now().await;
+        }
+    }
+}
+
+impl Drop for Connection<'_> {
+    fn drop(&mut self) {
+        self.door.hub.detach(self.tenure);
+        self.door.traffic.outstanding.dec_by((self.received - self.answered) as i64);
+    }
+}

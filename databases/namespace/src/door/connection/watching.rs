@@ -1,0 +1,115 @@
+//! The requests that are only about watches.
+
+use super::Connection;
+use crate::door::hangup::Hangup;
+use crate::door::hub::Mode;
+use crate::model::acl::permission::READ;
+use crate::model::{Change, Code, Zxid};
+use crate::protocol::reply::{self, Found};
+use crate::protocol::{AddMode, SetWatches, WatchKind, WatchRequest};
+use crate::tree::Node;
+
+/// What a one-time watch was set on.
+#[derive(Clone, Copy)]
+enum Watched {
+    Data,
+    Absence,
+    Children,
+}
+
+impl Connection<'_> {
+    pub(super) async fn manage_watches(
+        &mut self,
+        xid: i32,
+        request: WatchRequest,
+    ) -> Result<(), Hangup> {
+        self.until_fresh().await?;
+        let (hub, tenure) = (&self.door.hub, self.tenure);
+        let (moment, found) = match request {
+            WatchRequest::Restore(watches) => return Box::pin(self.restore(xid, *watches)).await,
+            WatchRequest::Add(path, mode) => {
+                let zxid = self.add_lasting(&path, mode)?;
+                // The body is an error code, which is always "none".
+                return self.reply(xid, zxid, Ok(Found::Number(0)));
+            }
+            WatchRequest::Check(path, kind) => {
+                hub.at_moment(|_, clients| Ok(clients.is_watching(tenure, modes(kind), &path)))?
+            }
+            WatchRequest::Remove(path, kind) => {
+                hub.at_moment(|_, clients| Ok(clients.unwatch(tenure, modes(kind), &path)))?
+            }
+        };
+        self.reply(xid, moment.zxid, if found { Ok(()) } else { Err(Code::NoWatcher) })
+    }
+
+    fn add_lasting(&self, path: &str, mode: AddMode) -> Result<Zxid, Hangup> {
+        let modes: &[_] = match mode {
+            AddMode::Persistent => &[Mode::LastingData, Mode::LastingChildren],
+            AddMode::Recursive => &[Mode::Recursive],
+        };
+        let (moment, ()) = self.door.hub.at_moment(|_, clients| {
+            modes.iter().try_for_each(|&mode| clients.watch(self.tenure, mode, path))
+        })?;
+        Ok(moment.zxid)
+    }
+
+    async fn restore(&mut self, xid: i32, watches: SetWatches) -> Result<(), Hangup> {
+        let SetWatches { last_seen, data, absent, children, persistent, recursive } = watches;
+        for (watched, paths) in
+            [(Watched::Data, data), (Watched::Absence, absent), (Watched::Children, children)]
+        {
+            for path in paths {
+                self.restore_one(watched, &path, last_seen)?;
+                self.pace().await;
+            }
+        }
+        for (mode, paths) in [(AddMode::Persistent, persistent), (AddMode::Recursive, recursive)] {
+            for path in paths {
+                self.add_lasting(&path, mode)?;
+                self.pace().await;
+            }
+        }
+        // More of its watches may follow, so the client must not move its `last_seen` on yet.
+        self.acknowledge(xid, Ok(())).await
+    }
+
+    /// Fires a one-time watch if its change came while the client was away, or else sets it again.
+    fn restore_one(&mut self, watched: Watched, path: &str, last_seen: Zxid) -> Result<(), Hangup> {
+        let (moment, missed) = self.door.hub.at_moment(|view, clients| {
+            let node = Node::load(view, path).map_err(|fault| self.door.handle.report(fault))?;
+            let missed = missed(watched, node.as_ref(), last_seen);
+            if missed.is_none() {
+                let is_of_children = matches!(watched, Watched::Children);
+                let mode = if is_of_children { Mode::Children } else { Mode::Data };
+                clients.watch(self.tenure, mode, path)?;
+            }
+            let may_hear = node.is_none_or(|node| node.acl.check(&self.credentials, READ).is_ok());
+            Ok(missed.filter(|_| may_hear))
+        })?;
+        if let Some(change) = missed {
+            self.door.host().mark("namespace.missed_change");
+            self.notify_up_to(moment.zxid)?;
+            reply::notification(self.socket.output(), change, path);
+        }
+        Ok(())
+    }
+}
+
+fn missed(watched: Watched, node: Option<&Node>, last_seen: Zxid) -> Option<Change> {
+    match (watched, node) {
+        (Watched::Absence, node) => node.map(|_| Change::Created),
+        (_, None) => Some(Change::Deleted),
+        (Watched::Data, Some(node)) => (node.modified.0 > last_seen).then_some(Change::Data),
+        (Watched::Children, Some(node)) => {
+            (node.children_changed > last_seen).then_some(Change::Children)
+        }
+    }
+}
+
+fn modes(kind: WatchKind) -> &'static [Mode] {
+    match kind {
+        WatchKind::Children => Mode::OF_CHILDREN,
+        WatchKind::Data => Mode::OF_DATA,
+        WatchKind::Any => Mode::ALL,
+    }
+}

@@ -1,0 +1,133 @@
+//! Writes, from their proposal to their reply.
+//!
+//! They are numbered for the sessions layer, which applies one only after all before it. So if the
+//! first is refused as overload, none of the rest took effect, and all can be sent again.
+
+use std::collections::VecDeque;
+use std::task::Context;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use stratum_layers::sessions::InOrder;
+use stratum_stack::{Answer, Failure, FailureKind};
+
+use super::Connection;
+use crate::Namespace;
+use crate::door::hangup::Hangup;
+use crate::machine::{Command, Rejection, Reply};
+use crate::protocol::{Shape, reply};
+
+const IN_FLIGHT_MAX: usize = 1024;
+const IN_FLIGHT_BYTES_MAX: usize = 2 << 20;
+
+#[derive(Default)]
+pub(super) struct Writes {
+    in_flight: VecDeque<Write>,
+    bytes: usize,
+    /// The number of the first in flight.
+    first: u64,
+    /// Runs out when those in flight are to be sent again.
+    pause: Option<BoxFuture<'static, ()>>,
+}
+
+struct Write {
+    xid: i32,
+    shape: Shape,
+    command: Command,
+    bytes: usize,
+    /// How many requests had arrived when it was proposed. It is a read barrier for those.
+    freshens: u64,
+    outcome: Option<Result<Answer<Namespace>, Failure>>,
+}
+
+impl Writes {
+    pub fn is_empty(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    pub fn len(&self) -> u64 {
+        self.in_flight.len() as u64
+    }
+
+    /// How many requests will be fresh once these writes are answered.
+    pub fn will_freshen(&self) -> u64 {
+        self.in_flight.back().map_or(0, |write| write.freshens)
+    }
+
+    fn has_room(&self) -> bool {
+        let is_stalled = self.in_flight.front().is_some_and(|write| write.outcome.is_some());
+        self.in_flight.len() < IN_FLIGHT_MAX && self.bytes < IN_FLIGHT_BYTES_MAX && !is_stalled
+    }
+
+    /// The first write, if it has its answer. Any failure but overload ends the connection.
+    fn pop_answered(&mut self) -> Result<Option<(Write, Answer<Namespace>)>, Hangup> {
+        let is_settled = |write: &mut Write| match &write.outcome {
+            Some(Err(failure)) => failure.kind != FailureKind::Overloaded,
+            outcome => outcome.is_some(),
+        };
+        let Some(mut write) = self.in_flight.pop_front_if(is_settled) else { return Ok(None) };
+        self.first += 1;
+        self.bytes -= write.bytes;
+        Ok(write.outcome.take().transpose()?.map(|answer| (write, answer)))
+    }
+}
+
+impl Connection<'_> {
+    pub(super) async fn write(
+        &mut self,
+        xid: i32,
+        command: Command,
+        shape: Shape,
+        bytes: usize,
+    ) -> Result<(), Hangup> {
+        self.until(|this| this.writes.has_room()).await?;
+        let write = Write { xid, shape, command, bytes, freshens: self.received, outcome: None };
+        self.writes.in_flight.push_back(write);
+        self.writes.bytes += bytes;
+        self.propose(self.writes.in_flight.len() - 1);
+        Ok(())
+    }
+
+    fn propose(&mut self, index: usize) {
+        let (write, sequence) =
+            (&mut self.writes.in_flight[index], self.writes.first + index as u64);
+        let (session, epoch) = (self.tenure.session.number(), self.tenure.since.0.cast_unsigned());
+        let mailbox = self.mailbox.clone();
+        write.outcome = None;
+        (self.door.handle.propose(&write.command))
+            .with(InOrder { session, epoch, sequence })
+            .then(move |outcome| mailbox.answer((sequence, outcome)));
+    }
+
+    /// Replies to the writes that have their answers, each after the notices up to its own.
+    pub(super) fn finish_writes(&mut self) -> Result<(), Hangup> {
+        let outcomes = self.mailbox.take_outcomes();
+        if outcomes.is_empty() {
+            return Ok(());
+        }
+        for (sequence, outcome) in outcomes {
+            self.writes.in_flight[(sequence - self.writes.first) as usize].outcome = Some(outcome);
+        }
+        self.door.hub.moment()?;
+        while let Some((write, answer)) = self.writes.pop_answered()? {
+            let (Ok(Reply { zxid, .. }) | Err(Rejection { zxid, .. })) = answer;
+            self.reply_with(zxid, |output| {
+                reply::written(output, write.xid, &write.shape, &answer)
+            })?;
+            self.fresh_until = self.fresh_until.max(write.freshens);
+        }
+        if self.writes.is_empty() {
+            self.writes.in_flight.shrink_to(4);
+        } else if self.writes.in_flight.iter().all(|write| write.outcome.is_some()) {
+            self.door.host().mark("namespace.overloaded");
+            self.writes.pause = Some(self.door.back_off());
+        }
+        Ok(())
+    }
+
+    pub(super) fn retry_writes_when_due(&mut self, context: &mut Context) {
+        if self.writes.pause.take_if(|pause| pause.poll_unpin(context).is_ready()).is_some() {
+            (0..self.writes.in_flight.len()).for_each(|index| self.propose(index));
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! From a client's first bytes to a session.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratum_stack::{FailureKind, Fault, View};
+
+use super::Door;
+use super::connection::Connection;
+use super::hangup::Hangup;
+use super::hub::Client;
+use super::mailbox::Mailbox;
+use super::patrol::patience;
+use super::socket::Socket;
+use crate::machine::{Command, Connect};
+use crate::model::acl::Credentials;
+use crate::model::{Password, Tenure, Zxid};
+use crate::protocol::handshake::{Hello, Welcome};
+use crate::protocol::jute::frame;
+use crate::tree::{Session, Totals};
+
+const HELLO_WAIT: Duration = Duration::from_secs(10);
+/// A real one takes 45.
+const HELLO_BYTES_MAX: usize = 1024;
+
+impl Door {
+    /// A four-letter word is answered here, and goes no further.
+    pub(super) async fn hear_hello(&self, socket: &mut Socket) -> Result<Hello, Hangup> {
+        let hearing = async {
+            loop {
+                socket.receive().await?;
+                if let Some(text) =
+                    socket.received().first_chunk().and_then(|w| self.answer_word(w))
+                {
+                    socket.output().extend_from_slice(text.as_bytes());
+                    return Err(Hangup::Finished);
+                }
+                if let Some((hello, _)) = socket.take_frame(HELLO_BYTES_MAX)? {
+                    return Ok(hello);
+                }
+            }
+        };
+        self.host().timeout(HELLO_WAIT, hearing).await.unwrap_or(Err(Hangup::Silent))
+    }
+
+    pub(super) async fn welcome<'a>(
+        &'a self,
+        socket: &'a mut Socket,
+        hello: Hello,
+        address: String,
+    ) -> Result<Connection<'a>, Hangup> {
+        let (shortest, longest) =
+            (self.settings.session_timeout_min, self.settings.session_timeout_max);
+        let (timeout, renewed) = (hello.timeout.max(shortest).min(longest), self.host().now());
+        let joining = self.host().timeout(patience(timeout), self.join(&hello, timeout));
+        // A node that wakes from a pause finds hellos whose clients have long since gone elsewhere.
+        // Acting on those would take their sessions from them.
+        let joined = tokio::select! {
+            biased;
+            why = until_gone(socket) => return Err(why),
+            joined = joining => joined.unwrap_or(Err(Hangup::CutOff))?,
+        };
+        let Some((tenure, password)) = joined else {
+            frame(socket.output(), &Welcome::EXPIRED);
+            return Err(Hangup::Finished);
+        };
+
+        let (mailbox, credentials) = (Arc::new(Mailbox::default()), credentials_of(&address));
+        self.hub.attach(Client { tenure, mailbox: mailbox.clone(), address, timeout, renewed })?;
+        frame(socket.output(), &Welcome { session: tenure.session, password, timeout });
+        Ok(Connection::new(self, socket, mailbox, tenure, credentials))
+    }
+
+    /// Opens or resumes the session in the log. There is none if it is over, or not this client's.
+    async fn join(
+        &self,
+        hello: &Hello,
+        timeout: Duration,
+    ) -> Result<Option<(Tenure, Password)>, Hangup> {
+        let password = match (hello.resume, hello.password) {
+            (None, _) => self.draw_password(),
+            (Some(_), None) => return Ok(None),
+            (Some(session), Some(password)) => {
+                // In a storm the log may be slow, and the session must not expire in the queue.
+                if self.glance(|view| Session::admits(view, session, &password))? {
+                    self.keep_alive(session);
+                }
+                password
+            }
+        };
+        self.reach(hello.last_seen).await?;
+        let connect = Connect { resume: hello.resume, password, timeout };
+        loop {
+            match self.handle.propose(&Command::Connect(connect.clone())).await {
+                Err(failure) if failure.kind == FailureKind::Overloaded => self.back_off().await,
+                answer => {
+                    return Ok(answer?.ok().map(|done| (connect.tenure(done.zxid), password)));
+                }
+            }
+        }
+    }
+
+    /// Makes sure that this namespace has come as far as what the client has seen.
+    async fn reach(&self, seen: Zxid) -> Result<(), Hangup> {
+        let is_behind = || self.glance(|view| Ok(Totals::load(view)?.zxid < seen));
+        if is_behind()? {
+            self.handle.read().await?;
+            if is_behind()? {
+                return Err(Hangup::Foreign);
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads what this replica has, which may be old.
+    fn glance<T>(&self, read: impl FnOnce(&View) -> Result<T, Fault>) -> Result<T, Hangup> {
+        Ok(read(&self.handle.read_stale()?).map_err(|fault| self.handle.report(fault))?)
+    }
+
+    fn draw_password(&self) -> Password {
+        let [high, low] = [(); 2].map(|()| u128::from(self.host().random()));
+        (high << u64::BITS | low).to_le_bytes()
+    }
+}
+
+/// Ends if the client leaves. Requests that it sends early stay in the socket's buffer.
+async fn until_gone(socket: &mut Socket) -> Hangup {
+    while socket.received().len() < HELLO_BYTES_MAX {
+        if let Err(why) = socket.receive().await {
+            return why;
+        }
+    }
+    std::future::pending().await
+}
+
+fn credentials_of(address: &str) -> Credentials {
+    Credentials::of(match address.parse() {
+        Ok(SocketAddr::V4(address)) => Some(*address.ip()),
+        Ok(SocketAddr::V6(address)) => address.ip().to_ipv4_mapped(),
+        Err(_) => None,
+    })
+}

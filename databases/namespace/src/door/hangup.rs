@@ -1,0 +1,65 @@
+//! Why a connection ends. A client whose session lives on simply connects again.
+
+use stratum_stack::Failure;
+
+use crate::protocol::jute::Garbled;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Hangup {
+    ClientLeft,
+    /// It has had its last reply.
+    Finished,
+    BadInput,
+    /// It took too long to say who it is.
+    Silent,
+    /// It has seen a zxid that this namespace never reached, so it comes from another.
+    Foreign,
+    SessionEnded,
+    SessionMoved,
+    TooSlow,
+    TooManyWatches,
+    /// This replica skipped changes that the client's watches may have been waiting for.
+    Gap,
+    /// This node cannot keep the session alive. Another may.
+    CutOff,
+    /// This replica is out of order, or a write failed with an outcome that may be unknown.
+    Unavailable,
+}
+
+impl Hangup {
+    /// For [`Host::mark`](stratum_host::Host::mark), and after the dot for metrics.
+    pub fn mark(self) -> &'static str {
+        match self {
+            Self::ClientLeft => "namespace.client_left",
+            Self::Finished => "namespace.finished",
+            Self::BadInput => "namespace.bad_input",
+            Self::Silent => "namespace.silent",
+            Self::Foreign => "namespace.foreign",
+            Self::SessionEnded => "namespace.session_ended",
+            Self::SessionMoved => "namespace.session_moved",
+            Self::TooSlow => "namespace.too_slow",
+            Self::TooManyWatches => "namespace.too_many_watches",
+            Self::Gap => "namespace.gap",
+            Self::CutOff => "namespace.cut_off",
+            Self::Unavailable => "namespace.unavailable",
+        }
+    }
+}
+
+impl From<std::io::Error> for Hangup {
+    fn from(_: std::io::Error) -> Self {
+        Self::ClientLeft
+    }
+}
+
+impl From<Garbled> for Hangup {
+    fn from(_: Garbled) -> Self {
+        Self::BadInput
+    }
+}
+
+impl From<Failure> for Hangup {
+    fn from(_: Failure) -> Self {
+        Self::Unavailable
+    }
+}

@@ -1,0 +1,116 @@
+//! Serves the ZooKeeper protocol from one replica.
+//!
+//! `accept` gives each client one task, which goes through `greeting` and then runs a
+//! `connection`. Connections share the `hub`, which has their watches, and `barriers`, which make
+//! their reads fresh. Everything reaches a connection through its `mailbox`.
+//!
+//! `journal/ordering-and-watches-in-the-namespace.md` says why the ordering rules hold.
+
+mod accept;
+mod barriers;
+mod connection;
+mod greeting;
+mod hangup;
+mod hub;
+mod mailbox;
+mod patrol;
+mod queries;
+mod socket;
+mod traffic;
+mod words;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use stratum_host::{Host, Listener};
+use stratum_layers::liveness::Liveness;
+use stratum_stack::Handle;
+use tokio::sync::Semaphore;
+
+use self::barriers::Barriers;
+use self::hub::Hub;
+use self::traffic::Traffic;
+use crate::Namespace;
+use crate::model::SessionId;
+
+/// How many reads of many rows may run at once, each on a thread of its own.
+const LONG_READS_MAX: usize = 2;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// A client's session timeout is brought within these two.
+    pub session_timeout_min: Duration,
+    pub session_timeout_max: Duration,
+    /// Keep it below the process's limit of open files, with room for the store and the peers.
+    pub connections_max: usize,
+    /// A client that is owed more notifications than this is disconnected.
+    pub notification_bytes_max: usize,
+    /// And so is one whose watches take more memory than this.
+    pub watch_bytes_max: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            session_timeout_min: Duration::from_secs(4),
+            session_timeout_max: Duration::from_secs(40),
+            connections_max: 18_000,
+            notification_bytes_max: 4 << 20,
+            watch_bytes_max: 256 << 20,
+        }
+    }
+}
+
+/// Serves until it is dropped, which closes every connection.
+///
+/// # Panics
+/// If the stack has no liveness layer.
+pub async fn serve(handle: Handle<Namespace>, listener: Box<dyn Listener>, settings: Settings) {
+    let door = Arc::new(Door {
+        liveness: handle.layer().expect("the namespace needs the liveness layer"),
+        hub: Hub::new(handle.clone(), settings),
+        barriers: Barriers::default(),
+        long_reads: Semaphore::new(LONG_READS_MAX),
+        traffic: Traffic::new(handle.host().metrics().labelled("shard", handle.replica().shard())),
+        handle,
+        settings,
+    });
+    let host = door.host();
+    let _tasks = [
+        host.spawn(door.clone().keep_notifying()),
+        host.spawn(door.clone().keep_passing_barriers()),
+        host.spawn(door.clone().keep_patrolling()),
+    ];
+    accept::keep_accepting(&door, listener).await;
+}
+
+/// What all of one listener's connections share.
+struct Door {
+    handle: Handle<Namespace>,
+    liveness: Arc<Liveness>,
+    hub: Hub,
+    barriers: Barriers,
+    long_reads: Semaphore,
+    traffic: Traffic,
+    settings: Settings,
+}
+
+impl Door {
+    fn host(&self) -> &Host {
+        self.handle.host()
+    }
+
+    async fn keep_notifying(self: Arc<Self>) {
+        self.hub.keep_notifying().await;
+    }
+
+    fn keep_alive(&self, session: SessionId) {
+        self.liveness.keep_alive::<Namespace>(session.number());
+    }
+
+    /// A pause before trying again what was refused.
+    fn back_off(&self) -> BoxFuture<'static, ()> {
+        self.host().sleep(self.host().jitter(Duration::from_millis(20)))
+    }
+}

@@ -1,0 +1,34 @@
+//! Sends clients away from a node that cannot serve them, while they still have time to move.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::Door;
+use super::hangup::Hangup;
+
+const ROUND: Duration = Duration::from_millis(100);
+/// Renewals go unconfirmed for up to this long when a failover takes a second.
+const FAILOVER: Duration = Duration::from_millis(1800);
+
+/// How long a node keeps a client whose session it may be failing to renew. Clients ping at a third
+/// of their timeout, so this leaves them another third to move in, or a sixth of a short one.
+pub(super) fn patience(timeout: Duration) -> Duration {
+    (timeout / 3).max(FAILOVER).min(timeout / 2)
+}
+
+impl Door {
+    pub(super) async fn keep_patrolling(self: Arc<Self>) {
+        let patience_min = patience(self.settings.session_timeout_min);
+        loop {
+            let (confirmed, now) = (self.liveness.confirmed(), self.host().now());
+            if self.handle.read_stale().is_err() {
+                self.hub.dismiss(Hangup::Unavailable, |_| true);
+            } else if now - confirmed >= patience_min {
+                self.hub.dismiss(Hangup::CutOff, |client| {
+                    now - confirmed.max(client.renewed) >= patience(client.timeout)
+                });
+            }
+            self.host().sleep_until((confirmed + patience_min).max(now + ROUND)).await;
+        }
+    }
+}

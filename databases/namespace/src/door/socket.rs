@@ -1,0 +1,110 @@
+//! A client's byte stream, with buffers that take next to no memory while it is idle.
+
+use std::future::poll_fn;
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use stratum_host::Connection;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use super::hangup::Hangup;
+use crate::protocol::jute::{Decode, Input};
+
+const READ_BYTES_MAX: usize = 32 << 10;
+/// While this much waits to be sent, the client gets no more work done.
+const CONGESTED_BYTES: usize = 256 << 10;
+/// An emptied buffer is freed if it is larger.
+const IDLE_BYTES_MAX: usize = 1024;
+
+pub(super) struct Socket {
+    stream: Box<dyn Connection>,
+    input: Buffer,
+    output: Buffer,
+}
+
+/// Bytes are added at the end, and used from the front.
+#[derive(Default)]
+struct Buffer {
+    bytes: Vec<u8>,
+    used: usize,
+}
+
+impl Buffer {
+    fn unused(&self) -> &[u8] {
+        &self.bytes[self.used..]
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.used += count;
+        if self.used >= self.bytes.len() / 2 {
+            self.bytes.drain(..std::mem::take(&mut self.used));
+            if self.bytes.is_empty() && self.bytes.capacity() > IDLE_BYTES_MAX {
+                self.bytes = Vec::new();
+            }
+        }
+    }
+}
+
+impl Socket {
+    pub fn new(stream: Box<dyn Connection>) -> Self {
+        Self { stream, input: Buffer::default(), output: Buffer::default() }
+    }
+
+    /// Reads once. The buffer grows by what really arrives, never by what a length promises.
+    pub fn poll_receive(&mut self, context: &mut Context) -> Poll<Result<(), Hangup>> {
+        let mut space = [MaybeUninit::uninit(); READ_BYTES_MAX];
+        let mut chunk = ReadBuf::uninit(&mut space);
+        ready!(Pin::new(&mut self.stream).poll_read(context, &mut chunk))?;
+        self.input.bytes.extend_from_slice(chunk.filled());
+        Poll::Ready(if chunk.filled().is_empty() { Err(Hangup::ClientLeft) } else { Ok(()) })
+    }
+
+    pub async fn receive(&mut self) -> Result<(), Hangup> {
+        poll_fn(|context| self.poll_receive(context)).await
+    }
+
+    /// What has arrived and has not been taken.
+    pub fn received(&self) -> &[u8] {
+        self.input.unused()
+    }
+
+    /// Decodes the next frame if all of it has arrived, and says how long it was.
+    pub fn take_frame<T: Decode>(
+        &mut self,
+        bytes_max: usize,
+    ) -> Result<Option<(T, usize)>, Hangup> {
+        let Some((prefix, rest)) = self.received().split_first_chunk() else { return Ok(None) };
+        let length = u32::from_be_bytes(*prefix) as usize;
+        if length > bytes_max {
+            return Err(Hangup::BadInput);
+        }
+        let Some(frame) = rest.get(..length) else { return Ok(None) };
+        let message = Input(frame).read()?;
+        self.input.advance(prefix.len() + length);
+        Ok(Some((message, length)))
+    }
+
+    /// Append to this. It all goes out together, at the next flush.
+    pub fn output(&mut self) -> &mut Vec<u8> {
+        &mut self.output.bytes
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.output.unused().len() >= CONGESTED_BYTES
+    }
+
+    pub fn poll_flush(&mut self, context: &mut Context) -> Poll<Result<(), Hangup>> {
+        while !self.output.unused().is_empty() {
+            match ready!(Pin::new(&mut self.stream).poll_write(context, self.output.unused()))? {
+                0 => return Poll::Ready(Err(Hangup::ClientLeft)),
+                count => self.output.advance(count),
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    pub async fn flush(&mut self) -> Result<(), Hangup> {
+        poll_fn(|context| self.poll_flush(context)).await
+    }
+}

@@ -1,0 +1,106 @@
+//! What goes into the state machine, and what comes out. Commands are kept in the log, so these
+//! types may gain variants at the end and nothing else.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::model::acl::{Acl, Credentials};
+use crate::model::{Change, Code, Data, Password, SessionId, Stat, Tenure, Zxid};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    Connect(Connect),
+    /// Takes all of the steps, or none.
+    Write {
+        tenure: Tenure,
+        credentials: Credentials,
+        steps: Vec<Step>,
+    },
+    Close(Tenure),
+    /// From the liveness layer: the session's client has been silent for too long.
+    Expire(SessionId),
+    /// From a timer: this container or TTL node may be due to go.
+    Reap(String),
+}
+
+/// Gives a connection a new session, or takes one over from its last connection.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Connect {
+    pub resume: Option<SessionId>,
+    pub password: Password,
+    pub timeout: Duration,
+}
+
+/// A `version` of −1 matches any.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    Create(Create),
+    Delete { path: String, version: i32 },
+    SetData { path: String, data: Data, version: i32 },
+    SetAcl { path: String, acl: Acl, version: i32 },
+    Check { path: String, version: i32 },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Create {
+    pub path: String,
+    pub data: Data,
+    pub acl: Acl,
+    /// ZooKeeper's number for the mode.
+    pub flags: i32,
+    /// In milliseconds, or negative for none.
+    pub ttl: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reply {
+    pub zxid: Zxid,
+    /// One for each step of a write.
+    pub effects: Vec<Effect>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Effect {
+    Created(String, Stat),
+    Updated(Stat),
+    Done,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rejection {
+    /// The last command that had taken effect.
+    pub zxid: Zxid,
+    pub code: Code,
+    /// How many steps passed before the one that failed.
+    pub step: usize,
+}
+
+/// News for the doors.
+#[derive(Clone, Debug)]
+pub enum Event {
+    Node(Arc<Notice>),
+    /// Any earlier connection of the session is void.
+    Connected(Tenure),
+    Ended(SessionId, Zxid),
+}
+
+/// A change to one node. All of its watchers share one of these.
+#[derive(Debug)]
+pub struct Notice {
+    pub zxid: Zxid,
+    pub change: Change,
+    pub path: String,
+    /// The node's, since only those who may read a node may hear of it.
+    pub acl: Acl,
+}
+
+impl Event {
+    pub fn zxid(&self) -> Zxid {
+        match self {
+            Self::Node(notice) => notice.zxid,
+            Self::Connected(Tenure { since: zxid, .. }) | Self::Ended(_, zxid) => *zxid,
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The state machine: every change to the tree and its sessions.
+//!
+//! Where a request is wrong in two ways, the checks run in ZooKeeper's order, so that the client
+//! gets the same code.
+
+mod command;
+mod reaping;
+mod roots;
+mod sessions;
+mod steps;
+
+use std::sync::Arc;
+
+pub use command::{Command, Connect, Create, Effect, Event, Notice, Rejection, Reply, Step};
+use stratum_stack::{Abort, Database, Txn};
+
+use crate::model::acl::Acl;
+use crate::model::{Change, Checked, Zxid};
+use crate::tree::{Session, Totals};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Namespace;
+
+impl Database for Namespace {
+    const NAME: &'static str = "namespace";
+
+    type Command = Command;
+    type Reply = Reply;
+    type Rejection = Rejection;
+    type Event = Event;
+
+    fn apply(
+        &self,
+        txn: &mut Txn,
+        command: Command,
+        events: &mut Vec<Event>,
+    ) -> Result<Reply, Abort<Rejection>> {
+        let totals = Totals::load(txn)?;
+        let zxid = Zxid(totals.zxid.0 + 1);
+        let mut edit = Edit { txn, events, zxid, totals, effects: Vec::new() };
+        match edit.run(command) {
+            Ok(()) => {
+                Totals { zxid, ..edit.totals }.save(edit.txn);
+                Ok(Reply { zxid, effects: edit.effects })
+            }
+            Err(Abort::Rejected(code)) => Err(Abort::Rejected(Rejection {
+                zxid: totals.zxid,
+                code,
+                step: edit.effects.len(),
+            })),
+            Err(Abort::Fault(fault)) => Err(fault.into()),
+        }
+    }
+}
+
+/// One command under way.
+struct Edit<'a> {
+    txn: &'a mut Txn,
+    events: &'a mut Vec<Event>,
+    zxid: Zxid,
+    totals: Totals,
+    effects: Vec<Effect>,
+}
+
+impl Edit<'_> {
+    fn run(&mut self, command: Command) -> Checked {
+        if self.totals.nodes == 0 {
+            self.plant_roots();
+        }
+        match command {
+            Command::Connect(connect) => self.connect(connect),
+            Command::Write { tenure, credentials, steps } => {
+                Session::check(self.txn, tenure)?;
+                for step in steps {
+                    let effect = self.take_step(step, tenure.session, &credentials)?;
+                    self.effects.push(effect);
+                }
+                Ok(())
+            }
+            Command::Close(tenure) => {
+                Session::check(self.txn, tenure)?;
+                self.end_session(tenure.session)
+            }
+            Command::Expire(session) => self.end_session(session),
+            Command::Reap(path) => self.reap(&path),
+        }
+    }
+
+    fn announce(&mut self, change: Change, path: &str, acl: Acl) {
+        let notice = Notice { zxid: self.zxid, change, path: path.into(), acl };
+        self.events.push(Event::Node(Arc::new(notice)));
+    }
+}

@@ -1,0 +1,53 @@
+//! Containers and TTL nodes, which go by themselves. A timer only says when to look: whether the
+//! node goes is decided when it fires.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use stratum_layers::time::Timer;
+use stratum_stack::{Addressed, WallTime};
+
+use super::{Command, Edit, Namespace};
+use crate::model::{Checked, Code};
+use crate::tree::{Lifetime, Node};
+
+/// An emptied container stays this long, so that a busy lock's parent is not remade for each holder.
+const CONTAINER_GRACE: Duration = Duration::from_millis(50);
+
+impl Edit<'_> {
+    /// Call it whenever a node may have come closer to its end, or put it off.
+    pub(super) fn schedule_reaping(&mut self, path: &str, node: &Node) {
+        let Some(due) = due(node) else { return };
+        let at = match node.lifetime {
+            Lifetime::Container => self.txn.now() + CONTAINER_GRACE,
+            _ => due,
+        };
+        let command = Addressed::to::<Namespace>(&Command::Reap(path.into()));
+        self.txn.ask(Timer::Set { key: timer_key(path), at, command });
+    }
+
+    pub(super) fn cancel_reaping(&mut self, path: &str) {
+        self.txn.ask(Timer::Cancel { key: timer_key(path) });
+    }
+
+    pub(super) fn reap(&mut self, path: &str) -> Checked {
+        let node = Node::load(self.txn, path)?.ok_or(Code::NoNode)?;
+        due(&node).filter(|&due| due <= self.txn.now()).ok_or(Code::NotEmpty)?;
+        self.remove(path, node)
+    }
+}
+
+/// From when a node may go, if it stays as it is.
+fn due(node: &Node) -> Option<WallTime> {
+    let (_, modified) = node.modified;
+    match node.lifetime {
+        _ if node.child_count() > 0 => None,
+        Lifetime::Container if node.children_made != 0 => Some(modified),
+        Lifetime::Ttl(ttl) => Some(modified + ttl),
+        _ => None,
+    }
+}
+
+fn timer_key(path: &str) -> Bytes {
+    Bytes::copy_from_slice(path.as_bytes())
+}

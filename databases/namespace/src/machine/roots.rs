@@ -1,0 +1,39 @@
+//! The nodes that ZooKeeper is born with, which cannot be deleted.
+
+use bytes::Bytes;
+
+use super::Edit;
+use crate::model::acl::{Acl, Grant, permission};
+use crate::model::path::{self, ROOT};
+use crate::tree::{Lifetime, Node, children};
+
+const SYSTEM: &str = "/zookeeper";
+const CONFIG: &str = "/zookeeper/config";
+const QUOTA: &str = "/zookeeper/quota";
+
+pub(super) fn is_root(path: &str) -> bool {
+    [ROOT, SYSTEM, CONFIG, QUOTA].contains(&path)
+}
+
+impl Edit<'_> {
+    /// Runs with the first command. Nobody can read before that, since a reader needs a session.
+    pub(super) fn plant_roots(&mut self) {
+        let blank = Node::new(Lifetime::Persistent, Acl::Open, Default::default());
+        let [mut root, mut system, mut config, mut quota] = [(); 4].map(|()| blank.clone());
+        config.acl = vec![Grant::to_anyone(permission::READ)].into();
+        config.acl_version = -1;
+        self.adopt(&mut root, SYSTEM, &mut system);
+        self.adopt(&mut system, CONFIG, &mut config);
+        self.adopt(&mut system, QUOTA, &mut quota);
+        for (path, mut node) in [(ROOT, root), (SYSTEM, system), (CONFIG, config), (QUOTA, quota)] {
+            node.set_data(self.txn, path, Some(Bytes::new()));
+            node.save(self.txn, path);
+            self.totals.nodes += 1;
+        }
+    }
+
+    fn adopt(&mut self, parent: &mut Node, path: &str, child: &mut Node) {
+        let (parent_path, name) = path::split(path).expect("these paths are constants");
+        children::add(self.txn, parent_path, parent, name, child);
+    }
+}

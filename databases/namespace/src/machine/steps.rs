@@ -1,0 +1,168 @@
+//! Creating, changing and deleting nodes.
+
+use std::time::Duration;
+
+use super::{Create, Edit, Effect, Step, roots};
+use crate::model::acl::permission::{ADMIN, CREATE, DELETE, READ, WRITE};
+use crate::model::acl::{Acl, Credentials};
+use crate::model::{Change, Checked, Code, Data, SessionId, path};
+use crate::tree::{Lifetime, Node, children, ephemerals};
+
+/// ZooKeeper keeps a TTL in 40 bits.
+const TTL_MILLISECONDS_MAX: i64 = (1 << 40) - 1;
+
+impl Edit<'_> {
+    pub(super) fn take_step(
+        &mut self,
+        step: Step,
+        session: SessionId,
+        who: &Credentials,
+    ) -> Checked<Effect> {
+        match step {
+            Step::Create(create) => self.create(create, session, who),
+            Step::Delete { path, version } => self.delete(&path, version, who),
+            Step::SetData { path, data, version } => self.set_data(&path, data, version, who),
+            Step::SetAcl { path, acl, version } => self.set_acl(&path, acl, version, who),
+            Step::Check { path, version } => {
+                path::validate(&path)?;
+                check_version(Node::open(self.txn, &path, who, READ)?.version, version)?;
+                Ok(Effect::Done)
+            }
+        }
+    }
+
+    fn create(&mut self, create: Create, session: SessionId, who: &Credentials) -> Checked<Effect> {
+        let (lifetime, is_sequential) = create.mode(session)?;
+        let (parent_path, name) = path::split(&create.path)?;
+        let acl = create.acl.resolve(who)?;
+        let mut parent = Node::open(self.txn, parent_path, who, CREATE)?;
+        let suffix =
+            if is_sequential { format!("{:010}", parent.children_made) } else { "".into() };
+        let path = create.path.clone() + &suffix;
+        path::validate(&path)?;
+        if Node::load(self.txn, &path)?.is_some() {
+            return Err(Code::NodeExists.into());
+        }
+        if let Lifetime::Ephemeral(_) = parent.lifetime {
+            return Err(Code::NoChildrenForEphemerals.into());
+        }
+
+        let mut node = Node::new(lifetime, acl, (self.zxid, self.txn.now()));
+        node.set_data(self.txn, &path, create.data);
+        children::add(self.txn, parent_path, &mut parent, &(name.to_owned() + &suffix), &mut node);
+        node.save(self.txn, &path);
+        self.totals.nodes += 1;
+        if let Lifetime::Ephemeral(owner) = lifetime {
+            ephemerals::add(self.txn, owner, &path);
+            self.totals.ephemerals += 1;
+        }
+        self.schedule_reaping(&path, &node);
+        let stat = node.stat();
+        self.announce(Change::Created, &path, node.acl);
+        parent.children_made = parent.children_made.wrapping_add(1);
+        self.save_parent(parent_path, parent);
+        Ok(Effect::Created(path, stat))
+    }
+
+    fn delete(&mut self, path: &str, version: i32, who: &Credentials) -> Checked<Effect> {
+        if roots::is_root(path) {
+            return Err(Code::BadArguments.into());
+        }
+        let parent = Node::open(self.txn, path::split(path)?.0, who, DELETE)?;
+        let node = Node::load(self.txn, path)?.ok_or(Code::NoNode)?;
+        check_version(node.version, version)?;
+        if node.child_count() > 0 {
+            return Err(Code::NotEmpty.into());
+        }
+        self.unlink(path, node, parent)?;
+        Ok(Effect::Done)
+    }
+
+    /// Deletes a childless node on nobody's authority.
+    pub(super) fn remove(&mut self, path: &str, node: Node) -> Checked {
+        let parent = Node::load_known(self.txn, path::split(path)?.0)?;
+        self.unlink(path, node, parent)
+    }
+
+    fn unlink(&mut self, path: &str, node: Node, mut parent: Node) -> Checked {
+        let (parent_path, _) = path::split(path)?;
+        children::remove(self.txn, parent_path, &mut parent, &node)?;
+        node.erase(self.txn, path);
+        self.totals.nodes -= 1;
+        match node.lifetime {
+            Lifetime::Persistent => {}
+            Lifetime::Ephemeral(owner) => {
+                ephemerals::remove(self.txn, owner, path);
+                self.totals.ephemerals -= 1;
+            }
+            Lifetime::Container | Lifetime::Ttl(_) => self.cancel_reaping(path),
+        }
+        self.announce(Change::Deleted, path, node.acl);
+        self.schedule_reaping(parent_path, &parent);
+        self.save_parent(parent_path, parent);
+        Ok(())
+    }
+
+    fn save_parent(&mut self, path: &str, mut parent: Node) {
+        parent.children_changed = self.zxid;
+        parent.save(self.txn, path);
+        self.announce(Change::Children, path, parent.acl);
+    }
+
+    fn set_data(
+        &mut self,
+        path: &str,
+        data: Data,
+        version: i32,
+        who: &Credentials,
+    ) -> Checked<Effect> {
+        path::validate(path)?;
+        let mut node = Node::open(self.txn, path, who, WRITE)?;
+        check_version(node.version, version)?;
+        node.version = node.version.wrapping_add(1);
+        node.modified = (self.zxid, self.txn.now());
+        node.set_data(self.txn, path, data);
+        node.save(self.txn, path);
+        self.schedule_reaping(path, &node);
+        let stat = node.stat();
+        self.announce(Change::Data, path, node.acl);
+        Ok(Effect::Updated(stat))
+    }
+
+    fn set_acl(
+        &mut self,
+        path: &str,
+        acl: Acl,
+        version: i32,
+        who: &Credentials,
+    ) -> Checked<Effect> {
+        path::validate(path)?;
+        let acl = acl.resolve(who)?;
+        let mut node = Node::open(self.txn, path, who, ADMIN)?;
+        check_version(node.acl_version, version)?;
+        node.acl_version = node.acl_version.wrapping_add(1);
+        node.acl = acl;
+        node.save(self.txn, path);
+        Ok(Effect::Updated(node.stat()))
+    }
+}
+
+fn check_version(current: i32, expected: i32) -> Result<(), Code> {
+    if expected == -1 || expected == current { Ok(()) } else { Err(Code::BadVersion) }
+}
+
+impl Create {
+    /// The node's lifetime, and whether its name gets a number.
+    fn mode(&self, session: SessionId) -> Result<(Lifetime, bool), Code> {
+        let lifetime = match (self.flags, self.ttl) {
+            (0 | 2, ..0) => Lifetime::Persistent,
+            (1 | 3, ..0) => Lifetime::Ephemeral(session),
+            (4, ..0) => Lifetime::Container,
+            (5 | 6, 1..=TTL_MILLISECONDS_MAX) => {
+                Lifetime::Ttl(Duration::from_millis(self.ttl as u64))
+            }
+            _ => return Err(Code::BadArguments),
+        };
+        Ok((lifetime, matches!(self.flags, 2 | 3 | 6)))
+    }
+}

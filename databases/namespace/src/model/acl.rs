@@ -1,0 +1,189 @@
+//! Who may do what to a node.
+
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::{Deserialize, Serialize};
+use sha1::{Digest, Sha1};
+
+use super::Code;
+
+/// A node's ACL is rewritten with each of its children, so it must stay small. This is room for
+/// about 300 digests.
+const ACL_BYTES_MAX: usize = 16 << 10;
+/// A client's digests travel with each of its writes.
+const DIGEST_BYTES_MAX: usize = 4 << 10;
+
+/// The protocol's permission bits.
+pub mod permission {
+    pub const READ: i32 = 1;
+    pub const WRITE: i32 = 2;
+    pub const CREATE: i32 = 4;
+    pub const DELETE: i32 = 8;
+    pub const ADMIN: i32 = 16;
+    pub const ALL: i32 = 31;
+}
+
+/// One entry of an ACL.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Grant {
+    pub permissions: i32,
+    pub scheme: String,
+    pub id: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Acl {
+    /// Anyone may do anything. Most nodes are so, and then the ACL takes one byte and no parsing.
+    Open,
+    Listed(Vec<Grant>),
+}
+
+/// Who a connection has shown itself to be.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Credentials {
+    /// The `ip` scheme knows only IPv4, as in ZooKeeper 3.8.
+    pub address: Option<Ipv4Addr>,
+    /// Each is `user:hash`. Passwords never leave the door.
+    digests: Vec<String>,
+}
+
+impl Grant {
+    pub fn to_anyone(permissions: i32) -> Self {
+        Self { permissions, scheme: "world".into(), id: "anyone".into() }
+    }
+
+    fn is_valid(&self) -> bool {
+        match &*self.scheme {
+            "world" => self.id == "anyone",
+            "digest" => self.id.trim_end_matches(':').split(':').count() == 2,
+            "ip" => Subnet::parse(&self.id).is_some(),
+            // Nobody can prove these here, but ACLs copied from ZooKeeper may name them.
+            "sasl" | "x509" => !self.id.is_empty(),
+            _ => false,
+        }
+    }
+
+    fn covers(&self, who: &Credentials) -> bool {
+        match &*self.scheme {
+            "world" => true,
+            "digest" => who.digests.contains(&self.id),
+            "ip" => Subnet::parse(&self.id).zip(who.address).is_some_and(|(net, ip)| net.has(ip)),
+            _ => false,
+        }
+    }
+}
+
+impl From<Vec<Grant>> for Acl {
+    fn from(grants: Vec<Grant>) -> Self {
+        match &grants[..] {
+            [Grant { permissions: permission::ALL, scheme, id }]
+                if scheme == "world" && id == "anyone" =>
+            {
+                Self::Open
+            }
+            _ => Self::Listed(grants),
+        }
+    }
+}
+
+impl Acl {
+    /// Passes if `who` has any one of `permissions`.
+    pub fn check(&self, who: &Credentials, permissions: i32) -> Result<(), Code> {
+        let allows = |grant: &Grant| grant.permissions & permissions != 0 && grant.covers(who);
+        match self {
+            Self::Listed(grants) if !grants.iter().any(allows) => Err(Code::NoAuth),
+            _ => Ok(()),
+        }
+    }
+
+    /// What to store when `who` asks for this ACL: no repeats, and their digests for `auth`.
+    pub fn resolve(self, who: &Credentials) -> Result<Self, Code> {
+        let Self::Listed(asked) = self else { return Ok(self) };
+        let (mut seen, mut grants, mut bytes) = (BTreeSet::new(), Vec::new(), 0);
+        for grant in asked.iter().filter(|&grant| seen.insert(grant)) {
+            let earlier = grants.len();
+            if grant.scheme == "auth" {
+                grants.extend(who.digests.iter().map(|id| Grant {
+                    permissions: grant.permissions,
+                    scheme: "digest".into(),
+                    id: id.clone(),
+                }));
+            } else if grant.is_valid() {
+                grants.push(grant.clone());
+            }
+            bytes += grants[earlier..].iter().map(|grant| grant.id.len() + 16).sum::<usize>();
+            if grants.len() == earlier || bytes > ACL_BYTES_MAX {
+                return Err(Code::InvalidAcl);
+            }
+        }
+        if grants.is_empty() { Err(Code::InvalidAcl) } else { Ok(grants.into()) }
+    }
+
+    /// The entries as `who` may see them. Only an administrator sees the hashes of passwords.
+    pub fn shown_to(self, who: &Credentials) -> Result<Vec<Grant>, Code> {
+        self.check(who, permission::READ | permission::ADMIN)?;
+        let hides_hashes = self.check(who, permission::ADMIN).is_err();
+        let Self::Listed(mut grants) = self else {
+            return Ok(vec![Grant::to_anyone(permission::ALL)]);
+        };
+        for grant in grants.iter_mut().filter(|grant| hides_hashes && grant.scheme == "digest") {
+            grant.id = format!("{}:x", user_of(&grant.id));
+        }
+        Ok(grants)
+    }
+}
+
+impl Credentials {
+    pub fn of(address: Option<Ipv4Addr>) -> Self {
+        Self { address, digests: Vec::new() }
+    }
+
+    pub fn authenticate(&mut self, scheme: &str, secret: &[u8]) -> Result<(), Code> {
+        match scheme {
+            "ip" => Ok(()),
+            "digest" => self.add_digest(&String::from_utf8_lossy(secret)),
+            _ => Err(Code::AuthFailed),
+        }
+    }
+
+    fn add_digest(&mut self, login: &str) -> Result<(), Code> {
+        let digest = format!("{}:{}", user_of(login), BASE64_STANDARD.encode(Sha1::digest(login)));
+        if self.digests.contains(&digest) {
+            return Ok(());
+        }
+        if self.digests.iter().chain([&digest]).map(String::len).sum::<usize>() > DIGEST_BYTES_MAX {
+            return Err(Code::AuthFailed);
+        }
+        self.digests.push(digest);
+        Ok(())
+    }
+
+    /// Each identity, as its scheme and its user.
+    pub fn users(&self) -> Vec<(String, String)> {
+        let address = self.address.map(|address| ("ip".into(), address.to_string()));
+        let digests = self.digests.iter().map(|digest| ("digest".into(), user_of(digest).into()));
+        address.into_iter().chain(digests).collect()
+    }
+}
+
+fn user_of(login: &str) -> &str {
+    login.split_once(':').map_or(login, |(user, _)| user)
+}
+
+struct Subnet {
+    base: Ipv4Addr,
+    bits: u32,
+}
+
+impl Subnet {
+    fn parse(text: &str) -> Option<Self> {
+        let (base, bits) = text.split_once('/').unwrap_or((text, "32"));
+        Some(Self { base: base.parse().ok()?, bits: bits.parse().ok().filter(|&bits| bits <= 32)? })
+    }
+
+    fn has(&self, address: Ipv4Addr) -> bool {
+        (self.base.to_bits() ^ address.to_bits()).leading_zeros() >= self.bits
+    }
+}

@@ -1,0 +1,62 @@
+//! ZooKeeper's data model.
+
+pub mod acl;
+mod code;
+pub mod path;
+
+pub(crate) use code::Checked;
+pub use code::Code;
+use serde::{Deserialize, Serialize};
+
+/// A node's contents. ZooKeeper tells no data from empty data.
+pub type Data = Option<bytes::Bytes>;
+
+/// Numbers the commands that took effect, from one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Zxid(pub i64);
+
+/// The zxid of the command that opened the session, so none is used twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SessionId(pub i64);
+
+impl SessionId {
+    /// As the layers know it.
+    pub(crate) fn number(self) -> u64 {
+        self.0.cast_unsigned()
+    }
+}
+
+pub type Password = [u8; 16];
+
+/// One connection's hold on a session. Only the newest may act for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tenure {
+    pub session: SessionId,
+    /// The command that gave this connection the session.
+    pub since: Zxid,
+}
+
+/// What clients are told about a node, under ZooKeeper's names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stat {
+    pub czxid: Zxid,
+    pub mzxid: Zxid,
+    pub ctime: i64,
+    pub mtime: i64,
+    pub version: i32,
+    pub cversion: i32,
+    pub aversion: i32,
+    pub ephemeral_owner: i64,
+    pub data_length: i32,
+    pub num_children: i32,
+    pub pzxid: Zxid,
+}
+
+/// What can happen to a node, with the protocol's numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    Created = 1,
+    Deleted = 2,
+    Data = 3,
+    Children = 4,
+}

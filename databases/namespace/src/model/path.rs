@@ -1,0 +1,36 @@
+//! The names of nodes.
+
+use super::Code;
+
+pub const ROOT: &str = "/";
+
+/// Accepts what ZooKeeper accepts.
+pub fn validate(path: &str) -> Result<(), Code> {
+    let is_name = |name: &str| !matches!(name, "" | "." | "..") && !name.contains(is_forbidden);
+    let is_valid =
+        path == ROOT || path.strip_prefix('/').is_some_and(|rest| rest.split('/').all(is_name));
+    if is_valid { Ok(()) } else { Err(Code::BadArguments) }
+}
+
+/// Controls, private use, and whatever Java would write as a surrogate pair.
+fn is_forbidden(character: char) -> bool {
+    character.is_control() || matches!(character, '\u{e000}'..='\u{f8ff}' | '\u{fff0}'..)
+}
+
+/// A path's parent and its last name. The path need not be valid in other ways.
+pub fn split(path: &str) -> Result<(&str, &str), Code> {
+    let (parent, name) =
+        path.rsplit_once('/').filter(|_| !path.contains('\0')).ok_or(Code::BadArguments)?;
+    Ok((if parent.is_empty() { ROOT } else { parent }, name))
+}
+
+pub fn join(parent: &str, name: &str) -> String {
+    format!("{}/{name}", parent.trim_end_matches('/'))
+}
+
+/// A valid path, then its parent, and so on up to the root.
+pub fn lineage(path: &str) -> impl Iterator<Item = &str> {
+    std::iter::successors(Some(path), |&path| {
+        split(path).ok().filter(|_| path != ROOT).map(|(parent, _)| parent)
+    })
+}

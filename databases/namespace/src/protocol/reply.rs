@@ -1,0 +1,142 @@
+//! What clients are told.
+
+use bytes::Bytes;
+
+use super::Shape;
+use super::jute::{Encode, frame};
+use super::opcode::*;
+use crate::machine::{Effect, Rejection, Reply};
+use crate::model::acl::Grant;
+use crate::model::{Change, Code, Data, Stat, Zxid};
+
+const NOTIFICATION_XID: i32 = -1;
+const PING_XID: i32 = -2;
+const OK: i32 = 0;
+/// The state of the connection, which every notification repeats.
+const CONNECTED: i32 = 3;
+const MULTI_END: (i32, bool, i32) = (-1, true, -1);
+
+/// The reply to anything but a write.
+#[derive(Debug)]
+pub enum Found {
+    Stat(Stat),
+    Data(Data, Stat),
+    Acl(Vec<Grant>, Stat),
+    Children(Vec<Bytes>, Option<Stat>),
+    Number(i32),
+    Path(String),
+    Paths(Vec<String>),
+    Users(Vec<(String, String)>),
+    Multi(Vec<Result<Found, Code>>),
+}
+
+/// A client remembers the highest `zxid`, and takes it to mean that it has heard of every change
+/// up to there. Zero says nothing.
+pub fn reply(out: &mut Vec<u8>, xid: i32, zxid: Zxid, result: Result<impl Encode, Code>) {
+    match result {
+        Ok(body) => frame(out, &(xid, zxid, OK, body)),
+        Err(code) => frame(out, &(xid, zxid, code as i32)),
+    }
+}
+
+pub fn pong(out: &mut Vec<u8>) {
+    reply(out, PING_XID, Zxid::default(), Ok(()));
+}
+
+pub fn notification(out: &mut Vec<u8>, change: Change, path: &str) {
+    reply(out, NOTIFICATION_XID, Zxid(-1), Ok((change as i32, CONNECTED, path)));
+}
+
+/// A multi that fails is still a success on the outside, with an error for each step inside.
+pub fn written(out: &mut Vec<u8>, xid: i32, shape: &Shape, answer: &Result<Reply, Rejection>) {
+    match (shape, answer) {
+        (Shape::Single(opcode), Ok(done)) => {
+            reply(out, xid, done.zxid, Ok(Written(*opcode, done.effects.first())));
+        }
+        (Shape::Single(_), Err(failed)) => reply(out, xid, failed.zxid, Err::<(), _>(failed.code)),
+        (Shape::Multi(opcodes), Ok(done)) => {
+            reply(out, xid, done.zxid, Ok(Committed(opcodes, &done.effects)));
+        }
+        (Shape::Multi(opcodes), Err(failed)) => {
+            reply(out, xid, failed.zxid, Ok(Aborted(opcodes.len(), failed)));
+        }
+    }
+}
+
+/// One step's effect, in the form that its opcode calls for.
+struct Written<'a>(i32, Option<&'a Effect>);
+
+impl Encode for Written<'_> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self(CREATE, Some(Effect::Created(path, _))) => path.encode(out),
+            Self(_, Some(Effect::Created(path, stat))) => (path, stat).encode(out),
+            Self(_, Some(Effect::Updated(stat))) => stat.encode(out),
+            Self(_, Some(Effect::Done) | None) => {}
+        }
+    }
+}
+
+struct Committed<'a>(&'a [i32], &'a [Effect]);
+
+impl Encode for Committed<'_> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        for (&opcode, effect) in self.0.iter().zip(self.1) {
+            // Inside a multi, ZooKeeper 3.8 gives a `Stat` with just these two kinds of create.
+            let opcode = match opcode {
+                CREATE_CONTAINER | CREATE_TTL => CREATE2,
+                CREATE2 => CREATE,
+                other => other,
+            };
+            (opcode, false, OK, Written(opcode, Some(effect))).encode(out);
+        }
+        MULTI_END.encode(out);
+    }
+}
+
+struct Aborted<'a>(usize, &'a Rejection);
+
+impl Encode for Aborted<'_> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Self(steps, rejection) = self;
+        for step in 0..*steps {
+            let code = match step.cmp(&rejection.step) {
+                std::cmp::Ordering::Less => OK,
+                std::cmp::Ordering::Equal => rejection.code as i32,
+                std::cmp::Ordering::Greater => Code::RuntimeInconsistency as i32,
+            };
+            failed_step(code, out);
+        }
+        MULTI_END.encode(out);
+    }
+}
+
+fn failed_step(code: i32, out: &mut Vec<u8>) {
+    (ERROR, false, code, code).encode(out);
+}
+
+impl Encode for Found {
+    fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Stat(stat) => stat.encode(out),
+            Self::Data(data, stat) => (data, stat).encode(out),
+            Self::Acl(grants, stat) => (grants, stat).encode(out),
+            Self::Children(names, None) => names.encode(out),
+            Self::Children(names, Some(stat)) => (names, stat).encode(out),
+            Self::Number(number) => number.encode(out),
+            Self::Path(path) => path.encode(out),
+            Self::Paths(paths) => paths.encode(out),
+            Self::Users(users) => users.encode(out),
+            Self::Multi(parts) => {
+                for part in parts {
+                    match part {
+                        Ok(data @ Self::Data(..)) => (GET_DATA, false, OK, data).encode(out),
+                        Ok(children) => (GET_CHILDREN, false, OK, children).encode(out),
+                        Err(code) => failed_step(*code as i32, out),
+                    }
+                }
+                MULTI_END.encode(out);
+            }
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! What clients ask.
+
+use super::jute::{Decode, Garbled, Input};
+use super::opcode::*;
+use crate::machine::{Create, Step};
+use crate::model::{Code, Data, Zxid};
+
+/// Any frame after the handshake.
+#[derive(Debug)]
+pub enum Incoming {
+    /// It is answered at once, out of turn.
+    Ping,
+    Request(Tagged),
+}
+
+/// A request, and the number that its reply must carry.
+#[derive(Debug)]
+pub struct Tagged {
+    pub xid: i32,
+    pub request: Request,
+}
+
+#[derive(Debug)]
+pub enum Request {
+    Write(Vec<Step>, Shape),
+    Close,
+    /// With a watch on what it reads, if `watch`.
+    Read {
+        query: Query,
+        watch: bool,
+    },
+    Watch(WatchRequest),
+    Auth {
+        scheme: String,
+        secret: Data,
+    },
+    Refused(Code),
+    /// Of no version of the protocol that we know. It ends the connection.
+    Unknown,
+}
+
+/// Which opcodes the reply to a write must suit.
+#[derive(Debug)]
+pub enum Shape {
+    Single(i32),
+    Multi(Vec<i32>),
+}
+
+#[derive(Debug)]
+pub enum Query {
+    Exists(String),
+    Data(String),
+    Acl(String),
+    Children {
+        path: String,
+        with_stat: bool,
+    },
+    Descendants(String),
+    Ephemerals {
+        prefix: String,
+    },
+    /// Of data and children, all at one instant.
+    Multi(Vec<Query>),
+    Sync(String),
+    WhoAmI,
+}
+
+#[derive(Debug)]
+pub enum WatchRequest {
+    Add(String, AddMode),
+    Check(String, WatchKind),
+    Remove(String, WatchKind),
+    Restore(Box<SetWatches>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum AddMode {
+    Persistent,
+    Recursive,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum WatchKind {
+    Children,
+    Data,
+    Any,
+}
+
+/// The watches that a client had on its last connection.
+#[derive(Debug)]
+pub struct SetWatches {
+    /// It has been told of every change up to this one.
+    pub last_seen: Zxid,
+    pub data: Vec<String>,
+    pub absent: Vec<String>,
+    pub children: Vec<String>,
+    pub persistent: Vec<String>,
+    pub recursive: Vec<String>,
+}
+
+/// Only a frame too short for a header is an error. Any other gets an answer.
+impl Decode for Incoming {
+    fn decode(input: &mut Input) -> Result<Self, Garbled> {
+        let (xid, opcode) = input.read()?;
+        if opcode == PING {
+            return Ok(Self::Ping);
+        }
+        let request = request(opcode, input).unwrap_or(Request::Refused(Code::MarshallingError));
+        Ok(Self::Request(Tagged { xid, request }))
+    }
+}
+
+fn request(opcode: i32, input: &mut Input) -> Result<Request, Garbled> {
+    let plain = |query| Request::Read { query, watch: false };
+    Ok(match opcode {
+        CREATE | CREATE2 | CREATE_CONTAINER | CREATE_TTL | DELETE | SET_DATA => {
+            Request::Write(vec![step(opcode, input)?], Shape::Single(opcode))
+        }
+        SET_ACL => {
+            let (path, acl, version) = input.read()?;
+            Request::Write(vec![Step::SetAcl { path, acl, version }], Shape::Single(opcode))
+        }
+        MULTI => {
+            let (opcodes, steps) = multi(input, step)?;
+            Request::Write(steps, Shape::Multi(opcodes))
+        }
+        CLOSE_SESSION => Request::Close,
+
+        EXISTS => Request::Read { query: Query::Exists(input.read()?), watch: input.read()? },
+        GET_DATA | GET_CHILDREN | GET_CHILDREN2 => {
+            let (query, watch) = watchable(opcode, input)?;
+            Request::Read { query, watch }
+        }
+        MULTI_READ => {
+            let part = |opcode, input: &mut Input| match opcode {
+                GET_DATA | GET_CHILDREN => Ok(watchable(opcode, input)?.0),
+                _ => Err(Garbled),
+            };
+            plain(Query::Multi(multi(input, part)?.1))
+        }
+        GET_ACL => plain(Query::Acl(input.read()?)),
+        GET_ALL_CHILDREN_NUMBER => plain(Query::Descendants(input.read()?)),
+        GET_EPHEMERALS => plain(Query::Ephemerals { prefix: input.read()? }),
+        SYNC => plain(Query::Sync(input.read()?)),
+        WHO_AM_I => plain(Query::WhoAmI),
+
+        ADD_WATCH => Request::Watch(WatchRequest::Add(input.read()?, input.read()?)),
+        CHECK_WATCHES => Request::Watch(WatchRequest::Check(input.read()?, input.read()?)),
+        REMOVE_WATCHES => Request::Watch(WatchRequest::Remove(input.read()?, input.read()?)),
+        SET_WATCHES | SET_WATCHES2 => {
+            Request::Watch(WatchRequest::Restore(set_watches(opcode, input)?.into()))
+        }
+
+        AUTH => {
+            let (_kind, scheme, secret): (i32, _, _) = input.read()?;
+            Request::Auth { scheme, secret }
+        }
+        RECONFIG | SASL | CHECK => Request::Refused(Code::Unimplemented),
+        _ => Request::Unknown,
+    })
+}
+
+/// A write that may be part of a multi.
+fn step(opcode: i32, input: &mut Input) -> Result<Step, Garbled> {
+    Ok(match opcode {
+        CREATE | CREATE2 | CREATE_CONTAINER | CREATE_TTL => {
+            let (path, data, acl, flags) = input.read()?;
+            let ttl = if opcode == CREATE_TTL { input.read()? } else { -1 };
+            Step::Create(Create { path, data, acl, flags, ttl })
+        }
+        DELETE => Step::Delete { path: input.read()?, version: input.read()? },
+        SET_DATA => {
+            Step::SetData { path: input.read()?, data: input.read()?, version: input.read()? }
+        }
+        CHECK => Step::Check { path: input.read()?, version: input.read()? },
+        _ => return Err(Garbled),
+    })
+}
+
+fn watchable(opcode: i32, input: &mut Input) -> Result<(Query, bool), Garbled> {
+    let (path, watch) = input.read()?;
+    let query = match opcode {
+        GET_DATA => Query::Data(path),
+        _ => Query::Children { path, with_stat: opcode == GET_CHILDREN2 },
+    };
+    Ok((query, watch))
+}
+
+/// The opcodes and the parts of a multi. Each has a header, and so has the end.
+fn multi<T>(
+    input: &mut Input,
+    part: impl Fn(i32, &mut Input) -> Result<T, Garbled>,
+) -> Result<(Vec<i32>, Vec<T>), Garbled> {
+    let (mut opcodes, mut parts) = (Vec::new(), Vec::new());
+    loop {
+        let (opcode, is_end, _error): (i32, bool, i32) = input.read()?;
+        if is_end {
+            return Ok((opcodes, parts));
+        }
+        opcodes.push(opcode);
+        parts.push(part(opcode, input)?);
+    }
+}
+
+fn set_watches(opcode: i32, input: &mut Input) -> Result<SetWatches, Garbled> {
+    let (last_seen, data, absent, children) = input.read()?;
+    let (persistent, recursive) =
+        if opcode == SET_WATCHES2 { input.read()? } else { Default::default() };
+    Ok(SetWatches { last_seen, data, absent, children, persistent, recursive })
+}
+
+impl Decode for AddMode {
+    fn decode(input: &mut Input) -> Result<Self, Garbled> {
+        match input.read::<i32>()? {
+            0 => Ok(Self::Persistent),
+            1 => Ok(Self::Recursive),
+            _ => Err(Garbled),
+        }
+    }
+}
+
+impl Decode for WatchKind {
+    fn decode(input: &mut Input) -> Result<Self, Garbled> {
+        match input.read::<i32>()? {
+            1 => Ok(Self::Children),
+            2 => Ok(Self::Data),
+            3 => Ok(Self::Any),
+            _ => Err(Garbled),
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! A node's children, as a dense array of names.
+//!
+//! A parent of n children uses slots 0 to n − 1, and the last child moves into any slot that is
+//! freed. So a listing never steps over deleted keys, however many locks came and went before.
+
+use bytes::Bytes;
+use stratum_stack::{Direction, Fault, Read, Txn};
+
+use super::{Key, Node, damaged, key, text};
+use crate::model::path;
+
+/// Both nodes must be saved afterwards.
+pub fn add(txn: &mut Txn, parent_path: &str, parent: &mut Node, name: &str, child: &mut Node) {
+    child.slot = parent.children;
+    parent.children += 1;
+    txn.put(&slot_key(parent_path, child.slot), name.as_bytes().to_vec());
+}
+
+/// The parent must be saved afterwards.
+pub fn remove(
+    txn: &mut Txn,
+    parent_path: &str,
+    parent: &mut Node,
+    child: &Node,
+) -> Result<(), Fault> {
+    parent.children =
+        parent.children.checked_sub(1).ok_or_else(|| damaged("a child is unlisted"))?;
+    let last = slot_key(parent_path, parent.children);
+    if child.slot != parent.children {
+        let name = txn.get(&last)?.ok_or_else(|| damaged("a child's slot is empty"))?;
+        let moved_path = path::join(parent_path, &text(name.clone())?);
+        let mut moved = Node::load_known(txn, &moved_path)?;
+        moved.slot = child.slot;
+        moved.save(txn, &moved_path);
+        txn.put(&slot_key(parent_path, child.slot), name);
+    }
+    txn.delete(&last);
+    Ok(())
+}
+
+/// In no useful order, as in ZooKeeper.
+pub fn names(store: &impl Read, path: &str, node: &Node) -> Result<Vec<Bytes>, Fault> {
+    if node.children == 0 {
+        return Ok(Vec::new());
+    }
+    let (first, end) = (slot_key(path, 0), slot_key(path, node.children));
+    store.range(&first, Some(&end), Direction::Forward).map(|row| Ok(row?.1)).collect()
+}
+
+/// How many nodes are below one that is not the root. It reads a row for each.
+pub fn count_descendants(store: &impl Read, path: &str, node: &Node) -> Result<u64, Fault> {
+    let mut deeper = store.with_prefix(&key(&[b"c", path.as_bytes(), b"/"]));
+    deeper.try_fold(node.children.into(), |count, row| row.map(|_| count + 1))
+}
+
+fn slot_key(parent: &str, slot: u32) -> Key {
+    key(&[b"c", parent.as_bytes(), b"\0", &slot.to_be_bytes()])
+}

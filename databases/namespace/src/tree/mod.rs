@@ -1,0 +1,59 @@
+//! The namespace's rows in the store. Nothing else knows a key.
+//!
+//! | key                  | value                                             |
+//! | -------------------- | ------------------------------------------------- |
+//! | `n` path             | a [`Node`], and its data if that is small         |
+//! | `d` path             | its data, if that is large                        |
+//! | `c` path `\0` slot   | the name of one child                             |
+//! | `s` session          | a [`Session`]                                     |
+//! | `e` session path     | nothing: the session owns that ephemeral node     |
+//! | `t`                  | the [`Totals`]                                    |
+//!
+//! `journal/the-namespace-in-the-store.md` says why.
+
+pub mod children;
+mod node;
+mod session;
+
+use bytes::Bytes;
+pub use node::{Lifetime, Node};
+use serde::{Deserialize, Serialize};
+pub use session::{Session, ephemerals};
+use stratum_stack::{Fault, Read, Txn};
+
+use crate::model::Zxid;
+
+type Key = smallvec::SmallVec<[u8; 64]>;
+
+fn key(parts: &[&[u8]]) -> Key {
+    let mut key = Key::new();
+    parts.iter().for_each(|part| key.extend_from_slice(part));
+    key
+}
+
+fn text(bytes: Bytes) -> Result<String, Fault> {
+    String::from_utf8(bytes.into()).map_err(|_| damaged("a name is not text"))
+}
+
+fn damaged(what: &str) -> Fault {
+    Fault::Damaged(format!("the namespace's tree is broken: {what}"))
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    /// The last command that took effect.
+    pub zxid: Zxid,
+    pub nodes: u64,
+    pub ephemerals: u64,
+    pub sessions: u64,
+}
+
+impl Totals {
+    pub fn load(store: &impl Read) -> Result<Self, Fault> {
+        Ok(store.get_value(b"t")?.unwrap_or_default())
+    }
+
+    pub fn save(&self, txn: &mut Txn) {
+        txn.put_value(b"t", self);
+    }
+}

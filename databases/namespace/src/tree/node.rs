@@ -1,0 +1,160 @@
+//! One node's row.
+
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use serde::{Deserialize, Serialize};
+use stratum_stack::{Fault, Read, Txn, WallTime};
+use stratum_types::wire;
+
+use super::{Key, damaged, key};
+use crate::model::acl::{Acl, Credentials};
+use crate::model::{Checked, Code, Data, SessionId, Stat, Zxid};
+
+/// Data up to this size shares the node's row, so that a get is one lookup. Larger data has a row
+/// of its own, so that a new child or ACL does not rewrite it.
+const INLINE_BYTES_MAX: usize = 2048;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lifetime {
+    Persistent,
+    /// Until its session ends.
+    Ephemeral(SessionId),
+    /// Until its last child goes.
+    Container,
+    /// Until it has no children, and has not been written for this long.
+    Ttl(Duration),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node {
+    pub lifetime: Lifetime,
+    pub acl: Acl,
+    pub acl_version: i32,
+    pub created: (Zxid, WallTime),
+    pub modified: (Zxid, WallTime),
+    pub version: i32,
+    /// Its place among its parent's children.
+    pub(super) slot: u32,
+    pub(super) children: u32,
+    /// How many children were ever made. It numbers sequential nodes, and wraps.
+    pub children_made: i32,
+    pub children_changed: Zxid,
+    data_length: Option<u32>,
+    /// Follows the rest in the row, and is never copied out of it.
+    #[serde(skip)]
+    inline: Bytes,
+}
+
+impl Node {
+    pub fn new(lifetime: Lifetime, acl: Acl, created: (Zxid, WallTime)) -> Self {
+        Self {
+            lifetime,
+            acl,
+            acl_version: 0,
+            created,
+            modified: created,
+            version: 0,
+            slot: 0,
+            children: 0,
+            children_made: 0,
+            children_changed: created.0,
+            data_length: None,
+            inline: Bytes::new(),
+        }
+    }
+
+    pub fn load(store: &impl Read, path: &str) -> Result<Option<Self>, Fault> {
+        let Some(mut row) = store.get(&node_key(path))? else { return Ok(None) };
+        let (node, inline): (Self, _) = wire::decode_prefix(&row)?;
+        row.advance(row.len() - inline.len());
+        Ok(Some(Self { inline: row, ..node }))
+    }
+
+    /// A node that a client names, if they have `permission` on it.
+    pub fn open(
+        store: &impl Read,
+        path: &str,
+        who: &Credentials,
+        permission: i32,
+    ) -> Checked<Self> {
+        let node = Self::load(store, path)?.ok_or(Code::NoNode)?;
+        node.acl.check(who, permission)?;
+        Ok(node)
+    }
+
+    /// A node that another row says is there.
+    pub fn load_known(store: &impl Read, path: &str) -> Result<Self, Fault> {
+        Self::load(store, path)?.ok_or_else(|| damaged("a node is listed, but missing"))
+    }
+
+    pub fn save(&self, txn: &mut Txn, path: &str) {
+        let mut row = Vec::with_capacity(wire::size(self) + self.inline.len());
+        wire::encode_into(self, &mut row);
+        row.extend_from_slice(&self.inline);
+        txn.put(&node_key(path), row);
+    }
+
+    pub fn erase(&self, txn: &mut Txn, path: &str) {
+        if self.is_large() {
+            txn.delete(&data_key(path));
+        }
+        txn.delete(&node_key(path));
+    }
+
+    pub fn data(&self, store: &impl Read, path: &str) -> Result<Data, Fault> {
+        if !self.is_large() {
+            return Ok(self.data_length.map(|_| self.inline.clone()));
+        }
+        store.get(&data_key(path))?.map(Some).ok_or_else(|| damaged("a node's data is missing"))
+    }
+
+    /// The node must be saved afterwards.
+    pub fn set_data(&mut self, txn: &mut Txn, path: &str, data: Data) {
+        let was_large = self.is_large();
+        self.data_length = data.as_ref().map(|data| data.len() as u32);
+        self.inline = data.unwrap_or_default();
+        if self.is_large() {
+            txn.put(&data_key(path), std::mem::take(&mut self.inline));
+        } else if was_large {
+            txn.delete(&data_key(path));
+        }
+    }
+
+    pub fn child_count(&self) -> u32 {
+        self.children
+    }
+
+    pub fn stat(&self) -> Stat {
+        let num_children = self.children as i32;
+        Stat {
+            czxid: self.created.0,
+            mzxid: self.modified.0,
+            ctime: self.created.1.0 as i64,
+            mtime: self.modified.1.0 as i64,
+            version: self.version,
+            // Each child counts once when it is made, and again when it goes.
+            cversion: self.children_made.wrapping_mul(2).wrapping_sub(num_children),
+            aversion: self.acl_version,
+            ephemeral_owner: match self.lifetime {
+                Lifetime::Ephemeral(owner) => owner.0,
+                _ => 0,
+            },
+            data_length: self.data_length.unwrap_or(0) as i32,
+            num_children,
+            pzxid: self.children_changed,
+        }
+    }
+
+    fn is_large(&self) -> bool {
+        self.data_length.is_some_and(|length| length as usize > INLINE_BYTES_MAX)
+    }
+}
+
+fn node_key(path: &str) -> Key {
+    key(&[b"n", path.as_bytes()])
+}
+
+fn data_key(path: &str) -> Key {
+    key(&[b"d", path.as_bytes()])
+}

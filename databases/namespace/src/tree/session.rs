@@ -1,0 +1,71 @@
+//! A session's rows.
+
+use serde::{Deserialize, Serialize};
+use stratum_stack::{Fault, Read, Txn};
+
+use super::{Key, key};
+use crate::model::{Checked, Code, Password, SessionId, Tenure, Zxid};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Session {
+    pub password: Password,
+    /// When its newest connection took it.
+    pub held_since: Zxid,
+}
+
+impl Session {
+    pub fn load(store: &impl Read, id: SessionId) -> Result<Option<Self>, Fault> {
+        store.get_value(&session_key(id))
+    }
+
+    pub fn save(&self, txn: &mut Txn, id: SessionId) {
+        txn.put_value(&session_key(id), self);
+    }
+
+    pub fn erase(txn: &mut Txn, id: SessionId) {
+        txn.delete(&session_key(id));
+    }
+
+    /// Whether the session is open, and has this password.
+    pub fn admits(store: &impl Read, id: SessionId, password: &Password) -> Result<bool, Fault> {
+        // As one number, so that the time taken does not tell where they differ.
+        let matches = |it: Self| u128::from_le_bytes(it.password) == u128::from_le_bytes(*password);
+        Ok(Self::load(store, id)?.is_some_and(matches))
+    }
+
+    /// Passes if the connection still holds its session.
+    pub fn check(store: &impl Read, tenure: Tenure) -> Checked {
+        let session = Self::load(store, tenure.session)?.ok_or(Code::SessionExpired)?;
+        if session.held_since == tenure.since { Ok(()) } else { Err(Code::SessionMoved.into()) }
+    }
+}
+
+fn session_key(id: SessionId) -> Key {
+    key(&[b"s", &id.0.to_be_bytes()])
+}
+
+/// The paths of the ephemeral nodes that each session owns.
+pub mod ephemerals {
+    use stratum_stack::{Fault, Read, Txn};
+
+    use crate::model::SessionId;
+    use crate::tree::{Key, key, text};
+
+    pub fn add(txn: &mut Txn, owner: SessionId, path: &str) {
+        txn.put(&ephemeral_key(owner, path), bytes::Bytes::new());
+    }
+
+    pub fn remove(txn: &mut Txn, owner: SessionId, path: &str) {
+        txn.delete(&ephemeral_key(owner, path));
+    }
+
+    pub fn list(store: &impl Read, owner: SessionId, prefix: &str) -> Result<Vec<String>, Fault> {
+        let path_start = ephemeral_key(owner, "").len();
+        let rows = store.with_prefix(&ephemeral_key(owner, prefix));
+        rows.map(|row| text(row?.0.slice(path_start..))).collect()
+    }
+
+    fn ephemeral_key(owner: SessionId, path: &str) -> Key {
+        key(&[b"e", &owner.0.to_be_bytes(), path.as_bytes()])
+    }
+}

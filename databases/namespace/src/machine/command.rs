@@ -84,6 +84,8 @@ pub enum Event {
     /// Any earlier connection of the session is void.
     Connected(Tenure),
     Ended(SessionId, Zxid),
+    /// A command that no watch waits for, such as a new ACL. Doors learn each zxid from an event.
+    Quiet(Zxid),
 }
 
 /// A change to one node. All of its watchers share one of these.
@@ -100,7 +102,8 @@ impl Event {
     pub fn zxid(&self) -> Zxid {
         match self {
             Self::Node(notice) => notice.zxid,
-            Self::Connected(Tenure { since: zxid, .. }) | Self::Ended(_, zxid) => *zxid,
+            Self::Connected(tenure) => tenure.since,
+            Self::Ended(_, zxid) | Self::Quiet(zxid) => *zxid,
         }
     }
 }

@@ -40,6 +40,9 @@ impl Database for Namespace {
         let mut edit = Edit { txn, events, zxid, totals, effects: Vec::new() };
         match edit.run(command) {
             Ok(()) => {
+                if edit.events.last().map(Event::zxid) != Some(zxid) {
+                    edit.events.push(Event::Quiet(zxid));
+                }
                 Totals { zxid, ..edit.totals }.save(edit.txn);
                 Ok(Reply { zxid, effects: edit.effects })
             }

@@ -3,7 +3,6 @@
 use super::Connection;
 use crate::door::hangup::Hangup;
 use crate::door::hub::Mode;
-use crate::model::acl::permission::READ;
 use crate::model::{Change, Code, Zxid};
 use crate::protocol::reply::{self, Found};
 use crate::protocol::{AddMode, SetWatches, WatchKind, WatchRequest};
@@ -83,8 +82,7 @@ impl Connection<'_> {
                 let mode = if is_of_children { Mode::Children } else { Mode::Data };
                 clients.watch(self.tenure, mode, path)?;
             }
-            let may_hear = node.is_none_or(|node| node.acl.check(&self.credentials, READ).is_ok());
-            Ok(missed.filter(|_| may_hear))
+            Ok(missed)
         })?;
         if let Some(change) = missed {
             self.door.host().mark("namespace.missed_change");

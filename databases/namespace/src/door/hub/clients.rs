@@ -88,6 +88,7 @@ impl Clients {
             Event::Node(notice) => self.notify(notice),
             Event::Connected(tenure) => self.dismiss(tenure.session, Hangup::SessionMoved),
             Event::Ended(session, _) => self.dismiss(*session, Hangup::SessionEnded),
+            Event::Quiet(_) => {}
         }
     }
 

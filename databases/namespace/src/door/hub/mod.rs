@@ -41,7 +41,7 @@ struct State {
 /// The namespace at one instant.
 pub(super) struct Moment {
     pub view: View,
-    /// No node in the view was made, changed or deleted after this.
+    /// The last command in the view.
     pub zxid: Zxid,
 }
 

@@ -1,0 +1,121 @@
+//! Bad input gets ZooKeeper's answer or a closed connection. Nothing changes, and nobody else
+//! notices.
+
+use std::time::Duration;
+
+use stratum_namespace::door::Settings;
+use stratum_namespace::model::Code;
+use stratum_namespace::model::acl::Grant;
+use stratum_namespace::protocol::FRAME_BYTES_MAX;
+use stratum_namespace::protocol::opcode::*;
+use tokio::io::AsyncReadExt;
+
+use crate::support::calls::*;
+use crate::support::client::{Client, Refusal, Session, TIMEOUT, refused, say};
+use crate::support::cluster::{Cluster, address, simulate, simulate_with};
+
+/// Runs `abuse` on a connection of its own, while another client watches everything.
+fn harmlessly(settings: Settings, abuse: impl AsyncFn(&Cluster, Client)) {
+    simulate_with(settings, async |cluster| {
+        let mut bystander = cluster.client(1).await;
+        bystander.ok(watch_recursively("/")).await;
+        abuse(cluster, cluster.client(1).await).await;
+        assert_eq!(bystander.take_events().await, []);
+    });
+}
+
+#[test]
+fn a_bad_request_in_a_whole_frame_is_answered_and_the_connection_goes_on() {
+    harmlessly(Settings::default(), async |_, mut client| {
+        for path in ["", "a", "/zookeeper/", "/.", "/..", "//zookeeper", "/\0", "/\n", "/😀"] {
+            assert_eq!(client.ask(create(path, PERSISTENT)).await, refused(Code::BadArguments));
+        }
+        let whole = multi(MULTI, [create("/a", PERSISTENT), set("/a", "data")]);
+        for length in 0..whole.body.len() {
+            let cut = Call { opcode: MULTI, body: whole.body[..length].to_vec() };
+            assert_eq!(client.ask(cut).await, refused(Code::MarshallingError));
+        }
+        for opcode in [RECONFIG, SASL] {
+            assert_eq!(client.ask(call(opcode, "")).await, refused(Code::Unimplemented));
+        }
+    });
+}
+
+#[test]
+fn a_frame_that_is_too_long_or_too_short_closes_the_connection() {
+    for length in [FRAME_BYTES_MAX as i32 + 1, i32::MAX, -1, 0, 7] {
+        harmlessly(Settings::default(), async |cluster, mut client| {
+            client.write(&[&length.to_be_bytes()[..], &[0; 7]].concat()).await;
+            assert_eq!(client.next().await, None);
+            cluster.assert_ran("namespace.bad_input");
+        });
+    }
+}
+
+#[test]
+fn a_frame_of_just_the_limit_is_served() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(1).await;
+        let data = "x".repeat(FRAME_BYTES_MAX - 8 - set("/", "").body.len());
+        client.ok(set("/", &data)).await;
+        assert_eq!(client.ok(get("/")).await.text(), data);
+        let greedy = multi(MULTI_READ, vec![get("/"); 10_000]);
+        assert_eq!(client.ask(greedy).await, refused(Code::MarshallingError));
+    });
+}
+
+#[test]
+fn a_wrong_password_is_told_expired_and_the_owner_keeps_the_session() {
+    harmlessly(Settings::default(), async |cluster, mut owner| {
+        for password in [Some(vec![7; 16].into()), Some(vec![7; 3].into()), None] {
+            let guess = Session { password, ..owner.session.clone() };
+            assert_eq!(cluster.connect(1, &guess).await.err(), Some(Refusal::Expired));
+        }
+        owner.ok(get("/")).await;
+    });
+}
+
+#[test]
+fn a_bad_hello_or_none_closes_the_connection() {
+    harmlessly(Settings::default(), async |cluster, _| {
+        for bytes in [&b"GET / HTTP/1.1\r\n\r\n"[..], b"\0\0\0\x02hi", b"\0\0\0\x2d", b""] {
+            assert_eq!(say(&cluster.sim.host(), &address(1), bytes).await, "");
+        }
+        cluster.assert_ran("namespace.silent");
+    });
+}
+
+#[test]
+fn a_flood_of_connections_is_bounded_and_does_not_lock_clients_out() {
+    let settings = Settings { connections_max: 20, ..Settings::default() };
+    harmlessly(settings, async |cluster, _client| {
+        let (host, mut flood, mut clients) = (cluster.sim.host(), Vec::new(), Vec::new());
+        for _ in 0..200 {
+            flood.push(host.network().connect(&address(1)).await.unwrap());
+        }
+        while let Ok(client) = cluster.connect(1, &Session::new(TIMEOUT)).await {
+            clients.push(client);
+        }
+        assert_eq!(clients.len(), 18);
+        for mut stream in flood {
+            assert!(host.timeout(Duration::from_secs(1), stream.read_u8()).await.unwrap().is_err());
+        }
+        cluster.assert_ran("namespace.full");
+    });
+}
+
+#[test]
+fn one_client_cannot_fill_memory_with_watches_logins_or_acls() {
+    let settings = Settings { watch_bytes_max: 10_000, ..Settings::default() };
+    harmlessly(settings, async |cluster, mut client| {
+        let grants: Vec<_> = (0..2000).map(Grant::to_anyone).collect();
+        let huge = call(CREATE, ("/a", "", grants, PERSISTENT));
+        assert_eq!(client.ask(huge).await, refused(Code::InvalidAcl));
+        assert_eq!(client.ask(log_in(&"x".repeat(5000))).await, refused(Code::AuthFailed));
+
+        let mut client = cluster.client(1).await;
+        client.send((0..100).map(|number| call(EXISTS, (format!("/{number}"), true)))).await;
+        while client.reply().await.is_some() {}
+        cluster.assert_ran("namespace.too_many_watches");
+    });
+}

@@ -1,0 +1,157 @@
+//! A session's requests take effect in the order sent, and every read is linearizable.
+
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use stratum_namespace::model::Code;
+use stratum_namespace::protocol::opcode::*;
+use stratum_stack::FailureKind;
+use stratum_types::NodeId;
+
+use crate::support::calls::*;
+use crate::support::client::{Client, Message, refused};
+use crate::support::cluster::{NODES, simulate};
+
+/// Each succeeds only if just the ones before it have.
+fn counting_writes(versions: std::ops::Range<i32>) -> impl Iterator<Item = Call> {
+    versions.map(|version| call(SET_DATA, ("/n", "", version)))
+}
+
+async fn next_version(client: &mut Client) -> i32 {
+    client.reply().await.expect("an open connection").expect("success").version()
+}
+
+#[test]
+fn a_pipelined_read_sees_the_writes_before_it_and_none_after() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(2).await;
+        client.ok(create("/n", PERSISTENT)).await;
+        let writes: Vec<bool> = (0..3000).map(|_| cluster.sim.chance(0.7)).collect();
+        client
+            .send(writes.iter().map(|&write| if write { set("/n", "") } else { get("/n") }))
+            .await;
+        let mut version = 0;
+        for write in writes {
+            version += i32::from(write);
+            assert_eq!(next_version(&mut client).await, version);
+        }
+    });
+}
+
+#[test]
+fn writes_stream_while_the_log_stalls_and_pings_overtake_them() {
+    simulate(async |cluster| {
+        let (mut client, log) = (cluster.client(2).await, &cluster.shard.log);
+        client.ok(create("/n", PERSISTENT)).await;
+        log.delay_appends(NodeId(2));
+        client.send(counting_writes(0..100).chain([get("/n")])).await;
+        cluster.sim.sleep(Duration::from_millis(900)).await;
+        assert!(client.ping().await);
+
+        // Had the writes waited for each other, all but the first would now be held back again.
+        log.land_appends(NodeId(2));
+        log.delay_appends(NodeId(2));
+        for version in (1..=100).chain([100]) {
+            assert_eq!(next_version(&mut client).await, version);
+        }
+    });
+}
+
+#[test]
+fn overload_delays_writes_but_neither_drops_nor_reorders_them() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(2).await;
+        client.ok(create("/n", PERSISTENT)).await;
+        cluster.saboteur(2).fail_every(37, FailureKind::Overloaded);
+        client.send(counting_writes(0..300)).await;
+        for version in 1..=300 {
+            assert_eq!(next_version(&mut client).await, version);
+        }
+        cluster.assert_ran("namespace.overloaded");
+    });
+}
+
+#[test]
+fn no_write_takes_effect_after_one_that_was_lost() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(2).await;
+        client.ok(create("/n", PERSISTENT)).await;
+        cluster.saboteur(2).fail_every(5, FailureKind::OutcomeUnknown);
+        client.send((0..9).map(|_| set("/n", ""))).await;
+        while let Some(answer) = client.reply().await {
+            assert!(answer.unwrap().version() < 5);
+        }
+        let mut resumed = cluster.connect(3, &client.session).await.unwrap();
+        assert_eq!(resumed.ok(get("/n")).await.version(), 4);
+    });
+}
+
+#[test]
+fn a_write_left_on_an_old_connection_cannot_follow_a_read_on_the_new_one() {
+    simulate(async |cluster| {
+        let (mut old, log) = (cluster.client(2).await, &cluster.shard.log);
+        log.delay_appends(NodeId(2));
+        old.send([create("/late", PERSISTENT)]).await;
+        cluster.sim.sleep(Duration::from_millis(10)).await;
+
+        let mut new = cluster.connect(3, &old.session).await.unwrap();
+        assert_eq!(new.ask(exists("/late")).await, refused(Code::NoNode));
+        log.land_appends(NodeId(2));
+        assert_eq!(new.ask(exists("/late")).await, refused(Code::NoNode));
+        assert_eq!(old.next().await, None);
+    });
+}
+
+#[test]
+fn a_node_that_is_behind_holds_reads_back_and_drops_nobody_for_a_short_outage() {
+    simulate(async |cluster| {
+        let (mut writer, mut reader) = (cluster.client(1).await, cluster.client(3).await);
+        cluster.shard.isolate(3);
+        writer.ok(create("/new", PERSISTENT)).await;
+        reader.send([exists("/new")]).await;
+        cluster.sim.sleep(Duration::from_millis(900)).await;
+        cluster.shard.heal();
+        assert!(matches!(reader.next().await, Some(Message::Reply(answer)) if answer.is_ok()));
+        cluster.assert_ran("namespace.barrier_retried");
+    });
+}
+
+#[test]
+fn no_read_on_any_node_is_older_than_what_another_client_was_told() {
+    simulate(async |cluster| {
+        let (mut writer, told) = (cluster.client(1).await, &std::cell::Cell::new(0));
+        writer.ok(create("/n", PERSISTENT)).await;
+        let writing = async {
+            while told.get() < 300 {
+                told.set(writer.ok(set("/n", "")).await.version().max(told.get()));
+            }
+        };
+        let reading = (1..=NODES).map(async |node| {
+            let mut reader = cluster.client(node).await;
+            while let floor @ ..300 = told.get() {
+                let version = reader.ok(get("/n")).await.version();
+                assert!(version >= floor, "n{node} showed {version} after {floor} was known");
+                told.set(version.max(told.get()));
+            }
+        });
+        join(writing, join_all(reading)).await;
+    });
+}
+
+#[test]
+fn reads_that_wait_together_share_a_barrier() {
+    simulate(async |cluster| {
+        let mut clients = join_all((0..100).map(|_| cluster.client(3))).await;
+        cluster.shard.log.set_cut_off(NodeId(3), true);
+        join_all(clients.iter_mut().map(|client| client.send(vec![get("/"); 5]))).await;
+        cluster.sim.sleep(Duration::from_millis(10)).await;
+        let before = cluster.shard.log.barriers();
+        cluster.shard.heal();
+        for client in &mut clients {
+            for _ in 0..5 {
+                client.reply().await.unwrap().unwrap();
+            }
+        }
+        assert!(cluster.shard.log.barriers() - before < 5);
+    });
+}

@@ -1,0 +1,60 @@
+//! Empty containers and expired TTL nodes go promptly, and never early.
+
+use std::time::Duration;
+
+use stratum_namespace::model::Change;
+
+use crate::support::calls::*;
+use crate::support::client::{Client, Message, event};
+use crate::support::cluster::{Cluster, simulate};
+
+const PROMPT: Duration = Duration::from_millis(100);
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn time_until_gone(cluster: &Cluster, client: &mut Client, path: &str) -> Duration {
+    let began = cluster.sim.elapsed();
+    client.ok(get_and_watch(path)).await;
+    assert_eq!(client.next().await, Some(Message::Event(event(Change::Deleted, path))));
+    cluster.sim.elapsed() - began
+}
+
+#[test]
+fn a_container_goes_once_its_last_child_has() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(2).await;
+        client.ok(create("/box", CONTAINER)).await;
+        cluster.sim.sleep(SECOND).await;
+        for call in [create("/box/a", PERSISTENT), delete("/box/a"), create("/box/b", PERSISTENT)] {
+            client.ok(call).await;
+        }
+        cluster.sim.sleep(SECOND).await;
+        client.ok(delete("/box/b")).await;
+        assert!(time_until_gone(cluster, &mut client, "/box").await < PROMPT);
+    });
+}
+
+#[test]
+fn a_ttl_counts_from_the_last_write() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(2).await;
+        client.ok(create_with_ttl("/lease", 1000)).await;
+        for _ in 0..4 {
+            cluster.sim.sleep(SECOND * 3 / 4).await;
+            client.ok(set("/lease", "")).await;
+        }
+        let lasted = time_until_gone(cluster, &mut client, "/lease").await;
+        assert!((SECOND - PROMPT / 20..SECOND + PROMPT).contains(&lasted), "{lasted:?}");
+    });
+}
+
+#[test]
+fn a_node_does_not_inherit_the_end_of_an_earlier_one_with_its_name() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(2).await;
+        for call in [create_with_ttl("/n", 500), delete("/n"), create("/n", PERSISTENT)] {
+            client.ok(call).await;
+        }
+        cluster.sim.sleep(SECOND).await;
+        client.ok(exists("/n")).await;
+    });
+}

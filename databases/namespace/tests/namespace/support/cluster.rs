@@ -1,0 +1,119 @@
+//! Three simulated nodes, each with a door.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use stratum_host::Task;
+use stratum_host::sim::Sim;
+use stratum_layers::batching::Batching;
+use stratum_layers::lease::{self, Lease};
+use stratum_layers::liveness::Liveness;
+use stratum_layers::sessions::Sessions;
+use stratum_layers::snapshot::{self, Snapshot};
+use stratum_layers::time::Time;
+use stratum_namespace::{Namespace, door};
+use stratum_stack::testing::TestShard;
+use stratum_stack::{Entry, FailureKind, Fault, Layer, Outcome, Parts, Proposal, Stack, Txn};
+
+use super::client::{Client, Refusal, Session, TIMEOUT};
+
+pub const NODES: u32 = 3;
+const SEEDS: u64 = 4;
+
+pub fn stack(parts: Parts) -> Stack {
+    Stack::over(parts)
+        .layer(Snapshot::with(snapshot::Settings::default()))
+        .layer(Lease::with(lease::Settings::default()))
+        .layer(Time::new)
+        .layer(Liveness::new)
+        .layer(Batching::new)
+        .layer(Sessions::new)
+        .layer(|_| Saboteur::default())
+        .serve(Namespace)
+}
+
+/// Fails chosen proposals on their way down.
+#[derive(Default)]
+pub struct Saboteur {
+    seen: AtomicU32,
+    plan: parking_lot::Mutex<Option<(u32, FailureKind)>>,
+}
+
+impl Saboteur {
+    pub fn fail_every(&self, nth: u32, kind: FailureKind) {
+        self.seen.store(0, Relaxed);
+        *self.plan.lock() = Some((nth, kind));
+    }
+}
+
+impl Layer for Saboteur {
+    const NAME: &'static str = "saboteur";
+    type Header = ();
+
+    fn wrap(&self, proposals: &mut Vec<Proposal>) {
+        let Some((nth, kind)) = *self.plan.lock() else { return };
+        let is_chosen = |_: &mut _| (self.seen.fetch_add(1, Relaxed) + 1).is_multiple_of(nth);
+        for proposal in proposals.extract_if(.., is_chosen) {
+            proposal.into_reply_to().send(Err(kind.because("the test says so")));
+        }
+    }
+
+    fn apply(&self, txn: &mut Txn, (): (), rest: Entry) -> Result<Outcome, Fault> {
+        rest.apply(txn)
+    }
+}
+
+pub struct Cluster {
+    pub sim: Sim,
+    pub shard: TestShard,
+    _doors: Vec<Task>,
+}
+
+/// Runs a test on a new cluster for each of a few seeds.
+pub fn simulate(test: impl AsyncFn(&Cluster)) {
+    simulate_with(door::Settings::default(), test);
+}
+
+pub fn simulate_with(settings: door::Settings, test: impl AsyncFn(&Cluster)) {
+    for seed in 0..SEEDS {
+        let sim = Sim::new(seed);
+        sim.run(async { test(&Cluster::start(&sim, settings).await).await });
+    }
+}
+
+pub fn address(node: u32) -> String {
+    format!("n{node}:2181")
+}
+
+impl Cluster {
+    async fn start(sim: &Sim, settings: door::Settings) -> Self {
+        let (shard, mut doors) = (TestShard::start(sim, NODES, stack).await, Vec::new());
+        for node in 1..=NODES {
+            let handle = shard.database::<Namespace>(node);
+            let host = handle.host().clone();
+            let listener = host.network().listen(&address(node)).await.unwrap();
+            doors.push(host.spawn(door::serve(handle, listener, settings)));
+        }
+        // Until the nodes have compared their calendars, log time stands still.
+        sim.sleep(Duration::from_secs(1)).await;
+        Self { sim: sim.clone(), shard, _doors: doors }
+    }
+
+    pub async fn client(&self, node: u32) -> Client {
+        self.connect(node, &Session::new(TIMEOUT)).await.expect("a new session")
+    }
+
+    pub async fn connect(&self, node: u32, session: &Session) -> Result<Client, Refusal> {
+        Client::connect(&self.sim.host(), &address(node), session.clone()).await
+    }
+
+    pub fn saboteur(&self, node: u32) -> Arc<Saboteur> {
+        self.shard.replica(node).layer().unwrap()
+    }
+
+    #[track_caller]
+    pub fn assert_ran(&self, path: &str) {
+        assert!(self.sim.marked(path) > 0, "{path} never ran");
+    }
+}

@@ -119,6 +119,11 @@ impl SimMachine {
         self.drive().files.sizes()
     }
 
+    /// Whether these bytes are in some file, and would be after any loss of power.
+    pub fn has_saved(&self, bytes: &[u8]) -> bool {
+        self.drive().files.has_saved(bytes)
+    }
+
     /// Flips a bit of the byte at `offset`, on the disk and in the cache.
     pub fn flip_bit(&self, path: impl AsRef<Path>, offset: u64) {
         let flipped = self.drive().files.flip_bit(path.as_ref(), offset);

@@ -149,6 +149,10 @@ impl FileSystem {
         self.names.iter().map(|(path, id)| (path.clone(), self.inodes[id].cached.size())).collect()
     }
 
+    pub fn has_saved(&self, bytes: &[u8]) -> bool {
+        self.durable_names.values().any(|id| self.inodes[id].durable.contains(bytes))
+    }
+
     pub fn flip_bit(&mut self, path: &Path, offset: u64) -> io::Result<()> {
         let inode = self.inode(self.find(path)?);
         let _not_synced_yet = inode.durable.flip_bit(offset);

@@ -1,0 +1,103 @@
+//! Disks that lose what they had saved: emptied, put back to an old copy, or rotten.
+//!
+//! The design tolerates one such node at a time, whatever else is going on. So the next is harmed
+//! only once every node reports full health again, which puts that report to the test too.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_host::sim::DiskCopy;
+use stratum_types::NodeId;
+
+use super::Nemesis;
+use crate::ms;
+
+#[derive(Default)]
+pub(super) struct Ration {
+    spent: bool,
+    copies: BTreeMap<NodeId, Vec<DiskCopy>>,
+}
+
+/// When each disk last lost something, for checkers that count copies.
+#[derive(Clone, Default)]
+pub struct HarmedDisks(Arc<Mutex<BTreeMap<NodeId, Duration>>>);
+
+impl HarmedDisks {
+    pub fn since(&self, time: Duration) -> BTreeSet<NodeId> {
+        self.0.lock().iter().filter(|(_, when)| **when >= time).map(|(node, _)| *node).collect()
+    }
+}
+
+impl Nemesis {
+    pub(super) async fn keep_disk_copies(self) {
+        loop {
+            for &node in self.cluster.nodes.iter() {
+                let copy = self.cluster.machine(node).copy_disk();
+                self.amnesia.lock().copies.entry(node).or_default().push(copy);
+            }
+            self.sim().sleep(self.up_to(ms(3000))).await;
+        }
+    }
+
+    pub(super) async fn empty_disk(&self) {
+        let Some(node) = self.draw_ration("fault.empty_disk") else { return };
+        self.cluster.hold_down(node, self.outage());
+        self.cluster.machine(node).wipe();
+        self.renew_ration(node).await;
+    }
+
+    pub(super) async fn roll_disk_back(&self) {
+        // A copy from a moment ago loses just the promises that others are about to rely on.
+        let node = self.victim();
+        let mut copy = self.cluster.machine(node).copy_disk();
+        self.sim().sleep(self.span(ms(1), ms(1000))).await;
+        if let Some(older) = self.amnesia.lock().copies.get(&node).filter(|_| self.sim().chance(0.5)) {
+            copy = self.sim().pick(older).clone();
+        }
+        if self.draw_ration_for("fault.old_disk", node) {
+            self.cluster.hold_down(node, self.span(ms(1), ms(2000)));
+            self.cluster.machine(node).restore_disk(&copy);
+            self.renew_ration(node).await;
+        }
+    }
+
+    /// Reads and the scrub get a while to find the damage, and then a restart finds the rest.
+    pub(super) async fn flip_bits(&self) {
+        let Some(node) = self.draw_ration("fault.bit_flips") else { return };
+        let machine = self.cluster.machine(node);
+        let files: Vec<_> = machine.files().into_iter().filter(|(_, size)| *size > 0).collect();
+        for _ in 0..files.len().min(1 + self.sim().below(4) as usize) {
+            let (path, size) = self.sim().pick(&files);
+            machine.flip_bit(path, self.sim().below(*size));
+            tracing::info!("flipped a bit of {}", path.display());
+        }
+        self.to_restart.lock().insert(node);
+        self.sim().sleep(self.outage()).await;
+        self.mend_disk(node);
+        self.renew_ration(node).await;
+    }
+
+    fn draw_ration(&self, mark: &'static str) -> Option<NodeId> {
+        Some(self.victim()).filter(|&node| self.draw_ration_for(mark, node))
+    }
+
+    fn draw_ration_for(&self, mark: &'static str, node: NodeId) -> bool {
+        let granted = !std::mem::replace(&mut self.amnesia.lock().spent, true);
+        if granted {
+            self.announce(mark, node);
+            self.harmed_disks.0.lock().insert(node, Duration::MAX);
+        }
+        granted
+    }
+
+    async fn renew_ration(&self, node: NodeId) {
+        while !self.cluster.awaited().is_empty() {
+            self.sim().sleep(ms(50)).await;
+        }
+        self.announce("fault.disk_recovered", node);
+        self.harmed_disks.0.lock().insert(node, self.sim().elapsed());
+        self.amnesia.lock().spent = false;
+    }
+}

@@ -1,0 +1,54 @@
+//! Disks that are slow or refuse, but do not lie.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use stratum_types::NodeId;
+
+use super::Nemesis;
+use crate::ms;
+
+const USUAL_LATENCY: Range<Duration> = Duration::from_micros(100)..ms(2);
+
+impl Nemesis {
+    pub(super) async fn slow_disk(&self) {
+        let (node, slowest, length) = (self.victim(), self.span(ms(10), ms(2500)), self.outage());
+        self.announce("fault.slow_disk", (node, slowest, length));
+        self.cluster.machine(node).set_disk_latency(slowest / 4..slowest);
+        self.sim().sleep(length).await;
+        self.cluster.machine(node).set_disk_latency(USUAL_LATENCY);
+    }
+
+    pub(super) async fn fill_disk(&self) {
+        let node = self.victim();
+        self.cluster.machine(node).set_disk_full(true);
+        self.mend_later("fault.full_disk", node).await;
+    }
+
+    pub(super) async fn fail_syncs(&self) {
+        let node = self.victim();
+        self.cluster.machine(node).set_sync_failing(true);
+        self.mend_later("fault.failing_sync", node).await;
+    }
+
+    async fn mend_later(&self, mark: &'static str, node: NodeId) {
+        let length = self.outage();
+        self.announce(mark, (node, length));
+        self.to_restart.lock().insert(node);
+        self.sim().sleep(length).await;
+        self.mend_disk(node);
+    }
+
+    /// What an operator does about a bad disk. The restart keeps the page cache, in which a failed
+    /// sync may have left bytes that look saved and are not.
+    pub(super) fn mend_disk(&self, node: NodeId) {
+        let machine = self.cluster.machine(node);
+        machine.set_disk_full(false);
+        machine.set_sync_failing(false);
+        machine.set_disk_latency(USUAL_LATENCY);
+        if self.to_restart.lock().remove(&node) {
+            tracing::info!("restarting {node}, whose disk is mended");
+            machine.kill();
+        }
+    }
+}

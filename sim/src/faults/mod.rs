@@ -1,0 +1,168 @@
+//! What goes wrong, to any system.
+//!
+//! Each fault is an episode: a task that does harm, waits, and undoes it. Episodes overlap freely,
+//! and may take out every node at once. Only [`amnesia`] is rationed, since no design survives
+//! losing every copy. A seed uses a random subset of the kinds, because a run with every kind at
+//! once spends its time in total outage and reaches little else.
+
+mod amnesia;
+mod disk;
+mod network;
+mod process;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_host::sim::Sim;
+use stratum_types::NodeId;
+
+use crate::{Cluster, ms};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Kill,
+    PowerLoss,
+    PowerLossOfSeveral,
+    PowerLossOfAll,
+    CrashWhileWriting,
+    Pause,
+    ClockChange,
+    Isolation,
+    Partition,
+    OneWayCuts,
+    SlowLinks,
+    SlowDisk,
+    FullDisk,
+    FailingSync,
+    EmptyDisk,
+    OldDisk,
+    BitFlips,
+}
+
+impl Fault {
+    pub const ALL: [Fault; 17] = {
+        use Fault::*;
+        [
+            Kill, PowerLoss, PowerLossOfSeveral, PowerLossOfAll, CrashWhileWriting, Pause,
+            ClockChange, Isolation, Partition, OneWayCuts, SlowLinks, SlowDisk, FullDisk,
+            FailingSync, EmptyDisk, OldDisk, BitFlips,
+        ]
+    };
+}
+
+/// Inflicts faults on a cluster. Clones share it.
+#[derive(Clone)]
+pub struct Nemesis {
+    cluster: Cluster,
+    amnesia: Arc<Mutex<amnesia::Ration>>,
+    /// Nodes that an operator has yet to restart, after trouble with their disks.
+    to_restart: Arc<Mutex<BTreeSet<NodeId>>>,
+    harmed_disks: HarmedDisks,
+}
+
+pub use amnesia::HarmedDisks;
+
+impl Nemesis {
+    pub fn new(cluster: &Cluster, harmed_disks: HarmedDisks) -> Self {
+        let cluster = cluster.clone();
+        Self { cluster, amnesia: Arc::default(), to_restart: Arc::default(), harmed_disks }
+    }
+
+    /// Inflicts some of `faults` for this long, and then puts right all that an operator could.
+    pub async fn run(&self, faults: &[Fault], length: Duration) {
+        let (sim, host) = (self.sim(), self.sim().host());
+        let share = *sim.pick(&[0.2, 0.5, 1.0]);
+        let mut chosen: Vec<_> = faults.iter().copied().filter(|_| sim.chance(share)).collect();
+        chosen.push(*sim.pick(faults));
+        let gap_max = *sim.pick(&[ms(500), ms(2000), ms(4000)]);
+        tracing::info!(?chosen, ?gap_max, "faults begin");
+
+        self.choose_weather();
+        let mut episodes = vec![host.spawn(self.clone().keep_disk_copies())];
+        let end = sim.elapsed() + length;
+        while sim.elapsed() < end {
+            // Now and then one comes hard on another, to land inside the recovery from it.
+            let gap = if sim.chance(0.25) { self.span(ms(1), ms(700)) } else { self.up_to(gap_max) };
+            sim.sleep(gap).await;
+            episodes.push(host.spawn(self.clone().inflict(*sim.pick(&chosen))));
+        }
+        sim.sleep(self.span(ms(1), ms(2000))).await;
+        drop(episodes);
+        self.put_right();
+    }
+
+    async fn inflict(self, fault: Fault) {
+        match fault {
+            Fault::Kill => self.kill(),
+            Fault::PowerLoss => self.cut_power(&[self.victim()]),
+            Fault::PowerLossOfSeveral => self.cut_power(&self.victims(2, 3)),
+            Fault::PowerLossOfAll => self.cut_power(&self.cluster.nodes),
+            Fault::CrashWhileWriting => self.crash_while_writing(),
+            Fault::Pause => self.pause().await,
+            Fault::ClockChange => self.change_clock(),
+            Fault::Isolation => self.partition(&[self.victim()]).await,
+            Fault::Partition => self.partition(&self.victims(2, 3)).await,
+            Fault::OneWayCuts => self.cut_some_links().await,
+            Fault::SlowLinks => self.slow_some_links().await,
+            Fault::SlowDisk => self.slow_disk().await,
+            Fault::FullDisk => self.fill_disk().await,
+            Fault::FailingSync => self.fail_syncs().await,
+            Fault::EmptyDisk => self.empty_disk().await,
+            Fault::OldDisk => self.roll_disk_back().await,
+            Fault::BitFlips => self.flip_bits().await,
+        }
+    }
+
+    fn put_right(&self) {
+        tracing::info!("faults end");
+        self.sim().heal_all();
+        self.sim().set_delay_spikes(0.0, Duration::ZERO);
+        for &node in self.cluster.nodes.iter() {
+            self.cluster.machine(node).resume();
+            self.mend_disk(node);
+        }
+        self.cluster.release_all();
+    }
+
+    fn sim(&self) -> &Sim {
+        &self.cluster.sim
+    }
+
+    fn announce(&self, mark: &'static str, details: impl std::fmt::Debug) {
+        tracing::info!("{mark} {details:?}");
+        self.sim().host().mark(mark);
+    }
+
+    fn victim(&self) -> NodeId {
+        let key_nodes = self.cluster.system.key_nodes();
+        let aimed = !key_nodes.is_empty() && self.sim().chance(0.5);
+        *self.sim().pick(if aimed { &key_nodes } else { &self.cluster.nodes })
+    }
+
+    fn victims(&self, least: u64, most: u64) -> Vec<NodeId> {
+        let count = (least + self.sim().below(most - least + 1)) as usize;
+        let mut victims = BTreeSet::new();
+        while victims.len() < count.min(self.cluster.nodes.len()) {
+            victims.insert(self.victim());
+        }
+        victims.into_iter().collect()
+    }
+
+    fn up_to(&self, longest: Duration) -> Duration {
+        self.sim().between(Duration::ZERO..longest)
+    }
+
+    /// A time in the range, each doubling as likely as the next: timeouts come in all sizes.
+    fn span(&self, shortest: Duration, longest: Duration) -> Duration {
+        let doublings = (longest.as_nanos() / shortest.as_nanos()).ilog2() + 1;
+        let least = shortest * (1 << self.sim().below(doublings.into()));
+        self.sim().between(least..longest.min(least * 2))
+    }
+
+    /// How long a fault lasts: from too short to notice to longer than every timeout.
+    fn outage(&self) -> Duration {
+        self.span(ms(25), ms(6400))
+    }
+}

@@ -1,0 +1,72 @@
+//! Runs a range of seeds, or replays one.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::{Parser, ValueEnum};
+use stratum_sim::runner::{self, Simulation};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs Stratum's real code on simulated machines, under faults drawn from each seed.
+///
+/// To see why a seed fails, replay it alone: RUST_LOG=info stratum-sim log --seed 17
+#[derive(Parser)]
+struct Arguments {
+    subject: Subject,
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// How many seeds to run.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// The default is one for each core.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Shows how many seeds reached each rare path.
+    #[arg(long)]
+    marks: bool,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum Subject {
+    /// The virtual log, its loglets and the MetaStore.
+    Log,
+    /// The MetaStore alone.
+    Meta,
+}
+
+impl Subject {
+    fn simulation(self) -> Simulation {
+        match self {
+            Subject::Log => stratum_sim::log::simulate,
+ Subject::Meta => stratum_sim::meta::simulate,
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let Arguments { subject, seed, count, threads, marks } = Arguments::parse();
+    if count > 1 {
+        // Each failure gets a line below. A replay shows where the panic was.
+        std::panic::set_hook(Box::new(|_| {}));
+    }
+    let cores = || std::thread::available_parallelism().map_or(1, usize::from);
+    let (seeds, threads) = (seed..seed.saturating_add(count), threads.unwrap_or_else(cores));
+    let start = Instant::now();
+    let report = runner::run(subject.simulation(), seeds, threads.max(1), |seed, why| {
+        println!("seed {seed} failed: {why}");
+    });
+    for (path, seeds) in report.marks.iter().filter(|_| marks) {
+        println!("{seeds:>8} {path}");
+    }
+    println!(
+        "{} of {count} seeds passed: {:.0?} of virtual time in {:.1?}, fingerprint {:016x}",
+        report.fingerprints.len() - report.failures.len(),
+        report.virtual_time,
+        start.elapsed(),
+        report.fingerprints.values().fold(0, |all, one| all ^ one),
+    );
+    if report.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}

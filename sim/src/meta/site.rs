@@ -1,0 +1,99 @@
+//! What every simulation stands on: five to seven nodes, their network and their MetaStore.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use stratum_host::Host;
+use stratum_host::sim::Sim;
+use stratum_meta::{AdminError, Meta, Settings};
+use stratum_net::{Identity, Peers};
+use stratum_types::{BootId, DiskId, Incarnation, NodeId};
+
+use crate::ms;
+
+/// How many nodes hold the MetaStore, or one log.
+pub const GROUP: usize = 5;
+
+#[derive(Clone)]
+pub struct Site {
+    pub sim: Sim,
+    pub nodes: Vec<NodeId>,
+    settings: Settings,
+    /// Between two commands of one node's operator.
+    command_gap_max: Duration,
+    operators_at_work: Arc<AtomicBool>,
+}
+
+fn address(node: NodeId) -> String {
+    format!("{node}:7000")
+}
+
+impl Site {
+    pub fn draw(sim: &Sim) -> Self {
+        let nodes: Vec<_> = (1..=GROUP as u32 + sim.below(3) as u32).map(NodeId).collect();
+        let entries_per_snapshot = *sim.pick(&[8, 64, 4096]);
+        Self {
+            sim: sim.clone(),
+            settings: Settings { seeds: nodes.clone(), entries_per_snapshot, ..Settings::default() },
+            nodes,
+            command_gap_max: *sim.pick(&[ms(10_000), ms(60_000), ms(1_000_000)]),
+            operators_at_work: Arc::default(),
+        }
+    }
+
+    /// Starts one node's network and MetaStore.
+    pub async fn join(&self, node: NodeId, host: &Host, disk: DiskId) -> io::Result<(Peers, Arc<Meta>)> {
+        let incarnation = Incarnation { disk, boot: BootId(host.random()) };
+        let identity = Identity { cluster: "sim".into(), node, incarnation, address: address(node) };
+        let peers = Peers::start(host.clone(), identity, &address(node)).await?;
+        self.nodes.iter().for_each(|&other| peers.set_address(other, address(other)));
+        Ok((peers.clone(), Meta::start(peers, self.settings.clone()).await?))
+    }
+
+    pub async fn found(&self, meta: &Meta, initial: Vec<(String, Bytes)>) {
+        let members = self.some_group();
+        while let Err(error) = meta.found(members.clone(), initial.clone()).await {
+            assert!(matches!(error, AdminError::Absent(_)), "Progress: founding: {error}");
+            self.sim.sleep(ms(20)).await;
+        }
+        self.operators_at_work.store(true, Relaxed);
+    }
+
+    pub fn some_group(&self) -> Vec<NodeId> {
+        let mut group = self.nodes.clone();
+        self.sim.shuffle(&mut group);
+        group.truncate(GROUP);
+        group.sort();
+        group
+    }
+
+    pub fn operators_at_work(&self) -> bool {
+        self.operators_at_work.load(Relaxed)
+    }
+
+    pub fn dismiss_operators(&self) {
+        self.operators_at_work.store(false, Relaxed);
+    }
+
+    /// Moves the MetaStore and its leader about, heedless of faults and of other operators.
+    pub async fn operate(self, meta: Arc<Meta>) {
+        loop {
+            self.sim.sleep(self.sim.between(Duration::ZERO..self.command_gap_max)).await;
+            if !self.operators_at_work() {
+                continue;
+            }
+            let _may_fail = if self.sim.chance(0.5) {
+                let members = self.some_group();
+                tracing::info!("operator: MetaStore to {members:?}");
+                meta.set_members(members).await
+            } else {
+                let heir = *self.sim.pick(&self.nodes);
+                tracing::info!("operator: {heir} is to lead the MetaStore");
+                meta.hand_over_leadership(heir).await
+            };
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Runs a simulation for many seeds, on several threads.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_host::sim::Sim;
+
+/// Runs one world to its end, and says why if it failed.
+pub type Simulation = fn(&Sim) -> Result<(), String>;
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    pub failures: BTreeMap<u64, String>,
+    pub fingerprints: BTreeMap<u64, u64>,
+    /// How many seeds reached each marked path.
+    pub marks: BTreeMap<&'static str, u64>,
+    pub virtual_time: Duration,
+}
+
+/// Tells `on_failure` of each failed seed as soon as it is found.
+pub fn run(
+    simulation: Simulation,
+    seeds: Range<u64>,
+    threads: usize,
+    on_failure: impl Fn(u64, &str) + Sync,
+) -> Report {
+    let (next, report) = (AtomicU64::new(seeds.start), Mutex::new(Report::default()));
+    let work = || {
+        let claimed = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
+        for sim in claimed.take_while(|seed| seeds.contains(seed)).map(Sim::new) {
+            let outcome = simulation(&sim).inspect_err(|why| on_failure(sim.seed(), why));
+            report.lock().add(&sim, outcome);
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+    report.into_inner()
+}
+
+impl Report {
+    fn add(&mut self, sim: &Sim, outcome: Result<(), String>) {
+        self.failures.extend(outcome.err().map(|why| (sim.seed(), why)));
+        self.fingerprints.insert(sim.seed(), sim.fingerprint());
+        sim.marks().into_keys().for_each(|path| *self.marks.entry(path).or_default() += 1);
+        self.virtual_time += sim.elapsed();
+    }
+}

@@ -120,6 +120,7 @@ impl Nemesis {
         self.sim().heal_all();
         self.sim().set_delay_spikes(0.0, Duration::ZERO);
         for &node in self.cluster.nodes.iter() {
+            self.cluster.machine(node).spare();
             self.cluster.machine(node).resume();
             self.mend_disk(node);
         }

@@ -63,6 +63,11 @@ impl SimMachine {
         self.drive().crash_ahead = Some((calls, Crash::Kill));
     }
 
+    /// Calls off a crash that is waiting for disk calls.
+    pub fn spare(&self) {
+        self.drive().crash_ahead = None;
+    }
+
     /// As `SIGSTOP`: its clock runs on, and its kernel takes connections and fills socket buffers.
     pub fn pause(&self) {
         self.world.lock().pause(self.id);

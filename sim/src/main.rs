@@ -41,7 +41,7 @@ impl Subject {
     fn simulation(self) -> Simulation {
         match self {
             Subject::Log => stratum_sim::log::simulate,
- Subject::Meta => stratum_sim::meta::simulate,
+            Subject::Meta => stratum_sim::meta::simulate,
         }
     }
 }

@@ -53,7 +53,9 @@ impl Nemesis {
         let node = self.victim();
         let mut copy = self.cluster.machine(node).copy_disk();
         self.sim().sleep(self.span(ms(1), ms(1000))).await;
-        if let Some(older) = self.amnesia.lock().copies.get(&node).filter(|_| self.sim().chance(0.5)) {
+        if let Some(older) =
+            self.amnesia.lock().copies.get(&node).filter(|_| self.sim().chance(0.5))
+        {
             copy = self.sim().pick(older).clone();
         }
         if self.draw_ration_for("fault.old_disk", node) {

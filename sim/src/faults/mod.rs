@@ -18,6 +18,8 @@ use parking_lot::Mutex;
 use stratum_host::sim::Sim;
 use stratum_types::NodeId;
 
+pub use self::amnesia::HarmedDisks;
+use crate::cluster::RECOVERY_TIME_MAX;
 use crate::{Cluster, ms};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,11 +47,31 @@ impl Fault {
     pub const ALL: [Fault; 17] = {
         use Fault::*;
         [
-            Kill, PowerLoss, PowerLossOfSeveral, PowerLossOfAll, CrashWhileWriting, Pause,
-            ClockChange, Isolation, Partition, OneWayCuts, SlowLinks, SlowDisk, FullDisk,
-            FailingSync, EmptyDisk, OldDisk, BitFlips,
+            Kill,
+            PowerLoss,
+            PowerLossOfSeveral,
+            PowerLossOfAll,
+            CrashWhileWriting,
+            Pause,
+            ClockChange,
+            Isolation,
+            Partition,
+            OneWayCuts,
+            SlowLinks,
+            SlowDisk,
+            FullDisk,
+            FailingSync,
+            EmptyDisk,
+            OldDisk,
+            BitFlips,
         ]
     };
+
+    /// All but those that lose what was saved, which only a group of five can ride out.
+    pub fn without_amnesia() -> Vec<Fault> {
+        let forgets = |fault: &_| [Fault::EmptyDisk, Fault::OldDisk, Fault::BitFlips].contains(fault);
+        Self::ALL.into_iter().filter(|fault| !forgets(fault)).collect()
+    }
 }
 
 /// Inflicts faults on a cluster. Clones share it.
@@ -61,8 +83,6 @@ pub struct Nemesis {
     to_restart: Arc<Mutex<BTreeSet<NodeId>>>,
     harmed_disks: HarmedDisks,
 }
-
-pub use amnesia::HarmedDisks;
 
 impl Nemesis {
     pub fn new(cluster: &Cluster, harmed_disks: HarmedDisks) -> Self {
@@ -84,7 +104,8 @@ impl Nemesis {
         let end = sim.elapsed() + length;
         while sim.elapsed() < end {
             // Now and then one comes hard on another, to land inside the recovery from it.
-            let gap = if sim.chance(0.25) { self.span(ms(1), ms(700)) } else { self.up_to(gap_max) };
+            let gap =
+                if sim.chance(0.25) { self.span(ms(1), ms(700)) } else { self.up_to(gap_max) };
             sim.sleep(gap).await;
             episodes.push(host.spawn(self.clone().inflict(*sim.pick(&chosen))));
         }
@@ -115,7 +136,23 @@ impl Nemesis {
         }
     }
 
-    fn put_right(&self) {
+    /// Takes two nodes out, each in some way, until [`put_right`](Self::put_right). Returns the rest.
+    pub fn take_out_minority(&self) -> Vec<NodeId> {
+        let victims = self.victims(2, 2);
+        self.announce("fault.lasting_loss", &victims);
+        for &node in &victims {
+            self.cluster.hold_down(node, 10 * RECOVERY_TIME_MAX);
+            match self.sim().below(4) {
+                0 => self.cluster.machine(node).kill(),
+                1 => self.cluster.machine(node).lose_power(),
+                2 => self.cluster.machine(node).pause(),
+                _ => self.sim().isolate(&node.to_string()),
+            }
+        }
+        self.cluster.nodes.iter().copied().filter(|node| !victims.contains(node)).collect()
+    }
+
+    pub fn put_right(&self) {
         tracing::info!("faults end");
         self.sim().heal_all();
         self.sim().set_delay_spikes(0.0, Duration::ZERO);

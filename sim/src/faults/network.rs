@@ -15,7 +15,8 @@ impl Nemesis {
     pub(super) fn choose_weather(&self) {
         let slowest = self.span(Duration::from_micros(100), ms(6));
         self.sim().set_latency(slowest / 5..slowest);
-        self.sim().set_delay_spikes(*self.sim().pick(&[0.0, 0.002, 0.02]), self.span(ms(5), ms(300)));
+        self.sim()
+            .set_delay_spikes(*self.sim().pick(&[0.0, 0.002, 0.02]), self.span(ms(5), ms(300)));
     }
 
     /// Parts `side` from the rest: both ways, or so that it only hears, or only speaks.

@@ -78,8 +78,13 @@ impl Client {
         Position(self.cursor.load(Relaxed))
     }
 
+    pub fn describe(&self) -> String {
+        format!("{} has read {} to {}: {:?}", self.node, self.log.id(), self.cursor(), self.log.status())
+    }
+
     pub fn append(self: &Arc<Self>, padding: u32) {
-        let entry = Entry { writer: self.writer, sequence: self.offered.fetch_add(1, Relaxed), padding };
+        let entry =
+            Entry { writer: self.writer, sequence: self.offered.fetch_add(1, Relaxed), padding };
         self.history.record(Event::Offered(entry));
         self.pending.fetch_add(1, Relaxed);
         let client = Arc::downgrade(self);

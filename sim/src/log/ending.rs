@@ -2,80 +2,101 @@
 
 use std::sync::Arc;
 
+use stratum_log::Change;
 use stratum_types::{LogId, NodeId, Position};
 
 use super::LogSystem;
 use super::checkers::copies_missing;
 use super::client::Client;
-use crate::Cluster;
+use crate::faults::Nemesis;
+use crate::{Cluster, ms};
 
 impl LogSystem {
-    pub(super) async fn check_ending(&self, cluster: &Cluster) {
-        cluster.expect_health("after the faults").await;
-        for &log in self.histories.keys() {
-            self.expect_appends(cluster, log).await;
-            self.expect_reads(cluster, log).await;
-            self.expect_copies(cluster, log).await;
+    pub(super) async fn check_ending(&self, cluster: &Cluster, nemesis: &Nemesis) {
+        let logs = || self.histories.keys().copied();
+        for log in logs().filter(|_| self.small_groups) {
+            self.move_to_five_servers(log).await;
         }
+        cluster.expect_health("after the faults").await;
+        for log in logs() {
+            expect_service(cluster, &self.clients(log, &cluster.nodes)).await;
+            expect_copies(cluster, &self.clients(log, &cluster.nodes)[0]).await;
+        }
+
+        let survivors = nemesis.take_out_minority();
+        for log in logs() {
+            expect_service(cluster, &self.clients(log, &survivors)).await;
+        }
+        nemesis.put_right();
+
         cluster.cycle_power().await;
         for (&log, history) in &self.histories {
-            history.finish(self.expect_reads(cluster, log).await);
+            history.finish(expect_reads(cluster, &self.clients(log, &cluster.nodes)).await);
         }
     }
 
-    fn clients(&self, log: LogId) -> Vec<(NodeId, Arc<Client>)> {
-        let client = |&node| (node, self.client(node, log).expect("Progress: a healthy node runs"));
-        self.site.nodes.iter().map(client).collect()
+    fn clients(&self, log: LogId, nodes: &[NodeId]) -> Vec<Arc<Client>> {
+        nodes.iter().map(|&node| self.client(node, log).expect("a healthy node runs")).collect()
     }
 
-    /// Every append that waited gets its outcome, and a healthy node takes a new one.
-    async fn expect_appends(&self, cluster: &Cluster, log: LogId) {
-        let clients = self.clients(log);
-        let waiting = || {
-            let waiting = clients.iter().filter(|(_, client)| client.pending() > 0);
-            waiting.map(|(node, it)| format!("{node} waits: {:?}", it.log.status())).collect()
-        };
-        cluster.expect_progress("every append has an outcome", waiting).await;
-
-        let acked_before: Vec<_> = clients.iter().map(|(_, client)| client.acked()).collect();
-        let offer_again = || {
-            let unserved = clients.iter().zip(&acked_before).filter(|((_, it), n)| it.acked() == **n);
-            let offer = |((node, client), _): (&(NodeId, Arc<Client>), _)| {
-                if client.pending() == 0 {
-                    client.append(0);
-                }
-                format!("{node} cannot: {:?}", client.log.status())
-            };
-            unserved.map(offer).collect()
-        };
-        cluster.expect_progress("every node appends", offer_again).await;
-    }
-
-    /// Every node passes a barrier and reads that far. Returns the log's length.
-    async fn expect_reads(&self, cluster: &Cluster, log: LogId) -> Position {
-        let (clients, mut end) = (self.clients(log), Position::ZERO);
-        for (node, client) in &clients {
-            end = client.barrier().await.unwrap_or_else(|why| {
-                panic!("Progress: {node} is healthy, but refuses a barrier of {log}: {why}")
-            });
+    /// Only its own node can move a local log, so each is asked in turn.
+    async fn move_to_five_servers(&self, log: LogId) {
+        // Long enough for every node to start, and for the operators' last commands to end.
+        self.site.sim.sleep(ms(20_000)).await;
+        let mut refusals = Vec::new();
+        for client in self.clients(log, &self.site.nodes) {
+            let change = Change { servers: Some(self.site.some_group()), ..Change::default() };
+            let Err(why) = client.log.reconfigure(change).await else { return };
+            refusals.push(why);
         }
-        let behind = || {
-            let behind = clients.iter().filter(|(_, client)| client.cursor() < end);
-            behind.map(|(node, it)| format!("{node} is at {} of {end}", it.cursor())).collect()
-        };
-        cluster.expect_progress("every reader gets to the end", behind).await;
-        end
+        panic!("Progress: no node can move {log}: {refusals:?}");
     }
+}
 
-    /// Each of the log's servers comes to hold all that is kept.
-    async fn expect_copies(&self, cluster: &Cluster, log: LogId) {
-        let (_, client) = self.clients(log).swap_remove(0);
-        let missing = || {
-            let chain = client.log.chain();
-            let kept = client.history.read_from(chain.trimmed());
-            let missing = |&node| copies_missing(&cluster.machine(node), kept.iter().copied());
-            chain.live().config.servers.iter().filter_map(missing).collect()
+async fn expect_service(cluster: &Cluster, clients: &[Arc<Client>]) {
+    expect_appends(cluster, clients).await;
+    expect_reads(cluster, clients).await;
+}
+
+/// Every append that waited gets its outcome, and then each node has a new one acknowledged.
+async fn expect_appends(cluster: &Cluster, clients: &[Arc<Client>]) {
+    let waiting = || clients.iter().filter(|it| it.pending() > 0).map(|it| it.describe()).collect();
+    cluster.expect_progress("every append has an outcome", waiting).await;
+
+    let acked_before: Vec<_> = clients.iter().map(|client| client.acked()).collect();
+    let offer_again = || {
+        let unserved = clients.iter().zip(&acked_before).filter(|(it, n)| it.acked() == **n);
+        let offer = |(client, _): (&Arc<Client>, _)| {
+            if client.pending() == 0 {
+                client.append(0);
+            }
+            client.describe()
         };
-        cluster.expect_progress("CopiesRestored", missing).await;
+        unserved.map(offer).collect()
+    };
+    cluster.expect_progress("every node appends", offer_again).await;
+}
+
+/// Every node passes a barrier and reads that far. Returns the log's length.
+async fn expect_reads(cluster: &Cluster, clients: &[Arc<Client>]) -> Position {
+    let mut end = Position::ZERO;
+    for client in clients {
+        end = client.barrier().await.unwrap_or_else(|why| {
+            panic!("Progress: a barrier is refused: {why}: {}", client.describe())
+        });
     }
+    let behind = || clients.iter().filter(|it| it.cursor() < end).map(|it| it.describe()).collect();
+    cluster.expect_progress("every reader gets to the end", behind).await;
+    end
+}
+
+/// Each of the log's servers comes to hold all that is kept.
+async fn expect_copies(cluster: &Cluster, client: &Client) {
+    let missing = || {
+        let chain = client.log.chain();
+        let kept = client.history.read_from(chain.trimmed());
+        let missing = |&node| copies_missing(&cluster.machine(node), kept.iter().copied());
+        chain.live().config.servers.iter().filter_map(missing).collect()
+    };
+    cluster.expect_progress("CopiesRestored", missing).await;
 }

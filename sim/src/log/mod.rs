@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use stratum_host::sim::Sim;
 use stratum_host::{Host, Task};
 use stratum_log::{Chain, MetaStore, VirtualLog, chain_key};
@@ -38,6 +39,8 @@ struct LogSystem {
     histories: BTreeMap<LogId, History>,
     load: Load,
     operator_beat: Duration,
+    /// Whether operators also move logs to three servers, to one, and to a local loglet.
+    small_groups: bool,
     storage: storage::Settings,
 }
 
@@ -45,7 +48,7 @@ struct LogSystem {
 struct Node {
     meta: Arc<Meta>,
     /// Empty until the logs have been founded.
-    clients: Arc<parking_lot::Mutex<BTreeMap<LogId, Arc<Client>>>>,
+    clients: Arc<Mutex<BTreeMap<LogId, Arc<Client>>>>,
     _load: Vec<Task>,
 }
 
@@ -57,11 +60,13 @@ pub fn simulate(sim: &Sim) -> Result<(), String> {
         system.site.found(&system.nodes.started(NodeId(1)).await.meta, system.first_chains()).await;
         cluster.expect_health("after founding").await;
 
-        Nemesis::new(&cluster, harmed_disks).run(&Fault::ALL, FAULT_TIME).await;
+        let nemesis = Nemesis::new(&cluster, harmed_disks);
+        let faults = if system.small_groups { Fault::without_amnesia() } else { Fault::ALL.into() };
+        nemesis.run(&faults, FAULT_TIME).await;
 
         system.site.dismiss_operators();
         system.load.stop();
-        system.check_ending(&cluster).await;
+        system.check_ending(&cluster, &nemesis).await;
     })
 }
 
@@ -93,9 +98,12 @@ impl System for LogSystem {
 impl LogSystem {
     fn draw(sim: &Sim, harmed_disks: &HarmedDisks) -> Self {
         let site = Site::draw(sim);
+        let small_groups = sim.chance(0.15);
+        let majority = if small_groups { 1 } else { GROUP / 2 + 1 };
         let history = |log| {
             let mut checkers = checkers::of_history();
-            let on_disks = AckedByMajority::new(sim, &site.nodes, GROUP / 2 + 1, harmed_disks.clone());
+            let on_disks =
+                AckedByMajority::new(sim, &site.nodes, majority, harmed_disks.clone());
             checkers.push(Box::new(on_disks));
             (log, History::new(log, checkers))
         };
@@ -106,6 +114,7 @@ impl LogSystem {
             load: Load::draw(sim),
             operator_beat: *sim.pick(&[ms(400), ms(2000), ms(6000), ms(1_000_000)]),
             storage: storage::Settings { cache_bytes_max, ..storage::Settings::tiny() },
+            small_groups,
             site,
         }
     }
@@ -127,25 +136,31 @@ impl LogSystem {
         let storage = Storage::open(host.clone(), self.storage.clone()).await?;
         let (peers, meta) = self.site.join(node, &host, storage.disk_id()).await?;
         let loglets = Loglets::start(peers, storage, Default::default());
-        let clients = Arc::<parking_lot::Mutex<BTreeMap<_, _>>>::default();
+        let clients = Arc::<Mutex<BTreeMap<_, _>>>::default();
         let mut load = vec![host.spawn(self.site.clone().operate(meta.clone()))];
         for (&log, history) in &self.histories {
-            let opening = VirtualLog::open(host.clone(), log, meta.clone(), loglets.clone(), Default::default());
-            let (system, history, clients, user) = (self.clone(), history.clone(), clients.clone(), host.clone());
+            let opening = VirtualLog::open(
+                host.clone(),
+                log,
+                meta.clone(),
+                loglets.clone(),
+                Default::default(),
+            );
+            let (system, history, clients, user) =
+                (self.clone(), history.clone(), clients.clone(), host.clone());
             load.push(host.spawn(async move {
                 let client = Client::new(&system.site.sim, node, opening.await, history);
                 clients.lock().insert(log, client.clone());
-                system.put_under_load(client, user);
+                system.put_under_load(node, client, user);
             }));
         }
         Ok(Node { meta, clients, _load: load })
     }
 
-    fn put_under_load(&self, client: Arc<Client>, host: Host) {
+    fn put_under_load(self: &Arc<Self>, node: NodeId, client: Arc<Client>, host: Host) {
         host.spawn(client.clone().keep_appending(self.load.clone())).detach();
         host.spawn(client.clone().keep_asking_for_barriers(self.load.clone())).detach();
         host.spawn(client.clone().keep_reading()).detach();
-        let (site, beat) = (self.site.clone(), self.operator_beat);
-        host.spawn(Operator { site, host: host.clone(), client, beat }.run()).detach();
+        host.spawn(Operator { system: self.clone(), node, host: host.clone(), client }.run()).detach();
     }
 }

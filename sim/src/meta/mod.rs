@@ -46,13 +46,16 @@ pub fn simulate(sim: &Sim) -> Result<(), String> {
         system.site.found(&system.nodes.started(NodeId(1)).await.meta, Vec::new()).await;
         cluster.expect_health("after founding").await;
 
-        Nemesis::new(&cluster, HarmedDisks::default()).run(&Fault::ALL, FAULT_TIME).await;
+        let nemesis = Nemesis::new(&cluster, HarmedDisks::default());
+        nemesis.run(&Fault::ALL, FAULT_TIME).await;
 
         system.site.dismiss_operators();
         cluster.expect_health("after the faults").await;
-        system.expect_service(&cluster).await;
+        system.expect_service(&cluster, &cluster.nodes).await;
+        system.expect_service(&cluster, &nemesis.take_out_minority()).await;
+        nemesis.put_right();
         cluster.cycle_power().await;
-        system.expect_service(&cluster).await;
+        system.expect_service(&cluster, &cluster.nodes).await;
     })
 }
 
@@ -106,15 +109,17 @@ impl MetaSystem {
         }
     }
 
-    /// Writes go through again, and every node's watches hear of them.
-    async fn expect_service(&self, cluster: &Cluster) {
+    /// Writes go through again, and the watches of `nodes` hear of them.
+    async fn expect_service(&self, cluster: &Cluster, nodes: &[NodeId]) {
         let goals = KEYS.map(|key| (key, self.registers.newest(key) + 1));
         let behind = |&node: &NodeId| {
             let meta = &self.nodes.get(node).map(|node| node.meta.clone());
-            let has = |(key, goal)| meta.as_ref().is_some_and(|it| it.watch(key).borrow().version >= goal);
+            let has = |(key, goal)| {
+                meta.as_ref().is_some_and(|it| it.watch(key).borrow().version >= goal)
+            };
             (!goals.into_iter().all(has)).then(|| format!("{node} has not seen {goals:?}"))
         };
-        let awaited = || cluster.nodes.iter().filter_map(behind).collect();
+        let awaited = || nodes.iter().filter_map(behind).collect();
         cluster.expect_progress("every node sees a new write", awaited).await;
     }
 }

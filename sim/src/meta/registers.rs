@@ -21,7 +21,10 @@ impl Registers {
     /// Fails the run if `found` is older than `floor`, or is not what others saw at its version.
     pub fn check(&self, key: &str, floor: Version, found: &Versioned) {
         let Versioned { version, value } = found;
-        assert!(*version >= floor, "RegistersFresh: {key} was given at {version}, not {floor} or later");
+        assert!(
+            *version >= floor,
+            "RegistersFresh: {key} was given at {version}, not {floor} or later"
+        );
         let mut shown = self.0.lock();
         let first = shown.entry(key.into()).or_default().entry(*version).or_insert(value.clone());
         assert!(first == value, "OneHistory: {key} has two values at version {version}");

@@ -37,7 +37,11 @@ impl Site {
         let entries_per_snapshot = *sim.pick(&[8, 64, 4096]);
         Self {
             sim: sim.clone(),
-            settings: Settings { seeds: nodes.clone(), entries_per_snapshot, ..Settings::default() },
+            settings: Settings {
+                seeds: nodes.clone(),
+                entries_per_snapshot,
+                ..Settings::default()
+            },
             nodes,
             command_gap_max: *sim.pick(&[ms(10_000), ms(60_000), ms(1_000_000)]),
             operators_at_work: Arc::default(),
@@ -45,9 +49,15 @@ impl Site {
     }
 
     /// Starts one node's network and MetaStore.
-    pub async fn join(&self, node: NodeId, host: &Host, disk: DiskId) -> io::Result<(Peers, Arc<Meta>)> {
+    pub async fn join(
+        &self,
+        node: NodeId,
+        host: &Host,
+        disk: DiskId,
+    ) -> io::Result<(Peers, Arc<Meta>)> {
         let incarnation = Incarnation { disk, boot: BootId(host.random()) };
-        let identity = Identity { cluster: "sim".into(), node, incarnation, address: address(node) };
+        let identity =
+            Identity { cluster: "sim".into(), node, incarnation, address: address(node) };
         let peers = Peers::start(host.clone(), identity, &address(node)).await?;
         self.nodes.iter().for_each(|&other| peers.set_address(other, address(other)));
         Ok((peers.clone(), Meta::start(peers, self.settings.clone()).await?))

@@ -40,7 +40,8 @@ impl Checker for AckedByMajority {
         let Some(offered) = self.offered.remove(&entry) else { return Ok(()) };
 
         let (tag, excused) = (entry.tag(), self.harmed_disks.since(offered));
-        let holders = self.machines.iter().filter(|(n, it)| excused.contains(n) || it.has_saved(&tag));
+        let holders =
+            self.machines.iter().filter(|(n, it)| excused.contains(n) || it.has_saved(&tag));
         let holders: Vec<_> = holders.map(|(node, _)| node).take(self.majority).collect();
         require(holders.len() == self.majority, || {
             format!("{entry:?} was shown at {at} while only {holders:?} could have saved it")

@@ -35,10 +35,14 @@ impl Checker for FreshBarriers {
         };
         self.shown = self.shown.max(length);
         let floor = floor.unwrap_or_default();
-        require(at >= floor, || format!("{event:?}, but the log had reached {floor} before the call"))
+        require(at >= floor, || {
+            format!("{event:?}, but the log had reached {floor} before the call")
+        })
     }
 
     fn finish(&self, end: Position) -> Verdict {
-        require(end >= self.shown, || format!("the log ends at {end}, but had reached {}", self.shown))
+        require(end >= self.shown, || {
+            format!("the log ends at {end}, but had reached {}", self.shown)
+        })
     }
 }

@@ -69,7 +69,8 @@ impl Fault {
 
     /// All but those that lose what was saved, which only a group of five can ride out.
     pub fn without_amnesia() -> Vec<Fault> {
-        let forgets = |fault: &_| [Fault::EmptyDisk, Fault::OldDisk, Fault::BitFlips].contains(fault);
+        let forgets =
+            |fault: &_| [Fault::EmptyDisk, Fault::OldDisk, Fault::BitFlips].contains(fault);
         Self::ALL.into_iter().filter(|fault| !forgets(fault)).collect()
     }
 }
@@ -117,9 +118,9 @@ impl Nemesis {
     async fn inflict(self, fault: Fault) {
         match fault {
             Fault::Kill => self.kill(),
-            Fault::PowerLoss => self.cut_power(&[self.victim()]),
-            Fault::PowerLossOfSeveral => self.cut_power(&self.victims(2, 3)),
-            Fault::PowerLossOfAll => self.cut_power(&self.cluster.nodes),
+            Fault::PowerLoss => self.cut_power(&[self.victim()]).await,
+            Fault::PowerLossOfSeveral => self.cut_power(&self.victims(2, 3)).await,
+            Fault::PowerLossOfAll => self.cut_power(&self.cluster.nodes).await,
             Fault::CrashWhileWriting => self.crash_while_writing(),
             Fault::Pause => self.pause().await,
             Fault::ClockChange => self.change_clock(),

@@ -3,6 +3,7 @@
 use stratum_types::NodeId;
 
 use super::Nemesis;
+use crate::ms;
 
 /// The 1% that leases allow for.
 const DRIFT_PPM_MAX: u64 = 10_000;
@@ -16,13 +17,16 @@ impl Nemesis {
         self.cluster.machine(node).kill();
     }
 
-    pub(super) fn cut_power(&self, nodes: &[NodeId]) {
+    /// Blocking work takes no time here, so each node is given a moment to be caught inside some.
+    pub(super) async fn cut_power(&self, nodes: &[NodeId]) {
         let of_all = nodes.len() == self.cluster.nodes.len();
         self.announce(if of_all { "fault.power_loss_of_all" } else { "fault.power_loss" }, nodes);
         for &node in nodes {
             self.cluster.hold_down(node, self.outage());
-            self.cluster.machine(node).lose_power();
+            self.cluster.machine(node).lose_power_after_disk_calls(1);
         }
+        self.sim().sleep(self.up_to(ms(20))).await;
+        nodes.iter().for_each(|&node| self.cluster.machine(node).lose_power());
     }
 
     /// The victim may have just been started, so this strikes recovery too.

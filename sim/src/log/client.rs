@@ -28,7 +28,7 @@ impl Load {
         Self {
             gap_max: *sim.pick(&[ms(40), ms(150), ms(150), ms(600), ms(10_000)]),
             burst_max: *sim.pick(&[1, 3, 6]),
-            padding_max: *sim.pick(&[1, 60, 400]),
+            padding_max: *sim.pick(&[1, 60, 400, 1500]),
             running: Arc::new(AtomicBool::new(true)),
         }
     }
@@ -79,7 +79,13 @@ impl Client {
     }
 
     pub fn describe(&self) -> String {
-        format!("{} has read {} to {}: {:?}", self.node, self.log.id(), self.cursor(), self.log.status())
+        format!(
+            "{} has read {} to {}: {:?}",
+            self.node,
+            self.log.id(),
+            self.cursor(),
+            self.log.status()
+        )
     }
 
     pub fn append(self: &Arc<Self>, padding: u32) {

@@ -102,8 +102,7 @@ impl LogSystem {
         let majority = if small_groups { 1 } else { GROUP / 2 + 1 };
         let history = |log| {
             let mut checkers = checkers::of_history();
-            let on_disks =
-                AckedByMajority::new(sim, &site.nodes, majority, harmed_disks.clone());
+            let on_disks = AckedByMajority::new(sim, &site.nodes, majority, harmed_disks.clone());
             checkers.push(Box::new(on_disks));
             (log, History::new(log, checkers))
         };
@@ -161,6 +160,7 @@ impl LogSystem {
         host.spawn(client.clone().keep_appending(self.load.clone())).detach();
         host.spawn(client.clone().keep_asking_for_barriers(self.load.clone())).detach();
         host.spawn(client.clone().keep_reading()).detach();
-        host.spawn(Operator { system: self.clone(), node, host: host.clone(), client }.run()).detach();
+        host.spawn(Operator { system: self.clone(), node, host: host.clone(), client }.run())
+            .detach();
     }
 }

@@ -25,8 +25,7 @@ impl Operator {
         let (sim, beat) = (&self.system.site.sim, self.system.operator_beat);
         loop {
             // Commands fall on a common beat, so that those of several nodes race.
-            let past_beat =
-                Duration::from_nanos_u128(sim.elapsed().as_nanos() % beat.as_nanos());
+            let past_beat = Duration::from_nanos_u128(sim.elapsed().as_nanos() % beat.as_nanos());
             sim.sleep(beat - past_beat + sim.between(ms(0)..ms(8))).await;
             if !self.system.site.operators_at_work() || sim.chance(0.7) {
                 continue;
@@ -44,7 +43,11 @@ impl Operator {
         change.servers = sim.chance(0.4).then(|| self.system.site.some_group());
         if self.system.small_groups {
             if sim.chance(0.2) {
-                return Change { kind: Some(local::KIND.into()), servers: Some(vec![self.node]), ..change };
+                return Change {
+                    kind: Some(local::KIND.into()),
+                    servers: Some(vec![self.node]),
+                    ..change
+                };
             }
             change.kind = Some(native::KIND.into());
             if let Some(servers) = &mut change.servers {
@@ -78,7 +81,11 @@ impl Operator {
     /// Trims only what somebody has read, so that a trim cannot hide a lost entry.
     async fn trim(&self) {
         let read_to = self.client.history.read_to();
-        let kept = if self.system.site.sim.chance(0.3) { 0 } else { self.system.site.sim.below(read_to.0 + 1) };
+        let kept = if self.system.site.sim.chance(0.3) {
+            0
+        } else {
+            self.system.site.sim.below(read_to.0 + 1)
+        };
         let before = Position(read_to.0 - kept);
         tracing::info!("operator: {} is to start at {before}", self.client.log.id());
         self.client.history.record(Event::TrimAsked(before));

@@ -1,0 +1,46 @@
+//! A few seeds of each simulation. The `stratum-sim` program runs many more.
+
+use stratum_sim::runner::{self, Report, Simulation};
+
+const FAULTS: &str = "kill power_loss power_loss_of_all crash_while_writing pause clock_change \
+    partition one_way_cuts slow_links slow_disk full_disk failing_sync empty_disk old_disk \
+    bit_flips disk_recovered lasting_loss";
+
+fn run(simulation: Simulation, seeds: u64) -> Report {
+    let report = runner::run(simulation, 0..seeds, 4, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+    report
+}
+
+fn assert_reached(report: &Report, area: &str, paths: &str) {
+    for path in paths.split_whitespace().map(|path| format!("{area}.{path}")) {
+        assert!(report.marks.contains_key(path.as_str()), "no seed reached {path}");
+    }
+}
+
+#[test]
+fn the_log_keeps_its_promises() {
+    let report = run(stratum_sim::log::simulate, 48);
+    assert_reached(&report, "fault", FAULTS);
+    assert_reached(&report, "operator", "sealed moved abandoned trimmed");
+    assert_reached(&report, "log", "failover appends_sent_again barrier_started_over swap_lost");
+    assert_reached(&report, "native", "sequencer_vouched tail_repaired store_for_another_life");
+    assert_reached(&report, "native", "server_skipped forward_relayed");
+    assert_reached(&report, "copies", "backfilled read_from_peer released");
+    assert_reached(&report, "storage", "failed file_recycled hole_recovered records_relocated");
+}
+
+#[test]
+fn the_meta_store_keeps_its_promises() {
+    let report = run(stratum_sim::meta::simulate, 48);
+    assert_reached(&report, "fault", FAULTS);
+    assert_reached(&report, "meta", "fenced leader_spared restart_awaits_quorum stepped_aside");
+    assert_reached(&report, "meta", "compacted snapshot_received corrupt_file member_failed");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for simulation in [stratum_sim::log::simulate, stratum_sim::meta::simulate] {
+        assert_eq!(run(simulation, 8), run(simulation, 8));
+    }
+}

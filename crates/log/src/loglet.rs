@@ -45,6 +45,11 @@ pub trait Loglet: Send + Sync {
     /// may be given different ends. The one that gets into the chain is the truth.
     async fn seal(&self) -> Result<Offset, Unavailable>;
 
+    /// For when `seal` waits for something that will never come back. The end may fall short.
+    async fn seal_accepting_loss(&self) -> Result<Offset, Unavailable> {
+        self.seal().await
+    }
+
     fn condition(&self) -> watch::Receiver<Condition>;
 }
 

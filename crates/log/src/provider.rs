@@ -28,6 +28,9 @@ pub struct Change {
     pub kind: Option<String>,
     pub servers: Option<Vec<NodeId>>,
     pub sequencer: Option<NodeId>,
+    /// Goes on without the servers that a seal is waiting for. Whatever only they hold is lost,
+    /// even if it was acknowledged. Only an operator may ask for this.
+    pub accept_loss: bool,
     /// Kept in the chain, for people.
     pub reason: String,
 }

@@ -105,7 +105,7 @@ async fn watch_over(copies: Arc<Copies>, copy: Arc<SegmentCopy>, tell: watch::Se
             Condition::OutOfReach(Unavailable(format!("the log's only disk has failed: {failure}")))
         }
         () = copy.until(Phase::Sealed) => {
-            Condition::Halted { why: "a seal was left unfinished".into(), turn: SEAL_GRACE }
+            Condition::Halted { why: "a seal is unfinished".into(), turn: SEAL_GRACE }
         }
     });
 }

@@ -67,13 +67,14 @@ impl Shared {
         if self.refresh().await?.chain.live().number != live.number {
             return Ok(());
         }
-        let successor = self.prepare(view, &Change::because(why)).await?;
+        let change = Change::because(why);
+        let successor = self.prepare(view, &change).await?;
         if !halted && successor == live.config {
             return Ok(());
         }
         self.host.mark("log.failover");
         damper.count_seal(live.number, self.host.now());
-        self.replace(view, successor, why).await
+        self.replace(view, successor, &change).await
     }
 
     fn note_obstacle(&self, segment: SegmentNumber, began: Instant, why: Unavailable) {

@@ -15,7 +15,7 @@ impl Shared {
         for _ in 0..RACES_MAX {
             let replacing = async {
                 let successor = self.prepare(&view, change).await?;
-                self.replace(&view, successor, &change.reason).await
+                self.replace(&view, successor, change).await
             };
             self.while_live(view.chain.live().number, replacing).await.transpose()?;
             view = self.view();
@@ -37,6 +37,9 @@ impl Shared {
         let (segment, loglet) = view.live();
         // One death should not cost both a failover and an election.
         let planning = self.provider.plan(self.id, &segment.config, change, self.meta.leader());
+        if change.accept_loss {
+            return planning.await;
+        }
         let ((), successor) = futures::future::try_join(loglet.check_sealable(), planning).await?;
         Ok(successor)
     }
@@ -47,12 +50,13 @@ impl Shared {
         &self,
         view: &View,
         successor: LogletConfig,
-        reason: &str,
+        change: &Change,
     ) -> Result<(), Unavailable> {
-        let (sealed, loglet) = view.live();
+        let ((sealed, loglet), reason) = (view.live(), &change.reason);
         tracing::info!("sealing segment {} of {}: {reason}", sealed.number, self.id);
         self.metrics.counter("log_seals", "Seals that this node began").inc();
-        let end = loglet.seal().await?;
+        let sealing = if change.accept_loss { loglet.seal_accepting_loss() } else { loglet.seal() };
+        let end = sealing.await?;
         self.update_chain(|chain| {
             let still_live = chain.live().number == sealed.number;
             still_live.then(|| chain.extended(end, successor.clone(), reason))

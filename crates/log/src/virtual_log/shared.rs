@@ -74,7 +74,12 @@ impl Shared {
     pub fn adopt(&self, register: &Versioned) -> Result<Arc<View>, Unavailable> {
         let mut view = self.view.write();
         if register.version > view.version {
-            *view = View::open(self.id, register, &*self.provider, Some(&view))?;
+            let newer = View::open(self.id, register, &*self.provider, Some(&view))?;
+            let (id, known) = (self.id, self.committed());
+            if let Some(end) = newer.chain.end_of(view.chain.live().number) {
+                assert!(known <= end, "{id} has lost entries {end} to {known}: wipe this node");
+            }
+            *view = newer;
             self.chain.send_replace(view.chain.clone());
             self.committed.send_modify(|known| *known = proven_by(&view.chain).max(*known));
         }

@@ -14,7 +14,9 @@ use super::Copies;
 use crate::words::list;
 
 const FETCH_BYTES_MAX: usize = 4 << 20;
-const FETCH_TIME_MAX: Duration = Duration::from_secs(5);
+const FETCH_TIME_MAX: Duration = Duration::from_secs(15);
+/// One spare call gets past a holder that is paused. More would only choke a link that is slow.
+const CALLS_MAX: usize = 2;
 
 /// Asks for records from the start of `range`. A reply with none says nothing about whether they
 /// exist: only that this node cannot read them.
@@ -91,8 +93,10 @@ impl Copies {
         let mut unasked = holders.iter().copied();
         let mut calls = FuturesUnordered::new();
         loop {
-            let next = unasked.find(|node| !self.peers.health(*node).is_down());
-            calls.extend(next.map(|node| self.peers.call(node, &request, FETCH_TIME_MAX)));
+            if calls.len() < CALLS_MAX {
+                let next = unasked.find(|node| !self.peers.health(*node).is_down());
+                calls.extend(next.map(|node| self.peers.call(node, &request, FETCH_TIME_MAX)));
+            }
             match self.host().timeout(patience, calls.next()).await {
                 Ok(Some(Ok(records))) if !records.is_empty() => return Ok(records),
                 Ok(None) => break,

@@ -247,3 +247,6 @@ impl SegmentCopy {
         self.phase.send_if_modified(|now| std::mem::replace(now, phase.max(*now)) < phase);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -39,7 +39,9 @@ impl Native {
     /// Asks the sequencer's node, which knows first, or failing that whoever can be reached.
     async fn await_commit(&self) {
         let mut sources: Vec<NodeId> = self.reachable_peers().collect();
-        if sources.contains(&self.roster.sequencer) {
+        if sources.is_empty() {
+            return std::future::pending().await;
+        } else if sources.contains(&self.roster.sequencer) {
             sources = vec![self.roster.sequencer];
         }
         let request = AwaitCommit { loglet: self.copy.id, known: self.copy.committed() };

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::stream::{FuturesOrdered, StreamExt};
 use stratum_log::Record;
+use stratum_net::CallError;
 use stratum_types::NodeId;
 use tokio::sync::mpsc;
 
@@ -12,7 +13,9 @@ use super::handle::Native;
 use super::messages::{Forward, Forwarded};
 use super::stream::measure_batch;
 
-pub(super) const FORWARD_TIME_MAX: Duration = Duration::from_secs(2);
+/// A call's time limit grows each time that it runs out, so that a slow link is not filled with repeats.
+const FORWARD_TIME_MIN: Duration = Duration::from_secs(2);
+pub(super) const FORWARD_TIME_MAX: Duration = Duration::from_secs(30);
 /// Enough to keep a slow link busy. Records that arrive while all are in use go together.
 const CALLS_MAX: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -24,7 +27,7 @@ impl Native {
         // `waiting` begins with the handle's record number `taken`.
         let (mut waiting, mut taken, mut sent) = (VecDeque::new(), 0, 0);
         let mut calls = FuturesOrdered::new();
-        let mut failures = 0;
+        let (mut failures, mut limit) = (0, FORWARD_TIME_MIN);
         loop {
             while calls.len() < CALLS_MAX && sent < taken + waiting.len() as u64 {
                 let unsent = waiting.range((sent - taken) as usize..);
@@ -32,7 +35,7 @@ impl Native {
                 let (loglet, roster) = (self.copy.id, self.roster.clone());
                 let records = unsent.take(count).cloned().collect();
                 let forward = Forward { loglet, roster, handle, index: sent, records };
-                let reply = self.peers().call(self.route(failures), &forward, FORWARD_TIME_MAX);
+                let reply = self.peers().call(self.route(failures), &forward, limit);
                 sent += count as u64;
                 calls.push_back(async move { (sent, reply.await) });
             }
@@ -45,11 +48,14 @@ impl Native {
                             waiting.drain(..(now - taken) as usize);
                             (taken, sent) = (now, sent.max(now));
                         }
+                        Err(CallError::TimedOut(_)) => limit = FORWARD_TIME_MAX.min(limit * 4),
                         Ok(Forwarded::Taken(_)) | Err(_) => {}
                     }
                     if taken < offered {
                         (calls, sent, failures) = (FuturesOrdered::new(), taken, failures + 1);
                         self.host().sleep(RETRY_PAUSE).await;
+                    } else if waiting.is_empty() {
+                        limit = FORWARD_TIME_MIN;
                     }
                 }
                 records = given.recv() => match records {

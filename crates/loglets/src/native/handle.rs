@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, watch};
 
 use super::monitor::Symptoms;
 use super::roster::Roster;
+use super::seal::Evidence;
 use super::sequencer::{Event, Inbox};
 use super::server::Service;
 use crate::copies::{Copies, Phase, SegmentCopy};
@@ -136,7 +137,11 @@ impl Loglet for Handle {
     }
 
     async fn seal(&self) -> Result<Offset, Unavailable> {
-        self.native.seal().await
+        self.native.seal(Evidence::Conclusive).await
+    }
+
+    async fn seal_accepting_loss(&self) -> Result<Offset, Unavailable> {
+        self.native.seal(Evidence::WhateverIsLeft).await
     }
 
     fn condition(&self) -> watch::Receiver<Condition> {

@@ -61,8 +61,12 @@ pub(super) struct Store {
     pub committed: Offset,
     pub records: Arc<Vec<Record>>,
     /// Asks for an answer now, which says whether anything before `first` was lost.
-    pub probe: bool,
+    pub probe: Option<Pass>,
 }
+
+/// Counts the times that a stream has gone back, so that it goes back once for each loss, however
+/// many probes were on their way.
+pub(super) type Pass = u64;
 
 /// From a log server to the sequencer, when records are durable or it is probed.
 #[derive(Serialize, Deserialize)]
@@ -75,7 +79,7 @@ pub(super) struct Ack {
 pub(super) enum Verdict {
     Stored(Progress),
     /// Send everything from this offset again.
-    Lost(Offset),
+    Lost(Offset, Pass),
     /// It is sealed, has restarted or has lost its disk, so it will take no more.
     Closed,
 }

@@ -14,7 +14,7 @@ use crate::words::list;
 const TURN: Duration = Duration::from_millis(50);
 /// How long whoever should act first is given: the node that sealed, or the one that returned.
 const GRACE: Duration = Duration::from_millis(200);
-/// How often a node that is cut from the sequencer asks whether the others still reach it.
+/// How often a node that has doubts asks the others again.
 const RESURVEY_PERIOD: Duration = Duration::from_millis(200);
 /// A stall is counted in ticks, so that a node that was itself paused does not see one.
 const STALL_TICK: Duration = Duration::from_millis(250);
@@ -54,19 +54,27 @@ impl Native {
         loop {
             health.mark_unchanged();
             symptoms.mark_unchanged();
-            let (open, failed) =
-                (self.copy.phase() == Phase::Open, self.copies.storage.has_failed());
-            let found = self.diagnose().await;
-            self.condition.send_if_modified(|known| std::mem::replace(known, found) != *known);
+            let open = self.copy.phase() == Phase::Open;
+            let failed = self.copies.storage.has_failed();
             tokio::select! {
                 biased;
                 _ = health.changed() => {}
                 _ = symptoms.changed() => {}
                 () = self.copy.until(Phase::Sealed), if open => {}
                 _ = self.copies.storage.until_failed(), if !failed => {}
-                () = async { self.host().sleep(RESURVEY_PERIOD).await }, if self.doubts_sequencer() => {}
+                () = self.report() => {}
             }
         }
+    }
+
+    /// Publishes the condition, and returns when it may be out of date for no visible reason.
+    async fn report(&self) {
+        let found = self.diagnose().await;
+        self.condition.send_if_modified(|known| std::mem::replace(known, found) != *known);
+        if !self.needs_survey() {
+            std::future::pending().await
+        }
+        self.host().sleep(RESURVEY_PERIOD).await;
     }
 
     async fn diagnose(&self) -> Condition {
@@ -75,54 +83,57 @@ impl Native {
             let why = format!("no majority of the log servers answers: awaiting {}", list(down));
             return Condition::OutOfReach(Unavailable(why));
         }
-        let (Symptoms { stopped, stalled }, turn) = (*self.symptoms.borrow(), self.turn());
-        let sequencer = self.roster.sequencer;
-        if self.roster.recorded(sequencer).is_none() {
+        let turn = self.turn();
+        if self.roster.recorded(self.roster.sequencer).is_none() {
             return Condition::Halted { why: "the log is new".into(), turn };
         }
+        let sealed = Condition::Halted { why: "a seal is unfinished".into(), turn: GRACE + turn };
         if self.copy.phase() != Phase::Open {
-            return Condition::Halted {
-                why: "a seal was left unfinished".into(),
-                turn: GRACE + turn,
-            };
+            return sealed;
         }
-        if let Some(trouble) = self.diagnose_sequencer(turn).await {
-            return trouble;
+        let surveyed = if self.needs_survey() { self.diagnose_by_survey(turn).await } else { None };
+        match surveyed {
+            Some(halted @ Condition::Halted { .. }) => halted,
+            _ if self.symptoms.borrow().stopped => sealed,
+            _ => surveyed.or_else(|| self.diagnose_returns(turn)).unwrap_or(Condition::Sound),
         }
-        if stopped || stalled {
-            let why = format!("the sequencer {sequencer} no longer commits");
-            return Condition::Halted { why, turn: GRACE + turn };
-        }
-        self.diagnose_returns(turn).unwrap_or(Condition::Sound)
     }
 
-    async fn diagnose_sequencer(&self, turn: Duration) -> Option<Condition> {
+    /// Whether something looks wrong from here that may look fine from elsewhere.
+    fn needs_survey(&self) -> bool {
+        self.is_down(self.roster.sequencer)
+            || self.is_in_another_life(self.roster.sequencer)
+            || self.symptoms.borrow().stalled
+            || self.copies.storage.has_failed()
+    }
+
+    async fn diagnose_by_survey(&self, turn: Duration) -> Option<Condition> {
         let (me, sequencer) = (self.peers().me(), self.roster.sequencer);
-        if me == sequencer && self.copies.storage.has_failed() {
-            // Nobody else knows, so there is no turn to wait for.
-            let why = format!("the disk of {me} failed");
-            return Some(Condition::Impaired { why, turn: Duration::ZERO });
-        }
-        if !self.doubts_sequencer() {
-            return None;
-        }
         let enough = |outlooks: &Outlooks| outlooks.count() >= self.roster.majority();
         let outlooks = Outlooks::gather(self.peers(), self.roster.nodes().collect(), enough).await;
-        let why = match outlooks.life_of(sequencer) {
-            None => format!("the sequencer {sequencer} does not answer"),
-            Some(life) if !self.roster.is_sequencer(sequencer, life) => {
-                format!("the sequencer {sequencer} restarted")
-            }
-            // Others reach it, and will relay. A change is worth making only if it suits everybody,
-            // or else the next node to be left out would undo it.
-            Some(_) => {
-                let better =
-                    self.roster.contains(me) && !outlooks.answered(sequencer) && outlooks.has_hub();
-                let why = format!("{me} cannot reach the sequencer {sequencer}");
-                return better.then_some(Condition::Impaired { why, turn });
-            }
+        let halted = |why| Some(Condition::Halted { why, turn });
+        let impaired = |why, turn| Some(Condition::Impaired { why, turn });
+        let Some(life) = outlooks.life_of(sequencer) else {
+            return halted(format!("the sequencer {sequencer} does not answer"));
         };
-        Some(Condition::Halted { why, turn })
+        if !self.roster.is_sequencer(sequencer, life) {
+            halted(format!("the sequencer {sequencer} restarted"))
+        } else if !enough(&outlooks) {
+            halted("no majority of the log servers can store anything".into())
+        } else if me == sequencer && self.copies.storage.has_failed() {
+            // Nobody else knows, so there is no turn to wait for.
+            impaired(format!("the disk of {me} failed"), Duration::ZERO)
+        } else if self.symptoms.borrow().stalled {
+            // Not halted: if it is merely slow, the same servers in a new segment would be no
+            // faster, and would have to begin again.
+            impaired(format!("the sequencer {sequencer} is not committing"), turn)
+        } else if self.roster.contains(me) && self.is_down(sequencer) && outlooks.has_hub() {
+            // Others reach it, and will relay. A change is worth making only if it can suit
+            // everybody, or else the next node to be left out would undo it.
+            impaired(format!("{me} cannot reach the sequencer {sequencer}"), turn)
+        } else {
+            None
+        }
     }
 
     /// A server that is back in a new life is of no use to this segment. Taking it into a new one at
@@ -137,10 +148,6 @@ impl Native {
             (self.roster.nodes().find(|node| self.is_in_another_life(*node))?, GRACE + turn)
         };
         Some(Condition::Impaired { why: format!("{node} is back"), turn })
-    }
-
-    fn doubts_sequencer(&self) -> bool {
-        self.is_down(self.roster.sequencer) || self.is_in_another_life(self.roster.sequencer)
     }
 
     fn is_in_another_life(&self, node: NodeId) -> bool {

@@ -21,6 +21,16 @@ const CHUNK_BYTES_MAX: usize = 4 << 20;
 /// The servers that are durably sealed, and where each stood then.
 type Sealed = BTreeMap<NodeId, (Incarnation, Progress)>;
 
+/// What a seal must have heard before it picks an end.
+#[derive(Clone, Copy)]
+pub(super) enum Evidence {
+    /// Enough to show every committed record.
+    Conclusive,
+    /// From all that answer, on whatever disks. They must still be a majority, which stops the
+    /// segment: each is sealed, or is no longer in the life that it trusts.
+    WhateverIsLeft,
+}
+
 enum Setback {
     /// None of the servers that hold this record could supply it.
     Unreadable(Offset),
@@ -37,14 +47,20 @@ impl Native {
         if enough(&outlooks) { Ok(()) } else { Err(self.awaiting(|it| outlooks.answered(it))) }
     }
 
-    pub async fn seal(&self) -> Result<Offset, Unavailable> {
+    pub async fn seal(&self, evidence: Evidence) -> Result<Offset, Unavailable> {
         let request = Seal(self.copy.id);
         let ask = |node| self.peers().call(node, &request, CALL_TIME_MAX).map(move |it| (node, it));
         let mut replies: FuturesUnordered<_> = self.roster.nodes().map(ask).collect();
-        let (mut sealed, mut committed) = (Sealed::new(), self.copy.committed());
+        let (mut sealed, mut answers, mut committed) = (Sealed::new(), 0, self.copy.committed());
         loop {
             let witnesses = sealed.iter().map(|(node, (life, _))| (*node, *life));
-            if self.roster.is_settled_by(witnesses, self.rollbacks_tolerated) {
+            let enough = match evidence {
+                Evidence::Conclusive => {
+                    self.roster.is_settled_by(witnesses, self.rollbacks_tolerated)
+                }
+                Evidence::WhateverIsLeft => replies.is_empty() && answers >= self.roster.majority(),
+            };
+            if enough {
                 match self.conclude(&sealed, committed).await {
                     Ok(end) => return Ok(end),
                     Err(Setback::Failed(why)) => return Err(why),
@@ -60,6 +76,7 @@ impl Native {
             match replies.next().await {
                 Some((node, Ok((life, progress)))) => {
                     committed = committed.max(progress.committed);
+                    answers += 1;
                     sealed.insert(node, (life, progress));
                 }
                 Some((_, Err(_))) => {}

@@ -124,9 +124,9 @@ impl Sequencer {
                 };
                 match verdict {
                     Verdict::Stored(progress) => self.streams[at].note(progress),
-                    Verdict::Lost(from) => {
+                    Verdict::Lost(from, pass) => {
                         self.copies.host().mark("native.stores_sent_again");
-                        self.streams[at].rewind(from);
+                        self.streams[at].rewind(from, pass);
                     }
                     Verdict::Closed => drop(self.streams.remove(at)),
                 }

@@ -164,12 +164,10 @@ pub(super) fn store(copies: &Copies, copy: &SegmentCopy, sequencer: NodeId, stor
         return copy.learn_committed(committed);
     }
     let (records, ack_later) = (Arc::unwrap_or_clone(records), ack.clone());
-    match copy.store(first, committed, records, move |it| ack_later(Verdict::Stored(it))) {
-        Err(Refusal::Closed) => ack(Verdict::Closed),
-        // Each store behind a lost one finds the same gap. Only a probe reports it, or the
-        // sequencer would resend as many times.
-        Err(Refusal::Gap(from)) if probe => ack(Verdict::Lost(from)),
-        Ok(()) if probe => ack(copy.progress_if_open().map_or(Verdict::Closed, Verdict::Stored)),
-        Err(Refusal::Gap(_)) | Ok(()) => {}
+    match (copy.store(first, committed, records, move |it| ack_later(Verdict::Stored(it))), probe) {
+        (Err(Refusal::Closed), _) => ack(Verdict::Closed),
+        (Err(Refusal::Gap(from)), Some(pass)) => ack(Verdict::Lost(from, pass)),
+        (Ok(()), Some(_)) => ack(copy.progress_if_open().map_or(Verdict::Closed, Verdict::Stored)),
+        (Err(Refusal::Gap(_)) | Ok(()), None) => {}
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use stratum_log::{LogletId, Offset, Record};
 use stratum_types::{Incarnation, NodeId};
 
-use super::messages::Store;
+use super::messages::{Pass, Store};
 use crate::copies::Progress;
 
 /// Large enough that a message's own cost is lost in it, and small enough to overlap with others.
@@ -52,6 +52,7 @@ pub(super) struct Stream {
     pub down: bool,
     /// Each record below this was sent, or is committed.
     sent: Offset,
+    pass: Pass,
     /// The commit point last sent.
     announced: Offset,
     /// The end and the weight of each batch that awaits an answer.
@@ -70,6 +71,7 @@ impl Stream {
             life,
             down: false,
             sent: Offset::ZERO,
+            pass: 0,
             announced: Offset::ZERO,
             window: VecDeque::new(),
             window_bytes: 0,
@@ -97,7 +99,11 @@ impl Stream {
         }
     }
 
-    pub fn rewind(&mut self, from: Offset) {
+    pub fn rewind(&mut self, from: Offset, pass: Pass) {
+        if pass != self.pass {
+            return;
+        }
+        self.pass += 1;
         self.sent = self.sent.min(from);
         while let Some((_, bytes)) = self.window.pop_back_if(|(end, _)| *end > from) {
             self.window_bytes -= bytes;
@@ -128,12 +134,13 @@ impl Stream {
     /// A probe travels behind all that was sent, so its answer tells a loss from a slow disk.
     pub fn probe_if_quiet(&mut self, tail: Offset, committed: Offset) -> Option<Store> {
         let quiet = !std::mem::take(&mut self.heard_since_probe_time);
-        (quiet && self.lags(tail)).then(|| Store { probe: true, ..self.notice(committed) })
+        (quiet && self.lags(tail))
+            .then(|| Store { probe: Some(self.pass), ..self.notice(committed) })
     }
 
     fn notice(&mut self, committed: Offset) -> Store {
         self.announced = committed;
         let Self { loglet, life, sent, .. } = *self;
-        Store { loglet, life, first: sent, committed, records: Arc::default(), probe: false }
+        Store { loglet, life, first: sent, committed, records: Arc::default(), probe: None }
     }
 }

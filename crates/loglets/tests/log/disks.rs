@@ -1,5 +1,8 @@
 //! Servers that come back with an old or an empty disk.
 
+use futures::FutureExt;
+use stratum_log::Change;
+
 use crate::cluster::{Cluster, FIVE, ms, simulate};
 
 /// Commits entries on n1, n2 and n3 only, kills the first two, and has n3 `forget`. The three that
@@ -104,5 +107,41 @@ fn every_disk_can_be_wiped_in_turn_on_an_idle_log() {
             assert_eq!(cluster.census(node).await, (10 * u64::from(node), 0));
         }
         cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn an_operator_can_go_on_without_a_server_that_will_never_return() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.append(1, 10).await;
+        // So that every server has them, and nothing need be lost, though nobody can prove that.
+        cluster.sim.sleep(ms(100)).await;
+        FIVE.into_iter().for_each(|node| cluster.machine(node).lose_power());
+        cluster.machine(3).wipe();
+        cluster.start(&[3, 4, 5]).await;
+        cluster.sim.sleep(ms(3000)).await;
+        assert!(cluster.log(4).reconfigure(Change::because("a test")).await.is_err());
+
+        let forced = Change { accept_loss: true, ..Change::because("n1 and n2 burned") };
+        cluster.log(4).reconfigure(forced).await.unwrap();
+        cluster.settle(&[3, 4, 5]).await;
+        cluster.append(3, 10).await;
+        cluster.check(&[3, 4, 5]).await;
+    });
+}
+
+#[test]
+fn when_most_disks_have_failed_appends_are_refused() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        [1, 2, 3].into_iter().for_each(|node| cluster.machine(node).set_sync_failing(true));
+        let stuck = cluster.log(4).append_async("stuck".into());
+        cluster.sim.sleep(ms(5000)).await;
+        for node in FIVE {
+            let refusal = cluster.log(node).append_async("refused".into()).await.unwrap_err();
+            assert!(refusal.to_string().contains("more of n1, n2, n3"), "{refusal}");
+        }
+        assert_eq!(stuck.now_or_never(), None);
     });
 }

@@ -148,3 +148,13 @@ fn without_a_sequencer_or_a_metastore_appends_are_refused_with_both_reasons() {
         cluster.check(&[2, 3, 4, 5]).await;
     });
 }
+
+#[test]
+fn a_log_that_is_only_slow_is_left_to_finish() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        FIVE.into_iter().for_each(|it| cluster.machine(it).set_disk_latency(ms(5000)..ms(6000)));
+        cluster.append(2, 5).await;
+        assert_eq!(cluster.log(2).status().segment.0, 0);
+    });
+}

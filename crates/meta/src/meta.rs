@@ -36,7 +36,7 @@ pub struct Settings {
     /// [`Peers`] has its address.
     pub seeds: Vec<NodeId>,
     /// How many members' disks may silently go back to older copies at once. With 1, any four of
-    /// five recover from a total loss of power; with 2 that takes all five.
+    /// five recover from a total loss of power. With 2, a restarted member waits for all five.
     pub rollbacks_tolerated: usize,
     /// How long the log grows before it is compacted.
     pub entries_per_snapshot: u64,

@@ -24,10 +24,11 @@ pub type Awaited = BTreeSet<NodeId>;
 /// `None` for a member that was asked and did not answer.
 type Answers = BTreeMap<MemberId, Option<Report>>;
 
-/// How many of `voters` must answer, if `tolerated` of the `suspects` that did may have forgotten.
-fn large_quorum(voters: usize, suspects: usize, tolerated: usize) -> usize {
+/// How many of `voters` must answer, if `forgetful` of them may have forgotten. It is no use
+/// counting those that say they have restarted: one may answer a fence, and only then roll back.
+fn large_quorum(voters: usize, forgetful: usize) -> usize {
     let majority = voters / 2 + 1;
-    voters.min(voters + 1 - majority + suspects.min(tolerated))
+    voters.min(voters + 1 - majority + forgetful)
 }
 
 /// The membership in the best log that answered. The asker's own may be long out of date.
@@ -57,9 +58,9 @@ impl Member {
         report_of(&self.id).ok_or_else(Awaited::new)?;
         let tolerated = self.rollbacks_tolerated.load(Relaxed);
         for voters in best_membership(&answers)?.get_joint_config() {
-            let answered: Vec<_> = voters.iter().filter_map(report_of).collect();
-            let suspects = answered.iter().filter(|report| report.is_suspect).count();
-            if answered.len() < large_quorum(voters.len(), suspects, tolerated) {
+            // The poll matters only if this member is one of those that rolled back.
+            let forgetful = tolerated.saturating_sub(usize::from(!voters.contains(&self.id)));
+            if voters.iter().filter_map(report_of).count() < large_quorum(voters.len(), forgetful) {
                 let absent = voters.iter().filter(|id| report_of(id).is_none());
                 return Err(absent.map(|id| id.node).collect());
             }
@@ -115,7 +116,7 @@ impl Member {
         }
         self.ask(members, request, answers).await?;
         absent.retain(|node| answers.values().flatten().all(|report| report.id.node != *node));
-        let is_enough = roster.len() - absent.len() >= large_quorum(roster.len(), 1, 1)
+        let is_enough = roster.len() - absent.len() >= large_quorum(roster.len(), 1)
             || self.rollbacks_tolerated.load(Relaxed) == 0
             || best_membership(answers)?.voter_ids().count() > 1;
         if is_enough { Ok(()) } else { Err(absent) }

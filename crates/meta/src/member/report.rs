@@ -6,7 +6,6 @@ use openraft::ServerState;
 use serde::{Deserialize, Serialize};
 use stratum_types::NodeId;
 
-use super::gate::Admission;
 use super::{Member, Standing};
 use crate::protocol::request;
 use crate::raft::{Ballot, LogId, MemberId, Membership};
@@ -30,14 +29,12 @@ pub struct Report {
     pub is_standing: bool,
     /// The leader that it is in touch with.
     pub follows: Option<NodeId>,
-    /// It restarted, and may yet lack something that it once acknowledged.
-    pub is_suspect: bool,
 }
 
 impl Member {
     /// Reflects every request that Raft was given before. `None` if Raft has stopped.
     pub(super) async fn report(&self) -> Option<Report> {
-        let (id, is_suspect) = (self.id, self.gate.admission() != Admission::Full);
+        let id = self.id;
         let follows = match *self.node.standing.borrow() {
             Standing::Following { leader, .. } => Some(leader),
             _ => None,
@@ -52,7 +49,6 @@ impl Member {
             is_leading: state.server_state == ServerState::Leader,
             is_standing: state.server_state == ServerState::Candidate && awaits_votes,
             follows,
-            is_suspect,
         });
         reporting.await.ok()
     }

@@ -18,7 +18,7 @@ mod state;
 use stateright::{Model, Property};
 
 use crate::quorum::SERVERS;
-use state::{Ballot, Role, State};
+use state::{Ballot, Role, Round, State};
 
 pub const ONE_LEADER: &str = "a ballot has one leader";
 pub const COMMITS_SURVIVE: &str = "every later leader has every committed entry";
@@ -40,9 +40,12 @@ pub struct Bounds {
     /// How many members may be recovering from a rollback at once: M.
     #[arg(long, default_value_t = 1)]
     pub tolerated: u8,
-    /// Let nothing happen between the answers of one round, which leaves room for more faults.
+    /// Let nothing happen between the answers to one survey, which leaves room for more faults.
     #[arg(long)]
-    pub whole_rounds: bool,
+    pub whole_surveys: bool,
+    /// The same for fences.
+    #[arg(long)]
+    pub whole_fences: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -69,8 +72,8 @@ pub enum Weakening {
     NoFloor,
     /// The poller may campaign while its own log is behind its floor.
     CampaignBelowFloor,
-    /// A member that has polled is no longer a suspect, though still behind its floor.
-    TrustedBelowFloor,
+    /// A round needs an extra answer only for each suspect that answers, as a log's seal does.
+    OnlySuspectsCount,
     /// A restarted leader carries on with its ballot.
     LeaderResumes,
     /// A member with an empty disk polls and carries on under its old name.
@@ -99,12 +102,19 @@ impl MetaStore {
         self.weakening == Some(weakening)
     }
 
+    fn is_whole(&self, round: Round) -> bool {
+        match round {
+            Round::Survey { .. } => self.bounds.whole_surveys,
+            Round::Fence(_) => self.bounds.whole_fences,
+        }
+    }
+
     /// What `other` may do at the request of `member`.
     fn response(&self, state: &State, member: usize, other: usize) -> Option<Step> {
         match state.members[member].role {
             Role::Candidate => Some(Step::Vote { member: other, candidate: member }),
             Role::Leader => Some(Step::Append { member: other, leader: member }),
-            Role::Polling(_) if self.bounds.whole_rounds => {
+            Role::Polling(poll) if self.is_whole(poll.round) => {
                 Some(Step::AllAnswer { last: other, poller: member })
             }
             Role::Polling(_) => Some(Step::Answer { member: other, poller: member }),

@@ -18,7 +18,7 @@ impl MetaStore {
         let Role::Polling(mut poll) = state.members[poller].role else { return None };
         let answer = state.members[member];
         require(answer.role != Role::Gone && state.members[member].answered.insert(poll.id))?;
-        if self.is_suspect(&answer) {
+        if self.has(OnlySuspectsCount) && !answer.is_caught_up() {
             poll.suspects = self.bounds.tolerated.min(poll.suspects + 1);
         }
         let is_survey = matches!(poll.round, Round::Survey { .. });
@@ -68,15 +68,13 @@ impl MetaStore {
         begin_round(state, poller, poll.id, Round::Fence(fence));
     }
 
-    fn is_suspect(&self, member: &Member) -> bool {
-        if self.has(TrustedBelowFloor) { !member.role.takes_part() } else { !member.is_caught_up() }
-    }
-
+    /// Allows for M rollbacks whoever answers, since a member may roll back after it has answered.
     fn quorum(&self, suspects: u8) -> usize {
-        if self.has(MajorityPoll) {
-            MAJORITY
-        } else {
-            larger_quorum(suspects, self.bounds.tolerated)
+        let tolerated = self.bounds.tolerated;
+        match self.weakening {
+            Some(MajorityPoll) => MAJORITY,
+            Some(OnlySuspectsCount) => larger_quorum(suspects, tolerated),
+            _ => larger_quorum(tolerated, tolerated),
         }
     }
 }

@@ -71,7 +71,7 @@ pub enum Role {
 pub struct Poll {
     pub id: u8,
     pub round: Round,
-    /// Among those who have answered this round, the poller included.
+    /// Among those who have answered this round, the poller included. Only a weakening counts them.
     pub suspects: u8,
 }
 

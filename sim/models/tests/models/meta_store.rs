@@ -1,10 +1,17 @@
 use stratum_models::meta_store::*;
 
-const BASE: Bounds =
-    Bounds { ballots: 2, restarts: 0, rollbacks: 1, wipes: 0, tolerated: 1, whole_rounds: true };
+const BASE: Bounds = Bounds {
+    ballots: 2,
+    restarts: 0,
+    rollbacks: 1,
+    wipes: 0,
+    tolerated: 1,
+    whole_surveys: true,
+    whole_fences: false,
+};
 
 cases! { MetaStore:
-    one_rollback = Bounds { whole_rounds: false, ..BASE } => {
+    one_rollback = Bounds { whole_surveys: false, ..BASE } => {
         no_poll: NoPoll breaks ONE_LEADER | COMMITS_SURVIVE,
         majority_poll: MajorityPoll breaks ONE_LEADER | COMMITS_SURVIVE,
         keep_own_ballot: KeepOwnBallot breaks ONE_LEADER | COMMITS_SURVIVE,
@@ -17,7 +24,7 @@ cases! { MetaStore:
         no_floor: NoFloor breaks COMMITS_SURVIVE,
         campaign_below_floor: CampaignBelowFloor breaks COMMITS_SURVIVE,
     }
-    rollback_and_restart = Bounds { restarts: 1, ..BASE } => {
+    rollback_and_restart = Bounds { restarts: 1, whole_fences: true, ..BASE } => {
         stamp_outlives_restart: StampOutlivesRestart breaks COMMITS_SURVIVE,
     }
     rollback_and_wipe = Bounds { wipes: 1, ..BASE } => {
@@ -25,6 +32,6 @@ cases! { MetaStore:
     }
     two_rollbacks_in_turn = Bounds { rollbacks: 2, ..BASE } => {}
     two_rollbacks_at_once = Bounds { rollbacks: 2, tolerated: 2, ..BASE } => {
-        trusted_below_floor: TrustedBelowFloor breaks ONE_LEADER | COMMITS_SURVIVE,
+        only_suspects_count: OnlySuspectsCount breaks ONE_LEADER | COMMITS_SURVIVE,
     }
 }

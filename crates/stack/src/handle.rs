@@ -48,8 +48,10 @@ impl<D: Database> Handle<D> {
 
     /// Like [`read`](Self::read), if that takes no waiting, as at a leaseholder.
     pub fn try_read(&self) -> Option<View> {
-        // In this order: the view must be no older than the state that was vouched for.
-        self.replica.is_current().then(|| self.read_stale().ok()).flatten()
+        // The view is held still, so that it is the very one that is vouched for.
+        let condition = self.replica.shared().condition.borrow();
+        let view = condition.view().ok().filter(|_| self.replica.is_current())?;
+        Some(view.clone().of(Self::TAG))
     }
 
     /// Whatever this replica has applied, which may be old.

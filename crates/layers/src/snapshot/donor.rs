@@ -49,13 +49,13 @@ impl Donor {
 
     async fn lend(&self, receiver: NodeId, Borrow(at_least): Borrow) -> Result<Manifest, String> {
         let (host, store) = (self.context.host(), self.context.store());
-        let applied = || self.context.view().map(|view| view.position()).map_err(|why| why.message);
-        if applied()? < at_least {
+        if self.context.view().map_err(|why| why.message)?.position() < at_least {
             return Err("it is behind the trim point itself".into());
         }
         let checkpoint = host.unblock(move || store.checkpoint()).await;
         let checkpoint: Arc<dyn Checkpoint> = checkpoint.map_err(|error| error.to_string())?.into();
-        applied()?; // it may have been found damaged meanwhile
+        // The store may be a run ahead of what this replica shows, or have been found damaged.
+        self.context.barrier().await.map_err(|why| why.message)?;
         let files = checkpoint.files().into_iter().map(|file| (file.name, file.size)).collect();
         let id = LoanId(host.random());
         self.loans.lock().insert(receiver, Loan { id, checkpoint, last_used: host.now() });

@@ -19,7 +19,7 @@ use self::levels::Served;
 pub use self::shared::Condition;
 pub(crate) use self::shared::Shared;
 use self::switches::{Switch, Switches};
-use crate::{Database, Failure, FailureKind, Handle, Layer, Members, Position, Proposal};
+use crate::{Database, Failure, FailureKind, Fault, Handle, Layer, Members, Position, Proposal};
 
 /// One node's copy of one shard. Clones share it.
 #[derive(Clone)]
@@ -86,6 +86,12 @@ impl Replica {
         Ok(self.shared.barrier().await?.position())
     }
 
+    /// Makes all that this replica has applied durable in its store.
+    pub async fn flush(&self) -> Result<(), Fault> {
+        let store = self.shared.store.clone();
+        Ok(self.shared.peers.host().unblock(move || store.flush()).await?)
+    }
+
     /// Changes with every run that is played, and when the replica stops or resumes.
     pub fn condition(&self) -> watch::Receiver<Condition> {
         self.shared.condition.subscribe()
@@ -110,7 +116,7 @@ impl Replica {
     }
 
     /// Whether a layer vouches that a read here needs no barrier just now.
-    pub fn is_current(&self) -> bool {
+    pub(crate) fn is_current(&self) -> bool {
         self.levels.iter().any(|level| level.is_on() && level.machine.is_current())
     }
 

@@ -125,20 +125,18 @@ impl Replica {
         Ok(Run { view, outcomes, switched: txn.tallies()[0].applied > 0 })
     }
 
-    /// Events go out first, so that a door can send them before anything that shows the change.
     fn show(&self, Run { view, outcomes, switched }: Run) -> Result<View, Fault> {
         if switched {
             self.follow_switches(&view)?;
         }
         let mut theirs = view.clone();
+        self.shared.publish(view.clone(), || {
+            for level in self.levels.iter() {
+                level.machine.announce(theirs.owned_by(level.tag));
+            }
+        });
         for level in self.levels.iter() {
-            theirs = theirs.of(level.tag);
-            level.machine.announce(&theirs);
-        }
-        self.shared.publish(view.clone());
-        for level in self.levels.iter() {
-            theirs = theirs.of(level.tag);
-            level.machine.played(&theirs);
+            level.machine.played(theirs.owned_by(level.tag));
         }
         for (ticket, outcome) in outcomes {
             self.shared.inbox.finish(ticket, outcome);

@@ -36,6 +36,11 @@ impl View {
     pub(crate) fn of(self, owner: Tag) -> Self {
         Self { owner, ..self }
     }
+
+    pub(crate) fn owned_by(&mut self, owner: Tag) -> &Self {
+        self.owner = owner;
+        self
+    }
 }
 
 impl Read for View {

@@ -1,0 +1,51 @@
+//! Bringing a cluster into being. Only an operator does this: nodes that find their disks empty
+//! cannot know whether the cluster is new, or whether they have lost it.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_meta::MEMBERS_MAX;
+
+use super::{AdminError, unavailable};
+use crate::map::{ClusterRecord, Key, to_json};
+use crate::{Node, Purpose};
+
+const JOIN_WAIT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Founding {
+    /// How many nodes to wait for before the first shards are placed.
+    pub nodes: usize,
+    /// How many shards to make, which is also what a dataset gets by default.
+    pub shards: u32,
+}
+
+impl Node {
+    /// Founds the MetaStore on this node's seeds, and makes the first shards.
+    pub async fn found(&self, Founding { nodes, shards }: Founding) -> Result<(), AdminError> {
+        if nodes == 0 || shards == 0 {
+            return Err(AdminError::Invalid("a cluster needs a node and a shard at least".into()));
+        }
+        let members = self.settings().seeds.keys().copied().take(MEMBERS_MAX).collect();
+        let cluster = (Key::Cluster.to_string(), to_json(&ClusterRecord { shards_per_dataset: shards }));
+        self.meta().found(members, vec![cluster]).await.map_err(|error| match error {
+            stratum_meta::AdminError::AlreadyFounded(_) => AdminError::Invalid(error.to_string()),
+            _ => unavailable(error),
+        })?;
+        self.until_joined(nodes).await?;
+        for index in 0..shards {
+            self.ensure_shard(Purpose::Databases(index)).await.map_err(unavailable)?;
+        }
+        Ok(())
+    }
+
+    async fn until_joined(&self, nodes: usize) -> Result<(), AdminError> {
+        let mut changes = self.map_changes();
+        let joined = || self.map().nodes.len();
+        let joining = async { while joined() < nodes && changes.changed().await.is_ok() {} };
+        self.host().timeout(JOIN_WAIT, joining).await.map_err(|_| {
+            unavailable(format!("only {} of {nodes} nodes have joined; start the others", joined()))
+        })
+    }
+}

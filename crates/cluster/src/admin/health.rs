@@ -1,0 +1,45 @@
+//! Whether this node is caught up and serving.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use stratum_types::LogId;
+
+use crate::Node;
+
+const CATCH_UP_WAIT: Duration = Duration::from_millis(700);
+
+impl Node {
+    /// Says what stands in the way, if anything does.
+    pub async fn health(&self) -> Result<(), String> {
+        if let Some(failure) = &*self.storage().failure().borrow() {
+            return Err(failure.to_string());
+        }
+        if let Some(awaited) = self.meta().status().awaiting {
+            return Err(format!("the MetaStore awaits {awaited}"));
+        }
+        if self.map().shards.is_empty() {
+            return Err("it has not yet heard of any shard".into());
+        }
+        try_join_all(self.wanted_shards().into_iter().map(|(shard, replicas)| async move {
+            let checked = self.check_shard(shard, replicas.contains(&self.id())).await;
+            checked.map_err(|why| format!("{shard}: {why}"))
+        }))
+        .await
+        .map(drop)
+    }
+
+    pub(super) async fn check_shard(&self, shard: LogId, is_replica: bool) -> Result<(), String> {
+        let hosted = self.hosted().borrow().get(&shard).cloned().ok_or("its log is being opened")?;
+        let status = hosted.log.status();
+        if !status.current {
+            return Err(status.awaiting.unwrap_or_default());
+        }
+        if is_replica {
+            let replica = hosted.replica?.ok_or("its store is being opened")?;
+            let caught_up = self.host().timeout(CATCH_UP_WAIT, replica.catch_up()).await;
+            caught_up.map_err(|_| "its replica is catching up")?.map_err(|why| why.message)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! Moving a shard to other nodes. It grows before it shrinks, so a move that is cut short leaves
+//! only spare copies behind, and giving the command again finishes it.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use stratum_log::Change;
+use stratum_types::{LogId, NodeId};
+
+use super::orders::{Order, Task};
+use super::{AdminError, unavailable};
+use crate::map::{Key, ShardRecord};
+use crate::{Node, Purpose};
+
+const SETTLE_CHECK: Duration = Duration::from_millis(50);
+const SETTLE_WAIT: Duration = Duration::from_secs(3600);
+
+impl Node {
+    /// Makes `nodes` the shard's log servers and its replicas.
+    pub async fn move_shard(&self, shard: LogId, mut nodes: Vec<NodeId>) -> Result<(), AdminError> {
+        nodes.sort();
+        nodes.dedup();
+        self.refresh_map().await.map_err(unavailable)?;
+        self.check_move(shard, &nodes).await?;
+
+        let mut widened = Vec::new();
+        self.change_replicas(shard, |replicas| {
+            widened = [replicas, &nodes].concat();
+            widened.sort();
+            widened.dedup();
+            Some(widened.clone())
+        })
+        .await?;
+        self.until_settled(shard, &nodes).await?;
+
+        let change = Change { servers: Some(nodes.clone()), ..Change::because("the shard was moved") };
+        self.reconfigure(shard, change).await?;
+        self.until_settled(shard, &nodes).await?;
+
+        if !self.change_replicas(shard, |replicas| (replicas == widened).then(|| nodes.clone())).await? {
+            return Err(unavailable(format!("another move of {shard} came between; try again")));
+        }
+        Ok(())
+    }
+
+    async fn check_move(&self, shard: LogId, nodes: &[NodeId]) -> Result<(), AdminError> {
+        self.replicas_of(shard).await?;
+        let map = self.map();
+        if let Some(stranger) = nodes.iter().find(|node| !map.nodes.contains_key(node)) {
+            return Err(AdminError::Invalid(format!("{stranger} has not joined the cluster")));
+        }
+        let copies = map.chains.get(&shard).map_or(1, |chain| chain.live().config.servers.len());
+        if nodes.len() < copies {
+            let why = format!("{shard} has {copies} copies and would be left with fewer; name {copies} nodes");
+            return Err(AdminError::Invalid(why));
+        }
+        Ok(())
+    }
+
+    async fn change_replicas(
+        &self,
+        shard: LogId,
+        mut change: impl FnMut(&[NodeId]) -> Option<Vec<NodeId>>,
+    ) -> Result<bool, AdminError> {
+        let change_record = |record: Option<ShardRecord>| {
+            let record = record?;
+            Some(ShardRecord { replicas: change(&record.replicas)?, ..record })
+        };
+        self.update(Key::Shard(shard), change_record).await.map_err(unavailable)
+    }
+
+    async fn until_settled(&self, shard: LogId, nodes: &[NodeId]) -> Result<(), AdminError> {
+        let is_replica = matches!(self.map().shards[&shard].purpose, Purpose::Databases(_));
+        let deadline = self.host().now() + SETTLE_WAIT;
+        let settle = async |&node: &NodeId| loop {
+            match self.order(node, Order(shard, Task::Settle { is_replica })).await {
+                Ok(_) => return Ok(()),
+                Err(why) if self.peers().health(node).is_down() || self.host().now() > deadline => {
+                    return Err(unavailable(format!("{node} cannot take {shard}: {why}")));
+                }
+                Err(_) => self.host().sleep(SETTLE_CHECK).await,
+            }
+        };
+        try_join_all(nodes.iter().map(settle)).await.map(drop)
+    }
+}

@@ -1,0 +1,141 @@
+//! What only a node of the shard can do, and getting one to do it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use stratum_layers::checksum::Checksum;
+use stratum_log::Change;
+use stratum_net::{Handler, Message, Request};
+use stratum_stack::FailureKind;
+use stratum_types::{LogId, NodeId, Position};
+
+use super::{AdminError, unavailable};
+use crate::{Node, Purpose};
+
+/// Long enough to digest a large store. A node that dies is given up on much sooner.
+const ORDER_WAIT: Duration = Duration::from_secs(600);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Order(pub LogId, pub Task);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Task {
+    Reconfigure(Change),
+    Switch { layer: String, on: bool },
+    Verify,
+    /// Succeeds once the node holds all of the log, and a durable store that is up to date.
+    Settle { is_replica: bool },
+}
+
+impl Message for Order {
+    const NAME: &'static str = "cluster.order";
+}
+
+impl Request for Order {
+    type Reply = Result<Option<Verification>, AdminError>;
+}
+
+/// Each replica's digest of its state at one position.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Verification {
+    pub id: LogId,
+    pub ok: bool,
+    pub position: Position,
+    /// A replica that did not answer is left out.
+    pub digests: BTreeMap<NodeId, String>,
+    pub problem: Option<String>,
+}
+
+impl Node {
+    /// Seals a shard's live segment and opens the next. Returns once appends flow again.
+    pub async fn reconfigure(&self, shard: LogId, change: Change) -> Result<(), AdminError> {
+        self.delegate(shard, Task::Reconfigure(change)).await.map(drop)
+    }
+
+    pub async fn switch_layer(&self, shard: LogId, layer: String, on: bool) -> Result<(), AdminError> {
+        self.delegate(shard, Task::Switch { layer, on }).await.map(drop)
+    }
+
+    /// Has the replicas of every shard compare their states.
+    pub async fn verify(&self) -> Vec<Verification> {
+        let has_replicas = |(&id, record): (_, &crate::map::ShardRecord)| {
+            matches!(record.purpose, Purpose::Databases(_)).then_some(id)
+        };
+        let shards: Vec<_> = self.map().shards.iter().filter_map(has_replicas).collect();
+        join_all(shards.into_iter().map(|id| async move {
+            let verified = self.delegate(id, Task::Verify).await;
+            let problem = verified.as_ref().err().map(AdminError::to_string);
+            let (position, digests) = Default::default();
+            verified.ok().flatten().unwrap_or(Verification { id, ok: false, position, digests, problem })
+        }))
+        .await
+    }
+
+    /// Tries the shard's nodes in turn, this one first, until one is able to answer.
+    async fn delegate(&self, shard: LogId, task: Task) -> Result<Option<Verification>, AdminError> {
+        let mut nodes = self.replicas_of(shard).await?;
+        nodes.retain(|&node| !self.peers().health(node).is_down());
+        nodes.sort_by_key(|&node| node != self.id());
+        let mut first_error = None;
+        for node in nodes {
+            match self.order(node, Order(shard, task.clone())).await {
+                Err(error @ AdminError::Unavailable(_)) => _ = first_error.get_or_insert(error),
+                answer => return answer,
+            }
+        }
+        Err(first_error.unwrap_or_else(|| unavailable(format!("no node of {shard} answers"))))
+    }
+
+    pub(super) async fn replicas_of(&self, shard: LogId) -> Result<Vec<NodeId>, AdminError> {
+        if !self.map().shards.contains_key(&shard) {
+            self.refresh_map().await.map_err(unavailable)?;
+        }
+        let replicas = self.map().shards.get(&shard).map(|record| record.replicas.clone());
+        replicas.ok_or_else(|| AdminError::NotFound(format!("there is no shard {shard}; see /v1/status")))
+    }
+
+    pub(super) async fn order(&self, node: NodeId, order: Order) -> <Order as Request>::Reply {
+        self.peers().call(node, &order, ORDER_WAIT).await.map_err(unavailable)?
+    }
+
+    pub(super) fn serve_orders(&self) -> Handler {
+        let node = self.clone();
+        self.peers().serve(move |_, order: Order, responder| {
+            let obeying = node.clone();
+            node.host().spawn(async move { responder.reply(&obeying.obey(order).await) }).detach();
+        })
+    }
+
+    async fn obey(&self, Order(shard, task): Order) -> Result<Option<Verification>, AdminError> {
+        let not_here = |what| unavailable(format!("{} has no {what} of {shard}", self.id()));
+        let replica = || self.replica(shard).ok_or_else(|| not_here("replica"));
+        match task {
+            Task::Reconfigure(change) => {
+                let log = self.log(shard).ok_or_else(|| not_here("log"))?;
+                log.reconfigure(change).await.map_err(unavailable)?;
+            }
+            Task::Switch { layer, on } => {
+                replica()?.switch(&layer, on).await.map_err(|failure| match failure.kind {
+                    FailureKind::Invalid => AdminError::Invalid(failure.message),
+                    _ => unavailable(failure),
+                })?;
+            }
+            Task::Verify => {
+                let checksum = replica()?.layer::<Checksum>().ok_or_else(|| not_here("checksum layer"))?;
+                let verdict = checksum.verify().await.map_err(unavailable)?;
+                let (ok, position) = (verdict.ok(), verdict.position);
+                let digests = verdict.digests.into_iter().filter_map(|(node, it)| Some((node, it?))).collect();
+                return Ok(Some(Verification { id: shard, ok, position, digests, problem: None }));
+            }
+            Task::Settle { is_replica } => {
+                self.check_shard(shard, is_replica).await.map_err(unavailable)?;
+                if is_replica {
+                    replica()?.flush().await.map_err(unavailable)?;
+                }
+            }
+        }
+        Ok(None)
+    }
+}

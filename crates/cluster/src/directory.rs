@@ -1,0 +1,81 @@
+//! The map, as the door of a sharded database sees it.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use stratum_layers::lease::Lease;
+use stratum_log::MetaError;
+use stratum_stack::{Database, Dataset, Directory, Doors, Failure, FailureKind, Handle, Layer};
+use stratum_types::{LogId, NodeId};
+
+use crate::Node;
+
+/// Each shard costs every one of its replicas a store, so a slip of the finger must not make many.
+const SHARDS_PER_NODE_MAX: usize = 16;
+
+#[async_trait]
+impl<D: Database> Directory<D> for Node {
+    async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure> {
+        self.refresh_map().await.map_err(unavailable)?;
+        if Directory::<D>::find(self, name).is_some() {
+            return Ok(false);
+        }
+        let shards = self.shards_for_dataset(shards)?;
+        let created = self.create_dataset(D::NAME, name, shards).await;
+        created.map_err(|why| FailureKind::OutcomeUnknown.because(format!("{why}; try again")))
+    }
+
+    fn find(&self, name: &str) -> Option<Arc<Dataset>> {
+        self.map().datasets.get(D::NAME)?.get(name).cloned()
+    }
+
+    async fn refresh(&self) -> Result<(), Failure> {
+        self.refresh_map().await.map_err(unavailable)
+    }
+
+    fn replica(&self, shard: LogId) -> Option<Handle<D>> {
+        Node::replica(self, shard)?.database()
+    }
+
+    fn doors(&self, shard: LogId) -> Doors {
+        // Where this node has no replica to ask, it assumes the default.
+        let replica = Node::replica(self, shard);
+        let has_leases = replica.is_none_or(|replica| replica.switches().contains(&(Lease::NAME, true)));
+
+        let map = self.map();
+        let mut replicas = map.shards.get(&shard).map_or(Vec::new(), |it| it.replicas.clone());
+        let is_down = |node: NodeId| self.peers().health(node).is_down();
+        let leads = |node: NodeId| Some(node) == map.sequencer(shard);
+        replicas.sort_by_cached_key(|&node| (is_down(node), !leads(node)));
+        let readers = match replicas.first() {
+            Some(&leader) if has_leases && leads(leader) => 1,
+            _ => replicas.iter().filter(|&&node| !is_down(node)).count(),
+        };
+        let doors = |nodes: &[NodeId]| {
+            nodes.iter().filter_map(|node| map.nodes.get(node)?.doors.get(D::NAME).cloned()).collect()
+        };
+        Doors { readers: doors(&replicas[..readers]), writers: doors(&replicas) }
+    }
+
+    fn own_door(&self) -> &str {
+        self.settings().record.doors.get(D::NAME).map_or("", String::as_str)
+    }
+}
+
+impl Node {
+    fn shards_for_dataset(&self, asked: u32) -> Result<u32, Failure> {
+        let map = self.map();
+        let unfounded = || FailureKind::Unavailable.because("the cluster has not been founded yet");
+        let usual = map.cluster.as_ref().ok_or_else(unfounded)?.shards_per_dataset;
+        let most = usual.max((map.nodes.len() * SHARDS_PER_NODE_MAX / 5).max(SHARDS_PER_NODE_MAX) as u32);
+        match asked {
+            0 => Ok(usual),
+            _ if asked <= most => Ok(asked),
+            _ => Err(FailureKind::Invalid.because(format!("ask for {most} shards or fewer, not {asked}"))),
+        }
+    }
+}
+
+fn unavailable(why: MetaError) -> Failure {
+    FailureKind::Unavailable.because(why.to_string())
+}

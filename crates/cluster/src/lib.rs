@@ -1,0 +1,19 @@
+//! A node of the cluster, less its doors. It knows no database: the program passes them in.
+//!
+//! ```text
+//! map        which nodes, shards and datasets there are; kept in the MetaStore
+//! shard      the logs and replicas that the map puts on this node
+//! directory  the map as a door sees it
+//! admin      founding, status, and what an operator can do to a shard
+//! ```
+
+mod admin;
+mod directory;
+mod map;
+mod node;
+mod shard;
+
+pub use admin::{AdminError, Founding, ReplicaStatus, ShardStatus, Verification};
+pub use map::{NodeRecord, Purpose};
+pub use node::{Node, OpenStore, Settings};
+pub use shard::{LayerSettings, standard_layers};

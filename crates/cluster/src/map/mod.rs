@@ -1,0 +1,73 @@
+//! What there is in the cluster, and where. Each record is one MetaStore register, in JSON so that
+//! it can gain fields. A node's copy may lag, and that may cost a hop but never an answer.
+
+mod edit;
+mod placement;
+mod records;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stratum_log::{Chain, Version, Versioned};
+use stratum_stack::Dataset;
+use stratum_types::{LogId, NodeId};
+
+pub(crate) use self::edit::to_json;
+pub(crate) use self::records::{CHAINS, ClusterRecord, Key, RECORDS, ShardRecord};
+pub use self::records::{NodeRecord, Purpose};
+
+#[derive(Default)]
+pub(crate) struct Map {
+    pub cluster: Option<ClusterRecord>,
+    pub nodes: BTreeMap<NodeId, NodeRecord>,
+    pub shards: BTreeMap<LogId, ShardRecord>,
+    pub chains: BTreeMap<LogId, Chain>,
+    /// By database, then by name.
+    pub datasets: BTreeMap<String, BTreeMap<String, Arc<Dataset>>>,
+    versions: BTreeMap<String, Version>,
+}
+
+impl Map {
+    /// Takes in a register, unless a newer version is known.
+    pub fn absorb(&mut self, key: &str, register: &Versioned) {
+        let known = self.versions.entry(key.to_owned()).or_default();
+        if register.version <= *known {
+            return;
+        }
+        *known = register.version;
+        if let Err(error) = self.decode(key, &register.value) {
+            tracing::error!("cannot read {key:?} in the MetaStore ({error}); upgrade this node");
+        }
+    }
+
+    fn decode(&mut self, key: &str, value: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
+        match Key::parse(key) {
+            Some(Key::Cluster) => self.cluster = Some(serde_json::from_slice(value)?),
+            Some(Key::Node(id)) => _ = self.nodes.insert(id, serde_json::from_slice(value)?),
+            Some(Key::Shard(id)) => _ = self.shards.insert(id, serde_json::from_slice(value)?),
+            Some(Key::Chain(id)) => _ = self.chains.insert(id, Chain::decode(value)?),
+            Some(Key::Dataset { database, name }) => {
+                let datasets = self.datasets.entry(database.into()).or_default();
+                datasets.insert(name.into(), Arc::new(serde_json::from_slice(value)?));
+            }
+            Some(Key::LastDatasetId) | None => {}
+        }
+        Ok(())
+    }
+
+    /// Whether `node` must keep the shard's log open: as a replica, or as a server of any segment.
+    pub fn puts_log_on(&self, shard: LogId, node: NodeId) -> bool {
+        let mut segments = self.chains.get(&shard).into_iter().flat_map(Chain::segments);
+        self.shards.get(&shard).is_some_and(|record| record.replicas.contains(&node))
+            || segments.any(|segment| segment.config.servers.contains(&node))
+    }
+
+    pub fn sequencer(&self, shard: LogId) -> Option<NodeId> {
+        self.chains.get(&shard)?.live().config.sequencer
+    }
+
+    /// The shard whose purpose this is.
+    pub fn find_shard(&self, purpose: &Purpose) -> Option<LogId> {
+        self.shards.iter().find(|(_, record)| record.purpose == *purpose).map(|(&id, _)| id)
+    }
+}

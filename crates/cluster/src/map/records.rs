@@ -1,0 +1,87 @@
+//! The map's registers, and their keys.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use stratum_log::chain_key;
+use stratum_types::{LogId, NodeId};
+
+/// What the keys of the map's own records begin with, and those of the logs' chains.
+pub(crate) const RECORDS: &str = "map/";
+pub(crate) const CHAINS: &str = "chain/";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ClusterRecord {
+    /// What a dataset gets when its creator leaves the choice to the cluster.
+    pub shards_per_dataset: u32,
+}
+
+/// Written by the node itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub peer_address: String,
+    /// Where clients reach each database, by its name.
+    pub doors: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ShardRecord {
+    pub purpose: Purpose,
+    /// Who plays the log. Who stores it is in its chain.
+    pub replicas: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    /// Runs the stack. Datasets are spread over such shards in the order of this index, and the
+    /// databases that are not sharded live on the first.
+    Databases(u32),
+    /// A log with no stack on it, that clients append to and follow by this name.
+    Bare(String),
+}
+
+impl Purpose {
+    /// The shard of the databases that are not sharded.
+    pub const HOME: Self = Self::Databases(0);
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Key<'a> {
+    Cluster,
+    Node(NodeId),
+    Shard(LogId),
+    Chain(LogId),
+    Dataset { database: &'a str, name: &'a str },
+    LastDatasetId,
+}
+
+impl<'a> Key<'a> {
+    pub fn parse(key: &'a str) -> Option<Self> {
+        if let Some(shard) = key.strip_prefix(CHAINS) {
+            return shard.parse().ok().map(Self::Chain);
+        }
+        match key.strip_prefix(RECORDS)?.splitn(3, '/').collect::<Vec<_>>()[..] {
+            ["cluster"] => Some(Self::Cluster),
+            ["node", id] => id.parse().ok().map(Self::Node),
+            ["shard", id] => id.parse().ok().map(Self::Shard),
+            ["dataset", database, name] => Some(Self::Dataset { database, name }),
+            ["last-dataset-id"] => Some(Self::LastDatasetId),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Key<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Cluster => write!(f, "{RECORDS}cluster"),
+            Self::Node(id) => write!(f, "{RECORDS}node/{id}"),
+            Self::Shard(id) => write!(f, "{RECORDS}shard/{id}"),
+            Self::Chain(id) => f.write_str(&chain_key(*id)),
+            Self::Dataset { database, name } => write!(f, "{RECORDS}dataset/{database}/{name}"),
+            Self::LastDatasetId => write!(f, "{RECORDS}last-dataset-id"),
+        }
+    }
+}

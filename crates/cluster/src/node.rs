@@ -1,0 +1,167 @@
+//! Starting a node, and what it is made of.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{RwLock, RwLockReadGuard};
+use stratum_host::{Host, Task};
+use stratum_log::Versioned;
+use stratum_loglets::Loglets;
+use stratum_loglets::storage::{self, Storage};
+use stratum_meta::Meta;
+use stratum_net::{Identity, Peers};
+use stratum_stack::{Parts, Stack};
+use stratum_store::{Store, StoreError};
+use stratum_types::{BootId, Incarnation, LogId, NodeId};
+use tokio::sync::watch;
+
+use crate::map::{CHAINS, Key, Map, NodeRecord, RECORDS};
+use crate::shard::Hosted;
+
+const REGISTER_RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// Opens a shard's store on this node. It may block.
+pub type OpenStore = Arc<dyn Fn(LogId) -> Result<Arc<dyn Store>, StoreError> + Send + Sync>;
+
+pub struct Settings {
+    pub cluster: String,
+    pub id: NodeId,
+    pub record: NodeRecord,
+    /// Where to listen for peers; `record.peer_address` must lead there.
+    pub listen: String,
+    /// The peer addresses of the nodes to ask for the MetaStore. They are its first members.
+    pub seeds: BTreeMap<NodeId, String>,
+    pub storage: storage::Settings,
+    pub loglets: stratum_loglets::Settings,
+    pub meta: stratum_meta::Settings,
+    pub open_store: OpenStore,
+    /// The layers and databases that every shard runs.
+    pub stack: Arc<dyn Fn(Parts) -> Stack + Send + Sync>,
+}
+
+/// One running node. Clones share it.
+#[derive(Clone)]
+pub struct Node(Arc<Inner>);
+
+struct Inner {
+    settings: Settings,
+    peers: Peers,
+    storage: Storage,
+    meta: Arc<Meta>,
+    loglets: Arc<Loglets>,
+    map: RwLock<Map>,
+    map_changes: watch::Sender<()>,
+    hosted: watch::Sender<BTreeMap<LogId, Hosted>>,
+}
+
+impl Node {
+    /// Recovers what is on the disk, and waits for no other node. The node runs for as long as the
+    /// task is kept.
+    pub async fn start(host: Host, settings: Settings) -> io::Result<(Self, Task)> {
+        let storage = Storage::open(host.clone(), settings.storage.clone()).await?;
+        let identity = Identity {
+            cluster: settings.cluster.clone(),
+            node: settings.id,
+            incarnation: Incarnation { disk: storage.disk_id(), boot: BootId(host.random()) },
+            address: settings.record.peer_address.clone(),
+        };
+        let peers = Peers::start(host.clone(), identity, &settings.listen).await?;
+        for (&seed, address) in &settings.seeds {
+            peers.set_address(seed, address.clone());
+        }
+        let seeds = settings.seeds.keys().copied().collect();
+        let meta = stratum_meta::Settings { seeds, ..settings.meta.clone() };
+        let node = Self(Arc::new(Inner {
+            loglets: Loglets::start(peers.clone(), storage.clone(), settings.loglets.clone()),
+            meta: Meta::start(peers.clone(), meta).await?,
+            settings,
+            peers,
+            storage,
+            map: RwLock::default(),
+            map_changes: watch::Sender::new(()),
+            hosted: watch::Sender::default(),
+        }));
+        Ok((node.clone(), host.spawn(node.run())))
+    }
+
+    async fn run(self) {
+        let _serving = self.serve_peers();
+        futures::join!(self.follow(RECORDS), self.follow(CHAINS), self.register(), self.host_shards());
+    }
+
+    async fn follow(&self, prefix: &str) {
+        let mut registers = self.meta().watch_prefix(prefix);
+        loop {
+            self.absorb(registers.changed().await);
+        }
+    }
+
+    pub(crate) fn absorb(&self, registers: impl IntoIterator<Item = (String, Versioned)>) {
+        let mut map = self.0.map.write();
+        for (key, register) in registers {
+            map.absorb(&key, &register);
+            if let Some(Key::Node(id)) = Key::parse(&key)
+                && let Some(record) = map.nodes.get(&id)
+            {
+                self.peers().set_address(id, record.peer_address.clone());
+            }
+        }
+        drop(map);
+        self.0.map_changes.send_replace(());
+    }
+
+    /// Puts this node's addresses on the map, once there is one.
+    async fn register(&self) {
+        let mut changes = self.map_changes();
+        while self.map().cluster.is_none() {
+            let _ = changes.changed().await;
+        }
+        let record = &self.settings().record;
+        let correct = |known: Option<NodeRecord>| (known.as_ref() != Some(record)).then(|| record.clone());
+        while self.update(Key::Node(self.id()), correct).await.is_err() {
+            self.host().sleep(self.host().jitter(REGISTER_RETRY_PAUSE)).await;
+        }
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.peers().me()
+    }
+
+    pub fn host(&self) -> &Host {
+        self.peers().host()
+    }
+
+    pub fn peers(&self) -> &Peers {
+        &self.0.peers
+    }
+
+    pub fn meta(&self) -> &Arc<Meta> {
+        &self.0.meta
+    }
+
+    pub(crate) fn settings(&self) -> &Settings {
+        &self.0.settings
+    }
+
+    pub(crate) fn storage(&self) -> &Storage {
+        &self.0.storage
+    }
+
+    pub(crate) fn loglets(&self) -> &Arc<Loglets> {
+        &self.0.loglets
+    }
+
+    pub(crate) fn map(&self) -> RwLockReadGuard<'_, Map> {
+        self.0.map.read()
+    }
+
+    pub(crate) fn map_changes(&self) -> watch::Receiver<()> {
+        self.0.map_changes.subscribe()
+    }
+
+    pub(crate) fn hosted(&self) -> &watch::Sender<BTreeMap<LogId, Hosted>> {
+        &self.0.hosted
+    }
+}

@@ -1,0 +1,123 @@
+//! Keeps open the logs and replicas that the map puts on this node, and no others.
+
+mod layers;
+mod log;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stratum_log::VirtualLog;
+use stratum_stack::{Parts, Replica};
+use stratum_types::{LogId, NodeId};
+use tokio::sync::watch;
+
+pub use self::layers::{LayerSettings, standard_layers};
+use self::log::ShardLog;
+use crate::{Node, Purpose};
+
+/// What this node runs of one shard.
+#[derive(Clone)]
+pub(crate) struct Hosted {
+    pub log: VirtualLog,
+    /// `Ok(None)` on a mere log server, and for a bare log.
+    pub replica: Result<Option<Replica>, String>,
+}
+
+impl Node {
+    pub fn log(&self, shard: LogId) -> Option<VirtualLog> {
+        self.hosted().borrow().get(&shard).map(|hosted| hosted.log.clone())
+    }
+
+    pub fn replica(&self, shard: LogId) -> Option<Replica> {
+        self.hosted().borrow().get(&shard)?.replica.clone().ok()?
+    }
+
+    /// The shard with this purpose, as far as this node has heard.
+    pub fn find_shard(&self, purpose: &Purpose) -> Option<LogId> {
+        self.map().find_shard(purpose)
+    }
+
+    /// Runs `serve` whenever this node has a replica of the shard with this purpose, and stops it
+    /// when the replica goes elsewhere.
+    pub async fn while_replica_of<F: Future>(&self, purpose: Purpose, serve: impl Fn(Replica) -> F) -> F::Output {
+        let mut changes = self.hosted().subscribe();
+        let current = || self.replica(self.find_shard(&purpose)?);
+        loop {
+            let Some(replica) = current() else {
+                let _ = changes.changed().await;
+                continue;
+            };
+            let gone = async { while changes.changed().await.is_ok() && current().is_some() {} };
+            tokio::select! {
+                biased;
+                () = gone => {}
+                output = serve(replica) => return output,
+            }
+        }
+    }
+
+    pub(crate) async fn host_shards(&self) {
+        let _closing = CloseAll(self);
+        let mut changes = self.map_changes();
+        let mut running = BTreeMap::new();
+        loop {
+            let wanted = self.wanted_shards();
+            running.retain(|shard, _| wanted.contains_key(shard));
+            self.hosted().send_modify(|hosted| hosted.retain(|shard, _| wanted.contains_key(shard)));
+            for (shard, replicas) in wanted {
+                let (told, _) = running.entry(shard).or_insert_with(|| {
+                    let (told, replicas) = watch::channel(Vec::new());
+                    (told, self.host().spawn(self.clone().host_shard(shard, replicas)))
+                });
+                told.send_replace(replicas);
+            }
+            let _ = changes.changed().await;
+        }
+    }
+
+    /// The shards whose logs belong here, each with the nodes that run its stack.
+    pub(crate) fn wanted_shards(&self) -> BTreeMap<LogId, Vec<NodeId>> {
+        let map = self.map();
+        let here = map.shards.iter().filter(|&(&shard, _)| map.puts_log_on(shard, self.id()));
+        here.map(|(&shard, record)| match record.purpose {
+            Purpose::Databases(_) => (shard, record.replicas.clone()),
+            Purpose::Bare(_) => (shard, Vec::new()),
+        })
+        .collect()
+    }
+
+    async fn host_shard(self, shard: LogId, mut replicas: watch::Receiver<Vec<NodeId>>) {
+        let (meta, loglets) = (self.meta().clone(), self.loglets().clone());
+        let log = VirtualLog::open(self.host().clone(), shard, meta, loglets, Default::default()).await;
+        let show = |replica| {
+            let hosted = Hosted { log: log.clone(), replica };
+            self.hosted().send_modify(|all| _ = all.insert(shard, hosted));
+        };
+        show(Ok(None));
+        while replicas.wait_for(|replicas| replicas.contains(&self.id())).await.is_ok() {
+            let open_store = self.settings().open_store.clone();
+            let store = match self.host().unblock(move || open_store(shard)).await {
+                Ok(store) => store,
+                Err(error) => {
+                    tracing::error!("cannot open the store of {shard}: {error}");
+                    return show(Err(format!("{error}; mend the disk, then restart")));
+                }
+            };
+            let log = Arc::new(ShardLog { log: log.clone(), replicas: replicas.clone() });
+            let parts = Parts { shard, log, store, peers: self.peers().clone() };
+            let (replica, _running) = (self.settings().stack)(parts).start();
+            show(Ok(Some(replica)));
+            let _ = replicas.wait_for(|replicas| !replicas.contains(&self.id())).await;
+            show(Ok(None));
+        }
+    }
+}
+
+/// Lets go of every log when the node stops.
+struct CloseAll<'a>(&'a Node);
+
+impl Drop for CloseAll<'_> {
+    fn drop(&mut self) {
+        self.0.hosted().send_replace(BTreeMap::new());
+    }
+}

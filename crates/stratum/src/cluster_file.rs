@@ -1,0 +1,66 @@
+//! `cluster.json`: how `stratum up` tells other programs where its nodes are.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use stratum_types::NodeId;
+
+/// Where `make up` puts it, and so where commands look unless they are told otherwise.
+pub const DEFAULT_PATH: &str = ".stratum/cluster.json";
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterFile {
+    pub nodes: Vec<NodeEntry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeEntry {
+    pub id: NodeId,
+    pub pid: u32,
+    pub host: String,
+    /// Starts the node again, whatever has become of `data`.
+    pub argv: Vec<String>,
+    pub data: PathBuf,
+    pub table: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub zookeeper: Option<String>,
+    pub http: String,
+}
+
+impl ClusterFile {
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let text = std::fs::read(path).with_context(|| {
+            format!("cannot read {}; run `make up` first, or name a node with --node", path.display())
+        })?;
+        serde_json::from_slice(&text).with_context(|| format!("{} is not a cluster file", path.display()))
+    }
+
+    /// Whoever sees the file sees all of it.
+    pub fn write(&self, path: &Path) -> anyhow::Result<()> {
+        let draft = path.with_extension("draft");
+        std::fs::write(&draft, serde_json::to_vec_pretty(self)?)?;
+        Ok(std::fs::rename(draft, path)?)
+    }
+}
+
+/// The options by which a command finds the cluster.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Target {
+    /// The cluster.json that `stratum up` wrote
+    #[arg(long, env = "STRATUM_CLUSTER", default_value = DEFAULT_PATH, global = true)]
+    pub cluster: PathBuf,
+    /// A node's address for this command, as host:port, in place of --cluster; may be repeated
+    #[arg(long = "node", value_name = "ADDRESS", value_delimiter = ',', global = true)]
+    pub nodes: Vec<String>,
+}
+
+impl Target {
+    /// The addresses given, or else the one that `door` picks of each node in the cluster file.
+    pub fn addresses(&self, door: fn(NodeEntry) -> Option<String>) -> anyhow::Result<Vec<String>> {
+        if !self.nodes.is_empty() {
+            return Ok(self.nodes.clone());
+        }
+        Ok(ClusterFile::read(&self.cluster)?.nodes.into_iter().filter_map(door).collect())
+    }
+}

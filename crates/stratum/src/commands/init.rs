@@ -1,0 +1,31 @@
+//! `stratum init`.
+
+use stratum_cluster::Founding;
+
+use crate::admin_client::AdminClient;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The HTTP address of any node, as host:port
+    #[arg(long, value_name = "ADDRESS")]
+    node: String,
+    /// How many nodes to wait for before shards are placed
+    #[arg(long)]
+    nodes: usize,
+    /// How many shards a table gets by default [default: one for every five nodes]
+    #[arg(long)]
+    shards: Option<u32>,
+}
+
+impl Args {
+    pub fn run(self) -> anyhow::Result<()> {
+        let founding = founding(self.nodes, self.shards);
+        AdminClient::new(vec![self.node]).post::<()>("/v1/init", &founding)?;
+        println!("Founded: {} nodes, {} shards.", founding.nodes, founding.shards);
+        Ok(())
+    }
+}
+
+pub(super) fn founding(nodes: usize, shards: Option<u32>) -> Founding {
+    Founding { nodes, shards: shards.unwrap_or(nodes.div_ceil(5) as u32) }
+}

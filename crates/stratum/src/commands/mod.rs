@@ -1,0 +1,12 @@
+//! One module for each command.
+
+pub mod init;
+pub mod shard;
+pub mod status;
+pub mod up;
+
+/// `n1 n2 n3`, or `-` for none.
+fn listed<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
+    let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
+    if items.is_empty() { "-".into() } else { items.join(" ") }
+}

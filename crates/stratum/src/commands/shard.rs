@@ -1,0 +1,71 @@
+//! `stratum shard`.
+
+use anyhow::ensure;
+use stratum_types::{LogId, NodeId};
+
+use super::listed;
+use crate::admin_client::AdminClient;
+use crate::cluster_file::Target;
+use crate::node::http::{Move, Seal, Switch, Verified};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Seal the live segment of a shard's log, and open the next
+    Seal {
+        shard: LogId,
+        /// The log server that is to order the next segment
+        #[arg(long)]
+        sequencer: Option<NodeId>,
+    },
+    /// Move a shard's log and replicas to these nodes, while it serves
+    Move {
+        shard: LogId,
+        #[arg(id = "to", value_name = "NODE", required = true, value_delimiter = ',')]
+        nodes: Vec<NodeId>,
+    },
+    /// Switch a layer of a shard on or off, such as `lease`
+    Layer {
+        shard: LogId,
+        layer: String,
+        #[arg(value_parser = ["on", "off"])]
+        state: String,
+    },
+    /// Have the replicas of every shard compare their states
+    Verify,
+}
+
+impl Args {
+    pub fn run(self) -> anyhow::Result<()> {
+        let admin = AdminClient::of(&self.target)?;
+        match self.command {
+            Command::Seal { shard, sequencer } => admin.post(&format!("/v1/shards/{shard}/seal"), &Seal { sequencer }),
+            Command::Move { shard, nodes } => admin.post(&format!("/v1/shards/{shard}/move"), &Move { nodes }),
+            Command::Layer { shard, layer, state } => {
+                admin.post(&format!("/v1/shards/{shard}/layers/{layer}"), &Switch { on: state == "on" })
+            }
+            Command::Verify => verify(&admin),
+        }
+    }
+}
+
+fn verify(admin: &AdminClient) -> anyhow::Result<()> {
+    let Verified { ok, shards } = admin.post("/v1/verify", &())?;
+    for shard in shards {
+        let (id, position) = (shard.id, shard.position);
+        match shard.problem {
+            Some(problem) => println!("{id}: {problem}"),
+            None if shard.ok => println!("{id}: {} agree at {position}", listed(shard.digests.keys())),
+            None => println!("{id}: at {position} some differ or did not answer: {:?}", shard.digests),
+        }
+    }
+    ensure!(ok, "not every replica was seen to agree");
+    Ok(())
+}

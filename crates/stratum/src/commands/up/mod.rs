@@ -1,0 +1,166 @@
+//! `stratum up`: a cluster of processes on this machine.
+
+mod plan;
+mod processes;
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, anyhow};
+use stratum_cluster::{Founding, Purpose};
+use stratum_types::NodeId;
+
+use self::processes::Process;
+use super::init::founding;
+use crate::admin_client::AdminClient;
+use crate::cluster_file::{ClusterFile, DEFAULT_PATH, NodeEntry};
+use crate::node::config::{Config, Port};
+use crate::node::http::Status;
+use crate::node::until_told_to_stop;
+
+/// Made once the cluster is founded, and outside every data folder, so that a cluster whose disks
+/// are lost is never founded again by mistake.
+const FOUNDED: &str = "founded";
+const POLL_PAUSE: Duration = Duration::from_millis(20);
+const REMIND_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Logs have five copies from five nodes up
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(1..))]
+    nodes: u32,
+    /// Where the configs, logs and data go. A cluster that is already there is brought back
+    #[arg(long, default_value = ".stratum")]
+    dir: PathBuf,
+    /// How many shards a table gets by default [default: one for every five nodes]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    shards: Option<u32>,
+    /// Each node takes ten ports, from this one upward
+    #[arg(long, default_value_t = 7000, value_parser = clap::value_parser!(u16).range(256..))]
+    base_port: u16,
+    /// Give each node a loopback address of its own, so that a firewall can cut it off
+    #[arg(long)]
+    own_addresses: bool,
+    /// A line for the [tuning] section of a new cluster's configs, such as threads=2
+    #[arg(long, value_name = "KEY=VALUE", env = "STRATUM_TUNE", value_delimiter = ',')]
+    tune: Vec<String>,
+}
+
+impl Args {
+    pub fn run(self) -> anyhow::Result<()> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let result = runtime.block_on(self.keep_cluster());
+        runtime.shutdown_background();
+        result
+    }
+
+    async fn keep_cluster(self) -> anyhow::Result<()> {
+        let dir = std::path::absolute(&self.dir)?;
+        let _lock = claim(&dir)?;
+        let is_new = !plan::config_path(&dir, NodeId(1)).exists();
+        let configs = if is_new { plan::create(&self, &dir)? } else { plan::existing(&self, &dir)? };
+        let mut processes = Vec::new();
+        let result = tokio::select! {
+            biased;
+            stopped = until_told_to_stop() => stopped,
+            failed = self.start_and_watch(&dir, configs, &mut processes) => failed,
+        };
+        processes::stop_all(processes).await;
+        result
+    }
+
+    async fn start_and_watch(&self, dir: &Path, configs: Vec<Config>, processes: &mut Vec<Process>) -> anyhow::Result<()> {
+        for config in &configs {
+            processes.push(Process::start(dir, config.node)?);
+        }
+        let mut file = ClusterFile { nodes: configs.iter().zip(&*processes).map(entry).collect() };
+        let (founding, marker) = (founding(configs.len(), self.shards), dir.join(FOUNDED));
+        let readying = tokio::task::spawn_blocking(move || make_ready(&mut file, founding, &marker).map(|()| file));
+        let file = tokio::select! {
+            biased;
+            ended = processes::next_exit(processes) => return Err(ended),
+            ready = readying => ready??,
+        };
+        file.write(&dir.join("cluster.json"))?;
+        print_welcome(&file, &self.dir.join("cluster.json"));
+        loop {
+            eprintln!("{}", processes::next_exit(processes).await);
+        }
+    }
+}
+
+/// Locks the folder, and removes the cluster file of the last run.
+fn claim(dir: &Path) -> anyhow::Result<File> {
+    fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
+    let lock = File::open(dir)?;
+    lock.try_lock().map_err(|_| anyhow!("another `stratum up` is using {}; stop it first", dir.display()))?;
+    let _ = fs::remove_file(dir.join("cluster.json"));
+    Ok(lock)
+}
+
+fn entry((config, process): (&Config, &Process)) -> NodeEntry {
+    NodeEntry {
+        id: config.node,
+        pid: process.pid,
+        host: config.host.clone(),
+        argv: process.argv.clone(),
+        data: config.data.clone(),
+        table: config.address(Port::Table),
+        zookeeper: Some(config.address(Port::ZooKeeper)),
+        http: config.address(Port::Http),
+    }
+}
+
+/// Founds the cluster if it is new, waits for every node, and notes which serve the namespace.
+fn make_ready(file: &mut ClusterFile, founding: Founding, marker: &Path) -> anyhow::Result<()> {
+    let admin = |node: &NodeEntry| AdminClient::new(vec![node.http.clone()]);
+    let first = admin(&file.nodes[0]);
+    if !marker.exists() {
+        keep_trying("the founding", || first.post::<()>("/v1/init", &founding));
+        File::create(marker)?.sync_all()?;
+    }
+    for node in &file.nodes {
+        keep_trying(&node.id.to_string(), || admin(node).get_text("/healthz"));
+    }
+    let home = keep_trying("the namespace", || {
+        let shards = first.get::<Status>("/v1/status")?.shards.into_iter().map(|shard| shard.status);
+        let mut ready = shards.filter(|shard| shard.purpose == Purpose::HOME && shard.problems.is_empty());
+        ready.next().context("its shard is not ready")
+    });
+    for node in &mut file.nodes {
+        node.zookeeper.take_if(|_| !home.replicas.iter().any(|replica| replica.node == node.id));
+    }
+    Ok(())
+}
+
+fn keep_trying<T>(awaited: &str, attempt: impl Fn() -> anyhow::Result<T>) -> T {
+    let mut reminded = Instant::now();
+    loop {
+        match attempt() {
+            Ok(value) => return value,
+            Err(why) if reminded.elapsed() > REMIND_EVERY => {
+                eprintln!("Still waiting for {awaited}: {why}");
+                reminded = Instant::now();
+            }
+            Err(_) => std::thread::sleep(POLL_PAUSE),
+        }
+    }
+}
+
+fn print_welcome(file: &ClusterFile, path: &Path) {
+    let first = &file.nodes[0];
+    let program = &first.argv[0];
+    println!("Stratum is up, with {} nodes. Ctrl-C stops it, and the data stays.\n", file.nodes.len());
+    println!("  tables (gRPC)          {}", first.table);
+    if let Some(address) = file.nodes.iter().find_map(|node| node.zookeeper.as_ref()) {
+        println!("  namespace (ZooKeeper)  {address}");
+    }
+    println!("  status                 http://{}/v1/status", first.http);
+    println!("  every node             {}\n\nIn another terminal:\n", path.display());
+    println!("  alias stratum={program}");
+    if path != Path::new(DEFAULT_PATH) {
+        println!("  export STRATUM_CLUSTER={}", path.display());
+    }
+    println!("  stratum status");
+}

@@ -1,0 +1,44 @@
+//! The `stratum` program.
+//!
+//! ```text
+//! node       one server: its config, its doors and its HTTP endpoints
+//! commands   one module for each other command
+//! ```
+
+pub mod admin_client;
+pub mod cluster_file;
+mod commands;
+pub mod node;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Several databases on one replicated log.
+#[derive(Parser)]
+#[command(name = "stratum", version)]
+pub enum Command {
+    /// Start a cluster on this machine, and keep it until interrupted
+    Up(commands::up::Args),
+    /// Run one node
+    Node(node::Args),
+    /// Found a cluster on nodes that you have started yourself
+    Init(commands::init::Args),
+    /// Show every shard, and what is wrong with it
+    Status(commands::status::Args),
+    /// Seal, move or verify shards, and switch their layers
+    Shard(commands::shard::Args),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Up(args) => args.run()?,
+            Self::Node(args) => args.run()?,
+            Self::Init(args) => args.run()?,
+            Self::Status(args) => args.run()?,
+            Self::Shard(args) => args.run()?,
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,134 @@
+//! A node's config file. Nothing that it needs in order to start is in its data folder.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use stratum_cluster::LayerSettings;
+use stratum_types::NodeId;
+
+/// How many ports, from its first, a node may use.
+pub const PORTS_PER_NODE: u16 = 10;
+
+/// What listens where, counted from a node's first port.
+#[derive(Clone, Copy)]
+pub enum Port {
+    Http = 0,
+    Table = 1,
+    ZooKeeper = 2,
+    Peer = 4,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The same on every node. Nodes of different clusters refuse to talk.
+    pub cluster: String,
+    /// The same on every node, and kept from clients. It signs their sessions.
+    pub secret: String,
+    pub node: NodeId,
+    pub data: PathBuf,
+    /// The name or address by which peers and clients reach this node.
+    pub host: String,
+    /// The address to listen on, and to dial from. The default is `host`.
+    pub bind: Option<IpAddr>,
+    /// The first of the node's ports.
+    pub port: u16,
+    /// The peer addresses of a few nodes. The cluster is founded on the first five.
+    pub seeds: BTreeMap<NodeId, String>,
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// The threads that serve requests. Disks and compaction have others.
+    pub threads: usize,
+    /// The most that the stores' caches and write buffers may take, together.
+    pub store_memory_mib: usize,
+    /// How many of a log's disks may silently go back to older copies at once. With 1, any four
+    /// of five recover from a total loss of power; with 2 that takes all five.
+    pub rollbacks_tolerated: usize,
+    #[serde(with = "humantime_serde")]
+    pub lease_term: Duration,
+    /// How often stores are flushed, after which the log is trimmed.
+    #[serde(with = "humantime_serde")]
+    pub flush_every: Duration,
+    /// How long the log is kept for a replica that does not answer.
+    #[serde(with = "humantime_serde")]
+    pub absence_max: Duration,
+    pub snapshot_mib_per_second: u64,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        let LayerSettings { snapshot, trim, lease } = LayerSettings::default();
+        Self {
+            threads: 1,
+            store_memory_mib: 2048,
+            rollbacks_tolerated: 1,
+            lease_term: lease.term,
+            flush_every: trim.flush_every,
+            absence_max: trim.absence_max,
+            snapshot_mib_per_second: snapshot.bytes_per_second_max >> 20,
+        }
+    }
+}
+
+impl Tuning {
+    pub fn layers(&self) -> LayerSettings {
+        let mut layers = LayerSettings::default();
+        layers.lease.term = self.lease_term;
+        layers.trim.flush_every = self.flush_every;
+        layers.trim.absence_max = self.absence_max;
+        layers.snapshot.bytes_per_second_max = self.snapshot_mib_per_second << 20;
+        layers
+    }
+
+    fn check(&self) -> anyhow::Result<()> {
+        let brief = Duration::from_millis(10);
+        ensure!(self.threads > 0, "`threads` must be 1 or more");
+        ensure!(self.store_memory_mib >= 16, "`store_memory_mib` must be 16 or more");
+        ensure!(self.lease_term >= brief, "`lease_term` must be {brief:?} or more");
+        ensure!(self.flush_every >= brief, "`flush_every` must be {brief:?} or more");
+        ensure!(self.snapshot_mib_per_second > 0, "`snapshot_mib_per_second` must be 1 or more");
+        Ok(())
+    }
+}
+
+impl Config {
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let read = || toml::from_str::<Self>(&std::fs::read_to_string(path)?)?.checked();
+        read().with_context(|| format!("cannot use the config file {}", path.display()))
+    }
+
+    pub fn checked(self) -> anyhow::Result<Self> {
+        let last_port = u16::MAX - PORTS_PER_NODE;
+        ensure!((1..=last_port).contains(&self.port), "`port` must be from 1 to {last_port}");
+        ensure!(!self.seeds.is_empty(), "`seeds` must name a node, if only this one");
+        ensure!(self.secret.len() >= 16, "`secret` must be 16 or more random characters");
+        self.tuning.check().map(|()| self)
+    }
+
+    /// Where others reach one of this node's ports.
+    pub fn address(&self, port: Port) -> String {
+        join(&self.host, self.port + port as u16)
+    }
+
+    pub fn listen_address(&self, port: Port) -> String {
+        join(&self.bind.map_or(self.host.clone(), |ip| ip.to_string()), self.port + port as u16)
+    }
+
+    /// The address that this node's connections come from, if it has one of its own.
+    pub fn source(&self) -> Option<IpAddr> {
+        self.bind.or(self.host.parse().ok()).filter(|ip| !ip.is_unspecified())
+    }
+}
+
+fn join(host: &str, port: u16) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}

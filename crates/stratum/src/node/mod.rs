@@ -1,0 +1,111 @@
+//! `stratum node`: one server.
+
+pub mod config;
+mod doors;
+pub mod http;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use stratum_cluster::{Node, NodeRecord, OpenStore, Settings, standard_layers};
+use stratum_host::Host;
+use stratum_store::{RocksEngine, RocksStore};
+use tokio::runtime;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use self::config::{Config, Port};
+
+const STORES: &str = "stores";
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's config file; `stratum up` writes examples
+    #[arg(long)]
+    config: PathBuf,
+}
+
+impl Args {
+    pub fn run(self) -> anyhow::Result<()> {
+        let config = Config::read(&self.config)?;
+        prepare_process();
+        let mut builder = runtime::Builder::new_current_thread();
+        if config.tuning.threads > 1 {
+            builder = runtime::Builder::new_multi_thread();
+            builder.worker_threads(config.tuning.threads);
+        }
+        let runtime = builder.enable_all().build()?;
+        let served = runtime.block_on(serve(config));
+        // Stopping is crashing: all that was acknowledged is already durable. No destructor runs,
+        // since RocksDB's would race with its own threads.
+        std::mem::forget(runtime);
+        if let Err(error) = &served {
+            eprintln!("stratum: {error:#}");
+        }
+        signal_hook::low_level::exit(served.is_err().into())
+    }
+}
+
+fn prepare_process() {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info,openraft=off".into());
+    tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false).with_writer(std::io::stderr).init();
+
+    // A node that has lost a task may look alive and be wrong. Its peers cope with a dead one.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+async fn serve(config: Config) -> anyhow::Result<()> {
+    let host = stratum_host::real::host(&config.data, config.source())?;
+    let (node, _running) = Node::start(host.clone(), settings(&host, &config)?).await?;
+    let http = config.listen_address(Port::Http);
+    let listener = tokio::net::TcpListener::bind(&http).await;
+    let listener = listener.with_context(|| format!("cannot listen on {http}"))?;
+    tracing::info!("{} has started; its status is at http://{http}/v1/status", config.node);
+    tokio::select! {
+        biased;
+        stopped = until_told_to_stop() => stopped,
+        failed = axum::serve(listener, http::routes(node.clone())) => Ok(failed?),
+        failed = doors::serve(&node, &config) => failed,
+    }
+}
+
+fn settings(host: &Host, config: &Config) -> anyhow::Result<Settings> {
+    let (layers, rollbacks_tolerated) = (config.tuning.layers(), config.tuning.rollbacks_tolerated);
+    Ok(Settings {
+        cluster: config.cluster.clone(),
+        id: config.node,
+        record: NodeRecord { peer_address: config.address(Port::Peer), doors: doors::addresses(config) },
+        listen: config.listen_address(Port::Peer),
+        seeds: config.seeds.clone(),
+        storage: Default::default(),
+        loglets: stratum_loglets::Settings { rollbacks_tolerated, ..Default::default() },
+        meta: stratum_meta::Settings { rollbacks_tolerated, ..Default::default() },
+        open_store: rocks_stores(host, config)?,
+        stack: Arc::new(move |parts| doors::databases(standard_layers(parts, layers))),
+    })
+}
+
+fn rocks_stores(host: &Host, config: &Config) -> anyhow::Result<OpenStore> {
+    host.disk().create_dir(STORES.as_ref())?;
+    let (engine, folder) = (RocksEngine::new(config.tuning.store_memory_mib << 20), config.data.join(STORES));
+    Ok(Arc::new(move |shard| Ok(Arc::new(RocksStore::open(&engine, &folder.join(shard.to_string()))?))))
+}
+
+/// Ends at SIGINT or SIGTERM. It listens from its first poll.
+pub async fn until_told_to_stop() -> anyhow::Result<()> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        biased;
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+    }
+}

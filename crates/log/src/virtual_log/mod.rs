@@ -125,6 +125,11 @@ impl VirtualLog {
         self.barriers.join_next_round()
     }
 
+    /// Why appends and barriers are being refused on this node, if they are.
+    pub fn outage(&self) -> Option<Unavailable> {
+        self.shared.outage()
+    }
+
     /// Gives up the entries below `before`, or as many of them as this node knows are committed.
     pub async fn trim(&self, before: Position) -> Result<(), Unavailable> {
         self.shared.trim(before).await

@@ -124,7 +124,7 @@ impl Node {
             }
             Task::Verify => {
                 let checksum = replica()?.layer::<Checksum>().ok_or_else(|| not_here("checksum layer"))?;
-                let verdict = checksum.verify().await.map_err(unavailable)?;
+                let verdict = checksum.verify().await;
                 let (ok, position) = (verdict.ok(), verdict.position);
                 let digests = verdict.digests.into_iter().filter_map(|(node, it)| Some((node, it?))).collect();
                 return Ok(Some(Verification { id: shard, ok, position, digests, problem: None }));

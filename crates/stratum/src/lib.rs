@@ -9,6 +9,7 @@ pub mod admin_client;
 pub mod cluster_file;
 mod commands;
 pub mod node;
+pub mod scratch_cluster;
 
 use std::process::ExitCode;
 

@@ -1,0 +1,35 @@
+//! Tests on real processes, sockets and disks: one module a subject, in one program, so that
+//! RocksDB is linked once.
+
+mod node;
+
+use std::process::{Command, Output};
+
+use stratum::scratch_cluster::ScratchCluster;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_stratum");
+
+fn start(nodes: u32, options: &[&str]) -> ScratchCluster {
+    ScratchCluster::start(PROGRAM, nodes, options).unwrap()
+}
+
+/// A `stratum` command that is pointed at `cluster`.
+fn stratum(cluster: &ScratchCluster, arguments: &[&str]) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.args(arguments).env("STRATUM_CLUSTER", cluster.file_path());
+    command
+}
+
+/// What a command that must succeed prints.
+fn printed(cluster: &ScratchCluster, arguments: &[&str]) -> String {
+    let Output { status, stdout, stderr } = stratum(cluster, arguments).output().unwrap();
+    assert!(status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&stderr));
+    String::from_utf8(stdout).unwrap()
+}
+
+/// What a command that must fail complains of.
+fn complaint(cluster: &ScratchCluster, arguments: &[&str]) -> String {
+    let Output { status, stderr, .. } = stratum(cluster, arguments).output().unwrap();
+    assert!(!status.success(), "{arguments:?} succeeded");
+    String::from_utf8(stderr).unwrap()
+}

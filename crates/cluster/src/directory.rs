@@ -40,7 +40,8 @@ impl<D: Database> Directory<D> for Node {
     fn doors(&self, shard: LogId) -> Doors {
         // Where this node has no replica to ask, it assumes the default.
         let replica = Node::replica(self, shard);
-        let has_leases = replica.is_none_or(|replica| replica.switches().contains(&(Lease::NAME, true)));
+        let has_leases =
+            replica.is_none_or(|replica| replica.switches().contains(&(Lease::NAME, true)));
 
         let map = self.map();
         let mut replicas = map.shards.get(&shard).map_or(Vec::new(), |it| it.replicas.clone());
@@ -52,7 +53,10 @@ impl<D: Database> Directory<D> for Node {
             _ => replicas.iter().filter(|&&node| !is_down(node)).count(),
         };
         let doors = |nodes: &[NodeId]| {
-            nodes.iter().filter_map(|node| map.nodes.get(node)?.doors.get(D::NAME).cloned()).collect()
+            nodes
+                .iter()
+                .filter_map(|node| map.nodes.get(node)?.doors.get(D::NAME).cloned())
+                .collect()
         };
         Doors { readers: doors(&replicas[..readers]), writers: doors(&replicas) }
     }
@@ -67,11 +71,13 @@ impl Node {
         let map = self.map();
         let unfounded = || FailureKind::Unavailable.because("the cluster has not been founded yet");
         let usual = map.cluster.as_ref().ok_or_else(unfounded)?.shards_per_dataset;
-        let most = usual.max((map.nodes.len() * SHARDS_PER_NODE_MAX / 5).max(SHARDS_PER_NODE_MAX) as u32);
+        let most =
+            usual.max((map.nodes.len() * SHARDS_PER_NODE_MAX / 5).max(SHARDS_PER_NODE_MAX) as u32);
         match asked {
             0 => Ok(usual),
             _ if asked <= most => Ok(asked),
-            _ => Err(FailureKind::Invalid.because(format!("ask for {most} shards or fewer, not {asked}"))),
+            _ => Err(FailureKind::Invalid
+                .because(format!("ask for {most} shards or fewer, not {asked}"))),
         }
     }
 }

@@ -88,7 +88,12 @@ impl Node {
 
     async fn run(self) {
         let _serving = self.serve_peers();
-        futures::join!(self.follow(RECORDS), self.follow(CHAINS), self.register(), self.host_shards());
+        futures::join!(
+            self.follow(RECORDS),
+            self.follow(CHAINS),
+            self.register(),
+            self.host_shards()
+        );
     }
 
     async fn follow(&self, prefix: &str) {
@@ -119,7 +124,8 @@ impl Node {
             let _ = changes.changed().await;
         }
         let record = &self.settings().record;
-        let correct = |known: Option<NodeRecord>| (known.as_ref() != Some(record)).then(|| record.clone());
+        let correct =
+            |known: Option<NodeRecord>| (known.as_ref() != Some(record)).then(|| record.clone());
         while self.update(Key::Node(self.id()), correct).await.is_err() {
             self.host().sleep(self.host().jitter(REGISTER_RETRY_PAUSE)).await;
         }

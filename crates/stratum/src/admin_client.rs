@@ -40,11 +40,17 @@ impl AdminClient {
     }
 
     pub fn get_text(&self, path: &str) -> anyhow::Result<String> {
-        self.send(path, |url| self.agent.get(url).config().timeout_global(Some(GET_WAIT)).build().call())
+        self.send(path, |url| {
+            self.agent.get(url).config().timeout_global(Some(GET_WAIT)).build().call()
+        })
     }
 
     /// Waits for as long as the node works on it.
-    pub fn post<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> anyhow::Result<T> {
+    pub fn post<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> anyhow::Result<T> {
         Ok(serde_json::from_str(&self.send(path, |url| self.agent.post(url).send_json(body))?)?)
     }
 
@@ -57,13 +63,16 @@ impl AdminClient {
         for address in &self.addresses {
             match request(format!("http://{address}{path}")) {
                 Ok(mut response) => {
-                    let text = response.body_mut().with_config().limit(u64::MAX).read_to_string()?;
+                    let text =
+                        response.body_mut().with_config().limit(u64::MAX).read_to_string()?;
                     if !response.status().is_success() {
                         bail!("{}", text.trim());
                     }
                     return Ok(text);
                 }
-                Err(error) => failure = anyhow!("no node answers; is the cluster up? ({address}: {error})"),
+                Err(error) => {
+                    failure = anyhow!("no node answers; is the cluster up? ({address}: {error})")
+                }
             }
         }
         Err(failure)

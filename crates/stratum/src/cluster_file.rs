@@ -31,9 +31,13 @@ pub struct NodeEntry {
 impl ClusterFile {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let text = std::fs::read(path).with_context(|| {
-            format!("cannot read {}; run `make up` first, or name a node with --node", path.display())
+            format!(
+                "cannot read {}; run `make up` first, or name a node with --node",
+                path.display()
+            )
         })?;
-        serde_json::from_slice(&text).with_context(|| format!("{} is not a cluster file", path.display()))
+        serde_json::from_slice(&text)
+            .with_context(|| format!("{} is not a cluster file", path.display()))
     }
 
     /// Whoever sees the file sees all of it.

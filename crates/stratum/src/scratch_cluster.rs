@@ -45,7 +45,8 @@ impl ScratchCluster {
         up.arg("--dir").arg(folder.path()).stdin(Stdio::null()).stdout(Stdio::null());
         up.stderr(File::create(folder.path().join("up.log"))?);
         let (launcher, file) = (up.spawn()?, ClusterFile { nodes: Vec::new() });
-        let mut cluster = Self { file, up, launcher, restarted: BTreeMap::new(), folder, _port_claim: claim };
+        let mut cluster =
+            Self { file, up, launcher, restarted: BTreeMap::new(), folder, _port_claim: claim };
         cluster.read_file_when_ready().map(|()| cluster)
     }
 
@@ -102,7 +103,8 @@ impl ScratchCluster {
         self.kill(id);
         let log = File::options().append(true).open(self.folder().join(format!("{id}.log")))?;
         let argv = &self.node(id).argv;
-        let child = Command::new(&argv[0]).args(&argv[1..]).stdout(log.try_clone()?).stderr(log).spawn()?;
+        let child =
+            Command::new(&argv[0]).args(&argv[1..]).stdout(log.try_clone()?).stderr(log).spawn()?;
         self.file.nodes[id.0 as usize - 1].pid = child.id();
         self.restarted.insert(id, child);
         self.file.write(&self.file_path())
@@ -124,7 +126,8 @@ impl ScratchCluster {
     }
 
     pub fn await_healthy(&self) -> anyhow::Result<()> {
-        let healthy = |id| self.admin_at(id).get_text("/healthz").context(format!("{id} is not healthy"));
+        let healthy =
+            |id| self.admin_at(id).get_text("/healthz").context(format!("{id} is not healthy"));
         self.ids().into_iter().try_for_each(|id| eventually(|| healthy(id)).map(drop))
     }
 
@@ -148,7 +151,10 @@ impl ScratchCluster {
         let (path, launcher) = (self.file_path(), &mut self.launcher);
         let _ = eventually(|| Ok(ensure!(path.exists() || launcher.try_wait()?.is_some())));
         if !path.exists() {
-            bail!("`stratum up` did not get ready: {}", fs::read_to_string(self.folder().join("up.log"))?);
+            bail!(
+                "`stratum up` did not get ready: {}",
+                fs::read_to_string(self.folder().join("up.log"))?
+            );
         }
         self.file = ClusterFile::read(&path)?;
         Ok(())

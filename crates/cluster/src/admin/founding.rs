@@ -28,7 +28,8 @@ impl Node {
             return Err(AdminError::Invalid("a cluster needs a node and a shard at least".into()));
         }
         let members = self.settings().seeds.keys().copied().take(MEMBERS_MAX).collect();
-        let cluster = (Key::Cluster.to_string(), to_json(&ClusterRecord { shards_per_dataset: shards }));
+        let cluster =
+            (Key::Cluster.to_string(), to_json(&ClusterRecord { shards_per_dataset: shards }));
         self.meta().found(members, vec![cluster]).await.map_err(|error| match error {
             stratum_meta::AdminError::AlreadyFounded(_) => AdminError::Invalid(error.to_string()),
             _ => unavailable(error),

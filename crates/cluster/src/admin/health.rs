@@ -30,7 +30,8 @@ impl Node {
     }
 
     pub(super) async fn check_shard(&self, shard: LogId, is_replica: bool) -> Result<(), String> {
-        let hosted = self.hosted().borrow().get(&shard).cloned().ok_or("its log is being opened")?;
+        let hosted =
+            self.hosted().borrow().get(&shard).cloned().ok_or("its log is being opened")?;
         let status = hosted.log.status();
         if !status.current {
             return Err(status.awaiting.unwrap_or_default());

@@ -33,11 +33,15 @@ impl Node {
         .await?;
         self.until_settled(shard, &nodes).await?;
 
-        let change = Change { servers: Some(nodes.clone()), ..Change::because("the shard was moved") };
+        let change =
+            Change { servers: Some(nodes.clone()), ..Change::because("the shard was moved") };
         self.reconfigure(shard, change).await?;
         self.until_settled(shard, &nodes).await?;
 
-        if !self.change_replicas(shard, |replicas| (replicas == widened).then(|| nodes.clone())).await? {
+        if !self
+            .change_replicas(shard, |replicas| (replicas == widened).then(|| nodes.clone()))
+            .await?
+        {
             return Err(unavailable(format!("another move of {shard} came between; try again")));
         }
         Ok(())
@@ -51,7 +55,9 @@ impl Node {
         }
         let copies = map.chains.get(&shard).map_or(1, |chain| chain.live().config.servers.len());
         if nodes.len() < copies {
-            let why = format!("{shard} has {copies} copies and would be left with fewer; name {copies} nodes");
+            let why = format!(
+                "{shard} has {copies} copies and would be left with fewer; name {copies} nodes"
+            );
             return Err(AdminError::Invalid(why));
         }
         Ok(())

@@ -23,10 +23,15 @@ pub(super) struct Order(pub LogId, pub Task);
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Task {
     Reconfigure(Change),
-    Switch { layer: String, on: bool },
+    Switch {
+        layer: String,
+        on: bool,
+    },
     Verify,
     /// Succeeds once the node holds all of the log, and a durable store that is up to date.
-    Settle { is_replica: bool },
+    Settle {
+        is_replica: bool,
+    },
 }
 
 impl Message for Order {
@@ -54,7 +59,12 @@ impl Node {
         self.delegate(shard, Task::Reconfigure(change)).await.map(drop)
     }
 
-    pub async fn switch_layer(&self, shard: LogId, layer: String, on: bool) -> Result<(), AdminError> {
+    pub async fn switch_layer(
+        &self,
+        shard: LogId,
+        layer: String,
+        on: bool,
+    ) -> Result<(), AdminError> {
         self.delegate(shard, Task::Switch { layer, on }).await.map(drop)
     }
 
@@ -68,7 +78,13 @@ impl Node {
             let verified = self.delegate(id, Task::Verify).await;
             let problem = verified.as_ref().err().map(AdminError::to_string);
             let (position, digests) = Default::default();
-            verified.ok().flatten().unwrap_or(Verification { id, ok: false, position, digests, problem })
+            verified.ok().flatten().unwrap_or(Verification {
+                id,
+                ok: false,
+                position,
+                digests,
+                problem,
+            })
         }))
         .await
     }
@@ -93,7 +109,9 @@ impl Node {
             self.refresh_map().await.map_err(unavailable)?;
         }
         let replicas = self.map().shards.get(&shard).map(|record| record.replicas.clone());
-        replicas.ok_or_else(|| AdminError::NotFound(format!("there is no shard {shard}; see /v1/status")))
+        replicas.ok_or_else(|| {
+            AdminError::NotFound(format!("there is no shard {shard}; see /v1/status"))
+        })
     }
 
     pub(super) async fn order(&self, node: NodeId, order: Order) -> <Order as Request>::Reply {
@@ -123,10 +141,15 @@ impl Node {
                 })?;
             }
             Task::Verify => {
-                let checksum = replica()?.layer::<Checksum>().ok_or_else(|| not_here("checksum layer"))?;
+                let checksum =
+                    replica()?.layer::<Checksum>().ok_or_else(|| not_here("checksum layer"))?;
                 let verdict = checksum.verify().await;
                 let (ok, position) = (verdict.ok(), verdict.position);
-                let digests = verdict.digests.into_iter().filter_map(|(node, it)| Some((node, it?))).collect();
+                let digests = verdict
+                    .digests
+                    .into_iter()
+                    .filter_map(|(node, it)| Some((node, it?)))
+                    .collect();
                 return Ok(Some(Verification { id: shard, ok, position, digests, problem: None }));
             }
             Task::Settle { is_replica } => {

@@ -76,12 +76,15 @@ impl Node {
     pub async fn shard_statuses(&self) -> Vec<ShardStatus> {
         let mut nodes: Vec<_> = self.map().nodes.keys().copied().collect();
         nodes.retain(|&node| !self.peers().health(node).is_down());
-        let answers = join_all(nodes.iter().map(|&node| self.peers().call(node, &AskReports, REPORT_WAIT)));
+        let answers =
+            join_all(nodes.iter().map(|&node| self.peers().call(node, &AskReports, REPORT_WAIT)));
         let answers = nodes.iter().copied().zip(answers.await);
-        let reports: Reports = answers.filter_map(|(node, answer)| Some((node, answer.ok()?))).collect();
+        let reports: Reports =
+            answers.filter_map(|(node, answer)| Some((node, answer.ok()?))).collect();
 
         let map = self.map();
-        let describe = |(&id, record)| Some(describe(&map, id, record, map.chains.get(&id)?, &reports));
+        let describe =
+            |(&id, record)| Some(describe(&map, id, record, map.chains.get(&id)?, &reports));
         map.shards.iter().filter_map(describe).collect()
     }
 
@@ -96,7 +99,9 @@ impl Node {
         let hosted = self.hosted().subscribe();
         self.peers().serve(move |_, AskReports, responder| {
             let hosted = hosted.borrow().clone();
-            responder.reply(&hosted.into_iter().map(|(shard, hosted)| (shard, report(hosted))).collect());
+            responder.reply(
+                &hosted.into_iter().map(|(shard, hosted)| (shard, report(hosted))).collect(),
+            );
         })
     }
 }
@@ -118,12 +123,19 @@ fn playing(replica: &Replica) -> Result<Playing, String> {
     })
 }
 
-fn describe(map: &Map, id: LogId, record: &ShardRecord, chain: &Chain, reports: &Reports) -> ShardStatus {
+fn describe(
+    map: &Map,
+    id: LogId,
+    record: &ShardRecord,
+    chain: &Chain,
+    reports: &Reports,
+) -> ShardStatus {
     let live = &chain.live().config;
     let heard = || reports.iter().filter_map(|(&node, reports)| Some((node, reports.get(&id)?)));
     let playing = || heard().filter_map(|(node, report)| Some((node, report.playing.as_ref()?)));
     let foremost = playing().map(|(_, playing)| playing).max_by_key(|playing| playing.applied);
-    let silent = record.replicas.iter().chain(&live.servers).filter(|node| !reports.contains_key(node));
+    let silent =
+        record.replicas.iter().chain(&live.servers).filter(|node| !reports.contains_key(node));
     let complaints = heard().filter_map(|(node, report)| Some((node, report.problem.clone()?)));
     ShardStatus {
         id,
@@ -138,7 +150,10 @@ fn describe(map: &Map, id: LogId, record: &ShardRecord, chain: &Chain, reports: 
         leaseholders: foremost.and_then(|playing| playing.leaseholder).into_iter().collect(),
         layers_off: foremost.map_or(Vec::new(), |playing| playing.layers_off.clone()),
         replicas: playing().map(|(node, it)| ReplicaStatus { node, applied: it.applied }).collect(),
-        problems: silent.map(|&node| (node, "it does not answer".into())).chain(complaints).collect(),
+        problems: silent
+            .map(|&node| (node, "it does not answer".into()))
+            .chain(complaints)
+            .collect(),
     }
 }
 

@@ -32,13 +32,15 @@ impl Node {
         let mut register = self.meta().read(&key).await?;
         let mut is_written = false;
         while !is_written {
-            let record = (register.version > Version::ZERO).then(|| serde_json::from_slice(&register.value));
+            let record =
+                (register.version > Version::ZERO).then(|| serde_json::from_slice(&register.value));
             let record = record.transpose().map_err(|why| MetaError(format!("{key}: {why}")))?;
             let Some(changed) = change(record) else { break };
-            (register, is_written) = match self.meta().swap(&key, register.version, to_json(&changed)).await? {
-                Swap::Done(register) => (register, true),
-                Swap::Lost(register) => (register, false),
-            };
+            (register, is_written) =
+                match self.meta().swap(&key, register.version, to_json(&changed)).await? {
+                    Swap::Done(register) => (register, true),
+                    Swap::Lost(register) => (register, false),
+                };
         }
         self.absorb([(key, register)]);
         Ok(is_written)
@@ -60,7 +62,10 @@ impl Node {
                     return Ok(id);
                 }
                 let unseen = (1..).map(LogId).find(|id| !map.shards.contains_key(id));
-                let (id, nodes) = (unseen.expect("IDs do not run out"), Vec::from_iter(map.nodes.keys().copied()));
+                let (id, nodes) = (
+                    unseen.expect("IDs do not run out"),
+                    Vec::from_iter(map.nodes.keys().copied()),
+                );
                 if nodes.is_empty() {
                     return Err(MetaError("no node has joined the cluster yet".into()));
                 }
@@ -92,6 +97,9 @@ impl Node {
         })
         .await?;
         let dataset = Dataset::spread(DatasetId(id), &shards);
-        self.update(Key::Dataset { database, name }, |taken| taken.is_none().then(|| dataset.clone())).await
+        self.update(Key::Dataset { database, name }, |taken| {
+            taken.is_none().then(|| dataset.clone())
+        })
+        .await
     }
 }

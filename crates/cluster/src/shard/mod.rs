@@ -39,7 +39,11 @@ impl Node {
 
     /// Runs `serve` whenever this node has a replica of the shard with this purpose, and stops it
     /// when the replica goes elsewhere.
-    pub async fn while_replica_of<F: Future>(&self, purpose: Purpose, serve: impl Fn(Replica) -> F) -> F::Output {
+    pub async fn while_replica_of<F: Future>(
+        &self,
+        purpose: Purpose,
+        serve: impl Fn(Replica) -> F,
+    ) -> F::Output {
         let mut changes = self.hosted().subscribe();
         let current = || self.replica(self.find_shard(&purpose)?);
         loop {
@@ -63,7 +67,8 @@ impl Node {
         loop {
             let wanted = self.wanted_shards();
             running.retain(|shard, _| wanted.contains_key(shard));
-            self.hosted().send_modify(|hosted| hosted.retain(|shard, _| wanted.contains_key(shard)));
+            self.hosted()
+                .send_modify(|hosted| hosted.retain(|shard, _| wanted.contains_key(shard)));
             for (shard, replicas) in wanted {
                 let (told, _) = running.entry(shard).or_insert_with(|| {
                     let (told, replicas) = watch::channel(Vec::new());
@@ -88,7 +93,8 @@ impl Node {
 
     async fn host_shard(self, shard: LogId, mut replicas: watch::Receiver<Vec<NodeId>>) {
         let (meta, loglets) = (self.meta().clone(), self.loglets().clone());
-        let log = VirtualLog::open(self.host().clone(), shard, meta, loglets, Default::default()).await;
+        let log =
+            VirtualLog::open(self.host().clone(), shard, meta, loglets, Default::default()).await;
         let show = |replica| {
             let hosted = Hosted { log: log.clone(), replica };
             self.hosted().send_modify(|all| _ = all.insert(shard, hosted));

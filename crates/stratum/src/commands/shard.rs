@@ -46,11 +46,14 @@ impl Args {
     pub fn run(self) -> anyhow::Result<()> {
         let admin = AdminClient::of(&self.target)?;
         match self.command {
-            Command::Seal { shard, sequencer } => admin.post(&format!("/v1/shards/{shard}/seal"), &Seal { sequencer }),
-            Command::Move { shard, nodes } => admin.post(&format!("/v1/shards/{shard}/move"), &Move { nodes }),
-            Command::Layer { shard, layer, state } => {
-                admin.post(&format!("/v1/shards/{shard}/layers/{layer}"), &Switch { on: state == "on" })
+            Command::Seal { shard, sequencer } => {
+                admin.post(&format!("/v1/shards/{shard}/seal"), &Seal { sequencer })
             }
+            Command::Move { shard, nodes } => {
+                admin.post(&format!("/v1/shards/{shard}/move"), &Move { nodes })
+            }
+            Command::Layer { shard, layer, state } => admin
+                .post(&format!("/v1/shards/{shard}/layers/{layer}"), &Switch { on: state == "on" }),
             Command::Verify => verify(&admin),
         }
     }
@@ -62,8 +65,12 @@ fn verify(admin: &AdminClient) -> anyhow::Result<()> {
         let (id, position) = (shard.id, shard.position);
         match shard.problem {
             Some(problem) => println!("{id}: {problem}"),
-            None if shard.ok => println!("{id}: {} agree at {position}", listed(shard.digests.keys())),
-            None => println!("{id}: at {position} some differ or did not answer: {:?}", shard.digests),
+            None if shard.ok => {
+                println!("{id}: {} agree at {position}", listed(shard.digests.keys()))
+            }
+            None => {
+                println!("{id}: at {position} some differ or did not answer: {:?}", shard.digests)
+            }
         }
     }
     ensure!(ok, "not every replica was seen to agree");

@@ -18,12 +18,19 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        let Status { node, meta_store, shards } = match AdminClient::of(&self.target)?.get("/v1/status")? {
-            status if self.json => return Ok(println!("{}", serde_json::to_string_pretty(&status)?)),
-            status => status,
-        };
+        let Status { node, meta_store, shards } =
+            match AdminClient::of(&self.target)?.get("/v1/status")? {
+                status if self.json => {
+                    return Ok(println!("{}", serde_json::to_string_pretty(&status)?));
+                }
+                status => status,
+            };
         println!("As {node} sees it:");
-        println!("MetaStore on {}, led by {}", listed(meta_store.members), listed(meta_store.leader));
+        println!(
+            "MetaStore on {}, led by {}",
+            listed(meta_store.members),
+            listed(meta_store.leader)
+        );
         meta_store.awaiting.iter().for_each(|awaited| println!("  ! it awaits {awaited}"));
         shards.into_iter().for_each(print_shard);
         Ok(())
@@ -33,13 +40,19 @@ impl Args {
 fn print_shard(Shard { databases, tables, status }: Shard) {
     match &status.purpose {
         Purpose::Bare(name) => println!("{}: the log {name:?}", status.id),
-        Purpose::Databases(_) => println!("{}: {}; tables {}", status.id, listed(databases), listed(tables)),
+        Purpose::Databases(_) => {
+            println!("{}: {}; tables {}", status.id, listed(databases), listed(tables))
+        }
     }
     let (servers, sequencer) = (listed(&status.log_servers), listed(status.sequencer));
-    println!("  segment {} is {} on {servers}, ordered by {sequencer}", status.segment, status.loglet);
+    println!(
+        "  segment {} is {} on {servers}, ordered by {sequencer}",
+        status.segment, status.loglet
+    );
     println!("  entries {} to {} are kept", status.trimmed, status.committed);
     if !status.replicas.is_empty() {
-        let applied = status.replicas.iter().map(|replica| format!("{}@{}", replica.node, replica.applied));
+        let applied =
+            status.replicas.iter().map(|replica| format!("{}@{}", replica.node, replica.applied));
         println!("  replicas {}; lease {}", listed(applied), listed(&status.leaseholders));
     }
     status.layers_off.iter().for_each(|layer| println!("  the {layer} layer is off"));

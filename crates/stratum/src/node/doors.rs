@@ -3,24 +3,26 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use stratum_cluster::Node;
-use stratum_stack::{Database, Stack};
+use stratum_cluster::{Node, Purpose};
+use stratum_namespace::Namespace;
+use stratum_stack::{Database, Replica, Stack};
 use stratum_table::Table;
 
 use super::config::{Config, Port};
 
 /// The top of every shard's stack.
 pub(super) fn databases(layers: Stack) -> Stack {
-    layers.serve(Table)
+    layers.serve(Table).serve(Namespace)
 }
 
 pub(super) fn addresses(config: &Config) -> BTreeMap<String, String> {
-    [(Table::NAME.to_owned(), config.address(Port::Table))].into()
+    let doors = [(Table::NAME, Port::Table), (Namespace::NAME, Port::ZooKeeper)];
+    doors.map(|(database, port)| (database.to_owned(), config.address(port))).into()
 }
 
 /// Returns only if a door cannot be opened.
 pub(super) async fn serve(node: &Node, config: &Config) -> anyhow::Result<()> {
-    serve_grpc(node, config).await
+    futures::try_join!(serve_grpc(node, config), serve_zookeeper(node, config)).map(drop)
 }
 
 async fn serve_grpc(node: &Node, config: &Config) -> anyhow::Result<()> {
@@ -28,7 +30,22 @@ async fn serve_grpc(node: &Node, config: &Config) -> anyhow::Result<()> {
 
     let host = node.host();
     let listener = host.network().listen(&config.listen_address(Port::Table)).await?;
-    let routes = door::routes(host.clone(), Arc::new(node.clone()), config.secret.clone().into()).await;
+    let routes =
+        door::routes(host.clone(), Arc::new(node.clone()), config.secret.clone().into()).await;
     door::serve(host.clone(), listener, routes).await;
     Ok(())
+}
+
+/// The port is open only where the namespace has a replica, so that clients pass other nodes by.
+async fn serve_zookeeper(node: &Node, config: &Config) -> anyhow::Result<()> {
+    use stratum_namespace::door;
+
+    let serve = async |replica: Replica| {
+        let namespace = replica.database().expect("every stack has the namespace");
+        let listener =
+            node.host().network().listen(&config.listen_address(Port::ZooKeeper)).await?;
+        door::serve(namespace, listener, door::Settings::default()).await;
+        Ok(())
+    };
+    node.while_replica_of(Purpose::HOME, &serve).await
 }

@@ -121,12 +121,22 @@ async fn chain(State(node): State<Node>, Path(shard): Path<LogId>) -> Reply<Chai
     reply(node.chain(shard).await)
 }
 
-async fn seal(State(node): State<Node>, Path(shard): Path<LogId>, body: Option<Json<Seal>>) -> Reply {
+async fn seal(
+    State(node): State<Node>,
+    Path(shard): Path<LogId>,
+    body: Option<Json<Seal>>,
+) -> Reply {
     let Json(Seal { sequencer }) = body.unwrap_or_default();
-    reply(node.reconfigure(shard, Change { sequencer, ..Change::because("an operator asked") }).await)
+    reply(
+        node.reconfigure(shard, Change { sequencer, ..Change::because("an operator asked") }).await,
+    )
 }
 
-async fn move_shard(State(node): State<Node>, Path(shard): Path<LogId>, Json(to): Json<Move>) -> Reply {
+async fn move_shard(
+    State(node): State<Node>,
+    Path(shard): Path<LogId>,
+    Json(to): Json<Move>,
+) -> Reply {
     reply(node.move_shard(shard, to.nodes).await)
 }
 

@@ -50,7 +50,11 @@ impl Args {
 
 fn prepare_process() {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info,openraft=off".into());
-    tracing_subscriber::fmt().with_env_filter(filter).with_ansi(false).with_writer(std::io::stderr).init();
+    tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(false)
+        .with_writer(std::io::stderr)
+        .init();
 
     // A node that has lost a task may look alive and be wrong. Its peers cope with a dead one.
     let report = std::panic::take_hook();
@@ -83,7 +87,10 @@ fn settings(host: &Host, config: &Config) -> anyhow::Result<Settings> {
     Ok(Settings {
         cluster: config.cluster.clone(),
         id: config.node,
-        record: NodeRecord { peer_address: config.address(Port::Peer), doors: doors::addresses(config) },
+        record: NodeRecord {
+            peer_address: config.address(Port::Peer),
+            doors: doors::addresses(config),
+        },
         listen: config.listen_address(Port::Peer),
         seeds: config.seeds.clone(),
         storage: Default::default(),
@@ -96,13 +103,17 @@ fn settings(host: &Host, config: &Config) -> anyhow::Result<Settings> {
 
 fn rocks_stores(host: &Host, config: &Config) -> anyhow::Result<OpenStore> {
     host.disk().create_dir(STORES.as_ref())?;
-    let (engine, folder) = (RocksEngine::new(config.tuning.store_memory_mib << 20), config.data.join(STORES));
-    Ok(Arc::new(move |shard| Ok(Arc::new(RocksStore::open(&engine, &folder.join(shard.to_string()))?))))
+    let (engine, folder) =
+        (RocksEngine::new(config.tuning.store_memory_mib << 20), config.data.join(STORES));
+    Ok(Arc::new(move |shard| {
+        Ok(Arc::new(RocksStore::open(&engine, &folder.join(shard.to_string()))?))
+    }))
 }
 
 /// Ends at SIGINT or SIGTERM. It listens from its first poll.
 pub async fn until_told_to_stop() -> anyhow::Result<()> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     tokio::select! {
         biased;
         _ = interrupt.recv() => Ok(()),

@@ -24,7 +24,10 @@ fn config(cluster: &ScratchCluster, node: NodeId) -> Config {
 
 fn await_in_log(cluster: &ScratchCluster, node: NodeId, words: &str) {
     let log = cluster.folder().join(format!("{node}.log"));
-    eventually(|| Ok(ensure!(fs::read_to_string(&log)?.contains(words), "{node} never said {words:?}"))).unwrap();
+    eventually(|| {
+        Ok(ensure!(fs::read_to_string(&log)?.contains(words), "{node} never said {words:?}"))
+    })
+    .unwrap();
 }
 
 #[test]
@@ -79,7 +82,9 @@ fn a_second_process_and_a_mistyped_key_are_refused() {
 
     let mistyped = format!("{path}.mistyped");
     fs::write(&mistyped, fs::read_to_string(&path).unwrap().replace("threads", "treads")).unwrap();
-    assert!(complaint(&cluster, &["node", "--config", &mistyped]).contains("unknown field `treads`"));
+    assert!(
+        complaint(&cluster, &["node", "--config", &mistyped]).contains("unknown field `treads`")
+    );
 
     let dir = cluster.folder().to_str().unwrap();
     assert!(complaint(&cluster, &["up", "--dir", dir]).contains("another `stratum up`"));
@@ -90,7 +95,7 @@ fn a_second_process_and_a_mistyped_key_are_refused() {
 fn garbage_and_a_node_of_another_cluster_are_turned_away() {
     let cluster = start(3, &[]);
     let ours = config(&cluster, N1);
-    for port in [Port::Http, Port::Table, Port::Peer] {
+    for port in [Port::Http, Port::Table, Port::ZooKeeper, Port::Peer] {
         let mut stream = eventually(|| Ok(TcpStream::connect(ours.address(port))?)).unwrap();
         let _ = stream.write_all(&[0xfe; 4096]);
         let _ = stream.read_to_end(&mut Vec::new());
@@ -98,7 +103,8 @@ fn garbage_and_a_node_of_another_cluster_are_turned_away() {
     await_in_log(&cluster, N1, "Stratum's port for peers");
 
     let (data, path) = (cluster.folder().join("stranger"), cluster.folder().join("stranger.toml"));
-    let theirs = Config { cluster: "another".into(), node: NodeId(2), data, port: ours.port + 5, ..ours };
+    let theirs =
+        Config { cluster: "another".into(), node: NodeId(2), data, port: ours.port + 5, ..ours };
     fs::write(&path, toml::to_string(&theirs).unwrap()).unwrap();
     let mut command = stratum(&cluster, &["node", "--config", path.to_str().unwrap()]);
     let mut stranger = command.stderr(std::process::Stdio::null()).spawn().unwrap();

@@ -59,7 +59,8 @@ impl Args {
         let dir = std::path::absolute(&self.dir)?;
         let _lock = claim(&dir)?;
         let is_new = !plan::config_path(&dir, NodeId(1)).exists();
-        let configs = if is_new { plan::create(&self, &dir)? } else { plan::existing(&self, &dir)? };
+        let configs =
+            if is_new { plan::create(&self, &dir)? } else { plan::existing(&self, &dir)? };
         let mut processes = Vec::new();
         let result = tokio::select! {
             biased;
@@ -70,13 +71,20 @@ impl Args {
         result
     }
 
-    async fn start_and_watch(&self, dir: &Path, configs: Vec<Config>, processes: &mut Vec<Process>) -> anyhow::Result<()> {
+    async fn start_and_watch(
+        &self,
+        dir: &Path,
+        configs: Vec<Config>,
+        processes: &mut Vec<Process>,
+    ) -> anyhow::Result<()> {
         for config in &configs {
             processes.push(Process::start(dir, config.node)?);
         }
         let mut file = ClusterFile { nodes: configs.iter().zip(&*processes).map(entry).collect() };
         let (founding, marker) = (founding(configs.len(), self.shards), dir.join(FOUNDED));
-        let readying = tokio::task::spawn_blocking(move || make_ready(&mut file, founding, &marker).map(|()| file));
+        let readying = tokio::task::spawn_blocking(move || {
+            make_ready(&mut file, founding, &marker).map(|()| file)
+        });
         let file = tokio::select! {
             biased;
             ended = processes::next_exit(processes) => return Err(ended),
@@ -94,7 +102,8 @@ impl Args {
 fn claim(dir: &Path) -> anyhow::Result<File> {
     fs::create_dir_all(dir).with_context(|| format!("cannot make {}", dir.display()))?;
     let lock = File::open(dir)?;
-    lock.try_lock().map_err(|_| anyhow!("another `stratum up` is using {}; stop it first", dir.display()))?;
+    lock.try_lock()
+        .map_err(|_| anyhow!("another `stratum up` is using {}; stop it first", dir.display()))?;
     let _ = fs::remove_file(dir.join("cluster.json"));
     Ok(lock)
 }
@@ -124,8 +133,10 @@ fn make_ready(file: &mut ClusterFile, founding: Founding, marker: &Path) -> anyh
         keep_trying(&node.id.to_string(), || admin(node).get_text("/healthz"));
     }
     let home = keep_trying("the namespace", || {
-        let shards = first.get::<Status>("/v1/status")?.shards.into_iter().map(|shard| shard.status);
-        let mut ready = shards.filter(|shard| shard.purpose == Purpose::HOME && shard.problems.is_empty());
+        let shards =
+            first.get::<Status>("/v1/status")?.shards.into_iter().map(|shard| shard.status);
+        let mut ready =
+            shards.filter(|shard| shard.purpose == Purpose::HOME && shard.problems.is_empty());
         ready.next().context("its shard is not ready")
     });
     for node in &mut file.nodes {
@@ -151,7 +162,10 @@ fn keep_trying<T>(awaited: &str, attempt: impl Fn() -> anyhow::Result<T>) -> T {
 fn print_welcome(file: &ClusterFile, path: &Path) {
     let first = &file.nodes[0];
     let program = &first.argv[0];
-    println!("Stratum is up, with {} nodes. Ctrl-C stops it, and the data stays.\n", file.nodes.len());
+    println!(
+        "Stratum is up, with {} nodes. Ctrl-C stops it, and the data stays.\n",
+        file.nodes.len()
+    );
     println!("  tables (gRPC)          {}", first.table);
     if let Some(address) = file.nodes.iter().find_map(|node| node.zookeeper.as_ref()) {
         println!("  namespace (ZooKeeper)  {address}");

@@ -22,10 +22,14 @@ pub(super) fn config_path(dir: &Path, node: NodeId) -> PathBuf {
 
 /// The configs of the cluster that is in `dir`.
 pub(super) fn existing(args: &Args, dir: &Path) -> anyhow::Result<Vec<Config>> {
-    let paths = (1..).map(|number| config_path(dir, NodeId(number))).take_while(|path| path.exists());
+    let paths =
+        (1..).map(|number| config_path(dir, NodeId(number))).take_while(|path| path.exists());
     let configs = paths.map(|path| Config::read(&path)).collect::<anyhow::Result<Vec<_>>>()?;
     let (has, dir) = (configs.len(), dir.display());
-    ensure!(has == args.nodes as usize, "{dir} holds a cluster of {has}; pass --nodes {has}, or another --dir");
+    ensure!(
+        has == args.nodes as usize,
+        "{dir} holds a cluster of {has}; pass --nodes {has}, or another --dir"
+    );
     Ok(configs)
 }
 
@@ -48,11 +52,17 @@ pub(super) fn create(args: &Args, dir: &Path) -> anyhow::Result<Vec<Config>> {
             tuning: tuning.clone(),
         });
     }
-    let seeds: Vec<_> = configs.iter().take(MEMBERS_MAX).map(|it| (it.node, it.address(Port::Peer))).collect();
+    let seeds: Vec<_> =
+        configs.iter().take(MEMBERS_MAX).map(|it| (it.node, it.address(Port::Peer))).collect();
     let finish = |config: Config| {
         let config = Config { seeds: seeds.iter().cloned().collect(), ..config }.checked()?;
         let mut options = fs::File::options();
-        let mut file = options.write(true).create(true).truncate(true).mode(0o600).open(config_path(dir, config.node))?;
+        let mut file = options
+            .write(true)
+            .create(true)
+            .truncate(true)
+            .mode(0o600)
+            .open(config_path(dir, config.node))?;
         file.write_all(toml::to_string(&config)?.as_bytes())?;
         Ok(config)
     };
@@ -63,11 +73,17 @@ pub(super) fn create(args: &Args, dir: &Path) -> anyhow::Result<Vec<Config>> {
 fn endpoint(args: &Args, index: u32) -> anyhow::Result<(Ipv4Addr, u16)> {
     if !args.own_addresses {
         let port = u32::from(args.base_port) + index * u32::from(PORTS_PER_NODE);
-        return Ok((Ipv4Addr::LOCALHOST, port.try_into().context("the ports run out; lower --base-port")?));
+        return Ok((
+            Ipv4Addr::LOCALHOST,
+            port.try_into().context("the ports run out; lower --base-port")?,
+        ));
     }
     // The middle of the address is one of the cluster's own ports, so no other cluster has it.
     let subnet = index / HOSTS_PER_SUBNET;
-    ensure!(subnet < PORTS_PER_NODE.into(), "there are not that many addresses; ask for fewer nodes");
+    ensure!(
+        subnet < PORTS_PER_NODE.into(),
+        "there are not that many addresses; ask for fewer nodes"
+    );
     let [high, low] = args.base_port.saturating_add(subnet as u16).to_be_bytes();
     Ok((Ipv4Addr::new(127, high, low, (index % HOSTS_PER_SUBNET + 1) as u8), args.base_port))
 }

@@ -26,7 +26,12 @@ pub(super) struct Process {
 impl Process {
     pub fn start(dir: &Path, node: NodeId) -> anyhow::Result<Self> {
         let (program, config) = (std::env::current_exe()?, config_path(dir, node));
-        let argv = [program.display().to_string(), "node".into(), "--config".into(), config.display().to_string()];
+        let argv = [
+            program.display().to_string(),
+            "node".into(),
+            "--config".into(),
+            config.display().to_string(),
+        ];
         let log = dir.join(format!("{node}.log"));
         let output = File::options().create(true).append(true).open(&log)?;
         let mut command = Command::new(&argv[0]);
@@ -51,12 +56,16 @@ pub(super) async fn next_exit(processes: &mut Vec<Process>) -> anyhow::Error {
     if processes.is_empty() {
         return std::future::pending().await;
     }
-    let (status, index, _) = select_all(processes.iter_mut().map(|it| Box::pin(it.child.wait()))).await;
+    let (status, index, _) =
+        select_all(processes.iter_mut().map(|it| Box::pin(it.child.wait()))).await;
     let Process { node, log, .. } = processes.remove(index);
     let how = status.map_or_else(|error| error.to_string(), |status| status.to_string());
     let text = fs::read_to_string(&log).unwrap_or_default();
     let complaint = text.lines().last().and_then(|line| line.strip_prefix("stratum: "));
-    anyhow!("{node} has ended ({how}): {}", complaint.map_or(format!("see {}", log.display()), Into::into))
+    anyhow!(
+        "{node} has ended ({how}): {}",
+        complaint.map_or(format!("see {}", log.display()), Into::into)
+    )
 }
 
 pub(super) async fn stop_all(processes: Vec<Process>) {

@@ -95,7 +95,7 @@ impl ScratchCluster {
             let _ = child.wait();
         }
         let process = PathBuf::from(format!("/proc/{}", self.node(id).pid));
-        let _ = eventually(|| Ok(ensure!(!process.exists(), "{id} lives on")));
+        comes_true(|| !process.exists());
     }
 
     /// Starts a node, after killing it if it runs.
@@ -149,7 +149,7 @@ impl ScratchCluster {
 
     fn read_file_when_ready(&mut self) -> anyhow::Result<()> {
         let (path, launcher) = (self.file_path(), &mut self.launcher);
-        let _ = eventually(|| Ok(ensure!(path.exists() || launcher.try_wait()?.is_some())));
+        comes_true(|| path.exists() || !matches!(launcher.try_wait(), Ok(None)));
         if !path.exists() {
             bail!(
                 "`stratum up` did not get ready: {}",
@@ -189,6 +189,11 @@ pub fn eventually<T>(mut attempt: impl FnMut() -> anyhow::Result<T>) -> anyhow::
             result => return result,
         }
     }
+}
+
+/// Like [`eventually`], for a plain condition.
+pub fn comes_true(mut holds: impl FnMut() -> bool) -> bool {
+    eventually(|| holds().then_some(()).context("it does not hold")).is_ok()
 }
 
 fn send(pid: u32, signal: Signal) {

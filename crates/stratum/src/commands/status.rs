@@ -18,13 +18,12 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        let Status { node, meta_store, shards } =
-            match AdminClient::of(&self.target)?.get("/v1/status")? {
-                status if self.json => {
-                    return Ok(println!("{}", serde_json::to_string_pretty(&status)?));
-                }
-                status => status,
-            };
+        let status: Status = AdminClient::of(&self.target)?.get("/v1/status")?;
+        if self.json {
+            println!("{}", serde_json::to_string_pretty(&status)?);
+            return Ok(());
+        }
+        let Status { node, meta_store, shards } = status;
         println!("As {node} sees it:");
         println!(
             "MetaStore on {}, led by {}",

@@ -7,7 +7,7 @@ use std::net::TcpStream;
 use anyhow::ensure;
 use stratum::node::config::{Config, Port};
 use stratum::node::http::Seal;
-use stratum::scratch_cluster::{ScratchCluster, eventually};
+use stratum::scratch_cluster::{ScratchCluster, comes_true, eventually};
 use stratum_types::NodeId;
 
 use crate::{complaint, printed, start, stratum};
@@ -24,10 +24,8 @@ fn config(cluster: &ScratchCluster, node: NodeId) -> Config {
 
 fn await_in_log(cluster: &ScratchCluster, node: NodeId, words: &str) {
     let log = cluster.folder().join(format!("{node}.log"));
-    eventually(|| {
-        Ok(ensure!(fs::read_to_string(&log)?.contains(words), "{node} never said {words:?}"))
-    })
-    .unwrap();
+    let is_said = || fs::read_to_string(&log).unwrap().contains(words);
+    assert!(comes_true(is_said), "{node} never said {words:?}");
 }
 
 #[test]
@@ -51,7 +49,8 @@ fn a_shard_is_sealed_through_a_stranger_and_moved_to_other_nodes() {
         let after = cluster.status()?.shards.remove(0).status;
         let replicas: Vec<_> = after.replicas.iter().map(|replica| replica.node).collect();
         ensure!(after.segment >= before.segment + 2 && replicas == after.log_servers, "{after:?}");
-        Ok(ensure!(replicas == [3, 4, 5, 6, 7].map(NodeId)))
+        ensure!(replicas == [3, 4, 5, 6, 7].map(NodeId));
+        Ok(())
     })
     .unwrap();
     cluster.verify().unwrap();

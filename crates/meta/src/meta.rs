@@ -82,7 +82,9 @@ impl Meta {
     pub async fn start(peers: Peers, settings: Settings) -> io::Result<Arc<Self>> {
         let (directory, seeds) = (Directory::new(peers.clone()), settings.seeds.clone());
         let seat = Seat::open(peers.clone(), settings, directory.clone()).await?;
-        let (client, watches) = (Client { peers, directory, seeds }, Arc::<Watches>::default());
+        let call_seconds = peers.host().metrics().seconds("meta_call_seconds", "MetaStore calls");
+        let client = Client { peers, directory, seeds, call_seconds };
+        let watches = Arc::<Watches>::default();
         let _handlers = seat.listen();
         let polling = keep_polling(client.clone(), watches.clone(), seat.standing());
         let _polling = client.peers.host().spawn(polling);

@@ -37,10 +37,14 @@ impl Reach for Peers {
         request: R,
         limit: Duration,
     ) -> Result<R::Reply, CallError> {
-        tokio::select! {
-            biased;
+        let calling = async move {
+            // Until its first pong, a peer may still be replying into a connection to our last boot.
+            until(self, || self.health(node).is_up()).await;
+            self.call(node, &request, limit).await
+        };
+        tokio::select! { biased;
             () = self.until_down(node) => Err(CallError::Unreachable(node)),
-            reply = async move { self.call(node, &request, limit).await } => reply,
+            reply = calling => reply,
         }
     }
 

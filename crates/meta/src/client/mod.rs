@@ -7,6 +7,7 @@ mod watches;
 use std::time::Duration;
 
 pub use poller::keep_polling;
+use stratum_host::Histogram;
 use stratum_log::MetaError;
 use stratum_net::Peers;
 use stratum_types::NodeId;
@@ -27,6 +28,7 @@ pub struct Client {
     pub peers: Peers,
     pub directory: Directory,
     pub seeds: Vec<NodeId>,
+    pub call_seconds: Histogram,
 }
 
 impl Client {
@@ -43,7 +45,10 @@ impl Client {
                 }
             }
         };
-        self.peers.host().timeout(CALL_TIME_MAX, asking).await.map_err(|_| {
+        let (host, start) = (self.peers.host(), self.peers.host().now());
+        let answer = host.timeout(CALL_TIME_MAX, asking).await;
+        self.call_seconds.observe((host.now() - start).as_secs_f64());
+        answer.map_err(|_| {
             MetaError(format!("none of {:?} could reach a leader", self.contacts(None)))
         })
     }

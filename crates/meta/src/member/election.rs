@@ -91,6 +91,7 @@ impl Member {
         }
         let expires = self.host().now() + BID_TIME_MAX;
         *self.candidacy.0.lock() = Bid { before: Some(me.ballot), stamps, expires };
+        self.host().metrics().counter("meta_campaigns", "MetaStore elections stood in").inc();
         self.raft.trigger().elect(false).await.ok()
     }
 

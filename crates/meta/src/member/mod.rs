@@ -4,20 +4,22 @@
 //! - [`restart`]: what a member must learn before its disk, which may be an old copy, counts again.
 //!   It polls a [`large_quorum`].
 //! - [`gate`]: Raft's requests pass here, and are refused until then.
-//! - [`leadership`]: watching the leader, leading, and stepping aside. [`election`]: replacing it.
+//! - [`supervisor`]: decides between [`leading`] and [`following`], which may call an [`election`].
 //! - [`roster`]: the leader brings the membership in line with the nodes and disks that exist.
 //! - [`serve`] and [`feed`]: clients' calls and watches.
 
 mod election;
 mod feed;
+mod following;
 mod gate;
 mod large_quorum;
-mod leadership;
+mod leading;
 mod report;
 mod restart;
 mod roster;
 mod seat;
 mod serve;
+mod supervisor;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

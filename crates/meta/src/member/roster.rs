@@ -11,8 +11,8 @@ use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
 use stratum_types::NodeId;
 
+use super::Member;
 use super::seat::Enlist;
-use super::{Member, Standing};
 use crate::raft::{Address, MemberId, Membership};
 use crate::reach::{Reach, backoff};
 use crate::registers::{Command, Roster};
@@ -47,16 +47,6 @@ impl Member {
         let [voters] = &committed.get_joint_config()[..] else { return false };
         let nodes = voters.iter().map(|id| &id.node);
         self.node.feed.read(|registers| nodes.eq(registers.roster.keys()))
-    }
-
-    /// Gives `work` up if this member stops leading.
-    pub(super) async fn while_leading<T>(&self, work: impl Future<Output = T>) -> Option<T> {
-        let mut standing = self.node.standing.subscribe();
-        tokio::select! {
-            biased;
-            _ = standing.wait_for(|standing| *standing != Standing::Leading) => None,
-            outcome = work => Some(outcome),
-        }
     }
 
     async fn reconcile(&self) {

@@ -81,3 +81,17 @@ fn a_watch_outlives_the_member_that_feeds_it() {
         }
     });
 }
+
+#[test]
+fn a_thousand_nodes_follow_a_register_through_a_failover() {
+    for_seeds(0..1, 1_000, async |cluster| {
+        let leader = cluster.found(5).await;
+        let living = (1..=1_000).filter(|&node| node != leader);
+        let watches = Vec::from_iter(living.map(|node| cluster.meta(node).watch("k")));
+        cluster.machine(leader).kill();
+        cluster.put(1_000, "k", "v").await.unwrap();
+        let all_see = || watches.iter().all(|watch| watch.borrow().value == "v");
+        let lag = cluster.until("all see it", all_see).await;
+        assert!(lag < millis(100), "{lag:?}");
+    });
+}

@@ -173,3 +173,16 @@ fn a_founder_put_back_to_when_it_was_alone_does_not_start_a_second_store() {
         assert_eq!(cluster.read(1, "k").await.unwrap().value, "acknowledged");
     });
 }
+
+#[test]
+fn a_member_is_back_soon_after_a_loss_of_power_that_nobody_noticed() {
+    for_seeds(0..20, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [victim, ..] = cluster.others::<4>(&[leader]);
+        cluster.sim.sleep(millis(2_500)).await;
+        cluster.machine(victim).lose_power();
+        cluster.boot(victim).await;
+        let took = cluster.until_caught_up([victim]).await;
+        assert!(took < millis(500), "{took:?}");
+    });
+}

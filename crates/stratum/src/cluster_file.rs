@@ -28,6 +28,14 @@ pub struct NodeEntry {
     pub http: String,
 }
 
+impl NodeEntry {
+    /// False once the node has died, even if its process ID is another's by now.
+    pub fn is_running(&self) -> bool {
+        let command = std::fs::read_to_string(format!("/proc/{}/cmdline", self.pid));
+        command.is_ok_and(|command| command.split_terminator('\0').eq(&self.argv))
+    }
+}
+
 impl ClusterFile {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let text = std::fs::read(path).with_context(|| {

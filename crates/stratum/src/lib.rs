@@ -27,6 +27,10 @@ pub enum Command {
     Init(commands::init::Args),
     /// Show every shard, and what is wrong with it
     Status(commands::status::Args),
+    /// Create a table, and put, get, scan or delete its rows
+    Table(commands::table::Args),
+    /// Offer load at a fixed rate, check every answer, and report latency and CPU
+    Bench(commands::bench::Args),
     /// Seal, move or verify shards, and switch their layers
     Shard(commands::shard::Args),
 }
@@ -38,6 +42,8 @@ impl Command {
             Self::Node(args) => args.run()?,
             Self::Init(args) => args.run()?,
             Self::Status(args) => args.run()?,
+            Self::Table(args) => args.run()?,
+            Self::Bench(args) => args.run()?,
             Self::Shard(args) => args.run()?,
         }
         Ok(ExitCode::SUCCESS)

@@ -140,10 +140,8 @@ impl ScratchCluster {
 
     /// Does nothing if the node has died, since its ID may be another process's by now.
     fn signal(&self, id: NodeId, signal: Signal) {
-        let NodeEntry { pid, argv, .. } = self.node(id);
-        let running = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap_or_default();
-        if running.split_terminator('\0').eq(argv) {
-            send(*pid, signal);
+        if self.node(id).is_running() {
+            send(self.node(id).pid, signal);
         }
     }
 

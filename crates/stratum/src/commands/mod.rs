@@ -1,8 +1,10 @@
 //! One module for each command.
 
+pub mod bench;
 pub mod init;
 pub mod shard;
 pub mod status;
+pub mod table;
 pub mod up;
 
 /// `n1 n2 n3`, or `-` for none.

@@ -1,7 +1,9 @@
 //! Tests on real processes, sockets and disks: one module a subject, in one program, so that
 //! RocksDB is linked once.
 
+mod bench;
 mod node;
+mod table;
 
 use std::process::{Command, Output};
 

@@ -1,0 +1,226 @@
+//! Offers a workload's operations at a fixed rate, from several threads.
+
+use std::task::Poll;
+use std::thread::{self, ScopedJoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use clap::value_parser;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, future};
+use parking_lot::Mutex;
+
+use super::cpu::CpuMeter;
+use super::report::{Report, print_progress};
+use super::schedule::{Alarm, Schedule};
+use super::tally::{Miss, Tally};
+use crate::cluster_file::Target;
+
+/// For each thread. Beyond it operations wait their turn, and that counts in their latency.
+const IN_FLIGHT_MAX: usize = 16_384;
+/// A thread that is behind stops this often to let its connections work.
+const BURST_MAX: usize = 1024;
+/// About half of what one thread can offer.
+const RATE_A_THREAD: u64 = 125_000;
+/// How long after the end an operation that is late may still be sent.
+const GRACE: Duration = Duration::from_millis(250);
+
+pub trait Workload: Sync {
+    /// Names the kinds of operation, which are timed apart.
+    const KINDS: &[&str];
+    /// What one thread needs, such as connections.
+    type Client;
+
+    /// Called on the tokio runtime that will use the result.
+    fn connect(&self) -> anyhow::Result<Self::Client>;
+
+    /// Runs before anything is timed.
+    async fn prepare(&self, client: &Self::Client) -> anyhow::Result<()>;
+
+    /// Makes one operation, which must end by some deadline, and says which of the kinds it was.
+    async fn operate(&self, client: &Self::Client) -> (usize, Result<(), Miss>);
+
+    /// Runs after all operations have ended, to look for anything that they lost.
+    async fn review(&self, client: &Self::Client) -> Result<(), Miss>;
+}
+
+#[derive(clap::Args)]
+#[group(id = "driver")]
+pub struct Options {
+    /// Operations a second to offer, whether or not they are answered
+    #[arg(long, global = true, default_value_t = 20_000, value_parser = value_parser!(u64).range(1..=1_000_000_000))]
+    rate: u64,
+    /// How long to measure
+    #[arg(long, global = true, default_value_t = 10, value_parser = value_parser!(u32).range(1..))]
+    seconds: u32,
+    /// Seconds of the same load before that, which are checked and not timed
+    #[arg(long, global = true, default_value_t = 1, value_name = "SECONDS")]
+    warm_up: u32,
+    /// Each has connections of its own [default: enough for the rate]
+    #[arg(long, global = true, value_parser = value_parser!(u64).range(1..=1024))]
+    threads: Option<u64>,
+    /// A thread sends at most this often, and its operations' wait counts in their latency
+    #[arg(long, global = true, default_value_t = 500, value_name = "MICROSECONDS")]
+    tick: u16,
+    /// Print the result as JSON
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+/// Prints the result, and fails if any answer was wrong.
+pub fn run<W: Workload>(workload: &W, options: &Options, target: &Target) -> anyhow::Result<()> {
+    on_own_runtime(async { workload.prepare(&workload.connect()?).await })?;
+    let run = Run::new(workload, options);
+    let mut report = run.measure(target)?;
+    if let Err(miss) = on_own_runtime(async { Ok(workload.review(&workload.connect()?).await) })? {
+        report.tally.miss(miss);
+    }
+
+    report.print(options.json);
+    ensure!(report.tally.wrong.count == 0, "some answers were wrong");
+    ensure!(report.tally.done() > 0, "no operation was done");
+    Ok(())
+}
+
+fn on_own_runtime<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    // One task holds all of a thread's operations, and tokio's budget would stop it after a few.
+    runtime.block_on(tokio::task::unconstrained(work))
+}
+
+struct Run<'a, W> {
+    workload: &'a W,
+    options: &'a Options,
+    start: Instant,
+    timed_from: Instant,
+    end: Instant,
+    /// Each thread's, since the last line of progress.
+    tallies: Vec<Mutex<Tally>>,
+}
+
+impl<'a, W: Workload> Run<'a, W> {
+    fn new(workload: &'a W, options: &'a Options) -> Self {
+        let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
+        let threads = options.threads.unwrap_or(options.rate.div_ceil(RATE_A_THREAD).min(cores));
+        let tallies = (0..threads).map(|_| Mutex::new(Tally::new(W::KINDS.len()))).collect();
+        let start = Instant::now();
+        let timed_from = start + Duration::from_secs(options.warm_up.into());
+        let end = timed_from + Duration::from_secs(options.seconds.into());
+        Self { workload, options, start, timed_from, end, tallies }
+    }
+
+    fn measure(&self, target: &Target) -> anyhow::Result<Report> {
+        thread::scope(|scope| {
+            let offer = |index| scope.spawn(move || on_own_runtime(self.offer(index)));
+            let threads = Vec::from_iter((0..self.tallies.len()).map(offer));
+            let report = self.watch(target, || threads.iter().all(ScopedJoinHandle::is_finished));
+            threads.into_iter().try_for_each(|thread| thread.join().expect("no thread panics"))?;
+            Ok(report)
+        })
+    }
+
+    /// Shows each second's progress, and adds the seconds up.
+    fn watch(&self, target: &Target, has_ended: impl Fn() -> bool) -> Report {
+        let sleep_until =
+            |time: Instant| thread::sleep(time.saturating_duration_since(Instant::now()));
+        sleep_until(self.timed_from);
+        let (mut servers, mut own) =
+            (CpuMeter::of_servers(target), CpuMeter::of([std::process::id()]));
+        let mut tally = Tally::new(W::KINDS.len());
+        for second in 1..=self.options.seconds {
+            sleep_until(self.timed_from + Duration::from_secs(second.into()));
+            let latest = self.collect();
+            print_progress(second, self.options.seconds, W::KINDS, &latest);
+            tally.absorb(latest);
+            servers.as_mut().map(CpuMeter::read);
+        }
+        while !has_ended() {
+            thread::sleep(Duration::from_millis(1));
+        }
+        tally.absorb(self.collect());
+        Report {
+            kinds: W::KINDS,
+            offered: self.options.rate,
+            seconds: self.timed_from.elapsed().as_secs_f64(),
+            server_cpu: servers.map(|mut meter| (meter.read(), meter.processes())),
+            own_cpu: own.read(),
+            tally,
+        }
+    }
+
+    fn collect(&self) -> Tally {
+        let mut sum = Tally::new(W::KINDS.len());
+        for tally in &self.tallies {
+            let empty = Tally::new(W::KINDS.len());
+            let taken = std::mem::replace(&mut *tally.lock(), empty);
+            sum.absorb(taken);
+        }
+        sum
+    }
+
+    /// One thread's work.
+    async fn offer(&self, thread: usize) -> anyhow::Result<()> {
+        let (client, alarm) = (&self.workload.connect()?, Alarm::new()?);
+        let (rate, tick) = (self.options.rate, Duration::from_micros(self.options.tick.into()));
+        let (threads, total) =
+            (self.tallies.len() as u64, rate * (self.end - self.start).as_secs());
+        let mut schedule =
+            Schedule { start: self.start, rate, next: thread as u64, threads, total };
+        let mut recorder = Recorder {
+            tally: &self.tallies[thread],
+            timed_from: self.timed_from,
+            last_done: vec![self.start; W::KINDS.len()],
+        };
+        let mut in_flight = FuturesUnordered::new();
+        let mut now = Instant::now();
+        while now < self.end + GRACE {
+            let room = BURST_MAX.min(IN_FLIGHT_MAX - in_flight.len());
+            let burst = std::iter::from_fn(|| schedule.take_due(now)).take(room);
+            in_flight
+                .extend(burst.map(|due| async move { (due, self.workload.operate(client).await) }));
+            let Some(next_due) = schedule.next_due() else { break };
+            let is_behind = next_due <= now && room == BURST_MAX;
+            let recording = future::poll_fn(|context| {
+                while let Poll::Ready(Some((due, ended))) = in_flight.poll_next_unpin(context) {
+                    recorder.record(due, ended);
+                }
+                Poll::Pending
+            });
+            tokio::select! {
+                biased;
+                () = recording => {}
+                rung = alarm.sleep_until(if is_behind { now } else { next_due.max(now + tick) }) => rung?,
+            }
+            now = Instant::now();
+        }
+        recorder.tally.lock().unsent += schedule.left();
+        while let Some((due, ended)) = in_flight.next().await {
+            recorder.record(due, ended);
+        }
+        Ok(())
+    }
+}
+
+struct Recorder<'a> {
+    tally: &'a Mutex<Tally>,
+    timed_from: Instant,
+    /// For each kind.
+    last_done: Vec<Instant>,
+}
+
+impl Recorder<'_> {
+    fn record(&mut self, due: Instant, (kind, outcome): (usize, Result<(), Miss>)) {
+        let (now, mut tally) = (Instant::now(), self.tally.lock());
+        let stall = now - due.max(self.last_done[kind]).max(self.timed_from);
+        tally.kinds[kind].stall = tally.kinds[kind].stall.max(stall);
+        match outcome {
+            Ok(()) => {
+                self.last_done[kind] = now;
+                if due >= self.timed_from {
+                    tally.kinds[kind].record(now - due);
+                }
+            }
+            Err(miss) => tally.miss(miss),
+        }
+    }
+}

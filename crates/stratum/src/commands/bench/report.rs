@@ -1,0 +1,130 @@
+//! Progress, and the result.
+
+use serde_json::{Map, json};
+
+use super::tally::{Misses, Tally, Timings};
+
+const PERCENTILES: [(&str, f64); 5] =
+    [("p50", 50.0), ("p90", 90.0), ("p99", 99.0), ("p99.9", 99.9), ("max", 100.0)];
+
+pub struct Report {
+    pub kinds: &'static [&'static str],
+    pub tally: Tally,
+    pub offered: u64,
+    /// Until the last operation had ended.
+    pub seconds: f64,
+    /// In seconds, with how many nodes could be watched to the end.
+    pub server_cpu: Option<(f64, usize)>,
+    pub own_cpu: f64,
+}
+
+/// One second's line. It goes to standard error, so that the result can be piped.
+pub fn print_progress(second: u32, of: u32, kinds: &[&str], tally: &Tally) {
+    let mut line = format!("{second:>4}/{of} s {:>11} ops/s", grouped(tally.done() as f64));
+    for (kind, timings) in kinds.iter().zip(&tally.kinds).filter(|(_, timings)| timings.done() > 0)
+    {
+        line += &format!("   {kind} p99 {:>7.2} ms", timings.millis_at(99.0));
+    }
+    for (what, count) in [("failed", tally.failed.count), ("WRONG", tally.wrong.count)] {
+        if count > 0 {
+            line += &format!("   {count} {what}");
+        }
+    }
+    eprintln!("{line}");
+}
+
+impl Report {
+    pub fn print(&self, as_json: bool) {
+        if as_json {
+            println!("{:#}", self.to_json());
+        } else {
+            self.print_latencies();
+            self.print_totals();
+        }
+    }
+
+    fn print_latencies(&self) {
+        let headings = String::from_iter(PERCENTILES.map(|(name, _)| format!("{name:>9}")));
+        println!("\n{:<8}{:>11}{headings}  longest stall (ms)", "", "ops/s");
+        for (kind, timings) in self.by_kind() {
+            let millis = PERCENTILES.map(|(_, at)| format!("{:>9.2}", timings.millis_at(at)));
+            let (rate, millis) = (grouped(self.rate(timings.done())), String::from_iter(millis));
+            println!("{kind:<8}{rate:>11}{millis}{:>15.2}", stall_millis(timings));
+        }
+    }
+
+    fn print_totals(&self) {
+        let (done, offered) = (self.tally.done(), grouped(self.offered as f64));
+        println!("\nthroughput  {} ops/s, of {offered} offered", grouped(self.rate(done)));
+        match self.server_cpu {
+            Some((cpu, nodes)) => println!(
+                "server CPU  {:.2} cores on {nodes} nodes: {} ops/s a core",
+                cpu / self.seconds,
+                grouped(done as f64 / cpu)
+            ),
+            None => {
+                println!("server CPU  unknown: it takes a cluster.json of nodes on this machine")
+            }
+        }
+        println!("own CPU     {:.2} cores", self.own_cpu / self.seconds);
+        if self.tally.unsent > 0 {
+            let unsent = grouped(self.tally.unsent as f64);
+            println!(
+                "not sent    {unsent}: the cluster could not keep up, or --threads is too low"
+            );
+        }
+        print_misses("failed", &self.tally.failed);
+        print_misses("wrong", &self.tally.wrong);
+    }
+
+    fn to_json(&self) -> serde_json::Value {
+        let kinds = self.by_kind().map(|(kind, timings)| {
+            let millis = PERCENTILES.map(|(name, at)| (name.into(), timings.millis_at(at).into()));
+            let figures = json!({
+                "ops_per_second": self.rate(timings.done()),
+                "latency_ms": Map::from_iter(millis),
+                "longest_stall_ms": stall_millis(timings),
+            });
+            (kind.into(), figures)
+        });
+        let done = self.tally.done();
+        json!({
+            "offered_per_second": self.offered,
+            "ops_per_second": self.rate(done),
+            "seconds": self.seconds,
+            "kinds": Map::from_iter(kinds),
+            "server_nodes": self.server_cpu.map(|(_, nodes)| nodes),
+            "server_cores": self.server_cpu.map(|(cpu, _)| cpu / self.seconds),
+            "ops_per_second_per_core": self.server_cpu.map(|(cpu, _)| done as f64 / cpu),
+            "own_cores": self.own_cpu / self.seconds,
+            "unsent": self.tally.unsent,
+            "failed": self.tally.failed,
+            "wrong": self.tally.wrong,
+        })
+    }
+
+    fn by_kind(&self) -> impl Iterator<Item = (&str, &Timings)> {
+        let kinds = self.kinds.iter().copied().zip(&self.tally.kinds);
+        kinds.filter(|(_, timings)| timings.done() > 0 || !timings.stall.is_zero())
+    }
+
+    fn rate(&self, count: u64) -> f64 {
+        count as f64 / self.seconds
+    }
+}
+
+fn stall_millis(timings: &Timings) -> f64 {
+    timings.stall.as_secs_f64() * 1000.0
+}
+
+fn print_misses(what: &str, misses: &Misses) {
+    println!("{what:<12}{}", grouped(misses.count as f64));
+    misses.examples.iter().for_each(|example| println!("  such as: {example}"));
+}
+
+/// `1,234,567`.
+fn grouped(number: f64) -> String {
+    let digits = format!("{number:.0}");
+    let groups = digits.as_bytes().rchunks(3).rev().map(String::from_utf8_lossy);
+    Vec::from_iter(groups).join(",")
+}

@@ -1,0 +1,141 @@
+//! Checks every answer as it comes, with one word of memory a key.
+//!
+//! A value ends in a checksum that depends on its key. For each key, the checker keeps the newest
+//! version that any ended operation wrote or read, with a part of that value's checksum. An
+//! operation that begins later must not find anything older.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{RngCore, SeedableRng};
+use stratum_client::{Row, Value};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::commands::bench::tally::Miss;
+
+pub const COLUMN: &str = "v";
+/// The checksum, and enough besides to tell one write from another.
+pub const VALUE_BYTES_MIN: u64 = 16;
+/// The low bits of a sighting are of the checksum, and the rest are the version.
+const CHECKSUM_BITS: u32 = 16;
+
+pub struct Checker {
+    newest: Vec<AtomicU64>,
+    value_bytes: usize,
+}
+
+/// An operation on one key, with what was known of the key before it was sent.
+pub struct Began<'a> {
+    key: u64,
+    known: u64,
+    newest: &'a AtomicU64,
+}
+
+impl Checker {
+    pub fn new(keys: u64, value_bytes: usize) -> Self {
+        Self { newest: (0..keys).map(|_| AtomicU64::new(0)).collect(), value_bytes }
+    }
+
+    /// Random, so that compression flatters nothing.
+    pub fn new_value(&self, key: u64) -> Bytes {
+        let mut value = vec![0; self.value_bytes];
+        let (body, checksum) = value.split_last_chunk_mut().expect("values have room for it");
+        SmallRng::seed_from_u64(rand::random()).fill_bytes(body);
+        *checksum = xxh3_64_with_seed(body, key).to_le_bytes();
+        value.into()
+    }
+
+    pub fn begin(&self, key: u64) -> Began<'_> {
+        let newest = &self.newest[key as usize];
+        Began { key, known: newest.load(SeqCst), newest }
+    }
+}
+
+impl Began<'_> {
+    pub fn wrote(self, version: u64, value: &[u8]) -> Result<(), Miss> {
+        if version <= self.known >> CHECKSUM_BITS {
+            return Err(self.too_old("was written at", version));
+        }
+        self.saw(version, value)
+    }
+
+    pub fn read(self, row: Option<&Row>) -> Result<(), Miss> {
+        let version = row.map_or(0, |row| row.version);
+        if version < self.known >> CHECKSUM_BITS {
+            return Err(self.too_old("was read at", version));
+        }
+        match row.map(|row| row.columns.get(COLUMN)) {
+            None => Ok(()),
+            Some(Some(Value::Blob(value))) => self.saw(version, value),
+            Some(_) => Err(self.wrong(format!("has no value at version {version}"))),
+        }
+    }
+
+    fn saw(self, version: u64, value: &[u8]) -> Result<(), Miss> {
+        let checksum = value.split_last_chunk().and_then(|(body, checksum)| {
+            Some(u64::from_le_bytes(*checksum))
+                .filter(|&it| it == xxh3_64_with_seed(body, self.key))
+        });
+        let Some(checksum) = checksum else {
+            return Err(self.wrong(format!("has a damaged or foreign value at version {version}")));
+        };
+        let sighting = version << CHECKSUM_BITS | checksum >> (u64::BITS - CHECKSUM_BITS);
+        // Most reads find nothing new, and then leave a hot key's cache line alone.
+        let other =
+            if sighting == self.known { sighting } else { self.newest.fetch_max(sighting, SeqCst) };
+        if [self.known, other].iter().any(|&it| it != sighting && it >> CHECKSUM_BITS == version) {
+            return Err(self.wrong(format!("has had two values at version {version}")));
+        }
+        Ok(())
+    }
+
+    fn too_old(&self, what: &str, version: u64) -> Miss {
+        let known = self.known >> CHECKSUM_BITS;
+        self.wrong(format!("{what} version {version}, after it was seen at {known}"))
+    }
+
+    fn wrong(&self, what: String) -> Miss {
+        Miss::Wrong(format!("row {} {what}", self.key))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn row(version: u64, value: &Bytes) -> Row {
+        Row {
+            key: ("", "").into(),
+            columns: [(COLUMN.into(), value.clone().into())].into(),
+            version,
+        }
+    }
+
+    #[test]
+    fn every_kind_of_wrong_answer_is_caught() {
+        let checker = Checker::new(2, 32);
+        let top_bits = |value: &Bytes| value[30..].to_vec();
+        let old = checker.new_value(0);
+        let mut values = std::iter::repeat_with(|| checker.new_value(0));
+        let new = values.find(|value| top_bits(value) != top_bits(&old)).unwrap();
+        let read = |row: Option<Row>| checker.begin(0).read(row.as_ref());
+        assert_eq!(read(None), Ok(()));
+        assert_eq!(checker.begin(0).wrote(1, &old), Ok(()));
+        let concurrent = checker.begin(0);
+        assert_eq!(checker.begin(0).wrote(2, &new), Ok(()));
+        assert_eq!(concurrent.read(Some(&row(1, &old))), Ok(()));
+        assert_eq!(read(Some(row(2, &new))), Ok(()));
+
+        for (what, verdict) in [
+            ("a stale read", read(Some(row(1, &old)))),
+            ("a lost row", read(None)),
+            ("a damaged value", read(Some(row(3, &new.slice(1..))))),
+            ("another key's value", read(Some(row(3, &checker.new_value(1))))),
+            ("an old value under a new version", read(Some(row(2, &old)))),
+            ("a version used again", checker.begin(0).wrote(2, &new)),
+        ] {
+            assert!(matches!(verdict, Err(Miss::Wrong(_))), "{what}");
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! The table workload: gets and puts of single rows.
+
+mod checker;
+
+use anyhow::{Context, anyhow};
+use clap::value_parser;
+use futures::{StreamExt, TryStreamExt, stream};
+use rand::Rng;
+use rand_distr::Zipf;
+use stratum_client::{Client, Error, Key, Mutation, Row, Scan, Table};
+
+use self::checker::{COLUMN, Checker, VALUE_BYTES_MIN};
+use super::driver::Workload;
+use super::tally::Miss;
+
+const READ: usize = 0;
+const WRITE: usize = 1;
+const PARTITION_ROWS_MAX: u64 = 10;
+/// Loading and reviewing keep about this much in flight, and write at most a quarter of it at once.
+const BULK_BYTES: u64 = 4 << 20;
+
+#[derive(clap::Args)]
+#[group(id = "tables")]
+pub struct Options {
+    /// It is created if need be, and its rows are overwritten
+    #[arg(long, default_value = "bench")]
+    table: String,
+    /// For a new table [default: the cluster's choice]
+    #[arg(long)]
+    shards: Option<u32>,
+    /// How many rows to use
+    #[arg(long, default_value_t = 100_000, value_parser = value_parser!(u64).range(1..=1 << 32))]
+    keys: u64,
+    /// The skew of the keys, as Zipf's exponent; 0 is uniform
+    #[arg(long, default_value_t = 0.99)]
+    zipf: f64,
+    /// The share of operations that are reads; the rest are writes
+    #[arg(long, default_value_t = 89, value_name = "PERCENT", value_parser = value_parser!(u32).range(0..=100))]
+    reads: u32,
+    /// The size of a row's value
+    #[arg(long, default_value_t = 600, value_parser = value_parser!(u64).range(VALUE_BYTES_MIN..=1_000_000))]
+    value_bytes: u64,
+    /// Neither write every row first, nor read every row afterwards
+    #[arg(long)]
+    no_load: bool,
+}
+
+pub struct Tables {
+    nodes: Vec<String>,
+    options: Options,
+    ranks: Zipf<f64>,
+    partitions: u64,
+    checker: Checker,
+}
+
+impl Tables {
+    pub fn new(nodes: Vec<String>, options: Options) -> anyhow::Result<Self> {
+        let ranks =
+            Zipf::new(options.keys as f64, options.zipf).context("--zipf must be 0 or more")?;
+        let rows_a_partition = (BULK_BYTES / 4 / options.value_bytes).min(PARTITION_ROWS_MAX);
+        let partitions = options.keys.div_ceil(rows_a_partition);
+        let checker = Checker::new(options.keys, options.value_bytes as usize);
+        Ok(Self { nodes, options, ranks, partitions, checker })
+    }
+
+    /// Neighbours are in different partitions, so the hottest keys are too.
+    fn key(&self, number: u64) -> Key {
+        (&(number % self.partitions).to_be_bytes(), &number.to_be_bytes()).into()
+    }
+
+    fn numbers_in(&self, partition: u64) -> impl Iterator<Item = u64> + Clone {
+        (partition..self.options.keys).step_by(self.partitions as usize)
+    }
+
+    fn partitions_at_once(&self) -> usize {
+        (BULK_BYTES / PARTITION_ROWS_MAX / self.options.value_bytes).clamp(4, 1024) as usize
+    }
+
+    async fn get(&self, table: &Table, number: u64) -> Result<(), Miss> {
+        let (key, began) = (self.key(number), self.checker.begin(number));
+        let row = table.get(key.clone()).await.map_err(failed)?;
+        if let Some(stranger) = row.as_ref().filter(|row| row.key != key) {
+            return Err(Miss::Wrong(format!("a get of {key:?} returned {:?}", stranger.key)));
+        }
+        began.read(row.as_ref())
+    }
+
+    /// The rows must share a partition.
+    async fn put(
+        &self,
+        table: &Table,
+        partition: u64,
+        numbers: impl Iterator<Item = u64>,
+    ) -> Result<(), Miss> {
+        let rows =
+            Vec::from_iter(numbers.map(|number| {
+                (number, self.checker.begin(number), self.checker.new_value(number))
+            }));
+        let puts = rows.iter().map(|(number, _, value)| {
+            Mutation::put(&number.to_be_bytes(), [(COLUMN, value.clone())])
+        });
+        let written = table.write(&partition.to_be_bytes(), puts).await.map_err(failed)?;
+        rows.into_iter().try_for_each(|(_, began, value)| began.wrote(written.version, &value))
+    }
+
+    async fn review_partition(&self, table: &Table, partition: u64) -> Result<(), Miss> {
+        let checks =
+            Vec::from_iter(self.numbers_in(partition).map(|it| (it, self.checker.begin(it))));
+        let scanning = table.scan(Scan::of(&partition.to_be_bytes())).try_collect();
+        let rows: Vec<Row> = scanning.await.map_err(failed)?;
+        checks.into_iter().try_for_each(|(number, began)| {
+            let key = self.key(number);
+            began.read(rows.iter().find(|row| row.key == key))
+        })
+    }
+}
+
+impl Workload for Tables {
+    const KINDS: &[&str] = &["read", "write"];
+    type Client = Table;
+
+    fn connect(&self) -> anyhow::Result<Table> {
+        Ok(Client::new(&self.nodes)?.table(&self.options.table))
+    }
+
+    async fn prepare(&self, table: &Table) -> anyhow::Result<()> {
+        let Options { table: name, shards, keys, value_bytes, no_load, .. } = &self.options;
+        Client::new(&self.nodes)?.create_table(name, *shards).await?;
+        if *no_load {
+            return Ok(());
+        }
+        eprintln!("loading {keys} rows of {value_bytes} bytes into table {name}");
+        let load = |partition| self.put(table, partition, self.numbers_in(partition));
+        let loading = stream::iter(0..self.partitions).map(Ok);
+        let loaded = loading.try_for_each_concurrent(self.partitions_at_once(), load).await;
+        loaded.map_err(|(Miss::Failed(why) | Miss::Wrong(why))| anyhow!("cannot load rows: {why}"))
+    }
+
+    async fn operate(&self, table: &Table) -> (usize, Result<(), Miss>) {
+        let number = (rand::rng().sample(self.ranks) as u64).clamp(1, self.options.keys) - 1;
+        if rand::random_ratio(self.options.reads, 100) {
+            (READ, self.get(table, number).await)
+        } else {
+            // Boxed, so that the many reads do not each take a write's room.
+            (WRITE, Box::pin(self.put(table, number % self.partitions, [number].into_iter())).await)
+        }
+    }
+
+    /// It stops at the first miss, since a cluster that is down would make each one wait.
+    async fn review(&self, table: &Table) -> Result<(), Miss> {
+        if self.options.no_load {
+            return Ok(());
+        }
+        eprintln!("reading every row back");
+        let review = |partition| self.review_partition(table, partition);
+        let reviewing = stream::iter(0..self.partitions).map(Ok);
+        reviewing.try_for_each_concurrent(self.partitions_at_once(), review).await
+    }
+}
+
+fn failed(error: Error) -> Miss {
+    Miss::Failed(error.to_string())
+}

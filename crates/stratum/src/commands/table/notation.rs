@@ -1,0 +1,109 @@
+//! How rows are written on a command line, and how they are printed.
+
+use serde_json::json;
+use stratum_client::{Row, Value};
+
+pub fn parse_column(text: &str) -> Result<(String, Value), String> {
+    let Some(split) = text.find(['=', '@']) else {
+        return Err("write a column as NAME=TEXT, NAME:=NUMBER or NAME@FILE".into());
+    };
+    let (name, rest) = (&text[..split], &text[split + 1..]);
+    let (name, value) = match name.strip_suffix(':') {
+        _ if text[split..].starts_with('@') => {
+            let blob =
+                std::fs::read(rest).map_err(|error| format!("cannot read {rest}: {error}"))?;
+            (name, blob.into())
+        }
+        Some(name) => {
+            let advice = || format!("after := put a number, true, false or 0x…; text is {name}=…");
+            (name, parse_literal(rest).ok_or_else(advice)?)
+        }
+        None => (name, rest.into()),
+    };
+    Ok((name.into(), value))
+}
+
+fn parse_literal(text: &str) -> Option<Value> {
+    if let Some(digits) = text.strip_prefix("0x") {
+        hex::decode(digits).ok().map(Value::from)
+    } else if text.trim_start_matches(['-', '+']).bytes().all(|byte| byte.is_ascii_digit()) {
+        // An integer that is too large is refused, and not rounded to a real.
+        text.parse().ok().map(Value::Integer)
+    } else {
+        text.parse().ok().map(Value::Flag).or_else(|| text.parse().ok().map(Value::Real))
+    }
+}
+
+/// One line: the key, the version, and the columns as `put` takes them.
+pub fn row_as_text(row: &Row) -> String {
+    let columns = row.columns.iter().map(|(name, value)| {
+        let name = word(name);
+        match value {
+            Value::Text(text) => format!(" {name}={}", word(text)),
+            Value::Blob(blob) => format!(" {name}:=0x{}", hex::encode(blob)),
+            Value::Integer(integer) => format!(" {name}:={integer}"),
+            Value::Real(real) => format!(" {name}:={real:?}"),
+            Value::Flag(flag) => format!(" {name}:={flag}"),
+        }
+    });
+    let key = |key| str::from_utf8(key).map_or_else(|_| format!("0x{}", hex::encode(key)), word);
+    let (partition, sort) = (key(&row.key.partition), key(&row.key.sort));
+    format!("{partition} {sort} (version {}){}", row.version, String::from_iter(columns))
+}
+
+/// Quoted if it would not read as one word. That also keeps control codes from the terminal.
+fn word(text: &str) -> String {
+    let is_plain = |letter: char| letter.is_alphanumeric() || "-_./:@+,".contains(letter);
+    if !text.is_empty() && text.chars().all(is_plain) { text.into() } else { format!("{text:?}") }
+}
+
+/// What JSON has no form for is an object: `{"hex": "c0ffee"}`, or `{"real": "NaN"}`.
+pub fn row_as_json(row: &Row) -> serde_json::Value {
+    let bytes = |bytes: &[u8]| json!({ "hex": hex::encode(bytes) });
+    let key = |key| str::from_utf8(key).map_or_else(|_| bytes(key), Into::into);
+    let columns = row.columns.iter().map(|(name, value)| {
+        let value = match value {
+            Value::Text(text) => json!(text),
+            Value::Blob(blob) => bytes(blob),
+            Value::Integer(integer) => json!(integer),
+            Value::Real(real) if real.is_finite() => json!(real),
+            Value::Real(real) => json!({ "real": real.to_string() }),
+            Value::Flag(flag) => json!(flag),
+        };
+        (name.clone(), value)
+    });
+    json!({
+        "partition": key(&row.key.partition),
+        "sort": key(&row.key.sort),
+        "version": row.version,
+        "columns": serde_json::Map::from_iter(columns),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn columns_are_printed_as_they_are_written() {
+        let written = "a=ada@example.org b:=0xc0ffee c:=-8 d:=2.0 e:=true f=8 g:=NaN";
+        let columns = written.split(' ').map(|column| parse_column(column).unwrap()).collect();
+        let row = Row { key: ("two words", &[0xff]).into(), columns, version: 3 };
+        assert_eq!(row_as_text(&row), format!("\"two words\" 0xff (version 3) {written}"));
+        let columns = json!({
+            "a": "ada@example.org", "b": {"hex": "c0ffee"}, "c": -8, "d": 2.0, "e": true, "f": "8",
+            "g": {"real": "NaN"},
+        });
+        let sort = json!({"hex": "ff"});
+        let expected =
+            json!({"partition": "two words", "sort": sort, "version": 3, "columns": columns});
+        assert_eq!(row_as_json(&row), expected);
+    }
+
+    #[test]
+    fn a_column_that_could_be_misread_is_refused() {
+        for column in ["plain", "a:=", "a:=ada", "a:=9223372036854775808", "a:=0xf", "a@/no/file"] {
+            assert!(parse_column(column).is_err(), "{column}");
+        }
+    }
+}

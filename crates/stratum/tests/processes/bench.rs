@@ -1,0 +1,80 @@
+//! `stratum bench`, as a tool and as a test of the table store under load.
+
+use std::io::{BufRead, BufReader, Lines};
+use std::process::{Child, ChildStderr, Stdio};
+
+use serde_json::Value;
+use stratum::scratch_cluster::ScratchCluster;
+use stratum_types::NodeId;
+
+use crate::{printed, start, stratum};
+
+struct Bench {
+    process: Child,
+    progress: Lines<BufReader<ChildStderr>>,
+}
+
+impl Bench {
+    fn start(cluster: &ScratchCluster, options: &str) -> Self {
+        let mut command = stratum(cluster, &["bench", "--json", "--warm-up", "0"]);
+        command.args(options.split(' ')).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut process = command.spawn().unwrap();
+        Self { progress: BufReader::new(process.stderr.take().unwrap()).lines(), process }
+    }
+
+    fn await_second(&mut self, second: u32) {
+        let is_it = |line: String| line.trim_start().starts_with(&format!("{second}/"));
+        assert!(self.progress.any(|line| is_it(line.unwrap())), "the bench ended early");
+    }
+
+    /// Whether it succeeded, and its result.
+    fn finish(self) -> (bool, Value) {
+        let output = self.process.wait_with_output().unwrap();
+        (output.status.success(), serde_json::from_slice(&output.stdout).unwrap())
+    }
+}
+
+/// The node that orders the log of one of the bench's shards.
+fn a_sequencer(cluster: &ScratchCluster) -> NodeId {
+    let mut shards = cluster.status().unwrap().shards.into_iter();
+    shards.find(|shard| !shard.tables.is_empty()).unwrap().status.sequencer.unwrap()
+}
+
+#[test]
+fn no_answer_is_wrong_while_sequencers_are_killed_and_paused_under_load() {
+    let mut cluster = start(5, &["--shards", "2"]);
+    let mut bench =
+        Bench::start(&cluster, "--rate 4000 --threads 2 --seconds 8 --keys 500 --reads 70");
+    bench.await_second(1);
+    let killed = a_sequencer(&cluster);
+    cluster.kill(killed);
+    bench.await_second(2);
+    cluster.restart(killed).unwrap();
+    cluster.await_healthy().unwrap();
+    bench.await_second(3);
+    let paused = a_sequencer(&cluster);
+    cluster.pause(paused);
+    bench.await_second(6);
+    cluster.resume(paused);
+
+    let (succeeded, result) = bench.finish();
+    assert!(
+        succeeded && result["wrong"]["count"] == 0 && result["failed"]["count"] == 0,
+        "{result:#}"
+    );
+    assert!(result["ops_per_second_per_core"].as_f64().unwrap() > 0.0);
+    cluster.await_healthy().unwrap();
+    cluster.verify().unwrap();
+}
+
+#[test]
+fn a_row_that_vanishes_fails_the_bench() {
+    let cluster = start(1, &[]);
+    let mut bench = Bench::start(&cluster, "--rate 100 --seconds 5 --keys 1 --reads 100");
+    bench.await_second(1);
+    let zero = "0000000000000000";
+    printed(&cluster, &["table", "delete", "bench", "--hex", zero, zero]);
+
+    let (succeeded, result) = bench.finish();
+    assert!(!succeeded && result["wrong"]["count"] != 0, "{result:#}");
+}

@@ -134,7 +134,10 @@ impl Subject {
 async fn measure(stacks: &[&[&str]], load: Load) -> Vec<(f64, f64)> {
     let mut subjects = Vec::new();
     for layers in stacks {
-        subjects.push((Subject::start(layers, load).await, Vec::new()));
+        let mut subject = Subject::start(layers, load).await;
+        // Not counted: the stores of the last measurement are closed during it.
+        subject.take_turn(load).await;
+        subjects.push((subject, Vec::new()));
     }
     for _ in 0..TURNS {
         for (subject, turns) in &mut subjects {

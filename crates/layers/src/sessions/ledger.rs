@@ -12,7 +12,7 @@ use stratum_types::wire;
 use super::Once;
 use super::id::Name;
 use super::roster::Roster;
-use super::window::Window;
+use super::window::{Kept, Window};
 
 const TOTALS: &[u8] = b"t";
 const WINDOW: u8 = b'w';
@@ -25,7 +25,7 @@ const FOLD_AT_BYTES: usize = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Record {
-    Answered { once: Once, room: usize, answer: Bytes },
+    Answered { once: Once, room: usize, answer: Kept },
     Turned(u64, Turn),
     ForgotWindow(Name),
     ForgotTurn(u64),

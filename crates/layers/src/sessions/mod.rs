@@ -148,7 +148,7 @@ impl Sessions {
             Some(window) if request < window.closed_below => Some(Err(Expired.because(
                 "the request was settled, or is too far behind; read to learn if it took effect",
             ))),
-            Some(window) => window.answer(request).cloned().map(Ok),
+            Some(window) => window.answer(request).map(Ok),
         }
     }
 
@@ -164,7 +164,7 @@ impl Sessions {
         }
         let outcome = rest.apply(txn)?;
         if let Ok(answer) = &outcome {
-            let (room, answer) = (self.room(ledger), answer.clone());
+            let (room, answer) = (self.room(ledger), answer.into());
             ledger.record(txn, Record::Answered { once, room, answer });
         }
         Ok(outcome)

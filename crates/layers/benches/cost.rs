@@ -71,16 +71,21 @@ fn stack(parts: Parts, layers: &[&str]) -> Stack {
 #[derive(Clone, Copy)]
 struct Load {
     writes_rows: bool,
-    sessions: u64,
+    sessions: usize,
+    /// How many answers each session leaves unsettled.
+    unsettled: u64,
     /// Commands sent at once, and so in one entry.
     batch: u64,
 }
 
+const USUAL: Load = Load { writes_rows: true, sessions: 32, unsettled: 256, batch: 128 };
+
 struct Subject {
     rows: Handle<Rows>,
     log: FakeLog,
-    /// None without the sessions layer.
-    sessions: Vec<SessionId>,
+    /// The last of each session, and none without the sessions layer.
+    sessions: Vec<WriteId>,
+    next_session: usize,
     sent: u64,
     _running: (Task, tempfile::TempDir),
 }
@@ -99,8 +104,10 @@ impl Subject {
             Parts { shard: LogId(1), log: log.at(node), store: Arc::new(store.unwrap()), peers };
         let (replica, task) = stack(parts, layers).start();
         let sessions = if layers.contains(&"sessions") { load.sessions } else { 0 };
-        let sessions = (0..sessions).map(|_| SessionId::issue(&host, b"secret")).collect();
-        Self { rows: replica.database().unwrap(), log, sessions, sent: 0, _running: (task, folder) }
+        let issue = |_| SessionId::issue(&host, b"secret");
+        let begin = |session| WriteId { session, request: 0, settled_below: 0 };
+        let sessions = (0..sessions).map(issue).map(begin).collect();
+        Self { rows: replica.database().unwrap(), log, sessions, next_session: 0, sent: 0, _running: (task, folder) }
     }
 
     async fn take_turn(&mut self, load: Load) -> Duration {
@@ -117,11 +124,14 @@ impl Subject {
         self.sent += 1;
         let key = (self.sent.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % ROWS;
         let mut proposing = self.rows.propose(&load.writes_rows.then_some((key, Bytes::from(ROW))));
-        if let Some(&session) = self.sessions.get((self.sent % load.sessions) as usize) {
-            // Together the sessions leave about 8,192 answers unsettled.
-            let request = self.sent / load.sessions;
-            let settled_below = request.saturating_sub(8192 / load.sessions);
-            proposing = proposing.with(WriteId { session, request, settled_below });
+        if let Some(id) = self.sessions.get_mut(self.next_session) {
+            id.request += 1;
+            id.settled_below = id.request.saturating_sub(load.unsettled);
+            proposing = proposing.with(*id);
+            self.next_session += 1;
+            if self.next_session == load.sessions {
+                self.next_session = 0;
+            }
         }
         proposing.then(move |answer| {
             answer.unwrap().unwrap();
@@ -154,7 +164,7 @@ async fn measure(stacks: &[&[&str]], load: Load) -> Vec<(f64, f64)> {
 #[tokio::main(flavor = "current_thread")]
 async fn main() {
     let stacks: Vec<_> = std::iter::once(&[][..]).chain(LAYERS.chunks(1)).collect();
-    let costs = measure(&stacks, Load { writes_rows: false, sessions: 32, batch: 128 }).await;
+    let costs = measure(&stacks, Load { writes_rows: false, ..USUAL }).await;
     println!("A command that does nothing, 128 an entry, down and up (median turn):");
     println!("  the player and batching {:4.0} ns", costs[0].0);
     for (layer, (cost, _)) in LAYERS.iter().zip(&costs[1..]) {
@@ -162,8 +172,10 @@ async fn main() {
     }
     println!("Writes of 600-byte rows a second (all turns):");
     println!("  sessions  an entry  batching alone  full stack");
-    for (sessions, batch) in [(32, 1024), (32, 128), (32, 16), (60_000, 128)] {
-        let costs = measure(&[&[], &LAYERS], Load { writes_rows: true, sessions, batch }).await;
+    let quiet = Load { sessions: 60_000, unsettled: 0, ..USUAL };
+    for load in [Load { batch: 1024, ..USUAL }, USUAL, Load { batch: 16, ..USUAL }, quiet] {
+        let Load { sessions, batch, .. } = load;
+        let costs = measure(&[&[], &LAYERS], load).await;
         let (alone, full) = (1e9 / costs[0].1, 1e9 / costs[1].1);
         let share = 100.0 * full / alone;
         println!("  {sessions:8}  {batch:8}  {alone:14.0}  {full:10.0}  {share:.0}%");

@@ -28,7 +28,34 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 
 /// Appends `value` to `buffer`.
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    postcard::to_io(value, buffer).expect("wire types have known lengths, and a Vec has room");
+    postcard::serialize_with_flavor(value, Append(buffer))
+        .expect("wire types have known lengths, and a Vec has room");
+}
+
+/// Through `io::Write`, every single byte would be a call to `memcpy`.
+struct Append<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Append<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Writes `value` at the start of `room`, which must be [`size`] bytes long at least.

@@ -1,6 +1,6 @@
-//! A session's name, which any node can issue and any node can check.
+//! A session's name, which any node can issue and any node can check, and a request's.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use siphasher::sip128::SipHasher24;
 use stratum_host::{Host, WallTime};
 use stratum_stack::{Failure, FailureKind};
@@ -13,25 +13,27 @@ pub struct SessionId {
     signature: u128,
 }
 
-/// The part that goes into the log: the time of issue, then a random number.
+/// The part that goes into the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(super) struct Name([u8; 16]);
+pub(super) struct Name {
+    pub issued: WallTime,
+    random: u64,
+}
 
 impl SessionId {
     /// `secret` is the cluster's: random, and the same on every node.
     pub fn issue(host: &Host, secret: &[u8]) -> Self {
-        let name = u128::from(host.wall_time().0) << 64 | u128::from(host.random());
-        Self::signed(Name(name.to_be_bytes()), secret)
+        Self::signed(Name { issued: host.wall_time(), random: host.random() }, secret)
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        [self.name.0, self.signature.to_be_bytes()].concat()
+        [self.name.to_bytes(), self.signature.to_be_bytes()].concat()
     }
 
     /// Refuses whatever was not issued with this `secret`.
     pub fn parse(bytes: &[u8], secret: &[u8]) -> Result<Self, Failure> {
         if let ([name, signature], []) = bytes.as_chunks() {
-            let id = Self::signed(Name(*name), secret);
+            let id = Self::signed(Name::from_bytes(*name), secret);
             if id.signature == u128::from_be_bytes(*signature) {
                 return Ok(id);
             }
@@ -41,12 +43,45 @@ impl SessionId {
 
     fn signed(name: Name, secret: &[u8]) -> Self {
         let key = xxh3_128(secret).to_le_bytes();
-        Self { name, signature: SipHasher24::new_with_key(&key).hash(&name.0).as_u128() }
+        Self { name, signature: SipHasher24::new_with_key(&key).hash(&name.to_bytes()).as_u128() }
     }
 }
 
 impl Name {
-    pub(super) fn issued(self) -> WallTime {
-        WallTime((u128::from_be_bytes(self.0) >> 64) as u64)
+    fn to_bytes(self) -> [u8; 16] {
+        (u128::from(self.issued.0) << 64 | u128::from(self.random)).to_be_bytes()
+    }
+
+    fn from_bytes(bytes: [u8; 16]) -> Self {
+        let both = u128::from_be_bytes(bytes);
+        Self { issued: WallTime((both >> 64) as u64), random: both as u64 }
+    }
+}
+
+/// A request's ID as the log has it. It is encoded as one block, since four varints, each written
+/// twice and read once, were a third of this layer's cost.
+#[derive(Clone, Copy)]
+pub struct Once {
+    pub(super) name: Name,
+    pub(super) request: u64,
+    pub(super) settled_below: u64,
+}
+
+impl Serialize for Once {
+    #[inline]
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        let words = [self.name.issued.0, self.name.random, self.request, self.settled_below];
+        to.serialize_bytes(words.map(u64::to_le_bytes).as_flattened())
+    }
+}
+
+impl<'de> Deserialize<'de> for Once {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let (&[a, b, c, d], []) = <&[u8]>::deserialize(from)?.as_chunks() else {
+            return Err(de::Error::custom("a request's ID is 32 bytes long"));
+        };
+        let [issued, random, request, settled_below] = [a, b, c, d].map(u64::from_le_bytes);
+        Ok(Self { name: Name { issued: WallTime(issued), random }, request, settled_below })
     }
 }

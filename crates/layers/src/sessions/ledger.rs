@@ -9,8 +9,7 @@ use serde::{Deserialize, Serialize};
 use stratum_stack::{Fault, Position, Read, Txn, View, WallTime};
 use stratum_types::wire;
 
-use super::Once;
-use super::id::Name;
+use super::id::{Name, Once};
 use super::roster::Roster;
 use super::window::{Kept, Window};
 
@@ -84,7 +83,7 @@ impl Ledger {
             Record::Answered { once: Once { name, request, settled_below }, room, answer } => {
                 // A session from the future ages only once its time has come. Otherwise
                 // forgetting it would raise the floor over every honest one.
-                let window = self.windows.touch(name, now.max(name.issued()));
+                let window = self.windows.touch(name, now.max(name.issued));
                 totals.weight -= window.weight;
                 window.keep(request, answer, settled_below, room);
                 totals.weight += window.weight;
@@ -92,7 +91,7 @@ impl Ledger {
             Record::Turned(session, turn) => *self.turns.touch(session, now) = turn,
             Record::ForgotWindow(name) => {
                 totals.weight -= self.windows.remove(name).weight;
-                totals.issue_floor.0 = totals.issue_floor.0.max(name.issued().0.saturating_add(1));
+                totals.issue_floor.0 = totals.issue_floor.0.max(name.issued.0.saturating_add(1));
             }
             Record::Ended(session) => _ = self.turns.remove(session),
             Record::ForgotTurn(session) => {

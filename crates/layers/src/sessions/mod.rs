@@ -16,7 +16,7 @@ use stratum_stack::{
     Context, Entry, Failure, Fault, Layer, Outcome, Proposal, Txn, View, WallTime,
 };
 
-use self::id::Name;
+use self::id::{Name, Once};
 pub use self::id::SessionId;
 use self::ledger::{Ledger, Record, Turn};
 
@@ -79,14 +79,6 @@ pub enum Header {
     InOrder(InOrder),
 }
 
-/// A [`WriteId`] as the log has it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Once {
-    name: Name,
-    request: u64,
-    settled_below: u64,
-}
-
 type Applied = Result<Outcome, Fault>;
 
 pub struct Sessions {
@@ -124,11 +116,11 @@ impl Sessions {
     /// Says whether a session that is not known may begin.
     fn admit(&self, ledger: &Ledger, now: WallTime, name: Name) -> Result<(), Failure> {
         let Settings { idle_min, sessions_max, .. } = self.settings;
-        if name.issued() < ledger.totals.issue_floor {
+        if name.issued < ledger.totals.issue_floor {
             return Err(Expired.because("the session is too old; open a new one"));
         }
         // Those from a clock that is ahead stay for long, so they may take only half of the room.
-        let is_early = name.issued() > now + idle_min;
+        let is_early = name.issued > now + idle_min;
         if self.is_full(ledger) || (is_early && ledger.windows.len() >= sessions_max / 2) {
             return Err(Overloaded.because("there are too many sessions; share one, or back off"));
         }

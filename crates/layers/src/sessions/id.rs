@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_128;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SessionId {
     pub(super) name: Name,
-    signature: u128,
+    signature: [u8; 16],
 }
 
 /// The part that goes into the log.
@@ -27,14 +27,15 @@ impl SessionId {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        [self.name.to_bytes(), self.signature.to_be_bytes()].concat()
+        [self.name.to_bytes(), self.signature].concat()
     }
 
     /// Refuses whatever was not issued with this `secret`.
     pub fn parse(bytes: &[u8], secret: &[u8]) -> Result<Self, Failure> {
         if let ([name, signature], []) = bytes.as_chunks() {
             let id = Self::signed(Name::from_bytes(*name), secret);
-            if id.signature == u128::from_be_bytes(*signature) {
+            // As numbers, so that the time taken does not tell how much of a guess was right.
+            if u128::from_ne_bytes(id.signature) == u128::from_ne_bytes(*signature) {
                 return Ok(id);
             }
         }
@@ -43,7 +44,7 @@ impl SessionId {
 
     fn signed(name: Name, secret: &[u8]) -> Self {
         let key = xxh3_128(secret).to_le_bytes();
-        Self { name, signature: SipHasher24::new_with_key(&key).hash(&name.to_bytes()).as_u128() }
+        Self { name, signature: SipHasher24::new_with_key(&key).hash(&name.to_bytes()).as_bytes() }
     }
 }
 

@@ -55,20 +55,21 @@ pub(super) struct Ledger {
     /// The entries that have a page, and the size of their records.
     pages: Vec<Position>,
     page_bytes: usize,
-    /// The last pages, which are not in the store yet. Each is a time, then records.
-    unsaved: Vec<(Position, Vec<u8>)>,
+    /// The last pages, which are not in the store yet, end to end. Each is a time, then records.
+    unsaved: Vec<u8>,
+    unsaved_starts: Vec<(Position, usize)>,
 }
 
 impl Ledger {
     pub fn record(&mut self, txn: &Txn, record: Record) {
         if self.pages.last() != Some(&txn.position()) {
             self.pages.push(txn.position());
-            self.unsaved.push((txn.position(), wire::encode(&txn.now()).into()));
+            self.unsaved_starts.push((txn.position(), self.unsaved.len()));
+            wire::encode_into(&txn.now(), &mut self.unsaved);
         }
-        let (_, page) = self.unsaved.last_mut().expect("an entry is in one run");
-        let length = page.len();
-        wire::encode_into(&record, page);
-        self.page_bytes += page.len() - length;
+        let length = self.unsaved.len();
+        wire::encode_into(&record, &mut self.unsaved);
+        self.page_bytes += self.unsaved.len() - length;
         self.absorb(record, txn.now());
     }
 
@@ -107,11 +108,15 @@ impl Ledger {
         txn.put_value(TOTALS, &self.totals);
         self.pages.drain(..).for_each(|position| txn.delete(&page_key(position)));
         self.unsaved.clear();
+        self.unsaved_starts.clear();
         self.page_bytes = 0;
     }
 
     pub fn save(&mut self, txn: &mut Txn) {
-        self.unsaved.drain(..).for_each(|(position, page)| txn.put(&page_key(position), page));
+        while let Some((position, start)) = self.unsaved_starts.pop() {
+            txn.put(&page_key(position), Bytes::copy_from_slice(&self.unsaved[start..]));
+            self.unsaved.truncate(start);
+        }
     }
 
     pub fn load(view: &View) -> Result<Self, Fault> {

@@ -12,7 +12,7 @@ const ANSWER_OVERHEAD: usize = 64;
 /// A copy of an answer. Most fit inline, which costs less than sharing the original would.
 #[derive(Deserialize)]
 #[serde(from = "Bytes")]
-pub(super) struct Kept(SmallVec<[u8; 32]>);
+pub(super) struct Kept(SmallVec<[u8; 16]>);
 
 impl<T: AsRef<[u8]>> From<T> for Kept {
     fn from(answer: T) -> Self {
@@ -43,8 +43,10 @@ impl Window {
     /// Keeps an answer, then drops the settled ones, and the lowest of the rest down to `room`.
     pub fn keep(&mut self, request: u64, answer: Kept, settled_below: u64, room: usize) {
         self.weight += answer.0.len() + ANSWER_OVERHEAD;
-        let (Ok(index) | Err(index)) = self.find(request);
-        self.answers.insert(index, (request, answer));
+        match self.find(request) {
+            Err(index) if index == self.answers.len() => self.answers.push_back((request, answer)),
+            Ok(index) | Err(index) => self.answers.insert(index, (request, answer)),
+        }
         self.closed_below = self.closed_below.max(settled_below);
         while let Some((lowest, answer)) = self.answers.front()
             && (*lowest < self.closed_below || self.weight > room)

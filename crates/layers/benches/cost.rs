@@ -7,11 +7,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use rustix::time::{ClockId, clock_gettime};
 use stratum_host::{Task, real};
 use stratum_layers::batching::Batching;
 use stratum_layers::checksum::Checksum;
 use stratum_layers::lease::{self, Lease};
-use stratum_layers::liveness::Liveness;
+use stratum_layers::liveness::{Liveness, Watch};
 use stratum_layers::observe::Observe;
 use stratum_layers::sessions::{SessionId, Sessions, WriteId};
 use stratum_layers::snapshot::{self, Snapshot};
@@ -19,7 +20,7 @@ use stratum_layers::time::Time;
 use stratum_layers::trim::{self, Trim};
 use stratum_net::{Identity, Peers};
 use stratum_stack::testing::FakeLog;
-use stratum_stack::{Abort, Database, Handle, Parts, Read, Stack, Txn};
+use stratum_stack::{Abort, Addressed, Database, Handle, Parts, Read, Stack, Txn};
 use stratum_store::{RocksEngine, RocksStore};
 use stratum_types::{BootId, DiskId, Incarnation, LogId, NodeId};
 use tokio::sync::Semaphore;
@@ -52,6 +53,23 @@ impl Database for Rows {
     }
 }
 
+/// Has each ID that it is given watched.
+struct Clients;
+
+impl Database for Clients {
+    const NAME: &'static str = "clients";
+    type Command = u64;
+    type Reply = ();
+    type Rejection = ();
+    type Event = ();
+
+    fn apply(&self, txn: &mut Txn, id: u64, _: &mut Vec<()>) -> Result<(), Abort<()>> {
+        let on_expiry = Addressed::to::<Rows>(&None);
+        txn.ask(Watch::Start { id, timeout: Duration::from_secs(9), on_expiry });
+        Ok(())
+    }
+}
+
 /// Batching, and the layers named.
 fn stack(parts: Parts, layers: &[&str]) -> Stack {
     let below = layers.iter().fold(Stack::over(parts), |stack, &layer| match layer {
@@ -65,7 +83,9 @@ fn stack(parts: Parts, layers: &[&str]) -> Stack {
         _ => stack,
     });
     let batched = below.layer(Batching::new);
-    if layers.contains(&"sessions") { batched.layer(Sessions::new) } else { batched }.serve(Rows)
+    if layers.contains(&"sessions") { batched.layer(Sessions::new) } else { batched }
+        .serve(Rows)
+        .serve(Clients)
 }
 
 #[derive(Clone, Copy)]
@@ -107,7 +127,14 @@ impl Subject {
         let issue = |_| SessionId::issue(&host, b"secret");
         let begin = |session| WriteId { session, request: 0, settled_below: 0 };
         let sessions = (0..sessions).map(issue).map(begin).collect();
-        Self { rows: replica.database().unwrap(), log, sessions, next_session: 0, sent: 0, _running: (task, folder) }
+        Self {
+            rows: replica.database().unwrap(),
+            log,
+            sessions,
+            next_session: 0,
+            sent: 0,
+            _running: (task, folder),
+        }
     }
 
     async fn take_turn(&mut self, load: Load) -> Duration {
@@ -149,8 +176,9 @@ async fn measure(stacks: &[&[&str]], load: Load) -> Vec<(f64, f64)> {
         subject.take_turn(load).await;
         subjects.push((subject, Vec::new()));
     }
-    for _ in 0..TURNS {
-        for (subject, turns) in &mut subjects {
+    for round in 0..TURNS {
+        for index in 0..stacks.len() {
+            let (subject, turns) = &mut subjects[(round + index) % stacks.len()];
             turns.push(subject.take_turn(load).await.as_nanos() as f64 / COMMANDS_PER_TURN as f64);
         }
     }
@@ -159,6 +187,24 @@ async fn measure(stacks: &[&[&str]], load: Load) -> Vec<(f64, f64)> {
         (turns[TURNS / 2], turns.iter().sum::<f64>() / TURNS as f64)
     };
     subjects.into_iter().map(summarise).collect()
+}
+
+/// The share of a core that 60,000 clients take, each of which pings every three seconds.
+async fn idle_clients() -> f64 {
+    let subject = Subject::start(&["liveness"], USUAL).await;
+    let (replica, host) = (subject.rows.replica(), subject.rows.host());
+    let (clients, liveness) = (replica.database::<Clients>(), replica.layer::<Liveness>());
+    let (clients, liveness) = (clients.unwrap(), liveness.unwrap());
+    for id in 0..60_000 {
+        clients.propose(&id).await.unwrap().unwrap();
+    }
+    let on_cpu = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let (began, before) = (Instant::now(), on_cpu());
+    for step in 0..1500 {
+        (0..200).for_each(|n| liveness.keep_alive::<Clients>((step * 200 + n) * 7919 % 60_000));
+        host.sleep(Duration::from_millis(10)).await;
+    }
+    (on_cpu() - before).div_duration_f64(began.elapsed())
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -180,4 +226,5 @@ async fn main() {
         let share = 100.0 * full / alone;
         println!("  {sessions:8}  {batch:8}  {alone:14.0}  {full:10.0}  {share:.0}%");
     }
+    println!("60,000 pinging clients: {:.1}% of a core", 100.0 * idle_clients().await);
 }

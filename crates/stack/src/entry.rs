@@ -4,7 +4,7 @@
 //! entry means the same whatever the stack has since become, and a layer that added no header
 //! costs it nothing.
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stratum_types::wire;
@@ -30,12 +30,12 @@ impl Tag {
 
 /// What is left of an entry once the layers below have taken their headers.
 pub struct Entry<'a> {
-    bytes: Bytes,
+    bytes: &'a [u8],
     levels: &'a Levels,
 }
 
 impl<'a> Entry<'a> {
-    pub(crate) fn new(bytes: Bytes, levels: &'a Levels) -> Self {
+    pub(crate) fn new(bytes: &'a [u8], levels: &'a Levels) -> Self {
         Self { bytes, levels }
     }
 
@@ -50,20 +50,19 @@ impl<'a> Entry<'a> {
 
     /// Takes the first `length` bytes as an entry of their own, without copying.
     pub fn split_to(&mut self, length: usize) -> Result<Self, Fault> {
-        if length > self.bytes.len() {
-            return Err(unreadable("it is shorter than its header says"));
-        }
-        Ok(Self::new(self.bytes.split_to(length), self.levels))
+        let first = self.bytes.split_off(..length);
+        let first = first.ok_or_else(|| unreadable("it is shorter than its header says"))?;
+        Ok(Self::new(first, self.levels))
     }
 
     /// A command that a layer kept for later, as an entry to apply now.
-    pub fn revive(&self, command: Addressed) -> Self {
-        Self::new(command.0, self.levels)
+    pub fn revive<'b>(&'b self, command: &'b Addressed) -> Entry<'b> {
+        Entry::new(&command.0, self.levels)
     }
 
     pub(crate) fn take<T: DeserializeOwned>(&mut self) -> Result<T, Fault> {
-        let (value, rest) = wire::decode_prefix(&self.bytes).map_err(unreadable)?;
-        self.bytes.advance(self.bytes.len() - rest.len());
+        let (value, rest) = wire::decode_prefix(self.bytes).map_err(unreadable)?;
+        self.bytes = rest;
         Ok(value)
     }
 }

@@ -125,7 +125,7 @@ impl Liveness {
         let row = txn.get_value::<Row>(&row_key(key))?;
         if let Some((_, _, on_expiry)) = row.filter(|(_, started, _)| *started < as_of) {
             self.stop(txn, key);
-            let _nobody_waits = entry.revive(on_expiry).apply(txn)?;
+            let _nobody_waits = entry.revive(&on_expiry).apply(txn)?;
             // The command may have stopped a watch that is next in this same entry.
             self.serve_asks(txn)?;
         }

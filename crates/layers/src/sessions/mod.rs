@@ -16,8 +16,8 @@ use stratum_stack::{
     Context, Entry, Failure, Fault, Layer, Outcome, Proposal, Txn, View, WallTime,
 };
 
-use self::id::{Name, Once};
 pub use self::id::SessionId;
+use self::id::{Name, Once};
 use self::ledger::{Ledger, Record, Turn};
 
 /// Attached to a command: it takes effect at most once, and every try gets the first answer.

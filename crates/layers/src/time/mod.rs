@@ -94,7 +94,7 @@ impl Time {
             let Some((_, row)) = first.filter(|(at, _)| *at <= txn.now()) else { break };
             let lost = || Fault::Damaged("the store has lost a timer".into());
             let command = self.remove_timer(txn, row)?.ok_or_else(lost)?;
-            let _nobody_waits = tick.revive(command).apply(txn)?;
+            let _nobody_waits = tick.revive(&command).apply(txn)?;
             // The command may have cancelled a timer that is due in this same tick.
             self.serve_asks(txn)?;
         }

@@ -102,7 +102,8 @@ impl Replica {
         let mut txn = Txn::new(base, PLAYER, self.levels.iter().map(|level| level.name));
         let mut outcomes = Vec::new();
         while !txn.run_ends() && !entries.is_empty() && self.held_until(txn.position()).is_none() {
-            let mut entry = Entry::new(entries.pop_front().unwrap_or_default(), &self.levels);
+            let bytes = entries.pop_front().unwrap_or_default();
+            let mut entry = Entry::new(&bytes, &self.levels);
             let ticket = entry.take()?;
             let outcome = entry.apply(&mut txn)?;
             if txn.has_asks() {

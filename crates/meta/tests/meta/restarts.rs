@@ -71,6 +71,40 @@ fn an_operator_may_go_on_without_the_absent_and_lose_that_write() {
 }
 
 #[test]
+fn a_forgotten_acknowledgement_is_never_added_to_a_later_one() {
+    for_seeds(0..30, 5, async |cluster| {
+        let (sim, leader) = (&cluster.sim, cluster.found(5).await);
+        let [forgetful, late, c, d] = cluster.others(&[leader]);
+        cluster.put(leader, "k", "old").await.unwrap();
+        sim.sleep(millis(20)).await;
+        let (old_disk, shown) =
+            (cluster.machine(forgetful).copy_disk(), cluster.meta(leader).watch("k"));
+
+        // The leader has two copies of three when it is paused. A third is stuck in the network.
+        [late, c, d].iter().for_each(|&node| sim.cut(&name(leader), &name(node)));
+        [c, d].iter().for_each(|&node| cluster.cut_both_ways(late, node));
+        let swap =
+            cluster.on(leader, async |meta| meta.swap("k", Version(1), "stuck".into()).await);
+        assert!(sim.host().timeout(millis(10), swap).await.is_err());
+        cluster.machine(leader).pause();
+
+        // The second copy is forgotten, and its holder polls everyone but the leader.
+        let polls = sim.marked("meta.fenced");
+        cluster.machine(forgetful).restore_disk(&old_disk);
+        cluster.boot(forgetful).await;
+        cluster.until("it has polled", || sim.marked("meta.fenced") > polls).await;
+        cluster.cut_both_ways(forgetful, late);
+        cluster.cut_both_ways(forgetful, leader);
+
+        sim.heal(&name(leader), &name(late));
+        cluster.machine(leader).resume();
+        sim.sleep(millis(3_000)).await;
+        assert_eq!(cluster.read(c, "k").await.unwrap().value, "old");
+        assert_eq!(shown.borrow().value, "old");
+    });
+}
+
+#[test]
 fn an_idle_leader_refills_a_member_that_lost_what_it_acknowledged() {
     for_seeds(0..20, 5, async |cluster| {
         let leader = cluster.found(5).await;

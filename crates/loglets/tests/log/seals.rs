@@ -5,7 +5,7 @@ use stratum_log::{Change, Offset, SegmentNumber};
 use stratum_loglets::native;
 use stratum_types::Position;
 
-use crate::cluster::{Cluster, FIVE, ms, records, segment, simulate};
+use crate::cluster::{Cluster, FIVE, ms, nodes, records, segment, simulate};
 
 fn durably(cluster: &Cluster, holds: impl Fn(bool, Offset) -> bool) -> Vec<u32> {
     let summary = |node: u32| cluster.node(node).storage.summary(segment(0));
@@ -142,5 +142,18 @@ fn a_healthy_log_is_not_sealed_when_the_job_could_not_be_finished() {
         assert!(refusal.0.contains("n1, n2, n3"), "{refusal}");
         assert!(!cluster.node(4).storage.summary(segment(0)).sealed);
         cluster.check(&[1, 2, 3]).await;
+    });
+}
+
+#[test]
+fn a_move_does_not_seal_the_few_old_servers_that_it_can_reach() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.start(&[6]).await;
+        cluster.cut(&[6], &[3, 4, 5]);
+        let change = Change { servers: Some(nodes(&[6])), ..Change::because("a move") };
+        assert!(cluster.log(6).reconfigure(change).await.is_err());
+        assert_eq!(cluster.log(1).status().segment.0, 0);
+        assert_eq!(durably(cluster, |sealed, _| sealed), []);
     });
 }

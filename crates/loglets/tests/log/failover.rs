@@ -45,12 +45,13 @@ fn a_paused_sequencer_is_replaced_and_wakes_to_no_harm() {
 fn a_sequencer_never_resumes_after_a_restart() {
     simulate(&[], async |cluster| {
         cluster.found_five().await;
-        cluster.append(1, 5).await;
+        let end = cluster.append(1, 5).await;
+        cluster.eventually("n2 hears", || cluster.log(2).committed() == end).await;
         cluster.meta.set_down(true);
         cluster.start(&[1]).await;
         let held_back = async {
             cluster.sim.sleep(ms(500)).await;
-            assert_eq!(cluster.log(2).committed().0, 5);
+            assert_eq!(cluster.log(2).committed(), end);
             cluster.meta.set_down(false);
         };
         tokio::join!(biased; cluster.append(1, 5), held_back);

@@ -216,7 +216,7 @@ impl Recorder<'_> {
         match outcome {
             Ok(()) => {
                 self.last_done[kind] = now;
-                if due >= self.timed_from {
+                if now >= self.timed_from {
                     tally.kinds[kind].record(now - due);
                 }
             }

@@ -11,6 +11,7 @@ use futures::{StreamExt, future};
 use parking_lot::Mutex;
 
 use super::cpu::CpuMeter;
+use super::recorder::Recorder;
 use super::report::{Report, print_progress};
 use super::schedule::{Alarm, Schedule};
 use super::tally::{Miss, Tally};
@@ -37,8 +38,13 @@ pub trait Workload: Sync {
     /// Runs before anything is timed.
     async fn prepare(&self, client: &Self::Client) -> anyhow::Result<()>;
 
-    /// Makes one operation, which must end by some deadline, and says which of the kinds it was.
-    async fn operate(&self, client: &Self::Client) -> (usize, Result<(), Miss>);
+    /// Chooses the next operation's place in `KINDS`.
+    fn draw_kind(&self) -> usize {
+        0
+    }
+
+    /// Makes one operation, which must end by some deadline.
+    async fn operate(&self, client: &Self::Client, kind: usize) -> Result<(), Miss>;
 
     /// Runs after all operations have ended, to look for anything that they lost.
     async fn review(&self, client: &Self::Client) -> Result<(), Miss>;
@@ -166,23 +172,21 @@ impl<'a, W: Workload> Run<'a, W> {
             (self.tallies.len() as u64, rate * (self.end - self.start).as_secs());
         let mut schedule =
             Schedule { start: self.start, rate, next: thread as u64, threads, total };
-        let mut recorder = Recorder {
-            tally: &self.tallies[thread],
-            timed_from: self.timed_from,
-            last_done: vec![self.start; W::KINDS.len()],
-        };
+        let mut recorder = Recorder::new(&self.tallies[thread], self.timed_from);
         let mut in_flight = FuturesUnordered::new();
         let mut now = Instant::now();
         while now < self.end + GRACE {
             let room = BURST_MAX.min(IN_FLIGHT_MAX - in_flight.len());
-            let burst = std::iter::from_fn(|| schedule.take_due(now)).take(room);
-            in_flight
-                .extend(burst.map(|due| async move { (due, self.workload.operate(client).await) }));
+            for due in std::iter::from_fn(|| schedule.take_due(now)).take(room) {
+                let kind = self.workload.draw_kind();
+                let begun = recorder.begin(kind, due);
+                in_flight.push(async move { (begun, self.workload.operate(client, kind).await) });
+            }
             let Some(next_due) = schedule.next_due() else { break };
             let is_behind = next_due <= now && room == BURST_MAX;
             let recording = future::poll_fn(|context| {
-                while let Poll::Ready(Some((due, ended))) = in_flight.poll_next_unpin(context) {
-                    recorder.record(due, ended);
+                while let Poll::Ready(Some((begun, outcome))) = in_flight.poll_next_unpin(context) {
+                    recorder.end(begun, outcome, Instant::now());
                 }
                 Poll::Pending
             });
@@ -193,34 +197,10 @@ impl<'a, W: Workload> Run<'a, W> {
             }
             now = Instant::now();
         }
-        recorder.tally.lock().unsent += schedule.left();
-        while let Some((due, ended)) = in_flight.next().await {
-            recorder.record(due, ended);
+        self.tallies[thread].lock().unsent += schedule.left();
+        while let Some((begun, outcome)) = in_flight.next().await {
+            recorder.end(begun, outcome, Instant::now());
         }
         Ok(())
-    }
-}
-
-struct Recorder<'a> {
-    tally: &'a Mutex<Tally>,
-    timed_from: Instant,
-    /// For each kind.
-    last_done: Vec<Instant>,
-}
-
-impl Recorder<'_> {
-    fn record(&mut self, due: Instant, (kind, outcome): (usize, Result<(), Miss>)) {
-        let (now, mut tally) = (Instant::now(), self.tally.lock());
-        let stall = now - due.max(self.last_done[kind]).max(self.timed_from);
-        tally.kinds[kind].stall = tally.kinds[kind].stall.max(stall);
-        match outcome {
-            Ok(()) => {
-                self.last_done[kind] = now;
-                if now >= self.timed_from {
-                    tally.kinds[kind].record(now - due);
-                }
-            }
-            Err(miss) => tally.miss(miss),
-        }
     }
 }

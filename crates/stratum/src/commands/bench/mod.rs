@@ -1,11 +1,12 @@
 //! `stratum bench`.
 //!
 //! A [`Workload`](driver::Workload) says what one operation is, and checks its answer. The rest is
-//! the same for every workload: `driver` offers operations on a `schedule`, `tally` counts them,
-//! `cpu` watches the servers, and `report` says what happened.
+//! the same for every workload: `driver` offers operations on a `schedule`, a `recorder` times them
+//! into a `tally`, `cpu` watches the servers, and `report` says what happened.
 
 mod cpu;
 mod driver;
+mod recorder;
 mod report;
 mod schedule;
 mod table;

@@ -30,7 +30,7 @@ pub struct Tally {
 pub struct Timings {
     /// Of those that were done, from when they were due.
     micros: Histogram<u64>,
-    /// The longest that one waited while its thread saw no other of its kind done.
+    /// The longest that a thread had some waiting and saw none done.
     pub stall: Duration,
 }
 

@@ -136,13 +136,17 @@ impl Workload for Tables {
         loaded.map_err(|(Miss::Failed(why) | Miss::Wrong(why))| anyhow!("cannot load rows: {why}"))
     }
 
-    async fn operate(&self, table: &Table) -> (usize, Result<(), Miss>) {
+    fn draw_kind(&self) -> usize {
+        if rand::random_ratio(self.options.reads, 100) { READ } else { WRITE }
+    }
+
+    async fn operate(&self, table: &Table, kind: usize) -> Result<(), Miss> {
         let number = (rand::rng().sample(self.ranks) as u64).clamp(1, self.options.keys) - 1;
-        if rand::random_ratio(self.options.reads, 100) {
-            (READ, self.get(table, number).await)
+        if kind == READ {
+            self.get(table, number).await
         } else {
             // Boxed, so that the many reads do not each take a write's room.
-            (WRITE, Box::pin(self.put(table, number % self.partitions, [number].into_iter())).await)
+            Box::pin(self.put(table, number % self.partitions, [number].into_iter())).await
         }
     }
 

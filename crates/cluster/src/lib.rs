@@ -4,10 +4,12 @@
 //! map        which nodes, shards and datasets there are; kept in the MetaStore
 //! shard      the logs and replicas that the map puts on this node
 //! directory  the map as a door sees it
+//! bare       logs with no stack on them, for clients to use by name
 //! admin      founding, status, and what an operator can do to a shard
 //! ```
 
 mod admin;
+mod bare;
 mod directory;
 mod map;
 mod node;

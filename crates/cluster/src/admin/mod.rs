@@ -25,7 +25,7 @@ pub enum AdminError {
     Unavailable(String),
 }
 
-fn unavailable(why: impl ToString) -> AdminError {
+pub(crate) fn unavailable(why: impl ToString) -> AdminError {
     AdminError::Unavailable(why.to_string())
 }
 

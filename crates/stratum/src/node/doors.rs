@@ -32,6 +32,7 @@ async fn serve_grpc(node: &Node, config: &Config) -> anyhow::Result<()> {
     let listener = host.network().listen(&config.listen_address(Port::Table)).await?;
     let routes =
         door::routes(host.clone(), Arc::new(node.clone()), config.secret.clone().into()).await;
+    let routes = routes.add_service(stratum_log_service::door::service(node.clone(), Table::NAME));
     door::serve(host.clone(), listener, routes).await;
     Ok(())
 }

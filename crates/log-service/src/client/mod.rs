@@ -1,0 +1,148 @@
+//! The calling end of `log.proto`. It finds the log's hosts, and moves on when one fails.
+
+mod appender;
+mod follower;
+
+use std::error::Error;
+use std::ops::Range;
+use std::time::{Duration, Instant};
+
+use stratum_types::Position;
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Response, Status};
+
+pub use self::appender::Appender;
+pub use self::follower::Follower;
+use crate::pb::logs_client::LogsClient;
+use crate::pb::{self, Code, Failure};
+use crate::{HOSTS_KEY, MESSAGE_BYTES_MAX};
+
+/// How long a call goes on trying nodes, unless it is told otherwise.
+const PATIENCE: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
+const CONNECT_WAIT: Duration = Duration::from_secs(1);
+/// A node that leaves a ping unanswered for this long is paused or cut off.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+const PING_PERIOD: Duration = Duration::from_secs(1);
+/// Wide enough that HTTP/2's flow control costs no round trip between batches.
+const WINDOW_BYTES: u32 = 4 << 20;
+const FRAME_BYTES_MAX: u32 = 256 << 10;
+
+type Stub = LogsClient<Channel>;
+
+/// One bare log. Its calls need a tokio runtime, and always the same one.
+pub struct Log {
+    name: String,
+    /// The one in use comes first.
+    addresses: Vec<String>,
+    connection: Option<Stub>,
+    patience: Duration,
+}
+
+impl Log {
+    /// `addresses` are the table ports of any of the cluster's nodes, in the order to try them.
+    pub fn new(name: impl Into<String>, addresses: Vec<String>) -> Self {
+        Self { name: name.into(), addresses, connection: None, patience: PATIENCE }
+    }
+
+    /// Sets how long a call goes on trying nodes.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// Makes the log, unless it exists.
+    pub async fn create(&mut self) -> Result<pb::Location, Failure> {
+        self.call(|mut stub, log| async move { stub.create(pb::Name { log }).await }).await
+    }
+
+    pub async fn locate(&mut self) -> Result<pb::Location, Failure> {
+        self.call(|mut stub, log| async move { stub.locate(pb::Name { log }).await }).await
+    }
+
+    /// The positions that are kept. They end beyond every entry acknowledged before this call.
+    pub async fn bounds(&mut self) -> Result<Range<Position>, Failure> {
+        let asking = |mut stub: Stub, log| async move { stub.get_bounds(pb::Name { log }).await };
+        self.call(asking).await.map(kept)
+    }
+
+    /// Gives up the entries below `before`, and says what is left.
+    pub async fn trim(&mut self, Position(before): Position) -> Result<Range<Position>, Failure> {
+        let trimming =
+            |mut stub: Stub, log| async move { stub.trim(pb::TrimRequest { log, before }).await };
+        self.call(trimming).await.map(kept).map_err(|failure| match failure.code() {
+            Code::Invalid => failure,
+            _ => Code::OutcomeUnknown.because(failure.message),
+        })
+    }
+
+    /// Makes a call that is safe to repeat, at one node after another.
+    async fn call<T, F>(&mut self, mut call: impl FnMut(Stub, String) -> F) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
+        let began = Instant::now();
+        loop {
+            match call(self.connect()?, self.name.clone()).await {
+                Ok(answer) => return Ok(answer.into_inner()),
+                Err(status) => self.recover(&status, began).await?,
+            }
+        }
+    }
+
+    /// Gets ready to try elsewhere, unless that would not help or has gone on too long.
+    async fn recover(&mut self, status: &Status, since: Instant) -> Result<(), Failure> {
+        use tonic::Code::{InvalidArgument, NotFound, OutOfRange};
+        if matches!(status.code(), InvalidArgument | NotFound | OutOfRange) {
+            return Err(Code::Invalid.because(status.message()));
+        }
+        let why = self.leave(status);
+        if since.elapsed() > self.patience {
+            return Err(Code::Refused.because(format!("no node serves the log; {why}")));
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+        Ok(())
+    }
+
+    /// Gives up on the node in use, for the hosts that it named or else the next. Says why.
+    fn leave(&mut self, status: &Status) -> String {
+        let why = format!("{}: {}", self.addresses[0], root_cause(status));
+        self.connection = None;
+        let hosts = status.metadata().get(HOSTS_KEY).and_then(|hosts| hosts.to_str().ok());
+        let hosts = Vec::from_iter(hosts.unwrap_or("").split_terminator(',').map(String::from));
+        // A host that has yet to open the log names itself, and is passed by like any other.
+        if hosts.is_empty() || hosts.contains(&self.addresses[0]) {
+            self.addresses.rotate_left(1);
+        } else {
+            self.addresses.retain(|address| !hosts.contains(address));
+            self.addresses.splice(..0, hosts);
+        }
+        why
+    }
+
+    fn connect(&mut self) -> Result<Stub, Failure> {
+        if let Some(stub) = &self.connection {
+            return Ok(stub.clone());
+        }
+        let address = self.addresses.first().ok_or(Code::Invalid.because("name a node"))?;
+        let endpoint = Endpoint::from_shared(format!("http://{address}"))
+            .map_err(|_| Code::Invalid.because(format!("write {address:?} as host:port")))?
+            .connect_timeout(CONNECT_WAIT)
+            .http2_keep_alive_interval(PING_PERIOD)
+            .keep_alive_timeout(SILENCE_MAX)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(WINDOW_BYTES)
+            .max_frame_size(FRAME_BYTES_MAX);
+        let stub = Stub::new(endpoint.connect_lazy()).max_decoding_message_size(MESSAGE_BYTES_MAX);
+        Ok(self.connection.insert(stub).clone())
+    }
+}
+
+fn kept(bounds: pb::Bounds) -> Range<Position> {
+    Position(bounds.first_kept)..Position(bounds.tail)
+}
+
+/// Such as "connection refused", where the status itself only says "transport error".
+fn root_cause(status: &Status) -> String {
+    let causes = std::iter::successors(status.source(), |&error| error.source());
+    causes.last().map_or_else(|| status.message().into(), ToString::to_string)
+}

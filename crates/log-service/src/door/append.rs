@@ -1,0 +1,130 @@
+//! One append stream: entries go into the log as they come, and outcomes go out in the same order.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt};
+use parking_lot::Mutex;
+use stratum_log::{AppendError, VirtualLog};
+use stratum_types::Position;
+use tokio::sync::Notify;
+use tonic::Status;
+
+use crate::pb::outcome;
+use crate::{AppendRequest, BATCH_ENTRIES_MAX, pb};
+
+/// With this much unanswered, a stream is not read. It is half of what the log takes from one
+/// node, so that a lone client is slowed down and never refused.
+const UNANSWERED_BYTES_MAX: usize = 16 << 20;
+/// About what an entry takes beside its payload, so that empty ones count too.
+const ENTRY_OVERHEAD_BYTES: usize = 128;
+
+type Requests = BoxStream<'static, Result<AppendRequest, Status>>;
+
+pub(super) fn outcomes(
+    log: VirtualLog,
+    requests: Requests,
+) -> impl Stream<Item = Result<pb::Outcomes, Status>> {
+    let appending = Appending { log, requests, ending: None, window: Arc::default() };
+    stream::try_unfold(appending, async |mut appending| {
+        Ok(appending.next().await?.map(|outcomes| (outcomes, appending)))
+    })
+}
+
+struct Appending {
+    log: VirtualLog,
+    requests: Requests,
+    /// How the requests ended. The stream ends likewise, once all that came before is answered.
+    ending: Option<Result<(), Status>>,
+    window: Arc<Window>,
+}
+
+impl Appending {
+    async fn next(&mut self) -> Result<Option<pb::Outcomes>, Status> {
+        loop {
+            let (outcomes, unanswered_bytes) = self.window.take_decided();
+            if !outcomes.is_empty() {
+                return Ok(Some(pb::Outcomes { outcomes }));
+            }
+            if let Some(ending) = self.ending.take_if(|_| unanswered_bytes == 0) {
+                return ending.map(|()| None);
+            }
+            let may_read = self.ending.is_none() && unanswered_bytes < UNANSWERED_BYTES_MAX;
+            tokio::select! {
+                biased;
+                () = self.window.oldest_decided.notified() => {}
+                request = self.requests.next(), if may_read => self.receive(request),
+            }
+        }
+    }
+
+    fn receive(&mut self, request: Option<Result<AppendRequest, Status>>) {
+        match request {
+            Some(Ok(request)) if request.entries.len() > BATCH_ENTRIES_MAX => {
+                let why = format!("a message may have {BATCH_ENTRIES_MAX} entries; split it");
+                self.ending = Some(Err(Status::invalid_argument(why)));
+            }
+            Some(Ok(request)) => request.entries.into_iter().for_each(|entry| self.append(entry)),
+            Some(Err(status)) => self.ending = Some(Err(status)),
+            None => self.ending = Some(Ok(())),
+        }
+    }
+
+    fn append(&self, entry: Bytes) {
+        let (window, number) = (self.window.clone(), self.window.admit(entry.len()));
+        self.log.append(entry, move |outcome| window.decide(number, outcome));
+    }
+}
+
+/// The unanswered entries. A refusal is decided at once, and waits here for those before it.
+#[derive(Default)]
+struct Window {
+    slots: Mutex<Slots>,
+    oldest_decided: Notify,
+}
+
+#[derive(Default)]
+struct Slots {
+    /// Each entry's weight, and its outcome if it has one.
+    queue: VecDeque<(usize, Option<Result<Position, AppendError>>)>,
+    /// The number of the first in the queue.
+    oldest: u64,
+    bytes: usize,
+}
+
+impl Window {
+    fn admit(&self, payload_bytes: usize) -> u64 {
+        let (mut slots, weight) = (self.slots.lock(), payload_bytes + ENTRY_OVERHEAD_BYTES);
+        slots.bytes += weight;
+        slots.queue.push_back((weight, None));
+        slots.oldest + slots.queue.len() as u64 - 1
+    }
+
+    fn decide(&self, number: u64, outcome: Result<Position, AppendError>) {
+        let mut slots = self.slots.lock();
+        let index = (number - slots.oldest) as usize;
+        slots.queue[index].1 = Some(outcome);
+        if index == 0 {
+            self.oldest_decided.notify_one();
+        }
+    }
+
+    /// The outcomes whose turn it is, and the weight of the entries that are left.
+    fn take_decided(&self) -> (Vec<pb::Outcome>, usize) {
+        let (mut slots, mut outcomes) = (self.slots.lock(), Vec::new());
+        while outcomes.len() < BATCH_ENTRIES_MAX
+            && let Some((weight, Some(outcome))) = slots.queue.pop_front_if(|it| it.1.is_some())
+        {
+            slots.oldest += 1;
+            slots.bytes -= weight;
+            let result = match outcome {
+                Ok(position) => outcome::Result::Position(position.0),
+                Err(error) => outcome::Result::Failure(error.into()),
+            };
+            outcomes.push(pb::Outcome { result: Some(result) });
+        }
+        (outcomes, slots.bytes)
+    }
+}

@@ -1,0 +1,169 @@
+//! A node's end of `log.proto`.
+
+mod append;
+
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt};
+use stratum_cluster::{AdminError, Node};
+use stratum_log::VirtualLog;
+use stratum_types::{LogId, Position};
+use tonic::{Request, Response, Status, Streaming};
+
+use crate::pb::logs_server::{Logs, LogsServer};
+use crate::{AppendRequest, BATCH_BYTES_MAX, HOSTS_KEY, MESSAGE_BYTES_MAX, pb};
+
+/// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// The service, for the port that the nodes' records list under the name `door`.
+pub fn service(node: Node, door: &'static str) -> LogsServer<impl Logs> {
+    LogsServer::new(Door { node, door }).max_decoding_message_size(MESSAGE_BYTES_MAX)
+}
+
+struct Door {
+    node: Node,
+    door: &'static str,
+}
+
+type Answer<T> = Result<Response<T>, Status>;
+type Answers<T> = BoxStream<'static, Result<T, Status>>;
+
+#[tonic::async_trait]
+impl Logs for Door {
+    async fn create(&self, request: Request<pb::Name>) -> Answer<pb::Location> {
+        let creating = self.node.create_bare_log(&request.get_ref().log);
+        Ok(Response::new(self.location(self.patiently(creating).await?.map_err(translate)?)))
+    }
+
+    async fn locate(&self, request: Request<pb::Name>) -> Answer<pb::Location> {
+        Ok(Response::new(self.location(self.find(&request.get_ref().log).await?)))
+    }
+
+    type AppendStream = Answers<pb::Outcomes>;
+
+    async fn append(&self, request: Request<Streaming<AppendRequest>>) -> Answer<Self::AppendStream> {
+        let mut later = request.into_inner();
+        let first = later.message().await?.unwrap_or_default();
+        let log = self.open(&first.log).await?;
+        let requests = stream::iter([Ok(first)]).chain(later).boxed();
+        Ok(self.while_hosted(log.id(), append::outcomes(log, requests)))
+    }
+
+    type FollowStream = Answers<pb::Entries>;
+
+    async fn follow(&self, request: Request<pb::FollowRequest>) -> Answer<Self::FollowStream> {
+        let pb::FollowRequest { log, from, until } = request.into_inner();
+        let log = self.open(&log).await?;
+        let until = until.map_or(Position::MAX, Position);
+        Ok(self.while_hosted(log.id(), entries(log, Position(from), until)))
+    }
+
+    async fn get_bounds(&self, request: Request<pb::Name>) -> Answer<pb::Bounds> {
+        let log = self.open(&request.get_ref().log).await?;
+        let tail = self.tail(&log).await?;
+        Ok(bounds(&log, tail))
+    }
+
+    async fn trim(&self, request: Request<pb::TrimRequest>) -> Answer<pb::Bounds> {
+        let log = self.open(&request.get_ref().log).await?;
+        let (before, tail) = (Position(request.get_ref().before), self.tail(&log).await?);
+        if before > tail {
+            let why = format!("cannot trim before {before}: the log ends at {tail}");
+            return Err(Status::invalid_argument(why));
+        }
+        self.patiently(log.trim(before)).await?.map_err(|why| Status::unavailable(why.0))?;
+        Ok(bounds(&log, tail))
+    }
+}
+
+impl Door {
+    async fn find(&self, name: &str) -> Result<LogId, Status> {
+        self.patiently(self.node.find_bare_log(name)).await?.map_err(translate)
+    }
+
+    /// The only way in which a call gets hold of a log, and it finds none but bare ones.
+    async fn open(&self, name: &str) -> Result<VirtualLog, Status> {
+        let shard = self.find(name).await?;
+        self.node.log(shard).ok_or_else(|| self.elsewhere(shard))
+    }
+
+    fn location(&self, shard: LogId) -> pb::Location {
+        let hosts = self.node.hosts_of(shard, self.door).into_iter();
+        let hosts = hosts.map(|(node, address)| pb::Host { node: node.to_string(), address });
+        pb::Location { shard: shard.to_string(), hosts: hosts.collect() }
+    }
+
+    fn elsewhere(&self, shard: LogId) -> Status {
+        let hosts = self.location(shard).hosts.into_iter().map(|host| host.address);
+        let (me, hosts) = (self.node.id(), Vec::from_iter(hosts).join(","));
+        let mut status =
+            Status::failed_precondition(format!("the log is not open on {me}; ask one of {hosts}"));
+        if let Ok(hosts) = hosts.parse() {
+            status.metadata_mut().insert(HOSTS_KEY, hosts);
+        }
+        status
+    }
+
+    async fn tail(&self, log: &VirtualLog) -> Result<Position, Status> {
+        self.patiently(log.barrier()).await?.map_err(|why| Status::unavailable(why.0))
+    }
+
+    async fn patiently<T>(&self, work: impl Future<Output = T>) -> Result<T, Status> {
+        let late = |_| Status::unavailable("the cluster did not answer in time; try another node");
+        self.node.host().timeout(PATIENCE, work).await.map_err(late)
+    }
+
+    /// Breaks off a stream when its log moves away, so that no client keeps the log open here.
+    fn while_hosted<T: Send + 'static>(
+        &self,
+        shard: LogId,
+        answers: impl Stream<Item = Result<T, Status>> + Send + 'static,
+    ) -> Response<Answers<T>> {
+        let (node, mut answers) = (self.node.clone(), Box::pin(answers));
+        let mut gone = Box::pin(async move { node.until_not_hosting(shard).await });
+        let mut has_ended = false;
+        let guarded = stream::poll_fn(move |context| {
+            if has_ended {
+                return None.into();
+            }
+            has_ended = gone.as_mut().poll(context).is_ready();
+            if has_ended {
+                return Some(Err(Status::unavailable("the log has moved to other nodes"))).into();
+            }
+            answers.poll_next_unpin(context)
+        });
+        Response::new(guarded.boxed())
+    }
+}
+
+fn entries(
+    log: VirtualLog,
+    from: Position,
+    until: Position,
+) -> impl Stream<Item = Result<pb::Entries, Status>> {
+    stream::try_unfold((log, from), move |(log, first)| async move {
+        if first >= until {
+            return Ok(None);
+        }
+        let read = log.read(first, BATCH_BYTES_MAX).await;
+        let mut entries = read.map_err(|trimmed| Status::out_of_range(trimmed.to_string()))?;
+        entries.truncate((until - first).try_into().unwrap_or(usize::MAX));
+        let next = first + entries.len() as u64;
+        Ok(Some((pb::Entries { first: first.0, entries }, (log, next))))
+    })
+}
+
+fn bounds(log: &VirtualLog, tail: Position) -> Response<pb::Bounds> {
+    let first_kept = log.trimmed();
+    Response::new(pb::Bounds { first_kept: first_kept.0, tail: tail.max(first_kept).0 })
+}
+
+fn translate(error: AdminError) -> Status {
+    match error {
+        AdminError::NotFound(why) => Status::not_found(why),
+        AdminError::Invalid(why) => Status::invalid_argument(why),
+        AdminError::Unavailable(why) => Status::unavailable(why),
+    }
+}

@@ -1,0 +1,41 @@
+//! Failures, as clients are told them.
+
+use std::fmt;
+
+use stratum_log::AppendError;
+
+use crate::pb::{Code, Failure};
+
+impl Code {
+    pub(crate) fn because(self, message: impl Into<String>) -> Failure {
+        Failure { code: self.into(), message: message.into() }
+    }
+}
+
+impl Failure {
+    /// Whether it is certain that nothing changed. A code from a later version is not.
+    pub fn is_refusal(&self) -> bool {
+        self.code() != Code::OutcomeUnknown
+    }
+}
+
+impl From<AppendError> for Failure {
+    fn from(error: AppendError) -> Self {
+        let code = match error {
+            AppendError::TooLarge(_) => Code::Invalid,
+            AppendError::Overloaded => Code::Overloaded,
+            AppendError::Unavailable(_) => Code::Refused,
+            AppendError::OutcomeUnknown => Code::OutcomeUnknown,
+        };
+        code.because(error.to_string())
+    }
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let verdict = if self.is_refusal() { "refused" } else { "outcome unknown" };
+        write!(f, "{verdict}: {}", self.message)
+    }
+}
+
+impl std::error::Error for Failure {}

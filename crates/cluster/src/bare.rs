@@ -40,7 +40,8 @@ impl Node {
     pub fn hosts_of(&self, shard: LogId, door: &str) -> Vec<(NodeId, String)> {
         let map = self.map();
         let nodes = map.shards.get(&shard).into_iter().flat_map(|record| &record.replicas);
-        let with_address = |node: &NodeId| Some((*node, map.nodes.get(node)?.doors.get(door)?.clone()));
+        let with_address =
+            |node: &NodeId| Some((*node, map.nodes.get(node)?.doors.get(door)?.clone()));
         let mut hosts = Vec::from_iter(nodes.filter_map(with_address));
         hosts.sort_by_cached_key(|&(node, _)| {
             (self.peers().health(node).is_down(), Some(node) != map.sequencer(shard))
@@ -60,7 +61,9 @@ impl Node {
 fn check_name(name: &str) -> Result<(), AdminError> {
     let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
     let why = if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.bytes().all(is_plain) {
-        format!("a log's name is 1 to {NAME_BYTES_MAX} letters, digits, dots, dashes or underscores")
+        format!(
+            "a log's name is 1 to {NAME_BYTES_MAX} letters, digits, dots, dashes or underscores"
+        )
     } else if name.parse::<LogId>().is_ok() {
         format!("{name} is a shard's ID; only bare logs are open to clients, and by their names")
     } else {

@@ -29,6 +29,8 @@ pub enum Command {
     Status(commands::status::Args),
     /// Create a table, and put, get, scan or delete its rows
     Table(commands::table::Args),
+    /// Append to, follow, trim or seal a log, and show its chain
+    Log(commands::log::Args),
     /// Offer load at a fixed rate, check every answer, and report latency and CPU
     Bench(commands::bench::Args),
     /// Seal, move or verify shards, and switch their layers
@@ -43,6 +45,7 @@ impl Command {
             Self::Init(args) => args.run()?,
             Self::Status(args) => args.run()?,
             Self::Table(args) => args.run()?,
+            Self::Log(args) => args.run()?,
             Self::Bench(args) => args.run()?,
             Self::Shard(args) => args.run()?,
         }

@@ -43,7 +43,10 @@ impl Logs for Door {
 
     type AppendStream = Answers<pb::Outcomes>;
 
-    async fn append(&self, request: Request<Streaming<AppendRequest>>) -> Answer<Self::AppendStream> {
+    async fn append(
+        &self,
+        request: Request<Streaming<AppendRequest>>,
+    ) -> Answer<Self::AppendStream> {
         let mut later = request.into_inner();
         let first = later.message().await?.unwrap_or_default();
         let log = self.open(&first.log).await?;

@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod init;
+pub mod log;
 pub mod shard;
 pub mod status;
 pub mod table;

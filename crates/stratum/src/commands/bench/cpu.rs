@@ -1,4 +1,4 @@
-//! The CPU time of processes on this machine.
+//! The CPU time and the memory of processes on this machine.
 
 use crate::cluster_file::{ClusterFile, NodeEntry, Target};
 
@@ -36,6 +36,16 @@ impl CpuMeter {
     pub fn processes(&self) -> usize {
         self.processes.len()
     }
+
+    /// The most that any one of them has held since it started.
+    pub fn peak_resident_mib(&self) -> Option<u64> {
+        self.processes.iter().filter_map(|&(pid, _)| Some(peak_resident_kib(pid)? >> 10)).max()
+    }
+}
+
+fn peak_resident_kib(pid: u32) -> Option<u64> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()
 }
 
 /// User and system time, of all threads.

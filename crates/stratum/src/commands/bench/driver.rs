@@ -1,5 +1,6 @@
 //! Offers a workload's operations at a fixed rate, from several threads.
 
+use std::ops::Range;
 use std::task::Poll;
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
@@ -46,6 +47,11 @@ pub trait Workload: Sync {
     /// Makes one operation, which must end by some deadline.
     async fn operate(&self, client: &Self::Client, kind: usize) -> Result<(), Miss>;
 
+    /// Runs beside the operations, on a thread of its own, and is told when they are timed.
+    fn disturb(&self, _timed: Range<Instant>) -> anyhow::Result<()> {
+        Ok(())
+    }
+
     /// Runs after all operations have ended, to look for anything that they lost.
     async fn review(&self, client: &Self::Client) -> Result<(), Miss>;
 }
@@ -88,7 +94,7 @@ pub fn run<W: Workload>(workload: &W, options: &Options, target: &Target) -> any
     Ok(())
 }
 
-fn on_own_runtime<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+pub fn on_own_runtime<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // One task holds all of a thread's operations, and tokio's budget would stop it after a few.
     runtime.block_on(tokio::task::unconstrained(work))
@@ -119,8 +125,12 @@ impl<'a, W: Workload> Run<'a, W> {
         thread::scope(|scope| {
             let offer = |index| scope.spawn(move || on_own_runtime(self.offer(index)));
             let threads = Vec::from_iter((0..self.tallies.len()).map(offer));
+            let disturbing = scope.spawn(|| self.workload.disturb(self.timed_from..self.end));
             let report = self.watch(target, || threads.iter().all(ScopedJoinHandle::is_finished));
-            threads.into_iter().try_for_each(|thread| thread.join().expect("no thread panics"))?;
+            threads
+                .into_iter()
+                .chain([disturbing])
+                .try_for_each(|thread| thread.join().expect("no thread panics"))?;
             Ok(report)
         })
     }
@@ -148,6 +158,7 @@ impl<'a, W: Workload> Run<'a, W> {
             kinds: W::KINDS,
             offered: self.options.rate,
             seconds: self.timed_from.elapsed().as_secs_f64(),
+            server_peak_mib: servers.as_ref().and_then(CpuMeter::peak_resident_mib),
             server_cpu: servers.map(|mut meter| (meter.read(), meter.processes())),
             own_cpu: own.read(),
             tally,

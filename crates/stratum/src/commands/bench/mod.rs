@@ -6,6 +6,7 @@
 
 mod cpu;
 mod driver;
+mod log;
 mod recorder;
 mod report;
 mod schedule;
@@ -22,10 +23,22 @@ pub struct Args {
     options: driver::Options,
     #[command(flatten)]
     table: table::Options,
+    #[command(subcommand)]
+    instead: Option<Instead>,
+}
+
+/// The workloads other than the table's.
+#[derive(clap::Subcommand)]
+enum Instead {
+    /// Append to a bare log, and read it all back from several nodes
+    Log(log::Options),
 }
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
+        if let Some(Instead::Log(log)) = &self.instead {
+            return log::run(log, &self.options, &self.target);
+        }
         let nodes = self.target.addresses(|node| Some(node.table))?;
         driver::run(&table::Tables::new(nodes, self.table)?, &self.options, &self.target)
     }

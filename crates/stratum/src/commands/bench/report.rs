@@ -15,6 +15,8 @@ pub struct Report {
     pub seconds: f64,
     /// In seconds, with how many nodes could be watched to the end.
     pub server_cpu: Option<(f64, usize)>,
+    /// The most memory that any one of those has had since it started.
+    pub server_peak_mib: Option<u64>,
     pub own_cpu: f64,
 }
 
@@ -66,6 +68,9 @@ impl Report {
                 println!("server CPU  unknown: it takes a cluster.json of nodes on this machine")
             }
         }
+        if let Some(mib) = self.server_peak_mib {
+            println!("server RSS  {mib} MiB at the peak, on the node that had most");
+        }
         println!("own CPU     {:.2} cores", self.own_cpu / self.seconds);
         if self.tally.unsent > 0 {
             let unsent = grouped(self.tally.unsent as f64);
@@ -96,6 +101,7 @@ impl Report {
             "server_nodes": self.server_cpu.map(|(_, nodes)| nodes),
             "server_cores": self.server_cpu.map(|(cpu, _)| cpu / self.seconds),
             "ops_per_second_per_core": self.server_cpu.map(|(cpu, _)| done as f64 / cpu),
+            "server_peak_rss_mib": self.server_peak_mib,
             "own_cores": self.own_cpu / self.seconds,
             "unsent": self.tally.unsent,
             "failed": self.tally.failed,

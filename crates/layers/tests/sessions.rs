@@ -4,11 +4,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
-use stratum_layers::sessions::{InOrder, SessionId, Sessions, Settings, WriteId};
+use stratum_layers::sessions::{Ended, InOrder, SessionId, Sessions, Settings, WriteId};
 use stratum_layers::time::Time;
 use stratum_stack::FailureKind::{self, Expired, Invalid, Overloaded};
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
-use stratum_stack::{Answer, Stack};
+use stratum_stack::{Abort, Answer, Database, Stack, Txn};
 use stratum_types::NodeId;
 
 const SECRET: &[u8] = b"the cluster's secret";
@@ -26,7 +26,7 @@ fn with_shard(settings: Settings, test: impl AsyncFn(&Sim, TestShard)) {
         let sim = Sim::new(seed);
         let stack = move |parts| {
             let below = Stack::over(parts).layer(Time::new).layer(Batching::new);
-            below.layer(Sessions::with(settings)).serve(Counters)
+            below.layer(Sessions::with(settings)).serve(Counters).serve(Ender)
         };
         sim.run(async { test(&sim, TestShard::start(&sim, 3, stack).await).await });
     }
@@ -220,6 +220,34 @@ fn an_old_connection_is_shut_out_by_a_newer_one_also_once_the_session_is_forgott
         flush_and_restart(&mut shard, 1).await;
         assert_eq!(send(&shard, 1, ONE, turn(7, 10, 0)).await, Err(Expired));
         assert_eq!(send(&shard, 1, ONE, turn(7, 40, 0)).await, Ok(Ok(2)));
+    });
+}
+
+/// Its one command ends an ordered session.
+struct Ender;
+
+impl Database for Ender {
+    const NAME: &'static str = "ender";
+    type Command = u64;
+    type Reply = ();
+    type Rejection = ();
+    type Event = ();
+
+    fn apply(&self, txn: &mut Txn, session: u64, _: &mut Vec<()>) -> Result<(), Abort<()>> {
+        txn.ask(Ended(session));
+        Ok(())
+    }
+}
+
+#[test]
+fn an_ended_session_makes_room_and_raises_no_floor() {
+    with_shard(Settings { sessions_max: 2, ..brief() }, async |_, mut shard| {
+        assert_eq!(send(&shard, 1, ONE, turn(1, 10, 0)).await, Ok(Ok(1)));
+        let ending = shard.database::<Ender>(1).propose(&2).with(turn(2, 30, 0)).await;
+        assert_eq!(ending, Ok(Ok(())));
+        flush_and_restart(&mut shard, 1).await;
+        assert_eq!(send(&shard, 1, ONE, turn(3, 20, 0)).await, Ok(Ok(2)));
+        assert_eq!(send(&shard, 1, ONE, turn(1, 10, 1)).await, Ok(Ok(3)));
     });
 }
 

@@ -17,7 +17,7 @@ use stratum_net::Handler;
 use stratum_stack::{Context, Entry, Fault, Layer, Outcome, Position, Proposal, Read, Txn, View};
 use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
 use self::jury::{Question, Testimony};
 
@@ -136,8 +136,8 @@ impl Checksum {
         let mut state = self.witness.state.lock();
         let before = state.history.back().map_or(0, |&(_, digest)| digest);
         let digest = txn.writes_since(mark).fold(before, |digest, (key, value)| {
-            let digest = xxh3_64_with_seed(key, digest);
-            value.map_or(digest, |value| xxh3_64_with_seed(value, digest))
+            // A seed makes hashing a long value dear, so only the key gets one.
+            xxh3_64_with_seed(key, digest.wrapping_add(value.map_or(0, |value| xxh3_64(value))))
         });
         if state.history.len() == HISTORY_MAX {
             state.history.pop_front();

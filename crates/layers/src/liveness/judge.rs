@@ -119,7 +119,10 @@ impl Liveness {
                     if !self.holds(&Header::Expire { term, as_of: position, keys }).await {
                         return;
                     }
-                    (committed, pause) = (host.now(), Duration::ZERO);
+                    committed = host.now();
+                }
+                if self.state.lock().checks.first().is_some_and(|&(at, _)| at <= now) {
+                    pause = Duration::ZERO;
                 }
             }
             let _ = host.timeout(pause, self.docket.urgent.notified()).await;

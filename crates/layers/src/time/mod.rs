@@ -27,6 +27,8 @@ const LEADER_DELAY: Duration = Duration::from_millis(10);
 /// How late any other replica does, in case the leader has not.
 const FALLBACK_DELAY: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// A timer may be set for any time at all, and a sleep may not.
+const SLEEP_MAX: Duration = Duration::from_secs(3600);
 /// How often a node reads the calendars while it proposes anything.
 const POLL_PAUSE: Duration = Duration::from_secs(10);
 
@@ -129,7 +131,9 @@ impl Time {
                         host.sleep(RETRY_PAUSE).await;
                     }
                 }
-                Some(wait) => drop(host.timeout(wait, self.rescheduled.notified()).await),
+                Some(wait) => {
+                    drop(host.timeout(wait.min(SLEEP_MAX), self.rescheduled.notified()).await)
+                }
             }
         }
     }

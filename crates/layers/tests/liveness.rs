@@ -171,6 +171,25 @@ fn a_deposed_judges_expiry_that_lands_late_is_void() {
 }
 
 #[test]
+fn a_deposed_judge_confirms_nothing_to_a_door_that_has_not_heard_of_its_successor() {
+    with_client(async |sim, shard| {
+        shard.log.set_cut_off(NodeId(3), true);
+        sim.cut("n2", "n1");
+        shard.log.set_leader(NodeId(2));
+        sim.sleep(SECOND * 3).await;
+        sim.heal_all();
+        let door = door(&shard, 3);
+        let catching_up = async {
+            sim.sleep(SECOND / 10).await;
+            shard.heal();
+        };
+        let (renewed, ()) = futures::join!(door.keep_alive_confirmed::<Bells>(CLIENT), catching_up);
+        sim.sleep(TIMEOUT).await;
+        assert_eq!((renewed, expiries(&shard, 2)), (Ok(true), 0));
+    });
+}
+
+#[test]
 fn a_renewal_that_races_its_expiry_is_not_confirmed() {
     with_client(async |sim, shard| {
         hold_back_the_expiry(sim, &shard).await;
@@ -276,6 +295,18 @@ fn a_confirmed_renewal_is_honoured_under_random_faults() {
                 }
             }
         }
+        // The judge may have been n1 throughout, so end with a fault that no judge escapes.
+        shard.heal();
+        (2..=5).for_each(|node| shard.machine(node).resume());
+        (2..=5).for_each(|node| shard.log.land_appends(NodeId(node)));
+        send(&shard, 1, Start { id: CLIENT, timeout: TIMEOUT }).await;
+        assert_eq!(door(&shard, 1).keep_alive_confirmed::<Bells>(CLIENT).await, Ok(true));
+        let before = expiries(&shard, 1);
+        (1..=5).for_each(|node| shard.log.set_cut_off(NodeId(node), true));
+        sim.sleep(AMPLY).await;
+        shard.heal();
+        sim.sleep(TIMEOUT).await;
+        assert_eq!(expiries(&shard, 1), before);
         assert!(known > 0 && sim.marked("liveness.gap") > 0);
     });
 }

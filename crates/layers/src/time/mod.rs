@@ -132,7 +132,7 @@ impl Time {
                     }
                 }
                 Some(wait) => {
-                    drop(host.timeout(wait.min(SLEEP_MAX), self.rescheduled.notified()).await)
+                    let _ = host.timeout(wait.min(SLEEP_MAX), self.rescheduled.notified()).await;
                 }
             }
         }

@@ -103,5 +103,8 @@ about the scheduler than about the log; `stratum bench log` on a quiet machine i
 | 50,000/s, a seal every 200 ms | 5.1 ms | 35 ms | 62 ms |
 | 250,000/s, a seal every 200 ms (1 to 2% refused as overload) | 5 to 10 ms | 266 to 434 ms | 469 ms |
 
+Two later runs at 250,000/s, at a load of 45 and with most disk commits taking over 6 ms on the sequencer,
+did not keep up: p50 was 89 ms without seals and 215 ms with them, and 6% and 10% were refused.
+
 At 250,000/s the sequencer's thread used 0.55 to 0.6 of a core and each other server's 0.2, not counting
 their disk threads. The largest items in the sequencer's profile were the kernel's copies.

@@ -82,7 +82,7 @@ impl Client {
     /// Creates a table on so many shards, or on as many as the cluster chooses. Returns false if
     /// it was there already, which may be the work of an attempt whose answer was lost.
     pub async fn create_table(&self, name: &str, shards: Option<u32>) -> Result<bool, Error> {
-        let retry = Retry::until(Instant::now() + self.settings().deadline, Effect::Changes);
+        let retry = Retry::within(self.settings().deadline, Effect::Changes);
         let answer = self.ask(retry, CREATE_PATIENCE, |mut stub| async move {
             let request =
                 pb::CreateTableRequest { table: name.into(), shards: shards.unwrap_or(0) };

@@ -11,6 +11,8 @@ use crate::nodes::Node;
 
 const PAUSE_MIN: Duration = Duration::from_millis(4);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
+/// Stands for any longer time, which a clock might not be able to add.
+const FOR_EVER: Duration = Duration::from_hours(24 * 365);
 /// So many failed nodes are avoided. After that, the first is worth another try.
 const TRIED_MAX: usize = 4;
 
@@ -31,6 +33,10 @@ pub(crate) struct Retry {
 }
 
 impl Retry {
+    pub fn within(limit: Duration, effect: Effect) -> Self {
+        Self::until(Instant::now() + limit.min(FOR_EVER), effect)
+    }
+
     pub fn until(deadline: Instant, effect: Effect) -> Self {
         Self { deadline, tried: Vec::new(), effect, failures: 0, unanswered: 0 }
     }
@@ -38,7 +44,8 @@ impl Retry {
     /// When to give up on an attempt that starts now. Each gets longer than the last, so that a
     /// call that is merely slow does get done.
     pub fn attempt_deadline(&self, patience: Duration) -> Instant {
-        self.deadline.min(Instant::now() + patience.saturating_mul(self.unanswered + 1))
+        let patience = patience.saturating_mul(self.unanswered + 1);
+        self.deadline.min(Instant::now() + patience.min(FOR_EVER))
     }
 
     pub fn may_have_changed(&self) -> bool {

@@ -65,7 +65,7 @@ impl Routes {
     }
 
     async fn fetch(self: Arc<Self>, client: Client) {
-        let retry = Retry::until(Instant::now() + FETCH_WAIT_MAX, Effect::Reads);
+        let retry = Retry::within(FETCH_WAIT_MAX, Effect::Reads);
         let answer = client.ask(retry, FETCH_WAIT_MAX / 4, |mut stub| {
             let table = self.table.clone();
             async move { stub.routes(pb::RoutesRequest { table }).await }

@@ -10,7 +10,6 @@ use stratum_table_api::limits::WRITE_BYTES_MAX;
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{self, Code, Failure};
-use tokio::time::Instant;
 
 use crate::nodes::Node;
 use crate::retry::{Effect, Retry};
@@ -179,7 +178,7 @@ impl Table {
     /// A huge request is refused here, since it would end a pipeline that other calls share.
     fn begin(&self, request: &Request, effect: Effect) -> Result<Retry, Error> {
         match request.encoded_len() {
-            ..=WRITE_BYTES_MAX => Ok(Retry::until(Instant::now() + self.deadline, effect)),
+            ..=WRITE_BYTES_MAX => Ok(Retry::within(self.deadline, effect)),
             bytes => Err(Error::Invalid(Failure::oversized(bytes).message)),
         }
     }

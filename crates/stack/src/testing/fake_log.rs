@@ -22,6 +22,7 @@ struct State {
     /// The nodes whose appends are held back, and those appends.
     delayed: BTreeMap<NodeId, Vec<Bytes>>,
     barriers: u64,
+    barriers_held: bool,
 }
 
 impl State {
@@ -44,6 +45,7 @@ impl FakeLog {
             cut_off: BTreeSet::new(),
             delayed: BTreeMap::new(),
             barriers: 0,
+            barriers_held: false,
         })))
     }
 
@@ -73,6 +75,11 @@ impl FakeLog {
         self.0.send_modify(|state| {
             state.kept.extend(state.delayed.remove(&node).unwrap_or_default())
         });
+    }
+
+    /// While they are held, barriers do not return.
+    pub fn hold_barriers(&self, held: bool) {
+        self.0.send_modify(|state| state.barriers_held = held);
     }
 
     pub fn trim(&self, before: Position) {
@@ -144,6 +151,7 @@ impl Log for Access {
             state.barriers += 1;
             false
         });
+        let _ = self.state.subscribe().wait_for(|state| !state.barriers_held).await;
         Ok(self.committed())
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::{join, join_all};
 use stratum_client::{Client, Error, Mutation, Row, Scan, Value};
+use stratum_layers::sessions;
 use stratum_types::NodeId;
 
 use crate::cluster::{Cluster, NO_REPLICA, TABLE, partition_on};
@@ -112,6 +113,18 @@ async fn a_write_that_was_refused_is_told_from_one_that_may_yet_happen() {
     }
     assert_eq!(table.get((&refusing, "s")).await, Ok(None));
     assert_eq!(table.add((&stuck, "s"), "n", 1).await, Ok(3));
+}
+
+#[tokio::test]
+async fn an_expired_session_is_replaced_without_troubling_the_caller() {
+    let forgetful = sessions::Settings { idle_max: Duration::ZERO, ..Default::default() };
+    let cluster = Cluster::start_with(forgetful).await;
+    let table = cluster.client(&[1]).table(TABLE).within(Duration::MAX);
+    for sum in 1..=5 {
+        assert_eq!(table.add(("p", "s"), "n", 1).await, Ok(sum));
+    }
+    let refusals: u64 = (1..=3).map(|node| cluster.node(node).count("table_failures")).sum();
+    assert!(refusals > 0, "no session expired");
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use stratum_client::{Client, Settings};
 use stratum_host::{Host, Task};
 use stratum_layers::batching::Batching;
-use stratum_layers::sessions::Sessions;
+use stratum_layers::sessions::{self, Sessions};
 use stratum_layers::time::Time;
 use stratum_net::{Identity, Peers};
 use stratum_stack::testing::FakeLog;
@@ -40,9 +40,9 @@ pub struct Cluster {
 
 pub struct Node {
     pub relay: Relay,
-    pub host: Host,
+    host: Host,
     /// Dropping these stops its replicas, and leaves its door open.
-    pub players: Vec<Task>,
+    players: Vec<Task>,
     _door: Task,
     _folder: TempDir,
 }
@@ -101,16 +101,20 @@ impl Directory<Table> for StaleDirectory {
 impl Cluster {
     /// With an empty table called [`TABLE`].
     pub async fn start() -> Self {
+        Self::start_with(sessions::Settings::default()).await
+    }
+
+    pub async fn start_with(sessions: sessions::Settings) -> Self {
         let logs = [FakeLog::new(3), FakeLog::new(3)];
         let mut cluster = Self { logs, map: Arc::default(), nodes: Vec::new() };
         for node in 1..=NO_REPLICA {
-            cluster.nodes.push(cluster.start_node(NodeId(node)).await);
+            cluster.nodes.push(cluster.start_node(NodeId(node), sessions).await);
         }
         assert!(cluster.client(&[1]).create_table(TABLE, None).await.unwrap());
         cluster
     }
 
-    async fn start_node(&self, node: NodeId) -> Node {
+    async fn start_node(&self, node: NodeId, sessions: sessions::Settings) -> Node {
         let folder = tempfile::tempdir().unwrap();
         let host = stratum_host::real::host(folder.path(), None).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -123,7 +127,7 @@ impl Cluster {
                 let store = Arc::new(MemoryStore::open(host.disk(), shard.to_string()).unwrap());
                 let parts = Parts { shard, log: log.at(node), store, peers: peers.clone() };
                 let stack = Stack::over(parts).layer(Time::new).layer(Batching::new);
-                let (replica, player) = stack.layer(Sessions::new).serve(Table).start();
+                let (replica, player) = stack.layer(Sessions::with(sessions)).serve(Table).start();
                 replicas.insert(shard, replica.database().unwrap());
                 players.push(player);
             }

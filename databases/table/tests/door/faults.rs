@@ -44,6 +44,33 @@ async fn a_stuck_write_holds_up_nothing_and_ends_as_unknown() {
 }
 
 #[tokio::test]
+async fn a_stuck_barrier_holds_up_only_its_own_reads_and_not_for_ever() {
+    let cluster = Cluster::start().await;
+    cluster.logs[0].hold_barriers(true);
+    let mut pipeline = Pipeline::open(cluster.stub(1).await).await;
+    pipeline.send([(1, a_get()), (2, Request::Get(get(&partition_on(1), "s"))), (3, a_write())]);
+    assert_eq!([code(&pipeline.next().await.1), code(&pipeline.next().await.1)], [None; 2]);
+    let (tag, response) = pipeline.next().await;
+    assert_eq!((tag, code(&response)), (1, Some(Code::Refused)));
+}
+
+#[tokio::test]
+async fn a_client_that_reads_no_replies_stops_only_its_own_stream() {
+    const GETS: u64 = 10_000;
+    let cluster = Cluster::start().await;
+    let mut other = cluster.stub(1).await;
+    other.write(write([put("p", "large", blob(1_000_000))])).await.unwrap();
+    let mut deaf = Pipeline::open(cluster.stub(1).await).await;
+    deaf.send((0..GETS).map(|tag| (tag, Request::Get(get("p", "large")))));
+    deaf.next().await;
+
+    for _ in 0..200 {
+        other.get(get("p", "s")).await.unwrap();
+    }
+    assert!(cluster.node(1).count("table_calls") < GETS / 2, "it went on taking calls");
+}
+
+#[tokio::test]
 async fn a_flood_of_stuck_writes_is_refused_while_reads_go_on() {
     let cluster = Cluster::start().await;
     cluster.logs[0].delay_appends(NodeId(1));

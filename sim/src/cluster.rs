@@ -25,6 +25,9 @@ pub trait System: Send + Sync + 'static {
 
     /// The nodes whose loss hurts most just now, such as leaders. Faults favour them.
     fn key_nodes(&self) -> Vec<NodeId>;
+
+    /// The sets of nodes that vote or keep copies together, as far as any node knows.
+    fn groups(&self) -> Vec<Vec<NodeId>>;
 }
 
 #[derive(Clone)]

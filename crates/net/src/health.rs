@@ -119,6 +119,16 @@ impl Peers {
             tracing::info!("{} is {:?}", link.node, after.0);
             self.announce_health_change();
         }
+        if after.0.is_down() && !before.0.is_down() {
+            self.look_again_at_the_lost();
+        }
+    }
+
+    /// Losses are about to be added up, and a quiet link may not have noticed a return.
+    fn look_again_at_the_lost(&self) {
+        for link in self.links().iter().filter(|link| link.vitals.lock().health.is_down()) {
+            self.note_use(link);
+        }
     }
 
     pub(crate) async fn watch_health(self) {

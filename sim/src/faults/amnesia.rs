@@ -85,7 +85,7 @@ impl Nemesis {
         Some(self.victim()).filter(|&node| self.draw_ration_for(mark, node))
     }
 
-    fn draw_ration_for(&self, mark: &'static str, node: NodeId) -> bool {
+    pub(super) fn draw_ration_for(&self, mark: &'static str, node: NodeId) -> bool {
         let granted = !std::mem::replace(&mut self.amnesia.lock().spent, true);
         if granted {
             self.announce(mark, node);
@@ -94,7 +94,7 @@ impl Nemesis {
         granted
     }
 
-    async fn renew_ration(&self, node: NodeId) {
+    pub(super) async fn renew_ration(&self, node: NodeId) {
         while !self.cluster.awaited().is_empty() {
             self.sim().sleep(ms(50)).await;
         }

@@ -5,6 +5,7 @@
 //! losing every copy. A seed uses a random subset of the kinds, because a run with every kind at
 //! once spends its time in total outage and reaches little else.
 
+mod ambush;
 mod amnesia;
 mod disk;
 mod network;
@@ -41,10 +42,11 @@ pub enum Fault {
     EmptyDisk,
     OldDisk,
     BitFlips,
+    Ambush,
 }
 
 impl Fault {
-    pub const ALL: [Fault; 17] = {
+    pub const ALL: [Fault; 18] = {
         use Fault::*;
         [
             Kill,
@@ -64,13 +66,15 @@ impl Fault {
             EmptyDisk,
             OldDisk,
             BitFlips,
+            Ambush,
         ]
     };
 
     /// All but those that lose what was saved, which only a group of five can ride out.
     pub fn without_amnesia() -> Vec<Fault> {
-        let forgets =
-            |fault: &_| [Fault::EmptyDisk, Fault::OldDisk, Fault::BitFlips].contains(fault);
+        let forgets = |fault: &_| {
+            [Fault::EmptyDisk, Fault::OldDisk, Fault::BitFlips, Fault::Ambush].contains(fault)
+        };
         Self::ALL.into_iter().filter(|fault| !forgets(fault)).collect()
     }
 }
@@ -113,6 +117,7 @@ impl Nemesis {
         sim.sleep(self.span(ms(1), ms(2000))).await;
         drop(episodes);
         self.put_right();
+        sim.drain_network().await;
     }
 
     async fn inflict(self, fault: Fault) {
@@ -134,6 +139,7 @@ impl Nemesis {
             Fault::EmptyDisk => self.empty_disk().await,
             Fault::OldDisk => self.roll_disk_back().await,
             Fault::BitFlips => self.flip_bits().await,
+            Fault::Ambush => self.ambush().await,
         }
     }
 

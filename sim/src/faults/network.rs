@@ -8,7 +8,7 @@ use super::Nemesis;
 use crate::ms;
 
 /// From, and to.
-type Link = (NodeId, NodeId);
+pub(super) type Link = (NodeId, NodeId);
 
 impl Nemesis {
     /// The network's ordinary behaviour, for the whole run.
@@ -58,13 +58,13 @@ impl Nemesis {
         self.links(|link| self.sim().chance(if touches_victim(link) { 0.35 } else { elsewhere }))
     }
 
-    fn links(&self, wanted: impl Fn(Link) -> bool) -> Vec<Link> {
+    pub(super) fn links(&self, wanted: impl Fn(Link) -> bool) -> Vec<Link> {
         let nodes = &self.cluster.nodes;
         let pairs = nodes.iter().flat_map(|&from| nodes.iter().map(move |&to| (from, to)));
         pairs.filter(|&(from, to)| from != to && wanted((from, to))).collect()
     }
 }
 
-fn each(links: &[Link], change: impl Fn(&str, &str)) {
+pub(super) fn each(links: &[Link], change: impl Fn(&str, &str)) {
     links.iter().for_each(|(from, to)| change(&from.to_string(), &to.to_string()));
 }

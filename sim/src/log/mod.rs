@@ -93,6 +93,14 @@ impl System for LogSystem {
         };
         self.nodes.all().iter().flat_map(of_node).collect()
     }
+
+    fn groups(&self) -> Vec<Vec<NodeId>> {
+        let of_node = |node: &Arc<Node>| {
+            let clients = node.clients.lock();
+            clients.values().map(|client| client.log.status().servers).collect::<Vec<_>>()
+        };
+        self.nodes.all().iter().flat_map(of_node).collect()
+    }
 }
 
 impl LogSystem {

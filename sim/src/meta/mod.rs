@@ -71,6 +71,10 @@ impl System for MetaSystem {
     fn key_nodes(&self) -> Vec<NodeId> {
         self.nodes.all().iter().filter_map(|node| node.meta.leader()).collect()
     }
+
+    fn groups(&self) -> Vec<Vec<NodeId>> {
+        self.nodes.all().iter().map(|node| node.meta.status().members).collect()
+    }
 }
 
 impl MetaSystem {

@@ -124,9 +124,9 @@ impl SimMachine {
         self.drive().files.sizes()
     }
 
-    /// Whether these bytes are in some file, and would be after any loss of power.
-    pub fn has_saved(&self, bytes: &[u8]) -> bool {
-        self.drive().files.has_saved(bytes)
+    /// What the disk itself holds, without the cache, of each file written to since this true time.
+    pub fn saved_since(&self, time: Duration) -> Vec<Vec<u8>> {
+        self.drive().files.saved_since(time)
     }
 
     /// Flips a bit of the byte at `offset`, on the disk and in the cache.

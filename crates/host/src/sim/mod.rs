@@ -128,6 +128,12 @@ impl Sim {
         world.heal(|_| true);
     }
 
+    /// Waits for all that is now on its way. Until then, a delay that was ended still does harm.
+    pub fn drain_network(&self) -> impl Future<Output = ()> + Send + use<> {
+        let last_arrival = self.world.lock().network.last_arrival();
+        self.sleep(last_arrival.saturating_sub(self.elapsed()))
+    }
+
     /// How long bytes take from any machine to any other. The default is 50 to 250 µs.
     pub fn set_latency(&self, latency: Range<Duration>) {
         self.world.lock().network.latency = latency;

@@ -66,6 +66,24 @@ fn a_one_way_cut_shows_on_both_sides_and_heals_quickly() {
 }
 
 #[test]
+fn the_loss_of_one_node_prompts_a_fresh_look_at_those_lost_earlier() {
+    pair(async |sim, n1, _n2| {
+        let _n3 = Node::boot(sim, N3).await;
+        n1.until(N3, Up).await;
+        if sim.chance(0.5) {
+            sim.machine("n2").kill()
+        } else {
+            sim.machine("n2").lose_power()
+        }
+        sim.sleep(sim.between(ms(2000)..ms(5000))).await;
+        let _n2 = Node::boot(sim, N2).await;
+        sim.machine("n3").kill();
+        let finding = n1.until(N2, Up).await;
+        assert!(finding < ms(400), "{finding:?}");
+    });
+}
+
+#[test]
 fn a_node_that_was_paused_blames_nobody() {
     pair(async |sim, n1, n2| {
         n1.keep_busy(N2);

@@ -1,7 +1,7 @@
 //! Entries are really on disks. These look at what would survive a loss of power, and take no
 //! node's word for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stratum_host::sim::{Sim, SimMachine};
@@ -9,9 +9,6 @@ use stratum_types::{NodeId, Position};
 
 use super::{Checker, Entry, Event, Verdict, require};
 use crate::faults::HarmedDisks;
-
-/// Searching the disks is slow, so one entry in this many is looked for.
-const SAMPLE_GAP: u64 = 4;
 
 /// Nothing is acknowledged, or shown to a reader, before a majority has saved it.
 pub struct AckedByMajority {
@@ -35,13 +32,17 @@ impl Checker for AckedByMajority {
         if let Event::Offered(entry) = event {
             self.offered.insert(entry, self.sim.elapsed());
         }
-        let sampled = |(_, at): &(Entry, Position)| at.0.is_multiple_of(SAMPLE_GAP);
-        let Some((entry, at)) = event.placement().filter(sampled) else { return Ok(()) };
+        let Some((entry, at)) = event.placement() else { return Ok(()) };
         let Some(offered) = self.offered.remove(&entry) else { return Ok(()) };
 
-        let (tag, excused) = (entry.tag(), self.harmed_disks.since(offered));
-        let holders =
-            self.machines.iter().filter(|(n, it)| excused.contains(n) || it.has_saved(&tag));
+        let excused = self.harmed_disks.since(offered);
+        let has_saved = |machine: &SimMachine| {
+            machine
+                .saved_since(offered)
+                .iter()
+                .any(|file| Entry::all_in(file).any(|it| it == entry))
+        };
+        let holders = self.machines.iter().filter(|(n, it)| excused.contains(n) || has_saved(it));
         let holders: Vec<_> = holders.map(|(node, _)| node).take(self.majority).collect();
         require(holders.len() == self.majority, || {
             format!("{entry:?} was shown at {at} while only {holders:?} could have saved it")
@@ -54,7 +55,8 @@ pub fn copies_missing(
     server: &SimMachine,
     entries: impl IntoIterator<Item = (Position, Entry)>,
 ) -> Option<String> {
-    let mut sample = entries.into_iter().step_by(SAMPLE_GAP as usize);
-    let (at, _) = sample.find(|(_, entry)| !server.has_saved(&entry.tag()))?;
+    let files = server.saved_since(Duration::ZERO);
+    let saved: BTreeSet<Entry> = files.iter().flat_map(|file| Entry::all_in(file)).collect();
+    let (at, _) = entries.into_iter().find(|(_, entry)| !saved.contains(entry))?;
     Some(format!("{} has no copy of position {at}", server.name()))
 }

@@ -68,14 +68,10 @@ impl Contents {
         self.pages.truncate((size as usize).div_ceil(PAGE));
     }
 
-    /// Looks in each page that is not all zeros, and on into the next.
-    pub fn contains(&self, wanted: &[u8]) -> bool {
-        let (finder, mut window) = (memchr::memmem::Finder::new(wanted), Vec::new());
-        self.pages.iter().enumerate().filter(|(_, page)| page.is_some()).any(|(index, _)| {
-            let start = (index * PAGE) as u64;
-            window.resize((PAGE + wanted.len()).min((self.size - start) as usize), 0);
-            self.read(start, &mut window).is_ok() && finder.find(&window).is_some()
-        })
+    pub fn to_vec(&self) -> Vec<u8> {
+        let mut bytes = vec![0; self.size as usize];
+        self.read(0, &mut bytes).expect("it is that long");
+        bytes
     }
 
     pub fn flip_bit(&mut self, offset: u64) -> io::Result<()> {

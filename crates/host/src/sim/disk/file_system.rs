@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::path::{Component, Path, PathBuf};
+use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -127,14 +128,14 @@ impl FileSystem {
         self.names = self.durable_names.clone();
         for inode in self.inodes.values_mut() {
             inode.save_some(random);
-            *inode = Inode::holding(&inode.durable);
+            *inode = inode.holding(&inode.durable);
         }
         self.free_unreachable();
     }
 
     /// A copy of what a reader sees now, with all of it durable.
     pub fn settled(&self) -> Self {
-        let copy = |id: &FileId| (*id, Inode::holding(&self.inodes[id].cached));
+        let copy = |id: &FileId| (*id, self.inodes[id].holding(&self.inodes[id].cached));
         Self {
             inodes: self.names.values().map(copy).collect(),
             last_id: self.last_id,
@@ -149,8 +150,9 @@ impl FileSystem {
         self.names.iter().map(|(path, id)| (path.clone(), self.inodes[id].cached.size())).collect()
     }
 
-    pub fn has_saved(&self, bytes: &[u8]) -> bool {
-        self.durable_names.values().any(|id| self.inodes[id].durable.contains(bytes))
+    pub fn saved_since(&self, time: Duration) -> Vec<Vec<u8>> {
+        let inodes = self.durable_names.values().map(|id| &self.inodes[id]);
+        inodes.filter(|inode| inode.written_at >= time).map(|it| it.durable.to_vec()).collect()
     }
 
     pub fn flip_bit(&mut self, path: &Path, offset: u64) -> io::Result<()> {

@@ -1,5 +1,7 @@
 //! One file: what a reader sees, what the disk holds, and the changes between the two.
 
+use std::time::Duration;
+
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -13,6 +15,7 @@ pub(super) struct Inode {
     pub durable: Contents,
     unsynced: Vec<Change>,
     pub handles: u32,
+    pub written_at: Duration,
 }
 
 #[derive(Clone)]
@@ -27,8 +30,10 @@ pub(super) fn survival_rate(random: &mut SmallRng) -> f64 {
 }
 
 impl Inode {
-    pub fn holding(contents: &Contents) -> Self {
-        Self { cached: contents.clone(), durable: contents.clone(), ..Self::default() }
+    /// This file, closed and with nothing unsynced.
+    pub fn holding(&self, contents: &Contents) -> Self {
+        let (cached, durable) = (contents.clone(), contents.clone());
+        Self { cached, durable, written_at: self.written_at, ..Self::default() }
     }
 
     pub fn write(&mut self, offset: u64, bytes: &[u8]) {

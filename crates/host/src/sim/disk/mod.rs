@@ -142,8 +142,10 @@ impl File for OpenFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let now = self.process.world.lock().now;
         self.process.change_drive(|drive, _| {
             let inode = drive.files.inode(self.id);
+            inode.written_at = now;
             let room = inode.cached.size().saturating_sub(offset) as usize;
             if drive.full && bytes.len() > room {
                 inode.write(offset, &bytes[..room]);

@@ -92,6 +92,11 @@ impl Fabric {
         self.cuts.insert(route);
     }
 
+    pub fn last_arrival(&self) -> Duration {
+        let packets = self.sockets.values().flat_map(|socket| &socket.inbound);
+        packets.map(|(arrival, _)| *arrival).max().unwrap_or_default()
+    }
+
     pub(super) fn is_cut(&self, route: Route) -> bool {
         self.cuts.contains(&route)
     }

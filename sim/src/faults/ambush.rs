@@ -1,0 +1,59 @@
+//! The one sequence in which an old or empty disk can really lose something. Independent faults
+//! almost never line up like this, so it is staged.
+//!
+//! 1. Two nodes of a group are cut off, so that the other three alone make promises.
+//! 2. One of the three forgets them.
+//! 3. It comes back beside the two that never knew, while the two that remember are cut off or slow.
+
+use std::time::Duration;
+
+use stratum_host::sim::DiskCopy;
+use stratum_types::NodeId;
+
+use super::Nemesis;
+use super::network::each;
+use crate::ms;
+
+impl Nemesis {
+    pub(super) async fn ambush(&self) {
+        let sim = self.sim();
+        let Some((forgetful, ignorant, witnesses)) = self.cast_ambush() else { return };
+        if !self.draw_ration_for("fault.ambush", forgetful) {
+            return;
+        }
+        tracing::info!(
+            "{ignorant:?} will miss what {forgetful} forgets and {witnesses:?} remember"
+        );
+        let machine = self.cluster.machine(forgetful);
+        let copy = if sim.chance(0.8) { machine.copy_disk() } else { DiskCopy::default() };
+        let around = |side: &[NodeId]| self.links(|(a, b)| side.contains(&a) != side.contains(&b));
+
+        each(&around(&ignorant), |from, to| sim.cut(from, to));
+        sim.sleep(sim.between(ms(200)..ms(2500))).await;
+
+        machine.restore_disk(&copy);
+        let delay = sim.chance(0.6).then(|| self.span(ms(20), ms(240)));
+        each(&around(&ignorant), |from, to| sim.heal(from, to));
+        each(&around(&witnesses), |from, to| match delay {
+            Some(delay) => sim.delay(from, to, delay),
+            None => sim.cut(from, to),
+        });
+        sim.sleep(sim.between(ms(500)..ms(3000))).await;
+
+        each(&around(&witnesses), |from, to| {
+            sim.delay(from, to, Duration::ZERO);
+            sim.heal(from, to);
+        });
+        self.renew_ration(forgetful).await;
+    }
+
+    fn cast_ambush(&self) -> Option<(NodeId, Vec<NodeId>, Vec<NodeId>)> {
+        let (forgetful, mut groups) = (self.victim(), self.cluster.system.groups());
+        self.sim().shuffle(&mut groups);
+        let mut others = groups.into_iter().find(|group| group.contains(&forgetful))?;
+        others.retain(|node| *node != forgetful);
+        self.sim().shuffle(&mut others);
+        let witnesses = others.split_off(others.len() / 2);
+        Some((forgetful, others, witnesses))
+    }
+}

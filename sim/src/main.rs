@@ -55,9 +55,14 @@ fn main() -> ExitCode {
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     let (seeds, threads) = (seed..seed.saturating_add(count), threads.unwrap_or_else(cores));
     let start = Instant::now();
-    let report = runner::run(subject.simulation(), seeds, threads.max(1), |seed, why| {
-        println!("seed {seed} failed: {why}");
-    });
+    let report =
+        runner::run(subject.simulation(), seeds, threads.max(1), |seed, outcome| match outcome {
+            Err(why) => println!("seed {seed} failed: {why}"),
+            Ok(()) if seed % 1000 == 999 => {
+                eprintln!("at seed {seed} after {:.0?}", start.elapsed())
+            }
+            Ok(()) => {}
+        });
     for (path, seeds) in report.marks.iter().filter(|_| marks) {
         println!("{seeds:>8} {path}");
     }

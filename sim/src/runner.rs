@@ -20,18 +20,19 @@ pub struct Report {
     pub virtual_time: Duration,
 }
 
-/// Tells `on_failure` of each failed seed as soon as it is found.
+/// Tells `on_outcome` of each seed as soon as it ends.
 pub fn run(
     simulation: Simulation,
     seeds: Range<u64>,
     threads: usize,
-    on_failure: impl Fn(u64, &str) + Sync,
+    on_outcome: impl Fn(u64, &Result<(), String>) + Sync,
 ) -> Report {
     let (next, report) = (AtomicU64::new(seeds.start), Mutex::new(Report::default()));
     let work = || {
         let claimed = std::iter::repeat_with(|| next.fetch_add(1, Relaxed));
         for sim in claimed.take_while(|seed| seeds.contains(seed)).map(Sim::new) {
-            let outcome = simulation(&sim).inspect_err(|why| on_failure(sim.seed(), why));
+            let outcome = simulation(&sim);
+            on_outcome(sim.seed(), &outcome);
             report.lock().add(&sim, outcome);
         }
     };

@@ -4,7 +4,7 @@ use stratum_sim::runner::{self, Report, Simulation};
 
 const FAULTS: &str = "kill power_loss power_loss_of_all crash_while_writing pause clock_change \
     partition one_way_cuts slow_links slow_disk full_disk failing_sync empty_disk old_disk \
-    bit_flips ambush disk_recovered lasting_loss";
+    bit_flips ambush disk_recovered lasting_loss disk_replaced";
 
 fn run(simulation: Simulation, seeds: u64) -> Report {
     let report = runner::run(simulation, 0..seeds, 4, |_, _| {});

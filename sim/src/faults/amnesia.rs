@@ -81,6 +81,15 @@ impl Nemesis {
         self.renew_ration(node).await;
     }
 
+    /// More than the ration, which is safe only while the other nodes stay up.
+    pub(super) fn replace_disks<'a>(&self, nodes: impl Iterator<Item = &'a NodeId>) {
+        for &node in nodes {
+            self.announce("fault.disk_replaced", node);
+            self.harmed_disks.0.lock().insert(node, Duration::MAX);
+            self.cluster.machine(node).wipe();
+        }
+    }
+
     fn draw_ration(&self, mark: &'static str) -> Option<NodeId> {
         Some(self.victim()).filter(|&node| self.draw_ration_for(mark, node))
     }

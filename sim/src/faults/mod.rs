@@ -143,7 +143,7 @@ impl Nemesis {
         }
     }
 
-    /// Takes two nodes out, each in some way, until [`put_right`](Self::put_right). Returns the rest.
+    /// Takes two nodes out, each in some way, until they are brought back. Returns the rest.
     pub fn take_out_minority(&self) -> Vec<NodeId> {
         let victims = self.victims(2, 2);
         self.announce("fault.lasting_loss", &victims);
@@ -159,7 +159,16 @@ impl Nemesis {
         self.cluster.nodes.iter().copied().filter(|node| !victims.contains(node)).collect()
     }
 
-    pub fn put_right(&self) {
+    /// Brings the minority back, in half of the runs with empty disks, and waits for full health.
+    pub async fn bring_back_minority(&self, survivors: &[NodeId]) {
+        if self.sim().chance(0.5) {
+            self.replace_disks(self.cluster.nodes.iter().filter(|node| !survivors.contains(node)));
+        }
+        self.put_right();
+        self.cluster.expect_health("after the return of a minority").await;
+    }
+
+    fn put_right(&self) {
         tracing::info!("faults end");
         self.sim().heal_all();
         self.sim().set_delay_spikes(0.0, Duration::ZERO);

@@ -27,7 +27,7 @@ impl LogSystem {
         for log in logs() {
             expect_service(cluster, &self.clients(log, &survivors)).await;
         }
-        nemesis.put_right();
+        nemesis.bring_back_minority(&survivors).await;
 
         cluster.cycle_power().await;
         for (&log, history) in &self.histories {

@@ -52,8 +52,9 @@ pub fn simulate(sim: &Sim) -> Result<(), String> {
         system.site.dismiss_operators();
         cluster.expect_health("after the faults").await;
         system.expect_service(&cluster, &cluster.nodes).await;
-        system.expect_service(&cluster, &nemesis.take_out_minority()).await;
-        nemesis.put_right();
+        let survivors = nemesis.take_out_minority();
+        system.expect_service(&cluster, &survivors).await;
+        nemesis.bring_back_minority(&survivors).await;
         cluster.cycle_power().await;
         system.expect_service(&cluster, &cluster.nodes).await;
     })

@@ -1,0 +1,40 @@
+# Checksums
+
+## The problem
+A replica can diverge through a bug in apply, bad memory or a bad disk. It must find that out by
+itself, and the healthy ones must not be the ones that rebuild.
+
+## Who is right
+Reasoned, not measured.
+
+| option | why not |
+| --- | --- |
+| the proposer's digest in each header, checked by all | a diverged proposer condemns everyone else |
+| every replica's digest, voted through the log | more entries, and votes in the very state that is in doubt |
+| **each replica asks the others, and judges only itself** | chosen |
+
+A replica rebuilds only if a majority of all replicas agree on another digest. With two against two
+it logs an error and goes on, since stopping could destroy the only good copy. So a diverged replica
+serves wrong answers for the two seconds until it compares, or for as long as no majority agrees.
+
+## Two digests
+**Rolling**: each entry's writes are hashed into the digest before, which costs 6 to 14 ns a
+command that writes nothing, and one key a run. It must go entry by entry, because the writes of a
+run are merged, and runs end in different places on different replicas. The digests of the last 4,096 entries stay
+in memory, so replicas compare without being in step, and with no entry in the log. It does not
+see what layers write in `save` or `serve_asks`, nor damage to a row that nobody reads.
+
+**Whole**: an entry ends the run, so every replica has a view of just that position, and digests it
+off the player's thread. Callers ask again and again, and "still working" renews their patience,
+so a state of many gigabytes needs no time limit and a dead replica costs three seconds. The leader
+starts one every 6 to 12 hours. It works while the layer is switched off, so its handler and its
+task belong to the layer itself and not to `run`.
+
+A finding names the store that it is about. Otherwise a slow comparison could condemn the store
+that has since replaced the bad one.
+
+The hash is xxh3: it guards against accidents, not against a replica that lies.
+
+## Tests
+They found no bug in the layer. Letting one vote count as a majority makes three of them fail.
+We have not measured a whole digest of a large state.

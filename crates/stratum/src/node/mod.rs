@@ -63,6 +63,9 @@ fn prepare_process() {
         std::process::abort();
     }));
 
+    // Catching this makes a file that may not grow an error of that write, as a full disk is.
+    let _ = signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default());
+
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }

@@ -2,6 +2,7 @@
 //! RocksDB is linked once.
 
 mod bench;
+mod log;
 mod node;
 mod table;
 

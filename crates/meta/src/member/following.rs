@@ -52,6 +52,7 @@ impl Member {
             };
             self.node.stand(Standing::Leaderless);
             if let Some(leader) = self.leader_that_went_on_without_us().await {
+                self.host().mark("meta.left_behind");
                 return leader;
             }
             if chosen.is_none() {

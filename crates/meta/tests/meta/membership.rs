@@ -3,7 +3,7 @@ use std::cell::Cell;
 use stratum_log::MetaStore;
 use stratum_meta::AdminError;
 
-use crate::cluster::{Cluster, for_seeds, ids, millis};
+use crate::cluster::{Cluster, for_seeds, ids, millis, name};
 
 async fn set_members(cluster: &Cluster, nodes: &[u32]) -> Result<(), AdminError> {
     let nodes = ids(nodes.to_vec());
@@ -55,6 +55,37 @@ fn a_dead_member_is_replaced_and_a_dead_newcomer_is_waited_for() {
         cluster.until_caught_up(1..=8).await;
         assert!(!cluster.status(5).voting);
     });
+}
+
+#[test]
+fn a_newcomer_whose_joining_was_never_committed_learns_that_it_is_not_a_member() {
+    let left_behind = Cell::new(0);
+    for_seeds(0..80, 7, async |cluster| {
+        let (sim, leader) = (&cluster.sim, cluster.found(5).await);
+        let [a, b, c, d] = cluster.others(&[leader]);
+        sim.sleep(millis(100)).await;
+        let roster = [leader, a, b, c, 6];
+        let _ = sim
+            .host()
+            .timeout(sim.between(millis(1)..millis(5)), set_members(&cluster, &roster))
+            .await;
+        [a, b, c, d].iter().for_each(|&node| sim.cut(&name(leader), &name(node)));
+        sim.sleep(millis(100)).await;
+        [leader, 7].iter().for_each(|&node| cluster.machine(node).lose_power());
+        sim.isolate("n6");
+
+        cluster.boot(7).await;
+        cluster.until("another leads", || cluster.leader(a) != leader).await;
+        set_members(&cluster, &[1, 2, 3, 4, 5]).await.unwrap();
+        sim.heal_all();
+        if sim.chance(0.5) {
+            cluster.boot(6).await;
+        }
+        cluster.until_caught_up([6]).await;
+        assert!(!cluster.status(6).voting);
+        left_behind.set(left_behind.get() + sim.marked("meta.left_behind"));
+    });
+    assert!(left_behind.get() > 0);
 }
 
 #[test]

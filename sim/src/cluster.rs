@@ -86,6 +86,22 @@ impl Cluster {
         }
     }
 
+    /// Tries again until `attempt` succeeds, and fails the run with its last words if it does not.
+    pub async fn expect_success<T>(
+        &self,
+        goal: &str,
+        attempt: impl AsyncFn() -> Result<T, String>,
+    ) -> T {
+        let deadline = self.sim.elapsed() + RECOVERY_TIME_MAX;
+        loop {
+            match attempt().await {
+                Ok(value) => return value,
+                Err(why) => assert!(self.sim.elapsed() < deadline, "Progress: {goal}: {why}"),
+            }
+            self.sim.sleep(ms(200)).await;
+        }
+    }
+
     pub async fn expect_health(&self, when: &str) {
         self.expect_progress(&format!("every node is healthy {when}"), || self.awaited()).await;
     }

@@ -5,7 +5,7 @@
 //! and the system must get back to full health. The [`runner`] does that for many seeds.
 //!
 //! Faults know nothing of what they hit, so a new simulation brings only its system, its load and
-//! its checkers. There are [`meta`] and [`log`].
+//! its checkers. There are [`meta`], [`log`] and the whole [`stack`].
 
 mod cluster;
 pub mod faults;
@@ -13,6 +13,7 @@ pub mod log;
 pub mod meta;
 mod processes;
 pub mod runner;
+pub mod stack;
 
 use std::time::Duration;
 

@@ -31,6 +31,8 @@ struct Arguments {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Subject {
+    /// Whole nodes, with every layer and both databases.
+    Stack,
     /// The virtual log, its loglets and the MetaStore.
     Log,
     /// The MetaStore alone.
@@ -40,6 +42,7 @@ enum Subject {
 impl Subject {
     fn simulation(self) -> Simulation {
         match self {
+            Subject::Stack => stratum_sim::stack::simulate,
             Subject::Log => stratum_sim::log::simulate,
             Subject::Meta => stratum_sim::meta::simulate,
         }

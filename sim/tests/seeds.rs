@@ -39,8 +39,25 @@ fn the_meta_store_keeps_its_promises() {
 }
 
 #[test]
+fn the_whole_stack_keeps_its_promises() {
+    let report = run(stratum_sim::stack::simulate, 96);
+    assert_reached(&report, "fault", FAULTS);
+    assert_reached(&report, "fault", "freeze divergence donor_died receiver_died holder_paused");
+    assert_reached(&report, "operator", "sealed moved switched verified");
+    assert_reached(&report, "client", "lease_read lock_taken notified");
+    assert_reached(&report, "client", "session_abandoned write_refused");
+    assert_reached(&report, "namespace", "cut_off missed_change session_moved barrier_retried");
+    assert_reached(&report, "snapshot", "installed resumed");
+    assert_reached(&report, "trim", "trimmed");
+    assert_reached(&report, "lease", "waited_out");
+    assert_reached(&report, "liveness", "gap");
+    assert_reached(&report, "checksum", "diverged");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
-    for simulation in [stratum_sim::log::simulate, stratum_sim::meta::simulate] {
+    use stratum_sim::{log, meta, stack};
+    for simulation in [log::simulate, meta::simulate, stack::simulate] {
         assert_eq!(run(simulation, 8), run(simulation, 8));
     }
 }

@@ -10,6 +10,7 @@ pub mod door;
 pub mod machine;
 pub mod model;
 pub mod protocol;
+pub mod testing;
 mod tree;
 
 pub use machine::Namespace;

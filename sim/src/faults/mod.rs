@@ -10,6 +10,7 @@ mod amnesia;
 mod disk;
 mod network;
 mod process;
+mod timed;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -43,6 +44,8 @@ pub enum Fault {
     OldDisk,
     BitFlips,
     Ambush,
+    /// A pause in which the clock stops too. It is not among `ALL`, since no lease survives it.
+    Freeze,
 }
 
 impl Fault {
@@ -128,6 +131,7 @@ impl Nemesis {
             Fault::PowerLossOfAll => self.cut_power(&self.cluster.nodes).await,
             Fault::CrashWhileWriting => self.crash_while_writing(),
             Fault::Pause => self.pause().await,
+            Fault::Freeze => self.freeze().await,
             Fault::ClockChange => self.change_clock(),
             Fault::Isolation => self.partition(&[self.victim()]).await,
             Fault::Partition => self.partition(&self.victims(2, 3)).await,

@@ -28,12 +28,17 @@ impl Nemesis {
             (false, true) => inward,
             _ => false,
         });
-        self.cut("fault.partition", links).await;
+        self.cut("fault.partition", links, self.outage()).await;
+    }
+
+    pub(super) async fn isolate(&self, node: NodeId, length: Duration) {
+        let links = self.links(|(from, to)| from == node || to == node);
+        self.cut("fault.partition", links, length).await;
     }
 
     /// Leaves no clean sides, so that nodes disagree about who is up.
     pub(super) async fn cut_some_links(&self) {
-        self.cut("fault.one_way_cuts", self.some_links()).await;
+        self.cut("fault.one_way_cuts", self.some_links(), self.outage()).await;
     }
 
     pub(super) async fn slow_some_links(&self) {
@@ -44,8 +49,7 @@ impl Nemesis {
         each(&links, |from, to| self.sim().delay(from, to, Duration::ZERO));
     }
 
-    async fn cut(&self, mark: &'static str, links: Vec<Link>) {
-        let length = self.outage();
+    async fn cut(&self, mark: &'static str, links: Vec<Link>, length: Duration) {
         self.announce(mark, (&links, length));
         each(&links, |from, to| self.sim().cut(from, to));
         self.sim().sleep(length).await;

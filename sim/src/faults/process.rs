@@ -50,6 +50,14 @@ impl Nemesis {
         machine.resume();
     }
 
+    pub(super) async fn freeze(&self) {
+        let (node, length) = (self.victim(), self.outage());
+        self.announce("fault.freeze", (node, length));
+        self.cluster.machine(node).freeze();
+        self.sim().sleep(length).await;
+        self.cluster.machine(node).resume();
+    }
+
     pub(super) fn change_clock(&self) {
         let around_zero = |most| self.sim().below(2 * most + 1) as i64 - most as i64;
         let (node, drift, step) = (self.victim(), around_zero(DRIFT_PPM_MAX), around_zero(DAY_MS));

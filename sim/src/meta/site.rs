@@ -21,13 +21,13 @@ pub const GROUP: usize = 5;
 pub struct Site {
     pub sim: Sim,
     pub nodes: Vec<NodeId>,
-    settings: Settings,
+    pub settings: Settings,
     /// Between two commands of one node's operator.
     command_gap_max: Duration,
     operators_at_work: Arc<AtomicBool>,
 }
 
-fn address(node: NodeId) -> String {
+pub fn address(node: NodeId) -> String {
     format!("{node}:7000")
 }
 
@@ -69,7 +69,7 @@ impl Site {
             assert!(matches!(error, AdminError::Absent(_)), "Progress: founding: {error}");
             self.sim.sleep(ms(20)).await;
         }
-        self.operators_at_work.store(true, Relaxed);
+        self.call_operators();
     }
 
     pub fn some_group(&self) -> Vec<NodeId> {
@@ -82,6 +82,10 @@ impl Site {
 
     pub fn operators_at_work(&self) -> bool {
         self.operators_at_work.load(Relaxed)
+    }
+
+    pub fn call_operators(&self) {
+        self.operators_at_work.store(true, Relaxed);
     }
 
     pub fn dismiss_operators(&self) {

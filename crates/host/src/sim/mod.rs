@@ -160,6 +160,13 @@ impl Sim {
         self.world.lock().marks.get(path).copied().unwrap_or(0)
     }
 
+    /// Waits until a machine marks `path`, so that a test can strike it at just that moment.
+    pub async fn next_mark(&self, path: &'static str) -> SimMachine {
+        let (waiter, marker) = tokio::sync::oneshot::channel();
+        self.world.lock().mark_waiters.push((path, waiter));
+        SimMachine::new(self.world.clone(), marker.await.expect("the world keeps its waiters"))
+    }
+
     /// A hash of which task ran when, so far. Two runs of one seed must agree on it.
     pub fn fingerprint(&self) -> u64 {
         self.world.lock().fingerprint

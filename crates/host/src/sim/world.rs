@@ -10,6 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use tokio::sync::oneshot;
 
 use super::clock::Clock;
 use super::disk::Drive;
@@ -40,6 +41,8 @@ pub(super) struct World {
     pub timers: Timers,
     pub network: Fabric,
     pub marks: BTreeMap<&'static str, u64>,
+    /// Those who wait to hear which machine marks a path next.
+    pub mark_waiters: Vec<(&'static str, oneshot::Sender<MachineId>)>,
     pub fingerprint: u64,
 }
 
@@ -78,6 +81,7 @@ impl World {
             timers: Timers::default(),
             network: Fabric::default(),
             marks: BTreeMap::new(),
+            mark_waiters: Vec::new(),
             fingerprint: seed,
         };
         let tester = world.find_or_add_machine("test");

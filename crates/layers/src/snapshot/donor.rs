@@ -69,6 +69,7 @@ impl Donor {
         let Some(loan) = loans.get_mut(&receiver).filter(|loan| loan.id == chunk.loan) else {
             return responder.reply(&Err("it no longer has that checkpoint".into()));
         };
+        host.mark("snapshot.chunk_lent");
         loan.last_used = host.now();
         let checkpoint = loan.checkpoint.clone();
         let reading =

@@ -73,6 +73,7 @@ impl Snapshot {
         let mut due = host.now();
         while let Some(fetched) = chunks.next().await {
             let (file, bytes) = fetched?;
+            host.mark("snapshot.chunk_received");
             let share = bytes.len() as f64 / self.settings.bytes_per_second_max as f64;
             due = (due + Duration::from_secs_f64(share)).max(host.now());
             let appending = move || incoming.append(&file, &bytes).map(|()| incoming);

@@ -43,6 +43,7 @@ impl Replica {
             Stop::Trimmed => "the log was trimmed past it".to_owned(),
             Stop::Fault(Fault::Damaged(why)) => {
                 tracing::error!(shard = %self.shared.shard, "the replica must rebuild: {why}");
+                host.mark("stack.damaged");
                 self.shared.stop(Condition::Loading);
                 if self.shared.log.trimmed() == Position::ZERO {
                     host.mark("stack.replayed_from_the_start");

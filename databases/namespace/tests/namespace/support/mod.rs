@@ -1,5 +1,5 @@
-pub mod calls;
-pub mod client;
 pub mod cluster;
 pub mod real;
 pub mod workload;
+
+pub use stratum_namespace::testing::{calls, client};

@@ -1,10 +1,10 @@
 //! Requests as a client writes them, and replies as it reads them. Only the primitives are shared
 //! with the server, and the differential test shows that ZooKeeper understands all of this too.
 
-use stratum_namespace::model::acl::{Grant, permission};
-use stratum_namespace::model::{Data, Stat, Zxid};
-use stratum_namespace::protocol::jute::{Encode, Garbled, Input};
-use stratum_namespace::protocol::opcode::*;
+use crate::model::acl::{Grant, permission};
+use crate::model::{Data, Stat, Zxid};
+use crate::protocol::jute::{Encode, Garbled, Input};
+use crate::protocol::opcode::*;
 
 pub const PERSISTENT: i32 = 0;
 pub const EPHEMERAL: i32 = 1;

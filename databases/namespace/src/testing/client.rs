@@ -4,14 +4,15 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use stratum_host::{Connection, Host};
-use stratum_namespace::model::{Change, Code, Data, Zxid};
-use stratum_namespace::protocol::jute::{Encode, Input, frame};
-use stratum_namespace::protocol::opcode::{PING, SYNC};
+use crate::model::{Change, Code, Data, Zxid};
+use crate::protocol::jute::{Encode, Input, frame};
+use crate::protocol::opcode::{PING, SYNC};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::calls::{Body, Call, call};
 
 pub const TIMEOUT: Duration = Duration::from_secs(30);
+const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// What a client keeps in order to resume.
 #[derive(Clone, Debug)]
@@ -65,6 +66,8 @@ pub struct Client {
     pub events: Vec<Event>,
     unanswered: VecDeque<(i32, i32)>,
     xid: i32,
+    /// The start of the next frame.
+    partial: Vec<u8>,
 }
 
 impl Client {
@@ -74,8 +77,8 @@ impl Client {
 
     pub async fn connect(host: &Host, address: &str, session: Session) -> Result<Self, Refusal> {
         let stream = host.network().connect(address).await.map_err(|_| Refusal::Closed)?;
-        let mut client =
-            Self { session, stream, events: Vec::new(), unanswered: VecDeque::new(), xid: 0 };
+        let (events, unanswered, xid, partial) = Default::default();
+        let mut client = Self { session, stream, events, unanswered, xid, partial };
         let mut hello = Vec::new();
         frame(&mut hello, &client.session.hello());
         client.write(&hello).await;
@@ -106,7 +109,7 @@ impl Client {
         let _ = self.stream.write_all(bytes).await;
     }
 
-    /// There is none once the connection is closed.
+    /// There is none once the connection is closed. It may be cancelled.
     pub async fn next(&mut self) -> Option<Message> {
         let frame = self.read_frame().await?;
         let mut input = Input(&frame);
@@ -165,9 +168,16 @@ impl Client {
     }
 
     async fn read_frame(&mut self) -> Option<Vec<u8>> {
-        let mut frame = vec![0; self.stream.read_u32().await.ok()? as usize];
-        self.stream.read_exact(&mut frame).await.ok()?;
-        Some(frame)
+        loop {
+            let length = self.partial.first_chunk().map_or(0, |it| u32::from_be_bytes(*it));
+            let missing = LENGTH_BYTES + length as usize - self.partial.len();
+            if missing == 0 {
+                return Some(std::mem::take(&mut self.partial).split_off(LENGTH_BYTES));
+            }
+            self.partial.reserve(missing);
+            let mut rest = (&mut self.stream).take(missing as u64);
+            rest.read_buf(&mut self.partial).await.ok().filter(|&count| count > 0)?;
+        }
     }
 }
 

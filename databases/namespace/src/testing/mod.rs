@@ -1,0 +1,4 @@
+//! A bare ZooKeeper client, for tests and simulations. It panics at a reply that breaks the rules.
+
+pub mod calls;
+pub mod client;

@@ -1,0 +1,73 @@
+//! What must hold once the faults have stopped. No operator helps.
+
+use stratum_cluster::Verification;
+use stratum_types::{LogId, NodeId};
+
+use super::{Hazard, StackSystem};
+use crate::Cluster;
+use crate::faults::Nemesis;
+use crate::meta::site::GROUP;
+
+impl StackSystem {
+    pub(super) async fn check_ending(&self, cluster: &Cluster, nemesis: &Nemesis) {
+        cluster.expect_health("after the faults").await;
+        for workload in &self.workloads {
+            cluster.expect_success("all settles", async || workload.check_settled().await).await;
+        }
+        self.expect_service(cluster, &cluster.nodes).await;
+        cluster.expect_success("ReplicasAgree", async || self.verify().await).await;
+        cluster.expect_health("after the audit").await;
+
+        self.expect_service(cluster, &nemesis.take_out_minority()).await;
+        nemesis.put_right();
+
+        cluster.cycle_power().await;
+        for workload in &self.workloads {
+            let finish = async || {
+                let replicas = self.replicas_among(&cluster.nodes, workload.shard())?;
+                workload.finish(*self.site.sim.pick(&replicas)).await
+            };
+            cluster.expect_success("what is left can be read", finish).await;
+        }
+        self.check_no_false_alarm();
+    }
+
+    async fn expect_service(&self, cluster: &Cluster, nodes: &[NodeId]) {
+        for workload in &self.workloads {
+            let serve = async || {
+                for node in self.replicas_among(nodes, workload.shard())? {
+                    workload.check_service(node).await.map_err(|why| format!("{node}: {why}"))?;
+                }
+                Ok(())
+            };
+            cluster.expect_success("every replica serves", serve).await;
+        }
+    }
+
+    fn replicas_among(&self, nodes: &[NodeId], shard: LogId) -> Result<Vec<NodeId>, String> {
+        let mut nodes = nodes.to_vec();
+        nodes.retain(|&node| self.stage.replica(node, shard).is_some());
+        if nodes.is_empty() { Err(format!("{shard} has no replica")) } else { Ok(nodes) }
+    }
+
+    async fn verify(&self) -> Result<(), String> {
+        let node = self.stage.node(*self.site.sim.pick(&self.site.nodes)).ok_or("a node is down")?;
+        let is_excused = |it: &_| self.hazard == Hazard::Divergence && is_tie(it);
+        let failed = node.verify().await.into_iter().find(|it| !it.ok && !is_excused(it));
+        failed.map_or(Ok(()), |verification| Err(format!("{verification:?}")))
+    }
+
+    fn check_no_false_alarm(&self) {
+        for alarm in ["checksum.diverged", "stack.damaged"] {
+            let is_due = self.hazard == Hazard::Divergence || self.site.sim.marked(alarm) == 0;
+            assert!(is_due, "NoFalseAlarm: {alarm} was marked, but no replica was tampered with");
+        }
+    }
+}
+
+/// Snapshots copy a stray row that no audit has found yet. Once exactly half of the replicas have
+/// it, nothing tells which half is right, and all that they can do is say that they differ.
+fn is_tie(Verification { digests, .. }: &Verification) -> bool {
+    let votes = |digest| digests.values().filter(|&other| other == digest).count();
+    digests.len() > GROUP && digests.values().all(|digest| 2 * votes(digest) == digests.len())
+}

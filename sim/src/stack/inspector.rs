@@ -1,0 +1,59 @@
+//! A layer that only simulations have. It takes no replica's word that replicas agree.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stratum_stack::{Context, Fault, Layer, Position, Tag, View};
+use stratum_types::{LogId, NodeId};
+
+/// Reading a whole state is slow, so it is done at one position in this many.
+const SAMPLE_GAP: u64 = 32;
+/// The key of a row that no entry wrote, and that no client will read.
+const STRAY: [u8; 2] = Tag::of(Inspector::NAME).bytes();
+
+/// The first digest of each shard at each position, and whose it was.
+pub type Digests = Arc<Mutex<BTreeMap<(LogId, Position), (NodeId, u64)>>>;
+
+pub struct Inspector {
+    pub context: Context<Self>,
+    pub shard: LogId,
+    pub digests: Digests,
+}
+
+impl Inspector {
+    /// Makes this replica differ from the others, as a bug or bad memory might.
+    pub fn plant_stray_row(&self) {
+        let row = (&STRAY[..], Some(&Bytes::new()));
+        self.context.store().write(&mut [row].into_iter()).expect("it is only memory");
+        self.context.host().mark("fault.divergence");
+    }
+
+    fn compare(&self, view: &View) {
+        let mut hasher = DefaultHasher::new();
+        let rows = view.everything().flatten().filter(|(key, _)| *key != STRAY[..]);
+        rows.for_each(|row| row.hash(&mut hasher));
+        let (shard, position, mine) = (self.shard, view.position(), hasher.finish());
+        let mut digests = self.digests.lock();
+        let (other, theirs) = *digests.entry((shard, position)).or_insert((self.context.me(), mine));
+        assert!(mine == theirs, "ReplicasAgree: {shard} at {position} is not what {other} had");
+    }
+}
+
+impl Layer for Inspector {
+    const NAME: &'static str = "inspector";
+    type Header = ();
+
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        self.compare(view);
+        Ok(())
+    }
+
+    fn played(&self, view: &View) {
+        if view.position().0.is_multiple_of(SAMPLE_GAP) {
+            self.compare(view);
+        }
+    }
+}

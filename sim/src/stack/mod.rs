@@ -1,0 +1,155 @@
+//! Whole nodes: the MetaStore, the log, every layer, and databases under load.
+//!
+//! ```text
+//! node       one node's program, with settings that make rare things common
+//! inspector  a layer that checks that replicas agree
+//! operator   seals, moves, layer switches and audits
+//! workload   what a database brings: its clients, and the checks of its promises
+//! history    what clients were told of some registers, and the checkers of that
+//! direct     clients for any database that can play registers, such as the `table`
+//! namespace  ZooKeeper clients, with watches and a lock
+//! ending     what must hold once the faults stop
+//! ```
+
+mod direct;
+mod ending;
+mod history;
+mod inspector;
+mod namespace;
+mod node;
+mod operator;
+mod table;
+mod workload;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratum_cluster::{Founding, LayerSettings};
+use stratum_host::sim::Sim;
+use stratum_host::{Host, Task};
+use stratum_layers::lease::Lease;
+use stratum_log::MetaStore;
+use stratum_stack::Layer;
+use stratum_table::Table;
+use stratum_types::{LogId, NodeId};
+
+use self::direct::{DirectClients, LEASE_READ};
+use self::inspector::Digests;
+use self::namespace::ZooKeeperClients;
+use self::node::Process;
+use self::workload::{Stage, Workload};
+use crate::faults::{Fault, HarmedDisks, Nemesis};
+use crate::meta::site::Site;
+use crate::{Cluster, System, ms};
+
+const FAULT_TIME: Duration = ms(15_000);
+
+struct StackSystem {
+    site: Site,
+    stage: Stage,
+    workloads: Vec<Arc<dyn Workload>>,
+    layers: LayerSettings,
+    digests: Digests,
+    hazard: Hazard,
+}
+
+/// The design rides out each of these, but not two at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Hazard {
+    /// Disks are emptied, put back and damaged, one at a time.
+    Amnesia,
+    /// As that, and clocks stop too, so leases stay switched off.
+    FrozenClocks,
+    /// One replica's state goes wrong, and only the checksum layer can tell.
+    Divergence,
+}
+
+pub fn simulate(sim: &Sim) -> Result<(), String> {
+    sim.try_run(async {
+        let system = Arc::new(StackSystem::draw(sim));
+        let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
+        system.found(&cluster).await;
+        let _clients: Vec<_> =
+            system.workloads.iter().flat_map(|it| it.clone().start_clients()).collect();
+
+        let nemesis = Nemesis::new(&cluster, HarmedDisks::default());
+        system.site.call_operators();
+        system.inflict_faults(&nemesis).await;
+        system.site.dismiss_operators();
+        system.stage.stop_load();
+        system.check_ending(&cluster, &nemesis).await;
+    })
+}
+
+impl System for StackSystem {
+    fn start(self: Arc<Self>, node: NodeId, host: Host) {
+        self.stage.nodes.launch(node, &host, self.clone().start_node(node, host.clone()));
+    }
+
+    fn awaited(&self, node: NodeId) -> Option<String> {
+        self.stage.nodes.get(node).map_or(Some("its start".into()), |process| process.awaited())
+    }
+
+    fn key_nodes(&self) -> Vec<NodeId> {
+        let of_node = |process: &Arc<Process>| {
+            let replicas = self.stage.shards.iter().filter_map(|&it| process.node.replica(it));
+            let leaders = replicas.map(|replica| replica.members().leader);
+            leaders.chain(process.node.meta().leader()).collect::<Vec<_>>()
+        };
+        self.stage.nodes.all().iter().flat_map(of_node).collect()
+    }
+}
+
+impl StackSystem {
+    fn draw(sim: &Sim) -> Self {
+        use Hazard::*;
+        let site = Site::draw(sim);
+        let stage = Stage::draw(sim, &site.nodes);
+        let table = |&shard: &LogId| DirectClients::new(|| Table, &stage, shard) as Arc<dyn Workload>;
+        let mut workloads: Vec<_> = stage.shards.iter().map(table).collect();
+        workloads.push(ZooKeeperClients::new(&stage));
+        let hazard = *sim.pick(&[Amnesia, Amnesia, Amnesia, Amnesia, FrozenClocks, Divergence]);
+        let layers = node::draw_layer_settings(sim);
+        tracing::info!(?hazard, ?layers);
+        Self { site, stage, workloads, layers, digests: Digests::default(), hazard }
+    }
+
+    async fn found(&self, cluster: &Cluster) {
+        let node = self.stage.nodes.started(NodeId(1)).await.node.clone();
+        let founding =
+            Founding { nodes: self.site.nodes.len(), shards: self.stage.shards.len() as u32 };
+        let found = async || node.found(founding).await.map_err(|why| why.to_string());
+        cluster.expect_success("the cluster is founded", found).await;
+        cluster.expect_health("after founding").await;
+        for &shard in self.stage.shards.iter().filter(|_| self.hazard == Hazard::FrozenClocks) {
+            let switched = node.switch_layer(shard, Lease::NAME.into(), false).await;
+            switched.expect("nothing is wrong yet");
+        }
+        for workload in &self.workloads {
+            workload.prepare().await;
+        }
+    }
+
+    async fn inflict_faults(self: &Arc<Self>, nemesis: &Nemesis) {
+        let faults = match self.hazard {
+            Hazard::Amnesia => Fault::ALL.into(),
+            Hazard::FrozenClocks => [&Fault::ALL[..], &[Fault::Freeze; 8]].concat(),
+            Hazard::Divergence => Fault::without_amnesia(),
+        };
+        let _operator = self.site.sim.host().spawn(self.clone().operate());
+        let _timed_faults = self.lie_in_wait(nemesis);
+        nemesis.run(&faults, FAULT_TIME).await;
+    }
+
+    fn lie_in_wait(&self, nemesis: &Nemesis) -> Vec<Task> {
+        let (sim, host) = (&self.site.sim, self.site.sim.host());
+        let crash_at = |path, fault| host.spawn(nemesis.clone().crash_at(path, fault));
+        let mut timed_faults = vec![
+            crash_at("snapshot.chunk_lent", "fault.donor_died"),
+            crash_at("snapshot.chunk_received", "fault.receiver_died"),
+            host.spawn(nemesis.clone().pause_at(LEASE_READ, "fault.holder_paused")),
+        ];
+        timed_faults.retain(|_| sim.chance(0.5));
+        timed_faults
+    }
+}

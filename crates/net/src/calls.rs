@@ -38,13 +38,13 @@ struct Waiting {
 
 impl Calls {
     pub fn new(random: u64) -> Self {
-        Self(Mutex::new(Waiting { last: random, calls: BTreeMap::new() }))
+        Self(Mutex::new(Waiting { last: random / 2, calls: BTreeMap::new() }))
     }
 
     pub fn begin(&self, to: NodeId, lane: Lane) -> (CallId, oneshot::Receiver<Answer>) {
         let (answer, answered) = oneshot::channel();
         let mut waiting = self.0.lock();
-        waiting.last = waiting.last.wrapping_add(1);
+        waiting.last += 1;
         let id = CallId(waiting.last);
         waiting.calls.insert(id, (to, lane, answer));
         (id, answered)
@@ -65,6 +65,26 @@ impl Calls {
     pub fn abandon(&self, node: NodeId, lane: Lane) {
         self.0.lock().calls.retain(|_, (to, by, _)| (*to, *by) != (node, lane));
     }
+
+    /// Fails the calls up to `last`, whose replies the callee may have lost.
+    pub fn abandon_up_to(&self, node: NodeId, lane: Lane, last: CallId) {
+        let mut waiting = self.0.lock();
+        // Otherwise it is a call of an earlier life.
+        if last.0 <= waiting.last {
+            waiting.calls.extract_if(..=last, |_, (to, by, _)| (*to, *by) == (node, lane)).count();
+        }
+    }
+}
+
+/// What a callee knows of one caller's requests on one lane.
+///
+/// Replies travel on the callee's connection, which can break without the caller noticing, above
+/// all just after the caller restarts. So each pong says how far replies are in doubt.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Callee {
+    pub last_heard: Option<CallId>,
+    /// What `last_heard` was when the way back last broke.
+    pub last_in_doubt: Option<CallId>,
 }
 
 /// The way back to a caller. Dropping it tells the caller that no reply will come.

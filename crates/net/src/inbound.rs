@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use parking_lot::RwLock;
 use stratum_host::{Connection, Listener};
-use stratum_types::NodeId;
 use stratum_types::wire::{self, Malformed};
+use stratum_types::{Incarnation, NodeId};
 
 use crate::calls::CallId;
 use crate::frame::{Envelope, FRAME_BYTES_MAX, Reader, Route};
@@ -121,18 +121,23 @@ impl Peers {
         let (envelope, body) = wire::decode_prefix(&frame)?;
         match envelope {
             Envelope::Ping => {
-                self.link(from).post(Lane::Control, Envelope::Pong, &self.identity().incarnation);
+                let link = self.link(from);
+                let in_doubt = link.callee.lock().map(|callee| callee.last_in_doubt);
+                link.post(Lane::Control, Envelope::Pong, &(self.identity().incarnation, in_doubt));
             }
-            Envelope::Pong => self.found_up(&self.link(from), wire::decode(body)?),
+            Envelope::Pong => self.hear_pong(from, wire::decode(body)?),
             Envelope::Message(route) => {
                 if let Some(handle) = self.handlers().find(route) {
                     handle(from, None, body)?;
                 }
             }
-            Envelope::Request(route, id) => match self.handlers().find(route) {
-                Some(handle) => handle(from, Some(id), body)?,
-                None => drop(self.post(from, lane, Envelope::Unanswered(id), &())),
-            },
+            Envelope::Request(route, id) => {
+                self.link(from).callee.lock()[lane as usize].last_heard = Some(id);
+                match self.handlers().find(route) {
+                    Some(handle) => handle(from, Some(id), body)?,
+                    None => drop(self.post(from, lane, Envelope::Unanswered(id), &())),
+                }
+            }
             Envelope::Reply(id) => {
                 frame.advance(frame.len() - body.len());
                 self.calls().finish(id, Ok(frame));
@@ -140,5 +145,14 @@ impl Peers {
             Envelope::Unanswered(id) => self.calls().finish(id, Err(CallError::Unanswered(from))),
         }
         Ok(())
+    }
+
+    fn hear_pong(&self, from: NodeId, (life, in_doubt): (Incarnation, [Option<CallId>; 3])) {
+        self.found_up(&self.link(from), life);
+        for lane in Lane::ALL {
+            if let Some(last) = in_doubt[lane as usize] {
+                self.calls().abandon_up_to(from, lane, last);
+            }
+        }
     }
 }

@@ -15,6 +15,7 @@ use stratum_types::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Notify;
 
+use crate::calls::Callee;
 use crate::frame::{self, Envelope, FRAME_BYTES_MAX, Reader, SPARE_BYTES_MAX};
 use crate::health::Vitals;
 use crate::{Lane, Peers, dial};
@@ -33,6 +34,7 @@ pub(crate) struct Link {
     outboxes: [Outbox; 3],
     /// What reads the node's connections to us. A new one replaces one that may be half dead.
     pub readers: Mutex<[Option<Task>; 3]>,
+    pub callee: Mutex<[Callee; 3]>,
 }
 
 #[derive(Default)]
@@ -50,6 +52,7 @@ impl Link {
             used: AtomicBool::new(false),
             outboxes: Default::default(),
             readers: Mutex::default(),
+            callee: Mutex::default(),
         });
         for lane in Lane::ALL {
             peers.host().spawn(link.clone().carry(peers.clone(), lane)).detach();
@@ -134,6 +137,8 @@ impl Link {
     fn drop_queue(&self, peers: &Peers, lane: Lane) {
         *self.outboxes[lane as usize].frames.lock() = Vec::new();
         peers.calls().abandon(self.node, lane);
+        let callee = &mut self.callee.lock()[lane as usize];
+        callee.last_in_doubt = callee.last_heard;
     }
 }
 

@@ -49,6 +49,22 @@ fn a_call_says_why_it_failed() {
 }
 
 #[test]
+fn a_call_whose_reply_was_lost_does_not_wait_out_its_limit() {
+    pair(async |sim, n1, n2| {
+        let held = Mutex::new(Vec::new());
+        let _holds = n2.peers.about(LogId(1)).serve(move |_, _: Echo, to| held.lock().push(to));
+        let call = n1.peers.about(LogId(1)).call(N2, &Echo(0), ms(600_000));
+        sim.sleep(ms(10)).await;
+        // Only the callee notices the pause and drops its connection, with whatever was on it.
+        n2.keep_busy(N1);
+        sim.machine("n1").pause();
+        sim.sleep(ms(3000)).await;
+        sim.machine("n1").resume();
+        assert_eq!(call.await, Err(CallError::Unreachable(N2)));
+    });
+}
+
+#[test]
 fn a_paused_peer_fills_a_bounded_queue_and_holds_up_no_other() {
     pair_for(0..2, async |sim, n1, _n2| {
         let _n3 = Node::boot(sim, N3).await;

@@ -118,7 +118,13 @@ impl<D: Registers> DirectClients<D> {
     }
 
     /// With a session it may be sent again and again: two ways at once, and after its answer too.
-    async fn write(self: Arc<Self>, session: Option<Arc<Session>>, id: CallId, key: Key, write: Write) {
+    async fn write(
+        self: Arc<Self>,
+        session: Option<Arc<Session>>,
+        id: CallId,
+        key: Key,
+        write: Write,
+    ) {
         let (sim, mut is_refused) = (&self.stage.sim, true);
         for _ in 0..if session.is_some() { ATTEMPTS_MAX } else { 1 } {
             let once = session.as_ref().map(|session| session.write_id(id));
@@ -126,8 +132,9 @@ impl<D: Registers> DirectClients<D> {
             let attempt = |_| self.attempt(self.choose_node(), once, id, key, write);
             let failures: Vec<_> =
                 join_all((0..ways).map(attempt)).await.into_iter().map(Result::err).collect();
-            let changed_nothing =
-                |it: &Option<Failure>| it.as_ref().is_some_and(|it| it.kind != FailureKind::OutcomeUnknown);
+            let changed_nothing = |it: &Option<Failure>| {
+                it.as_ref().is_some_and(|it| it.kind != FailureKind::OutcomeUnknown)
+            };
             is_refused &= failures.iter().all(changed_nothing);
             if failures.contains(&None) && sim.chance(0.9) {
                 break;
@@ -154,12 +161,16 @@ impl<D: Registers> DirectClients<D> {
     ) -> Result<(), Failure> {
         let proposing = async move |handle: Handle<D>| {
             let proposing = handle.propose(&D::command(id, key, write));
-            once.into_iter().fold(proposing, |proposing, once| proposing.with(once)).into_future().await
+            once.into_iter()
+                .fold(proposing, |proposing, once| proposing.with(once))
+                .into_future()
+                .await
         };
         let sim = &self.stage.sim;
         let patience = *sim.pick(&[ms(300), ms(1500), PATIENCE_MAX]);
         let answer = self.call(node, patience, proposing).await.inspect_err(|failure| {
-            let was_dropped = failure.kind == FailureKind::Expired && sim.marked("sessions.forgot") == 0;
+            let was_dropped =
+                failure.kind == FailureKind::Expired && sim.marked("sessions.forgot") == 0;
             assert!(!was_dropped, "FirstAnswer: call {id} was not settled, but got: {failure}");
         })?;
         let event = match answer {

@@ -18,8 +18,9 @@ impl StackSystem {
         cluster.expect_success("ReplicasAgree", async || self.verify().await).await;
         cluster.expect_health("after the audit").await;
 
-        self.expect_service(cluster, &nemesis.take_out_minority()).await;
-        nemesis.put_right();
+        let survivors = nemesis.take_out_minority();
+        self.expect_service(cluster, &survivors).await;
+        nemesis.bring_back_minority(&survivors).await;
 
         cluster.cycle_power().await;
         for workload in &self.workloads {
@@ -51,7 +52,8 @@ impl StackSystem {
     }
 
     async fn verify(&self) -> Result<(), String> {
-        let node = self.stage.node(*self.site.sim.pick(&self.site.nodes)).ok_or("a node is down")?;
+        let node =
+            self.stage.node(*self.site.sim.pick(&self.site.nodes)).ok_or("a node is down")?;
         let is_excused = |it: &_| self.hazard == Hazard::Divergence && is_tie(it);
         let failed = node.verify().await.into_iter().find(|it| !it.ok && !is_excused(it));
         failed.map_or(Ok(()), |verification| Err(format!("{verification:?}")))

@@ -37,7 +37,8 @@ impl Inspector {
         rows.for_each(|row| row.hash(&mut hasher));
         let (shard, position, mine) = (self.shard, view.position(), hasher.finish());
         let mut digests = self.digests.lock();
-        let (other, theirs) = *digests.entry((shard, position)).or_insert((self.context.me(), mine));
+        let (other, theirs) =
+            *digests.entry((shard, position)).or_insert((self.context.me(), mine));
         assert!(mine == theirs, "ReplicasAgree: {shard} at {position} is not what {other} had");
     }
 }

@@ -98,6 +98,14 @@ impl System for StackSystem {
         };
         self.stage.nodes.all().iter().flat_map(of_node).collect()
     }
+
+    fn groups(&self) -> Vec<Vec<NodeId>> {
+        let of_node = |process: &Arc<Process>| {
+            let logs = self.stage.shards.iter().filter_map(|&shard| process.node.log(shard));
+            logs.map(|log| log.status().servers).collect::<Vec<_>>()
+        };
+        self.stage.nodes.all().iter().flat_map(of_node).collect()
+    }
 }
 
 impl StackSystem {
@@ -105,7 +113,8 @@ impl StackSystem {
         use Hazard::*;
         let site = Site::draw(sim);
         let stage = Stage::draw(sim, &site.nodes);
-        let table = |&shard: &LogId| DirectClients::new(|| Table, &stage, shard) as Arc<dyn Workload>;
+        let table =
+            |&shard: &LogId| DirectClients::new(|| Table, &stage, shard) as Arc<dyn Workload>;
         let mut workloads: Vec<_> = stage.shards.iter().map(table).collect();
         workloads.push(ZooKeeperClients::new(&stage));
         let hazard = *sim.pick(&[Amnesia, Amnesia, Amnesia, Amnesia, FrozenClocks, Divergence]);

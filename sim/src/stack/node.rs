@@ -107,8 +107,11 @@ impl StackSystem {
 
     fn stack(&self, parts: Parts) -> Stack {
         let (shard, digests) = (parts.shard, self.digests.clone());
-        let layers = standard_layers(parts, self.layers)
-            .layer(|context| Inspector { context, shard, digests });
+        let layers = standard_layers(parts, self.layers).layer(|context| Inspector {
+            context,
+            shard,
+            digests,
+        });
         let here = self.workloads.iter().filter(|workload| workload.shard() == shard);
         here.fold(layers, |stack, workload| workload.serve(stack))
     }

@@ -15,7 +15,8 @@ use super::inspector::Inspector;
 use super::{FAULT_TIME, Hazard, StackSystem};
 use crate::ms;
 
-const SWITCHES: [&str; 5] = [Lease::NAME, Lease::NAME, Batching::NAME, Checksum::NAME, Observe::NAME];
+const SWITCHES: [&str; 5] =
+    [Lease::NAME, Lease::NAME, Batching::NAME, Checksum::NAME, Observe::NAME];
 
 impl StackSystem {
     /// Dropping this abandons the commands that are under way.

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use stratum_host::{Connection, Host};
 use crate::model::{Change, Code, Data, Zxid};
 use crate::protocol::jute::{Encode, Input, frame};
 use crate::protocol::opcode::{PING, SYNC};
+use stratum_host::{Connection, Host};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::calls::{Body, Call, call};

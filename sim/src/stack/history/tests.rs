@@ -2,8 +2,7 @@ use super::Event::*;
 use super::Seen::*;
 use super::*;
 
-const PUT: Call =
-    Call { key: 0, write: Some(Write::PUT), ordered_session: None, follows: None };
+const PUT: Call = Call { key: 0, write: Some(Write::PUT), ordered_session: None, follows: None };
 const READ: Call = Call { write: None, ..PUT };
 const OK: Event = Applied(Vec::new());
 
@@ -37,7 +36,10 @@ fn each_broken_promise_about_writes_is_caught_by_its_own_checker() {
     assert_eq!(objector([Begin(PUT), End(0, Refused)], &[0]), "RefusedNeverAppears");
     assert_eq!(objector([Begin(PUT), End(0, OK)], &[]), "AckedKept");
     assert_eq!(objector([Begin(in_session(PUT)), Begin(in_session(PUT))], &[1, 0]), "SessionOrder");
-    assert_eq!(objector([Begin(PUT), Begin(Call { follows: Some(0), ..PUT })], &[1]), "SessionOrder");
+    assert_eq!(
+        objector([Begin(PUT), Begin(Call { follows: Some(0), ..PUT })], &[1]),
+        "SessionOrder"
+    );
 }
 
 #[test]

@@ -26,7 +26,8 @@ pub fn first_answer(record: &Record, _: &[CallId]) -> Result<(), String> {
 
 pub fn refused_never_appears(record: &Record, order: &[CallId]) -> Result<(), String> {
     let applied = BTreeSet::from_iter(order);
-    let mut denials = record.events.iter().filter(|it| matches!(it.2, Event::Refused | Event::Saw(_)));
+    let mut denials =
+        record.events.iter().filter(|it| matches!(it.2, Event::Refused | Event::Saw(_)));
     let belied = denials.find(|(_, id, _)| applied.contains(id));
     belied.map_or(Ok(()), |(at, id, _)| Err(format!("call {id} took effect, but failed at {at:?}")))
 }

@@ -171,7 +171,8 @@ impl Visitor {
     }
 
     fn watch(&mut self, key: u64) -> Option<calls::Call> {
-        let is_for_key = |(purpose, _): &(_, _)| matches!(purpose, Purpose::Watch(_, it) if it.key == key);
+        let is_for_key =
+            |(purpose, _): &(_, _)| matches!(purpose, Purpose::Watch(_, it) if it.key == key);
         if self.watches().has(key) || self.unanswered.iter().any(is_for_key) {
             return None;
         }
@@ -200,7 +201,10 @@ impl Visitor {
             Message::Reply(answer) => {
                 let (purpose, was_deposed) = self.unanswered.pop_front().expect("a request");
                 let id = self.session.id;
-                assert!(!was_deposed || answer.is_err(), "OneHolder: session {id} outlived its lock");
+                assert!(
+                    !was_deposed || answer.is_err(),
+                    "OneHolder: session {id} outlived its lock"
+                );
                 self.take_answer(purpose, &answer);
             }
         }

@@ -1,6 +1,7 @@
 //! Opening, moving and ending sessions. The liveness layer decides when one has been silent.
 
 use stratum_layers::liveness::Watch;
+use stratum_layers::sessions;
 use stratum_stack::Addressed;
 
 use super::{Command, Connect, Edit, Event, Namespace};
@@ -38,6 +39,7 @@ impl Edit<'_> {
         Session::erase(self.txn, id);
         self.totals.sessions -= 1;
         self.txn.ask(Watch::Stop { id: id.number() });
+        self.txn.ask(sessions::Ended(id.number()));
         self.events.push(Event::Ended(id, self.zxid));
         Ok(())
     }

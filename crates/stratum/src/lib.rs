@@ -35,6 +35,8 @@ pub enum Command {
     Bench(commands::bench::Args),
     /// Seal, move or verify shards, and switch their layers
     Shard(commands::shard::Args),
+    /// Read, write and watch the namespace, and hold its locks
+    Ns(commands::ns::Args),
 }
 
 impl Command {
@@ -48,6 +50,7 @@ impl Command {
             Self::Log(args) => args.run()?,
             Self::Bench(args) => args.run()?,
             Self::Shard(args) => args.run()?,
+            Self::Ns(args) => return args.run(),
         }
         Ok(ExitCode::SUCCESS)
     }

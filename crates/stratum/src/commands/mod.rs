@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod init;
 pub mod log;
+pub mod ns;
 pub mod shard;
 pub mod status;
 pub mod table;

@@ -4,6 +4,7 @@
 mod bench;
 mod log;
 mod node;
+mod ns;
 mod table;
 
 use std::process::{Command, Output};

@@ -1,0 +1,139 @@
+//! Runs a command for as long as a lock is certainly held. `lock` and `elect` share it.
+//!
+//! If this process is itself paused or killed, nothing stops the command. That is what the fencing
+//! token is for: it grows from each holder to the next, so a resource can refuse an old one.
+
+use std::io::{IsTerminal, stdin};
+use std::os::unix::process::ExitStatusExt;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, bail};
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use tokio::process::{Child, Command};
+use tokio::signal::unix::{self, SignalKind};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+use zookeeper_client::Error;
+
+use super::queue::Queue;
+use super::{at, retrying};
+
+/// From this timeout up, a node that cannot renew a session stops answering within a third of it.
+/// So with a check every tenth, a session lasts for over half of its timeout after any check.
+pub(super) const SESSION_SECONDS_MIN: u64 = 6;
+const CHECKS_PER_TIMEOUT: u32 = 10;
+/// As a shell reports a death by signal: this, plus the signal's number.
+const SIGNALLED: i32 = 128;
+
+pub(super) struct Claim<'a> {
+    pub queue: Queue<'a>,
+    /// The data of this claim's node.
+    pub name: &'a str,
+    pub wait: Duration,
+}
+
+impl Claim<'_> {
+    /// The lock is given up when the session is closed.
+    pub async fn run(&self, command: &[String]) -> anyhow::Result<ExitCode> {
+        let (path, mut interrupts) = (self.queue.path, Interrupts::catch()?);
+        let node = tokio::select! {
+            signal = interrupts.next() => return Ok(exit_code(SIGNALLED + signal.as_raw())),
+            node = timeout(self.wait, self.queue.reach_front(self.name.as_bytes())) => {
+                node.map_err(|_| anyhow!("{path} is still held by another"))?.map_err(at(path))?
+            }
+        };
+        let (token, certain_until) = self.check(&node).await?;
+        let mut job = Job::start(command, token)?;
+        let mut losing = std::pin::pin!(self.until_in_doubt(&node, certain_until));
+        loop {
+            tokio::select! {
+                status = job.child.wait() => {
+                    let status = status?;
+                    let signalled = SIGNALLED + status.signal().unwrap_or(0);
+                    return Ok(exit_code(status.code().unwrap_or(signalled)));
+                }
+                signal = interrupts.next() => job.signal(signal),
+                why = &mut losing => {
+                    job.signal(Signal::KILL);
+                    job.child.wait().await?;
+                    bail!("the command was killed, since {path} may have passed to another: {why}");
+                }
+            }
+        }
+    }
+
+    /// The fencing token, and until when nobody else can have the lock.
+    async fn check(&self, node: &str) -> anyhow::Result<(i64, Instant)> {
+        let ask = async || {
+            let sent = Instant::now();
+            let stat = self.queue.client.check_stat(node).await?.ok_or(Error::NoNode)?;
+            Ok((stat.czxid, sent + self.queue.client.session_timeout() / 2))
+        };
+        retrying(&ask).await.map_err(at(node))
+    }
+
+    async fn until_in_doubt(&self, node: &str, mut certain_until: Instant) -> anyhow::Error {
+        loop {
+            let checking = async {
+                sleep(self.queue.client.session_timeout() / CHECKS_PER_TIMEOUT).await;
+                self.check(node).await
+            };
+            match timeout_at(certain_until, checking).await {
+                Ok(Ok((_, until))) => certain_until = until,
+                Ok(Err(why)) => return why,
+                Err(_) => return anyhow!("the cluster does not answer"),
+            }
+        }
+    }
+}
+
+fn exit_code(status: i32) -> ExitCode {
+    ExitCode::from(status as u8)
+}
+
+struct Job {
+    child: Child,
+    /// A group lets a signal reach the command's own children, but it could not read a terminal.
+    has_group: bool,
+}
+
+impl Job {
+    fn start(words: &[String], token: i64) -> anyhow::Result<Self> {
+        let (program, arguments) = words.split_first().context("name a command after `--`")?;
+        let (mut command, has_group) = (Command::new(program), !stdin().is_terminal());
+        command.args(arguments).env("STRATUM_FENCING_TOKEN", token.to_string());
+        if has_group {
+            command.process_group(0);
+        }
+        let child = command.spawn().with_context(|| format!("cannot run {program}"))?;
+        Ok(Self { child, has_group })
+    }
+
+    fn signal(&self, signal: Signal) {
+        if let Some(pid) = self.child.id().and_then(|id| Pid::from_raw(id as i32)) {
+            let send = if self.has_group { kill_process_group } else { kill_process };
+            let _ = send(pid, signal);
+        }
+    }
+}
+
+/// The signals that ask a program to end. They go to the command, which keeps the lock meanwhile.
+struct Interrupts([unix::Signal; 3]);
+
+impl Interrupts {
+    fn catch() -> std::io::Result<Self> {
+        let [int, term, hup] =
+            [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()]
+                .map(unix::signal);
+        Ok(Self([int?, term?, hup?]))
+    }
+
+    async fn next(&mut self) -> Signal {
+        let [int, term, hup] = &mut self.0;
+        tokio::select! {
+            _ = int.recv() => Signal::INT,
+            _ = term.recv() => Signal::TERM,
+            _ = hup.recv() => Signal::HUP,
+        }
+    }
+}

@@ -1,0 +1,68 @@
+//! ZooKeeper's lock recipe: each claimant makes a numbered ephemeral node, and watches the one
+//! before it. The client library has this too, but gives up when a connection is reset.
+
+use stratum_namespace::model::path;
+use zookeeper_client::{Acls, Client, CreateMode, Error};
+
+use super::retrying;
+
+#[derive(Clone, Copy)]
+pub(super) struct Queue<'a> {
+    pub client: &'a Client,
+    pub path: &'a str,
+    /// Comes just before the number in each node's name, as in Curator's recipes.
+    pub kind: &'a str,
+}
+
+impl Queue<'_> {
+    /// Joins with `data`, waits to be first, and returns the node. It lasts as long as the session.
+    pub async fn reach_front(self, data: &[u8]) -> Result<String, Error> {
+        // The name tells which node is ours, even if the reply to its creation was lost.
+        let prefix = path::join(self.path, &format!("{}-{}", self.client.session_id(), self.kind));
+        let advance = async || loop {
+            let mut nodes = self.nodes().await?;
+            match nodes.iter().position(|node| node.starts_with(&prefix)) {
+                None => self.join(&prefix, data).await?,
+                Some(0) => return Ok(nodes.swap_remove(0)),
+                Some(place) => match self.client.get_and_watch_data(&nodes[place - 1]).await {
+                    Err(Error::NoNode) => {}
+                    watched => drop(watched?.2.changed().await),
+                },
+            }
+        };
+        retrying(&advance).await
+    }
+
+    /// The data of whoever is first.
+    pub async fn front(self) -> Result<Option<Vec<u8>>, Error> {
+        let read = async || loop {
+            let Some(first) = self.nodes().await?.into_iter().next() else { return Ok(None) };
+            match self.client.get_data(&first).await {
+                Err(Error::NoNode) => {}
+                found => return Ok(Some(found?.0)),
+            }
+        };
+        retrying(&read).await
+    }
+
+    /// Their paths, from first to last.
+    async fn nodes(self) -> Result<Vec<String>, Error> {
+        let names = match self.client.list_children(self.path).await {
+            Err(Error::NoNode) => Vec::new(),
+            names => names?,
+        };
+        let number = |name: &str| name.rsplit_once(self.kind)?.1.parse::<i32>().ok();
+        let mut numbered: Vec<_> = names.iter().filter_map(|it| Some((number(it)?, it))).collect();
+        numbered.sort();
+        Ok(numbered.into_iter().map(|(_, name)| path::join(self.path, name)).collect())
+    }
+
+    /// Makes the node, or else its parents, which go again when nobody is left.
+    async fn join(self, prefix: &str, data: &[u8]) -> Result<(), Error> {
+        let open = |mode: CreateMode| mode.with_acls(Acls::anyone_all());
+        match self.client.create(prefix, data, &open(CreateMode::EphemeralSequential)).await {
+            Err(Error::NoNode) => self.client.mkdir(self.path, &open(CreateMode::Container)).await,
+            created => created.map(drop),
+        }
+    }
+}

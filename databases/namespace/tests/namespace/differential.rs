@@ -101,6 +101,10 @@ impl Twins {
 impl Side {
     async fn ask(&mut self, client: usize, call: &Call) -> Answer {
         let mut body = self.clients[client].ask(call.clone()).await?;
+        // ZooKeeper expands `auth` to a client's digests in the order of a Java hash set.
+        for digests in body.acl.chunk_by_mut(|a, b| a.permissions == b.permissions) {
+            digests.sort();
+        }
         let parts = body.parts.iter_mut().map(|(_, _, part)| &mut part.stat);
         parts.chain([&mut body.stat]).flatten().for_each(|stat| self.make_comparable(stat));
         Ok(body)

@@ -33,6 +33,8 @@ pub enum Command {
     Log(commands::log::Args),
     /// Offer load at a fixed rate, check every answer, and report latency and CPU
     Bench(commands::bench::Args),
+    /// Break things under load, record what clients see, and check it against the promises
+    Chaos(commands::chaos::Args),
     /// Seal, move or verify shards, and switch their layers
     Shard(commands::shard::Args),
     /// Read, write and watch the namespace, and hold its locks
@@ -49,6 +51,7 @@ impl Command {
             Self::Table(args) => args.run()?,
             Self::Log(args) => args.run()?,
             Self::Bench(args) => args.run()?,
+            Self::Chaos(args) => args.run()?,
             Self::Shard(args) => args.run()?,
             Self::Ns(args) => return args.run(),
         }

@@ -1,6 +1,7 @@
 //! One module for each command.
 
 pub mod bench;
+pub mod chaos;
 pub mod init;
 pub mod log;
 pub mod ns;

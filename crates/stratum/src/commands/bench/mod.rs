@@ -5,7 +5,7 @@
 //! into a `tally`, `cpu` watches the servers, and `report` says what happened.
 
 mod cpu;
-mod driver;
+pub(super) mod driver;
 mod log;
 mod recorder;
 mod report;

@@ -2,15 +2,33 @@
 //!
 //! It has no write-ahead log, because the shared log is one. A crash takes it back to some
 //! earlier [`write`](Store::write), whole, and the replica plays on from there.
+//!
+//! ```text
+//! Buffered     recent changes, passed on in large batches
+//! Cached       hot rows
+//! RocksStore   the disk; a simulation has a MemoryStore here
+//! ```
+//! Each of those is a [`Store`], and passes the same tests.
 
+mod buffered;
+mod cached;
 mod contract;
 mod memory;
+mod merge;
+mod relay;
 #[cfg(feature = "rocksdb")]
 mod rocks;
 
+pub use buffered::Buffered;
+pub use cached::{Cached, RowCache};
 pub use contract::{
     Change, Checkpoint, CheckpointFile, Direction, Incoming, Rows, Snapshot, Store, StoreError,
 };
 pub use memory::MemoryStore;
+pub use merge::merge;
+use relay::relay;
 #[cfg(feature = "rocksdb")]
 pub use rocks::{RocksEngine, RocksStore};
+
+/// Most keys fit without an allocation of their own.
+type Key = smallvec::SmallVec<[u8; 40]>;

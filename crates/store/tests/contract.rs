@@ -1,19 +1,32 @@
 //! One suite for every store.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use stratum_host::sim::Sim;
-use stratum_store::{Direction, MemoryStore, RocksEngine, RocksStore, Snapshot, Store, StoreError};
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use stratum_store::{Buffered, Cached, Direction, MemoryStore, RocksEngine, RocksStore, RowCache, Snapshot, Store, StoreError};
 
 /// Runs `test` with a way to open a store by name, once for each kind of store.
 fn with_each_store(test: impl Fn(&dyn Fn(&str) -> Box<dyn Store>)) {
-    let sim = Sim::new(1);
-    let disk = sim.machine("n1").boot().disk();
-    test(&|name| Box::new(MemoryStore::open(disk.clone(), name).unwrap()));
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let _entered = runtime.enter();
+    let folder = tempfile::tempdir().unwrap();
+    let host = stratum_host::real::host(folder.path(), None).unwrap();
+    let (engine, rows) = (RocksEngine::new(1 << 20), RowCache::new(64 << 10));
+    let memory = |name: String| MemoryStore::open(host.disk(), name).unwrap();
+    let rocks = |name: String| RocksStore::open(&engine, &folder.path().join(name)).unwrap();
 
-    let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(64 << 20));
-    test(&|name| Box::new(RocksStore::open(&engine, &folder.path().join(name)).unwrap()));
+    test(&|name| Box::new(memory(format!("memory-{name}"))));
+    test(&|name| Box::new(rocks(format!("rocks-{name}"))));
+    test(&|name| Box::new(Cached::new(&rows, Arc::new(memory(format!("cached-{name}"))))));
+    test(&|name| {
+        let cached = Cached::new(&rows, Arc::new(rocks(format!("buffered-{name}"))));
+        Box::new(Buffered::new(host.clone(), Arc::new(cached), 20 << 10))
+    });
 }
 
 fn write(store: &dyn Store, changes: &[(&str, Option<&'static str>)]) {
@@ -67,8 +80,10 @@ fn an_installed_checkpoint_replaces_everything_and_is_durable() {
         let (donor, receiver) = (open("donor"), open("receiver"));
         write(&*donor, &[("a", Some("1"))]);
         write(&*receiver, &[("b", Some("2"))]);
+        receiver.flush().unwrap();
         transfer(&*donor, &*receiver, |_| {}).unwrap();
         assert_eq!(all(&*receiver), "a1");
+        assert_eq!(receiver.snapshot().get(b"b"), Ok(None));
         drop(receiver);
         assert_eq!(all(&*open("receiver")), "a1");
     });
@@ -94,4 +109,68 @@ fn a_rocks_store_that_cannot_be_opened_is_set_aside() {
     fs::write(root.join("generation-1/CURRENT"), "nonsense").unwrap();
     assert_eq!(all(&RocksStore::open(&engine, &root).unwrap()), "");
     assert!(folder.path().join("s1.damaged/generation-1").exists());
+}
+
+#[test]
+fn snapshots_of_every_age_match_a_plain_map() {
+    with_each_store(|open| {
+        let (store, mut random) = (open("random"), StdRng::seed_from_u64(1));
+        let (mut model, mut kept) = (BTreeMap::new(), Vec::new());
+        for step in 0..300_u32 {
+            let mut change = |_| {
+                let value = random.random_bool(0.8).then(|| Bytes::from(step.to_string()));
+                ([random.random_range(0..200_u8)], value)
+            };
+            let changes: BTreeMap<_, _> = (0..step % 20).map(&mut change).collect();
+            store.write(&mut changes.iter().map(|(key, value)| (&key[..], value.as_ref()))).unwrap();
+            model.extend(changes);
+            if random.random_bool(0.03) {
+                store.flush().unwrap();
+            }
+            kept.retain(|_| random.random_bool(0.8));
+            kept.push((store.snapshot(), model.clone()));
+            for (snapshot, model) in &kept {
+                let (from, until) = ([random.random_range(0..100)], [random.random_range(100..=200)]);
+                compare(&**snapshot, model, from, until);
+            }
+        }
+    });
+}
+
+fn compare(snapshot: &dyn Snapshot, model: &BTreeMap<[u8; 1], Option<Bytes>>, from: [u8; 1], until: [u8; 1]) {
+    let row = |(key, value): (&[u8; 1], &Option<Bytes>)| Some(Ok((key.to_vec().into(), value.clone()?)));
+    let expected = || model.range(from..until).filter_map(row);
+    assert!(snapshot.range(&from, &until, Direction::Forward).eq(expected()));
+    assert!(snapshot.range(&from, &until, Direction::Backward).eq(expected().rev()));
+    for key in from[0]..until[0] {
+        assert_eq!(snapshot.get(&[key]), Ok(model.get(&[key]).cloned().flatten()));
+    }
+}
+
+#[test]
+fn readers_and_flushes_on_other_threads_never_see_half_a_write() {
+    with_each_store(|open| {
+        let (store, done) = (open("raced"), AtomicBool::new(false));
+        let read = || {
+            while !done.load(Relaxed) {
+                let snapshot = store.snapshot();
+                let first = snapshot.get(&[0]).unwrap();
+                assert!((1..100).all(|key| snapshot.get(&[key]).unwrap() == first));
+                let mut rows = snapshot.range(&[0], &[100], Direction::Forward);
+                assert!(rows.all(|row| Some(row.unwrap().1) == first));
+            }
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(read);
+            scope.spawn(read);
+            for count in 0..100_u32 {
+                let (keys, value) = (Vec::from_iter(0..100), Bytes::from(vec![count as u8; 500]));
+                store.write(&mut keys.chunks(1).map(|key| (key, Some(&value)))).unwrap();
+                if count % 10 == 0 {
+                    scope.spawn(|| store.flush().unwrap());
+                }
+            }
+            done.store(true, Relaxed);
+        });
+    });
 }

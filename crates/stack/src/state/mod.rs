@@ -1,6 +1,5 @@
 //! What layers and databases read and write. Each sees only its own keyspace.
 
-mod merge;
 mod read;
 mod txn;
 mod view;

@@ -7,10 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Serialize;
 use stratum_host::{Host, WallTime};
-use stratum_store::{Change, Direction};
+use stratum_store::{Change, Direction, merge};
 use stratum_types::{Position, wire};
 
-use super::merge::merge;
 use super::read::{StoreKey, store_key, store_range, untag};
 use crate::{Fault, Read, Tag, View};
 
@@ -203,11 +202,7 @@ impl Txn {
 
     /// The last write to each key, in key order.
     pub(crate) fn changes(&self) -> impl Iterator<Item = Change<'_>> {
-        self.latest.values().map(|&index| self.change(index))
-    }
-
-    fn change(&self, index: usize) -> Change<'_> {
-        (&self.writes[index].key, self.writes[index].value.as_ref())
+        self.latest.iter().map(|(key, &index)| (&key[..], self.writes[index].value.as_ref()))
     }
 }
 
@@ -228,7 +223,9 @@ impl Read for Txn {
     ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
         let (from, until) = store_range(self.owner, from, until);
         let stored = self.base.snapshot.range(&from, &until, direction);
-        let changes = self.latest.range(from..until).map(|(_, &index)| self.change(index));
+        let changes = self.latest.range(from..until).map(|(key, &index)| {
+ (Bytes::copy_from_slice(key), self.writes[index].value.clone())
+});
         let rows = match direction {
             Direction::Forward => merge(stored, changes, direction),
             Direction::Backward => merge(stored, changes.rev(), direction),

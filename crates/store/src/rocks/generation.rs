@@ -37,11 +37,13 @@ impl Generation {
         self.retired.store(true, Relaxed);
     }
 
-    /// Reads every block, so that its checksum is checked.
-    pub fn verify(&self) -> Result<(), StoreError> {
+    /// Reads every block, so that its checksum is checked. It opens the files apart from the
+    /// node's cache, which may hold good copies of their blocks.
+    pub fn verify(folder: &Path) -> Result<(), StoreError> {
+        let db = DB::open_for_read_only(&Options::default(), folder, false)?;
         let mut options = ReadOptions::default();
         options.fill_cache(false);
-        let mut rows = self.db().raw_iterator_opt(options);
+        let mut rows = db.raw_iterator_opt(options);
         rows.seek_to_first();
         while rows.valid() {
             rows.next();

@@ -1,10 +1,12 @@
-//! The real store: RocksDB, with its write-ahead log off.
+//! The real store: RocksDB, with neither its write-ahead log nor its memtables. Each write becomes
+//! a sorted file, so it is slow and durable, and belongs below a [`Buffered`](crate::Buffered).
 //!
 //! A store's folder holds `current`, which names the generation in use, and that generation's
 //! folder. Anything else there is left over from a transfer.
 
 mod engine;
 mod generation;
+mod ingest;
 mod transfer;
 
 use std::fs::{self, File};
@@ -14,8 +16,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::RwLock;
-use rocksdb::properties::{ACTUAL_DELAYED_WRITE_RATE, IS_WRITE_STOPPED};
-use rocksdb::{Options, WriteBatch, WriteOptions};
+use rocksdb::Options;
 
 pub use self::engine::RocksEngine;
 use self::generation::Generation;
@@ -30,7 +31,6 @@ pub struct RocksStore(Arc<Inner>);
 struct Inner {
     root: PathBuf,
     options: Options,
-    unlogged: WriteOptions,
     current: RwLock<Arc<Generation>>,
     /// The last number given to a generation or a checkpoint.
     numbered: AtomicU64,
@@ -55,10 +55,8 @@ impl RocksStore {
             }
             Err(error) => return Err(error),
         };
-        let mut unlogged = WriteOptions::default();
-        unlogged.disable_wal(true);
         let (numbered, current) = (AtomicU64::new(generation.number), RwLock::new(generation));
-        Ok(Self(Arc::new(Inner { root: root.to_owned(), options, unlogged, current, numbered })))
+        Ok(Self(Arc::new(Inner { root: root.to_owned(), options, current, numbered })))
     }
 
     fn root(&self) -> &Path {
@@ -90,24 +88,16 @@ impl Store for RocksStore {
     }
 
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
-        let mut batch = WriteBatch::default();
-        for (key, value) in changes {
-            match value {
-                Some(value) => batch.put(key, value),
-                None => batch.delete(key),
-            }
-        }
-        Ok(self.current().db().write_opt(batch, &self.0.unlogged)?)
+        let draft = self.root().join(format!("draft-{}.sst", self.next_number()));
+        ingest::write(self.current().db(), self.options(), &draft, changes)
     }
 
     fn is_congested(&self) -> bool {
-        let generation = self.current();
-        let is_set = |property| generation.db().property_int_value(property) != Ok(Some(0));
-        is_set(IS_WRITE_STOPPED) || is_set(ACTUAL_DELAYED_WRITE_RATE)
+        true
     }
 
     fn flush(&self) -> Result<(), StoreError> {
-        Ok(self.current().db().flush()?)
+        Ok(())
     }
 
     fn clear(&self) -> Result<(), StoreError> {
@@ -140,6 +130,8 @@ fn open_current(root: &Path, options: &Options) -> Result<Option<Arc<Generation>
         let leftover = entry?.path();
         if leftover.is_dir() && leftover != Generation::folder(root, number) {
             fs::remove_dir_all(leftover)?;
+        } else if leftover.extension().is_some_and(|extension| extension == "sst") {
+            fs::remove_file(leftover)?;
         }
     }
     Ok(Some(generation))

@@ -97,8 +97,8 @@ impl Incoming for ArrivingFiles {
             File::open(entry?.path())?.sync_all()?;
         }
         File::open(self.folder.path())?.sync_all()?;
+        Generation::verify(self.folder.path())?;
         let generation = Generation::open(self.store.root(), self.number, self.store.options())?;
-        generation.verify()?;
         self.folder.0 = None;
         self.store.switch_to(generation)
     }

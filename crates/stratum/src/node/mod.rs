@@ -11,7 +11,7 @@ use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use stratum_cluster::{Node, NodeRecord, OpenStore, Settings, standard_layers};
 use stratum_host::Host;
-use stratum_store::{RocksEngine, RocksStore};
+use stratum_store::{Buffered, Cached, RocksEngine, RocksStore, RowCache};
 use tokio::runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -106,10 +106,13 @@ fn settings(host: &Host, config: &Config) -> anyhow::Result<Settings> {
 
 fn rocks_stores(host: &Host, config: &Config) -> anyhow::Result<OpenStore> {
     host.disk().create_dir(STORES.as_ref())?;
-    let (engine, folder) =
-        (RocksEngine::new(config.tuning.store_memory_mib << 20), config.data.join(STORES));
+    let (host, folder) = (host.clone(), config.data.join(STORES));
+    let memory = config.tuning.store_memory_mib << 20;
+    let (rows, engine) = (RowCache::new(memory / 2), RocksEngine::new(memory / 8));
     Ok(Arc::new(move |shard| {
-        Ok(Arc::new(RocksStore::open(&engine, &folder.join(shard.to_string()))?))
+        let disk = Arc::new(RocksStore::open(&engine, &folder.join(shard.to_string()))?);
+        let cached = Arc::new(Cached::new(&rows, disk));
+        Ok(Arc::new(Buffered::new(host.clone(), cached, memory / 8)))
     }))
 }
 

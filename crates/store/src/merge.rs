@@ -1,25 +1,31 @@
-//! Lays a transaction's own writes over the store's rows.
+//! Lays newer changes over a store's rows.
 
 use std::cmp::Ordering;
 
 use bytes::Bytes;
-use stratum_store::{Change, Direction, Rows};
 
-/// Both inputs run in `direction`. Where they have the same key, the change wins.
-pub(super) fn merge<'a>(
+use crate::{Direction, Rows};
+
+/// Both inputs run in `direction`. Where they have the same key, the change wins, and a change to
+/// `None` hides the row.
+pub fn merge<'a>(
     stored: Rows<'a>,
-    changes: impl Iterator<Item = Change<'a>> + 'a,
+    changes: impl Iterator<Item = (Bytes, Option<Bytes>)> + 'a,
     direction: Direction,
 ) -> Rows<'a> {
-    let (mut stored, mut changes) = (stored.peekable(), changes.peekable());
+    let mut changes = changes.peekable();
+    if changes.peek().is_none() {
+        return stored;
+    }
+    let mut stored = stored.peekable();
     Box::new(std::iter::from_fn(move || {
         loop {
             let stored_comes = match (stored.peek(), changes.peek()) {
                 (Some(Err(_)), _) | (_, None) => Ordering::Less,
                 (None, Some(_)) => Ordering::Greater,
                 (Some(Ok((key, _))), Some((changed, _))) => match direction {
-                    Direction::Forward => key[..].cmp(changed),
-                    Direction::Backward => key[..].cmp(changed).reverse(),
+                    Direction::Forward => key.cmp(changed),
+                    Direction::Backward => key.cmp(changed).reverse(),
                 },
             };
             match stored_comes {
@@ -28,7 +34,7 @@ pub(super) fn merge<'a>(
                 Ordering::Greater => {}
             }
             if let (key, Some(value)) = changes.next()? {
-                return Some(Ok((Bytes::copy_from_slice(key), value.clone())));
+                return Some(Ok((key, value)));
             }
         }
     }))

@@ -1,0 +1,153 @@
+//! Keeps changes in memory, and passes them on in large sorted batches, from another thread.
+//!
+//! A store may forget whatever was not flushed, so this loses nothing that the store below would
+//! have kept. A hot key, however often it is written, reaches that store once a batch.
+
+mod buffer;
+mod snapshot;
+
+use std::collections::VecDeque;
+use std::ops::Bound::Unbounded;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use stratum_host::Host;
+
+use self::buffer::{Buffer, Serial};
+use self::snapshot::{SharedBuffer, Strata};
+use crate::{Change, Checkpoint, Direction, Incoming, Snapshot, Store, StoreError};
+
+/// It holds two buffers at most: one that fills, and one that drains.
+#[derive(Clone)]
+pub struct Buffered(Arc<Inner>);
+
+struct Inner {
+    host: Host,
+    below: Arc<dyn Store>,
+    buffer_bytes_max: usize,
+    state: Mutex<State>,
+    /// Held while the store below is changed. It is taken before `state`.
+    writing_below: Mutex<()>,
+}
+
+struct State {
+    now: Strata,
+    /// The snapshots of the filling buffer that may still be in use, oldest first.
+    readers: VecDeque<(Serial, Weak<Strata>)>,
+}
+
+impl Buffered {
+    pub fn new(host: Host, below: Arc<dyn Store>, buffer_bytes_max: usize) -> Self {
+        let state = Mutex::new(State::over(&host, &*below));
+        Self(Arc::new(Inner { host, below, buffer_bytes_max, state, writing_below: Mutex::new(()) }))
+    }
+
+    fn is_full(&self, state: &State) -> bool {
+        state.now.filling.buffer.read().bytes() >= self.0.buffer_bytes_max
+    }
+
+    /// Writes the draining buffer, if there is one, to the store below. *Slow.*
+    fn drain(&self) -> Result<(), StoreError> {
+        let _alone = self.0.writing_below.lock();
+        let Strata { serial, draining: Some(draining), .. } = self.0.state.lock().now.clone() else {
+            return Ok(());
+        };
+        let buffer = draining.buffer.read();
+        self.0.below.write(&mut buffer.range(serial, (Unbounded, Unbounded), Direction::Forward))?;
+        let below = self.0.below.snapshot();
+        let now = &mut self.0.state.lock().now;
+        (now.draining, now.below) = (None, below);
+        Ok(())
+    }
+
+    /// Passes on every write made before the call. *Slow.*
+    fn drain_all(&self) -> Result<(), StoreError> {
+        self.drain()?;
+        // If the writer has turned over meanwhile, that buffer has all the earlier writes.
+        self.0.state.lock().turn_over(&self.0.host);
+        self.drain()
+    }
+
+    /// Drops the buffers, if `replace` succeeds in giving the store below other contents.
+    fn start_over(&self, replace: impl FnOnce() -> Result<(), StoreError>) -> Result<(), StoreError> {
+        let _alone = self.0.writing_below.lock();
+        replace()?;
+        *self.0.state.lock() = State::over(&self.0.host, &*self.0.below);
+        Ok(())
+    }
+}
+
+impl State {
+    fn over(host: &Host, below: &dyn Store) -> Self {
+        let filling = SharedBuffer::new(host, Buffer::default());
+        let now = Strata { serial: Serial::default(), filling, draining: None, below: below.snapshot() };
+        Self { now, readers: VecDeque::new() }
+    }
+
+    fn oldest_read(&mut self) -> Serial {
+        while self.readers.pop_front_if(|(_, reader)| reader.strong_count() == 0).is_some() {}
+        self.readers.front().map_or(self.now.serial, |(serial, _)| *serial)
+    }
+
+    /// Makes the filling buffer the draining one, unless it is empty or there is one already.
+    fn turn_over(&mut self, host: &Host) -> bool {
+        let rows = self.now.filling.buffer.read().len();
+        if rows == 0 || self.now.draining.is_some() {
+            return false;
+        }
+        let empty = SharedBuffer::new(host, Buffer::with_room_for(rows + rows / 4));
+        self.now.draining = Some(std::mem::replace(&mut self.now.filling, empty));
+        self.readers.clear();
+        true
+    }
+}
+
+impl Store for Buffered {
+    fn snapshot(&self) -> Arc<dyn Snapshot> {
+        let mut state = self.0.state.lock();
+        let snapshot = Arc::new(state.now.clone());
+        state.readers.push_back((snapshot.serial, Arc::downgrade(&snapshot)));
+        snapshot
+    }
+
+    fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
+        if self.is_congested() {
+            self.0.host.mark("store.writer_waited_for_room");
+            self.drain()?;
+        }
+        let mut state = self.0.state.lock();
+        if self.is_full(&state) && state.turn_over(&self.0.host) {
+            // If this fails the buffer stays, and the next drain meets the error again.
+            let store = self.clone();
+            drop(self.0.host.unblock(move || store.drain()));
+        }
+        let oldest = state.oldest_read();
+        state.now.serial.0 += 1;
+        let mut buffer = state.now.filling.buffer.write();
+        buffer.forget_before(oldest);
+        changes.for_each(|change| buffer.put(state.now.serial, change));
+        Ok(())
+    }
+
+    fn is_congested(&self) -> bool {
+        let state = self.0.state.lock();
+        state.now.draining.is_some() && self.is_full(&state)
+    }
+
+    fn flush(&self) -> Result<(), StoreError> {
+        self.drain_all().and_then(|()| self.0.below.flush())
+    }
+
+    fn clear(&self) -> Result<(), StoreError> {
+        self.start_over(|| self.0.below.clear())
+    }
+
+    fn checkpoint(&self) -> Result<Box<dyn Checkpoint>, StoreError> {
+        self.drain_all().and_then(|()| self.0.below.checkpoint())
+    }
+
+    fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {
+        let store = self.clone();
+        Ok(crate::relay(self.0.below.receive()?, move |files| store.start_over(|| files.install())))
+    }
+}

@@ -1,0 +1,97 @@
+//! Reading through the buffers to the store below.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+use stratum_host::Host;
+
+use super::buffer::{Buffer, Serial};
+use crate::{Direction, Rows, Snapshot, StoreError, merge};
+
+/// How many changes a range copies each time it takes a buffer's lock, at first and at most.
+const STRIDE_MIN: usize = 32;
+const STRIDE_MAX: usize = 512;
+/// A buffer of more rows than this takes too long to free on a thread that serves requests.
+const QUICK_TO_FREE: usize = 1024;
+
+/// A buffer that readers may hold on to.
+pub(super) struct SharedBuffer {
+    pub buffer: RwLock<Buffer>,
+    host: Host,
+}
+
+impl SharedBuffer {
+    pub fn new(host: &Host, buffer: Buffer) -> Arc<Self> {
+        Arc::new(Self { buffer: RwLock::new(buffer), host: host.clone() })
+    }
+
+    /// Holds the lock only briefly at a time, so that a long range never holds up the writer.
+    fn changes(
+        &self,
+        serial: Serial,
+        (from, until): (&[u8], &[u8]),
+        direction: Direction,
+    ) -> impl Iterator<Item = (Bytes, Option<Bytes>)> + use<'_> {
+        let take = move |bounds: (Bound<&[u8]>, Bound<&[u8]>), count| -> Vec<_> {
+            let buffer = self.buffer.read();
+            let changes = buffer.range(serial, bounds, direction).take(count);
+            changes.map(|(key, value)| (Bytes::copy_from_slice(key), value.cloned())).collect()
+        };
+        let first = take((Bound::Included(from), Bound::Excluded(until)), STRIDE_MIN);
+        let ends = (first.len() == STRIDE_MIN).then(|| (from.to_vec(), until.to_vec()));
+        let strides = std::iter::successors(Some(first), move |stride| {
+            let ((from, until), (last, _)) = (ends.as_ref()?, stride.last()?);
+            let rest = match direction {
+                Direction::Forward => (Bound::Excluded(&last[..]), Bound::Excluded(&until[..])),
+                Direction::Backward => (Bound::Included(&from[..]), Bound::Excluded(&last[..])),
+            };
+            Some(take(rest, (2 * stride.len()).min(STRIDE_MAX)))
+        });
+        strides.flatten()
+    }
+}
+
+impl Drop for SharedBuffer {
+    fn drop(&mut self) {
+        let buffer = std::mem::take(self.buffer.get_mut());
+        if buffer.len() > QUICK_TO_FREE {
+            drop(self.host.unblock(|| drop(buffer)));
+        }
+    }
+}
+
+/// The store at one write. Newest first: `filling`, `draining`, `below`.
+#[derive(Clone)]
+pub(super) struct Strata {
+    pub serial: Serial,
+    pub filling: Arc<SharedBuffer>,
+    pub draining: Option<Arc<SharedBuffer>>,
+    /// The store below, as it was before `draining` was written to it.
+    pub below: Arc<dyn Snapshot>,
+}
+
+impl Strata {
+    fn buffers(&self) -> impl DoubleEndedIterator<Item = &Arc<SharedBuffer>> {
+        std::iter::once(&self.filling).chain(&self.draining)
+    }
+}
+
+impl Snapshot for Strata {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
+        match self.buffers().find_map(|shared| shared.buffer.read().get(self.serial, key)) {
+            Some(changed) => Ok(changed),
+            None => self.below.get(key),
+        }
+    }
+
+    fn range(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
+        if from >= until {
+            return Box::new(std::iter::empty());
+        }
+        self.buffers().rev().fold(self.below.range(from, until, direction), |older, shared| {
+            merge(older, shared.changes(self.serial, (from, until), direction), direction)
+        })
+    }
+}

@@ -1,0 +1,64 @@
+//! Adds a batch of changes to a database as one sorted file.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use rocksdb::properties::{BACKGROUND_ERRORS, num_files_at_level};
+use rocksdb::{DB, IngestExternalFileOptions, Options, SstFileWriter};
+
+use crate::{Change, StoreError};
+
+/// A read may have to look in each of these files, so beyond this many writes wait for compaction.
+const UNMERGED_FILES_MAX: u64 = 24;
+const COMPACTION_CHECK: Duration = Duration::from_millis(20);
+
+pub(super) fn write(
+    db: &DB,
+    options: &Options,
+    draft: &Path,
+    changes: &mut dyn Iterator<Item = Change>,
+) -> Result<(), StoreError> {
+    let mut changes = changes.peekable();
+    if changes.peek().is_none() {
+        return Ok(());
+    }
+    wait_for_compaction(db)?;
+    let written = write_file(options, draft, changes).and_then(|()| {
+        let mut moving = IngestExternalFileOptions::default();
+        moving.set_move_files(true);
+        Ok(db.ingest_external_file_opts(&moving, vec![draft])?)
+    });
+    let _ = fs::remove_file(draft);
+    written
+}
+
+fn write_file<'a>(
+    options: &Options,
+    path: &Path,
+    changes: impl Iterator<Item = Change<'a>>,
+) -> Result<(), StoreError> {
+    let mut file = SstFileWriter::create(options);
+    file.open(path)?;
+    for (key, value) in changes {
+        match value {
+            Some(value) => file.put(key, value)?,
+            None => file.delete(key)?,
+        }
+    }
+    file.finish()?;
+    // The writer drops the file from the page cache, and a range would then wait for the disk.
+    io::copy(&mut io::BufReader::with_capacity(256 << 10, File::open(path)?), &mut io::sink())?;
+    Ok(())
+}
+
+fn wait_for_compaction(db: &DB) -> Result<(), StoreError> {
+    while db.property_int_value(&num_files_at_level(0))? >= Some(UNMERGED_FILES_MAX) {
+        if db.property_int_value(BACKGROUND_ERRORS)? > Some(0) {
+            break; // the ingestion says what went wrong
+        }
+        std::thread::sleep(COMPACTION_CHECK);
+    }
+    Ok(())
+}

@@ -89,8 +89,9 @@ struct CachedSnapshot {
 }
 
 impl Cached {
-    pub fn new(cache: &RowCache, below: Arc<dyn Store>) -> Self {
-        Self { latest: Arc::new(Mutex::new(CachedSnapshot::first(cache, &*below))), below }
+    pub fn new(cache: &RowCache, below: impl Store + 'static) -> Self {
+        let latest = Arc::new(Mutex::new(CachedSnapshot::first(cache, &below)));
+        Self { latest, below: Arc::new(below) }
     }
 
     /// The rows of the earlier contents are left to be evicted.
@@ -129,7 +130,8 @@ impl Store for Cached {
         };
         let mut keeping = changes.inspect(|&change| contents.keep(change, writes));
         self.below.write(&mut keeping).inspect_err(|_| self.start_over())?;
-        *self.latest.lock() = Arc::new(CachedSnapshot { contents, writes, below: self.below.snapshot() });
+        *self.latest.lock() =
+            Arc::new(CachedSnapshot { contents, writes, below: self.below.snapshot() });
         Ok(())
     }
 
@@ -151,14 +153,18 @@ impl Store for Cached {
 
     fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {
         let store = self.clone();
-        Ok(crate::relay(self.below.receive()?, move |files| files.install().map(|()| store.start_over())))
+        Ok(crate::relay(self.below.receive()?, move |files| {
+            files.install().map(|()| store.start_over())
+        }))
     }
 }
 
 impl Snapshot for CachedSnapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         let Contents { cache, number, writes } = &*self.contents;
-        if let Some(row) = cache.rows.get(&Wanted(*number, key)).filter(|row| row.since <= self.writes) {
+        if let Some(row) =
+            cache.rows.get(&Wanted(*number, key)).filter(|row| row.since <= self.writes)
+        {
             return Ok(row.value);
         }
         let value = self.below.get(key)?;

@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use stratum_store::{Buffered, Cached, Direction, MemoryStore, RocksEngine, RocksStore, RowCache, Snapshot, Store, StoreError};
+use stratum_store::{
+    Buffered, Cached, Direction, MemoryStore, RocksEngine, RocksStore, RowCache, Snapshot, Store,
+    StoreError,
+};
 
 /// Runs `test` with a way to open a store by name, once for each kind of store.
 fn with_each_store(test: impl Fn(&dyn Fn(&str) -> Box<dyn Store>)) {
@@ -22,10 +24,10 @@ fn with_each_store(test: impl Fn(&dyn Fn(&str) -> Box<dyn Store>)) {
 
     test(&|name| Box::new(memory(format!("memory-{name}"))));
     test(&|name| Box::new(rocks(format!("rocks-{name}"))));
-    test(&|name| Box::new(Cached::new(&rows, Arc::new(memory(format!("cached-{name}"))))));
+    test(&|name| Box::new(Cached::new(&rows, memory(format!("cached-{name}")))));
     test(&|name| {
-        let cached = Cached::new(&rows, Arc::new(rocks(format!("buffered-{name}"))));
-        Box::new(Buffered::new(host.clone(), Arc::new(cached), 20 << 10))
+        let cached = Cached::new(&rows, rocks(format!("buffered-{name}")));
+        Box::new(Buffered::new(host.clone(), cached, 20 << 10))
     });
 }
 
@@ -122,7 +124,9 @@ fn snapshots_of_every_age_match_a_plain_map() {
                 ([random.random_range(0..200_u8)], value)
             };
             let changes: BTreeMap<_, _> = (0..step % 20).map(&mut change).collect();
-            store.write(&mut changes.iter().map(|(key, value)| (&key[..], value.as_ref()))).unwrap();
+            store
+                .write(&mut changes.iter().map(|(key, value)| (&key[..], value.as_ref())))
+                .unwrap();
             model.extend(changes);
             if random.random_bool(0.03) {
                 store.flush().unwrap();
@@ -130,15 +134,22 @@ fn snapshots_of_every_age_match_a_plain_map() {
             kept.retain(|_| random.random_bool(0.8));
             kept.push((store.snapshot(), model.clone()));
             for (snapshot, model) in &kept {
-                let (from, until) = ([random.random_range(0..100)], [random.random_range(100..=200)]);
+                let (from, until) =
+                    ([random.random_range(0..100)], [random.random_range(100..=200)]);
                 compare(&**snapshot, model, from, until);
             }
         }
     });
 }
 
-fn compare(snapshot: &dyn Snapshot, model: &BTreeMap<[u8; 1], Option<Bytes>>, from: [u8; 1], until: [u8; 1]) {
-    let row = |(key, value): (&[u8; 1], &Option<Bytes>)| Some(Ok((key.to_vec().into(), value.clone()?)));
+fn compare(
+    snapshot: &dyn Snapshot,
+    model: &BTreeMap<[u8; 1], Option<Bytes>>,
+    from: [u8; 1],
+    until: [u8; 1],
+) {
+    let row =
+        |(key, value): (&[u8; 1], &Option<Bytes>)| Some(Ok((key.to_vec().into(), value.clone()?)));
     let expected = || model.range(from..until).filter_map(row);
     assert!(snapshot.range(&from, &until, Direction::Forward).eq(expected()));
     assert!(snapshot.range(&from, &until, Direction::Backward).eq(expected().rev()));

@@ -11,7 +11,7 @@ use stratum_host::{Host, Task};
 use stratum_layers::{lease, snapshot, trim};
 use stratum_loglets::storage;
 use stratum_stack::{Parts, Stack};
-use stratum_store::MemoryStore;
+use stratum_store::{Buffered, Cached, MemoryStore, RowCache};
 use stratum_types::NodeId;
 
 use super::StackSystem;
@@ -88,7 +88,7 @@ impl StackSystem {
     }
 
     fn settings(self: &Arc<Self>, id: NodeId, host: &Host) -> Settings {
-        let (system, disk) = (self.clone(), host.disk());
+        let (system, host) = (self.clone(), host.clone());
         Settings {
             cluster: "sim".into(),
             id,
@@ -99,7 +99,10 @@ impl StackSystem {
             loglets: Default::default(),
             meta: self.site.settings.clone(),
             open_store: Arc::new(move |shard| {
-                Ok(Arc::new(MemoryStore::open(disk.clone(), format!("store-{shard}"))?))
+                // So small that buffers turn over, and rows are evicted, all the time.
+                let disk = MemoryStore::open(host.disk(), format!("store-{shard}"))?;
+                let cached = Cached::new(&RowCache::new(16 << 10), disk);
+                Ok(Arc::new(Buffered::new(host.clone(), cached, 8 << 10)))
             }),
             stack: Arc::new(move |parts| system.stack(parts)),
         }

@@ -223,9 +223,10 @@ impl Read for Txn {
     ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
         let (from, until) = store_range(self.owner, from, until);
         let stored = self.base.snapshot.range(&from, &until, direction);
-        let changes = self.latest.range(from..until).map(|(key, &index)| {
- (Bytes::copy_from_slice(key), self.writes[index].value.clone())
-});
+        let changes = self
+            .latest
+            .range(from..until)
+            .map(|(key, &index)| (Bytes::copy_from_slice(key), self.writes[index].value.clone()));
         let rows = match direction {
             Direction::Forward => merge(stored, changes, direction),
             Direction::Backward => merge(stored, changes.rev(), direction),

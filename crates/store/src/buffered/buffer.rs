@@ -101,11 +101,14 @@ impl Buffer {
             Direction::Forward => places.next(),
             Direction::Backward => places.next_back(),
         });
-        ordered.filter_map(move |(key, &place)| Some((&key[..], self.rows[place].at(serial)?.as_ref())))
+        ordered.filter_map(move |(key, &place)| {
+            Some((&key[..], self.rows[place].at(serial)?.as_ref()))
+        })
     }
 
     fn find(&self, hash: u64, key: &[u8]) -> Option<usize> {
-        let is_it = |&(other, place): &(u64, usize)| other == hash && self.rows[place].key[..] == *key;
+        let is_it =
+            |&(other, place): &(u64, usize)| other == hash && self.rows[place].key[..] == *key;
         self.by_hash.find(hash, is_it).map(|&(_, place)| place)
     }
 }

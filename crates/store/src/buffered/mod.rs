@@ -37,9 +37,16 @@ struct State {
 }
 
 impl Buffered {
-    pub fn new(host: Host, below: Arc<dyn Store>, buffer_bytes_max: usize) -> Self {
+    pub fn new(host: Host, below: impl Store + 'static, buffer_bytes_max: usize) -> Self {
+        let below: Arc<dyn Store> = Arc::new(below);
         let state = Mutex::new(State::over(&host, &*below));
-        Self(Arc::new(Inner { host, below, buffer_bytes_max, state, writing_below: Mutex::new(()) }))
+        Self(Arc::new(Inner {
+            host,
+            below,
+            buffer_bytes_max,
+            state,
+            writing_below: Mutex::new(()),
+        }))
     }
 
     fn is_full(&self, state: &State) -> bool {
@@ -49,11 +56,16 @@ impl Buffered {
     /// Writes the draining buffer, if there is one, to the store below. *Slow.*
     fn drain(&self) -> Result<(), StoreError> {
         let _alone = self.0.writing_below.lock();
-        let Strata { serial, draining: Some(draining), .. } = self.0.state.lock().now.clone() else {
+        let Strata { serial, draining: Some(draining), .. } = self.0.state.lock().now.clone()
+        else {
             return Ok(());
         };
         let buffer = draining.buffer.read();
-        self.0.below.write(&mut buffer.range(serial, (Unbounded, Unbounded), Direction::Forward))?;
+        self.0.below.write(&mut buffer.range(
+            serial,
+            (Unbounded, Unbounded),
+            Direction::Forward,
+        ))?;
         let below = self.0.below.snapshot();
         let now = &mut self.0.state.lock().now;
         (now.draining, now.below) = (None, below);
@@ -69,7 +81,10 @@ impl Buffered {
     }
 
     /// Drops the buffers, if `replace` succeeds in giving the store below other contents.
-    fn start_over(&self, replace: impl FnOnce() -> Result<(), StoreError>) -> Result<(), StoreError> {
+    fn start_over(
+        &self,
+        replace: impl FnOnce() -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
         let _alone = self.0.writing_below.lock();
         replace()?;
         *self.0.state.lock() = State::over(&self.0.host, &*self.0.below);
@@ -80,7 +95,8 @@ impl Buffered {
 impl State {
     fn over(host: &Host, below: &dyn Store) -> Self {
         let filling = SharedBuffer::new(host, Buffer::default());
-        let now = Strata { serial: Serial::default(), filling, draining: None, below: below.snapshot() };
+        let now =
+            Strata { serial: Serial::default(), filling, draining: None, below: below.snapshot() };
         Self { now, readers: VecDeque::new() }
     }
 

@@ -54,7 +54,7 @@ fn write_file<'a>(
 }
 
 fn wait_for_compaction(db: &DB) -> Result<(), StoreError> {
-    while db.property_int_value(&num_files_at_level(0))? >= Some(UNMERGED_FILES_MAX) {
+    while db.property_int_value(num_files_at_level(0))? >= Some(UNMERGED_FILES_MAX) {
         if db.property_int_value(BACKGROUND_ERRORS)? > Some(0) {
             break; // the ingestion says what went wrong
         }

@@ -110,9 +110,8 @@ fn rocks_stores(host: &Host, config: &Config) -> anyhow::Result<OpenStore> {
     let memory = config.tuning.store_memory_mib << 20;
     let (rows, engine) = (RowCache::new(memory / 2), RocksEngine::new(memory / 8));
     Ok(Arc::new(move |shard| {
-        let disk = Arc::new(RocksStore::open(&engine, &folder.join(shard.to_string()))?);
-        let cached = Arc::new(Cached::new(&rows, disk));
-        Ok(Arc::new(Buffered::new(host.clone(), cached, memory / 8)))
+        let disk = RocksStore::open(&engine, &folder.join(shard.to_string()))?;
+        Ok(Arc::new(Buffered::new(host.clone(), Cached::new(&rows, disk), memory / 8)))
     }))
 }
 

@@ -41,6 +41,7 @@ pub(super) struct Forward {
     pub handle: u64,
     /// How many records the handle was given before these.
     pub index: u64,
+    #[serde(deserialize_with = "super::packed::deserialize")]
     pub records: Vec<Record>,
 }
 
@@ -59,6 +60,7 @@ pub(super) struct Store {
     pub life: Incarnation,
     pub first: Offset,
     pub committed: Offset,
+    #[serde(deserialize_with = "super::packed::deserialize")]
     pub records: Arc<Vec<Record>>,
     /// Asks for an answer now, which says whether anything before `first` was lost.
     pub probe: Option<Pass>,

@@ -16,6 +16,7 @@ mod forwarder;
 mod handle;
 mod messages;
 mod monitor;
+mod packed;
 mod plan;
 mod roster;
 mod seal;

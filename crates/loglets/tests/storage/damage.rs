@@ -1,10 +1,10 @@
 //! Damage either shows as a hole below an unchanged tail, or costs the disk its identity.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use stratum_log::{AppendId, Offset, Record};
-use stratum_loglets::storage::Write;
+use stratum_log::{AppendId, LogletId, Offset, Record};
+use stratum_loglets::storage::{Settings, Write};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::model::{loglet, record, records};
@@ -26,6 +26,15 @@ fn damage_record(rig: &Rig, offset: u64) {
 
 fn missing(rig: &Rig) -> Option<std::ops::Range<Offset>> {
     rig.storage.first_missing(loglet(0, 0), Offset(0)..Offset(6))
+}
+
+/// A chunk is a run of one loglet's records, and ends with the one that fills it.
+fn fits_one_chunk(lost: &BTreeSet<(LogletId, u64)>) -> bool {
+    let (Some(&(loglet, first)), Some(&(other, last))) = (lost.first(), lost.last()) else {
+        return true;
+    };
+    let bytes: usize = (first..last).map(|offset| record(loglet, offset).payload.len()).sum();
+    loglet == other && bytes < Settings::tiny().chunk_bytes_max
 }
 
 /// The new ID must be durable, and drawn only once for one loss.
@@ -56,10 +65,11 @@ fn any_flipped_bit_is_a_hole_or_a_new_identity() {
             let (disk_id, before) = (rig.storage.disk_id(), rig.model.clone());
             rig.restart_unchecked().await;
             let lost = &before.held - &rig.model.held;
-            let restored = lost_to.insert((path, byte), lost).unwrap_or_default();
+            let restored = lost_to.insert((path, byte), lost.clone()).unwrap_or_default();
             if rig.storage.disk_id() == disk_id {
                 assert_eq!(rig.model.summaries, before.summaries);
                 assert!(rig.model.held.is_subset(&(&before.held | &restored)));
+                assert!(fits_one_chunk(&lost), "one bit cost {lost:?}");
             }
         }
     });

@@ -27,6 +27,9 @@ struct Arguments {
     /// Shows how many seeds reached each rare path.
     #[arg(long)]
     marks: bool,
+    /// Stops at the first seed that fails.
+    #[arg(long)]
+    fail_fast: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -50,7 +53,7 @@ impl Subject {
 }
 
 fn main() -> ExitCode {
-    let Arguments { subject, seed, count, threads, marks } = Arguments::parse();
+    let Arguments { subject, seed, count, threads, marks, fail_fast } = Arguments::parse();
     if count > 1 {
         // Each failure gets a line below. A replay shows where the panic was.
         std::panic::set_hook(Box::new(|_| {}));
@@ -60,7 +63,12 @@ fn main() -> ExitCode {
     let start = Instant::now();
     let report =
         runner::run(subject.simulation(), seeds, threads.max(1), |seed, outcome| match outcome {
-            Err(why) => println!("seed {seed} failed: {why}"),
+            Err(why) => {
+                println!("seed {seed} failed: {why}");
+                if fail_fast {
+                    std::process::exit(1);
+                }
+            }
             Ok(()) if seed % 1000 == 999 => {
                 eprintln!("at seed {seed} after {:.0?}", start.elapsed())
             }

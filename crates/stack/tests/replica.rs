@@ -118,6 +118,18 @@ fn a_damaged_store_stays_condemned_across_a_restart() {
 }
 
 #[test]
+fn a_replica_that_is_ahead_of_its_log_stops() {
+    with_shard(async |sim, shard| {
+        let counters = shard.database::<Counters>(1);
+        counters.propose(&ONE).await.unwrap().unwrap();
+        shard.log.lose_last_entry();
+        assert!(counters.read().await.is_err());
+        sim.host().sleep(Duration::from_secs(1)).await;
+        assert!(matches!(*shard.replica(1).condition().borrow(), Condition::Halted(_)));
+    });
+}
+
+#[test]
 fn commands_that_wait_are_refused_when_the_log_goes_down_or_too_many_wait() {
     with_shard(async |sim, shard| {
         let counters = shard.database::<Counters>(1);

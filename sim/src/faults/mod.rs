@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stratum_host::Task;
 use stratum_host::sim::Sim;
 use stratum_types::NodeId;
 
@@ -100,6 +101,11 @@ impl Nemesis {
 
     /// Inflicts some of `faults` for this long, and then puts right all that an operator could.
     pub async fn run(&self, faults: &[Fault], length: Duration) {
+        self.run_beside(Vec::new(), faults, length).await;
+    }
+
+    /// Like [`run`](Self::run), and stops these other `episodes` before it puts things right.
+    pub async fn run_beside(&self, mut episodes: Vec<Task>, faults: &[Fault], length: Duration) {
         let (sim, host) = (self.sim(), self.sim().host());
         let share = *sim.pick(&[0.2, 0.5, 1.0]);
         let mut chosen: Vec<_> = faults.iter().copied().filter(|_| sim.chance(share)).collect();
@@ -108,7 +114,7 @@ impl Nemesis {
         tracing::info!(?chosen, ?gap_max, "faults begin");
 
         self.choose_weather();
-        let mut episodes = vec![host.spawn(self.clone().keep_disk_copies())];
+        episodes.push(host.spawn(self.clone().keep_disk_copies()));
         let end = sim.elapsed() + length;
         while sim.elapsed() < end {
             // Now and then one comes hard on another, to land inside the recovery from it.

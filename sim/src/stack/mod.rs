@@ -146,8 +146,7 @@ impl StackSystem {
             Hazard::Divergence => Fault::without_amnesia(),
         };
         let _operator = self.site.sim.host().spawn(self.clone().operate());
-        let _timed_faults = self.lie_in_wait(nemesis);
-        nemesis.run(&faults, FAULT_TIME).await;
+        nemesis.run_beside(self.lie_in_wait(nemesis), &faults, FAULT_TIME).await;
     }
 
     fn lie_in_wait(&self, nemesis: &Nemesis) -> Vec<Task> {

@@ -90,6 +90,11 @@ impl FakeLog {
         });
     }
 
+    /// What no log may do.
+    pub fn lose_last_entry(&self) {
+        self.0.send_modify(|state| drop(state.kept.pop_back()));
+    }
+
     pub fn trimmed(&self) -> Position {
         self.0.borrow().trimmed
     }

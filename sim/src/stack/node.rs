@@ -1,17 +1,18 @@
 //! One node's program, as `stratum node` runs it but for the store and the sizes.
 
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stratum_cluster::{LayerSettings, Node, NodeRecord, Settings, standard_layers};
+use stratum_cluster::{LayerSettings, Node, NodeRecord, OpenStore, Settings, standard_layers};
 use stratum_host::sim::Sim;
 use stratum_host::{Host, Task};
 use stratum_layers::{lease, snapshot, trim};
 use stratum_loglets::storage;
 use stratum_stack::{Parts, Stack};
-use stratum_store::{Buffered, Cached, MemoryStore, RowCache};
+use stratum_store::{Buffered, Cached, MemoryStore, RowCache, StoreError};
 use stratum_types::NodeId;
 
 use super::StackSystem;
@@ -79,6 +80,22 @@ pub fn draw_layer_settings(sim: &Sim) -> LayerSettings {
     }
 }
 
+/// Like RocksDB's, a store cannot be opened while anything still holds it from last time.
+fn stores(host: Host) -> OpenStore {
+    let opened = Mutex::new(BTreeMap::<_, Weak<_>>::new());
+    Arc::new(move |shard| {
+        if opened.lock().get(&shard).is_some_and(|store| store.strong_count() > 0) {
+            return Err(StoreError::Disk("it is open already".into()));
+        }
+        // So small that buffers turn over, and rows are evicted, all the time.
+        let disk = MemoryStore::open(host.disk(), format!("store-{shard}"))?;
+        let cached = Cached::new(&RowCache::new(16 << 10), disk);
+        let store = Arc::new(Buffered::new(host.clone(), cached, 8 << 10));
+        opened.lock().insert(shard, Arc::downgrade(&store));
+        Ok(store)
+    })
+}
+
 impl StackSystem {
     pub(super) async fn start_node(self: Arc<Self>, id: NodeId, host: Host) -> io::Result<Process> {
         let (node, running) = Node::start(host.clone(), self.settings(id, &host)).await?;
@@ -88,7 +105,7 @@ impl StackSystem {
     }
 
     fn settings(self: &Arc<Self>, id: NodeId, host: &Host) -> Settings {
-        let (system, host) = (self.clone(), host.clone());
+        let system = self.clone();
         Settings {
             cluster: "sim".into(),
             id,
@@ -98,12 +115,7 @@ impl StackSystem {
             storage: storage::Settings::tiny(),
             loglets: Default::default(),
             meta: self.site.settings.clone(),
-            open_store: Arc::new(move |shard| {
-                // So small that buffers turn over, and rows are evicted, all the time.
-                let disk = MemoryStore::open(host.disk(), format!("store-{shard}"))?;
-                let cached = Cached::new(&RowCache::new(16 << 10), disk);
-                Ok(Arc::new(Buffered::new(host.clone(), cached, 8 << 10)))
-            }),
+            open_store: stores(host.clone()),
             stack: Arc::new(move |parts| system.stack(parts)),
         }
     }

@@ -5,15 +5,19 @@ mod log;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stratum_log::VirtualLog;
 use stratum_stack::{Parts, Replica};
+use stratum_store::Store;
 use stratum_types::{LogId, NodeId};
 use tokio::sync::watch;
 
 pub use self::layers::{LayerSettings, standard_layers};
 use self::log::ShardLog;
 use crate::{Node, Purpose};
+
+const REOPEN_PAUSE: Duration = Duration::from_millis(500);
 
 /// What this node runs of one shard.
 #[derive(Clone)]
@@ -101,20 +105,32 @@ impl Node {
         };
         show(Ok(None));
         while replicas.wait_for(|replicas| replicas.contains(&self.id())).await.is_ok() {
-            let open_store = self.settings().open_store.clone();
-            let store = match self.host().unblock(move || open_store(shard)).await {
-                Ok(store) => store,
-                Err(error) => {
-                    tracing::error!("cannot open the store of {shard}: {error}");
-                    return show(Err(format!("{error}; mend the disk, then restart")));
-                }
-            };
+            let store = self.open_store(shard, |why| show(Err(why))).await;
             let log = Arc::new(ShardLog { log: log.clone(), replicas: replicas.clone() });
             let parts = Parts { shard, log, store, peers: self.peers().clone() };
             let (replica, _running) = (self.settings().stack)(parts).start();
             show(Ok(Some(replica)));
             let _ = replicas.wait_for(|replicas| !replicas.contains(&self.id())).await;
             show(Ok(None));
+        }
+    }
+
+    /// Tries until it can. If the shard has only just left this node, a reader or a transfer may
+    /// still hold its store, which cannot be open twice.
+    async fn open_store(&self, shard: LogId, complain: impl Fn(String)) -> Arc<dyn Store> {
+        let mut last_error = None;
+        loop {
+            let open_store = self.settings().open_store.clone();
+            let error = match self.host().unblock(move || open_store(shard)).await {
+                Ok(store) => return store,
+                Err(error) => error,
+            };
+            self.host().mark("cluster.store_reopened");
+            if last_error.replace(error.clone()).as_ref() != Some(&error) {
+                tracing::error!("cannot open the store of {shard} yet: {error}");
+                complain(format!("{error}; if this lasts, mend the disk"));
+            }
+            self.host().sleep(REOPEN_PAUSE).await;
         }
     }
 }

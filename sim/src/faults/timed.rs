@@ -30,7 +30,7 @@ impl Nemesis {
             self.sim().sleep(self.up_to(ms(5000))).await;
             let (node, length) = (self.lie_in_wait(path).await, self.span(ms(200), ms(3200)));
             self.announce(fault, (node, length));
-            self.cluster.machine(node).pause_after(self.sim().below(6) as u32);
+            self.cluster.machine(node).pause_after(self.sim().below(10) as u32);
             let waking = async {
                 self.sim().sleep(length).await;
                 self.cluster.machine(node).resume();

@@ -18,8 +18,9 @@ use super::history::{Call, CallId, Event, History, KEYS, Key, Seen, Write};
 use super::workload::{Stage, Workload};
 use crate::ms;
 
-/// Marked just as a leaseholder takes a read.
+/// Marked just as a node takes a read of either kind.
 pub const LEASE_READ: &str = "client.lease_read";
+pub const BARRIER_READ: &str = "client.barrier_read";
 
 const WRITERS: usize = 2;
 const ATTEMPTS_MAX: usize = 8;
@@ -64,8 +65,7 @@ impl<D: Registers> DirectClients<D> {
         while self.stage.is_under_load() {
             let node = self.choose_node();
             for _ in 0..=sim.below(4) {
-                let (this, key) = (self.clone(), sim.below(KEYS));
-                sim.host().spawn(async move { drop(this.read(node, key).await) }).detach();
+                self.start_read(node, sim.below(KEYS));
             }
             sim.sleep(self.stage.gap() / 3).await;
         }
@@ -100,12 +100,15 @@ impl<D: Registers> DirectClients<D> {
         asked.map_or(any, |replica| replica.members().leader)
     }
 
+    fn start_read(self: &Arc<Self>, node: NodeId, key: Key) {
+        let this = self.clone();
+        self.stage.sim.host().spawn(async move { drop(this.read(node, key).await) }).detach();
+    }
+
     async fn read(&self, node: NodeId, key: Key) -> Result<(), Failure> {
         let id = self.history.begin(Call::of(key, None));
         let reading = async move |handle: Handle<D>| {
-            if handle.try_read().is_some() {
-                handle.host().mark(LEASE_READ);
-            }
+            handle.host().mark(if handle.try_read().is_some() { LEASE_READ } else { BARRIER_READ });
             // Each yield is a point at which the node can be paused.
             yield_now().await;
             let view = handle.read().await?;
@@ -137,6 +140,8 @@ impl<D: Registers> DirectClients<D> {
             };
             is_refused &= failures.iter().all(changed_nothing);
             if failures.contains(&None) && sim.chance(0.9) {
+                // A stale read is likeliest on the heels of a write.
+                self.start_read(self.choose_node(), key);
                 break;
             }
             sim.sleep(sim.between(ms(0)..ms(400))).await;

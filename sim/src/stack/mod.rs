@@ -33,7 +33,7 @@ use stratum_stack::Layer;
 use stratum_table::Table;
 use stratum_types::{LogId, NodeId};
 
-use self::direct::{DirectClients, LEASE_READ};
+use self::direct::{BARRIER_READ, DirectClients, LEASE_READ};
 use self::inspector::Digests;
 use self::namespace::ZooKeeperClients;
 use self::node::Process;
@@ -152,10 +152,12 @@ impl StackSystem {
     fn lie_in_wait(&self, nemesis: &Nemesis) -> Vec<Task> {
         let (sim, host) = (&self.site.sim, self.site.sim.host());
         let crash_at = |path, fault| host.spawn(nemesis.clone().crash_at(path, fault));
+        let pause_at = |path, fault| host.spawn(nemesis.clone().pause_at(path, fault));
         let mut timed_faults = vec![
             crash_at("snapshot.chunk_lent", "fault.donor_died"),
             crash_at("snapshot.chunk_received", "fault.receiver_died"),
-            host.spawn(nemesis.clone().pause_at(LEASE_READ, "fault.holder_paused")),
+            pause_at(LEASE_READ, "fault.holder_paused"),
+            pause_at(BARRIER_READ, "fault.reader_paused"),
         ];
         timed_faults.retain(|_| sim.chance(0.5));
         timed_faults

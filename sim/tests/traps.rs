@@ -16,5 +16,8 @@ fn every_trap_can_still_be_planted() {
         git.status().expect("git is installed").success()
     };
     let stale: Vec<_> = patches.iter().filter(|patch| !applies(patch)).collect();
-    assert!(stale.is_empty(), "put the new lines into {stale:#?}, then run sim/traps/plant on them");
+    assert!(
+        stale.is_empty(),
+        "put the new lines into {stale:#?}, then run sim/traps/plant on them"
+    );
 }

@@ -47,6 +47,8 @@ pub enum Fault {
     Ambush,
     /// A pause in which the clock stops too. It is not among `ALL`, since no lease survives it.
     Freeze,
+    /// Outlasts a client's session. It is not among `ALL`, since a bare log has none.
+    LongIsolation,
 }
 
 impl Fault {
@@ -140,6 +142,7 @@ impl Nemesis {
             Fault::Freeze => self.freeze().await,
             Fault::ClockChange => self.change_clock(),
             Fault::Isolation => self.partition(&[self.victim()]).await,
+            Fault::LongIsolation => self.isolate(self.victim(), ms(8000)).await,
             Fault::Partition => self.partition(&self.victims(2, 3)).await,
             Fault::OneWayCuts => self.cut_some_links().await,
             Fault::SlowLinks => self.slow_some_links().await,

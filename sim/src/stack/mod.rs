@@ -140,11 +140,12 @@ impl StackSystem {
     }
 
     async fn inflict_faults(self: &Arc<Self>, nemesis: &Nemesis) {
-        let faults = match self.hazard {
+        let mut faults = match self.hazard {
             Hazard::Amnesia => Fault::ALL.into(),
             Hazard::FrozenClocks => [&Fault::ALL[..], &[Fault::Freeze; 8]].concat(),
             Hazard::Divergence => Fault::without_amnesia(),
         };
+        faults.push(Fault::LongIsolation);
         let _operator = self.site.sim.host().spawn(self.clone().operate());
         nemesis.run_beside(self.lie_in_wait(nemesis), &faults, FAULT_TIME).await;
     }

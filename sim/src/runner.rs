@@ -17,6 +17,8 @@ pub struct Report {
     pub fingerprints: BTreeMap<u64, u64>,
     /// How many seeds reached each marked path.
     pub marks: BTreeMap<&'static str, u64>,
+    /// Seeds that left a cycle of references, and so their whole world, in memory.
+    pub leaks: u64,
     pub virtual_time: Duration,
 }
 
@@ -45,6 +47,7 @@ impl Report {
         self.failures.extend(outcome.err().map(|why| (sim.seed(), why)));
         self.fingerprints.insert(sim.seed(), sim.fingerprint());
         sim.marks().into_keys().for_each(|path| *self.marks.entry(path).or_default() += 1);
+        self.leaks += u64::from(sim.other_handles() > 0);
         self.virtual_time += sim.elapsed();
     }
 }

@@ -9,6 +9,7 @@ const FAULTS: &str = "kill power_loss power_loss_of_all crash_while_writing paus
 fn run(simulation: Simulation, seeds: u64) -> Report {
     let report = runner::run(simulation, 0..seeds, 4, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
+    assert_eq!(report.leaks, 0);
     report
 }
 

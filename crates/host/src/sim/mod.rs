@@ -167,6 +167,11 @@ impl Sim {
         SimMachine::new(self.world.clone(), marker.await.expect("the world keeps its waiters"))
     }
 
+    /// How many handles on this world exist besides this one. After a run, any is a leak.
+    pub fn other_handles(&self) -> usize {
+        Arc::strong_count(&self.world) - 1
+    }
+
     /// A hash of which task ran when, so far. Two runs of one seed must agree on it.
     pub fn fingerprint(&self) -> u64 {
         self.world.lock().fingerprint

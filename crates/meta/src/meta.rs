@@ -152,6 +152,8 @@ impl Meta {
         let is_listed = members.contains(&self.client.peers.me());
         let (standing, is_fed) = (self.seat.standing(), self.watches.is_fed.load(Relaxed));
         let awaiting = status::awaiting(&standing.borrow(), is_listed, voting, is_fed);
+        let unfinished = || view.is_changing.then(|| "the end of a change of members".into());
+        let awaiting = awaiting.or_else(unfinished);
         let term = view.winner.map_or(0, |ballot| ballot.term);
         Status {
             members,

@@ -18,6 +18,8 @@ pub struct View {
     /// The voters of the newest membership known to be committed, and its place in the log.
     pub voters: BTreeMap<MemberId, Address>,
     pub voters_since: Option<u64>,
+    /// That membership is a joint one, so the outgoing voters are still needed.
+    pub is_changing: bool,
 }
 
 /// Enough of a view to tell whether another has news for it.
@@ -30,6 +32,7 @@ impl View {
             winner: Some(winner),
             voters: committed.voter_ids().filter_map(with_address).collect(),
             voters_since: committed.log_id().map(|id| id.index),
+            is_changing: committed.get_joint_config().len() > 1,
         }
     }
 
@@ -77,6 +80,7 @@ impl Directory {
             if heard.voters_since > view.voters_since {
                 heard.voters.iter().for_each(|(id, at)| self.peers.suggest_address(id.node, at));
                 (view.voters, view.voters_since) = (heard.voters, heard.voters_since);
+                view.is_changing = heard.is_changing;
             }
             is_news
         });

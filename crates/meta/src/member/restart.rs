@@ -41,8 +41,11 @@ request!(Survey, "meta.survey", Report);
 pub struct Fence(Ballot);
 request!(Fence, "meta.fence", Report);
 
+/// The best log among those that can lead. A learner's may be better, but only by entries that
+/// were never committed, and no election could reach a floor that was set there.
 fn best_log<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<LogId> {
-    reports.into_iter().filter_map(|report| report.last_log).max()
+    let can_lead = |it: &&Report| it.is_leading || it.membership.voter_ids().any(|id| id == it.id);
+    reports.into_iter().filter(can_lead).filter_map(|report| report.last_log).max()
 }
 
 impl Member {

@@ -1,7 +1,8 @@
 use std::cell::Cell;
+use std::sync::Arc;
 
-use stratum_log::MetaStore;
-use stratum_meta::AdminError;
+use stratum_log::{MetaStore, Version};
+use stratum_meta::{AdminError, Meta};
 
 use crate::cluster::{Cluster, for_seeds, ids, millis, name};
 
@@ -98,5 +99,50 @@ fn a_bad_roster_is_refused() {
             Err(AdminError::MemberCount(6))
         );
         assert!(matches!(set_members(&cluster, &[9]).await, Err(AdminError::UnknownNode(_))));
+    });
+}
+
+#[test]
+fn members_that_came_back_empty_are_not_healthy_until_the_old_ones_are_out() {
+    for_seeds(0..40, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [a, b, _, _] = cluster.others(&[leader]);
+        for node in [a, b] {
+            cluster.machine(node).wipe();
+            cluster.boot(node).await;
+        }
+        cluster.until_caught_up(1..=5).await;
+
+        (1..=5).for_each(|node| cluster.machine(node).lose_power());
+        for node in 1..=5 {
+            cluster.boot(node).await;
+        }
+        cluster.until_caught_up(1..=5).await;
+    });
+}
+
+#[test]
+fn a_learner_with_the_longest_log_does_not_block_elections() {
+    for_seeds(0..80, 6, async |cluster| {
+        let (sim, leader) = (&cluster.sim, cluster.found(5).await);
+        let [current, stale, also_stale, learner] = cluster.others(&[leader]);
+        // These two go on taking the learner for a voter, and so will poll it.
+        [stale, also_stale].iter().for_each(|&node| cluster.machine(node).kill());
+        let roster = [leader, current, stale, also_stale, 6];
+        let settling = async move |meta: Arc<Meta>| meta.set_members(ids(roster)).await;
+        cluster.on(leader, settling).await.unwrap();
+
+        let roster = ids([leader, current, stale, learner, 6]);
+        let recalling = cluster.on(leader, async move |meta| meta.set_members(roster).await);
+        let _ = sim.host().timeout(sim.between(millis(1)..millis(6)), recalling).await;
+        [current, 6].iter().for_each(|&node| sim.cut(&name(leader), &name(node)));
+        let doomed = async move |meta: Arc<Meta>| meta.swap("k", Version::ZERO, "v".into()).await;
+        let _ = sim.host().timeout(millis(100), cluster.on(leader, doomed)).await;
+        (1..=6).for_each(|node| cluster.machine(node).lose_power());
+
+        for node in (1..=6).filter(|&node| node != leader) {
+            cluster.boot(node).await;
+        }
+        cluster.until_caught_up([current]).await;
     });
 }

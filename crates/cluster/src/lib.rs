@@ -15,7 +15,9 @@ mod map;
 mod node;
 mod shard;
 
-pub use admin::{AdminError, Founding, ReplicaStatus, ShardStatus, Verification};
+pub use admin::{
+    AdminError, Founding, Overview, Recovered, ReplicaStatus, ShardStatus, Verification,
+};
 pub use map::{NodeRecord, Purpose};
 pub use node::{Node, OpenStore, Settings};
 pub use shard::{LayerSettings, standard_layers};

@@ -23,7 +23,12 @@ pub struct Chain {
     segments: Vec<Segment>,
     /// The first position still kept. It lies in the first segment.
     trimmed: Position,
+    /// Set by [`doubt`](Self::doubt) until the live segment ends.
+    gap: Option<u64>,
 }
+
+/// More segments than lost disks can have known and the others not.
+const SEGMENTS_SKIPPED: u64 = 1_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Segment {
@@ -51,7 +56,7 @@ impl Chain {
     pub fn new(config: LogletConfig) -> Self {
         let (number, start) = (SegmentNumber::ZERO, Position::ZERO);
         let first = Segment { number, start, config, reason: "the log was founded".into() };
-        Self { segments: vec![first], trimmed: start }
+        Self { segments: vec![first], trimmed: start, gap: None }
     }
 
     pub fn encode(&self) -> Bytes {
@@ -103,18 +108,30 @@ impl Chain {
         segment.offset(self.trimmed)..end
     }
 
+    /// Says that the log may have gone further than this chain or any disk now shows. The next
+    /// segment skips many numbers and `gap` positions, so as to reuse none. Nobody can read past
+    /// such a gap until it is trimmed away.
+    pub fn doubt(&mut self, gap: u64) {
+        self.gap = Some(gap);
+    }
+
+    pub fn is_doubted(&self) -> bool {
+        self.gap.is_some()
+    }
+
     /// This chain with the live segment ended at `end`, and a new one after it.
     pub(crate) fn extended(&self, end: Offset, config: LogletConfig, reason: &str) -> Self {
-        let ended = self.live();
+        let (ended, end) = (self.live(), end + self.gap.unwrap_or(0));
+        let step = if self.is_doubted() { SEGMENTS_SKIPPED } else { 1 };
         let mut segments = self.segments.clone();
         // An empty segment's servers may have the only copies left of earlier segments, so it is
         // dropped only if they are all named again.
         if end == Offset::ZERO && ended.config.servers.iter().all(|s| config.servers.contains(s)) {
             segments.pop();
         }
-        let (number, start) = (ended.number + 1, ended.position(end));
+        let (number, start) = (ended.number + step, ended.position(end));
         segments.push(Segment { number, start, config, reason: reason.into() });
-        Self { segments, ..*self }.trimmed_to(self.trimmed)
+        Self { segments, gap: None, ..*self }.trimmed_to(self.trimmed)
     }
 
     /// This chain without the positions below `before`, which must be committed.

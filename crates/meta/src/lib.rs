@@ -4,6 +4,7 @@
 //!
 //! ```text
 //! client     finds a member that can answer, and keeps this node's watches fed
+//! inquest    what is left of a store that cannot go on, and an operator's rebuilding of it
 //! member     what Raft leaves to us: founding, elections, the restart rule, the roster
 //! raft       openraft's hooks: its runtime, network, log store and state machine
 //! registers  the replicated state
@@ -14,6 +15,7 @@
 //! elections follow its news, and an idle store sends almost nothing.
 
 mod client;
+mod inquest;
 mod member;
 mod meta;
 mod protocol;
@@ -25,6 +27,7 @@ mod storage;
 mod view;
 
 pub use client::PrefixWatch;
+pub use inquest::Inquest;
 pub use meta::{AdminError, MEMBERS_MAX, Meta, Settings};
 pub use registers::REGISTER_BYTES_MAX;
 pub use status::Status;

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::client::{Client, PrefixWatch, Watches, keep_polling};
+use crate::inquest::{self, Inquest};
 use crate::member::{Enquire, Found, Occupancy, Seat};
 use crate::protocol::{Answer, Operation};
 use crate::registers::{Keys, REGISTER_BYTES_MAX, Roster, Write};
@@ -63,6 +64,8 @@ pub enum AdminError {
     Unfinished,
     #[error("{0} did not take over; it must be a voting member that the leader can reach")]
     NotHandedOver(NodeId),
+    #[error("the MetaStore cannot be rebuilt: {0}")]
+    NotRebuilt(String),
     #[error(transparent)]
     Unavailable(#[from] MetaError),
 }
@@ -85,7 +88,8 @@ impl Meta {
         let call_seconds = peers.host().metrics().seconds("meta_call_seconds", "MetaStore calls");
         let client = Client { peers, directory, seeds, call_seconds };
         let watches = Arc::<Watches>::default();
-        let _handlers = seat.listen();
+        let mut _handlers = seat.listen();
+        _handlers.push(inquest::testify(&client.peers, seat.clone(), watches.clone()));
         let polling = keep_polling(client.clone(), watches.clone(), seat.standing());
         let _polling = client.peers.host().spawn(polling);
         Ok(Arc::new(Self { client, watches, seat, _handlers, _polling }))
@@ -137,12 +141,9 @@ impl Meta {
         }
     }
 
-    /// Lets this restarted member go on with a plain majority, without the nodes that it awaits.
-    /// If its disk is an older copy, writes that only those nodes still hold may be lost.
-    pub fn stop_waiting(&self) {
-        if let Some(member) = self.seat.member() {
-            member.stop_waiting();
-        }
+    /// Asks the members, and these `others`, what they still hold. It needs no leader.
+    pub async fn inquest(&self, others: &[NodeId], wait: Duration) -> Inquest {
+        Inquest::hold(&self.client, others, wait).await
     }
 
     /// Never waits.

@@ -129,6 +129,14 @@ impl Registers {
         newer.map(|(key, register)| (key.clone(), register.current.clone()))
     }
 
+    /// Takes on `values`, with every counter `leap` ahead, so that all who watch hear of each.
+    pub fn rebuild(&mut self, values: BTreeMap<String, Versioned>, leap: u64) {
+        self.revision += leap;
+        for (key, Versioned { version, value }) in values {
+            self.put(key, Versioned { version: version + leap, value }, None);
+        }
+    }
+
     fn open(&mut self) {
         self.is_open = true;
         for (key, value) in std::mem::take(&mut self.initial) {

@@ -66,7 +66,7 @@ impl<L: Layer> Context<L> {
 
     /// Replaces the state of a [stranded](Condition::Stranded) replica, which then plays on.
     pub async fn install(&self, checkpoint: Box<dyn Incoming>) -> Result<(), Fault> {
-        self.shared.install(checkpoint).await
+        self.shared.rescue(|| checkpoint.install()).await
     }
 
     /// Asks that the log be kept from `position` on, for as long as the result is.

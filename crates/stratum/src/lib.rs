@@ -37,6 +37,8 @@ pub enum Command {
     Chaos(commands::chaos::Args),
     /// Seal, move or verify shards, and switch their layers
     Shard(commands::shard::Args),
+    /// Say what a cluster that has lost too many disks awaits, or go on without it
+    Recover(commands::recover::Args),
     /// Read, write and watch the namespace, and hold its locks
     Ns(commands::ns::Args),
 }
@@ -53,6 +55,7 @@ impl Command {
             Self::Bench(args) => args.run()?,
             Self::Chaos(args) => args.run()?,
             Self::Shard(args) => args.run()?,
+            Self::Recover(args) => args.run()?,
             Self::Ns(args) => return args.run(),
         }
         Ok(ExitCode::SUCCESS)

@@ -4,6 +4,7 @@ mod founding;
 mod health;
 mod moves;
 mod orders;
+mod recovery;
 mod status;
 
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,8 @@ use stratum_net::Handler;
 
 pub use self::founding::Founding;
 pub use self::orders::Verification;
-pub use self::status::{ReplicaStatus, ShardStatus};
+pub use self::recovery::Recovered;
+pub use self::status::{Overview, ReplicaStatus, ShardStatus};
 use crate::Node;
 
 /// Every command is safe to give again after an error.

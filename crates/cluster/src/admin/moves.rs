@@ -9,8 +9,8 @@ use stratum_types::{LogId, NodeId};
 
 use super::orders::{Order, Task};
 use super::{AdminError, unavailable};
+use crate::Node;
 use crate::map::{Key, ShardRecord};
-use crate::{Node, Purpose};
 
 const SETTLE_CHECK: Duration = Duration::from_millis(50);
 const SETTLE_WAIT: Duration = Duration::from_secs(3600);
@@ -75,8 +75,12 @@ impl Node {
         self.update(Key::Shard(shard), change_record).await.map_err(unavailable)
     }
 
-    async fn until_settled(&self, shard: LogId, nodes: &[NodeId]) -> Result<(), AdminError> {
-        let is_replica = matches!(self.map().shards[&shard].purpose, Purpose::Databases(_));
+    pub(super) async fn until_settled(
+        &self,
+        shard: LogId,
+        nodes: &[NodeId],
+    ) -> Result<(), AdminError> {
+        let is_replica = self.runs_stack(shard);
         let deadline = self.host().now() + SETTLE_WAIT;
         let settle = async |&node: &NodeId| loop {
             match self.order(node, Order(shard, Task::Settle { is_replica })).await {

@@ -32,6 +32,18 @@ pub(super) enum Task {
     Settle {
         is_replica: bool,
     },
+    /// Succeeds if the node could answer a linearizable read.
+    Probe,
+    /// The steps of [`super::recovery`].
+    PlayOut,
+    SkipGap,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Done {
+    Plainly,
+    Verified(Verification),
+    At(Position),
 }
 
 impl Message for Order {
@@ -39,7 +51,7 @@ impl Message for Order {
 }
 
 impl Request for Order {
-    type Reply = Result<Option<Verification>, AdminError>;
+    type Reply = Result<Done, AdminError>;
 }
 
 /// Each replica's digest of its state at one position.
@@ -75,22 +87,18 @@ impl Node {
         };
         let shards: Vec<_> = self.map().shards.iter().filter_map(has_replicas).collect();
         join_all(shards.into_iter().map(|id| async move {
-            let verified = self.delegate(id, Task::Verify).await;
-            let problem = verified.as_ref().err().map(AdminError::to_string);
+            let problem = match self.delegate(id, Task::Verify).await {
+                Ok(Done::Verified(verification)) => return verification,
+                other => other.err().map(|why| why.to_string()),
+            };
             let (position, digests) = Default::default();
-            verified.ok().flatten().unwrap_or(Verification {
-                id,
-                ok: false,
-                position,
-                digests,
-                problem,
-            })
+            Verification { id, ok: false, position, digests, problem }
         }))
         .await
     }
 
     /// Tries the shard's nodes in turn, this one first, until one is able to answer.
-    async fn delegate(&self, shard: LogId, task: Task) -> Result<Option<Verification>, AdminError> {
+    pub(super) async fn delegate(&self, shard: LogId, task: Task) -> Result<Done, AdminError> {
         let mut nodes = self.replicas_of(shard).await?;
         nodes.retain(|&node| !self.peers().health(node).is_down());
         nodes.sort_by_key(|&node| node != self.id());
@@ -126,14 +134,12 @@ impl Node {
         })
     }
 
-    async fn obey(&self, Order(shard, task): Order) -> Result<Option<Verification>, AdminError> {
+    async fn obey(&self, Order(shard, task): Order) -> Result<Done, AdminError> {
         let not_here = |what| unavailable(format!("{} has no {what} of {shard}", self.id()));
         let replica = || self.replica(shard).ok_or_else(|| not_here("replica"));
+        let log = || self.log(shard).ok_or_else(|| not_here("log"));
         match task {
-            Task::Reconfigure(change) => {
-                let log = self.log(shard).ok_or_else(|| not_here("log"))?;
-                log.reconfigure(change).await.map_err(unavailable)?;
-            }
+            Task::Reconfigure(change) => log()?.reconfigure(change).await.map_err(unavailable)?,
             Task::Switch { layer, on } => {
                 replica()?.switch(&layer, on).await.map_err(|failure| match failure.kind {
                     FailureKind::Invalid => AdminError::Invalid(failure.message),
@@ -150,7 +156,13 @@ impl Node {
                     .into_iter()
                     .filter_map(|(node, it)| Some((node, it?)))
                     .collect();
-                return Ok(Some(Verification { id: shard, ok, position, digests, problem: None }));
+                return Ok(Done::Verified(Verification {
+                    id: shard,
+                    ok,
+                    position,
+                    digests,
+                    problem: None,
+                }));
             }
             Task::Settle { is_replica } => {
                 self.check_shard(shard, is_replica).await.map_err(unavailable)?;
@@ -158,7 +170,20 @@ impl Node {
                     replica()?.flush().await.map_err(unavailable)?;
                 }
             }
+            Task::Probe if self.runs_stack(shard) => {
+                _ = replica()?.catch_up().await.map_err(unavailable)?
+            }
+            Task::Probe => _ = log()?.barrier().await.map_err(unavailable)?,
+            Task::PlayOut => {
+                log()?.barrier().await.map_err(unavailable)?;
+                return Ok(replica()?.play_out().await.map_or(Done::Plainly, Done::At));
+            }
+            Task::SkipGap => {
+                let start = log()?.chain().live().start;
+                log()?.trim(start).await.map_err(unavailable)?;
+                replica()?.skip_to(start).await.map_err(unavailable)?;
+            }
         }
-        Ok(None)
+        Ok(Done::Plainly)
     }
 }

@@ -6,17 +6,26 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stratum_layers::lease::Lease;
-use stratum_log::{Chain, SegmentNumber};
+use stratum_log::{Chain, SegmentNumber, Versioned};
 use stratum_net::{Handler, Message, Request};
 use stratum_stack::Replica;
 use stratum_types::{LogId, NodeId, Position};
 
+use super::recovery::GAP;
 use super::{AdminError, unavailable};
 use crate::map::{Map, ShardRecord};
 use crate::shard::Hosted;
 use crate::{Node, Purpose};
 
 const REPORT_WAIT: Duration = Duration::from_millis(150);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Overview {
+    pub meta_store: stratum_meta::Status,
+    /// Why the MetaStore is down for everyone, if it is.
+    pub meta_store_down: Option<String>,
+    pub shards: Vec<ShardStatus>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardStatus {
@@ -36,6 +45,8 @@ pub struct ShardStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// What is wrong or unfinished, in words, by the node that says so or does not answer.
     pub problems: BTreeMap<NodeId, String>,
+    /// Why no node can serve it, if none can.
+    pub down: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +71,7 @@ impl Request for AskReports {
 struct Report {
     committed: Position,
     problem: Option<String>,
+    outage: Option<String>,
     playing: Option<Playing>,
 }
 
@@ -73,19 +85,47 @@ struct Playing {
 type Reports = BTreeMap<NodeId, BTreeMap<LogId, Report>>;
 
 impl Node {
-    pub async fn shard_statuses(&self) -> Vec<ShardStatus> {
-        let mut nodes: Vec<_> = self.map().nodes.keys().copied().collect();
+    pub async fn overview(&self) -> Overview {
+        let mut meta_store = self.meta().status();
+        let (mut meta_store_down, mut remains) = (None, None);
+        if !meta_store.caught_up {
+            // A node that has just started has no map, so it shows what the members' disks hold.
+            let inquest = self.meta().inquest(&[], REPORT_WAIT).await;
+            meta_store_down = inquest.outage();
+            meta_store.members = inquest.members().collect();
+            remains = Some(self.map_of(&inquest.registers()));
+        }
+        let nodes = Vec::from_iter(remains.as_ref().unwrap_or(&self.map()).nodes.keys().copied());
+        let reports = self.gather_reports(nodes).await;
+        let own = self.map();
+        let map = remains.as_ref().unwrap_or(&own);
+        let describe = |(&id, record)| {
+            let status = describe(map, id, record, map.chains.get(&id)?, &reports);
+            let down = why_down(&status, &reports, meta_store_down.as_deref());
+            Some(ShardStatus { down, ..status })
+        };
+        let shards = map.shards.iter().filter_map(describe).collect();
+        Overview { meta_store, meta_store_down, shards }
+    }
+
+    /// A map of registers that may never have been committed. Only its addresses are taken in.
+    pub(super) fn map_of(&self, registers: &BTreeMap<String, Versioned>) -> Map {
+        let mut map = Map::default();
+        registers.iter().for_each(|(key, register)| map.absorb(key, register));
+        for (&node, record) in &map.nodes {
+            if self.peers().address(node).is_none() {
+                self.peers().set_address(node, record.peer_address.clone());
+            }
+        }
+        map
+    }
+
+    async fn gather_reports(&self, mut nodes: Vec<NodeId>) -> Reports {
         nodes.retain(|&node| !self.peers().health(node).is_down());
         let answers =
             join_all(nodes.iter().map(|&node| self.peers().call(node, &AskReports, REPORT_WAIT)));
         let answers = nodes.iter().copied().zip(answers.await);
-        let reports: Reports =
-            answers.filter_map(|(node, answer)| Some((node, answer.ok()?))).collect();
-
-        let map = self.map();
-        let describe =
-            |(&id, record)| Some(describe(&map, id, record, map.chains.get(&id)?, &reports));
-        map.shards.iter().filter_map(describe).collect()
+        answers.filter_map(|(node, answer)| Some((node, answer.ok()?))).collect()
     }
 
     /// The newest chain of a shard's log that this node knows.
@@ -110,7 +150,8 @@ fn report(Hosted { log, replica }: Hosted) -> Report {
     let status = log.status();
     let playing = replica.and_then(|replica| replica.as_ref().map(playing).transpose());
     let problem = status.awaiting.or(playing.as_ref().err().cloned());
-    Report { committed: status.committed, problem, playing: playing.ok().flatten() }
+    let outage = log.outage().map(|why| why.0);
+    Report { committed: status.committed, problem, outage, playing: playing.ok().flatten() }
 }
 
 fn playing(replica: &Replica) -> Result<Playing, String> {
@@ -154,7 +195,24 @@ fn describe(
             .map(|&node| (node, "it does not answer".into()))
             .chain(complaints)
             .collect(),
+        down: None,
     }
+}
+
+fn why_down(
+    shard: &ShardStatus,
+    reports: &Reports,
+    meta_store_down: Option<&str>,
+) -> Option<String> {
+    let heard = || reports.values().filter_map(|reports| reports.get(&shard.id));
+    if heard().all(|report| report.outage.is_some()) {
+        let outage = heard().find_map(|report| report.outage.as_deref());
+        let reasons = [outage.unwrap_or("no node has its log open")].into_iter();
+        return Some(reasons.chain(meta_store_down).collect::<Vec<_>>().join("; "));
+    }
+    let is_playing = |replica: &ReplicaStatus| shard.committed < replica.applied + GAP / 2;
+    (matches!(shard.purpose, Purpose::Databases(_)) && !shard.replicas.iter().any(is_playing))
+        .then(|| "no replica has a store from which it can play the log".into())
 }
 
 fn datasets_on(map: &Map, shard: LogId) -> BTreeMap<String, Vec<String>> {

@@ -41,6 +41,10 @@ impl Node {
         self.map().find_shard(purpose)
     }
 
+    pub(crate) fn runs_stack(&self, shard: LogId) -> bool {
+        self.map().shards.get(&shard).is_some_and(|it| matches!(it.purpose, Purpose::Databases(_)))
+    }
+
     /// Runs `serve` whenever this node has a replica of the shard with this purpose, and stops it
     /// when the replica goes elsewhere.
     pub async fn while_replica_of<F: Future>(

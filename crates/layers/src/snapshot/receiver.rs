@@ -18,20 +18,28 @@ const BORROW_WAIT: Duration = Duration::from_secs(60);
 
 impl Snapshot {
     pub(super) async fn rescue_whenever_stranded(&self) {
-        let (context, host) = (&self.context, self.context.host());
-        let mut condition = context.condition();
-        while condition.wait_for(|now| matches!(now, Condition::Stranded(_))).await.is_ok() {
-            let mut complaint = String::new();
-            while let Err(why) = self.rescue().await {
-                if why != complaint {
-                    tracing::warn!("no snapshot yet: {why}");
-                    complaint = why;
-                }
-                host.sleep(host.jitter(RETRY_PAUSE)).await;
+        let mut condition = self.context.condition();
+        let is_stranded = |now: &Condition| matches!(now, Condition::Stranded(_));
+        while condition.wait_for(is_stranded).await.is_ok() {
+            tokio::select! {
+                biased;
+                () = self.rescue_at_last() => {}
+                _ = condition.wait_for(|now| !is_stranded(now)) => {}
             }
-            host.mark("snapshot.installed");
-            context.metrics().counter("snapshots_installed", "Snapshots installed").inc();
         }
+    }
+
+    async fn rescue_at_last(&self) {
+        let (host, mut complaint) = (self.context.host(), String::new());
+        while let Err(why) = self.rescue().await {
+            if why != complaint {
+                tracing::warn!("no snapshot yet: {why}");
+                complaint = why;
+            }
+            host.sleep(host.jitter(RETRY_PAUSE)).await;
+        }
+        host.mark("snapshot.installed");
+        self.context.metrics().counter("snapshots_installed", "Snapshots installed").inc();
     }
 
     async fn rescue(&self) -> Result<(), String> {

@@ -73,6 +73,13 @@ impl Watches {
         self.state.lock().learn(key, heard);
     }
 
+    /// The newest value heard of, for each register that was ever written.
+    pub fn known(&self) -> BTreeMap<String, Versioned> {
+        let state = self.state.lock();
+        let known = state.known.iter().map(|(key, it)| (key.clone(), it.borrow().clone()));
+        known.filter(|(_, value)| *value != Versioned::default()).collect()
+    }
+
     /// What to poll for. Forgets the watches that nobody holds any more.
     pub(super) fn interests(&self) -> Vec<(Keys, Revision)> {
         let State { known, seen, prefixes } = &mut *self.state.lock();

@@ -2,7 +2,6 @@
 //! that has forgotten nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -38,11 +37,6 @@ fn best_membership(answers: &Answers) -> Result<&Membership, Awaited> {
 }
 
 impl Member {
-    /// An operator's order: make do with a plain majority, and risk what only the absent hold.
-    pub fn stop_waiting(&self) {
-        self.rollbacks_tolerated.store(0, Relaxed);
-    }
-
     /// Asks this member and all the others, and waits for all that are not down.
     pub(super) async fn poll_large_quorum<R>(&self, request: R) -> Result<Vec<Report>, Awaited>
     where
@@ -56,7 +50,7 @@ impl Member {
         }
         let report_of = |id: &MemberId| answers.get(id).and_then(Option::as_ref);
         report_of(&self.id).ok_or_else(Awaited::new)?;
-        let tolerated = self.rollbacks_tolerated.load(Relaxed);
+        let tolerated = self.node.settings.rollbacks_tolerated;
         for voters in best_membership(&answers)?.get_joint_config() {
             // The poll matters only if this member is one of those that rolled back.
             let forgetful = tolerated.saturating_sub(usize::from(!voters.contains(&self.id)));
@@ -117,7 +111,7 @@ impl Member {
         self.ask(members, request, answers).await?;
         absent.retain(|node| answers.values().flatten().all(|report| report.id.node != *node));
         let is_enough = roster.len() - absent.len() >= large_quorum(roster.len(), 1)
-            || self.rollbacks_tolerated.load(Relaxed) == 0
+            || self.node.settings.rollbacks_tolerated == 0
             || best_membership(answers)?.voter_ids().count() > 1;
         if is_enough { Ok(()) } else { Err(absent) }
     }

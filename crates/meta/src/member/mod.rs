@@ -23,7 +23,6 @@ mod supervisor;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 pub use election::Candidacy;
@@ -33,7 +32,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::metrics::RaftServerMetrics;
 use parking_lot::Mutex;
-pub use seat::{Enquire, Found, Occupancy, Seat};
+pub use seat::{Enquire, Found, Occupancy, Reseat, Seat};
 use stratum_host::Host;
 use stratum_net::{Handler, Peers, Request};
 use stratum_types::NodeId;
@@ -102,8 +101,6 @@ pub struct Member {
     storage: Storage,
     gate: Gate,
     candidacy: Arc<Candidacy>,
-    /// [`Settings::rollbacks_tolerated`], until an operator lowers it.
-    rollbacks_tolerated: AtomicUsize,
     /// The ballot of a leader that has asked this member to take over.
     invitation: Mutex<Option<Ballot>>,
     /// Writes hold this to read, and a hand-over to write.
@@ -122,7 +119,6 @@ impl Member {
         let raft = raft.map_err(|error| error.to_string())?;
         Ok(Arc::new(Self {
             id,
-            rollbacks_tolerated: node.settings.rollbacks_tolerated.into(),
             node,
             raft,
             storage,

@@ -1,5 +1,5 @@
 //! The place for a member that every node has. It is taken in three ways only: by what the disk
-//! holds at start, by an operator's founding, or by a leader's enlisting.
+//! holds at start, by an operator's founding or rebuilding, or by a leader's enlisting.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Task;
 use stratum_net::{Handler, Peers, Responder};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::gate::{Admission, Gate};
 use super::{Feed, Member, Shared, Standing};
@@ -53,11 +53,25 @@ request!(Found, "meta.found", Founding);
 pub struct Enlist(pub Founding);
 request!(Enlist, "meta.enlist", MemberId);
 
+/// Has a member forget its past, and start again from a rebuilt store.
+#[derive(Serialize, Deserialize)]
+pub struct Reseat(pub Contents);
+request!(Reseat, "meta.reseat", (), stratum_net::Lane::Data);
+
+type Reseating = (Contents, Responder<Reseat>);
+
+struct Taken {
+    founding: Founding,
+    id: MemberId,
+    storage: Storage,
+    reseat: mpsc::Sender<Reseating>,
+}
+
 pub struct Seat {
     node: Shared,
     /// Who this node becomes if it is empty.
     fresh: MemberId,
-    taken: OnceLock<(Founding, MemberId)>,
+    taken: OnceLock<Taken>,
     /// The member, from when it has started until it fails.
     member: Mutex<Option<Arc<Member>>>,
     running: Mutex<Option<Task>>,
@@ -103,6 +117,11 @@ impl Seat {
         self.member.lock().clone()
     }
 
+    /// All that this node holds as a member, which is nothing if it is empty.
+    pub fn contents(&self) -> Option<Contents> {
+        Some(self.taken.get()?.storage.read(Contents::clone))
+    }
+
     /// Whether this node votes, and its disk holds all that it ever promised to.
     pub fn is_full_voter(&self) -> bool {
         self.member().is_some_and(|member| {
@@ -113,34 +132,41 @@ impl Seat {
 
     pub fn listen(self: &Arc<Self>) -> Vec<Handler> {
         let peers = &self.node.peers;
-        let [a, b, c, d, e] = std::array::from_fn(|_| self.clone());
+        let [a, b, c, d, e, f] = std::array::from_fn(|_| self.clone());
         vec![
             peers.serve(move |_, Enquire, responder| responder.reply(&a.occupancy())),
             peers.serve(move |_, found, responder| b.found(found, responder)),
             peers.serve(move |_, enlist, responder| c.enlist(enlist, responder)),
             peers.serve(move |_, ask, responder| d.ask(ask, responder)),
             peers.serve(move |from, poll, responder| e.node.feed.poll(from, poll, responder)),
+            peers.serve(move |_, reseat, responder| f.reseat(reseat, responder)),
         ]
     }
 
-    fn occupancy(&self) -> Occupancy {
+    pub fn occupancy(&self) -> Occupancy {
         let taken = self.taken.get();
-        taken.map_or(Occupancy::Empty(self.fresh), |&(founding, id)| Occupancy::Taken(founding, id))
+        taken.map_or(Occupancy::Empty(self.fresh), |it| Occupancy::Taken(it.founding, it.id))
     }
 
     fn found(self: &Arc<Self>, found: Found, responder: Responder<Found>) {
         if found.founder == self.fresh {
-            let (founding, _) = self.take(first_log(found), Admission::Full);
-            responder.reply(&founding);
+            responder.reply(&self.take(first_log(found), Admission::Full).founding);
         }
     }
 
     fn enlist(self: &Arc<Self>, Enlist(founding): Enlist, responder: Responder<Enlist>) {
-        let (ours, id) = self.take(Contents::blank(founding, self.fresh), Admission::Full);
-        if ours != founding {
+        let taken = self.take(Contents::blank(founding, self.fresh), Admission::Full);
+        if taken.founding != founding {
             tracing::error!("meta/ belongs to another MetaStore; empty it for this node to join");
         } else if !matches!(*self.node.standing.borrow(), Standing::Failed(_)) {
-            responder.reply(&id);
+            responder.reply(&taken.id);
+        }
+    }
+
+    fn reseat(self: &Arc<Self>, Reseat(contents): Reseat, responder: Responder<Reseat>) {
+        let taken = self.take(Contents::blank(contents.founding, self.fresh), Admission::Full);
+        if (taken.founding, taken.id) == (contents.founding, contents.me) {
+            let _ = taken.reseat.try_send((contents, responder));
         }
     }
 
@@ -159,29 +185,27 @@ impl Seat {
     }
 
     /// Starts a member on `contents`, unless the seat is taken. Returns who has it.
-    fn take(self: &Arc<Self>, contents: Contents, admission: Admission) -> (Founding, MemberId) {
-        *self.taken.get_or_init(|| {
-            let taker = (contents.founding, contents.me);
-            let sitting = self.clone().sit(Storage::new(contents), admission);
+    fn take(self: &Arc<Self>, contents: Contents, admission: Admission) -> &Taken {
+        self.taken.get_or_init(|| {
+            let (founding, id, storage) = (contents.founding, contents.me, Storage::new(contents));
+            let (reseat, reseatings) = mpsc::channel(1);
+            let sitting = self.clone().sit(storage.clone(), admission, reseatings);
             *self.running.lock() = Some(self.node.peers.host().spawn(sitting));
-            taker
+            Taken { founding, id, storage, reseat }
         })
     }
 
-    async fn sit(self: Arc<Self>, storage: Storage, admission: Admission) {
+    async fn sit(
+        self: Arc<Self>,
+        storage: Storage,
+        admission: Admission,
+        reseatings: mpsc::Receiver<Reseating>,
+    ) {
         let host = self.node.peers.host();
-        let serving = async {
-            storage.flush().await.map_err(|error| error.to_string())?;
-            let gate = Gate::new(admission, host.random());
-            let member = Member::start(self.node.clone(), storage.clone(), gate).await?;
-            let _handlers = member.listen();
-            *self.member.lock() = Some(member.clone());
-            Err::<Infallible, _>(member.run().await)
-        };
         let why = tokio::select! {
             biased;
             error = storage.clone().write(host.clone()) => format!("writing meta/log: {error}"),
-            Err(why) = serving => why,
+            Err(why) = self.serve(&storage, admission, reseatings) => why,
         };
         tracing::error!("this MetaStore member is out until the node restarts: {why}");
         host.mark("meta.member_failed");
@@ -190,6 +214,36 @@ impl Seat {
         // Followers must hear of it: this node still answers their pings.
         member.nudge_all();
         let _ = member.raft.shutdown().await;
+    }
+
+    /// Runs a member, and another after each rebuilding, until one fails.
+    async fn serve(
+        &self,
+        storage: &Storage,
+        mut admission: Admission,
+        mut reseatings: mpsc::Receiver<Reseating>,
+    ) -> Result<Infallible, String> {
+        let flush = async || storage.flush().await.map_err(|error| error.to_string());
+        flush().await?;
+        loop {
+            let gate = Gate::new(admission, self.node.peers.host().random());
+            let member = Member::start(self.node.clone(), storage.clone(), gate).await?;
+            let handlers = member.listen();
+            *self.member.lock() = Some(member.clone());
+            let (contents, responder) = tokio::select! {
+                biased;
+                why = member.run() => return Err(why),
+                Some(reseating) = reseatings.recv() => reseating,
+            };
+            tracing::warn!("MetaStore: starting again from what an operator has rebuilt");
+            drop(handlers);
+            self.node.stand(Standing::Leaderless);
+            let _ = member.raft.shutdown().await;
+            storage.replace(contents);
+            flush().await?;
+            responder.reply(&());
+            admission = Admission::Full;
+        }
     }
 }
 

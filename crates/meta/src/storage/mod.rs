@@ -49,6 +49,11 @@ impl Storage {
         state.unwritten.push(change);
     }
 
+    pub fn replace(&self, contents: Contents) {
+        let mut state = self.state.lock();
+        (state.contents, state.rewrite) = (contents, true);
+    }
+
     /// Keeps `snapshot` unless a newer one is kept. This is when the file is compacted.
     pub async fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {
         {

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use stratum_host::Host;
 use stratum_host::sim::{Sim, SimMachine};
 use stratum_log::{MetaError, MetaStore, Swap, Versioned};
-use stratum_meta::{Meta, Settings, Status};
+use stratum_meta::{AdminError, Meta, Settings, Status};
 use stratum_net::{Identity, Peers};
 use stratum_types::{BootId, DiskId, Incarnation, NodeId};
 use tokio::sync::oneshot;
@@ -132,6 +132,14 @@ impl Cluster {
 
     pub async fn read(&self, node: u32, key: &'static str) -> Result<Versioned, MetaError> {
         self.on(node, async move |meta| meta.read(key).await).await
+    }
+
+    pub async fn rebuild(&self, node: u32) -> Result<(), AdminError> {
+        self.on(node, async move |meta| {
+            let inquest = meta.inquest(&[], millis(1_000)).await;
+            inquest.rebuild(inquest.registers()).await
+        })
+        .await
     }
 
     /// Writes over whatever is there.

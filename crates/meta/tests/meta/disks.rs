@@ -1,6 +1,7 @@
 //! The member's file.
 
 use crate::cluster::{Cluster, for_seeds, millis};
+use stratum_log::MetaStore;
 
 const LOG: &str = "meta/log";
 
@@ -87,5 +88,35 @@ fn another_nodes_disk_is_refused() {
         let refusal =
             stratum_meta::Meta::start(peers, cluster.settings.clone()).await.err().unwrap();
         assert!(refusal.to_string().contains("belongs to n1"));
+    });
+}
+
+#[test]
+fn an_operator_rebuilds_the_store_from_one_member_and_the_absent_catch_up_later() {
+    for_seeds(0..20, 5, async |cluster| {
+        cluster.found(5).await;
+        let [survivor, a, b, dead, cut_off] = cluster.others(&[]);
+        cluster.put(a, "k", "kept").await.unwrap();
+        assert!(cluster.rebuild(a).await.is_err(), "it has a leader");
+        cluster.sim.sleep(millis(100)).await;
+        [survivor, a, b, dead].into_iter().for_each(|node| cluster.machine(node).lose_power());
+        cluster.machine(cut_off).pause();
+        [a, b].into_iter().for_each(|node| cluster.machine(node).wipe());
+        cluster.boot(survivor).await;
+        cluster.boot(a).await;
+        assert!(cluster.rebuild(a).await.is_err(), "only two members run");
+        cluster.boot(b).await;
+        cluster.sim.sleep(millis(5_000)).await;
+        assert!(cluster.read(a, "k").await.is_err());
+
+        cluster.rebuild(a).await.unwrap();
+        cluster.until_caught_up([survivor, a, b]).await;
+        assert_eq!(cluster.read(b, "k").await.unwrap().value, "kept");
+        cluster.put(b, "k", "new").await.unwrap();
+        cluster.machine(cut_off).resume();
+        cluster.boot(dead).await;
+        cluster.until_caught_up(1..=5).await;
+        let watch = cluster.meta(cut_off).watch("k");
+        cluster.until("it hears", || watch.borrow().value == "new").await;
     });
 }

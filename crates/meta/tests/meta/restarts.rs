@@ -64,7 +64,7 @@ fn an_operator_may_go_on_without_the_absent_and_lose_that_write() {
     for_seeds(0..5, 5, async |cluster| {
         let (forgetful, _) = leave_a_majority_that_never_heard_of_a_write(&cluster).await;
         cluster.sim.sleep(millis(1_000)).await;
-        cluster.meta(forgetful).stop_waiting();
+        cluster.rebuild(forgetful).await.unwrap();
         cluster.until_caught_up([forgetful]).await;
         assert_eq!(cluster.read(forgetful, "k").await.unwrap().version, Version::ZERO);
     });

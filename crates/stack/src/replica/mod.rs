@@ -5,6 +5,7 @@ mod levels;
 mod player;
 mod proposer;
 mod recovery;
+mod salvage;
 mod shared;
 mod switches;
 

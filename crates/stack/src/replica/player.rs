@@ -14,7 +14,7 @@ use crate::{Entry, Fault, Outcome, Read, Tag, Trimmed, Txn, View};
 
 /// The player's own keyspace, and in it the first position that is not applied.
 pub(super) const PLAYER: Tag = Tag::of("player");
-const CURSOR: &[u8] = b"cursor";
+pub(super) const CURSOR: &[u8] = b"cursor";
 
 const RUN_BYTES_MAX: usize = 1 << 20;
 /// A longer run is worth a hand-off to another thread, and would hold up this one's messages.
@@ -40,12 +40,17 @@ struct Run {
 }
 
 impl Replica {
-    /// Reads the store's cursor, and has every layer reload.
-    pub(super) fn load(&self) -> Result<View, Fault> {
+    /// The store as it is, at its cursor.
+    pub(super) fn stored(&self) -> Result<View, Fault> {
         let snapshot = self.shared.store.snapshot();
         let unplaced = View::new(snapshot.clone(), Position::ZERO, PLAYER);
         super::recovery::check_not_condemned(&unplaced)?;
-        let view = View::new(snapshot, unplaced.get_value(CURSOR)?.unwrap_or_default(), PLAYER);
+        Ok(View::new(snapshot, unplaced.get_value(CURSOR)?.unwrap_or_default(), PLAYER))
+    }
+
+    /// Reads the store's cursor, and has every layer reload.
+    pub(super) fn load(&self) -> Result<View, Fault> {
+        let view = self.stored()?;
         for level in self.levels.iter() {
             level.machine.load(&view.clone().of(level.tag))?;
         }

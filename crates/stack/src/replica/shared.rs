@@ -6,7 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stratum_host::Metrics;
 use stratum_net::Peers;
-use stratum_store::{Incoming, Store};
+use stratum_store::{Store, StoreError};
 use stratum_types::{LogId, Position};
 use tokio::sync::{Notify, watch};
 
@@ -57,6 +57,7 @@ pub(crate) struct Shared {
     /// A fault found outside the player, until the player has stopped for it.
     fault: Mutex<Option<Fault>>,
     reported: Notify,
+    rescuing: tokio::sync::Mutex<()>,
 }
 
 impl Shared {
@@ -73,6 +74,7 @@ impl Shared {
             pins: Mutex::default(),
             fault: Mutex::default(),
             reported: Notify::new(),
+            rescuing: Default::default(),
         }
     }
 
@@ -146,11 +148,17 @@ impl Shared {
         self.condition.send_replace(Condition::Playing(view));
     }
 
-    pub async fn install(&self, checkpoint: Box<dyn Incoming>) -> Result<(), Fault> {
-        let is_stranded = matches!(*self.condition.borrow(), Condition::Stranded(_));
-        assert!(is_stranded, "the store was replaced under a player that may be writing to it");
-        self.peers.host().unblock(|| checkpoint.install()).await?;
-        self.condition.send_replace(Condition::Loading);
+    /// Changes the store of a stranded replica, and has it load that. Does nothing if it has been
+    /// rescued already, since the player may be writing to the store.
+    pub async fn rescue(
+        &self,
+        change: impl FnOnce() -> Result<(), StoreError> + Send + 'static,
+    ) -> Result<(), Fault> {
+        let _alone = self.rescuing.lock().await;
+        if matches!(*self.condition.borrow(), Condition::Stranded(_)) {
+            self.peers.host().unblock(change).await?;
+            self.condition.send_replace(Condition::Loading);
+        }
         Ok(())
     }
 }

@@ -5,6 +5,7 @@ pub mod chaos;
 pub mod init;
 pub mod log;
 pub mod ns;
+pub mod recover;
 pub mod shard;
 pub mod status;
 pub mod table;

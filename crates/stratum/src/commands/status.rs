@@ -23,14 +23,15 @@ impl Args {
             println!("{}", serde_json::to_string_pretty(&status)?);
             return Ok(());
         }
-        let Status { node, meta_store, shards } = status;
+        let Status { node, meta_store, meta_store_down, shards } = status;
         println!("As {node} sees it:");
         println!(
             "MetaStore on {}, led by {}",
             listed(meta_store.members),
             listed(meta_store.leader)
         );
-        meta_store.awaiting.iter().for_each(|awaited| println!("  ! it awaits {awaited}"));
+        meta_store_down.iter().for_each(|why| println!("  DOWN: {why}"));
+        meta_store.awaiting.iter().for_each(|awaited| println!("  ! {node} awaits {awaited}"));
         shards.into_iter().for_each(print_shard);
         Ok(())
     }
@@ -43,6 +44,7 @@ fn print_shard(Shard { databases, tables, status }: Shard) {
             println!("{}: {}; tables {}", status.id, listed(databases), listed(tables))
         }
     }
+    status.down.iter().for_each(|why| println!("  DOWN: {why}"));
     let (servers, sequencer) = (listed(&status.log_servers), listed(status.sequencer));
     println!(
         "  segment {} is {} on {servers}, ordered by {sequencer}",

@@ -6,7 +6,9 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use stratum_cluster::{AdminError, Founding, Node, Purpose, ShardStatus, Verification};
+use stratum_cluster::{
+    AdminError, Founding, Node, Overview, Purpose, Recovered, ShardStatus, Verification,
+};
 use stratum_log::{Chain, Change};
 use stratum_types::{LogId, NodeId};
 
@@ -18,6 +20,8 @@ pub(super) fn routes(node: Node) -> Router {
         .route("/metrics", get(metrics))
         .route("/v1/status", get(status))
         .route("/v1/init", post(init))
+        .route("/v1/recover", post(recover))
+        .route("/v1/losses", post(assess_losses))
         .route("/v1/verify", post(verify))
         .route("/v1/shards/{id}/chain", get(chain))
         .route("/v1/shards/{id}/seal", post(seal))
@@ -31,6 +35,8 @@ pub struct Status {
     /// Whose view this is.
     pub node: NodeId,
     pub meta_store: stratum_meta::Status,
+    /// Why the MetaStore is down for everyone, if it is.
+    pub meta_store_down: Option<String>,
     pub shards: Vec<Shard>,
 }
 
@@ -65,6 +71,12 @@ pub struct Move {
 #[serde(deny_unknown_fields)]
 pub struct Switch {
     pub on: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Consent {
+    pub accept_loss: bool,
 }
 
 struct Refusal(AdminError);
@@ -104,8 +116,20 @@ async fn status(State(node): State<Node>) -> Json<Status> {
         let tables = status.datasets.get("table").cloned().unwrap_or_default();
         Shard { databases: databases.iter().map(|&name| name.into()).collect(), tables, status }
     };
-    let shards = node.shard_statuses().await.into_iter().map(describe).collect();
-    Json(Status { node: node.id(), meta_store: node.meta().status(), shards })
+    let Overview { meta_store, meta_store_down, shards } = node.overview().await;
+    let shards = shards.into_iter().map(describe).collect();
+    Json(Status { node: node.id(), meta_store, meta_store_down, shards })
+}
+
+async fn assess_losses(State(node): State<Node>) -> Json<Overview> {
+    Json(node.assess_losses().await)
+}
+
+async fn recover(State(node): State<Node>, Json(consent): Json<Consent>) -> Reply<Recovered> {
+    if !consent.accept_loss {
+        return Err(Refusal(AdminError::Invalid("`accept_loss` must be true".into())));
+    }
+    reply(node.recover().await)
 }
 
 async fn init(State(node): State<Node>, Json(founding): Json<Founding>) -> Reply {

@@ -5,6 +5,7 @@ mod bench;
 mod log;
 mod node;
 mod ns;
+mod recover;
 mod table;
 
 use std::process::{Command, Output};

@@ -1,0 +1,167 @@
+//! `stratum recover`: a cluster that has lost too much stays down, says why, and goes on when told.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::ensure;
+use stratum::node::http::Status;
+use stratum::scratch_cluster::{ScratchCluster, eventually};
+use stratum_types::{NodeId, Position};
+
+use crate::{complaint, printed, start, stratum};
+
+const N: [NodeId; 6] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
+
+fn table(cluster: &ScratchCluster, line: &str) -> String {
+    printed(
+        cluster,
+        &Vec::from_iter(["table", "--timeout", "60"].into_iter().chain(line.split(' '))),
+    )
+}
+
+fn put(cluster: &ScratchCluster, key: &str) {
+    table(cluster, &format!("put t p {key} a=b"));
+}
+
+fn keys(cluster: &ScratchCluster) -> Vec<String> {
+    let rows = table(cluster, "scan t p");
+    rows.lines().map(|row| row.split(' ').nth(1).unwrap().to_owned()).collect()
+}
+
+/// Five nodes that flush and trim often, and all hold the row `old` in their stores.
+fn start_with_a_row() -> ScratchCluster {
+    let mut cluster = start(5, &[]);
+    for node in cluster.ids() {
+        let path = &cluster.node(node).argv[3];
+        let config = fs::read_to_string(path).unwrap();
+        fs::write(path, config.replace("= \"10s\"", "= \"200ms\"")).unwrap();
+        cluster.restart(node).unwrap();
+        cluster.await_healthy().unwrap();
+    }
+    table(&cluster, "create t");
+    put(&cluster, "old");
+    await_trim(&cluster);
+    cluster
+}
+
+fn await_trim(cluster: &ScratchCluster) {
+    let committed = cluster.status().unwrap().shards[0].status.committed;
+    eventually(|| {
+        let shard = cluster.status()?.shards.remove(0).status;
+        ensure!(shard.trimmed >= committed && shard.trimmed > Position::ZERO, "{shard:?}");
+        Ok(())
+    })
+    .unwrap();
+}
+
+/// Each of `askers` must say that the shard is down, in words that name `awaited`.
+fn stays_down(cluster: &ScratchCluster, askers: &[NodeId], awaited: &str) {
+    for &node in askers {
+        eventually(|| {
+            let status: Status = cluster.admin_at(node).get("/v1/status")?;
+            let down = status.shards.first().and_then(|shard| shard.status.down.as_ref());
+            ensure!(down.is_some_and(|why| why.contains(awaited)), "{status:?}");
+            Ok(())
+        })
+        .unwrap();
+    }
+    let status = printed(cluster, &["status"]);
+    assert!(status.contains("DOWN") && status.contains(awaited), "{status}");
+    let dry_run = stratum(cluster, &["recover"]).output().unwrap();
+    let said = String::from_utf8_lossy(&dry_run.stdout);
+    assert!(
+        !dry_run.status.success() && said.contains(awaited) && said.contains("At risk"),
+        "{said}"
+    );
+    complaint(cluster, &["table", "--timeout", "1", "get", "t", "p", "old"]);
+}
+
+fn recover(cluster: &ScratchCluster) {
+    assert!(printed(cluster, &["recover", "--accept-loss"]).contains("s1 serves again"));
+    put(cluster, "new");
+}
+
+fn restart(cluster: &mut ScratchCluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| cluster.restart(node).unwrap());
+}
+
+fn is_whole_with(cluster: &ScratchCluster, expected: &[&str]) {
+    cluster.await_healthy().unwrap();
+    cluster.verify().unwrap();
+    assert_eq!(keys(cluster), expected);
+    assert!(printed(cluster, &["recover", "--accept-loss"]).contains("nothing to recover"));
+}
+
+#[test]
+fn three_restarted_nodes_go_on_without_two_that_return_later() {
+    let mut cluster = start_with_a_row();
+    put(&cluster, "recent");
+    N[1..].iter().for_each(|&node| cluster.kill(node));
+    restart(&mut cluster, &N[1..=2]);
+    stays_down(&cluster, &N[1..=2], "n3, n4, n5");
+    assert!(
+        complaint(&cluster, &["recover", "--accept-loss"]).contains("start more of n3, n4, n5")
+    );
+    restart(&mut cluster, &[N[3]]);
+    recover(&cluster);
+    restart(&mut cluster, &N[4..]);
+    is_whole_with(&cluster, &["new", "old", "recent"]);
+}
+
+#[test]
+fn two_running_nodes_go_on_after_three_are_wiped() {
+    let mut cluster = start_with_a_row();
+    N[1..=3].iter().for_each(|&node| cluster.wipe(node).unwrap());
+    restart(&mut cluster, &N[1..=3]);
+    stays_down(&cluster, &[N[1], N[5]], "the disks that n1, n2, n3 had");
+    recover(&cluster);
+    is_whole_with(&cluster, &["new", "old"]);
+    cluster.restart_all().unwrap();
+    assert_eq!(keys(&cluster), ["new", "old"]);
+}
+
+/// The two that are left missed a row, some seals and a trim. One of the three comes back after
+/// all, with a store that is ahead of the recovered log, and must not bring the row back.
+#[test]
+fn the_shard_goes_back_to_the_best_store_left_and_a_later_one_is_replaced() {
+    let mut cluster = start_with_a_row();
+    N[4..].iter().for_each(|&node| cluster.kill(node));
+    put(&cluster, "lost");
+    (0..3).for_each(|_| _ = printed(&cluster, &["shard", "seal", "s1"]));
+    await_trim(&cluster);
+    cluster.kill(N[3]);
+    N[1..=2].iter().for_each(|&node| cluster.wipe(node).unwrap());
+    restart(&mut cluster, &[N[1], N[2], N[4], N[5]]);
+    stays_down(&cluster, &[N[1], N[5]], "more of n3, or the disks that n1, n2 had");
+    recover(&cluster);
+    restart(&mut cluster, &[N[3]]);
+    is_whole_with(&cluster, &["new", "old"]);
+}
+
+/// The MetaStore survives, and so does the chain's trim point, but no store reaches that.
+#[test]
+fn stores_that_are_all_behind_the_trim_point_go_on_from_the_best() {
+    let mut cluster = start_with_a_row();
+    let stores = |cluster: &ScratchCluster, node| cluster.node(node).data.join("stores");
+    cluster.kill(N[5]);
+    let kept = cluster.folder().join("kept");
+    assert!(
+        Command::new("cp")
+            .arg("-r")
+            .args([&stores(&cluster, N[5]), &kept])
+            .status()
+            .unwrap()
+            .success()
+    );
+    put(&cluster, "lost");
+    await_trim(&cluster);
+    for node in cluster.ids() {
+        cluster.kill(node);
+        fs::remove_dir_all(stores(&cluster, node)).unwrap();
+    }
+    fs::rename(kept, stores(&cluster, N[5])).unwrap();
+    restart(&mut cluster, &N[1..]);
+    stays_down(&cluster, &[N[1]], "replica");
+    recover(&cluster);
+    is_whole_with(&cluster, &["new", "old"]);
+}

@@ -45,7 +45,8 @@ may go on counting an index that the member has lost, until a heartbeat shows th
   dies, which would stop four live members for ever. So members report real logs and never floors, and
   one that is stuck polls again. Each poll is sound by itself.
 - **An empty or corrupt disk is a new member**, with a new random ID. It answers nothing for the old one.
-- **`stop_waiting`** is the operator's way out: a plain majority will do, and writes may be lost.
+- **The operator can rebuild the store** without the absent, and writes may be lost: see
+  [going on after lost disks](going-on-after-lost-disks.md).
 
 ## What I got wrong
 
@@ -75,6 +76,6 @@ Two hundred seeds of random faults did not find these races. That is what the mo
 ## What it costs
 
 - With three members, a restarted one needs both others. With five, two dead and a third restarted wait
-  for a fourth. Two wiped and a third restarted before they are replaced need `stop_waiting`.
+  for a fourth. Two wiped and a third restarted before they are replaced need `stratum recover`.
 - A store of one voter that later grew, put back to before it was told to, is caught only if it can
   reach a seed that is a member.

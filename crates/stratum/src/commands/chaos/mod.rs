@@ -63,6 +63,9 @@ struct CheckArgs {
     /// with `no-majority`, no write may have been both sent and acknowledged in that time
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
+    /// Also print throughput and latency for the time of each line in --faults
+    #[arg(long, requires = "faults")]
+    by_fault: bool,
     /// Where to draw throughput and latency, as SVG
     #[arg(long, value_name = "FILE")]
     chart: Option<PathBuf>,
@@ -96,6 +99,12 @@ impl CheckArgs {
     fn run(self) -> anyhow::Result<()> {
         let marks = self.faults.as_deref().map(Mark::read_all).transpose()?.unwrap_or_default();
         let mut history = History::read(&self.records)?;
+        if self.by_fault {
+            let timeline = Timeline::of(&history.ops);
+            for Mark { during, words } in marks.iter().filter(|mark| !mark.during.is_empty()) {
+                println!("{words}:\n{}", timeline.summary(during));
+            }
+        }
         judge(&mut history, &marks, Micros::from(self.skew) * 1000, self.chart.as_deref()).map(drop)
     }
 }

@@ -84,6 +84,19 @@ impl Timeline {
         gaps.max().unwrap_or(0) as f64 / 1e3
     }
 
+    /// A line for each kind.
+    pub fn summary(&self, during: &Range<Micros>) -> String {
+        let line = |kind: Kind| {
+            let [p50, p99] = [0.5, 0.99].map(|it| self.latency(kind, during, it).unwrap_or(0.0));
+            let (name, rate, stall) =
+                (kind.name(), self.rate(kind, during), self.stall(kind, during));
+            format!(
+                "{name:<17}{rate:>8.0}/s  p50 {p50:.1} ms  p99 {p99:.1} ms  longest stall {stall:.0} ms\n"
+            )
+        };
+        self.kinds().map(line).collect()
+    }
+
     fn within(&self, kind: Kind, during: &Range<Micros>) -> &[(Micros, u32)] {
         let answers = &self.answers[kind as usize];
         let rest = &answers[answers.partition_point(|&(time, _)| time < during.start)..];
@@ -94,12 +107,7 @@ impl Timeline {
 impl std::fmt::Display for Timeline {
     fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
         let (span, failed) = (&self.span, self.failures.len());
-        for kind in self.kinds() {
-            let [p50, p99] = [0.5, 0.99].map(|it| self.latency(kind, span, it).unwrap_or(0.0));
-            let (name, rate, stall) = (kind.name(), self.rate(kind, span), self.stall(kind, span));
-            write!(f, "{name:<17}{rate:>8.0}/s  p50 {p50:.1} ms  p99 {p99:.1} ms")?;
-            writeln!(f, "  longest stall {stall:.0} ms")?;
-        }
+        f.write_str(&self.summary(span))?;
         let seconds = (span.end - span.start) as f64 / SECOND as f64;
         writeln!(f, "{seconds:.1} s of load; {failed} operations were refused or never answered")
     }

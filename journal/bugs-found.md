@@ -1,0 +1,25 @@
+# Bugs that tests and simulations found
+
+## By the simulations of the log and the MetaStore
+None lost or reordered data. Seeds are those of the commit on which each was found.
+
+- **Healthy too early, and then stuck for good** (`meta`, seeds 864, 2429, 2993 of 3,000). Two members
+  came back empty and reported health once the *joint* membership was committed. All power was then
+  lost. The outgoing half of that membership still named the two wiped members, and its three
+  survivors had all restarted, so they waited for a fourth that no longer existed. Now no node is
+  healthy while the committed membership is joint.
+- **A floor that no election could reach** (`meta`, seed 1440). A restarted member with an old
+  membership polled a node that had since become a learner, and that alone held the dead leader's
+  last, uncommitted entries. Its log became the floor. A learner cannot stand, so four live voters of
+  five stayed leaderless. Now only logs that can lead set the floor. That this is safe is reasoned,
+  and passes the seeds; the model has no membership changes. Our first two tries at a test for it
+  passed without the fix: unless every member restarts, fresher news stops the learner being polled.
+- **A removed member never heard that it was out** (`log`, seed 18), and stayed unhealthy. News of
+  the membership that fell between two long polls was lost. The MetaStore's own tests led to the fix
+  in the same minutes, so we inferred this cause from the code and did not confirm it on that seed.
+- **A refusal with a majority up** (`log`, seed 921). A node that only watched a log server, and so
+  pinged it once a second, still took it for down 0.75 s after its return. Two more went down, and it
+  refused a barrier. Now each new loss prompts a fresh look at the nodes lost earlier. We first blamed
+  a dropped ping, and wrote a test for that, which passed.
+
+The peer network's first bugs are in [peer-network](peer-network.md).

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use stratum_types::NodeId;
 
@@ -33,6 +34,13 @@ impl NodeEntry {
     pub fn is_running(&self) -> bool {
         let command = std::fs::read_to_string(format!("/proc/{}/cmdline", self.pid));
         command.is_ok_and(|command| command.split_terminator('\0').eq(&self.argv))
+    }
+
+    /// Does nothing if the node has died.
+    pub fn signal(&self, signal: Signal) {
+        if let Some(pid) = Pid::from_raw(self.pid as i32).filter(|_| self.is_running()) {
+            let _ = kill_process(pid, signal);
+        }
     }
 }
 

@@ -2,6 +2,7 @@
 //! what any outside tool could: `stratum up`, `cluster.json`, signals and HTTP. Every call blocks.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
@@ -59,6 +60,11 @@ impl ScratchCluster {
         self.folder().join("cluster.json")
     }
 
+    /// Where a node's output goes, across restarts.
+    pub fn log_path(&self, id: NodeId) -> PathBuf {
+        self.folder().join(format!("{id}.log"))
+    }
+
     pub fn ids(&self) -> Vec<NodeId> {
         self.file.nodes.iter().map(|node| node.id).collect()
     }
@@ -81,16 +87,16 @@ impl ScratchCluster {
     }
 
     pub fn pause(&self, id: NodeId) {
-        self.signal(id, Signal::STOP);
+        self.node(id).signal(Signal::STOP);
     }
 
     pub fn resume(&self, id: NodeId) {
-        self.signal(id, Signal::CONT);
+        self.node(id).signal(Signal::CONT);
     }
 
     /// As `kill -9`. It returns once the process is gone.
     pub fn kill(&mut self, id: NodeId) {
-        self.signal(id, Signal::KILL);
+        self.node(id).signal(Signal::KILL);
         if let Some(mut child) = self.restarted.remove(&id) {
             let _ = child.wait();
         }
@@ -100,11 +106,16 @@ impl ScratchCluster {
 
     /// Starts a node, after killing it if it runs.
     pub fn restart(&mut self, id: NodeId) -> anyhow::Result<()> {
+        self.restart_with(id, &[])
+    }
+
+    pub fn restart_with(&mut self, id: NodeId, variables: &[(&str, &OsStr)]) -> anyhow::Result<()> {
         self.kill(id);
-        let log = File::options().append(true).open(self.folder().join(format!("{id}.log")))?;
+        let log = File::options().append(true).open(self.log_path(id))?;
         let argv = &self.node(id).argv;
-        let child =
-            Command::new(&argv[0]).args(&argv[1..]).stdout(log.try_clone()?).stderr(log).spawn()?;
+        let mut command = Command::new(&argv[0]);
+        command.args(&argv[1..]).envs(variables.iter().copied());
+        let child = command.stdout(log.try_clone()?).stderr(log).spawn()?;
         self.file.nodes[id.0 as usize - 1].pid = child.id();
         self.restarted.insert(id, child);
         self.file.write(&self.file_path())
@@ -138,13 +149,6 @@ impl ScratchCluster {
         Ok(())
     }
 
-    /// Does nothing if the node has died, since its ID may be another process's by now.
-    fn signal(&self, id: NodeId, signal: Signal) {
-        if self.node(id).is_running() {
-            send(self.node(id).pid, signal);
-        }
-    }
-
     fn read_file_when_ready(&mut self) -> anyhow::Result<()> {
         let (path, launcher) = (self.file_path(), &mut self.launcher);
         comes_true(|| path.exists() || !matches!(launcher.try_wait(), Ok(None)));
@@ -159,10 +163,10 @@ impl ScratchCluster {
     }
 
     fn stop(&mut self) {
-        self.ids().into_iter().for_each(|id| self.signal(id, Signal::KILL));
+        self.ids().into_iter().for_each(|id| self.node(id).signal(Signal::KILL));
         self.ids().into_iter().for_each(|id| self.kill(id));
         if let Ok(None) = self.launcher.try_wait() {
-            send(self.launcher.id(), Signal::TERM);
+            let _ = kill_process(Pid::from_child(&self.launcher), Signal::TERM);
             let _ = self.launcher.wait();
         }
     }
@@ -192,12 +196,6 @@ pub fn eventually<T>(mut attempt: impl FnMut() -> anyhow::Result<T>) -> anyhow::
 /// Like [`eventually`], for a plain condition.
 pub fn comes_true(mut holds: impl FnMut() -> bool) -> bool {
     eventually(|| holds().then_some(()).context("it does not hold")).is_ok()
-}
-
-fn send(pid: u32, signal: Signal) {
-    if let Some(pid) = Pid::from_raw(pid as i32) {
-        let _ = kill_process(pid, signal);
-    }
 }
 
 /// A base port decides a cluster's addresses. Listening on it here, on an address that no node

@@ -4,7 +4,7 @@
 //! the same for every workload: `driver` offers operations on a `schedule`, a `recorder` times them
 //! into a `tally`, `cpu` watches the servers, and `report` says what happened.
 
-mod cpu;
+pub(super) mod cpu;
 pub(super) mod driver;
 mod log;
 mod recorder;

@@ -2,12 +2,15 @@
 //!
 //! The `load` writes a `record` of what its clients sent and got, and whoever causes faults writes
 //! `marks`. From the two, `check` gives a verdict on each promise, and `chart` draws the `timeline`.
+//! Each of the `scenarios` does all of that in one command, with faults that it sets on a `stage`.
 
 mod chart;
 mod check;
 mod load;
 mod marks;
 mod record;
+mod scenarios;
+mod stage;
 mod timeline;
 
 use std::path::{Path, PathBuf};
@@ -21,9 +24,12 @@ use self::timeline::Timeline;
 use crate::cluster_file::Target;
 
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
 pub struct Args {
+    #[command(flatten)]
+    scenario: scenarios::Args,
     #[command(subcommand)]
-    command: Command,
+    command: Option<Command>,
 }
 
 #[derive(clap::Subcommand)]
@@ -74,8 +80,9 @@ struct CheckArgs {
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
         match self.command {
-            Command::Load(args) => args.run(),
-            Command::Check(args) => args.run(),
+            None => self.scenario.run(),
+            Some(Command::Load(args)) => args.run(),
+            Some(Command::Check(args)) => args.run(),
         }
     }
 }
@@ -87,7 +94,7 @@ impl LoadArgs {
             [] => self.target.addresses(|node| node.zookeeper)?,
             _ => self.zookeeper,
         };
-        load::run(&self.options, &load::Doors { table, namespace }, &self.record, || {
+        load::run(&self.options, &load::Doors { table, namespace }, &self.record, |_| {
             eprintln!("the load has started");
             std::thread::sleep(Duration::from_secs(self.seconds));
             eprintln!("reading everything back");

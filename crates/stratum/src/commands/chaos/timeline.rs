@@ -20,7 +20,7 @@ impl Kind {
         ["table reads", "table writes", "namespace reads", "namespace writes"][self as usize]
     }
 
-    fn of(op: &Op) -> Self {
+    pub fn of(op: &Op) -> Self {
         match (op.object.is_in_table(), op.request.stamp()) {
             (true, None) => Self::TableReads,
             (true, Some(_)) => Self::TableWrites,

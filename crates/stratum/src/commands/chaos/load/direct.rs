@@ -115,7 +115,7 @@ async fn send(load: &Load<'_>, link: &Link, op: Op, request: call::Request) {
         // No node saw it, so it says nothing of the cluster.
         Err(Lost { may_have_arrived: false, .. }) => return,
     };
-    load.recorder.record(op.end(outcome));
+    load.record(op.end(outcome));
 }
 
 fn column(row: &pb::Row) -> Option<&Kind> {

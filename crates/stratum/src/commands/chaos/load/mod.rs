@@ -5,10 +5,12 @@
 //! direct     table calls to a chosen node: probes, and writes that are sent twice
 //! namespace  pipelined gets and sets, and probes, over a `session`
 //! recipes    locks, abandoned ephemerals and watches
+//! pulse      tells a scenario that the load is being served, or refused
 //! ```
 
 mod direct;
 mod namespace;
+mod pulse;
 mod recipes;
 mod session;
 mod table;
@@ -24,7 +26,8 @@ use clap::value_parser;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
 
-use super::record::{Recorder, Stamp};
+pub use self::pulse::Pulse;
+use super::record::{Op, Recorder, Stamp};
 use crate::commands::bench::driver::on_own_runtime;
 
 /// A quarter of the traffic, and every probe, goes to the first few keys. They change all the
@@ -77,6 +80,7 @@ struct Load<'a> {
     options: &'a Options,
     doors: &'a Doors,
     recorder: Recorder,
+    pulse: Pulse,
     /// Starts at random, so that no two loads use the same.
     next_stamp: AtomicU64,
     is_over: AtomicBool,
@@ -87,11 +91,12 @@ pub fn run<T>(
     options: &Options,
     doors: &Doors,
     record: &Path,
-    meanwhile: impl FnOnce() -> T,
+    meanwhile: impl FnOnce(&Pulse) -> T,
 ) -> anyhow::Result<T> {
     let next_stamp = AtomicU64::new(rand::random_range(1..1 << 62));
     let recorder = Recorder::create(record)?;
-    let load = Load { options, doors, recorder, next_stamp, is_over: AtomicBool::new(false) };
+    let (pulse, is_over) = Default::default();
+    let load = Load { options, doors, recorder, pulse, next_stamp, is_over };
     on_own_runtime(future::try_join(table::prepare(&load), namespace::prepare(&load)))?;
     let threads = options.rate.div_ceil(RATE_A_THREAD);
     let result = thread::scope(|scope| {
@@ -101,7 +106,7 @@ pub fn run<T>(
         clients.push(scope.spawn(|| on_own_runtime(namespace::offer(&load))));
         let result = {
             let _ending = EndsOnDrop(&load.is_over);
-            meanwhile()
+            meanwhile(&load.pulse)
         };
         let mut ended = clients.into_iter().map(|it| it.join().expect("replies keep the protocol"));
         ended.try_for_each(|ended| ended).map(|()| result)
@@ -121,6 +126,11 @@ impl Drop for EndsOnDrop<'_> {
 impl Load<'_> {
     fn is_over(&self) -> bool {
         self.is_over.load(Relaxed)
+    }
+
+    fn record(&self, op: Op) {
+        self.pulse.note(&op);
+        self.recorder.record(op);
     }
 
     fn name(&self) -> String {

@@ -67,7 +67,7 @@ pub async fn read_back(load: &Load<'_>) -> anyhow::Result<()> {
             let op = Op::begin(Role::ReadBack, object, Request::Read);
             let get = calls::get(&path(load, object));
             let Some(answer) = insist(&mut session, get).await else { break };
-            load.recorder.record(op.end(outcome(op.request, answer)));
+            load.record(op.end(outcome(op.request, answer)));
         }
         Ok(())
     })
@@ -133,7 +133,7 @@ impl Pipeline<'_> {
             self.converse(client, session.connection).await;
             session.hang_up();
             for op in self.unanswered.drain(..) {
-                self.load.recorder.record(op.end(Outcome::Unknown));
+                self.load.record(op.end(Outcome::Unknown));
             }
         }
     }
@@ -149,7 +149,7 @@ impl Pipeline<'_> {
             let until = tokio::time::Instant::now() + pace.pause();
             while let Ok(answer) = timeout_at(until, client.reply()).await {
                 let (answer, op) = (answer?, self.unanswered.pop_front()?);
-                self.load.recorder.record(op.end(outcome(op.request, answer)));
+                self.load.record(op.end(outcome(op.request, answer)));
             }
             let waited = self.unanswered.front().map_or(0, |oldest| now() - oldest.began);
             if Duration::from_micros(waited) > self.patience {

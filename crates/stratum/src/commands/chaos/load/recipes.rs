@@ -72,9 +72,9 @@ async fn hold(load: &Load<'_>, session: &mut Session<'_>, taken: Stat) {
             None => {}
             Some(Err(code)) if is_session_gone(code) => {}
             Some(_) if owner == session.state.id => {
-                load.recorder.record(op.end_at(until, held(taken)));
+                load.record(op.end_at(until, held(taken)));
             }
-            Some(_) => load.recorder.record(op.end_at(until, Outcome::Rejected)),
+            Some(_) => load.record(op.end_at(until, Outcome::Rejected)),
         }
         return;
     }
@@ -98,7 +98,7 @@ async fn abandon(load: &Load<'_>, host: &Host) {
             let op = Op::begin(Role::Recipe, ABANDONED, Request::Hold);
             let until = asked + session.state.timeout.as_micros() as Micros;
             if op.began < until {
-                load.recorder.record(op.end_at(until, held(taken.stat.unwrap_or_default())));
+                load.record(op.end_at(until, held(taken.stat.unwrap_or_default())));
             }
             last = Some(session.state.id);
         } else {
@@ -116,11 +116,11 @@ async fn await_expiry(load: &Load<'_>, mut session: Session<'_>, abandoned: i64)
     while began.elapsed() < RECOVERY_WAIT {
         session.connect().await;
         if owner(&mut session, &path(load, ABANDONED)).await.is_some_and(|it| it != abandoned) {
-            return load.recorder.record(op.end(super::value::NOTHING));
+            return load.record(op.end(super::value::NOTHING));
         }
         sleep(5 * PAUSE).await;
     }
-    load.recorder.record(op.end(Outcome::Unknown));
+    load.record(op.end(Outcome::Unknown));
 }
 
 /// Keeps watches as a cache does, and looks behind them: a change must not show before its event.
@@ -162,7 +162,7 @@ impl Watcher<'_> {
                 }
                 _ => Request::Read,
             };
-            self.load.recorder.record(Op { request, ..op }.end(seen));
+            self.load.record(Op { request, ..op }.end(seen));
         }
         Some(())
     }

@@ -136,7 +136,7 @@ impl<'a> User<'a> {
             Error::OutcomeUnknown(_) => Outcome::Unknown,
             _ => Outcome::Refused,
         }));
-        self.load.recorder.record(op);
+        self.load.record(op);
         op
     }
 }

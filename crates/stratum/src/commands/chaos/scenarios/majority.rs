@@ -1,0 +1,89 @@
+//! Faults that stop the shard. It must say so, and come back by itself.
+
+use anyhow::{Context, ensure};
+use stratum_types::NodeId;
+
+use super::Plan;
+use super::review::{Limit, Review, worst};
+use crate::commands::chaos::marks::NO_MAJORITY;
+use crate::commands::chaos::record::{Op, Outcome, Role, SECOND, now};
+use crate::commands::chaos::stage::{Fault, Stage};
+use crate::commands::chaos::timeline::Kind;
+use crate::scratch_cluster::{comes_true, eventually};
+
+pub fn plan(is_small: bool) -> Plan {
+    Plan { review, ..Plan::usual(is_small, script) }
+}
+
+fn script(stage: &mut Stage) -> anyhow::Result<()> {
+    // Three servers that never restarted are enough, with or without the sequencer.
+    for (fault, has_sequencer) in [(Fault::Pause, false), (Fault::Cut, true)] {
+        let servers = stage.servers()?;
+        let [a, b, third, witness, _] = if has_sequencer { reversed(servers) } else { servers };
+        stage.with_fault(fault, &[a, b], |stage| {
+            stage.with_fault(fault, &[third], |stage| outage(stage, witness, &[a, b, third]))?;
+            stage.await_service()
+        })?;
+        stage.await_recovery()?;
+    }
+
+    // A third that has restarted may have an older disk, so it takes a fourth.
+    let [a, b, third, witness, _] = stage.servers()?;
+    stage.with_fault(Fault::Kill, &[a], |stage| {
+        stage.with_fault(Fault::Kill, &[b], |stage| {
+            stage.with_fault(Fault::Kill, &[third], |it| outage(it, witness, &[a, b, third]))?;
+            eventually(|| stage.shard_at(third))?;
+            outage(stage, witness, &[a, b])
+        })?;
+        stage.await_service()
+    })?;
+    stage.await_recovery()?;
+
+    // After all have died, any four will do.
+    let [last, four @ ..] = stage.servers()?;
+    let others = stage.inflict(Fault::Kill, &four)?;
+    stage.with_fault(Fault::Kill, &[last], |stage| {
+        stage.heal(others)?;
+        stage.await_service()
+    })
+}
+
+fn reversed(mut servers: [NodeId; 5]) -> [NodeId; 5] {
+    servers.reverse();
+    servers
+}
+
+/// Sits through a time in which nothing may be acknowledged, writes must be refused, and the
+/// witness's status must name every node that is awaited.
+pub fn outage(stage: &mut Stage, witness: NodeId, awaited: &[NodeId]) -> anyhow::Result<()> {
+    stage.marked(NO_MAJORITY, |stage| {
+        let since = now();
+        stage.linger(6.0);
+        ensure!(comes_true(|| stage.pulse.is_refused_since(since)), "no write is refused");
+        eventually(|| {
+            let problems = stage.shard_at(witness)?.problems;
+            let own = problems.get(&witness).context("the witness sees no problem")?;
+            let names_all = awaited.iter().all(|node| own.contains(&node.to_string()));
+            ensure!(names_all, "{witness} does not say that it awaits {awaited:?}: {problems:?}");
+            Ok(())
+        })
+    })
+}
+
+fn review(review: &Review) -> anyhow::Result<()> {
+    let complaints = &review.history.complaints;
+    complaints.iter().for_each(|words| println!("refused: {words}"));
+    ensure!(complaints.iter().any(|it| it.contains("majority")), "no refusal gave the reason");
+
+    let is_refusal = |op: &&Op| {
+        (op.role, op.outcome, Kind::of(op)) == (Role::Probe, Outcome::Refused, Kind::TableWrites)
+    };
+    let refusals = Vec::from_iter(review.history.ops.iter().filter(is_refusal));
+    let waits = review.times_of(NO_MAJORITY).map(|outage| {
+        let within = refusals.iter().filter(|op| outage.contains(&op.began));
+        let first = within.map(|op| op.ended()).min().unwrap_or(outage.end);
+        (first - outage.start) as f64 / SECOND as f64
+    });
+    review.report("an outage's first refusal", worst(waits), "s", Limit::AtMost(2.0));
+    Ok(())
+}

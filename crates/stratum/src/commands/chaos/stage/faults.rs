@@ -18,7 +18,7 @@ use crate::commands::listed;
 /// Shorter than it takes to be thought dead, so that a slow node stays in the way.
 const SLOW_STOPPED: Duration = Duration::from_millis(90);
 const SLOW_RUNNING: Duration = Duration::from_millis(10);
-const LOSS_PERCENT: u32 = 15;
+const LOSS: &str = "numgen random mod 100 < 15";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -113,7 +113,7 @@ impl Stage<'_> {
             Fault::CutFromSome => self.others(victims).into_iter().take(2).collect(),
             _ => self.cluster.ids(),
         };
-        let share = if fault == Fault::Lossy { LOSS_PERCENT } else { 100 };
+        let chance = if fault == Fault::Lossy { LOSS } else { "" };
         let mut rules = String::new();
         for &victim in victims {
             for &peer in peers.iter().filter(|&&peer| peer != victim) {
@@ -121,7 +121,6 @@ impl Stage<'_> {
                 let inward = (fault != Fault::Mute).then_some([peer, victim]);
                 for link in outward.into_iter().chain(inward) {
                     let [from, to] = link.map(|node| &self.cluster.node(node).host);
-                    let chance = format!("numgen random mod 100 < {share}");
                     writeln!(rules, "ip saddr {from} ip daddr {to} {chance} drop")?;
                 }
             }

@@ -14,6 +14,8 @@ use crate::map::{Key, ShardRecord};
 
 const SETTLE_CHECK: Duration = Duration::from_millis(50);
 const SETTLE_WAIT: Duration = Duration::from_secs(3600);
+/// A node that is taking on a shard is busy, and may well seem down for a moment.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 impl Node {
     /// Makes `nodes` the shard's log servers and its replicas.
@@ -82,14 +84,19 @@ impl Node {
     ) -> Result<(), AdminError> {
         let is_replica = self.runs_stack(shard);
         let deadline = self.host().now() + SETTLE_WAIT;
-        let settle = async |&node: &NodeId| loop {
-            match self.order(node, Order(shard, Task::Settle { is_replica })).await {
-                Ok(_) => return Ok(()),
-                Err(why) if self.peers().health(node).is_down() || self.host().now() > deadline => {
+        let settle = async |&node: &NodeId| {
+            let mut heard = self.host().now();
+            while let Err(why) = self.order(node, Order(shard, Task::Settle { is_replica })).await {
+                let now = self.host().now();
+                if !self.peers().health(node).is_down() {
+                    heard = now;
+                }
+                if now - heard > SILENCE_MAX || now > deadline {
                     return Err(unavailable(format!("{node} cannot take {shard}: {why}")));
                 }
-                Err(_) => self.host().sleep(SETTLE_CHECK).await,
+                self.host().sleep(SETTLE_CHECK).await;
             }
+            Ok(())
         };
         try_join_all(nodes.iter().map(settle)).await.map(drop)
     }

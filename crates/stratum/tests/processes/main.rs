@@ -2,6 +2,7 @@
 //! RocksDB is linked once.
 
 mod bench;
+mod chaos;
 mod log;
 mod node;
 mod ns;

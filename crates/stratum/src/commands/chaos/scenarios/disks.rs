@@ -69,7 +69,7 @@ pub fn flipped(is_small: bool) -> Plan {
 /// Each time, the sequencer dies and comes back with one kind of file damaged.
 fn damage_at_rest(stage: &mut Stage, random: &mut SmallRng) -> anyhow::Result<()> {
     for (folder, ending) in
-        [("log", ""), ("stores", ".sst"), ("stores", ""), ("meta", ""), ("", "")]
+        [("log", ".log"), ("log", ""), ("stores", ".sst"), ("stores", ""), ("meta", ""), ("", "")]
     {
         let victim = stage.sequencer()?;
         stage.with_fault(Fault::Kill, &[victim], |stage| {

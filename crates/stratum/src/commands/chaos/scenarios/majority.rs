@@ -9,6 +9,7 @@ use crate::commands::chaos::marks::NO_MAJORITY;
 use crate::commands::chaos::record::{Op, Outcome, Role, SECOND, now};
 use crate::commands::chaos::stage::{Fault, Stage};
 use crate::commands::chaos::timeline::Kind;
+use crate::node::http::Status;
 use crate::scratch_cluster::{comes_true, eventually};
 
 pub fn plan(is_small: bool) -> Plan {
@@ -32,7 +33,11 @@ fn script(stage: &mut Stage) -> anyhow::Result<()> {
     stage.with_fault(Fault::Kill, &[a], |stage| {
         stage.with_fault(Fault::Kill, &[b], |stage| {
             stage.with_fault(Fault::Kill, &[third], |it| outage(it, witness, &[a, b, third]))?;
-            eventually(|| stage.shard_at(third))?;
+            // Without a MetaStore it knows of no shard, but it does know whom it waits for.
+            eventually(|| {
+                let status: Status = stage.cluster.admin_at(third).get("/v1/status")?;
+                names_all(status.meta_store.awaiting.as_ref(), &[a, b])
+            })?;
             outage(stage, witness, &[a, b])
         })?;
         stage.await_service()
@@ -60,14 +65,15 @@ pub fn outage(stage: &mut Stage, witness: NodeId, awaited: &[NodeId]) -> anyhow:
         let since = now();
         stage.linger(6.0);
         ensure!(comes_true(|| stage.pulse.is_refused_since(since)), "no write is refused");
-        eventually(|| {
-            let problems = stage.shard_at(witness)?.problems;
-            let own = problems.get(&witness).context("the witness sees no problem")?;
-            let names_all = awaited.iter().all(|node| own.contains(&node.to_string()));
-            ensure!(names_all, "{witness} does not say that it awaits {awaited:?}: {problems:?}");
-            Ok(())
-        })
+        eventually(|| names_all(stage.shard_at(witness)?.problems.get(&witness), awaited))
     })
+}
+
+fn names_all(problem: Option<&String>, awaited: &[NodeId]) -> anyhow::Result<()> {
+    let problem = problem.context("status shows no problem")?;
+    let is_named = |node: &NodeId| problem.contains(&node.to_string());
+    ensure!(awaited.iter().all(is_named), "status does not name all of {awaited:?}: {problem}");
+    Ok(())
 }
 
 fn review(review: &Review) -> anyhow::Result<()> {

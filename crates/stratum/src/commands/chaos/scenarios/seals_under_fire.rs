@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use rustix::process::Signal;
-use stratum_log::Chain;
+use stratum_log::{Chain, Segment};
 use stratum_types::NodeId;
 
 use super::Plan;
@@ -99,7 +99,11 @@ fn die_half_way(stage: &mut Stage, has_rival: bool) -> anyhow::Result<()> {
             chain(stage, witness)
         })?;
         let next = after.segments().iter().find(|segment| segment.number > before);
-        if had_begun && next.is_some_and(|next| next.config.sequencer != Some(victim)) {
+        let is_finished_for_it = |next: &Segment| match has_rival {
+            true => next.config.sequencer == Some(rival),
+            false => next.reason.contains("unfinished"),
+        };
+        if had_begun && next.is_some_and(is_finished_for_it) {
             return Ok(());
         }
     }

@@ -1,0 +1,53 @@
+//! Every chaos scenario, scaled down. Those that cut nodes off or fill a disk need root or sudo.
+
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use super::{PROGRAM, printed, start, stratum};
+
+/// What it prints is shown if it fails. Its record and its nodes' logs stay under `target`.
+fn run(scenario: &str) {
+    let mut command = Command::new(PROGRAM);
+    command.args(["chaos", scenario, "--small", "--seconds", "20", "--out"]);
+    let output =
+        command.arg(Path::new(env!("CARGO_TARGET_TMPDIR")).join("chaos")).output().unwrap();
+    let [report, progress] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
+    assert!(output.status.success(), "{report}\n{progress}");
+}
+
+macro_rules! scenarios {
+    ($($name:ident),+) => {$(
+        #[test]
+        fn $name() {
+            run(&stringify!($name).replace('_', "-"));
+        }
+    )+};
+}
+
+scenarios!(paused_leaseholder, seals_under_fire, catch_up, random);
+scenarios!(two_of_five, meta_store_down, majority_loss);
+scenarios!(lost_disks, flipped_bits, full_disk, clock_steps);
+
+#[test]
+fn the_records_of_two_loads_are_right_together_and_wrong_apart() {
+    let cluster = start(3, &[]);
+    let [a, b, chart] =
+        ["a", "b", "chart.svg"].map(|name| cluster.folder().join(name).display().to_string());
+    let load = |record: &String| {
+        let options = "chaos load --run two --seconds 3 --rate 500 --namespace-rate 100 --keys 50";
+        let mut load = stratum(&cluster, &Vec::from_iter(options.split(' ')));
+        load.args(["--record", record]).stderr(Stdio::null()).spawn().unwrap()
+    };
+    for mut load in [&a, &b].map(load) {
+        assert!(load.wait().unwrap().success());
+    }
+
+    let report = printed(&cluster, &["chaos", "check", &a, &b, "--skew", "5", "--chart", &chart]);
+    assert!(report.contains("kept    reads and swaps are linearizable"), "{report}");
+    assert!(std::fs::read_to_string(chart).unwrap().contains("table writes p99"));
+    // The read-back of whichever ended last has seen the other's writes.
+    let passes = |record: &String| {
+        stratum(&cluster, &["chaos", "check", record]).output().unwrap().status.success()
+    };
+    assert!(!(passes(&a) && passes(&b)));
+}

@@ -66,6 +66,11 @@ fn prepare_process() {
     // Catching this makes a file that may not grow an error of that write, as a full disk is.
     let _ = signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default());
 
+    allow_all_open_files();
+}
+
+/// Raises this process's limit as far as it is allowed to.
+pub fn allow_all_open_files() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }

@@ -78,3 +78,15 @@ fn a_row_that_vanishes_fails_the_bench() {
     let (succeeded, result) = bench.finish();
     assert!(!succeeded && result["wrong"]["count"] != 0, "{result:#}");
 }
+
+#[test]
+fn a_crowd_of_sessions_hears_every_change_and_none_expires_when_a_third_reconnect() {
+    let cluster = start(5, &[]);
+    let options = "bench sessions --sessions 900 --watchers 450 --per-process 400 --changes 3 \
+                   --timeout 8 --seconds 1 --json";
+    let result = printed(&cluster, &options.split_whitespace().collect::<Vec<_>>());
+    let result: Value = serde_json::from_str(&result).unwrap();
+    assert_eq!(result["changes"].as_array().unwrap().len(), 3);
+    assert!(result["idle_cores"].is_number() && result["kb_a_session"].is_number(), "{result}");
+    cluster.verify().unwrap();
+}

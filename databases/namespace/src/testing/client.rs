@@ -77,6 +77,10 @@ impl Client {
 
     pub async fn connect(host: &Host, address: &str, session: Session) -> Result<Self, Refusal> {
         let stream = host.network().connect(address).await.map_err(|_| Refusal::Closed)?;
+        Self::greet(stream, session).await
+    }
+
+    pub async fn greet(stream: Box<dyn Connection>, session: Session) -> Result<Self, Refusal> {
         let (events, unanswered, xid, partial) = Default::default();
         let mut client = Self { session, stream, events, unanswered, xid, partial };
         let mut hello = Vec::new();

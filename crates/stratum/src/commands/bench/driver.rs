@@ -64,7 +64,7 @@ pub struct Options {
     rate: u64,
     /// How long to measure
     #[arg(long, global = true, default_value_t = 10, value_parser = value_parser!(u32).range(1..))]
-    seconds: u32,
+    pub seconds: u32,
     /// Seconds of the same load before that, which are checked and not timed
     #[arg(long, global = true, default_value_t = 1, value_name = "SECONDS")]
     warm_up: u32,
@@ -76,7 +76,7 @@ pub struct Options {
     tick: u16,
     /// Print the result as JSON
     #[arg(long, global = true)]
-    json: bool,
+    pub json: bool,
 }
 
 /// Prints the result, and fails if any answer was wrong.

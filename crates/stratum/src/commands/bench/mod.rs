@@ -10,6 +10,7 @@ mod log;
 mod recorder;
 mod report;
 mod schedule;
+mod sessions;
 mod table;
 mod tally;
 
@@ -32,14 +33,19 @@ pub struct Args {
 enum Instead {
     /// Append to a bare log, and read it all back from several nodes
     Log(log::Options),
+    /// Hold a crowd of namespace sessions: idle for --seconds, then notified, then reconnecting
+    Sessions(sessions::Options),
 }
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        if let Some(Instead::Log(log)) = &self.instead {
-            return log::run(log, &self.options, &self.target);
+        match &self.instead {
+            Some(Instead::Log(log)) => log::run(log, &self.options, &self.target),
+            Some(Instead::Sessions(crowd)) => sessions::run(crowd, &self.options, &self.target),
+            None => {
+                let nodes = self.target.addresses(|node| Some(node.table))?;
+                driver::run(&table::Tables::new(nodes, self.table)?, &self.options, &self.target)
+            }
         }
-        let nodes = self.target.addresses(|node| Some(node.table))?;
-        driver::run(&table::Tables::new(nodes, self.table)?, &self.options, &self.target)
     }
 }

@@ -3,6 +3,7 @@
 
 mod bench;
 mod chaos;
+mod java;
 mod log;
 mod node;
 mod ns;

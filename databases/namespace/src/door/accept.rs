@@ -91,7 +91,7 @@ async fn attend(
     number: u64,
     report: mpsc::UnboundedSender<Progress>,
 ) {
-    let mut socket = Socket::new(stream);
+    let mut socket = Socket::new(stream, door.budget.share());
     let Err(why) = async {
         let hello = door.hear_hello(&mut socket).await?;
         let _ = report.send(Progress::Greeted(number));

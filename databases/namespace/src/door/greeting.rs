@@ -67,7 +67,15 @@ impl Door {
         };
 
         let (mailbox, credentials) = (Arc::new(Mailbox::default()), credentials_of(&address));
-        self.hub.attach(Client { tenure, mailbox: mailbox.clone(), address, timeout, renewed })?;
+        let share = socket.share();
+        self.hub.attach(Client {
+            tenure,
+            mailbox: mailbox.clone(),
+            share,
+            address,
+            timeout,
+            renewed,
+        })?;
         frame(socket.output(), &Welcome { session: tenure.session, password, timeout });
         Ok(Connection::new(self, socket, mailbox, tenure, credentials))
     }

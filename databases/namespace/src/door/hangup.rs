@@ -18,6 +18,8 @@ pub(super) enum Hangup {
     SessionMoved,
     TooSlow,
     TooManyWatches,
+    /// All connections together hold too much, and this one holds more than a little.
+    NoRoom,
     /// This replica skipped changes that the client's watches may have been waiting for.
     Gap,
     /// This node cannot keep the session alive. Another may.
@@ -39,6 +41,7 @@ impl Hangup {
             Self::SessionMoved => "namespace.session_moved",
             Self::TooSlow => "namespace.too_slow",
             Self::TooManyWatches => "namespace.too_many_watches",
+            Self::NoRoom => "namespace.no_room",
             Self::Gap => "namespace.gap",
             Self::CutOff => "namespace.cut_off",
             Self::Unavailable => "namespace.unavailable",

@@ -96,6 +96,10 @@ impl Mailbox {
         std::mem::take(&mut self.0.lock().outcomes)
     }
 
+    pub fn notice_bytes(&self) -> usize {
+        self.0.lock().notice_bytes
+    }
+
     pub fn fresh_until(&self) -> u64 {
         self.0.lock().fresh_until
     }

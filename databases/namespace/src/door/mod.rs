@@ -8,11 +8,13 @@
 
 mod accept;
 mod barriers;
+mod budget;
 mod connection;
 mod greeting;
 mod hangup;
 mod hub;
 mod mailbox;
+mod missed;
 mod patrol;
 mod queries;
 mod socket;
@@ -29,6 +31,7 @@ use stratum_stack::Handle;
 use tokio::sync::Semaphore;
 
 use self::barriers::Barriers;
+use self::budget::Budget;
 use self::hub::Hub;
 use self::traffic::Traffic;
 use crate::Namespace;
@@ -48,6 +51,8 @@ pub struct Settings {
     pub notification_bytes_max: usize,
     /// And so is one whose watches take more memory than this.
     pub watch_bytes_max: usize,
+    /// For the requests, replies and notifications of all connections together.
+    pub buffer_bytes_max: usize,
 }
 
 impl Default for Settings {
@@ -58,6 +63,7 @@ impl Default for Settings {
             connections_max: 18_000,
             notification_bytes_max: 4 << 20,
             watch_bytes_max: 256 << 20,
+            buffer_bytes_max: 1 << 30,
         }
     }
 }
@@ -71,6 +77,7 @@ pub async fn serve(handle: Handle<Namespace>, listener: Box<dyn Listener>, setti
         liveness: handle.layer().expect("the namespace needs the liveness layer"),
         hub: Hub::new(handle.clone(), settings),
         barriers: Barriers::default(),
+        budget: Budget::new(settings.buffer_bytes_max),
         long_reads: Semaphore::new(LONG_READS_MAX),
         traffic: Traffic::new(handle.host().metrics().labelled("shard", handle.replica().shard())),
         handle,
@@ -81,6 +88,7 @@ pub async fn serve(handle: Handle<Namespace>, listener: Box<dyn Listener>, setti
         host.spawn(door.clone().keep_notifying()),
         host.spawn(door.clone().keep_passing_barriers()),
         host.spawn(door.clone().keep_patrolling()),
+        host.spawn(door.clone().keep_within_budget()),
     ];
     accept::keep_accepting(&door, listener).await;
 }
@@ -91,6 +99,7 @@ struct Door {
     liveness: Arc<Liveness>,
     hub: Hub,
     barriers: Barriers,
+    budget: Arc<Budget>,
     long_reads: Semaphore,
     traffic: Traffic,
     settings: Settings,

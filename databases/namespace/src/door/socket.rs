@@ -3,11 +3,13 @@
 use std::future::poll_fn;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use stratum_host::Connection;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
+use super::budget::Share;
 use super::hangup::Hangup;
 use crate::protocol::jute::{Decode, Input};
 
@@ -21,6 +23,7 @@ pub(super) struct Socket {
     stream: Box<dyn Connection>,
     input: Buffer,
     output: Buffer,
+    share: Arc<Share>,
 }
 
 /// Bytes are added at the end, and used from the front.
@@ -47,8 +50,17 @@ impl Buffer {
 }
 
 impl Socket {
-    pub fn new(stream: Box<dyn Connection>) -> Self {
-        Self { stream, input: Buffer::default(), output: Buffer::default() }
+    pub fn new(stream: Box<dyn Connection>, share: Arc<Share>) -> Self {
+        Self { stream, input: Buffer::default(), output: Buffer::default(), share }
+    }
+
+    pub fn share(&self) -> Arc<Share> {
+        self.share.clone()
+    }
+
+    /// Charges the door's budget for these buffers, and for what else the connection holds.
+    pub fn account(&self, other_bytes: usize) -> Result<(), Hangup> {
+        self.share.set(self.input.bytes.capacity() + self.output.bytes.capacity() + other_bytes)
     }
 
     /// Reads once. The buffer grows by what really arrives, never by what a length promises.

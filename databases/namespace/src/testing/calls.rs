@@ -82,6 +82,11 @@ pub fn set_watches(last_seen: Zxid, data: &[&str], absent: &[&str], children: &[
     call(SET_WATCHES, (last_seen, data.to_vec(), absent.to_vec(), children.to_vec()))
 }
 
+pub fn set_lasting_watches(last_seen: Zxid, persistent: &[&str], recursive: &[&str]) -> Call {
+    let none = Vec::<&str>::new();
+    call(SET_WATCHES2, ((last_seen, &none, &none, &none), persistent.to_vec(), recursive.to_vec()))
+}
+
 /// For `MULTI` or `MULTI_READ`.
 pub fn multi(opcode: i32, parts: impl IntoIterator<Item = Call>) -> Call {
     let mut body = Vec::new();

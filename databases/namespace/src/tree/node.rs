@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use stratum_stack::{Fault, Read, Txn, WallTime};
 use stratum_types::wire;
 
-use super::{Key, damaged, key};
+use super::{Key, damaged, key, text};
 use crate::model::acl::{Acl, Credentials};
-use crate::model::{Checked, Code, Data, SessionId, Stat, Zxid};
+use crate::model::{Checked, Code, Data, SessionId, Stat, Zxid, path};
 
 /// Data up to this size shares the node's row, so that a get is one lookup. Larger data has a row
 /// of its own, so that a new child or ACL does not rewrite it.
@@ -65,10 +65,26 @@ impl Node {
     }
 
     pub fn load(store: &impl Read, path: &str) -> Result<Option<Self>, Fault> {
-        let Some(mut row) = store.get(&node_key(path))? else { return Ok(None) };
+        store.get(&node_key(path))?.map(Self::decode).transpose()
+    }
+
+    /// Every node below `top` with its path, in the order of the paths.
+    pub fn all_below(
+        store: &impl Read,
+        top: &str,
+    ) -> impl Iterator<Item = Result<(String, Self), Fault>> {
+        let rows = store.with_prefix(&node_key(&path::join(top, "")));
+        let nodes = rows.map(|row| {
+            let (key, row) = row?;
+            Ok((text(key.slice(node_key("").len()..))?, Self::decode(row)?))
+        });
+        nodes.filter(|node| !matches!(node, Ok((path, _)) if path == path::ROOT))
+    }
+
+    fn decode(mut row: Bytes) -> Result<Self, Fault> {
         let (node, inline): (Self, _) = wire::decode_prefix(&row)?;
         row.advance(row.len() - inline.len());
-        Ok(Some(Self { inline: row, ..node }))
+        Ok(Self { inline: row, ..node })
     }
 
     /// A node that a client names, if they have `permission` on it.

@@ -119,3 +119,44 @@ fn one_client_cannot_fill_memory_with_watches_logins_or_acls() {
         cluster.assert_ran("namespace.too_many_watches");
     });
 }
+
+#[test]
+fn many_clients_together_cannot_fill_memory_and_those_that_hold_most_go_first() {
+    let settings = Settings { buffer_bytes_max: 8 << 20, ..Settings::default() };
+    simulate_with(settings, async |cluster| {
+        let (mut modest, data) = (cluster.client(1).await, "x".repeat(1_000_000));
+        modest.ok(set("/", &data)).await;
+        let mut unfinished = (FRAME_BYTES_MAX as u32).to_be_bytes().to_vec();
+        unfinished.extend(data.as_bytes());
+        let mut hoarders = Vec::new();
+        for number in 0..60 {
+            let mut hoarder = cluster.client(1).await;
+            match number % 2 {
+                0 => hoarder.write(&unfinished).await,
+                _ => hoarder.send(vec![get("/"); 100]).await,
+            }
+            hoarders.push(hoarder);
+            cluster.sim.sleep(Duration::from_millis(50)).await;
+            modest.ok(set("/zookeeper/quota", &data[..100_000])).await;
+        }
+        assert!(cluster.sim.marked("namespace.no_room") >= 52, "over 8 MB are still held");
+
+        drop(hoarders);
+        cluster.sim.sleep(Duration::from_millis(100)).await;
+        for _ in 0..20 {
+            assert_eq!(modest.ok(get("/")).await.text(), data);
+        }
+    });
+}
+
+#[test]
+fn a_burst_that_outruns_the_dismissals_is_cut_off_at_the_limit() {
+    let settings = Settings { buffer_bytes_max: 1 << 20, ..Settings::default() };
+    simulate_with(settings, async |cluster| {
+        let mut client = cluster.client(1).await;
+        client.ok(set("/", &"x".repeat(100_000))).await;
+        client.send([multi(MULTI_READ, vec![get("/"); 30])]).await;
+        assert_eq!(client.next().await, None);
+        cluster.assert_ran("namespace.no_room");
+    });
+}

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use stratum_host::Host;
+use stratum_namespace::model::acl::Grant;
 use stratum_namespace::model::{Code, Stat, Zxid};
 use stratum_namespace::protocol::opcode::*;
 
@@ -102,7 +103,10 @@ impl Side {
     async fn ask(&mut self, client: usize, call: &Call) -> Answer {
         let mut body = self.clients[client].ask(call.clone()).await?;
         // ZooKeeper expands `auth` to a client's digests in the order of a Java hash set.
-        for digests in body.acl.chunk_by_mut(|a, b| a.permissions == b.permissions) {
+        let are_alike = |a: &Grant, b: &Grant| {
+            a.permissions == b.permissions && a.scheme == "digest" && b.scheme == "digest"
+        };
+        for digests in body.acl.chunk_by_mut(are_alike) {
             digests.sort();
         }
         let parts = body.parts.iter_mut().map(|(_, _, part)| &mut part.stat);

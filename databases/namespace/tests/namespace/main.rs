@@ -3,9 +3,11 @@
 mod bad_input;
 mod differential;
 mod fuzz;
+mod lasting_watches;
 mod ordering;
 mod reaping;
 mod sessions;
 mod support;
+mod threads;
 mod watches;
 mod words;

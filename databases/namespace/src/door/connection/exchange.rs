@@ -59,8 +59,13 @@ impl Connection<'_> {
             self.take_requests()?;
         }
         self.retry_writes_when_due(context);
+        self.account()?;
         let has_news = self.mailbox.has_news(context);
         if has_input || is_relieved || has_news { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    pub(super) fn account(&self) -> Result<(), Hangup> {
+        self.socket.account(self.backlog_bytes + self.writes.bytes() + self.mailbox.notice_bytes())
     }
 
     fn has_room(&self) -> bool {
@@ -126,8 +131,10 @@ impl Connection<'_> {
 
     /// What does not fit stays in the mailbox, where it is shared, and counted.
     fn notify_while_there_is_room(&mut self) -> Result<(), Hangup> {
-        while self.notify_once(if self.socket.is_congested() { Zxid::default() } else { LATEST })? {
-        }
+        // A player on another thread shows a run before it answers the writes in it. So a notice
+        // may be newer than a reply that is still to come, and then that reply must go first.
+        let must_wait = |this: &Self| this.socket.is_congested() || this.writes.are_under_way();
+        while self.notify_once(if must_wait(self) { Zxid::default() } else { LATEST })? {}
         Ok(())
     }
 

@@ -73,13 +73,20 @@ impl Connection<'_> {
         view: View,
         query: Query,
     ) -> Result<Checked<Found>, Hangup> {
-        let (door, session, who) = (self.door, self.tenure.session, self.credentials.clone());
+        let (session, who) = (self.tenure.session, self.credentials.clone());
+        self.read_elsewhere(move || Reader { view: &view, session, who: &who }.answer(&query)).await
+    }
+
+    /// Runs a read of many rows on another thread.
+    pub(super) async fn read_elsewhere<T: Send + 'static>(
+        &mut self,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Hangup> {
+        let door = self.door;
         door.host().mark("namespace.long_read");
         self.meanwhile(async move {
             let _turn = door.long_reads.acquire().await;
-            door.host()
-                .unblock(move || Reader { view: &view, session, who: &who }.answer(&query))
-                .await
+            door.host().unblock(read).await
         })
         .await
     }

@@ -2,8 +2,9 @@
 
 use super::Connection;
 use crate::door::hangup::Hangup;
-use crate::door::hub::Mode;
-use crate::model::{Change, Code, Zxid};
+use crate::door::hub::{Clients, Mode, Moment};
+use crate::door::missed::Absence;
+use crate::model::{Change, Code, Tenure, Zxid};
 use crate::protocol::reply::{self, Found};
 use crate::protocol::{AddMode, SetWatches, WatchKind, WatchRequest};
 use crate::tree::Node;
@@ -27,7 +28,8 @@ impl Connection<'_> {
         let (moment, found) = match request {
             WatchRequest::Restore(watches) => return Box::pin(self.restore(xid, *watches)).await,
             WatchRequest::Add(path, mode) => {
-                let zxid = self.add_lasting(&path, mode)?;
+                let (Moment { zxid, .. }, ()) =
+                    hub.at_moment(|_, clients| add_lasting(clients, tenure, &path, mode))?;
                 // The body is an error code, which is always "none".
                 return self.reply(xid, zxid, Ok(Found::Number(0)));
             }
@@ -39,17 +41,6 @@ impl Connection<'_> {
             }
         };
         self.reply(xid, moment.zxid, if found { Ok(()) } else { Err(Code::NoWatcher) })
-    }
-
-    fn add_lasting(&self, path: &str, mode: AddMode) -> Result<Zxid, Hangup> {
-        let modes: &[_] = match mode {
-            AddMode::Persistent => &[Mode::LastingData, Mode::LastingChildren],
-            AddMode::Recursive => &[Mode::Recursive],
-        };
-        let (moment, ()) = self.door.hub.at_moment(|_, clients| {
-            modes.iter().try_for_each(|&mode| clients.watch(self.tenure, mode, path))
-        })?;
-        Ok(moment.zxid)
     }
 
     async fn restore(&mut self, xid: i32, watches: SetWatches) -> Result<(), Hangup> {
@@ -64,7 +55,7 @@ impl Connection<'_> {
         }
         for (mode, paths) in [(AddMode::Persistent, persistent), (AddMode::Recursive, recursive)] {
             for path in paths {
-                self.add_lasting(&path, mode)?;
+                self.restore_lasting(path, mode, last_seen).await?;
                 self.pace().await;
             }
         }
@@ -91,6 +82,47 @@ impl Connection<'_> {
         }
         Ok(())
     }
+
+    /// Sets a persistent or recursive watch again, and tells it what it has missed.
+    async fn restore_lasting(
+        &mut self,
+        path: String,
+        mode: AddMode,
+        since: Zxid,
+    ) -> Result<(), Hangup> {
+        let (door, who) = (self.door, self.credentials.clone());
+        let (Moment { view, zxid }, absence) = door.hub.at_moment(|_, clients| {
+            add_lasting(clients, self.tenure, &path, mode)?;
+            let deletions =
+                clients.deletions.after(since, &path, matches!(mode, AddMode::Recursive));
+            let has_all_deletions = clients.deletions.has_all_after(since);
+            Ok(Absence { path, mode, since, who, deletions, has_all_deletions })
+        })?;
+        let missed = match absence.is_long(&view) {
+            Ok(true) => self.read_elsewhere(move || absence.missed(&view)).await?,
+            _ => absence.missed(&view),
+        };
+        self.notify_up_to(zxid)?;
+        for (change, path) in missed.map_err(|fault| door.handle.report(fault))? {
+            door.host().mark("namespace.missed_by_lasting_watch");
+            reply::notification(self.socket.output(), change, &path);
+        }
+        // One request may name the same large subtree again and again.
+        self.account()
+    }
+}
+
+fn add_lasting(
+    clients: &mut Clients,
+    tenure: Tenure,
+    path: &str,
+    mode: AddMode,
+) -> Result<(), Hangup> {
+    let modes: &[_] = match mode {
+        AddMode::Persistent => &[Mode::LastingData, Mode::LastingChildren],
+        AddMode::Recursive => &[Mode::Recursive],
+    };
+    modes.iter().try_for_each(|&mode| clients.watch(tenure, mode, path))
 }
 
 fn missed(watched: Watched, node: Option<&Node>, last_seen: Zxid) -> Option<Change> {

@@ -49,6 +49,15 @@ impl Writes {
         self.in_flight.len() as u64
     }
 
+    /// Whether some write may have taken effect, and has not been replied to.
+    pub fn are_under_way(&self) -> bool {
+        !self.is_empty() && self.pause.is_none()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// How many requests will be fresh once these writes are answered.
     pub fn will_freshen(&self) -> u64 {
         self.in_flight.back().map_or(0, |write| write.freshens)

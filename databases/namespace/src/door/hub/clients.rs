@@ -6,16 +6,19 @@ use std::time::Duration;
 
 use stratum_host::Instant;
 
+use super::deletions::Deletions;
 use super::watches::{Mode, Watches};
 use crate::door::Settings;
+use crate::door::budget::Share;
 use crate::door::hangup::Hangup;
 use crate::door::mailbox::Mailbox;
 use crate::machine::{Event, Notice};
-use crate::model::{SessionId, Tenure};
+use crate::model::{Change, SessionId, Tenure};
 
 pub(in crate::door) struct Client {
     pub tenure: Tenure,
     pub mailbox: Arc<Mailbox>,
+    pub share: Arc<Share>,
     pub address: String,
     pub timeout: Duration,
     /// When it began to connect. Doing so renewed the session, through the log.
@@ -26,6 +29,7 @@ pub(in crate::door) struct Clients {
     settings: Settings,
     by_session: BTreeMap<SessionId, Client>,
     watches: Watches,
+    pub deletions: Deletions,
     /// Those to be woken, each once at most.
     line: VecDeque<Arc<Mailbox>>,
 }
@@ -68,8 +72,8 @@ impl Clients {
 /// For the hub.
 impl Clients {
     pub(super) fn new(settings: Settings) -> Self {
-        let (by_session, watches, line) = Default::default();
-        Self { settings, by_session, watches, line }
+        let (by_session, watches, deletions, line) = Default::default();
+        Self { settings, by_session, watches, deletions, line }
     }
 
     /// Any earlier connection of the session went when this one's event was heard.
@@ -84,6 +88,7 @@ impl Clients {
     }
 
     pub(super) fn hear(&mut self, event: &Event) {
+        self.deletions.begin_at(event.zxid());
         match event {
             Event::Node(notice) => self.notify(notice),
             Event::Connected(tenure) => self.dismiss(tenure.session, Hangup::SessionMoved),
@@ -98,6 +103,19 @@ impl Clients {
         sessions.into_iter().for_each(|session| self.dismiss(session, why));
     }
 
+    /// Keeps the lightest, as far as their buffers fit in `room`.
+    pub(super) fn dismiss_heaviest(&mut self, mut room: usize) {
+        let weights = self.iter().map(|client| (client.share.bytes(), client.tenure.session));
+        let mut lightest_first: Vec<_> = weights.filter(|&(bytes, _)| bytes > 0).collect();
+        lightest_first.sort_unstable();
+        for (bytes, session) in lightest_first {
+            match room.checked_sub(bytes) {
+                Some(left) => room = left,
+                None => self.dismiss(session, Hangup::NoRoom),
+            }
+        }
+    }
+
     pub(super) fn has_line(&self) -> bool {
         !self.line.is_empty()
     }
@@ -109,6 +127,9 @@ impl Clients {
     }
 
     fn notify(&mut self, notice: &Arc<Notice>) {
+        if notice.change == Change::Deleted {
+            self.deletions.add(notice);
+        }
         for session in self.watches.fire(notice.change, &notice.path) {
             let Some(Client { mailbox, .. }) = self.by_session.get(&session) else { continue };
             if mailbox.post(notice.clone()) > self.settings.notification_bytes_max {

@@ -5,6 +5,7 @@
 //! change, and a watch fires for exactly the changes after the view that it was set on.
 
 mod clients;
+mod deletions;
 mod watches;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -86,6 +87,11 @@ impl Hub {
         self.line_formed.notify_one();
     }
 
+    pub fn dismiss_heaviest(&self, room: usize) {
+        self.state.lock().clients.dismiss_heaviest(room);
+        self.line_formed.notify_one();
+    }
+
     /// Follows the feed when no request does, and wakes the clients that have something new.
     pub async fn keep_notifying(&self) {
         loop {
@@ -123,6 +129,7 @@ impl Hub {
             if run.after_gap {
                 // They connect again, and their watches are then compared with the tree.
                 state.clients.dismiss_all(Hangup::Gap, |_| true);
+                state.clients.deletions = Default::default();
             }
             for event in run.events.iter() {
                 state.zxid = event.zxid();

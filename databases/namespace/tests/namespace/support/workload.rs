@@ -7,9 +7,14 @@ use stratum_namespace::model::acl::Grant;
 use stratum_namespace::model::{Data, Zxid};
 use stratum_namespace::protocol::opcode::*;
 
-use super::calls::{ANY_VERSION, CONTAINER, Call, TTL, call, log_in, multi, open_acl};
+use super::calls::{
+    ANY_VERSION, CONTAINER, Call, TTL, call, log_in, multi, open_acl, set_lasting_watches,
+};
 
+const NEWEST: Zxid = Zxid(i64::MAX);
 const NAMES: &[&str] = &["a", "b", "c", "a", "b", "é", "a0000000001"];
+/// No lasting watch is set on such a node, so any client may have a one-time watch there.
+const WATCHED_ONLY_ONCE: &str = "/b";
 const ODD_PATHS: &[&str] = &[
     "/",
     "a",
@@ -65,14 +70,15 @@ impl Workload {
     }
 
     pub fn call(&mut self, watching: Watching) -> Call {
-        let watch = watching == Watching::Once && self.random.random();
         match self.below(40) {
             0..14 => self.step(),
             14..17 => multi(MULTI, (0..self.below(4)).map(|_| self.step_of_multi())),
             17 => call(SET_ACL, (self.path(), self.acl(), self.version())),
             18..27 => {
                 let opcode = self.pick(&[EXISTS, GET_DATA, GET_CHILDREN, GET_CHILDREN2]);
-                call(opcode, (self.path(), watch))
+                let path = self.path();
+                let may_watch = watching == Watching::Once || path.ends_with(WATCHED_ONLY_ONCE);
+                call(opcode, (path, may_watch && self.random.random()))
             }
             27..31 => {
                 let opcode = self.pick(&[GET_ACL, GET_ALL_CHILDREN_NUMBER, GET_EPHEMERALS]);
@@ -87,7 +93,8 @@ impl Workload {
             33..36 if watching == Watching::Recursively => call(REMOVE_WATCHES, (self.path(), 3)),
             33..36 => call(REMOVE_WATCHES, (self.path(), self.pick(&[1, 2, 3]))),
             36..38 => self.watch(watching),
-            38 if self.one_in(2) => call(SYNC, self.plain_path()),
+            // ZooKeeper would echo an emoji garbled.
+            38 if self.one_in(2) => call(SYNC, self.path().replace('😀', "é")),
             38 => call(WHO_AM_I, ()),
             _ => log_in(self.pick(&["ada:secret", "ada:guess"])),
         }
@@ -95,20 +102,20 @@ impl Workload {
 
     fn watch(&mut self, watching: Watching) -> Call {
         // Every node has changed since the first of these, and none since the second.
-        let since = self.pick(&[Zxid(0), Zxid(i64::MAX)]);
-        let (paths, none) = (vec![self.plain_path()], Vec::<String>::new());
+        let since = self.pick(&[Zxid(0), NEWEST]);
+        let mut paths = vec![self.plain_path()];
+        if watching != Watching::Once {
+            paths[0] = paths[0].replace(WATCHED_ONLY_ONCE, "/a");
+        }
         match (watching, self.random.random()) {
             (Watching::Once, _) => {
                 call(SET_WATCHES, (since, paths, vec![self.plain_path()], vec![self.plain_path()]))
             }
             (Watching::Persistently, true) => call(ADD_WATCH, (&paths[0], 0)),
             (Watching::Recursively, true) => call(ADD_WATCH, (self.pick(&["/", &paths[0]]), 1)),
-            (Watching::Persistently, false) => {
-                call(SET_WATCHES2, ((since, &none, &none, &none), paths, &none))
-            }
-            (Watching::Recursively, false) => {
-                call(SET_WATCHES2, ((since, &none, &none, &none), &none, paths))
-            }
+            // We tell these what they have missed and ZooKeeper does not, so they miss nothing.
+            (Watching::Persistently, false) => set_lasting_watches(NEWEST, &[&paths[0]], &[]),
+            (Watching::Recursively, false) => set_lasting_watches(NEWEST, &[], &[&paths[0]]),
         }
     }
 

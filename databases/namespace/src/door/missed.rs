@@ -1,0 +1,100 @@
+//! What a persistent or recursive watch has missed between two connections. ZooKeeper tells nothing.
+//!
+//! Each node that differs from what it was at the client's last zxid is told of once, by what
+//! became of it. Events do not advance that zxid, so a client may hear again of a change that it
+//! knows. `docs/namespace.md` has the exact promise.
+
+use std::sync::Arc;
+
+use stratum_stack::{Fault, View};
+
+use crate::machine::Notice;
+use crate::model::acl::{Credentials, permission::READ};
+use crate::model::{Change, Zxid, path};
+use crate::protocol::AddMode;
+use crate::tree::Node;
+
+/// A recursive watch is compared with this many nodes at most, since a whole crowd may be moving.
+const COMPARED_MAX: usize = 100_000;
+
+pub(super) struct Absence {
+    pub path: String,
+    pub mode: AddMode,
+    pub since: Zxid,
+    pub who: Credentials,
+    /// Those that the watch covers, as far as this door remembers them.
+    pub deletions: Vec<Arc<Notice>>,
+    pub has_all_deletions: bool,
+}
+
+impl Absence {
+    /// Whether [`missed`](Self::missed) may take many rows.
+    pub fn is_long(&self, view: &View) -> Result<bool, Fault> {
+        let has_children = Node::load(view, &self.path)?.is_some_and(|it| it.child_count() > 0);
+        Ok(self.deletions.len() > 1 || (has_children && self.is_recursive()))
+    }
+
+    /// In the order of the changes, so a parent is made before its child, and deleted after it.
+    pub fn missed(&self, view: &View) -> Result<Vec<(Change, String)>, Fault> {
+        let mut missed = self.deleted(view)?;
+        match Node::load(view, &self.path)? {
+            Some(node) => {
+                missed.extend(self.written(&self.path, &node));
+                missed.extend(self.new_children(&node));
+            }
+            None if self.deletions.iter().any(|deletion| deletion.path == self.path) => {}
+            None => missed.extend(self.perhaps_deleted(view)?),
+        }
+        if self.is_recursive() {
+            for row in Node::all_below(view, &self.path).take(COMPARED_MAX) {
+                let (path, node) = row?;
+                missed.extend(self.written(&path, &node));
+            }
+        }
+        missed.sort_by_key(|(zxid, ..)| *zxid);
+        Ok(missed.into_iter().map(|(_, change, path)| (change, path)).collect())
+    }
+
+    fn deleted(&self, view: &View) -> Result<Vec<Missed>, Fault> {
+        let mut missed = Vec::new();
+        for Notice { zxid, path, acl, .. } in self.deletions.iter().rev().map(Arc::as_ref) {
+            if acl.check(&self.who, READ).is_ok() && Node::load(view, path)?.is_none() {
+                missed.push((*zxid, Change::Deleted, path.clone()));
+            }
+        }
+        Ok(missed)
+    }
+
+    fn written(&self, path: &str, node: &Node) -> Option<Missed> {
+        let (zxid, change) = [(node.created.0, Change::Created), (node.modified.0, Change::Data)]
+            .into_iter()
+            .find(|(zxid, _)| *zxid > self.since)?;
+        self.may_read(node).then(|| (zxid, change, path.into()))
+    }
+
+    /// Recursive watches are never told of children.
+    fn new_children(&self, node: &Node) -> Option<Missed> {
+        let has_changed = node.children_changed > self.since && node.children_made != 0;
+        (has_changed && !self.is_recursive() && self.may_read(node))
+            .then(|| (node.children_changed, Change::Children, self.path.clone()))
+    }
+
+    /// The watched node is not there, and its deletion may have been forgotten. It is told of
+    /// unless the nearest node above shows that nothing has come or gone.
+    fn perhaps_deleted(&self, view: &View) -> Result<Option<Missed>, Fault> {
+        let mut above = path::lineage(&self.path).take_while(|_| !self.has_all_deletions);
+        let nearest = above.find_map(|path| Node::load(view, path).transpose()).transpose()?;
+        let changed = nearest.map(|node| node.children_changed).filter(|&zxid| zxid > self.since);
+        Ok(changed.map(|zxid| (zxid, Change::Deleted, self.path.clone())))
+    }
+
+    fn may_read(&self, node: &Node) -> bool {
+        node.acl.check(&self.who, READ).is_ok()
+    }
+
+    fn is_recursive(&self) -> bool {
+        matches!(self.mode, AddMode::Recursive)
+    }
+}
+
+type Missed = (Zxid, Change, String);

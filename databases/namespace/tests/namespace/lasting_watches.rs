@@ -1,0 +1,110 @@
+//! Persistent and recursive watches are told what they missed between two connections.
+
+use stratum_namespace::model::Change::{self, Children, Created, Data, Deleted};
+use stratum_namespace::model::acl::{Grant, permission};
+use stratum_namespace::protocol::opcode::*;
+
+use crate::support::calls::*;
+use crate::support::client::{Client, event};
+use crate::support::cluster::{Cluster, simulate};
+
+/// A client on n3 that has seen these nodes.
+async fn having_made(cluster: &Cluster, paths: &[&str]) -> Client {
+    let mut client = cluster.client(3).await;
+    for path in paths {
+        client.ok(create(path, PERSISTENT)).await;
+    }
+    client
+}
+
+async fn change(cluster: &Cluster, changes: impl IntoIterator<Item = Call>) -> Client {
+    let mut writer = cluster.client(1).await;
+    for change in changes {
+        writer.ok(change).await;
+    }
+    writer
+}
+
+async fn resume(cluster: &Cluster, node: u32, old: &Client, watches: [&[&str]; 2]) -> Client {
+    let mut client = cluster.connect(node, &old.session).await.unwrap();
+    client.ok(set_lasting_watches(old.session.last_seen, watches[0], watches[1])).await;
+    client
+}
+
+async fn assert_told(client: &mut Client, expected: &[(Change, &str)]) {
+    let expected: Vec<_> = expected.iter().map(|&(change, path)| event(change, path)).collect();
+    assert_eq!(client.take_events().await, expected);
+}
+
+#[test]
+fn a_recursive_watch_hears_once_of_each_node_that_changed_below_it_and_then_goes_on() {
+    simulate(async |cluster| {
+        let paths = ["/a", "/a/set", "/a/quiet", "/a/old", "/a/old/x", "/a/again", "/ab", "/ac"];
+        let old = having_made(cluster, &paths).await;
+        let unreadable = vec![Grant::to_anyone(permission::WRITE)];
+        let changes = [
+            multi(MULTI, [delete("/a/old/x"), delete("/a/old")]),
+            set("/a/set", "1"),
+            set("/a/set", "2"),
+            multi(MULTI, [create("/a/new", PERSISTENT), create("/a/new/x", PERSISTENT)]),
+            multi(MULTI, [delete("/a/again"), create("/a/again", PERSISTENT)]),
+            call(CREATE, ("/a/secret", "", unreadable, PERSISTENT)),
+            multi(MULTI, [set("/ab", ""), delete("/ac")]),
+        ];
+        let mut writer = change(cluster, changes).await;
+
+        let mut client = resume(cluster, 2, &old, [&[], &["/a"]]).await;
+        let deleted = [(Deleted, "/a/old/x"), (Deleted, "/a/old"), (Data, "/a/set")];
+        let created = [(Created, "/a/new"), (Created, "/a/new/x"), (Created, "/a/again")];
+        assert_told(&mut client, &[deleted, created].concat()).await;
+        writer.ok(set("/a/quiet", "")).await;
+        assert_told(&mut client, &[(Data, "/a/quiet")]).await;
+        assert_told(&mut resume(cluster, 3, &client, [&["/a"], &["/"]]).await, &[]).await;
+    });
+}
+
+#[test]
+fn a_persistent_watch_hears_of_its_node_and_that_its_children_changed() {
+    simulate(async |cluster| {
+        let old = having_made(cluster, &["/set", "/parent", "/deleted", "/quiet"]).await;
+        let creates = ["/parent/child", "/created"].map(|path| create(path, PERSISTENT));
+        change(cluster, [set("/set", ""), delete("/deleted")].into_iter().chain(creates)).await;
+
+        let watched = ["/set", "/parent", "/deleted", "/created", "/quiet", "/never"];
+        let missed =
+            [(Data, "/set"), (Children, "/parent"), (Deleted, "/deleted"), (Created, "/created")];
+        assert_told(&mut resume(cluster, 2, &old, [&watched, &[]]).await, &missed).await;
+    });
+}
+
+#[test]
+fn after_a_snapshot_the_tree_tells_of_writes_and_of_the_watched_nodes_own_deletion() {
+    simulate(async |cluster| {
+        let mut old = having_made(cluster, &["/a", "/a/set", "/deleted", "/quiet"]).await;
+        cluster.shard.isolate(3);
+        change(cluster, [set("/a/set", ""), delete("/deleted")]).await;
+        cluster.shard.log.trim(cluster.shard.log.tail());
+        cluster.shard.heal();
+        assert_eq!(old.next().await, None);
+        cluster.shard.contents(3).await;
+        cluster.assert_ran("snapshot.installed");
+
+        let mut client = resume(cluster, 3, &old, [&["/deleted", "/quiet/never"], &["/a"]]).await;
+        assert_told(&mut client, &[(Deleted, "/deleted"), (Data, "/a/set")]).await;
+    });
+}
+
+#[test]
+fn a_door_remembers_only_so_many_deletions() {
+    simulate(async |cluster| {
+        let old = having_made(cluster, &["/a", "/a/first", "/a/last", "/b"]).await;
+        let long = format!("/b/{}", "x".repeat(400_000));
+        let churn = vec![multi(MULTI, [create(&long, PERSISTENT), delete(&long)]); 25];
+        change(cluster, [vec![delete("/a/first")], churn, vec![delete("/a/last")]].concat()).await;
+
+        let mut client = resume(cluster, 2, &old, [&[], &["/a"]]).await;
+        assert_told(&mut client, &[(Deleted, "/a/last")]).await;
+        let mut client = resume(cluster, 2, &old, [&["/a/first"], &[]]).await;
+        assert_told(&mut client, &[(Deleted, "/a/first")]).await;
+    });
+}

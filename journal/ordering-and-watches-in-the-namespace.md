@@ -47,10 +47,37 @@ a second copy of `setWatches`, and could not have told a persistent watcher that
 `setWatches`. So replies to `auth` and to `setWatches` itself carry none: they come on a new connection
 before its watches are all back.
 
-**A limit that we share with ZooKeeper.** Only one-time watches are caught up after a move. A persistent or
-recursive watch is told nothing of what happened between two connections, and its client must read again,
-as Curator's caches and `stratum ns watch` do. Replaying from the client's last zxid was considered and
-dropped: events do not advance that zxid, so a client that only listens would get hours of them again.
+**Lasting watches after a move.** ZooKeeper tells a persistent or recursive watch nothing of what happened
+between two connections, and at first neither did we. The options, reasoned and not measured:
+
+| option | verdict |
+| --- | --- |
+| replay the events after the client's last zxid | events do not advance that zxid, so a client that only listens would get hours of them again |
+| compare the tree with that zxid | at most one event a node, however long ago; but a deleted node leaves no name |
+| keep deleted names in the store | exact, but every lock release would cost a row, and something must sweep them |
+| send "children changed" for the parent of a deleted node | recursive watchers are promised never to get that event |
+| **compare the tree, and have each door remember its latest deletions** | chosen: every door hears every event anyway |
+
+What is still missed is in `docs/namespace.md`. Curator's caches read again after a reconnect, and
+pass their test with the extra events.
+
+## Several threads
+The door was written to be correct on several threads, and had only ever run on one. On four, two of four
+new tests failed at once. The player shows a run, and only then answers the writes in it. On one thread
+nothing comes between the two. On several, a connection woke for the events, found no answers yet, and sent
+the events of later changes ahead of the reply to an earlier write. No event came late, but a client could
+hear that a node was deleted and then that it had made it.
+
+Now notices wait while the connection has a write under way, and each reply lets through those up to its
+own zxid. That delays an event by one commit at most, and only for a client that is writing. Answering before
+showing would not do: the next read could miss the write. The simulator cannot find this kind of bug, since
+it never gets between two statements of one task.
+
+## Memory
+Each connection's buffers were bounded, but 18,000 of them at 5 MB each is no bound. Making connections wait
+for room was rejected: clients that hold half a frame each and say no more would stop everyone. Closing
+whoever crosses the limit punishes the next honest client, since a hoarder has already stopped growing. So
+the heaviest go first, from three quarters of the limit on, and crossing it is only the last resort.
 
 ## Sessions
 - A node drops a client when renewals have gone unconfirmed for a third of its timeout. For the shortest
@@ -73,6 +100,10 @@ It also met ZooKeeper 3.8's own oddities. We do not copy these, and the test ste
 - `sync` of a path with an emoji echoes it garbled.
 - `auth` in an ACL expands in the order of a Java hash set.
 - A second kind of watch on one path replaces the first (ZOOKEEPER-4466; known from reading its source).
+
+Someone who had not written the test then read 3.8.0's source, and found all five there. Three of the steps
+around them were wider than the oddity: no bad path was ever given to `sync`, all neighbouring ACL entries with equal
+permissions were sorted, and no connection had both one-time and lasting watches. Those are now compared.
 
 The process test of `stratum ns lock` showed that the client library reports a silent node with an error of
 its own, not as a connection loss. Its lock recipe does not retry that, so we have our own.

@@ -1,5 +1,6 @@
 mod common;
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -262,6 +263,7 @@ fn a_crowd_expires_in_bounded_batches_and_each_once() {
 /// Whatever goes wrong, a renewal that was confirmed is good for a full timeout.
 #[test]
 fn a_confirmed_renewal_is_honoured_under_random_faults() {
+    let seeds_without_a_gap = Cell::new(0);
     with_client(async |sim, mut shard| {
         let (mut good_until, mut known) = (sim.elapsed() + TIMEOUT, 0);
         for _ in 0..300 {
@@ -295,6 +297,8 @@ fn a_confirmed_renewal_is_honoured_under_random_faults() {
                 }
             }
         }
+        let gaps = sim.marked("liveness.gap");
+        seeds_without_a_gap.set(seeds_without_a_gap.get() + u32::from(gaps == 0));
         // The judge may have been n1 throughout, so end with a fault that no judge escapes.
         shard.heal();
         (2..=5).for_each(|node| shard.machine(node).resume());
@@ -307,6 +311,8 @@ fn a_confirmed_renewal_is_honoured_under_random_faults() {
         shard.heal();
         sim.sleep(TIMEOUT).await;
         assert_eq!(expiries(&shard, 1), before);
-        assert!(known > 0 && sim.marked("liveness.gap") > 0);
+        assert!(known > 0 && sim.marked("liveness.gap") > gaps);
     });
+    // The last fault must not hide it if the random ones stop reaching the judge.
+    assert!(seeds_without_a_gap.get() <= 2);
 }

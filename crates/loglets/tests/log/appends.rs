@@ -26,6 +26,23 @@ fn a_new_log_opens_once_a_majority_is_up_and_takes_in_the_rest() {
 }
 
 #[test]
+fn a_new_log_does_not_open_on_a_minority() {
+    simulate(&[], async |cluster| {
+        cluster.found(native::founding(nodes(&FIVE), NodeId(1))).await;
+        cluster.start(&[1, 2]).await;
+        cluster.sim.sleep(ms(8000)).await;
+        for node in [1, 2] {
+            assert_eq!(cluster.log(node).status().segment.0, 0);
+            assert!(cluster.log(node).append_async("refused".into()).await.is_err());
+        }
+        cluster.start(&[3]).await;
+        cluster.settle(&[1, 2, 3]).await;
+        cluster.append(2, 10).await;
+        cluster.check(&[1, 2, 3]).await;
+    });
+}
+
+#[test]
 fn appends_caught_by_seals_enter_once_and_in_order() {
     let paths = ["log.appends_sent_again", "native.sequencer_vouched", "native.tail_repaired"];
     simulate(&paths, async |cluster| {
@@ -67,6 +84,23 @@ fn stores_lost_on_the_wire_are_sent_again() {
             cluster.sim.heal_all();
         };
         tokio::join!(biased; cluster.append_paced(1, 20, 16, ms(1)), healing);
+        cluster.sim.sleep(ms(2500)).await;
+        cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn forwards_lost_on_the_wire_are_sent_again() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.meta.set_down(true);
+        cluster.append(2, 1).await;
+        cluster.cut(&[2], &[1, 3, 4, 5]);
+        let healing = async {
+            cluster.sim.sleep(ms(2500)).await;
+            cluster.sim.heal_all();
+        };
+        tokio::join!(biased; cluster.append_paced(2, 20, 16, ms(1)), healing);
         cluster.sim.sleep(ms(2500)).await;
         cluster.check(&FIVE).await;
     });
@@ -136,6 +170,26 @@ fn an_outcome_is_unknown_only_if_the_log_was_trimmed_meanwhile() {
         cluster.sim.heal_all();
         cluster.settle(&FIVE).await;
         cluster.append(5, 3).await;
+        cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn without_the_trim_the_same_outcome_is_known() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.append(5, 1).await;
+        cluster.delay(&[1, 2, 3, 4], 5, ms(200));
+        let meanwhile = async {
+            cluster.eventually("it commits", || cluster.log(1).committed() == Position(2)).await;
+            cluster.machine(5).pause();
+            cluster.log(1).reconfigure(Change::because("a test")).await.unwrap();
+            cluster.machine(5).resume();
+        };
+        let (end, ()) = tokio::join!(biased; cluster.append(5, 1), meanwhile);
+        assert_eq!(end, Position(2));
+        cluster.sim.heal_all();
+        cluster.settle(&FIVE).await;
         cluster.check(&FIVE).await;
     });
 }

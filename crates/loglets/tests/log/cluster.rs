@@ -231,6 +231,11 @@ impl Cluster {
         next
     }
 
+    /// Stops expecting what was acknowledged from this position on.
+    pub fn give_up_from(&self, end: Position) {
+        self.acknowledged.lock().split_off(&end);
+    }
+
     /// All that is kept, up to a barrier.
     pub async fn read_all(&self, node: u32) -> BTreeMap<Position, Bytes> {
         let log = self.log(node);

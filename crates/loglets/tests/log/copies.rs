@@ -88,8 +88,10 @@ fn a_trim_stops_at_what_is_committed_and_frees_every_server() {
         log.trim(Position(15)).await.unwrap();
         assert_eq!(log.read(Position(14), 100).await, Err(Trimmed { first_kept: Position(15) }));
         cluster.sim.sleep(ms(3000)).await;
-        let trimmed = |number| cluster.node(4).storage.summary(segment(number)).trimmed;
-        assert_eq!([0, 1, 2].map(trimmed), [Offset::MAX, Offset(5), Offset::ZERO]);
+        for node in FIVE {
+            let trimmed = |number| cluster.node(node).storage.summary(segment(number)).trimmed;
+            assert_eq!([0, 1, 2].map(trimmed), [Offset::MAX, Offset(5), Offset::ZERO]);
+        }
         cluster.check(&FIVE).await;
 
         log.trim(Position::MAX).await.unwrap();

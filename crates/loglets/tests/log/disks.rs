@@ -1,9 +1,11 @@
 //! Servers that come back with an old or an empty disk.
 
+use std::cell::Cell;
+
 use futures::FutureExt;
 use stratum_log::Change;
 
-use crate::cluster::{Cluster, FIVE, ms, simulate};
+use crate::cluster::{Cluster, FIVE, ms, segment, simulate, simulate_seeds};
 
 /// Commits entries on n1, n2 and n3 only, kills the first two, and has n3 `forget`. The three that
 /// are left are a majority that knows nothing of those entries, so it must wait.
@@ -129,6 +131,33 @@ fn an_operator_can_go_on_without_a_server_that_will_never_return() {
         cluster.append(3, 10).await;
         cluster.check(&[3, 4, 5]).await;
     });
+}
+
+/// With no time for every server to get them, the last entries may be lost. Nothing else may be.
+#[test]
+fn what_an_operator_gives_up_is_only_the_end_of_the_log() {
+    let losses = Cell::new(0);
+    simulate_seeds(32, &[], async |cluster| {
+        cluster.found_five().await;
+        cluster.append(1, 10).await;
+        FIVE.into_iter().for_each(|node| cluster.machine(node).lose_power());
+        cluster.machine(3).wipe();
+        cluster.start(&[3, 4, 5]).await;
+        cluster.sim.sleep(ms(3000)).await;
+        assert!(cluster.log(4).reconfigure(Change::because("a test")).await.is_err());
+
+        let forced = Change { accept_loss: true, ..Change::because("n1 and n2 burned") };
+        cluster.log(4).reconfigure(forced).await.unwrap();
+        cluster.settle(&[3, 4, 5]).await;
+        let end = cluster.log(4).barrier().await.unwrap();
+        let held = [4, 5].map(|node| cluster.node(node).storage.summary(segment(0)).tail.0);
+        assert_eq!(end.0, held[0].max(held[1]), "entries that survived were given up");
+        losses.set(losses.get() + 10 - end.0);
+        cluster.give_up_from(end);
+        cluster.append(3, 10).await;
+        cluster.check(&[3, 4, 5]).await;
+    });
+    assert!(losses.get() > 0);
 }
 
 #[test]

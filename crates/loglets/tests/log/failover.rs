@@ -5,7 +5,7 @@ use std::time::Duration;
 use stratum_log::AppendError;
 use stratum_types::NodeId;
 
-use crate::cluster::{Cluster, FIVE, ms, simulate, simulate_seeds};
+use crate::cluster::{Cluster, FIVE, ms, segment, simulate, simulate_seeds};
 
 /// Does `harm` to a busy log, and returns how long the next append through n3 then takes.
 async fn stall_after(cluster: &Cluster, harm: impl FnOnce()) -> Duration {
@@ -52,6 +52,26 @@ fn a_sequencer_never_resumes_after_a_restart() {
         let held_back = async {
             cluster.sim.sleep(ms(500)).await;
             assert_eq!(cluster.log(2).committed(), end);
+            cluster.meta.set_down(false);
+        };
+        tokio::join!(biased; cluster.append(1, 5), held_back);
+        cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn a_sequencer_never_resumes_when_its_last_commit_notice_died_with_it() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        let end = cluster.append(1, 5).await;
+        cluster.meta.set_down(true);
+        cluster.start(&[1]).await;
+        let held_back = async {
+            cluster.sim.sleep(ms(500)).await;
+            for node in FIVE {
+                assert!(cluster.log(node).committed() <= end);
+                assert!(cluster.node(node).storage.summary(segment(0)).tail.0 <= end.0);
+            }
             cluster.meta.set_down(false);
         };
         tokio::join!(biased; cluster.append(1, 5), held_back);

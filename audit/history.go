@@ -1,0 +1,180 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+// Kind says what a client asked for, or what the auditor did to the cluster.
+type Kind string
+
+const (
+	// Counters: an integer column of a row, or the version of a ZooKeeper node.
+	Increment Kind = "increment" // Counts: the value that it made
+	Observe   Kind = "observe"   // Counts: the values that it saw, all from one instant
+	Notified  Kind = "notified"  // Counts: the value that the watch was set on
+
+	WriteRows Kind = "write-rows"
+	ReadRows  Kind = "read-rows"
+
+	Enqueue   Kind = "enqueue" // a sequential create, named after its Sent
+	ListQueue Kind = "list-queue"
+
+	Own        Kind = "own" // an ephemeral create
+	Close      Kind = "close"
+	Abandon    Kind = "abandon" // the client fell silent
+	Expired    Kind = "expired" // the client was told so
+	ListOwners Kind = "list-owners"
+
+	Fault    Kind = "fault"
+	Outage   Kind = "outage"   // from Call to Return the log had no majority
+	Bearable Kind = "bearable" // from Call to Return there were faults that a shard should ride out
+	Verify   Kind = "verify"
+	Anomaly  Kind = "anomaly" // a crash, a reply that breaks the protocol, or no recovery
+)
+
+type Outcome string
+
+const (
+	Done    Outcome = "done"
+	Refused Outcome = "refused" // the server said that nothing changed
+	Unknown Outcome = "unknown"
+)
+
+// Op is one attempt. Call is taken before it is sent and Return after it is answered.
+type Op struct {
+	Kind         Kind
+	Outcome      Outcome
+	Call, Return time.Duration
+	Node         string  `json:",omitzero"`
+	Key          string  `json:",omitzero"`
+	WriteID      string  `json:",omitzero"` // shared by all attempts of one write
+	Counts       []Count `json:",omitzero"`
+	Final        bool    `json:",omitzero"` // sent after every write had ended
+	Note         string  `json:",omitzero"`
+
+	Mutations []Mutation `json:",omitzero"`
+	Applied   bool       `json:",omitzero"`
+	Version   uint64     `json:",omitzero"`
+	Rows      []Row      `json:",omitzero"`
+
+	// A ZooKeeper session's ops are recorded in the order in which its replies and events came.
+	Session    int64         `json:",omitzero"`
+	Connection int           `json:",omitzero"`
+	Sent       int           `json:",omitzero"` // its place among the session's requests
+	Watch      bool          `json:",omitzero"`
+	Timeout    time.Duration `json:",omitzero"`
+	Names      []string      `json:",omitzero"`
+}
+
+type Count struct {
+	Key string
+	N   int64
+}
+
+// Row has version 0 if it does not exist. Value is a hash of its contents.
+type Row struct {
+	Sort           int
+	Value, Version uint64
+}
+
+type Mutation struct {
+	Sort      int
+	Change    string // "put", "delete" or "check"
+	Value     uint64
+	IfVersion *uint64
+}
+
+func (op *Op) String() string {
+	brief := *op
+	brief.Names = brief.Names[:min(len(brief.Names), 8)]
+	text, _ := json.Marshal(brief)
+	return string(text)
+}
+
+type History []*Op
+
+func (history History) where(keep func(*Op) bool) History {
+	return slices.DeleteFunc(slices.Clone(history), func(op *Op) bool { return !keep(op) })
+}
+
+func (history History) done(kinds ...Kind) History {
+	return history.where(func(op *Op) bool { return op.Outcome == Done && slices.Contains(kinds, op.Kind) })
+}
+
+// writes merges the attempts that share a WriteID into one op, from the first call to the first answer.
+func (history History) writes(kind Kind) (merged History) {
+	byID := map[string]*Op{}
+	for _, op := range history.where(func(op *Op) bool { return op.Kind == kind }) {
+		first := byID[op.WriteID]
+		if op.WriteID == "" || first == nil {
+			own := *op
+			byID[op.WriteID], merged = &own, append(merged, &own)
+			continue
+		}
+		call := min(first.Call, op.Call)
+		if first.Outcome != Done && op.Outcome != Refused {
+			*first = *op
+		}
+		first.Call = call
+	}
+	return merged
+}
+
+func (history History) save(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	out := bufio.NewWriter(file)
+	encoder := json.NewEncoder(out)
+	for _, op := range history {
+		if err := encoder.Encode(op); err != nil {
+			return err
+		}
+	}
+	return out.Flush()
+}
+
+func loadHistory(path string) (history History, err error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	for decoder := json.NewDecoder(file); decoder.More() && err == nil; {
+		history = append(history, &Op{})
+		err = decoder.Decode(history[len(history)-1])
+	}
+	return history, err
+}
+
+type Recorder struct {
+	start   time.Time
+	mutex   sync.Mutex
+	history History
+}
+
+func (r *Recorder) now() time.Duration { return time.Since(r.start) }
+
+func (r *Recorder) finish(op *Op, outcome Outcome) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	op.Outcome, op.Return = outcome, r.now()
+	r.history = append(r.history, op)
+}
+
+func (r *Recorder) note(kind Kind, note string) {
+	r.finish(&Op{Kind: kind, Call: r.now(), Note: note}, Done)
+}
+
+func (r *Recorder) snapshot() History {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.history)
+}

@@ -1,0 +1,179 @@
+// The audit starts real clusters, records what clients send and get back while nodes fail under
+// load, and checks the record against Stratum's promises. It shares no code with Stratum.
+package main
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+var (
+	only     = flag.String("only", "", "run the scenarios whose names match this pattern")
+	seconds  = flag.Int("seconds", 35, "how long each scenario goes on starting rounds of faults")
+	parallel = flag.Int("parallel", 3, "how many clusters run at once; each wants four cores")
+	basePort = flag.Int("base-port", 15000, "each scenario takes ten ports, from this one upward")
+	keep     = flag.Bool("keep", false, "keep the history and the nodes' logs of a scenario that passes, too")
+)
+
+// The exit codes, from best to worst.
+const (
+	held = iota
+	couldNotTell
+	broken
+)
+
+func main() {
+	flag.Parse()
+	binary, err := filepath.Abs(flag.Arg(0))
+	if flag.NArg() != 1 || err != nil {
+		fmt.Fprintln(os.Stderr, "usage: audit/run [options] PATH-TO-STRATUM, or audit/run HISTORY.jsonl")
+		flag.PrintDefaults()
+		os.Exit(couldNotTell)
+	}
+	if strings.HasSuffix(binary, ".jsonl") {
+		os.Exit(checkAgain(binary))
+	}
+	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	verdict, ran, turns := held, 0, make(chan struct{}, *parallel)
+	var printing sync.Mutex
+	var running sync.WaitGroup
+	for i, scenario := range scenarios {
+		if !regexp.MustCompile(*only).MatchString(scenario.name) {
+			continue
+		}
+		turns <- struct{}{}
+		ran++
+		running.Go(func() {
+			text, own := audit(ctx, scenario, binary, *basePort+10*i)
+			<-turns
+			printing.Lock()
+			defer printing.Unlock()
+			fmt.Print(text)
+			verdict = max(verdict, own)
+		})
+	}
+	running.Wait()
+	if ran == 0 {
+		verdict = couldNotTell
+	}
+	fmt.Println(ran, "scenarios:", []string{"every promise held", "THE AUDIT IS INCOMPLETE", "A PROMISE WAS BROKEN"}[verdict])
+	os.Exit(verdict)
+}
+
+func checkAgain(path string) (verdict int) {
+	history, err := loadHistory(path)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		return couldNotTell
+	}
+	if found := judge(history); found != "" {
+		fmt.Print(found)
+		return broken
+	}
+	fmt.Println("every promise held:", summary(history))
+	return held
+}
+
+func audit(ctx context.Context, scenario Scenario, binary string, port int) (text string, verdict int) {
+	dir := filepath.Join(os.TempDir(), fmt.Sprint("stratum-audit-", os.Getpid(), "-", scenario.name))
+	c := &Cluster{Recorder: &Recorder{start: time.Now()}, dir: dir, port: port}
+	err := record(ctx, c, scenario, binary)
+	history := c.snapshot()
+	text = fmt.Sprintf("%-9s %s\n", scenario.name, summary(history))
+	if err == nil {
+		err = checkCoverage(history)
+	}
+	if err != nil {
+		text, verdict = text+fmt.Sprintln("  INCOMPLETE:", err), couldNotTell
+	}
+	if found := judge(history); found != "" {
+		text, verdict = text+found, broken
+	}
+	if verdict == held && scenario.name == "seals" {
+		missed, tried := missedForgeries(history)
+		text += fmt.Sprintf("  the checks caught %d of %d forgeries of this history\n", tried-len(missed), tried)
+		if len(missed) > 0 {
+			text, verdict = text+fmt.Sprintln("  INCOMPLETE: they missed", missed), couldNotTell
+		}
+	}
+	if verdict == held && !*keep {
+		os.RemoveAll(dir)
+		return text, verdict
+	}
+	if err := history.save(filepath.Join(dir, "history.jsonl")); err != nil {
+		text += fmt.Sprintln("  the history was not saved:", err)
+	}
+	return text + fmt.Sprintf("  kept in %s; time 0 was %s\n", dir, c.Recorder.start.UTC().Format("15:04:05.000")), verdict
+}
+
+// record runs the scenario to its end, or to the first trouble.
+func record(ctx context.Context, c *Cluster, scenario Scenario, binary string) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(*seconds)*time.Second+100*time.Second)
+	defer func() {
+		cancel()
+		c.stop()
+		sleep(500) // for the calls in flight to be recorded as unknown
+		if problem := recover(); problem != nil {
+			troubled, isTrouble := problem.(trouble)
+			if err = troubled; !isTrouble {
+				panic(problem)
+			}
+		}
+	}()
+	must(ctx.Err())
+	c.start(binary, scenario.nodes, scenario.tune)
+	load := startLoad(ctx, c)
+	for number, end := 0, c.now()+time.Duration(*seconds)*time.Second; c.now() < end; number++ {
+		must(ctx.Err())
+		sleep(700) // long enough for a lease to be taken
+		scenario.round(c, number)
+		c.mend()
+		c.settle()
+		c.note(Fault, fmt.Sprintf("round %d ended with %+v", number, c.shard()))
+	}
+	c.switchLayer("checksum", true)
+	load.readBack()
+	c.settle()
+	c.verify()
+	return ctx.Err()
+}
+
+// checkCoverage keeps a cluster that answers nothing from passing.
+func checkCoverage(history History) error {
+	for _, kind := range []Kind{Increment, Observe, Notified, WriteRows, ReadRows, Enqueue, Own, ListOwners} {
+		if count := len(history.done(kind)); count < 10 {
+			return fmt.Errorf("only %d ops of kind %s succeeded", count, kind)
+		}
+	}
+	return nil
+}
+
+func summary(history History) string {
+	outcomes, rounds, orders, late := map[Outcome]int{}, 0, 0, 0
+	var lastWrite, stall time.Duration
+	for _, op := range history {
+		outcomes[op.Outcome]++
+		switch {
+		case op.Kind == Fault && op.Applied:
+			orders++
+		case op.Kind == Fault && strings.HasPrefix(op.Note, "round"):
+			rounds++
+		case op.Kind == Observe && op.Outcome == Done && op.Return-op.Call > time.Second:
+			late++
+		case op.Kind == Increment && op.Outcome == Done && op.WriteID == "":
+			stall, lastWrite = max(stall, op.Return-cmp.Or(lastWrite, op.Return)), op.Return
+		}
+	}
+	return fmt.Sprintf("%d rounds, %d operator's commands; ops: %d done (%d reads over 1 s late), %d refused, %d unknown; longest gap in writes %v",
+		rounds, orders, outcomes[Done], late, outcomes[Refused], outcomes[Unknown], stall.Round(time.Millisecond))
+}

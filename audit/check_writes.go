@@ -74,12 +74,12 @@ func (op *Op) isWithin(span *Op) bool { return op.Call > span.Call && op.Return 
 
 // checkMajority also wants a long outage to be met with refusals, if any node is up to give them.
 func checkMajority(history History, report Report) {
-	writes := slices.Concat(history.writes(Increment), history.writes(WriteRows), history.done(Enqueue))
+	writes := slices.Concat(history.writes(Increment), history.writes(WriteRows), history.done(Enqueue, Healthy))
 	for _, outage := range history.done(Outage) {
 		outcomes := map[Outcome]int{}
 		for _, op := range writes.where(func(op *Op) bool { return op.isWithin(outage) }) {
 			if outcomes[op.Outcome]++; op.Outcome == Done {
-				report("a write was acknowledged without a majority", outage, op)
+				report("a write was acknowledged, or a node was healthy, without a majority", outage, op)
 			}
 		}
 		if outage.Return-outage.Call > 5*time.Second && outcomes[Unknown] > 100 && outcomes[Refused] == 0 {

@@ -67,10 +67,10 @@ func (c *Cluster) launch(logName string, argv ...string) *exec.Cmd {
 	return command
 }
 
-func (c *Cluster) start(binary string, nodes int, tune string) {
+func (c *Cluster) start(binary string, scenario Scenario) {
 	must(os.MkdirAll(c.dir, 0o755))
-	c.up = c.launch("up.log", binary, "up", "--nodes", strconv.Itoa(nodes), "--dir", c.dir, "--shards", "1",
-		"--base-port", strconv.Itoa(c.port), "--own-addresses", "--tune", tune)
+	c.up = c.launch("up.log", binary, "up", "--nodes", strconv.Itoa(scenario.nodes), "--dir", c.dir,
+		"--shards", strconv.Itoa(scenario.shards), "--base-port", strconv.Itoa(c.port), "--own-addresses", "--tune", scenario.tune)
 	if !eventually(time.Minute, func() bool {
 		text, _ := os.ReadFile(filepath.Join(c.dir, "cluster.json"))
 		return json.Unmarshal(text, c) == nil
@@ -129,7 +129,7 @@ func (node *Node) ask(method, path string, body, into any, patience time.Duratio
 	return json.Unmarshal(text, into)
 }
 
-// shard describes the one shard, as the first node that answers sees it.
+// shard describes the first shard, as the first node that answers sees it.
 func (c *Cluster) shard() Shard {
 	for _, node := range slices.Concat(shuffled(c.Nodes), c.Nodes) {
 		var status struct{ Shards []Shard }
@@ -149,9 +149,9 @@ func (c *Cluster) cast() []*Node {
 	return nodes
 }
 
-// settle waits until every node is healthy. If they never are, that is a finding.
-func (c *Cluster) settle() {
-	for _, node := range c.Nodes {
+// settle waits until the nodes are healthy. If they never are, that is a finding.
+func (c *Cluster) settle(nodes ...*Node) {
+	for _, node := range nodes {
 		var err error
 		if !eventually(40*time.Second, func() bool {
 			if node.process != nil && node.isGone() {

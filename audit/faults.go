@@ -75,7 +75,16 @@ func (c *Cluster) mend() {
 func (c *Cluster) endure(kind Kind, milliseconds int) {
 	sleep(50) // signals take a moment to land
 	op := &Op{Kind: kind, Call: c.now()}
-	sleep(milliseconds)
+	sleep(milliseconds - 1000)
+	for _, node := range c.Nodes {
+		go func() {
+			probe := &Op{Kind: Healthy, Call: c.now(), Node: node.ID}
+			if node.ask("GET", "/healthz", nil, nil, time.Second) == nil {
+				c.finish(probe, Done)
+			}
+		}()
+	}
+	sleep(1000)
 	c.finish(op, Done)
 }
 

@@ -33,6 +33,7 @@ const (
 	Fault    Kind = "fault"
 	Outage   Kind = "outage"   // from Call to Return the log had no majority
 	Bearable Kind = "bearable" // from Call to Return there were faults that a shard should ride out
+	Healthy  Kind = "healthy"  // /healthz answered 200
 	Verify   Kind = "verify"
 	Anomaly  Kind = "anomaly" // a crash, a reply that breaks the protocol, or no recovery
 )

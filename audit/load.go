@@ -32,6 +32,7 @@ func startLoad(ctx context.Context, c *Cluster) *Load {
 		l.clients.Go(func() { l.hammer(door) })
 		l.clients.Go(func() { l.haunt(door.node) })
 		l.clients.Go(l.countAndWatch)
+		go l.idle()
 	}
 	for i := range 8 {
 		counting, churning := l.newWriter(), l.newWriter()

@@ -20,7 +20,7 @@ import (
 var (
 	only     = flag.String("only", "", "run the scenarios whose names match this pattern")
 	seconds  = flag.Int("seconds", 35, "how long each scenario goes on starting rounds of faults")
-	parallel = flag.Int("parallel", 3, "how many clusters run at once; each wants four cores")
+	parallel = flag.Int("parallel", 4, "how many clusters run at once; each wants three cores")
 	basePort = flag.Int("base-port", 15000, "each scenario takes ten ports, from this one upward")
 	keep     = flag.Bool("keep", false, "keep the history and the nodes' logs of a scenario that passes, too")
 )
@@ -131,19 +131,19 @@ func record(ctx context.Context, c *Cluster, scenario Scenario, binary string) (
 		}
 	}()
 	must(ctx.Err())
-	c.start(binary, scenario.nodes, scenario.tune)
+	c.start(binary, scenario)
 	load := startLoad(ctx, c)
 	for number, end := 0, c.now()+time.Duration(*seconds)*time.Second; c.now() < end; number++ {
 		must(ctx.Err())
 		sleep(700) // long enough for a lease to be taken
 		scenario.round(c, number)
 		c.mend()
-		c.settle()
+		c.settle(c.Nodes...)
 		c.note(Fault, fmt.Sprintf("round %d ended with %+v", number, c.shard()))
 	}
 	c.switchLayer("checksum", true)
 	load.readBack()
-	c.settle()
+	c.settle(c.Nodes...)
 	c.verify()
 	return ctx.Err()
 }

@@ -9,30 +9,33 @@ import (
 
 // Scenario is one cluster, and rounds of faults. All are mended and healed after each round.
 type Scenario struct {
-	name  string
-	nodes int
-	tune  string
-	round func(c *Cluster, number int)
+	name   string
+	nodes  int
+	shards int // of the table. The first is shared with the namespace
+	tune   string
+	round  func(c *Cluster, number int)
 }
 
 const (
 	plain = `store_memory_mib=256`
-	// The log is trimmed past whoever is away for a second or two, and a snapshot takes about one.
-	trimming = plain + `,flush_every="1s",absence_max="1s",snapshot_mib_per_second=16`
+	// The log is trimmed past whoever is away for a second or two, a snapshot takes about one,
+	// and the state does not fit in the caches.
+	trimming = `store_memory_mib=32,flush_every="1s",absence_max="1s",snapshot_mib_per_second=16`
 )
 
 var scenarios = []Scenario{
-	{"majority", 5, plain, loseMajority},
-	{"forgetful", 5, plain, forgetfulMajority},
-	{"pauses", 5, plain, pauseHolder},
-	{"cuts", 5, plain, cutLinks},
-	{"seals", 5, plain, sealAndSwitch},
-	{"disks", 5, trimming, loseDisks},
-	{"bits", 5, trimming, flipBits},
-	{"moves", 8, trimming, moveShard},
-	{"meta-down", 8, trimming, loseMetaStore},
-	{"threads", 5, trimming + ",threads=4", mixFaults},
-	{"switches", 5, trimming + `,threads=2,lease_term="1s"`, switchLeases},
+	{"majority", 5, 1, plain, loseMajority},
+	{"forgetful", 5, 1, plain, forgetfulMajority},
+	{"pauses", 5, 1, plain, pauseHolder},
+	{"cuts", 5, 1, plain, cutLinks},
+	{"seals", 5, 1, plain, sealAndSwitch},
+	{"disks", 5, 1, trimming, loseDisks},
+	{"rolling", 5, 1, `store_memory_mib=256,flush_every="4s"`, replaceDisks},
+	{"bits", 5, 1, trimming, flipBits},
+	{"moves", 8, 1, trimming, moveShard},
+	{"meta-down", 8, 1, trimming, loseMetaStore},
+	{"threads", 5, 3, trimming + ",threads=4", mixFaults},
+	{"switches", 5, 1, trimming + `,threads=2,lease_term="1s"`, switchLeases},
 }
 
 // Each outage but the last outlasts the sessions' timeout.
@@ -50,7 +53,7 @@ func loseMajority(c *Cluster, number int) {
 		c.kill(n...)
 		c.endure(Outage, 7000)
 		c.restart(n[1:]...)
-		sleep(2000)
+		c.endure(Bearable, 5000)
 	case 3:
 		c.pause(n[:3]...)
 		c.endure(Outage, 3000)
@@ -234,6 +237,18 @@ func loseDisks(c *Cluster, number int) {
 		c.kill(n...)
 		c.wipe(n[0])
 		c.rollBack(n[1])
+	}
+}
+
+// An operator replaces disks two at a time, and goes on the moment that /healthz allows.
+func replaceDisks(c *Cluster, _ int) {
+	n := c.cast()
+	for _, pair := range [][]*Node{n[:2], n[2:4], {n[4], n[0]}} {
+		c.kill(pair...)
+		c.wipe(pair[0])
+		c.wipe(pair[1])
+		c.restart(pair...)
+		c.settle(pair...)
 	}
 }
 

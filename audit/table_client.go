@@ -87,7 +87,8 @@ type Door struct {
 func openDoor(ctx context.Context, recorder *Recorder, node *Node) *Door {
 	const pause = 10 * time.Millisecond // so that a returning node is asked at once
 	conn, err := grpc.NewClient(node.Table, grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithNoProxy(), grpc.WithDisableRetry(), grpc.WithDefaultCallOptions(grpc.ForceCodec(rawCodec{})),
+		grpc.WithNoProxy(), grpc.WithDisableRetry(),
+		grpc.WithDefaultCallOptions(grpc.ForceCodec(rawCodec{}), grpc.MaxCallRecvMsgSize(64<<20)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff: backoff.Config{BaseDelay: pause, MaxDelay: pause}, MinConnectTimeout: time.Minute}))
 	must(err)

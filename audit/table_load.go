@@ -43,7 +43,11 @@ func read(kind Kind, partition string, sort int, decode func(op *Op, sort int, r
 		for _, row := range response.all(1) {
 			rows[row.at(1, 2)[0]] = row
 		}
-		for sort, row := range rows {
+		end := rowsPerGroup
+		if next := response.at(2); len(next) > 0 {
+			end = int(next[0]) // the page says nothing of the rest
+		}
+		for sort, row := range rows[:end] {
 			decode(op, sort, row)
 		}
 	}, nil}
@@ -211,7 +215,11 @@ func (l *Load) churnRows(writer *Writer, lane int) {
 			}
 			mutations = append(mutations, mutation)
 		}
-		l.insist(writer.identify(writeRows(partition, mutations, 200)))
+		size := 200
+		if rand.IntN(300) == 0 {
+			size = 700 << 10 // too large for a small cache
+		}
+		l.insist(writer.identify(writeRows(partition, mutations, size)))
 	}
 }
 

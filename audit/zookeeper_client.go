@@ -27,9 +27,9 @@ func (p *Packet) takeLong() int64  { return int64(binary.BigEndian.Uint64(p.take
 func (p *Packet) takeText() string { return string(p.take(max(0, p.takeInt()))) }
 
 const (
-	opCreate, opGetData, opSetData, opChildren, opClose, opSetWatches = 1, 4, 5, 8, -11, 101
-	xidEvent, xidSetWatches                                           = -1, -8
-	errNodeExists, errSessionExpired                                  = -110, -112
+	opCreate, opGetData, opSetData, opChildren, opPing, opClose, opSetWatches = 1, 4, 5, 8, 11, -11, 101
+	xidEvent, xidPing, xidSetWatches                                          = -1, -2, -8
+	errNodeExists, errSessionExpired                                          = -110, -112
 )
 
 type Request struct {

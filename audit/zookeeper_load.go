@@ -125,6 +125,27 @@ func (l *Load) haunt(node *Node) {
 	}
 }
 
+// idle only pings, as a client library does. So if its node is cut off, the node must send it away.
+func (l *Load) idle() {
+	s := l.roaming(steadyTimeout)
+	s.own()
+	defer s.hangUp()
+	for l.ctx.Err() == nil && !s.expired {
+		if s.conn == nil && !s.connect() {
+			sleep(10)
+			continue
+		}
+		s.conn.SetDeadline(time.Now().Add(s.timeout / 3))
+		if _, err := s.reader.Peek(1); isTimeout(err) {
+			s.conn.SetDeadline(time.Now().Add(s.patience))
+			s.conn.Write(Packet{}.int(8).int(xidPing).int(opPing))
+		}
+		if _, err := s.receive(); err != nil {
+			s.hangUp()
+		}
+	}
+}
+
 func isTimeout(err error) bool {
 	timeout, ok := err.(interface{ Timeout() bool })
 	return ok && timeout.Timeout()

@@ -1,0 +1,58 @@
+# The independent audit
+
+The code is `audit/`, and the list of promises is `docs/guarantees.md`. Both are by someone who wrote none
+of the system.
+
+## The problem
+Whoever builds a system tests what they thought of, and a checker that shares the system's client shares
+its blind spots. Client libraries also hide just what is in question: late replies, retries, and the order
+of a watch event and a reply. So the audit speaks both protocols by hand, and never gives up on a call.
+
+## One order for both databases
+A search for a linearization is too slow for half a million operations on a few hot keys. But if every
+write adds one, and a ZooKeeper node's version is such a counter, each reply says where it belongs. What is
+left is a graph: a read lies between two values, an event after a change, and a session's requests in the
+order sent. One pass gives each step its earliest possible instant, and a step that had ended before that
+is a violation, with two operations as the proof. Deletes and conditions do not fit this, and get a search.
+
+## What went wrong
+- **Porcupine gave up** on one partition in each of two scenarios, after 20 s, and the audit counted that
+  as a failure. An outage leaves dozens of retried reads in flight, and it tries them in every order. An
+  operation that changes nothing can be taken as soon as it fits, so we wrote that search, which is exact
+  and has no time limit. The same two histories were judged again, not recorded again. Both passed.
+- **Reading the code found nothing either.** We aimed scenarios at three suspicions: a lease switched off
+  and on within one term, `/healthz` answering before a wiped MetaStore member votes again, and a large
+  row leaving an older one in the cache. None broke a promise.
+
+## Can it fail?
+Every run forges 18 violations into a real history and must catch each. Seven faults were also put into a
+throwaway build, one at a time. Each was caught in its first run, of 8 to 20 s.
+
+| fault | scenario | caught by |
+| --- | --- | --- |
+| followers run ahead of the leaseholder | `pauses` | `one-order` |
+| a lease never runs out | `pauses` | `one-order`, `rows` |
+| table reads skip the barrier | `seals` | `one-order`, `rows` |
+| sessions forget their answers | `seals` | `at-most-once`, `same-answer`, `rows` |
+| an old disk is believed (`rollbacks_tolerated = 0`, in the real build) | `forgetful` | `saved`, `majority` and four more |
+| replies do not wait for earlier events | `seals` | `watches` |
+| a client that moves is not told what it missed | `seals` | `watches` |
+
+## The review of replaced tests
+Fault tests that had been changed by their authors were read again. Most had been changed before their
+first commit, so the earlier version could not be compared, and only the test as it stands was judged.
+
+| test | finding | done |
+| --- | --- | --- |
+| a sequencer never resumes | weaker: a new wait removed the restart with a commit notice in flight | that timing is back, as a second test |
+| an operator can go on | weaker: a new pause removed the case in which entries are lost | that timing is back; only what no survivor holds may go, and some seed must lose something |
+| a confirmed renewal is honoured | weaker: the added last fault alone satisfied "a gap was seen" | the random faults must reach one in 8 seeds of 10, and the last fault in all |
+| a trim frees every server | looked at one server | looks at five |
+| an outcome is unknown only if trimmed | tested "if", and not "only if" | the same story without the trim must succeed |
+| records lost on the wire | the two halves left out a lost forward | a third test |
+| a new log opens on a majority | did not try a minority | a second test |
+| an empty disk does not testify | sound: the first version expected a recovery that the restart rule forbids | |
+| every node may reconfigure | sound: the system was fixed, and every append must still succeed | |
+| the MetaStore grows, moves and shrinks | sound: only a race in the test's own last read went | |
+| a lowered floor | sound: the directed test insists on it, and the random one kept its other checks | |
+| a newcomer left behind | sound: every seed checks the outcome, and some seed must take the path | |

@@ -66,3 +66,5 @@ founding. The bugs that were found are in [bugs-found](bugs-found.md).
 ## Runs
 `stratum-sim log --count 10000` passed every seed: 58 virtual hours in 506 s on nine threads. That
 was before the ending brought two empty disks back, and before the two MetaStore fixes that followed.
+With those, all 10,000 passed again, and so did `stratum-sim meta --count 5000`. Five of the 10,000
+left a cycle of references behind, which we have not traced.

@@ -48,9 +48,17 @@ impl Client {
         let (host, start) = (self.peers.host(), self.peers.host().now());
         let answer = host.timeout(CALL_TIME_MAX, asking).await;
         self.call_seconds.observe((host.now() - start).as_secs_f64());
-        answer.map_err(|_| {
-            MetaError(format!("none of {:?} could reach a leader", self.contacts(None)))
-        })
+        answer.map_err(|_| self.leaderless())
+    }
+
+    /// Names the members that an operator should look at, always in the same order.
+    fn leaderless(&self) -> MetaError {
+        let mut down = self.contacts(None);
+        down.retain(|&node| self.peers.health(node).is_down());
+        down.sort();
+        let names = Vec::from_iter(down.iter().map(NodeId::to_string)).join(", ");
+        let awaiting = if down.is_empty() { "" } else { ": awaiting " };
+        MetaError(format!("no member could reach a leader{awaiting}{names}"))
     }
 
     async fn ask_around(&self, operation: &Operation) -> Answer {

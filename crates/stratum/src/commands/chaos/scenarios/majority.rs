@@ -1,5 +1,7 @@
 //! Faults that stop the shard. It must say so, and come back by itself.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, ensure};
 use stratum_types::NodeId;
 
@@ -36,7 +38,7 @@ fn script(stage: &mut Stage) -> anyhow::Result<()> {
             // Without a MetaStore it knows of no shard, but it does know whom it waits for.
             eventually(|| {
                 let status: Status = stage.cluster.admin_at(third).get("/v1/status")?;
-                names_all(status.meta_store.awaiting.as_ref(), &[a, b])
+                names(status.meta_store.awaiting.as_ref(), &[a, b])
             })?;
             outage(stage, witness, &[a, b])
         })?;
@@ -59,20 +61,25 @@ fn reversed(mut servers: [NodeId; 5]) -> [NodeId; 5] {
 }
 
 /// Sits through a time in which nothing may be acknowledged, writes must be refused, and the
-/// witness's status must name every node that is awaited.
+/// witness's status must name the nodes that are awaited.
 pub fn outage(stage: &mut Stage, witness: NodeId, awaited: &[NodeId]) -> anyhow::Result<()> {
     stage.marked(NO_MAJORITY, |stage| {
         let since = now();
         stage.linger(6.0);
         ensure!(comes_true(|| stage.pulse.is_refused_since(since)), "no write is refused");
-        eventually(|| names_all(stage.shard_at(witness)?.problems.get(&witness), awaited))
+        eventually(|| names(stage.shard_at(witness)?.problems.get(&witness), awaited))
     })
 }
 
-fn names_all(problem: Option<&String>, awaited: &[NodeId]) -> anyhow::Result<()> {
+fn names(problem: Option<&String>, awaited: &[NodeId]) -> anyhow::Result<()> {
     let problem = problem.context("status shows no problem")?;
-    let is_named = |node: &NodeId| problem.contains(&node.to_string());
-    ensure!(awaited.iter().all(is_named), "status does not name all of {awaited:?}: {problem}");
+    // A list of every node would name them too, and help nobody.
+    let says_so = |clause: &str| {
+        let words = clause.split(|letter: char| !letter.is_alphanumeric());
+        let named: BTreeSet<NodeId> = words.filter_map(|word| word.parse().ok()).collect();
+        named == awaited.iter().copied().collect()
+    };
+    ensure!(problem.split([';', ':']).any(says_so), "status does not name {awaited:?}: {problem}");
     Ok(())
 }
 

@@ -119,6 +119,8 @@ fn review(review: &Review) -> anyhow::Result<()> {
     ensure!(seals.len() == SEALS);
     let rate = timeline.rate(Kind::TableWrites, &(seals[0].start..seals[SEALS - 1].end));
     review.report("writes during the seals", rate, "a second", Limit::AtLeast(50_000.0));
+    let quiet = timeline.stall(Kind::TableWrites, &(seals[0].start - SECOND / 2..seals[0].start));
+    println!("with no seal, writes stalled for {quiet:.1} ms in half a second");
     // A stall can outlast the call that caused it.
     let stall = |seal: &&Range<Micros>| {
         timeline.stall(Kind::TableWrites, &(seal.start..seal.end + SECOND / 10))

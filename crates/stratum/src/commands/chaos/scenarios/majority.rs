@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use stratum_types::NodeId;
 
 use super::Plan;
-use super::review::{Limit, Review, worst};
+use super::review::{Limit, Review};
 use crate::commands::chaos::marks::NO_MAJORITY;
 use crate::commands::chaos::record::{Op, Outcome, Role, SECOND, now};
 use crate::commands::chaos::stage::{Fault, Stage};
@@ -92,11 +92,11 @@ fn review(review: &Review) -> anyhow::Result<()> {
         (op.role, op.outcome, Kind::of(op)) == (Role::Probe, Outcome::Refused, Kind::TableWrites)
     };
     let refusals = Vec::from_iter(review.history.ops.iter().filter(is_refusal));
-    let waits = review.times_of(NO_MAJORITY).map(|outage| {
+    for (number, outage) in (1..).zip(review.times_of(NO_MAJORITY)) {
         let within = refusals.iter().filter(|op| outage.contains(&op.began));
         let first = within.map(|op| op.ended()).min().unwrap_or(outage.end);
-        (first - outage.start) as f64 / SECOND as f64
-    });
-    review.report("an outage's first refusal", worst(waits), "s", Limit::AtMost(2.0));
+        let wait = (first - outage.start) as f64 / SECOND as f64;
+        review.report(&format!("outage {number}'s first refusal"), wait, "s", Limit::AtMost(2.0));
+    }
     Ok(())
 }

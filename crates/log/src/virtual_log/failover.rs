@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_host::Instant;
+use tokio::sync::watch;
 
 use super::shared::{Shared, changed};
 use super::view::View;
@@ -40,7 +41,11 @@ impl Shared {
             let (Condition::Impaired { why, turn } | Condition::Halted { why, turn }) = &current
             else {
                 *self.obstacle.lock() = None;
-                changed(&mut condition).await;
+                if matches!(current, Condition::OutOfReach(_)) {
+                    self.sit_out_of_reach(view, &mut condition).await;
+                } else {
+                    changed(&mut condition).await;
+                }
                 continue;
             };
             let turn = *turn + damper.delay(self.host.now());
@@ -53,6 +58,20 @@ impl Shared {
             }
             let pause = if halted { RETRY_PAUSE } else { LEISURELY_RETRY_PAUSE };
             let _ = self.host.timeout(self.host.jitter(pause), changed(&mut condition)).await;
+        }
+    }
+
+    /// Servers that come back may still be too few to replace the loglet, and finding that out takes
+    /// seconds. So the time out of reach counts against the callers' patience.
+    async fn sit_out_of_reach(&self, view: &View, condition: &mut watch::Receiver<Condition>) {
+        let since = self.host.now();
+        while matches!(*condition.borrow_and_update(), Condition::OutOfReach(_)) {
+            changed(condition).await;
+        }
+        if matches!(*condition.borrow(), Condition::Halted { .. }) {
+            let why = Unavailable("a majority has only just come back".into());
+            *self.obstacle.lock() =
+                Some(Obstacle { segment: view.chain.live().number, since, why });
         }
     }
 

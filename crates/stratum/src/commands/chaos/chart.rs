@@ -17,6 +17,7 @@ const STEP_MIN: Micros = SECOND / 10;
 /// With more faults than this, only the first of each run of like ones is named.
 const NAMES_MAX: usize = 40;
 const NAME_ROWS: usize = 6;
+const LETTER_WIDTH: i32 = 7;
 const KINDS: [RGBColor; 4] =
     [RGBColor(0, 114, 178), RGBColor(230, 159, 0), RGBColor(0, 158, 115), RGBColor(160, 90, 190)];
 const FAULT: RGBColor = RGBColor(200, 30, 30);
@@ -131,9 +132,14 @@ impl Chart<'_> {
                 .draw(&PathElement::new([(0, row * 22), (20, row * 22)], style.stroke_width(3)))?;
             legend.draw(&Text::new(name, (26, row * 22 - 6), (FONT, 15)))?;
         }
-        for (row, mark) in self.named_marks().enumerate().filter(|_| names_faults) {
+        let mut row_ends = [0; NAME_ROWS];
+        for mark in self.named_marks().filter(|_| names_faults) {
             let at = (self.seconds(mark.during.start), high);
-            let below = (3, 2 + 14 * (row % NAME_ROWS) as i32);
+            let (left, _) = plot.backend_coord(&at);
+            // A name for which no row has room is left out.
+            let Some(row) = row_ends.iter().position(|&end| end <= left) else { continue };
+            row_ends[row] = left + LETTER_WIDTH * (mark.words.len() as i32 + 1);
+            let below = (3, 2 + 14 * row as i32);
             let name = Text::new(mark.words.clone(), below, (FONT, 14).into_font().color(&FAULT));
             plot.plotting_area().draw(&(EmptyElement::at(at) + name))?;
         }

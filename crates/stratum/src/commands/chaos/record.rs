@@ -1,4 +1,4 @@
-//! What clients sent and got. A record is a file of entries, at about 28 bytes an operation.
+//! What clients sent and got. A record is a file of entries, at about 30 bytes an operation.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8] = b"stratum chaos record 1\n";
+const OP_BYTES_MIN: usize = 16;
 const COMPLAINTS_MAX: usize = 200;
 
 /// A length of time, or a time since 1970.
@@ -208,6 +209,9 @@ pub struct History {
 impl History {
     pub fn read(paths: &[PathBuf]) -> anyhow::Result<Self> {
         let mut history = Self::default();
+        // Growing would copy gigabytes, and room that is never touched costs nothing.
+        let bytes: u64 = paths.iter().flat_map(std::fs::metadata).map(|it| it.len()).sum();
+        let _ = history.ops.try_reserve_exact(bytes as usize / OP_BYTES_MIN);
         for (source, path) in (0..).zip(paths) {
             history.add(source, path).with_context(|| format!("cannot use {}", path.display()))?;
         }

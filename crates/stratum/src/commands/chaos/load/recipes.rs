@@ -9,19 +9,20 @@ use stratum_namespace::model::{Code, Stat};
 use stratum_namespace::protocol::opcode::{CLOSE_SESSION, CREATE2};
 use stratum_namespace::testing::calls::{self, Call, EPHEMERAL};
 use stratum_namespace::testing::client::{Answer, TIMEOUT};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::namespace::{NODES, insist, is_session_gone, outcome, path};
-use super::session::Session;
+use super::session::{PATIENCE, Session};
 use super::{Load, RECOVERY_WAIT};
 use crate::commands::chaos::record::{Micros, Object, Op, Outcome, Request, Role, now};
 
 /// Its holders release it.
 const SHARED: Object = Object::Lock(0);
-/// Its holders vanish, and leave it to expire.
+/// Its holders idle for a while, then vanish and leave it to expire.
 const ABANDONED: Object = Object::Lock(1);
 /// Short, so that faults do end some sessions.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
+const PINGING_MAX: Duration = Duration::from_secs(20);
 const CONTENDERS: usize = 3;
 const HOLD: Duration = Duration::from_millis(40);
 const PAUSE: Duration = Duration::from_millis(10);
@@ -29,7 +30,7 @@ const WATCHERS: usize = 3;
 const WATCHED: std::ops::Range<u32> = NODES - 4..NODES;
 
 pub async fn offer(load: &Load<'_>, host: &Host) {
-    let session = |timeout| Session::new(host, &load.doors.namespace, timeout);
+    let session = |lasts| Session::new(host, &load.doors.namespace, lasts);
     let contenders = (0..CONTENDERS).map(|_| contend(load, session(LOCK_TIMEOUT)));
     let watchers = (0..WATCHERS).map(|_| watch(load, session(TIMEOUT)));
     join3(join_all(contenders), join_all(watchers), abandon(load, host)).await;
@@ -97,6 +98,7 @@ async fn abandon(load: &Load<'_>, host: &Host) {
         if let Some(Ok(taken)) = session.ask(take(&lock)).await {
             let op = Op::begin(Role::Recipe, ABANDONED, Request::Hold);
             let until = asked + session.state.timeout.as_micros() as Micros;
+            let until = until.max(only_ping(load, &mut session).await);
             if op.began < until {
                 load.record(op.end_at(until, held(taken.stat.unwrap_or_default())));
             }
@@ -109,6 +111,22 @@ async fn abandon(load: &Load<'_>, host: &Host) {
     if let Some(last) = last {
         await_expiry(load, Session::new(host, &load.doors.namespace, TIMEOUT), last).await;
     }
+}
+
+/// An idle holder believes in its lock for as long as its pings are answered, even by a node that
+/// is cut off. Returns when the last such ping was sent.
+async fn only_ping(load: &Load<'_>, session: &mut Session<'_>) -> Micros {
+    let (end, mut believed) = (Instant::now() + PINGING_MAX.mul_f64(rand::random()), 0);
+    while let Some(client) = &mut session.client
+        && Instant::now() < end
+        && !load.is_over()
+    {
+        let sent = now();
+        let Ok(true) = timeout(PATIENCE, client.ping()).await else { break };
+        believed = sent;
+        sleep(10 * PAUSE).await;
+    }
+    believed
 }
 
 async fn await_expiry(load: &Load<'_>, mut session: Session<'_>, abandoned: i64) {

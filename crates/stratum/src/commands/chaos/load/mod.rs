@@ -27,6 +27,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
 
 pub use self::pulse::Pulse;
+pub use self::recipes::LOCK_TIMEOUT;
 use super::record::{Op, Recorder, Stamp};
 use crate::commands::bench::driver::on_own_runtime;
 

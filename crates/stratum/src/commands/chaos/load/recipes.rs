@@ -1,6 +1,7 @@
 //! What applications build on the namespace: locks and watches.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use futures::future::{join_all, join3};
@@ -18,22 +19,23 @@ use crate::commands::chaos::record::{Micros, Object, Op, Outcome, Request, Role,
 
 /// Its holders release it.
 const SHARED: Object = Object::Lock(0);
-/// Its holders idle for a while, then vanish and leave it to expire.
-const ABANDONED: Object = Object::Lock(1);
+/// Their holders idle for a while, then vanish and leave them to expire. Each has two rivals.
+const ABANDONED: Range<u32> = 1..7;
 /// Short, so that faults do end some sessions.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
+pub const LOCK_TIMEOUT: Duration = Duration::from_secs(4);
 const PINGING_MAX: Duration = Duration::from_secs(20);
 const CONTENDERS: usize = 3;
 const HOLD: Duration = Duration::from_millis(40);
 const PAUSE: Duration = Duration::from_millis(10);
 const WATCHERS: usize = 3;
-const WATCHED: std::ops::Range<u32> = NODES - 4..NODES;
+const WATCHED: Range<u32> = NODES - 4..NODES;
 
 pub async fn offer(load: &Load<'_>, host: &Host) {
     let session = |lasts| Session::new(host, &load.doors.namespace, lasts);
     let contenders = (0..CONTENDERS).map(|_| contend(load, session(LOCK_TIMEOUT)));
     let watchers = (0..WATCHERS).map(|_| watch(load, session(TIMEOUT)));
-    join3(join_all(contenders), join_all(watchers), abandon(load, host)).await;
+    let rivals = ABANDONED.chain(ABANDONED).map(|lock| abandon(load, host, Object::Lock(lock)));
+    join3(join_all(contenders), join_all(watchers), join_all(rivals)).await;
 }
 
 fn take(lock: &str) -> Call {
@@ -90,13 +92,13 @@ async fn owner(session: &mut Session<'_>, lock: &str) -> Option<i64> {
 }
 
 /// A session lives for its timeout after it was asked for, even if its client says no more.
-async fn abandon(load: &Load<'_>, host: &Host) {
-    let (lock, mut last) = (path(load, ABANDONED), None);
+async fn abandon(load: &Load<'_>, host: &Host, object: Object) {
+    let (lock, mut last) = (path(load, object), None);
     while !load.is_over() {
         let (mut session, asked) = (Session::new(host, &load.doors.namespace, LOCK_TIMEOUT), now());
         session.connect().await;
         if let Some(Ok(taken)) = session.ask(take(&lock)).await {
-            let op = Op::begin(Role::Recipe, ABANDONED, Request::Hold);
+            let op = Op::begin(Role::Recipe, object, Request::Hold);
             let until = asked + session.state.timeout.as_micros() as Micros;
             let until = until.max(only_ping(load, &mut session).await);
             if op.began < until {
@@ -106,10 +108,10 @@ async fn abandon(load: &Load<'_>, host: &Host) {
         } else {
             session.ask(calls::call(CLOSE_SESSION, ())).await;
         }
-        sleep(10 * PAUSE).await;
+        sleep(40 * PAUSE).await;
     }
     if let Some(last) = last {
-        await_expiry(load, Session::new(host, &load.doors.namespace, TIMEOUT), last).await;
+        await_expiry(load, Session::new(host, &load.doors.namespace, TIMEOUT), object, last).await;
     }
 }
 
@@ -129,11 +131,11 @@ async fn only_ping(load: &Load<'_>, session: &mut Session<'_>) -> Micros {
     believed
 }
 
-async fn await_expiry(load: &Load<'_>, mut session: Session<'_>, abandoned: i64) {
-    let (op, began) = (Op::begin(Role::ReadBack, ABANDONED, Request::AwaitExpiry), Instant::now());
+async fn await_expiry(load: &Load<'_>, mut session: Session<'_>, object: Object, abandoned: i64) {
+    let (op, began) = (Op::begin(Role::ReadBack, object, Request::AwaitExpiry), Instant::now());
     while began.elapsed() < RECOVERY_WAIT {
         session.connect().await;
-        if owner(&mut session, &path(load, ABANDONED)).await.is_some_and(|it| it != abandoned) {
+        if owner(&mut session, &path(load, object)).await.is_some_and(|it| it != abandoned) {
             return load.record(op.end(super::value::NOTHING));
         }
         sleep(5 * PAUSE).await;

@@ -4,6 +4,7 @@ use anyhow::{Context, ensure};
 use stratum_types::NodeId;
 
 use super::Plan;
+use crate::commands::chaos::load::LOCK_TIMEOUT;
 use crate::commands::chaos::stage::{Fault, Stage};
 use crate::scratch_cluster::eventually;
 
@@ -18,7 +19,12 @@ pub fn two_of_five(is_small: bool) -> Plan {
                 pairs.into_iter().try_for_each(|victims| endure(stage, fault, victims))?;
             }
         }
-        Ok(())
+        // Long enough for the rest to end the sessions of clients that stay with these two.
+        let [.., a, b] = stage.servers()?;
+        stage.with_fault(Fault::Cut, &[a, b], |stage| {
+            std::thread::sleep(2 * LOCK_TIMEOUT);
+            stage.await_service()
+        })
     })
 }
 

@@ -38,6 +38,14 @@ impl Host {
         Self { machine, metrics: Metrics::default() }
     }
 
+    /// This host, metrics and all, on a machine that wraps its own.
+    pub(crate) fn with_machine(
+        &self,
+        wrap: impl FnOnce(Arc<dyn Machine>) -> Arc<dyn Machine>,
+    ) -> Self {
+        Self { machine: wrap(self.machine.clone()), metrics: self.metrics.clone() }
+    }
+
     /// The steady clock.
     pub fn now(&self) -> Instant {
         self.machine.now()

@@ -44,6 +44,11 @@ impl<L: Layer> Context<L> {
         Ok(self.shared.view()?.of(Self::TAG))
     }
 
+    /// Like [`view`](Self::view), if `vouches` says so while that view is still the latest.
+    pub fn view_if(&self, vouches: impl FnOnce() -> bool) -> Option<View> {
+        Some(self.shared.view_if(vouches)?.of(Self::TAG))
+    }
+
     /// The layer's keyspace with everything that was committed before this call.
     pub async fn barrier(&self) -> Result<View, Failure> {
         Ok(self.shared.barrier().await?.of(Self::TAG))

@@ -20,11 +20,12 @@ use crate::{
 pub struct Handle<D: Database> {
     pub(crate) replica: Replica,
     pub(crate) feeds: Arc<Feeds<D::Event>>,
+    pub(crate) host: Host,
 }
 
 impl<D: Database> Clone for Handle<D> {
     fn clone(&self) -> Self {
-        Self { replica: self.replica.clone(), feeds: self.feeds.clone() }
+        Self { replica: self.replica.clone(), feeds: self.feeds.clone(), host: self.host.clone() }
     }
 }
 
@@ -42,16 +43,15 @@ impl<D: Database> Handle<D> {
     pub async fn read(&self) -> Result<View, Failure> {
         match self.try_read() {
             Some(view) => Ok(view),
-            None => Ok(self.replica.shared().barrier().await?.of(Self::TAG)),
+            None => {
+                Ok(self.replica.shared().catch_up_to(self.replica.barrier()).await?.of(Self::TAG))
+            }
         }
     }
 
     /// Like [`read`](Self::read), if that takes no waiting, as at a leaseholder.
     pub fn try_read(&self) -> Option<View> {
-        // The view is held still, so that it is the very one that is vouched for.
-        let condition = self.replica.shared().condition.borrow();
-        let view = condition.view().ok().filter(|_| self.replica.is_current())?;
-        Some(view.clone().of(Self::TAG))
+        Some(self.replica.shared().view_if(|| self.replica.is_current())?.of(Self::TAG))
     }
 
     /// Whatever this replica has applied, which may be old.
@@ -78,8 +78,13 @@ impl<D: Database> Handle<D> {
         &self.replica
     }
 
+    /// Where the door runs its tasks: the replica's host, unless it was given another.
     pub fn host(&self) -> &Host {
-        self.replica.shared().peers.host()
+        &self.host
+    }
+
+    pub fn with_host(self, host: Host) -> Self {
+        Self { host, ..self }
     }
 }
 

@@ -14,8 +14,8 @@ use crate::{Entry, Fault, Outcome, Proposal, Txn, View};
 pub trait Layer: Send + Sync + Sized + 'static {
     /// Marks this layer's headers and keys, so it never changes.
     const NAME: &'static str;
-    /// Whether it may be switched off. Then `wrap`, `is_current` and `run` are left out; the rest
-    /// still see the entries that it wrapped before.
+    /// Whether it may be switched off. Then `wrap`, `is_current`, `barrier` and `run` are left out;
+    /// the rest still see the entries that it wrapped before.
     const OPTIONAL: bool = false;
 
     type Header: Wire;
@@ -55,6 +55,11 @@ pub trait Layer: Send + Sync + Sized + 'static {
     /// Vouches that no replica has applied more than this one, so a read needs no barrier.
     fn is_current(&self) -> bool {
         false
+    }
+
+    /// A quicker way than the log's to a position past all that any replica had applied at the call.
+    fn barrier(&self) -> impl Future<Output = Option<Position>> + Send {
+        async { None }
     }
 
     /// The layer's own work on this node: timers, messages, proposals. It may be stopped anywhere.

@@ -2,6 +2,7 @@
 
 mod disk;
 mod network;
+mod threads;
 
 use std::io;
 use std::net::IpAddr;
@@ -13,6 +14,7 @@ use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
+pub use self::threads::on_threads;
 use crate::{Disk, Host, Instant, Machine, Network, Task, WallTime};
 
 /// A host on the current tokio runtime that keeps its files in `data`, which it locks against

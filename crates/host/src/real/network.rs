@@ -2,9 +2,12 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::pin::Pin;
+use std::task::{Context, Poll};
 
 use async_trait::async_trait;
-use tokio::net::{TcpListener, TcpSocket, lookup_host};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
 use crate::{Connection, Listener, Network};
 
@@ -46,6 +49,65 @@ impl Network for Tcp {
 impl Listener for TcpListener {
     async fn accept(&mut self) -> io::Result<(Box<dyn Connection>, String)> {
         let (stream, from) = TcpListener::accept(self).await?;
-        Ok((Box::new(stream), from.to_string()))
+        Ok((Box::new(Accepted::Unclaimed(Some(stream.into_std()?))), from.to_string()))
+    }
+}
+
+/// It joins the event loop of the thread that first uses it, not of the one that accepted it.
+enum Accepted {
+    Unclaimed(Option<std::net::TcpStream>),
+    Claimed(TcpStream),
+}
+
+impl Accepted {
+    fn claim(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        match self {
+            Self::Claimed(stream) => Ok(Pin::new(stream)),
+            Self::Unclaimed(stream) => {
+                let stream = stream.take().ok_or(io::ErrorKind::NotConnected)?;
+                *self = Self::Claimed(TcpStream::from_std(stream)?);
+                self.claim()
+            }
+        }
+    }
+}
+
+impl AsyncRead for Accepted {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        self.get_mut().claim()?.poll_read(context, into)
+    }
+}
+
+impl AsyncWrite for Accepted {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.get_mut().claim()?.poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        parts: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.get_mut().claim()?.poll_write_vectored(context, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.get_mut().claim()?.poll_shutdown(context)
     }
 }

@@ -6,10 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{self, FutureExt};
-use parking_lot::Mutex;
+use futures::FutureExt;
+use stratum_host::Rounds;
 use stratum_types::Position;
-use tokio::sync::{Notify, oneshot};
 
 use super::shared::Shared;
 use crate::{SegmentNumber, Unavailable};
@@ -24,36 +23,23 @@ type Outcome = Result<Position, Unavailable>;
 
 pub(super) struct Barriers {
     log: Arc<Shared>,
-    next: Mutex<Option<Round>>,
-    wanted: Notify,
-}
-
-struct Round {
-    announce: oneshot::Sender<Outcome>,
-    outcome: future::Shared<oneshot::Receiver<Outcome>>,
+    rounds: Rounds<Outcome>,
 }
 
 impl Barriers {
     pub fn new(log: Arc<Shared>) -> Arc<Self> {
-        Arc::new(Self { log, next: Mutex::default(), wanted: Notify::new() })
+        Arc::new(Self { log, rounds: Rounds::default() })
     }
 
     pub fn join_next_round(&self) -> impl Future<Output = Outcome> + Send + use<> {
-        let mut next = self.next.lock();
-        let round = next.get_or_insert_with(|| {
-            self.wanted.notify_one();
-            let (announce, outcome) = oneshot::channel();
-            Round { announce, outcome: outcome.shared() }
-        });
-        let closed = |_| Err(Unavailable("the log was closed on this node".into()));
-        round.outcome.clone().map(move |outcome| outcome.unwrap_or_else(closed))
+        let closed = || Err(Unavailable("the log was closed on this node".into()));
+        self.rounds.join().map(move |outcome| outcome.unwrap_or_else(closed))
     }
 
     pub async fn run_rounds(self: Arc<Self>) {
         let rounds = self.log.metrics.counter("log_barrier_rounds", "Rounds of the read barrier");
         loop {
-            self.wanted.notified().await;
-            let Some(Round { announce, .. }) = self.next.lock().take() else { continue };
+            let announce = self.rounds.begin().await;
             rounds.inc();
             match self.log.find_tail().await {
                 // The next round need not wait for this commit.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, OptionFuture};
+use stratum_host::{Instant, Pace};
 use stratum_log::{LogletId, Offset, Record};
 use stratum_net::Responder;
 use stratum_types::NodeId;
@@ -43,8 +44,9 @@ pub(super) struct Sequencer {
     streams: Vec<Stream>,
     /// How many records were taken from each handle that forwards.
     taken: BTreeMap<u64, u64>,
-    /// Taken in this turn, and not yet given offsets.
+    /// Taken, and not yet given offsets.
     arrived: VecDeque<Record>,
+    pace: Pace,
     /// Covers `committed..tail`.
     uncommitted: VecDeque<Batch>,
     uncommitted_bytes: usize,
@@ -62,6 +64,7 @@ impl Sequencer {
             streams: roster.members().map(|(server, life)| Stream::new(id, server, life)).collect(),
             taken: BTreeMap::new(),
             arrived: VecDeque::new(),
+            pace: Pace::default(),
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
             committed: Offset::ZERO,
@@ -85,6 +88,8 @@ impl Sequencer {
         health.mark_changed();
         // Set only while some server lags, so that an idle log is silent.
         let mut probe_timer: Option<BoxFuture<()>> = None;
+        // Set only while records wait for the next round.
+        let mut round_timer: Option<BoxFuture<()>> = None;
         loop {
             tokio::select! {
                 biased;
@@ -93,6 +98,7 @@ impl Sequencer {
                     probe_timer = None;
                     self.probe();
                 }
+                Some(()) = OptionFuture::from(round_timer.as_mut()) => round_timer = None,
                 event = inbox.recv() => {
                     let Some(event) = event else { return };
                     self.handle(event);
@@ -104,7 +110,9 @@ impl Sequencer {
             if !self.commit() {
                 return;
             }
-            self.sequence();
+            if round_timer.is_none() {
+                round_timer = self.sequence().map(|due| self.copies.host().sleep_until(due));
+            }
             self.send();
             if probe_timer.is_none() && self.streams.iter().any(|it| it.lags(self.tail)) {
                 probe_timer = Some(self.copies.host().sleep(PROBE_PERIOD));
@@ -155,12 +163,22 @@ impl Sequencer {
         self.arrived.extend(records);
     }
 
-    fn sequence(&mut self) {
+    /// Gives offsets to the records that have arrived, or else says when it will.
+    fn sequence(&mut self) -> Option<Instant> {
+        if self.arrived.is_empty() {
+            return None;
+        }
+        let now = self.copies.host().now();
+        if let Some(due) = self.pace.wait_until(now, !self.uncommitted.is_empty()) {
+            return Some(due);
+        }
+        self.pace.begin_round(now, self.arrived.len());
         while !self.arrived.is_empty() {
             let batch = Batch::cut_from(&mut self.arrived, self.tail);
             self.tail = batch.end();
             self.uncommitted.push_back(batch);
         }
+        None
     }
 
     /// Commits what a majority has stored. Returns false if it is too late for that.

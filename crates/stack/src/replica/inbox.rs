@@ -10,7 +10,7 @@ use crate::{Failure, FailureKind, Outcome, Proposal, ReplyTo, Urgency};
 
 /// While this many entries are in the log and not yet applied, commands gather for the next
 /// round. So rounds grow with the load, and nobody outruns their own player.
-const ENTRIES_IN_FLIGHT_MAX: usize = 4;
+const ENTRIES_IN_FLIGHT_MAX: usize = 8;
 const ROUND_BYTES_MAX: usize = 1 << 20;
 /// About a tenth of a second of one shard's work at full rate, by either measure.
 const WAITING_MAX: usize = 32_768;
@@ -21,6 +21,18 @@ const WAITING_BYTES_MAX: usize = 24 << 20;
 pub(super) struct Ticket {
     proposer: [u8; 8],
     number: u64,
+}
+
+/// The commands that wait.
+pub(super) enum Backlog {
+    None,
+    /// There is no room in flight.
+    Blocked,
+    /// Less than a round, and whether an earlier round is in flight.
+    Partial {
+        overlaps: bool,
+    },
+    Full,
 }
 
 pub(crate) struct Inbox {
@@ -88,24 +100,31 @@ impl Inbox {
         std::mem::take(&mut self.queues.lock().urgent)
     }
 
-    /// The next commands to send, if any wait and there is room in flight.
+    pub(super) fn backlog(&self) -> Backlog {
+        let queues = self.queues.lock();
+        if queues.commands.is_empty() {
+            Backlog::None
+        } else if queues.normal_in_flight >= ENTRIES_IN_FLIGHT_MAX {
+            Backlog::Blocked
+        } else if queues.command_bytes >= ROUND_BYTES_MAX {
+            Backlog::Full
+        } else {
+            Backlog::Partial { overlaps: queues.normal_in_flight > 0 }
+        }
+    }
+
+    /// The next commands to send.
     pub(super) fn take_round(&self) -> Vec<Proposal> {
         let mut queues = self.queues.lock();
         let (mut count, mut bytes) = (0, 0);
-        if queues.normal_in_flight < ENTRIES_IN_FLIGHT_MAX {
-            for length in queues.commands.iter().map(|proposal| proposal.bytes().len()) {
-                if count > 0 && bytes + length > ROUND_BYTES_MAX {
-                    break;
-                }
-                (count, bytes) = (count + 1, bytes + length);
+        for length in queues.commands.iter().map(|proposal| proposal.bytes().len()) {
+            if count > 0 && bytes + length > ROUND_BYTES_MAX {
+                break;
             }
+            (count, bytes) = (count + 1, bytes + length);
         }
         queues.command_bytes -= bytes;
         queues.commands.drain(..count).collect()
-    }
-
-    pub(super) fn has_commands(&self) -> bool {
-        !self.queues.lock().commands.is_empty()
     }
 
     pub(super) fn refuse_commands(&self, why: &Failure) {

@@ -126,6 +126,9 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn is_current(&self) -> bool {
         false
     }
+    fn barrier(&self) -> BoxFuture<'_, Option<Position>> {
+        Box::pin(async { None })
+    }
     fn run(self: Arc<Self>) -> BoxFuture<'static, ()> {
         Box::pin(async {})
     }
@@ -155,6 +158,9 @@ impl<L: Layer> Machine for L {
     }
     fn is_current(&self) -> bool {
         Layer::is_current(self)
+    }
+    fn barrier(&self) -> BoxFuture<'_, Option<Position>> {
+        Box::pin(Layer::barrier(self))
     }
     fn run(self: Arc<Self>) -> BoxFuture<'static, ()> {
         Box::pin(Layer::run(self))

@@ -57,7 +57,7 @@ impl Replica {
     /// The way to a database, if this stack serves it.
     pub fn database<D: Database>(&self) -> Option<Handle<D>> {
         let feeds = self.levels.get::<Served<D>>()?.feeds.clone();
-        Some(Handle { replica: self.clone(), feeds })
+        Some(Handle { replica: self.clone(), feeds, host: self.shared.peers.host().clone() })
     }
 
     pub fn layer<L: Layer>(&self) -> Option<Arc<L>> {
@@ -119,6 +119,16 @@ impl Replica {
     /// Whether a layer vouches that a read here needs no barrier just now.
     pub(crate) fn is_current(&self) -> bool {
         self.levels.iter().any(|level| level.is_on() && level.machine.is_current())
+    }
+
+    /// A layer's barrier if one has a quicker, or else the log's.
+    pub(crate) async fn barrier(&self) -> Result<Position, Failure> {
+        for level in self.levels.iter().filter(|level| level.is_on()) {
+            if let Some(position) = level.machine.barrier().await {
+                return Ok(position);
+            }
+        }
+        self.shared.log.barrier().await
     }
 
     pub(crate) fn shared(&self) -> &Shared {

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use stratum_host::Pace;
+
 use super::Replica;
+use super::inbox::Backlog;
 use crate::{Failure, FailureKind, Proposal, Urgency};
 
 /// How soon commands that wait for room in flight learn of an outage.
@@ -11,7 +14,8 @@ const OUTAGE_CHECK: Duration = Duration::from_millis(50);
 
 impl Replica {
     pub(super) async fn keep_proposing(self) {
-        let inbox = &self.shared.inbox;
+        let (inbox, host) = (&self.shared.inbox, self.shared.peers.host());
+        let mut pace = Pace::default();
         loop {
             for (depth, proposal) in inbox.take_urgent() {
                 self.send_down(vec![proposal], depth, Urgency::Urgent);
@@ -19,17 +23,24 @@ impl Replica {
             if let Err(why) = self.check_writable() {
                 inbox.refuse_commands(&why);
             }
-            let round = inbox.take_round();
-            if !round.is_empty() {
-                self.send_down(round, self.levels.len(), Urgency::Normal);
-                if inbox.has_commands() {
-                    stratum_host::yield_now().await;
+            let now = host.now();
+            let look_again = match inbox.backlog() {
+                Backlog::None => None,
+                Backlog::Blocked => Some(now + OUTAGE_CHECK),
+                Backlog::Partial { overlaps } if let Some(due) = pace.wait_until(now, overlaps) => {
+                    Some(due)
                 }
-            } else if inbox.has_commands() {
-                let _ =
-                    self.shared.peers.host().timeout(OUTAGE_CHECK, inbox.stirred.notified()).await;
-            } else {
-                inbox.stirred.notified().await;
+                Backlog::Partial { .. } | Backlog::Full => {
+                    let round = inbox.take_round();
+                    pace.begin_round(now, round.len());
+                    self.send_down(round, self.levels.len(), Urgency::Normal);
+                    stratum_host::yield_now().await;
+                    continue;
+                }
+            };
+            match look_again {
+                Some(then) => _ = host.timeout(then - now, inbox.stirred.notified()).await,
+                None => inbox.stirred.notified().await,
             }
         }
     }

@@ -82,10 +82,23 @@ impl Shared {
         self.condition.borrow().view().cloned()
     }
 
+    /// The view is held still meanwhile, so that it is the very one that is vouched for.
+    pub fn view_if(&self, vouches: impl FnOnce() -> bool) -> Option<View> {
+        self.condition.borrow().view().ok().filter(|_| vouches()).cloned()
+    }
+
     /// A view with everything that was committed before this call.
     pub async fn barrier(&self) -> Result<View, Failure> {
+        self.catch_up_to(self.log.barrier()).await
+    }
+
+    /// A view that reaches `tail`, which must not begin its search until it is polled.
+    pub async fn catch_up_to(
+        &self,
+        tail: impl Future<Output = Result<Position, Failure>>,
+    ) -> Result<View, Failure> {
         let applied = self.view()?.position();
-        let tail = self.log.barrier().await?;
+        let tail = tail.await?;
         if tail < applied {
             let fault = Fault::Fatal(format!(
                 "it has applied {applied} entries of a log that has only {tail}, so the log lost \

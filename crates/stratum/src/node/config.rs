@@ -48,6 +48,8 @@ pub struct Config {
 pub struct Tuning {
     /// The threads that serve requests. Disks and compaction have others.
     pub threads: usize,
+    pub grpc_threads: usize,
+    pub zookeeper_threads: usize,
     /// The most that the stores' caches and write buffers may take, together.
     pub store_memory_mib: usize,
     /// How many of a log's disks may silently go back to older copies at once. With 1, any four
@@ -69,6 +71,8 @@ impl Default for Tuning {
         let LayerSettings { snapshot, trim, lease } = LayerSettings::default();
         Self {
             threads: 1,
+            grpc_threads: 4,
+            zookeeper_threads: 0,
             store_memory_mib: 2048,
             rollbacks_tolerated: 1,
             lease_term: lease.term,

@@ -7,6 +7,8 @@
 //!
 //! It assumes that steady clocks differ in rate by under 2%, and that none stops.
 
+mod asking;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
@@ -19,6 +21,8 @@ use stratum_net::{Handler, Lane, Message};
 use stratum_stack::{Context, Entry, Fault, Layer, Outcome, Position, Read, Txn, View};
 use stratum_types::NodeId;
 use tokio::sync::Notify;
+
+use self::asking::{Asker, HowFar};
 
 const CLAIM: &[u8] = b"claim";
 /// Others wait a twentieth longer than the holder serves, which covers the drift with room over.
@@ -86,6 +90,7 @@ pub struct Lease {
     reads: AtomicU32,
     first_read: Notify,
     waited_out: Counter,
+    asker: Asker,
     _applied: Handler,
 }
 
@@ -112,6 +117,7 @@ impl Lease {
             let help = "Leases that this replica had to wait out";
             Self {
                 waited_out: context.metrics().counter("leases_waited_out", help),
+                asker: Asker::start(context.peers().clone()),
                 context,
                 settings,
                 local: Mutex::default(),
@@ -253,7 +259,18 @@ impl Layer for Lease {
         until != 0 && self.now().since_boot() < Duration::from_nanos(until)
     }
 
+    async fn barrier(&self) -> Option<Position> {
+        let (claim, over) = self.local.lock().in_force?;
+        let is_worth_asking = claim.node != self.context.me() && self.now() < over;
+        is_worth_asking.then(|| self.asker.ask(claim.node, over))?.await
+    }
+
     async fn run(self: Arc<Self>) {
+        let lease = self.clone();
+        let _answering = self.context.peers().serve(move |_, HowFar, responder| {
+            let current = lease.context.view_if(|| lease.is_current());
+            responder.reply(&current.map(|view| view.position()));
+        });
         loop {
             while self.reads.load(SeqCst) == 0 {
                 self.first_read.notified().await;

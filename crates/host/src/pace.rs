@@ -1,0 +1,28 @@
+//! Keeps a busy loop from spending its time on tiny batches.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+/// A round of messages, wake-ups and syncs costs as much as hundreds of the requests in it.
+const GAP: Duration = Duration::from_millis(1);
+
+/// Spaces a loop's rounds apart, but only while there are several senders to gather from. A lone
+/// sender, who waits for each answer, is never delayed.
+#[derive(Default)]
+pub struct Pace {
+    last_began: Instant,
+    last_was_shared: bool,
+}
+
+impl Pace {
+    /// When the next round may begin, unless it may now. `overlaps` says that an earlier one is
+    /// still under way.
+    pub fn wait_until(&self, now: Instant, overlaps: bool) -> Option<Instant> {
+        Some(self.last_began + GAP).filter(|&due| now < due && (overlaps || self.last_was_shared))
+    }
+
+    pub fn begin_round(&mut self, now: Instant, requests: usize) {
+        *self = Self { last_began: now, last_was_shared: requests > 1 };
+    }
+}

@@ -20,12 +20,11 @@ use crate::{
 pub struct Handle<D: Database> {
     pub(crate) replica: Replica,
     pub(crate) feeds: Arc<Feeds<D::Event>>,
-    pub(crate) host: Host,
 }
 
 impl<D: Database> Clone for Handle<D> {
     fn clone(&self) -> Self {
-        Self { replica: self.replica.clone(), feeds: self.feeds.clone(), host: self.host.clone() }
+        Self { replica: self.replica.clone(), feeds: self.feeds.clone() }
     }
 }
 
@@ -78,13 +77,8 @@ impl<D: Database> Handle<D> {
         &self.replica
     }
 
-    /// Where the door runs its tasks: the replica's host, unless it was given another.
     pub fn host(&self) -> &Host {
-        &self.host
-    }
-
-    pub fn with_host(self, host: Host) -> Self {
-        Self { host, ..self }
+        self.replica.shared().peers.host()
     }
 }
 

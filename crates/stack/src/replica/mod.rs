@@ -57,7 +57,7 @@ impl Replica {
     /// The way to a database, if this stack serves it.
     pub fn database<D: Database>(&self) -> Option<Handle<D>> {
         let feeds = self.levels.get::<Served<D>>()?.feeds.clone();
-        Some(Handle { replica: self.clone(), feeds, host: self.shared.peers.host().clone() })
+        Some(Handle { replica: self.clone(), feeds })
     }
 
     pub fn layer<L: Layer>(&self) -> Option<Arc<L>> {

@@ -46,10 +46,8 @@ pub struct Config {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The threads that serve requests. Disks and compaction have others.
+    /// The threads that gRPC connections are dealt out to. The protocols have one of their own.
     pub threads: usize,
-    pub grpc_threads: usize,
-    pub zookeeper_threads: usize,
     /// The most that the stores' caches and write buffers may take, together.
     pub store_memory_mib: usize,
     /// How many of a log's disks may silently go back to older copies at once. With 1, any four
@@ -70,9 +68,7 @@ impl Default for Tuning {
     fn default() -> Self {
         let LayerSettings { snapshot, trim, lease } = LayerSettings::default();
         Self {
-            threads: 1,
-            grpc_threads: 4,
-            zookeeper_threads: 0,
+            threads: 4,
             store_memory_mib: 2048,
             rollbacks_tolerated: 1,
             lease_term: lease.term,

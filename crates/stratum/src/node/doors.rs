@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stratum_cluster::{Node, Purpose};
-use stratum_host::{Host, real};
+use stratum_host::real;
 use stratum_namespace::Namespace;
 use stratum_stack::{Database, Replica, Stack};
 use stratum_table::Table;
@@ -29,7 +29,7 @@ pub(super) async fn serve(node: &Node, config: &Config) -> anyhow::Result<()> {
 async fn serve_grpc(node: &Node, config: &Config) -> anyhow::Result<()> {
     use stratum_table::door;
 
-    let host = threads(node, "grpc", config.tuning.grpc_threads);
+    let host = real::on_threads(node.host(), "grpc", config.tuning.threads);
     let listener = host.network().listen(&config.listen_address(Port::Table)).await?;
     let routes =
         door::routes(host.clone(), Arc::new(node.clone()), config.secret.clone().into()).await;
@@ -42,18 +42,12 @@ async fn serve_grpc(node: &Node, config: &Config) -> anyhow::Result<()> {
 async fn serve_zookeeper(node: &Node, config: &Config) -> anyhow::Result<()> {
     use stratum_namespace::door;
 
-    let host = threads(node, "zookeeper", config.tuning.zookeeper_threads);
     let serve = async |replica: Replica| {
-        let namespace =
-            replica.database().expect("every stack has the namespace").with_host(host.clone());
+        let namespace = replica.database().expect("every stack has the namespace");
         let listener =
             node.host().network().listen(&config.listen_address(Port::ZooKeeper)).await?;
-        let _serving = host.spawn(door::serve(namespace, listener, door::Settings::default()));
-        std::future::pending().await
+        door::serve(namespace, listener, door::Settings::default()).await;
+        Ok(())
     };
     node.while_replica_of(Purpose::HOME, &serve).await
-}
-
-fn threads(node: &Node, name: &'static str, count: usize) -> Host {
-    if count == 0 { node.host().clone() } else { real::on_threads(node.host(), name, count) }
 }

@@ -31,12 +31,9 @@ impl Args {
     pub fn run(self) -> anyhow::Result<()> {
         let config = Config::read(&self.config)?;
         prepare_process();
-        let mut builder = runtime::Builder::new_current_thread();
-        if config.tuning.threads > 1 {
-            builder = runtime::Builder::new_multi_thread();
-            builder.worker_threads(config.tuning.threads);
-        }
-        let runtime = builder.enable_all().build()?;
+        // One thread runs every protocol, so that a round of messages is never handed from core
+        // to core.
+        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
         let served = runtime.block_on(serve(config));
         // Stopping is crashing: all that was acknowledged is already durable. No destructor runs,
         // since RocksDB's would race with its own threads.

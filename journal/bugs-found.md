@@ -23,3 +23,15 @@ None lost or reordered data. Seeds are those of the commit on which each was fou
   a dropped ping, and wrote a test for that, which passed.
 
 The peer network's first bugs are in [peer-network](peer-network.md).
+
+## By `stratum chaos`, on real processes
+None broke a promise about data.
+
+- **A move gave up at half a second's silence** (`meta-store-down`, on a starved machine). It took the first failed
+  order to a node that seemed down as final. That node was up again 0.13 s later. It now waits out 10 s of silence.
+- **Status named everybody** (`majority-loss`). With two dead and a third restarted, it said that "none of" all five
+  could reach a leader, in a new random order each time. Our test passed, since the nodes awaited were among the five;
+  we saw it by reading the refusals. It now names the silent members, and the test insists on exactly those.
+- **Refusals stopped for two seconds in the middle of an outage** (`majority-loss`, full rate). When a third server
+  returned, the log went from "out of reach" to "being replaced", and took writes again until a MetaStore call timed
+  out. The time out of reach now counts against the callers' patience: the first refusal came in 0.0 s, down from 2.0.

@@ -10,6 +10,14 @@ use crate::scratch_cluster::eventually;
 
 pub fn two_of_five(is_small: bool) -> Plan {
     Plan::usual(is_small, |stage| {
+        // Long enough for the rest to end the sessions of clients that stay with these two. It
+        // comes first, since the later faults leave no idle lock holder connected.
+        let [.., a, b] = stage.servers()?;
+        stage.with_fault(Fault::Cut, &[a, b], |stage| {
+            std::thread::sleep(2 * LOCK_TIMEOUT);
+            stage.await_service()
+        })?;
+        stage.await_recovery()?;
         for fault in Fault::ALL {
             // These two hurt most. A full run goes on to every pair.
             let servers = stage.servers()?;
@@ -19,12 +27,7 @@ pub fn two_of_five(is_small: bool) -> Plan {
                 pairs.into_iter().try_for_each(|victims| endure(stage, fault, victims))?;
             }
         }
-        // Long enough for the rest to end the sessions of clients that stay with these two.
-        let [.., a, b] = stage.servers()?;
-        stage.with_fault(Fault::Cut, &[a, b], |stage| {
-            std::thread::sleep(2 * LOCK_TIMEOUT);
-            stage.await_service()
-        })
+        Ok(())
     })
 }
 

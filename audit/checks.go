@@ -126,12 +126,18 @@ func swapRequests(h History) {
 	}
 }
 
+// The last read of a partition shows a row that was put, and then certainly deleted.
 func reviveDeletedRow(h History) {
-	deletion := h.last(WriteRows, func(op *Op) bool { return op.Applied && op.Mutations[0].Change == "delete" })
-	put := h.last(WriteRows, on(deletion.Key), func(op *Op) bool { return op.Applied && op.Mutations[0].Change == "put" })
-	old := h.done(WriteRows).where(on(put.Key)).where(func(op *Op) bool { return op.Applied && op.Mutations[0].Change == "put" })[0]
-	was := old.Mutations[0]
-	h.forge(h.last(ReadRows, on(put.Key))).Rows[was.Sort] = Row{was.Sort, was.Value, old.Version}
+	puts := map[string]*Op{}
+	for _, op := range h.writes(WriteRows).where(func(op *Op) bool { return op.Applied }) {
+		put, own := puts[op.Key], op.Mutations[0]
+		if own.Change == "put" {
+			puts[op.Key] = op
+		} else if put != nil && put.Return < op.Call && put.Mutations[0].Sort == own.Sort {
+			h.forge(h.last(ReadRows, on(op.Key))).Rows = []Row{{own.Sort, put.Mutations[0].Value, put.Version}}
+			return
+		}
+	}
 }
 
 // One partition's versions all become the same, in writes, conditions and reads alike.

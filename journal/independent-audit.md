@@ -20,7 +20,14 @@ is a violation, with two operations as the proof. Deletes and conditions do not 
   as a failure. An outage leaves dozens of retried reads in flight, and it tries them in every order. An
   operation that changes nothing can be taken as soon as it fits, so we wrote that search, which is exact
   and has no time limit. The same two histories were judged again, not recorded again. Both passed.
-- **Reading the code found nothing either.** We aimed scenarios at three suspicions: a lease switched off
+- **One long run of `threads` failed**: its time ran out before the namespace had been read back. The shared
+  machine had run out of memory, and for 111 s nothing on it ran. The history has no call and no timeout
+  in that time, no node logged a line, and the kernel's log shows it killing two processes of other runs.
+  Every other check passed on that history. We changed nothing, and count the run as no evidence.
+- **A forgery went uncaught** in one run, because it had changed nothing: the "deleted" row that it put
+  back was still there. The forgery now picks a row that was certainly deleted, and is caught in that same
+  history. The check itself was not touched.
+- **Reading the code found no violation.** We aimed scenarios at three suspicions: a lease switched off
   and on within one term, `/healthz` answering before a wiped MetaStore member votes again, and a large
   row leaving an older one in the cache. None broke a promise.
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stratum_table_api::Stub;
 use stratum_table_api::pb::{self, Code};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
 use crate::nodes::Nodes;
@@ -24,8 +25,13 @@ pub struct Settings {
     pub deadline: Duration,
     /// How long one node gets for a call before another is tried.
     pub patience: Duration,
-    /// A node that answers nothing for this long is avoided until it is heard from.
+    /// A node that answers nothing for a fifth of this is avoided until it is heard from, and calls
+    /// try another. After all of it, the connection is closed.
     pub silence_max: Duration,
+    /// How many calls may be backing off from overload at once. Any more fail with
+    /// [`Error::Overloaded`], so that retries cannot swamp a cluster. A caller that has fewer than
+    /// this in flight is only slowed down.
+    pub backing_off_max: usize,
 }
 
 impl Default for Settings {
@@ -33,7 +39,8 @@ impl Default for Settings {
         Self {
             deadline: Duration::from_secs(10),
             patience: Duration::from_secs(1),
-            silence_max: Duration::from_millis(750),
+            silence_max: Duration::from_secs(1),
+            backing_off_max: 1024,
         }
     }
 }
@@ -49,6 +56,7 @@ struct Shared {
     session: Mutex<Option<Arc<Session>>>,
     /// Held while a session is opened, so that all waiting writes get the same one.
     opening: tokio::sync::Mutex<()>,
+    backing_off: Arc<Semaphore>,
 }
 
 impl Client {
@@ -76,6 +84,7 @@ impl Client {
             routes: Mutex::default(),
             session: Mutex::default(),
             opening: tokio::sync::Mutex::default(),
+            backing_off: Arc::new(Semaphore::new(settings.backing_off_max.min(Semaphore::MAX_PERMITS))),
         })))
     }
 
@@ -105,6 +114,10 @@ impl Client {
 
     pub(crate) fn nodes(&self) -> &Nodes {
         &self.0.nodes
+    }
+
+    pub(crate) fn room_to_back_off(&self) -> Option<OwnedSemaphorePermit> {
+        self.0.backing_off.clone().try_acquire_owned().ok()
     }
 
     /// Numbers a write, in a new session if there is no live one.
@@ -152,7 +165,7 @@ impl Client {
                 Ok(Err(status)) => status.into(),
                 Err(_) => Code::OutcomeUnknown.because("no reply came in time"),
             };
-            retry.after(node, failure).await?;
+            retry.after(self, node, failure).await?;
         }
     }
 }

@@ -15,6 +15,10 @@ pub enum Error {
     /// No node served the call before its deadline. It is safe to make it again.
     #[error("no node served the request, and nothing changed: {0}")]
     Refused(String),
+    /// The cluster is offered more than it can do, and so many of this client's calls are waiting
+    /// to try again that this one did not. Offer less.
+    #[error("the cluster is overloaded, and nothing changed; offer it less")]
+    Overloaded,
     /// The write may have taken effect, or may yet. Read to find out.
     #[error("the write may or may not take effect: {0}")]
     OutcomeUnknown(String),

@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stratum_table_api::limits::SMALL_BYTES_MAX;
+use stratum_table_api::pb::call::Request;
 use stratum_table_api::{Dial, Link, Stub, stub};
 use tokio::net::TcpStream;
 
@@ -15,9 +17,25 @@ const CALLS_A_TURN: usize = 32;
 
 pub(crate) struct Node {
     pub address: String,
-    pub link: Link,
+    small: Link,
+    /// For what is large or may bring much back. Everything on one connection would wait for it.
+    large: Link,
     /// For the calls that a pipeline does not carry.
     pub stub: Stub,
+}
+
+impl Node {
+    pub fn link_for(&self, request: &Request) -> &Link {
+        match request {
+            Request::Scan(_) => &self.large,
+            Request::Write(_) if request.encoded_len() > SMALL_BYTES_MAX => &self.large,
+            _ => &self.small,
+        }
+    }
+
+    fn is_suspect(&self) -> bool {
+        self.small.is_suspect() | self.large.is_suspect()
+    }
 }
 
 pub(crate) struct Nodes {
@@ -41,7 +59,8 @@ impl Nodes {
     pub fn at(&self, address: &str) -> Arc<Node> {
         let open = || Node {
             address: address.into(),
-            link: Link::new(address, Tcp, Default::default(), self.silence_max),
+            small: Link::new(address, Tcp, Default::default(), self.silence_max),
+            large: Link::new(address, Tcp, Default::default(), self.silence_max),
             stub: stub(address, Tcp),
         };
         self.known.lock().entry(address.into()).or_insert_with(|| Arc::new(open())).clone()
@@ -72,7 +91,7 @@ pub(crate) fn first_usable(
 ) -> Option<Arc<Node>> {
     let (before, after) = nodes.split_at(start % nodes.len().max(1));
     let is_usable = |node: &&Arc<Node>| {
-        !tried.iter().any(|other| Arc::ptr_eq(node, other)) && !node.link.is_suspect()
+        !tried.iter().any(|other| Arc::ptr_eq(node, other)) && !node.is_suspect()
     };
     after.iter().chain(before).find(is_usable).cloned()
 }

@@ -4,12 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_table_api::pb::{Code, Failure};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
 
-use crate::Error;
 use crate::nodes::Node;
+use crate::{Client, Error};
 
 const PAUSE_MIN: Duration = Duration::from_millis(4);
+const OVERLOADED_PAUSE_MIN: Duration = Duration::from_millis(64);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// Stands for any longer time, which a clock might not be able to add.
 const FOR_EVER: Duration = Duration::from_hours(24 * 365);
@@ -30,6 +32,8 @@ pub(crate) struct Retry {
     failures: u32,
     /// How many attempts got no answer.
     unanswered: u32,
+    /// Held from the first refusal for overload to the end of the call.
+    backing_off: Option<OwnedSemaphorePermit>,
 }
 
 impl Retry {
@@ -38,7 +42,7 @@ impl Retry {
     }
 
     pub fn until(deadline: Instant, effect: Effect) -> Self {
-        Self { deadline, tried: Vec::new(), effect, failures: 0, unanswered: 0 }
+        Self { deadline, tried: Vec::new(), effect, failures: 0, unanswered: 0, backing_off: None }
     }
 
     /// When to give up on an attempt that starts now. Each gets longer than the last, so that a
@@ -48,18 +52,30 @@ impl Retry {
         self.deadline.min(Instant::now() + patience.min(FOR_EVER))
     }
 
+    /// Whether to leave a quiet node early. Once is enough: the call may be what keeps it quiet.
+    pub fn is_hasty(&self) -> bool {
+        self.unanswered == 0
+    }
+
     pub fn may_have_changed(&self) -> bool {
         self.effect == Effect::Changes && self.unanswered > 0
     }
 
     /// Waits until it is time for another attempt, or says why there will be none.
-    pub async fn after(&mut self, node: Arc<Node>, failure: Failure) -> Result<(), Error> {
+    pub async fn after(&mut self, client: &Client, node: Arc<Node>, failure: Failure) -> Result<(), Error> {
         let code = failure.code();
         match code {
             Code::Invalid => return Err(Error::Invalid(failure.message)),
             Code::NoSuchTable => return Err(Error::NoSuchTable(failure.message)),
             Code::OutcomeUnknown => self.unanswered += 1,
+            Code::Overloaded if self.backing_off.is_none() => {
+                self.backing_off = client.room_to_back_off();
+            }
             Code::Refused | Code::Overloaded | Code::SessionExpired => {}
+        }
+        // A write in doubt goes on regardless, since only an answer can settle it.
+        if code == Code::Overloaded && self.backing_off.is_none() && !self.may_have_changed() {
+            return Err(Error::Overloaded);
         }
         let resume = Instant::now() + self.pause(code);
         if resume >= self.deadline || (code == Code::SessionExpired && self.may_have_changed()) {
@@ -79,10 +95,12 @@ impl Retry {
 
     /// None at first, when most likely just one node is in trouble. Then it doubles.
     fn pause(&self, code: Code) -> Duration {
-        if self.failures == 0 && code != Code::Overloaded {
-            return Duration::ZERO;
-        }
-        let longest = PAUSE_MAX.min(PAUSE_MIN.saturating_mul(2u32.saturating_pow(self.failures)));
+        let first = match code {
+            Code::Overloaded => OVERLOADED_PAUSE_MIN,
+            _ if self.failures == 0 => return Duration::ZERO,
+            _ => PAUSE_MIN,
+        };
+        let longest = PAUSE_MAX.min(first.saturating_mul(2u32.saturating_pow(self.failures)));
         rand::random_range(longest / 2..=longest)
     }
 }

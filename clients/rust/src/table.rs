@@ -147,7 +147,7 @@ impl Table {
         loop {
             match self.attempt(&request, &retry).await {
                 Ok(response) => return Ok(response),
-                Err((node, failure)) => retry.after(node, failure).await?,
+                Err((node, failure)) => retry.after(&self.client, node, failure).await?,
             }
         }
     }
@@ -168,7 +168,7 @@ impl Table {
             if has_expired {
                 number.expire_session();
             }
-            retry.after(node, failure).await?;
+            retry.after(&self.client, node, failure).await?;
             if has_expired {
                 number = self.client.begin_write(retry.deadline).await?;
             }
@@ -190,7 +190,8 @@ impl Table {
     ) -> Result<Response, (Arc<Node>, Failure)> {
         let node = self.routes.pick(&self.client, request, &retry.tried);
         let deadline = retry.attempt_deadline(self.client.settings().patience);
-        let failure = match node.link.call(request, deadline).await {
+        let calling = node.link_for(request).call_or_leave(request, deadline, retry.is_hasty());
+        let failure = match calling.await {
             Ok(Response::Failure(failure)) => failure,
             Ok(response) => return Ok(response),
             Err(Lost { may_have_arrived: true, why }) => Code::OutcomeUnknown.because(&*why),

@@ -33,6 +33,10 @@ impl<D: Database> Directory<D> for Node {
         self.refresh_map().await.map_err(unavailable)
     }
 
+    async fn check_health(&self) -> Result<(), Failure> {
+        self.health().await.map_err(|why| FailureKind::Unavailable.because(why))
+    }
+
     fn replica(&self, shard: LogId) -> Option<Handle<D>> {
         Node::replica(self, shard)?.database()
     }

@@ -10,6 +10,7 @@
 //! its receivers in a random order, so do not wait on one twice within one `FuturesUnordered`.
 
 mod current;
+mod congestion;
 mod disk;
 mod host;
 mod metrics;
@@ -21,6 +22,7 @@ pub mod sim;
 mod task;
 mod time;
 
+pub use congestion::{Congestion, Wait};
 pub use disk::{Disk, File};
 pub use host::{Host, Machine, TimedOut};
 pub use metrics::{Counter, Gauge, Histogram, Metrics};

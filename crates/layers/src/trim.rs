@@ -25,9 +25,9 @@ pub struct Settings {
     pub flush_every: Duration,
     /// How long the log is kept for a replica that does not answer.
     pub absence_max: Duration,
-    /// How long it is kept for one that answers and stays where it is, as while it fetches a
-    /// snapshot.
-    pub standstill_max: Duration,
+    /// How long one that answers gets to come up to where the others were, as while it fetches a
+    /// snapshot. So one that is slower than the log keeps at most twice this much of it.
+    pub catch_up_max: Duration,
 }
 
 impl Default for Settings {
@@ -35,7 +35,7 @@ impl Default for Settings {
         Self {
             flush_every: Duration::from_secs(10),
             absence_max: Duration::from_secs(10),
-            standstill_max: Duration::from_secs(300),
+            catch_up_max: Duration::from_secs(300),
         }
     }
 }
@@ -63,7 +63,9 @@ struct Progress {
 struct Claimant {
     needs: Position,
     heard: Instant,
-    moved: Instant,
+    /// How far a quorum had flushed when it last reached its goal, and when that was.
+    goal: Position,
+    goal_set: Instant,
 }
 
 pub struct Trim {
@@ -141,15 +143,19 @@ impl Trim {
         claimants.retain(|node, _| members.replicas.contains(node));
         for (&node, answer) in members.replicas.iter().zip(answers) {
             // One that was never heard from gets the benefit of the doubt, once.
-            let unheard = Claimant { needs: self.context.log().trimmed(), heard: now, moved: now };
+            let needs = self.context.log().trimmed();
+            let unheard = Claimant { needs, heard: now, goal: needs, goal_set: now };
             let claimant = claimants.entry(node).or_insert(unheard);
             let Ok(progress) = answer else { continue };
             flushed.extend(progress.flushed);
-            let moved = if progress.needs == claimant.needs { claimant.moved } else { now };
-            *claimant = Claimant { needs: progress.needs, heard: now, moved };
+            (claimant.needs, claimant.heard) = (progress.needs, now);
         }
         flushed.sort_unstable_by(|a, b| b.cmp(a));
-        flushed.get(members.quorum - 1).copied().unwrap_or_default()
+        let safe = flushed.get(members.quorum - 1).copied().unwrap_or_default();
+        for claimant in claimants.values_mut().filter(|claimant| claimant.needs >= claimant.goal) {
+            (claimant.goal, claimant.goal_set) = (safe, now);
+        }
+        safe
     }
 
     /// The first position that a replica worth waiting for still needs.
@@ -157,7 +163,7 @@ impl Trim {
         let now = self.context.host().now();
         let is_awaited = |claimant: &&Claimant| {
             now - claimant.heard < self.settings.absence_max
-                && now - claimant.moved < self.settings.standstill_max
+                && now - claimant.goal_set < self.settings.catch_up_max
         };
         let needs = claimants.values().filter(is_awaited).map(|claimant| claimant.needs);
         needs.min().unwrap_or(Position::MAX)

@@ -21,6 +21,9 @@ pub trait Directory<D: Database>: Send + Sync {
     /// Waits until [`find`](Self::find) knows of every dataset that was created before this call.
     async fn refresh(&self) -> Result<(), Failure>;
 
+    /// Says why this node is not caught up and serving, if it is not.
+    async fn check_health(&self) -> Result<(), Failure>;
+
     /// This node's replica of a shard, in whatever condition. Cheap.
     fn replica(&self, shard: LogId) -> Option<Handle<D>>;
 

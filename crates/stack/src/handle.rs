@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use stratum_host::Host;
-use stratum_types::wire;
+use stratum_types::{Position, wire};
 use tokio::sync::oneshot;
 
 use crate::feed::Feeds;
@@ -51,6 +51,12 @@ impl<D: Database> Handle<D> {
     /// Like [`read`](Self::read), if that takes no waiting, as at a leaseholder.
     pub fn try_read(&self) -> Option<View> {
         Some(self.replica.shared().view_if(|| self.replica.is_current())?.of(Self::TAG))
+    }
+
+    /// The newest view, for reads that were given one at `position` and have let it go.
+    pub fn read_again(&self, position: Position) -> Result<View, Failure> {
+        let rebuilt = || FailureKind::Unavailable.because("this replica is rebuilding; try another");
+        Some(self.read_stale()?).filter(|view| view.position() >= position).ok_or_else(rebuilt)
     }
 
     /// Whatever this replica has applied, which may be old.

@@ -1,6 +1,7 @@
 //! A running stack. `proposer` is the way down, and `player` the way up.
 
 mod inbox;
+mod lag;
 mod levels;
 mod player;
 mod proposer;
@@ -10,6 +11,7 @@ mod shared;
 mod switches;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use stratum_host::Task;
 use stratum_types::{LogId, NodeId};
@@ -102,6 +104,11 @@ impl Replica {
     pub fn check_writable(&self) -> Result<(), Failure> {
         self.shared.condition.borrow().check()?;
         self.shared.log.check()
+    }
+
+    /// About how long committed entries are waiting for the player, unless a layer holds it back.
+    pub fn lag(&self) -> Duration {
+        self.shared.lag.lock().at(self.shared.peers.host().now())
     }
 
     pub fn shard(&self) -> LogId {

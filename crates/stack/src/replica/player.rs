@@ -9,6 +9,7 @@ use stratum_types::{Position, wire};
 
 use super::Replica;
 use super::inbox::Ticket;
+use super::lag::Lag;
 use super::switches::Switches;
 use crate::{Entry, Fault, Outcome, Read, Tag, Trimmed, Txn, View};
 
@@ -66,6 +67,7 @@ impl Replica {
                 fault = self.shared.until_reported() => return Err(fault.into()),
                 ready = self.until_playable(view.position(), &mut entries) => ready?,
             }
+            self.note_lag(view.position());
             let is_light = entries.iter().map(Bytes::len).sum::<usize>() <= INLINE_BYTES_MAX;
             let run = if is_light && !self.shared.store.is_congested() {
                 self.apply(view, &mut entries)?
@@ -77,6 +79,7 @@ impl Replica {
                 run
             };
             view = self.show(run)?;
+            self.note_lag(view.position());
             stratum_host::yield_now().await;
         }
     }
@@ -93,9 +96,15 @@ impl Replica {
         }
         let host = self.shared.peers.host();
         while let Some(until) = self.held_until(position) {
+            *self.shared.lag.lock() = Lag::default();
             let _ = host.timeout(until - host.now(), self.shared.nudged.notified()).await;
         }
         Ok(())
+    }
+
+    fn note_lag(&self, applied: Position) {
+        let (committed, now) = (self.shared.log.committed(), self.shared.peers.host().now());
+        self.shared.lag.lock().note(applied, committed, now);
     }
 
     fn held_until(&self, position: Position) -> Option<Instant> {

@@ -11,6 +11,7 @@ use stratum_types::{LogId, Position};
 use tokio::sync::{Notify, watch};
 
 use super::inbox::Inbox;
+use super::lag::Lag;
 use crate::{Failure, FailureKind, Fault, Log, Parts, View};
 
 /// A read that this replica cannot catch up to by then is better off at another.
@@ -53,6 +54,7 @@ pub(crate) struct Shared {
     pub inbox: Inbox,
     pub condition: watch::Sender<Condition>,
     pub nudged: Notify,
+    pub lag: Mutex<Lag>,
     pub pins: Mutex<Vec<Position>>,
     /// A fault found outside the player, until the player has stopped for it.
     fault: Mutex<Option<Fault>>,
@@ -71,6 +73,7 @@ impl Shared {
             peers: peers.about(shard),
             condition: watch::Sender::new(Condition::Loading),
             nudged: Notify::new(),
+            lag: Mutex::default(),
             pins: Mutex::default(),
             fault: Mutex::default(),
             reported: Notify::new(),

@@ -21,6 +21,11 @@ impl Batch {
         self.0.is_empty()
     }
 
+    /// Of the items that are not taken yet.
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
     fn take_item(&mut self) -> Result<Option<Bytes>, DecodeError> {
         while !self.0.is_empty() {
             let (number, kind) = encoding::decode_key(&mut self.0)?;

@@ -13,6 +13,9 @@ pub const WRITE_READ_BYTES_MAX: usize = 32 << 20;
 /// For the rows in a `WriteResponse`. With them, a message still fits gRPC's usual 4 MiB.
 pub const WRITE_ANSWER_BYTES_MAX: usize = 3 << 20;
 
+/// A row or a write beyond this size gives way to those within it.
+pub const SMALL_BYTES_MAX: usize = 32 << 10;
+
 pub const PAGE_ROWS_MAX: usize = 1000;
 /// A page ends with the row that takes it to this size.
 pub const PAGE_BYTES_MAX: usize = 1 << 20;

@@ -1,9 +1,10 @@
 //! The calls of one stream, from arrival to reply. It has no task of its own: whoever wants the
 //! replies polls it, so a client that stops reading stops its own work and nobody else's.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap};
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::BoxFuture;
@@ -18,13 +19,16 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::forward::{Caller, Detour};
 use super::outbox::{Outbox, Owed};
-use super::reads::{Query, Read, ReadyReads};
+use super::reads::{Query, Read};
+use super::ready::Ready;
 use super::writes::{Prepared, Writes};
 use super::{Door, checks, no_such_table};
 use crate::Table;
 
 /// Their replies come whether or not the client is reading, and have to be kept.
 const FORWARDED_READS_MAX: usize = 512;
+/// A replica that is further behind its log is passed by, since every call would wait that long.
+const LAG_MAX: Duration = Duration::from_millis(500);
 
 pub(super) struct Exchange {
     door: Arc<Door>,
@@ -33,7 +37,7 @@ pub(super) struct Exchange {
     arrived: Vec<Call>,
     waits: FuturesUnordered<BoxFuture<'static, Resumed>>,
     forwarded_reads: Arc<Semaphore>,
-    ready: VecDeque<ReadyReads>,
+    ready: Ready,
     writes: Writes,
     pub outbox: Outbox,
 }
@@ -64,32 +68,34 @@ impl Exchange {
             arrived: Vec::new(),
             waits: FuturesUnordered::new(),
             forwarded_reads: Arc::new(Semaphore::new(FORWARDED_READS_MAX)),
-            ready: VecDeque::new(),
+            ready: Ready::default(),
             writes: Writes::default(),
-            outbox: Outbox::new(door.failures.clone()),
+            outbox: Outbox::new(door.clone()),
             door,
         }
     }
 
     /// False while there are reads that only wait for the client to take more replies.
     pub fn wants_calls(&self) -> bool {
-        self.ready.is_empty()
+        self.ready.has_room()
     }
 
     /// Takes a call of `bytes` bytes, which will get exactly one reply.
     pub fn admit(&mut self, tag: u64, bytes: usize, request: Request) {
-        self.door.calls.inc();
-        let checked = checks::request(&request);
-        match checked.and_then(|()| self.outbox.owe(tag, bytes, request.is_write())) {
-            Ok(owed) => self.arrived.push(Call { owed, request }),
+        match checks::request(&request) {
+            Ok(()) => {
+                let owed = self.outbox.owe(tag, bytes, request.is_write());
+                self.arrived.extend(owed.map(|owed| Call { owed, request }));
+            }
             Err(failure) => self.outbox.turn_away(tag, failure),
         }
     }
 
-    /// Does what can be done now, until the outbox is full. If it is not, the task is woken when
-    /// there is more.
-    pub fn advance(&mut self, context: &mut Context) {
+    /// Does a turn's work, and says whether that was all that can be done now. If so, the task is
+    /// woken when there is more.
+    pub fn advance(&mut self, context: &mut Context) -> bool {
         let arrived = std::mem::take(&mut self.arrived);
+        self.door.calls.inc_by(arrived.len() as u64);
         let strangers = self.dispatch(arrived);
         if !strangers.is_empty() {
             let door = self.door.clone();
@@ -101,7 +107,9 @@ impl Exchange {
             self.resume(resumed);
         }
         self.writes.collect(&self.door, &mut self.outbox, context);
-        while self.ready.pop_front_if(|reads| reads.answer(&mut self.outbox)).is_some() {}
+        self.ready.answer(&mut self.outbox, self.door.host.now());
+        self.outbox.account();
+        self.ready.is_empty() && !self.outbox.is_full()
     }
 
     /// Sends each call toward its shard, and returns those whose table is not known here.
@@ -123,7 +131,7 @@ impl Exchange {
                 Destination::Here(replica, reads) => self.serve(call, table.id, replica, reads),
                 Destination::Elsewhere(detour) => self.forward(call, detour),
                 Destination::Nowhere => {
-                    let why = format!("a node has no working replica of {shard}; retry shortly");
+                    let why = format!("a node's replica of {shard} is down or behind; retry shortly");
                     self.outbox.fail(call.owed, Code::Refused.because(why));
                 }
             }
@@ -138,8 +146,8 @@ impl Exchange {
 
     fn destination(&self, shard: LogId) -> Destination {
         let Door { directory, forwarder, .. } = &*self.door;
-        let playing = directory.replica(shard).filter(|replica| replica.read_stale().is_ok());
-        match (playing, self.caller) {
+        let is_fit = |it: &Handle<Table>| it.read_stale().is_ok() && it.replica().lag() < LAG_MAX;
+        match (directory.replica(shard).filter(is_fit), self.caller) {
             (Some(replica), _) => Destination::Here(replica, Vec::new()),
             (None, Caller::Client) => Destination::Elsewhere(
                 forwarder.detour(directory.doors(shard), directory.own_door()),
@@ -202,9 +210,7 @@ impl Exchange {
 
     fn resume(&mut self, resumed: Resumed) {
         match resumed {
-            Resumed::Barrier(replica, reads, Ok(view)) => {
-                self.ready.push_back(ReadyReads { replica, view, reads: reads.into_iter() });
-            }
+            Resumed::Barrier(replica, reads, Ok(view)) => self.ready.add(replica, &view, reads),
             Resumed::Barrier(_, reads, Err(failure)) => {
                 reads.into_iter().for_each(|read| self.outbox.fail(read.owed, failure.clone()));
             }

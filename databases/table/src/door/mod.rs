@@ -4,13 +4,21 @@
 //! shard. Then it joins that shard's `reads`, or the stream's `writes`, or is sent `forward` to a
 //! node with a replica. Its reply collects in the `outbox`. A `pipeline` feeds one exchange from a
 //! stream, `service` is the gRPC methods, and `server` is HTTP/2.
+//!
+//! Calls wait in a stream's `backlog`, for a thread in the `run_queue`, and, if they are large,
+//! when they are `ready`. Each of those sheds when its wait stays long, and `budget` bounds memory.
 
+mod backlog;
+mod budget;
 mod checks;
 mod exchange;
 mod forward;
+mod health;
 mod outbox;
 mod pipeline;
 mod reads;
+mod ready;
+mod run_queue;
 mod server;
 mod service;
 mod writes;
@@ -23,7 +31,9 @@ use stratum_host::{Counter, Host};
 use stratum_stack::{Directory, Failure, FailureKind};
 use stratum_table_api::pb::{self, Code};
 
+use self::budget::Budget;
 use self::forward::Forwarder;
+use self::run_queue::RunQueue;
 use crate::Table;
 
 /// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
@@ -35,16 +45,22 @@ struct Door {
     directory: Arc<dyn Directory<Table>>,
     secret: Vec<u8>,
     forwarder: Forwarder,
+    budget: Budget,
+    run_queue: RunQueue,
     calls: Counter,
     failures: Counter,
+    shed: Counter,
 }
 
 impl Door {
     fn new(host: Host, directory: Arc<dyn Directory<Table>>, secret: Vec<u8>) -> Self {
         let metrics = host.metrics();
         Self {
-            calls: metrics.counter("table_calls", "Gets, scans and writes received"),
-            failures: metrics.counter("table_failures", "Those answered with a failure"),
+            calls: metrics.counter("table_calls", "Gets, scans and writes let in"),
+            failures: metrics.counter("table_failures", "Calls answered with a failure"),
+            shed: metrics.counter("table_shed", "Calls refused as overloaded"),
+            budget: Budget::default(),
+            run_queue: RunQueue::default(),
             forwarder: Forwarder::new(&host),
             host,
             directory,

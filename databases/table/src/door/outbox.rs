@@ -1,30 +1,41 @@
 //! The replies that one stream is owed, and those that are ready to go.
 
-use stratum_host::Counter;
+use std::sync::{Arc, LazyLock};
+
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{Code, Failure};
 use stratum_table_api::{Batch, BatchWriter};
 
+use super::Door;
+use super::budget::Share;
+
 /// For reads, and again for writes, so that neither crowds out the other.
-const OWED_CALLS_MAX: usize = 32_768;
 const OWED_BYTES_MAX: usize = 32 << 20;
+/// What a call in flight takes besides its own bytes, roughly.
+const CALL_OVERHEAD: usize = 512;
 
 /// Either is about a millisecond's work, after which other streams get their turn.
 const BATCH_REPLIES_MAX: usize = 512;
-const BATCH_BYTES_MAX: usize = 128 << 10;
+pub(super) const BATCH_BYTES_MAX: usize = 128 << 10;
+
+/// It is short and encoded once, since a node may have to send millions a second.
+static OVERLOADED: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let mut encoded = Vec::new();
+    Response::Failure(Code::Overloaded.because("overloaded; back off")).encode(&mut encoded);
+    encoded
+});
 
 pub(super) struct Outbox {
+    door: Arc<Door>,
     batch: BatchWriter,
+    /// What the batch holds. A shed call is not among the others.
     replies: usize,
-    reads: Debt,
-    writes: Debt,
-    failures: Counter,
-}
-
-#[derive(Default)]
-struct Debt {
-    calls: usize,
-    bytes: usize,
+    failures: u64,
+    shed: u64,
+    /// The size of the calls that were let in and are not answered.
+    owed_reads: usize,
+    owed_writes: usize,
+    share: Share,
 }
 
 /// A call that was let in. Replying uses this up, so no call is answered twice.
@@ -35,26 +46,42 @@ pub(super) struct Owed {
 }
 
 impl Outbox {
-    pub fn new(failures: Counter) -> Self {
-        let (batch, reads, writes) = Default::default();
-        Self { batch, replies: 0, reads, writes, failures }
+    pub fn new(door: Arc<Door>) -> Self {
+        let (batch, share) = (BatchWriter::default(), door.budget.share());
+        Self { door, batch, replies: 0, failures: 0, shed: 0, owed_reads: 0, owed_writes: 0, share }
     }
 
-    /// Lets in a call of this size, unless the stream is owed too much already.
-    pub fn owe(&mut self, tag: u64, bytes: usize, is_write: bool) -> Result<Owed, Failure> {
-        let debt = self.debt(is_write);
-        if debt.calls >= OWED_CALLS_MAX || debt.bytes >= OWED_BYTES_MAX {
-            let why = "this stream has too many calls in flight; back off, then retry";
-            return Err(Code::Overloaded.because(why));
+    /// Lets in a call of this size, or sheds it if the stream or the node owes too much already.
+    pub fn owe(&mut self, tag: u64, bytes: usize, is_write: bool) -> Option<Owed> {
+        let bytes = bytes + CALL_OVERHEAD;
+        let debt = *self.debt(is_write) + bytes;
+        if debt > OWED_BYTES_MAX || !self.share.allows(debt) {
+            self.shed(tag);
+            return None;
         }
-        debt.calls += 1;
-        debt.bytes += bytes;
-        Ok(Owed { tag, bytes, is_write })
+        *self.debt(is_write) = debt;
+        Some(Owed { tag, bytes, is_write })
+    }
+
+    /// Tells the node how much this stream is owed.
+    pub fn account(&mut self) {
+        self.share.hold(self.owed_reads + self.owed_writes);
+    }
+
+    /// Refuses, as overloaded, a call that was not let in.
+    pub fn shed(&mut self, tag: u64) {
+        self.shed += 1;
+        self.batch.begin(tag, OVERLOADED.len()).extend_from_slice(&OVERLOADED);
+    }
+
+    pub fn shed_owed(&mut self, owed: Owed) {
+        *self.debt(owed.is_write) -= owed.bytes;
+        self.shed(owed.tag);
     }
 
     /// Answers a call that was not let in.
     pub fn turn_away(&mut self, tag: u64, failure: Failure) {
-        self.failures.inc();
+        self.failures += 1;
         self.replies += 1;
         self.batch.reply(tag, &Response::Failure(failure));
     }
@@ -64,39 +91,43 @@ impl Outbox {
     }
 
     pub fn reply(&mut self, owed: Owed, response: &Response) {
-        if matches!(response, Response::Failure(_)) {
-            self.failures.inc();
-        }
+        self.failures += u64::from(matches!(response, Response::Failure(_)));
         response.encode(self.begin(owed, response.encoded_len()));
     }
 
     /// Begins a reply, to which the caller adds a response field of `length` bytes.
     pub fn begin(&mut self, owed: Owed, length: usize) -> &mut Vec<u8> {
-        let debt = self.debt(owed.is_write);
-        debt.calls -= 1;
-        debt.bytes -= owed.bytes;
+        *self.debt(owed.is_write) -= owed.bytes;
         self.replies += 1;
         self.batch.begin(owed.tag, length)
     }
 
+    pub fn bytes(&self) -> usize {
+        self.batch.bytes()
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.replies == 0
+        self.bytes() == 0
     }
 
     pub fn is_full(&self) -> bool {
-        self.replies >= BATCH_REPLIES_MAX || self.batch.bytes() >= BATCH_BYTES_MAX
+        self.replies >= BATCH_REPLIES_MAX || self.bytes() >= BATCH_BYTES_MAX
     }
 
     pub fn is_settled(&self) -> bool {
-        self.replies + self.reads.calls + self.writes.calls == 0
+        self.bytes() + self.owed_reads + self.owed_writes == 0
     }
 
     pub fn take(&mut self) -> Option<Batch> {
-        self.replies = 0;
+        if self.failures + self.shed > 0 {
+            self.door.failures.inc_by(self.failures + self.shed);
+            self.door.shed.inc_by(self.shed);
+        }
+        (self.replies, self.failures, self.shed) = (0, 0, 0);
         self.batch.take()
     }
 
-    fn debt(&mut self, is_write: bool) -> &mut Debt {
-        if is_write { &mut self.writes } else { &mut self.reads }
+    fn debt(&mut self, is_write: bool) -> &mut usize {
+        if is_write { &mut self.owed_writes } else { &mut self.owed_reads }
     }
 }

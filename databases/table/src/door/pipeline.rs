@@ -1,31 +1,35 @@
 //! A stream of calls in, and a stream of replies out, in turns of bounded work.
 
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt};
+use futures::Stream;
 use prost::{DecodeError, Message};
+use stratum_host::Instant;
 use stratum_table_api::Batch;
 use stratum_table_api::limits::WRITE_BYTES_MAX;
 use stratum_table_api::pb::{Call, Code, Failure};
 use tonic::{Status, Streaming};
 
+use super::Door;
+use super::backlog::{Backlog, Taken};
 use super::exchange::Exchange;
+use super::forward::Caller;
 
 /// The calls taken in one turn share their barriers, whichever messages they came in.
 const TURN_CALLS_MAX: usize = 1024;
 const TURN_BYTES_MAX: usize = 1 << 20;
+/// Refusing a call costs next to nothing, as long as it is not decoded.
+const TURN_SHED_MAX: usize = 8 * TURN_CALLS_MAX;
 /// What a `Call` adds to its request: a tag, and a field's key and length.
 const CALL_OVERHEAD_MAX: usize = 16;
 
 pub(super) struct Pipeline {
+    door: Arc<Door>,
+    backlog: Backlog,
     exchange: Exchange,
-    input: Streaming<Batch>,
-    /// What is left of the last message.
-    unread: Batch,
-    /// How the input ended. The output ends likewise, once every call has its reply.
-    ended: Option<Result<(), Status>>,
     /// The last turn stopped at a limit, so other tasks go first.
     is_busy: bool,
 }
@@ -38,8 +42,9 @@ struct TagOnly {
 }
 
 impl Pipeline {
-    pub fn new(exchange: Exchange, input: Streaming<Batch>) -> Self {
-        Self { exchange, input, unread: Batch::default(), ended: None, is_busy: false }
+    pub fn new(door: Arc<Door>, caller: Caller, input: Streaming<Batch>) -> Self {
+        let backlog = Backlog::new(input, door.budget.share());
+        Self { exchange: Exchange::new(door.clone(), caller), door, backlog, is_busy: false }
     }
 
     pub fn into_replies(self) -> impl Stream<Item = Result<Batch, Status>> {
@@ -57,46 +62,46 @@ impl Pipeline {
             if let Some(replies) = self.exchange.outbox.take() {
                 return Ok(Some(replies));
             }
-            if let Some(ended) = self.ended.take_if(|_| self.exchange.outbox.is_settled()) {
-                return ended.map(|()| None);
+            if let Some(ended) = self.ended() {
+                return ended.clone().map(|()| None).map_err(explain_too_large);
             }
         }
+    }
+
+    /// The output ends as the input did, once every call has its reply.
+    fn ended(&self) -> Option<&Result<(), Status>> {
+        self.backlog.ended().filter(|_| self.exchange.outbox.is_settled())
     }
 
     /// Pending only if there is nothing to send and nothing more to do.
     fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
-        if self.ended.is_none()
-            && self.exchange.wants_calls()
-            && let Err(status) = self.take_calls(context)
-        {
-            self.ended = Some(Err(status));
+        let now = self.door.host.now();
+        self.is_busy |= !self.backlog.fill(now, context);
+        if !self.exchange.wants_calls() {
+            self.is_busy = true;
+        } else if let Err(error) = self.take_calls(now) {
+            self.backlog.end_with(Failure::malformed(&error).into());
         }
-        self.exchange.advance(context);
-        let outbox = &self.exchange.outbox;
-        self.is_busy |= outbox.is_full();
-        let is_over = self.ended.is_some() && outbox.is_settled();
-        if self.is_busy || is_over || !outbox.is_empty() { Poll::Ready(()) } else { Poll::Pending }
+        self.backlog.account();
+        self.is_busy |= !self.exchange.advance(context);
+        let has_news = self.ended().is_some() || !self.exchange.outbox.is_empty();
+        if self.is_busy || has_news { Poll::Ready(()) } else { Poll::Pending }
     }
 
-    fn take_calls(&mut self, context: &mut Context) -> Result<(), Status> {
-        let mut bytes = 0;
-        for _ in 0..TURN_CALLS_MAX {
-            if let Some(call) = self.unread.next() {
-                let admitted =
-                    call.inspect(|call| bytes += call.len()).and_then(|it| self.admit(it));
-                admitted.map_err(|error| Failure::malformed(&error))?;
-            } else {
-                match self.input.poll_next_unpin(context) {
-                    Poll::Ready(Some(batch)) => self.unread = batch.map_err(explain_too_large)?,
-                    Poll::Ready(None) => {
-                        self.ended = Some(Ok(()));
-                        return Ok(());
-                    }
-                    Poll::Pending => return Ok(()),
+    fn take_calls(&mut self, now: Instant) -> Result<(), DecodeError> {
+        let is_door_overloaded = self.door.run_queue.must_shed(&self.door.host, now);
+        let (mut served, mut bytes, mut shed) = (0, 0, 0);
+        while served < TURN_CALLS_MAX && bytes < TURN_BYTES_MAX && shed < TURN_SHED_MAX {
+            match self.backlog.take(now)? {
+                Some(Taken::ToServe(call)) if !is_door_overloaded => {
+                    (served, bytes) = (served + 1, bytes + call.len());
+                    self.admit(call)?;
                 }
-            }
-            if bytes >= TURN_BYTES_MAX {
-                break;
+                Some(Taken::ToServe(call) | Taken::ToShed(call)) => {
+                    shed += 1;
+                    self.exchange.outbox.shed(TagOnly::decode(&call[..])?.tag);
+                }
+                None => return Ok(()),
             }
         }
         self.is_busy = true;

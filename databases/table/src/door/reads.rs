@@ -1,6 +1,7 @@
 //! Answering gets and scans from a view, without decoding a row.
 
-use stratum_stack::{DatasetId, Fault, Handle, View};
+use stratum_stack::{DatasetId, Handle, View};
+use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::{fields, pb};
 
 use super::outbox::{Outbox, Owed};
@@ -24,44 +25,38 @@ pub(super) enum Query {
     Scan(pb::ScanRequest),
 }
 
-/// Reads of one shard, with a view that was taken after they all arrived.
-pub(super) struct ReadyReads {
-    pub replica: Handle<Table>,
-    pub view: View,
-    pub reads: std::vec::IntoIter<Read>,
-}
-
-impl ReadyReads {
-    /// Answers until the outbox is full, and says whether that was all of them.
-    pub fn answer(&mut self, outbox: &mut Outbox) -> bool {
-        while !outbox.is_full()
-            && let Some(read) = self.reads.next()
-        {
-            self.answer_one(read, outbox);
+impl Read {
+    /// Gives the read back if it is a scan, or its row is large.
+    pub fn answer_if_small(
+        self,
+        replica: &Handle<Table>,
+        view: &View,
+        outbox: &mut Outbox,
+    ) -> Option<Self> {
+        let Query::Get(key) = &self.query else { return Some(self) };
+        match Partition::new(self.table, &key.partition).get(view, &key.sort) {
+            Ok(Some(row)) if row.bytes() > SMALL_BYTES_MAX => return Some(self),
+            Ok(row) => reply_to_get(self.owed, key, row, outbox),
+            Err(fault) => outbox.fail(self.owed, translate(replica.report(fault))),
         }
-        self.reads.as_slice().is_empty()
+        None
     }
 
-    fn answer_one(&self, Read { owed, table, query }: Read, outbox: &mut Outbox) {
+    pub fn answer(self, replica: &Handle<Table>, view: &View, outbox: &mut Outbox) {
+        let Self { owed, table, query } = self;
         match query {
-            Query::Get(key) => {
-                match Partition::new(table, &key.partition).get(&self.view, &key.sort) {
-                    Ok(row) => reply_to_get(owed, &key, row, outbox),
-                    Err(fault) => self.fail(owed, fault, outbox),
-                }
-            }
+            Query::Get(key) => match Partition::new(table, &key.partition).get(view, &key.sort) {
+                Ok(row) => reply_to_get(owed, &key, row, outbox),
+                Err(fault) => outbox.fail(owed, translate(replica.report(fault))),
+            },
             Query::Scan(scan) => {
                 let partition = Partition::new(table, &scan.partition);
-                match partition.scan(&self.view, &scan.from, &scan.to, scan.limit as usize) {
+                match partition.scan(view, &scan.from, &scan.to, scan.limit as usize) {
                     Ok(page) => reply_to_scan(owed, partition.name, &page, outbox),
-                    Err(fault) => self.fail(owed, fault, outbox),
+                    Err(fault) => outbox.fail(owed, translate(replica.report(fault))),
                 }
             }
         }
-    }
-
-    fn fail(&self, owed: Owed, fault: Fault, outbox: &mut Outbox) {
-        outbox.fail(owed, translate(self.replica.report(fault)));
     }
 }
 

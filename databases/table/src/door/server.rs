@@ -18,8 +18,10 @@ use stratum_table_api::pb::table_store_server::TableStoreServer;
 use tokio::sync::oneshot;
 use tonic::Status;
 use tonic::service::Routes;
+use tonic_health::pb::health_server::HealthServer;
 
 use super::Door;
+use super::health::Health;
 use super::pipeline::explain_too_large;
 use super::service::Service;
 use crate::Table;
@@ -33,13 +35,11 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// The table store, with gRPC health and reflection. More services may be added to the result.
 /// `secret` signs sessions, so it is the same on every node.
 pub async fn routes(host: Host, directory: Arc<dyn Directory<Table>>, secret: Vec<u8>) -> Routes {
-    let service = Service(Arc::new(Door::new(host, directory, secret)));
-    let tables = TableStoreServer::new(service).max_decoding_message_size(MESSAGE_BYTES_MAX);
+    let door = Arc::new(Door::new(host, directory, secret));
+    let tables = TableStoreServer::new(Service(door.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
     let tables =
         Routes::new(tables).into_axum_router().layer(axum::middleware::map_response(recode));
 
-    let (reporter, health) = tonic_health::server::health_reporter();
-    reporter.set_serving::<TableStoreServer<Service>>().await;
     let reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(DESCRIPTORS)
@@ -47,7 +47,7 @@ pub async fn routes(host: Host, directory: Arc<dyn Directory<Table>>, secret: Ve
     };
     let compiled_in = "the descriptors were checked at build time";
     Routes::from(tables)
-        .add_service(health)
+        .add_service(HealthServer::new(Health(door)))
         .add_service(reflection().build_v1().expect(compiled_in))
         .add_service(reflection().build_v1alpha().expect(compiled_in))
 }

@@ -82,8 +82,8 @@ impl TableStore for Service {
     type PipelineStream = BoxStream<'static, Result<Batch, Status>>;
 
     async fn pipeline(&self, request: Request<Streaming<Batch>>) -> Answer<Self::PipelineStream> {
-        let exchange = Exchange::new(self.0.clone(), Caller::of(&request));
-        Ok(Response::new(Pipeline::new(exchange, request.into_inner()).into_replies().boxed()))
+        let pipeline = Pipeline::new(self.0.clone(), Caller::of(&request), request.into_inner());
+        Ok(Response::new(pipeline.into_replies().boxed()))
     }
 }
 
@@ -100,7 +100,11 @@ impl Service {
     /// A unary call is a pipeline of one, so that the two cannot come to differ.
     async fn call_alone(&self, request: call::Request) -> Result<reply::Response, Status> {
         let mut exchange = Exchange::new(self.0.clone(), Caller::Client);
-        exchange.admit(0, request.encoded_len(), request);
+        if self.0.run_queue.must_shed(&self.0.host, self.0.host.now()) {
+            exchange.outbox.shed(0);
+        } else {
+            exchange.admit(0, request.encoded_len(), request);
+        }
         let mut replies = poll_fn(|context| {
             exchange.advance(context);
             exchange.outbox.take().map_or(Poll::Pending, Poll::Ready)

@@ -32,6 +32,10 @@ impl Columns {
 pub struct StoredRow(pub(super) Bytes);
 
 impl StoredRow {
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
     pub(super) fn new(version: u64, columns: &Columns) -> Self {
         let mut row = Vec::with_capacity(fields::integer_size(version) + columns.bytes());
         fields::put_integer(ROW_VERSION, version, &mut row);

@@ -84,6 +84,10 @@ impl Directory<Table> for StaleDirectory {
         Ok(())
     }
 
+    async fn check_health(&self) -> Result<(), Failure> {
+        self.replicas.values().try_for_each(|replica| replica.read_stale().map(drop))
+    }
+
     fn replica(&self, shard: LogId) -> Option<Handle<Table>> {
         self.replicas.get(&shard).cloned()
     }

@@ -1,6 +1,7 @@
-//! Offers a workload's operations at a fixed rate, from several threads.
+//! Offers a workload's operations at fixed rates, from several threads.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::Poll;
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
@@ -14,7 +15,7 @@ use parking_lot::Mutex;
 use super::cpu::CpuMeter;
 use super::recorder::Recorder;
 use super::report::{Report, print_progress};
-use super::schedule::{Alarm, Schedule};
+use super::schedule::{Alarm, Phase, RATE_MAX, Schedule};
 use super::tally::{Miss, Tally};
 use crate::cluster_file::Target;
 
@@ -60,12 +61,16 @@ pub trait Workload: Sync {
 #[group(id = "driver")]
 pub struct Options {
     /// Operations a second to offer, whether or not they are answered
-    #[arg(long, global = true, default_value_t = 20_000, value_parser = value_parser!(u64).range(1..=1_000_000_000))]
+    #[arg(long, global = true, default_value_t = 20_000, value_parser = value_parser!(u64).range(1..=RATE_MAX))]
     rate: u64,
     /// How long to measure
     #[arg(long, global = true, default_value_t = 10, value_parser = value_parser!(u32).range(1..))]
     pub seconds: u32,
-    /// Seconds of the same load before that, which are checked and not timed
+    /// Go on at another rate, on the same connections, with a result of its own. Repeat it to
+    /// show overload and recovery, or bursts after silence
+    #[arg(long, global = true, value_name = "RATE:SECONDS")]
+    then: Vec<Phase>,
+    /// Seconds of the first load before it all, which are checked and not timed
     #[arg(long, global = true, default_value_t = 1, value_name = "SECONDS")]
     warm_up: u32,
     /// Each has connections of its own [default: enough for the rate]
@@ -74,7 +79,7 @@ pub struct Options {
     /// A thread sends at most this often, and its operations' wait counts in their latency
     #[arg(long, global = true, default_value_t = 500, value_name = "MICROSECONDS")]
     tick: u16,
-    /// Print the result as JSON
+    /// Print the result as JSON; with --then, as a list
     #[arg(long, global = true)]
     pub json: bool,
 }
@@ -83,14 +88,14 @@ pub struct Options {
 pub fn run<W: Workload>(workload: &W, options: &Options, target: &Target) -> anyhow::Result<()> {
     on_own_runtime(async { workload.prepare(&workload.connect()?).await })?;
     let run = Run::new(workload, options);
-    let mut report = run.measure(target)?;
+    let mut reports = run.measure(target)?;
     if let Err(miss) = on_own_runtime(async { Ok(workload.review(&workload.connect()?).await) })? {
-        report.tally.miss(miss);
+        reports.last_mut().expect("a run has a phase").tally.miss(miss);
     }
 
-    report.print(options.json);
-    ensure!(report.tally.wrong.count == 0, "some answers were wrong");
-    ensure!(report.tally.done() > 0, "no operation was done");
+    Report::print_all(&reports, options.json);
+    ensure!(reports.iter().all(|it| it.tally.wrong.count == 0), "some answers were wrong");
+    ensure!(reports.iter().any(|it| it.tally.done() > 0), "no operation was done");
     Ok(())
 }
 
@@ -103,50 +108,72 @@ pub fn on_own_runtime<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyho
 struct Run<'a, W> {
     workload: &'a W,
     options: &'a Options,
-    start: Instant,
-    timed_from: Instant,
-    end: Instant,
+    spans: Vec<Span>,
+    timed: Range<Instant>,
     /// Each thread's, since the last line of progress.
     tallies: Vec<Mutex<Tally>>,
 }
 
+/// A phase, placed in time. The first begins with the warm-up.
+struct Span {
+    phase: Phase,
+    time: Range<Instant>,
+    unsent: AtomicU64,
+}
+
 impl<'a, W: Workload> Run<'a, W> {
     fn new(workload: &'a W, options: &'a Options) -> Self {
+        let first = Phase { rate: options.rate, seconds: options.seconds };
+        let phases = [&[first], &options.then[..]].concat();
+        let rate_max = phases.iter().fold(0, |most, phase| phase.rate.max(most));
         let cores = thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
-        let threads = options.threads.unwrap_or(options.rate.div_ceil(RATE_A_THREAD).min(cores));
+        let threads = options.threads.unwrap_or(rate_max.div_ceil(RATE_A_THREAD).min(cores));
         let tallies = (0..threads).map(|_| Mutex::new(Tally::new(W::KINDS.len()))).collect();
-        let start = Instant::now();
+
+        let mut start = Instant::now();
         let timed_from = start + Duration::from_secs(options.warm_up.into());
-        let end = timed_from + Duration::from_secs(options.seconds.into());
-        Self { workload, options, start, timed_from, end, tallies }
+        let mut end = timed_from;
+        let spans = Vec::from_iter(phases.into_iter().map(|phase| {
+            end += Duration::from_secs(phase.seconds.into());
+            Span { phase, time: std::mem::replace(&mut start, end)..end, unsent: 0.into() }
+        }));
+        Self { workload, options, spans, timed: timed_from..end, tallies }
     }
 
-    fn measure(&self, target: &Target) -> anyhow::Result<Report> {
+    fn measure(&self, target: &Target) -> anyhow::Result<Vec<Report>> {
         thread::scope(|scope| {
             let offer = |index| scope.spawn(move || on_own_runtime(self.offer(index)));
             let threads = Vec::from_iter((0..self.tallies.len()).map(offer));
-            let disturbing = scope.spawn(|| self.workload.disturb(self.timed_from..self.end));
-            let report = self.watch(target, || threads.iter().all(ScopedJoinHandle::is_finished));
+            let disturbing = scope.spawn(|| self.workload.disturb(self.timed.clone()));
+            let has_ended = |span: &Span| {
+                span.time.end < self.timed.end || threads.iter().all(ScopedJoinHandle::is_finished)
+            };
+            let watch = |span| self.watch(span, target, || has_ended(span));
+            let mut reports = Vec::from_iter(self.spans.iter().map(watch));
+            for (report, span) in reports.iter_mut().zip(&self.spans) {
+                report.unsent = span.unsent.load(Relaxed);
+            }
             threads
                 .into_iter()
                 .chain([disturbing])
                 .try_for_each(|thread| thread.join().expect("no thread panics"))?;
-            Ok(report)
+            Ok(reports)
         })
     }
 
     /// Shows each second's progress, and adds the seconds up.
-    fn watch(&self, target: &Target, has_ended: impl Fn() -> bool) -> Report {
+    fn watch(&self, span: &Span, target: &Target, has_ended: impl Fn() -> bool) -> Report {
         let sleep_until =
             |time: Instant| thread::sleep(time.saturating_duration_since(Instant::now()));
-        sleep_until(self.timed_from);
+        let (from, Phase { rate, seconds }) = (span.time.start.max(self.timed.start), span.phase);
+        sleep_until(from);
         let (mut servers, mut own) =
             (CpuMeter::of_servers(target), CpuMeter::of([std::process::id()]));
         let mut tally = Tally::new(W::KINDS.len());
-        for second in 1..=self.options.seconds {
-            sleep_until(self.timed_from + Duration::from_secs(second.into()));
+        for second in 1..=seconds {
+            sleep_until(from + Duration::from_secs(second.into()));
             let latest = self.collect();
-            print_progress(second, self.options.seconds, W::KINDS, &latest);
+            print_progress(second, seconds, W::KINDS, &latest);
             tally.absorb(latest);
             servers.as_mut().map(CpuMeter::read);
         }
@@ -156,8 +183,9 @@ impl<'a, W: Workload> Run<'a, W> {
         tally.absorb(self.collect());
         Report {
             kinds: W::KINDS,
-            offered: self.options.rate,
-            seconds: self.timed_from.elapsed().as_secs_f64(),
+            offered: rate,
+            unsent: 0,
+            seconds: from.elapsed().as_secs_f64(),
             server_peak_mib: servers.as_ref().and_then(CpuMeter::peak_resident_mib),
             server_cpu: servers.map(|mut meter| (meter.read(), meter.processes())),
             own_cpu: own.read(),
@@ -175,25 +203,32 @@ impl<'a, W: Workload> Run<'a, W> {
         sum
     }
 
+    fn schedule(&self, Span { phase, time, .. }: &Span, thread: usize) -> Schedule {
+        let (rate, threads) = (phase.rate, self.tallies.len() as u64);
+        let total = rate * (time.end - time.start).as_secs();
+        Schedule { start: time.start, rate, next: thread as u64, threads, total }
+    }
+
     /// One thread's work.
     async fn offer(&self, thread: usize) -> anyhow::Result<()> {
         let (client, alarm) = (&self.workload.connect()?, Alarm::new()?);
-        let (rate, tick) = (self.options.rate, Duration::from_micros(self.options.tick.into()));
-        let (threads, total) =
-            (self.tallies.len() as u64, rate * (self.end - self.start).as_secs());
-        let mut schedule =
-            Schedule { start: self.start, rate, next: thread as u64, threads, total };
-        let mut recorder = Recorder::new(&self.tallies[thread], self.timed_from);
+        let tick = Duration::from_micros(self.options.tick.into());
+        let mut recorder = Recorder::new(&self.tallies[thread], self.timed.start);
         let mut in_flight = FuturesUnordered::new();
-        let mut now = Instant::now();
-        while now < self.end + GRACE {
-            let room = BURST_MAX.min(IN_FLIGHT_MAX - in_flight.len());
+        let mut schedules = self.spans.iter().map(|span| (span, self.schedule(span, thread)));
+        let mut current = schedules.next();
+        while let Some((span, schedule)) = &mut current {
+            let (now, room) = (Instant::now(), BURST_MAX.min(IN_FLIGHT_MAX - in_flight.len()));
             for due in std::iter::from_fn(|| schedule.take_due(now)).take(room) {
                 let kind = self.workload.draw_kind();
                 let begun = recorder.begin(kind, due);
                 in_flight.push(async move { (begun, self.workload.operate(client, kind).await) });
             }
-            let Some(next_due) = schedule.next_due() else { break };
+            let Some(next_due) = schedule.next_due().filter(|_| now < span.time.end + GRACE) else {
+                span.unsent.fetch_add(schedule.left(), Relaxed);
+                current = schedules.next();
+                continue;
+            };
             let is_behind = next_due <= now && room == BURST_MAX;
             let recording = future::poll_fn(|context| {
                 while let Poll::Ready(Some((begun, outcome))) = in_flight.poll_next_unpin(context) {
@@ -206,9 +241,7 @@ impl<'a, W: Workload> Run<'a, W> {
                 () = recording => {}
                 rung = alarm.sleep_until(if is_behind { now } else { next_due.max(now + tick) }) => rung?,
             }
-            now = Instant::now();
         }
-        self.tallies[thread].lock().unsent += schedule.left();
         while let Some((begun, outcome)) = in_flight.next().await {
             recorder.end(begun, outcome, Instant::now());
         }

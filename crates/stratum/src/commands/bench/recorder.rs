@@ -42,8 +42,11 @@ impl<'a> Recorder<'a> {
         flow.in_flight -= 1;
         let stall = now - flow.waiting_since.unwrap_or(now).max(self.timed_from);
         tally.kinds[kind].stall = tally.kinds[kind].stall.max(stall);
-        if let Err(miss) = outcome {
-            return tally.miss(miss);
+        match outcome {
+            Ok(()) => {}
+            Err(Miss::Shed) if now < self.timed_from => return,
+            Err(Miss::Shed) => return tally.shed.record(now - due),
+            Err(miss) => return tally.miss(miss),
         }
         flow.waiting_since = (flow.in_flight > 0).then_some(now);
         if now >= self.timed_from {

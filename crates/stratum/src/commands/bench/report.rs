@@ -1,6 +1,6 @@
 //! Progress, and the result.
 
-use serde_json::{Map, json};
+use serde_json::{Map, Value, json};
 
 use super::tally::{Misses, Tally, Timings};
 
@@ -11,6 +11,8 @@ pub struct Report {
     pub kinds: &'static [&'static str],
     pub tally: Tally,
     pub offered: u64,
+    /// Those that fell due, and still had not been sent when time was up.
+    pub unsent: u64,
     /// Until the last operation had ended.
     pub seconds: f64,
     /// In seconds, with how many nodes could be watched to the end.
@@ -27,7 +29,8 @@ pub fn print_progress(second: u32, of: u32, kinds: &[&str], tally: &Tally) {
     {
         line += &format!("   {kind} p99 {:>7.2} ms", timings.millis_at(99.0));
     }
-    for (what, count) in [("failed", tally.failed.count), ("WRONG", tally.wrong.count)] {
+    let Tally { shed, failed, wrong, .. } = tally;
+    for (what, count) in [("shed", shed.done()), ("failed", failed.count), ("WRONG", wrong.count)] {
         if count > 0 {
             line += &format!("   {count} {what}");
         }
@@ -36,12 +39,14 @@ pub fn print_progress(second: u32, of: u32, kinds: &[&str], tally: &Tally) {
 }
 
 impl Report {
-    pub fn print(&self, as_json: bool) {
-        if as_json {
-            println!("{:#}", self.to_json());
-        } else {
-            self.print_latencies();
-            self.print_totals();
+    pub fn print_all(reports: &[Self], as_json: bool) {
+        match reports {
+            [only] if as_json => println!("{:#}", only.to_json()),
+            _ if as_json => println!("{:#}", Value::from_iter(reports.iter().map(Self::to_json))),
+            _ => reports.iter().for_each(|report| {
+                report.print_latencies();
+                report.print_totals();
+            }),
         }
     }
 
@@ -72,8 +77,8 @@ impl Report {
             println!("server RSS  {mib} MiB at the peak, on the node that had most");
         }
         println!("own CPU     {:.2} cores", self.own_cpu / self.seconds);
-        if self.tally.unsent > 0 {
-            let unsent = grouped(self.tally.unsent as f64);
+        if self.unsent > 0 {
+            let unsent = grouped(self.unsent as f64);
             println!(
                 "not sent    {unsent}: the cluster could not keep up, or --threads is too low"
             );
@@ -82,7 +87,7 @@ impl Report {
         print_misses("wrong", &self.tally.wrong);
     }
 
-    fn to_json(&self) -> serde_json::Value {
+    fn to_json(&self) -> Value {
         let kinds = self.by_kind().map(|(kind, timings)| {
             let millis = PERCENTILES.map(|(name, at)| (name.into(), timings.millis_at(at).into()));
             let figures = json!({
@@ -103,7 +108,7 @@ impl Report {
             "ops_per_second_per_core": self.server_cpu.map(|(cpu, _)| done as f64 / cpu),
             "server_peak_rss_mib": self.server_peak_mib,
             "own_cores": self.own_cpu / self.seconds,
-            "unsent": self.tally.unsent,
+            "unsent": self.unsent,
             "failed": self.tally.failed,
             "wrong": self.tally.wrong,
         })
@@ -111,6 +116,7 @@ impl Report {
 
     fn by_kind(&self) -> impl Iterator<Item = (&str, &Timings)> {
         let kinds = self.kinds.iter().copied().zip(&self.tally.kinds);
+        let kinds = kinds.chain([("shed", &self.tally.shed)]);
         kinds.filter(|(_, timings)| timings.done() > 0 || !timings.stall.is_zero())
     }
 

@@ -3,6 +3,7 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
+use std::str::FromStr;
 use std::time::{Duration, Instant};
 
 use rustix::time::{
@@ -11,6 +12,28 @@ use rustix::time::{
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
+
+pub const RATE_MAX: u64 = 1_000_000_000;
+
+/// A stretch of a run with one rate.
+#[derive(Clone, Copy)]
+pub struct Phase {
+    pub rate: u64,
+    pub seconds: u32,
+}
+
+impl FromStr for Phase {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = |(rate, seconds): (&str, &str)| {
+            Some(Self { rate: rate.parse().ok()?, seconds: seconds.parse().ok()? })
+        };
+        let is_sound = |phase: &Self| phase.rate <= RATE_MAX && phase.seconds > 0;
+        let phase = text.split_once(':').and_then(parse).filter(is_sound);
+        phase.ok_or("give a rate and a number of seconds, such as 500000:10")
+    }
+}
 
 /// One thread's share of evenly spaced operations.
 pub struct Schedule {
@@ -24,8 +47,8 @@ pub struct Schedule {
 
 impl Schedule {
     pub fn next_due(&self) -> Option<Instant> {
-        let nanos = u128::from(self.next) * 1_000_000_000 / u128::from(self.rate);
-        (self.next < self.total).then(|| self.start + Duration::from_nanos_u128(nanos))
+        let nanos = || u128::from(self.next) * 1_000_000_000 / u128::from(self.rate);
+        (self.next < self.total).then(|| self.start + Duration::from_nanos_u128(nanos()))
     }
 
     /// Takes the next operation if it is due by `now`, and says when it was.

@@ -8,22 +8,26 @@ const LATENCY_MICROS_MAX: u64 = 3600 * 1_000_000;
 const EXAMPLES_MAX: usize = 5;
 
 /// Why an operation does not count as done.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Miss {
-    /// It was refused, or got no answer.
+    #[error("the cluster is overloaded")]
+    Shed,
+    /// It was refused for some other reason, or got no answer.
+    #[error("{0}")]
     Failed(String),
     /// Its answer breaks a promise.
+    #[error("{0}")]
     Wrong(String),
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Tally {
     /// One for each kind of operation.
     pub kinds: Vec<Timings>,
+    /// How long it took to be refused for overload.
+    pub shed: Timings,
     pub failed: Misses,
     pub wrong: Misses,
-    /// Those that fell due, and still had not been sent when time was up.
-    pub unsent: u64,
 }
 
 #[derive(Clone)]
@@ -43,11 +47,13 @@ pub struct Misses {
 impl Tally {
     pub fn new(kinds: usize) -> Self {
         let micros = Histogram::new_with_max(LATENCY_MICROS_MAX, 3).expect("the bounds are valid");
-        Self { kinds: vec![Timings { micros, stall: Duration::ZERO }; kinds], ..Self::default() }
+        let (none, no_misses) = (Timings { micros, stall: Duration::ZERO }, Misses::default);
+        Self { kinds: vec![none.clone(); kinds], shed: none, failed: no_misses(), wrong: no_misses() }
     }
 
     pub fn miss(&mut self, miss: Miss) {
         match miss {
+            Miss::Shed => self.failed.add(1, [miss.to_string()]),
             Miss::Failed(why) => self.failed.add(1, [why]),
             Miss::Wrong(why) => self.wrong.add(1, [why]),
         }
@@ -60,7 +66,7 @@ impl Tally {
         }
         self.failed.add(other.failed.count, other.failed.examples);
         self.wrong.add(other.wrong.count, other.wrong.examples);
-        self.unsent += other.unsent;
+        self.shed.micros += other.shed.micros;
     }
 
     pub fn done(&self) -> u64 {

@@ -16,6 +16,9 @@ use crate::{Batch, Dial, pb, stub};
 
 /// How often deadlines are checked while calls are in flight. No call has a timer of its own.
 const TICK: Duration = Duration::from_millis(25);
+/// After this part of the silence that ends a stream, the node is avoided. The stream is kept, for
+/// it may only be carrying something large over a slow network.
+const QUIET_DIVISOR: u32 = 5;
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
 const IDLE_MAX: Duration = Duration::from_secs(60);
 
@@ -93,8 +96,10 @@ impl<D: Dial> Driver<D> {
         loop {
             sleep(TICK).await;
             let mut ledger = self.shared.ledger.lock();
-            ledger.expire(Instant::now());
             silence = if heard.swap(false, Relaxed) { Duration::ZERO } else { silence + TICK };
+            let is_quiet = silence >= self.silence_max / QUIET_DIVISOR;
+            self.shared.suspect.fetch_or(is_quiet, Relaxed);
+            ledger.expire(Instant::now(), is_quiet);
             if silence >= self.silence_max {
                 return Err(format!("the node said nothing for {silence:?}").into());
             }

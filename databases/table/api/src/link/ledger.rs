@@ -35,6 +35,7 @@ pub(super) struct Ledger {
 struct Call {
     reply_to: oneshot::Sender<Result<Response, Lost>>,
     deadline: Instant,
+    is_hasty: bool,
 }
 
 impl Ledger {
@@ -50,6 +51,7 @@ impl Ledger {
         &mut self,
         request: &Request,
         deadline: Instant,
+        is_hasty: bool,
     ) -> oneshot::Receiver<Result<Response, Lost>> {
         let (reply_to, reply) = oneshot::channel();
         if self.calls.len() >= CALLS_MAX || self.unsent_bytes >= UNSENT_BYTES_MAX {
@@ -58,7 +60,7 @@ impl Ledger {
         } else {
             self.last_tag += 1;
             let tag = self.last_tag;
-            self.calls.insert(tag, Call { reply_to, deadline });
+            self.calls.insert(tag, Call { reply_to, deadline, is_hasty });
             self.queue(|batch| batch.call(tag, request));
         }
         reply
@@ -98,9 +100,11 @@ impl Ledger {
         }
     }
 
-    /// An overdue call that is still queued will be sent all the same.
-    pub fn expire(&mut self, now: Instant) {
-        for (_, call) in self.calls.extract_if(.., |_, call| call.deadline <= now) {
+    /// Loses the overdue calls, and the hasty ones if the node is quiet. One that is still queued
+    /// will be sent all the same.
+    pub fn expire(&mut self, now: Instant, is_quiet: bool) {
+        let is_over = |_: &u64, call: &mut Call| call.deadline <= now || (is_quiet && call.is_hasty);
+        for (_, call) in self.calls.extract_if(.., is_over) {
             let lost = Lost { may_have_arrived: true, why: "no reply came in time".into() };
             let _ = call.reply_to.send(Err(lost));
         }

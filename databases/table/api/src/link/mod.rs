@@ -30,7 +30,7 @@ pub struct Link {
 #[derive(Default)]
 struct Shared {
     ledger: Mutex<Ledger>,
-    /// The last stream broke, and the node has not been heard from since.
+    /// The last stream broke or this one is quiet, and the node has not been heard from since.
     suspect: AtomicBool,
     /// There is a call to watch over, or somebody wants to know whether the node is back.
     needed: Notify,
@@ -46,6 +46,7 @@ pub struct Lost {
 
 impl Link {
     /// A node that owes replies, and for `silence_max` answers not even a ping, is given up on.
+    /// It is suspect after a fifth of that.
     /// `metadata` goes with every stream.
     pub fn new(
         address: &str,
@@ -65,11 +66,21 @@ impl Link {
         request: &Request,
         deadline: Instant,
     ) -> impl Future<Output = Result<Response, Lost>> + Send + use<> {
+        self.call_or_leave(request, deadline, false)
+    }
+
+    /// If it `is_hasty`, the call is lost as soon as the node becomes suspect, too.
+    pub fn call_or_leave(
+        &self,
+        request: &Request,
+        deadline: Instant,
+        is_hasty: bool,
+    ) -> impl Future<Output = Result<Response, Lost>> + Send + use<> {
         let mut ledger = self.shared.ledger.lock();
         if ledger.is_settled() {
             self.shared.needed.notify_one();
         }
-        let reply = ledger.add(request, deadline);
+        let reply = ledger.add(request, deadline, is_hasty);
         async {
             let closed =
                 |_| Err(Lost { may_have_arrived: true, why: "the link was closed".into() });

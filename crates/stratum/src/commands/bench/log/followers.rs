@@ -63,7 +63,7 @@ impl Followers {
         let (mut slowest, mut moved) = (self.slowest(), Instant::now());
         while slowest < tail {
             tokio::time::sleep(POLL_PAUSE).await;
-            if let Some(Miss::Failed(why) | Miss::Wrong(why)) = self.first_miss.lock().take() {
+            if let Some(why) = self.first_miss.lock().take() {
                 return Err(Miss::Wrong(format!("the log was not read back: {why}")));
             }
             if self.slowest() > slowest {

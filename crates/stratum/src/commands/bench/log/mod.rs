@@ -143,7 +143,7 @@ impl Workload for Appends<'_> {
 
     async fn prepare(&self, writer: &Writer) -> anyhow::Result<()> {
         let appended = self.operate(writer, 0).await;
-        appended.map_err(|(Miss::Failed(why) | Miss::Wrong(why))| anyhow!("cannot append: {why}"))
+        appended.map_err(|why| anyhow!("cannot append: {why}"))
     }
 
     async fn operate(&self, writer: &Writer, _: usize) -> Result<(), Miss> {

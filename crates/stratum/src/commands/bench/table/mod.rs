@@ -6,7 +6,7 @@ use anyhow::{Context, anyhow};
 use clap::value_parser;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::Rng;
-use rand_distr::Zipf;
+use rand_distr::{Bernoulli, Zipf};
 use stratum_client::{Client, Error, Key, Mutation, Row, Scan, Table};
 
 use self::checker::{COLUMN, Checker, VALUE_BYTES_MIN};
@@ -35,8 +35,8 @@ pub struct Options {
     #[arg(long, default_value_t = 0.99)]
     zipf: f64,
     /// The share of operations that are reads; the rest are writes
-    #[arg(long, default_value_t = 89, value_name = "PERCENT", value_parser = value_parser!(u32).range(0..=100))]
-    reads: u32,
+    #[arg(long, default_value_t = 89.0, value_name = "PERCENT")]
+    reads: f64,
     /// The size of a row's value
     #[arg(long, default_value_t = 600, value_parser = value_parser!(u64).range(VALUE_BYTES_MIN..=1_000_000))]
     value_bytes: u64,
@@ -49,6 +49,7 @@ pub struct Tables {
     nodes: Vec<String>,
     options: Options,
     ranks: Zipf<f64>,
+    is_read: Bernoulli,
     partitions: u64,
     checker: Checker,
 }
@@ -57,10 +58,11 @@ impl Tables {
     pub fn new(nodes: Vec<String>, options: Options) -> anyhow::Result<Self> {
         let ranks =
             Zipf::new(options.keys as f64, options.zipf).context("--zipf must be 0 or more")?;
+        let is_read = Bernoulli::new(options.reads / 100.0).context("--reads must be 0 to 100")?;
         let rows_a_partition = (BULK_BYTES / 4 / options.value_bytes).min(PARTITION_ROWS_MAX);
         let partitions = options.keys.div_ceil(rows_a_partition);
         let checker = Checker::new(options.keys, options.value_bytes as usize);
-        Ok(Self { nodes, options, ranks, partitions, checker })
+        Ok(Self { nodes, options, ranks, is_read, partitions, checker })
     }
 
     /// Neighbours are in different partitions, so the hottest keys are too.
@@ -133,11 +135,11 @@ impl Workload for Tables {
         let load = |partition| self.put(table, partition, self.numbers_in(partition));
         let loading = stream::iter(0..self.partitions).map(Ok);
         let loaded = loading.try_for_each_concurrent(self.partitions_at_once(), load).await;
-        loaded.map_err(|(Miss::Failed(why) | Miss::Wrong(why))| anyhow!("cannot load rows: {why}"))
+        loaded.map_err(|why| anyhow!("cannot load rows: {why}"))
     }
 
     fn draw_kind(&self) -> usize {
-        if rand::random_ratio(self.options.reads, 100) { READ } else { WRITE }
+        if rand::rng().sample(self.is_read) { READ } else { WRITE }
     }
 
     async fn operate(&self, table: &Table, kind: usize) -> Result<(), Miss> {
@@ -163,5 +165,8 @@ impl Workload for Tables {
 }
 
 fn failed(error: Error) -> Miss {
-    Miss::Failed(error.to_string())
+    match error {
+        Error::Overloaded => Miss::Shed,
+        _ => Miss::Failed(error.to_string()),
+    }
 }

@@ -1,0 +1,110 @@
+//! The reads of one stream that have passed their barriers. Small ones overtake large ones.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use stratum_host::{Congestion, Instant, Wait};
+use stratum_stack::{Handle, Position, View};
+
+use super::outbox::{BATCH_BYTES_MAX, Outbox};
+use super::reads::Read;
+use super::translate;
+use crate::Table;
+
+/// With this many waiting, the stream takes no more calls.
+const LARGE_WAITING_MAX: usize = 2048;
+const LARGE_A_TURN_MAX: usize = 128;
+const LARGE_WAIT_TOLERATED: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub(super) struct Ready {
+    small: VecDeque<Group>,
+    /// Scans, and gets that found a large row, with when they were set aside.
+    large: VecDeque<(Group, Instant)>,
+    large_waiting: usize,
+    congestion: Congestion,
+}
+
+/// Reads of one shard. They keep a position and not a view, since a client may take for ever to
+/// read its replies, and a view keeps old data. Any later view does as well.
+struct Group {
+    replica: Handle<Table>,
+    position: Position,
+    reads: VecDeque<Read>,
+}
+
+impl Ready {
+    /// `view` was taken after all of the reads arrived.
+    pub fn add(&mut self, replica: Handle<Table>, view: &View, reads: Vec<Read>) {
+        self.small.push_back(Group { replica, position: view.position(), reads: reads.into() });
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.small.is_empty() && self.large_waiting < LARGE_WAITING_MAX
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.small.is_empty() && self.large.is_empty()
+    }
+
+    /// Fills the outbox with small replies, and adds as much again of large ones.
+    pub fn answer(&mut self, outbox: &mut Outbox, now: Instant) {
+        while !outbox.is_full()
+            && let Some(group) = self.small.front_mut()
+        {
+            let reads = group.answer_small(outbox);
+            if !reads.is_empty() {
+                self.large_waiting += reads.len();
+                let replica = group.replica.clone();
+                self.large.push_back((Group { replica, position: group.position, reads }, now));
+            }
+            self.small.pop_front_if(|group| group.reads.is_empty());
+        }
+        self.answer_large(outbox, now);
+    }
+
+    fn answer_large(&mut self, outbox: &mut Outbox, now: Instant) {
+        let (bytes_max, mut left) = (outbox.bytes() + BATCH_BYTES_MAX, LARGE_A_TURN_MAX);
+        while let Some((group, arrived)) = self.large.front_mut() {
+            self.large_waiting -= group.reads.len();
+            if self.congestion.must_shed(Wait { arrived: *arrived, now }, LARGE_WAIT_TOLERATED) {
+                group.reads.drain(..).for_each(|read| outbox.shed_owed(read.owed));
+            } else if let Some(view) = group.view(outbox) {
+                while left > 0
+                    && outbox.bytes() < bytes_max
+                    && let Some(read) = group.reads.pop_front()
+                {
+                    left -= 1;
+                    read.answer(&group.replica, &view, outbox);
+                }
+            }
+            self.large_waiting += group.reads.len();
+            if self.large.pop_front_if(|(group, _)| group.reads.is_empty()).is_none() {
+                return;
+            }
+        }
+    }
+}
+
+impl Group {
+    /// Goes on until the outbox is full, and returns the reads that it found to be large.
+    fn answer_small(&mut self, outbox: &mut Outbox) -> VecDeque<Read> {
+        let mut large = VecDeque::new();
+        let Some(view) = self.view(outbox) else { return large };
+        while !outbox.is_full()
+            && let Some(read) = self.reads.pop_front()
+        {
+            large.extend(read.answer_if_small(&self.replica, &view, outbox));
+        }
+        large
+    }
+
+    /// Fails all of the reads if there is none.
+    fn view(&mut self, outbox: &mut Outbox) -> Option<View> {
+        let failed = |failure| {
+            let failure = translate(failure);
+            self.reads.drain(..).for_each(|read| outbox.fail(read.owed, failure.clone()));
+        };
+        self.replica.read_again(self.position).map_err(failed).ok()
+    }
+}

@@ -65,7 +65,11 @@ impl Congestion {
                 }
             }
         };
-        is_late && matches!(self.0, State::Overloaded { .. })
+        is_late && self.is_overloaded()
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        matches!(self.0, State::Overloaded { .. })
     }
 }
 

@@ -34,7 +34,7 @@ impl<D: Database> Handle<D> {
     /// Prepares a command. Await the result, or finish it with [`then`](Proposing::then).
     pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
         let proposal = Proposal::of(Self::TAG, command);
-        Proposing { shared: self.replica.shared(), proposal, database: PhantomData }
+        Proposing { shared: self.replica.shared(), proposal, is_bulky: false, database: PhantomData }
     }
 
     /// A view that shows every write that anyone was told of, or saw, before this call. One view
@@ -95,6 +95,7 @@ impl<D: Database> Handle<D> {
 pub struct Proposing<'a, D> {
     shared: &'a Shared,
     proposal: Proposal,
+    is_bulky: bool,
     database: PhantomData<D>,
 }
 
@@ -105,6 +106,12 @@ impl<D: Database> Proposing<'_, D> {
         self
     }
 
+    /// Gives up the command's place in the order, if it is over `bytes`. Small commands then do not
+    /// wait for it.
+    pub fn giving_way_above(self, bytes: usize) -> Self {
+        Self { is_bulky: self.proposal.bytes().len() > bytes, ..self }
+    }
+
     /// Sends the command. `receive` must be brief, and may run before this returns.
     pub fn then(mut self, receive: impl FnOnce(Result<Answer<D>, Failure>) + Send + 'static) {
         let decode = |answer: bytes::Bytes| {
@@ -113,7 +120,7 @@ impl<D: Database> Proposing<'_, D> {
             })
         };
         self.proposal.redirect(|_| ReplyTo::new(move |outcome| receive(outcome.and_then(decode))));
-        self.shared.inbox.push(self.proposal);
+        self.shared.inbox.push(self.proposal, self.is_bulky, self.shared.peers.host().now());
     }
 }
 

@@ -1,20 +1,33 @@
 //! Proposals that wait to go down the stack, and those that wait to come back up.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use stratum_host::Instant;
 use tokio::sync::{Notify, oneshot};
 
-use crate::{Failure, FailureKind, Outcome, Proposal, ReplyTo, Urgency};
+use super::lane::Lane;
+use crate::{Failure, FailureKind, Outcome, Proposal, ReplyTo};
 
 /// While this many entries are in the log and not yet applied, commands gather for the next
 /// round. So rounds grow with the load, and nobody outruns their own player.
 const ENTRIES_IN_FLIGHT_MAX: usize = 8;
-const ROUND_BYTES_MAX: usize = 1 << 20;
-/// About a tenth of a second of one shard's work at full rate, by either measure.
-const WAITING_MAX: usize = 32_768;
-const WAITING_BYTES_MAX: usize = 24 << 20;
+/// Bulky entries have as many again, but only so few while there are other commands about, since
+/// those wait for all that is ahead of them in the log.
+const BULKY_IN_FLIGHT_AMONG_OTHERS_MAX: usize = 2;
+const OTHERS_ARE_ABOUT_FOR: Duration = Duration::from_secs(1);
+
+/// What an entry carries.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Class {
+    /// A layer's own business.
+    Urgent,
+    Common,
+    /// Large commands that others may overtake.
+    Bulky,
+}
 
 /// The first header of every entry, by which a replica knows its own.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -23,10 +36,10 @@ pub(super) struct Ticket {
     number: u64,
 }
 
-/// The commands that wait.
+/// The common commands that wait.
 pub(super) enum Backlog {
     None,
-    /// There is no room in flight.
+    /// There is no room in flight for them, or only bulky ones wait.
     Blocked,
     /// Less than a round, and whether an earlier round is in flight.
     Partial {
@@ -45,14 +58,22 @@ pub(crate) struct Inbox {
 
 #[derive(Default)]
 struct Queues {
-    commands: VecDeque<Proposal>,
-    command_bytes: usize,
+    common: Lane,
+    bulky: Lane,
+    others_about_until: Instant,
     /// Layers' own entries, each with the number of layers that it has to pass.
     urgent: Vec<(usize, Proposal)>,
-    in_flight: BTreeMap<u64, (Urgency, ReplyTo)>,
-    normal_in_flight: usize,
+    in_flight: BTreeMap<u64, (Class, ReplyTo)>,
+    /// By class.
+    in_flight_counts: [usize; 3],
     tickets_issued: u64,
     closed: bool,
+}
+
+impl Queues {
+    fn in_flight(&self, class: Class) -> usize {
+        self.in_flight_counts[class as usize]
+    }
 }
 
 impl Inbox {
@@ -60,20 +81,19 @@ impl Inbox {
         Self { proposer: random.to_le_bytes(), queues: Mutex::default(), stirred: Notify::new() }
     }
 
-    pub fn push(&self, proposal: Proposal) {
+    pub fn push(&self, proposal: Proposal, is_bulky: bool, now: Instant) {
         let mut queues = self.queues.lock();
-        let refusal = if queues.closed {
+        let Queues { common, bulky, closed, .. } = &mut *queues;
+        let lane = if is_bulky { bulky } else { common };
+        let refusal = if *closed {
             stopped()
-        } else if queues.commands.len() >= WAITING_MAX || queues.command_bytes >= WAITING_BYTES_MAX
-        {
+        } else if lane.must_refuse(now) {
             FailureKind::Overloaded.because("too many writes are waiting; back off, then retry")
         } else {
-            queues.command_bytes += proposal.bytes().len();
-            queues.commands.push_back(proposal);
-            if queues.commands.len() == 1 {
+            if lane.is_empty() {
                 self.stirred.notify_one();
             }
-            return;
+            return lane.push(proposal, now);
         };
         drop(queues);
         proposal.into_reply_to().send(Err(refusal));
@@ -102,53 +122,56 @@ impl Inbox {
 
     pub(super) fn backlog(&self) -> Backlog {
         let queues = self.queues.lock();
-        if queues.commands.is_empty() {
+        let in_flight = queues.in_flight(Class::Common);
+        if queues.common.is_empty() && queues.bulky.is_empty() {
             Backlog::None
-        } else if queues.normal_in_flight >= ENTRIES_IN_FLIGHT_MAX {
+        } else if queues.common.is_empty() || in_flight >= ENTRIES_IN_FLIGHT_MAX {
             Backlog::Blocked
-        } else if queues.command_bytes >= ROUND_BYTES_MAX {
+        } else if queues.common.fills_a_round() {
             Backlog::Full
         } else {
-            Backlog::Partial { overlaps: queues.normal_in_flight > 0 }
+            Backlog::Partial { overlaps: in_flight > 0 }
         }
     }
 
-    /// The next commands to send.
-    pub(super) fn take_round(&self) -> Vec<Proposal> {
+    /// The next common commands to send.
+    pub(super) fn take_round(&self, now: Instant) -> Vec<Proposal> {
         let mut queues = self.queues.lock();
-        let (mut count, mut bytes) = (0, 0);
-        for length in queues.commands.iter().map(|proposal| proposal.bytes().len()) {
-            if count > 0 && bytes + length > ROUND_BYTES_MAX {
-                break;
-            }
-            (count, bytes) = (count + 1, bytes + length);
-        }
-        queues.command_bytes -= bytes;
-        queues.commands.drain(..count).collect()
+        queues.others_about_until = now + OTHERS_ARE_ABOUT_FOR;
+        queues.common.take_round(now)
+    }
+
+    /// The next bulky commands to send, if there are some and there is room in flight.
+    pub(super) fn take_bulky_round(&self, now: Instant) -> Option<Vec<Proposal>> {
+        let mut queues = self.queues.lock();
+        let is_shared = now < queues.others_about_until;
+        let most = if is_shared { BULKY_IN_FLIGHT_AMONG_OTHERS_MAX } else { ENTRIES_IN_FLIGHT_MAX };
+        let may_go = !queues.bulky.is_empty() && queues.in_flight(Class::Bulky) < most;
+        may_go.then(|| queues.bulky.take_round(now))
     }
 
     pub(super) fn refuse_commands(&self, why: &Failure) {
-        let refused = {
+        let lanes = {
             let mut queues = self.queues.lock();
-            queues.command_bytes = 0;
-            std::mem::take(&mut queues.commands)
+            [std::mem::take(&mut queues.common), std::mem::take(&mut queues.bulky)]
         };
-        refused.into_iter().for_each(|proposal| proposal.into_reply_to().send(Err(why.clone())));
+        let refused = lanes.into_iter().flat_map(Lane::into_commands);
+        refused.for_each(|proposal| proposal.into_reply_to().send(Err(why.clone())));
     }
 
     /// Tickets an entry, and keeps its proposer until [`finish`](Self::finish).
     pub(super) fn launch(
         &self,
         mut proposal: Proposal,
-        urgency: Urgency,
+        class: Class,
     ) -> (Ticket, bytes::Bytes) {
         let mut queues = self.queues.lock();
         queues.tickets_issued += 1;
         let ticket = Ticket { proposer: self.proposer, number: queues.tickets_issued };
         proposal.prepend(&ticket);
         let (entry, reply_to) = proposal.into_entry();
-        queues.in_flight.insert(ticket.number, (urgency, reply_to));
-        queues.normal_in_flight += usize::from(urgency == Urgency::Normal);
+        queues.in_flight.insert(ticket.number, (class, reply_to));
+        queues.in_flight_counts[class as usize] += 1;
         (ticket, entry)
     }
 
@@ -158,9 +181,9 @@ impl Inbox {
 
     pub(super) fn finish(&self, ticket: Ticket, outcome: Outcome) {
         let mut queues = self.queues.lock();
-        let Some((urgency, reply_to)) = queues.in_flight.remove(&ticket.number) else { return };
-        queues.normal_in_flight -= usize::from(urgency == Urgency::Normal);
-        if !queues.commands.is_empty() {
+        let Some((class, reply_to)) = queues.in_flight.remove(&ticket.number) else { return };
+        queues.in_flight_counts[class as usize] -= 1;
+        if !queues.common.is_empty() || !queues.bulky.is_empty() {
             self.stirred.notify_one();
         }
         drop(queues);
@@ -171,7 +194,7 @@ impl Inbox {
     pub(super) fn abandon_in_flight(&self) {
         let _abandoned = {
             let mut queues = self.queues.lock();
-            queues.normal_in_flight = 0;
+            queues.in_flight_counts = Default::default();
             std::mem::take(&mut queues.in_flight)
         };
         self.stirred.notify_one();

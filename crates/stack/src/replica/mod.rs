@@ -2,6 +2,7 @@
 
 mod inbox;
 mod lag;
+mod lane;
 mod levels;
 mod player;
 mod proposer;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use stratum_host::Pace;
 
 use super::Replica;
-use super::inbox::Backlog;
+use super::inbox::{Backlog, Class};
 use crate::{Failure, FailureKind, Proposal, Urgency};
 
 /// How soon commands that wait for room in flight learn of an outage.
@@ -18,10 +18,16 @@ impl Replica {
         let mut pace = Pace::default();
         loop {
             for (depth, proposal) in inbox.take_urgent() {
-                self.send_down(vec![proposal], depth, Urgency::Urgent);
+                self.send_down(vec![proposal], depth, Class::Urgent);
             }
             if let Err(why) = self.check_writable() {
                 inbox.refuse_commands(&why);
+            }
+            if let Some(round) = inbox.take_bulky_round(host.now()) {
+                self.send_down(round, self.levels.len(), Class::Bulky);
+                // There may be room for another, after other tasks and the common commands.
+                inbox.stirred.notify_one();
+                stratum_host::yield_now().await;
             }
             let now = host.now();
             let look_again = match inbox.backlog() {
@@ -31,9 +37,9 @@ impl Replica {
                     Some(due)
                 }
                 Backlog::Partial { .. } | Backlog::Full => {
-                    let round = inbox.take_round();
+                    let round = inbox.take_round(now);
                     pace.begin_round(now, round.len());
-                    self.send_down(round, self.levels.len(), Urgency::Normal);
+                    self.send_down(round, self.levels.len(), Class::Common);
                     stratum_host::yield_now().await;
                     continue;
                 }
@@ -46,7 +52,8 @@ impl Replica {
     }
 
     /// Passes proposals through the lowest `depth` levels, top down, and appends what comes out.
-    fn send_down(&self, mut proposals: Vec<Proposal>, depth: usize, urgency: Urgency) {
+    fn send_down(&self, mut proposals: Vec<Proposal>, depth: usize, class: Class) {
+        let urgency = if class == Class::Urgent { Urgency::Urgent } else { Urgency::Normal };
         for level in self.levels[..depth].iter().rev().filter(|level| level.is_on()) {
             level.machine.wrap(&mut proposals);
         }
@@ -55,7 +62,7 @@ impl Replica {
                 proposal.into_reply_to().send(Err(why));
                 continue;
             }
-            let (ticket, entry) = self.shared.inbox.launch(proposal, urgency);
+            let (ticket, entry) = self.shared.inbox.launch(proposal, class);
             let shared = Arc::downgrade(&self.shared);
             let failed = move |failure| {
                 if let Some(shared) = shared.upgrade() {

@@ -146,7 +146,6 @@ impl Exchange {
 
     fn destination(&self, shard: LogId) -> Destination {
         let Door { directory, forwarder, .. } = &*self.door;
-        let is_fit = |it: &Handle<Table>| it.read_stale().is_ok() && it.replica().lag() < LAG_MAX;
         match (directory.replica(shard).filter(is_fit), self.caller) {
             (Some(replica), _) => Destination::Here(replica, Vec::new()),
             (None, Caller::Client) => Destination::Elsewhere(
@@ -225,4 +224,11 @@ impl Exchange {
             Resumed::Forward(owed, response, _permit) => self.outbox.reply(owed, &response),
         }
     }
+}
+
+/// The leader is never passed by: if it is behind, the shard is overloaded, and no other will help.
+fn is_fit(handle: &Handle<Table>) -> bool {
+    let replica = handle.replica();
+    let leads = || replica.members().leader == replica.node();
+    handle.read_stale().is_ok() && (replica.lag() < LAG_MAX || leads())
 }

@@ -18,6 +18,7 @@ mod outbox;
 mod pipeline;
 mod reads;
 mod ready;
+mod refreshes;
 mod run_queue;
 mod server;
 mod service;
@@ -33,6 +34,7 @@ use stratum_table_api::pb::{self, Code};
 
 use self::budget::Budget;
 use self::forward::Forwarder;
+use self::refreshes::Refreshes;
 use self::run_queue::RunQueue;
 use crate::Table;
 
@@ -45,6 +47,7 @@ struct Door {
     directory: Arc<dyn Directory<Table>>,
     secret: Vec<u8>,
     forwarder: Forwarder,
+    refreshes: Refreshes,
     budget: Budget,
     run_queue: RunQueue,
     calls: Counter,
@@ -59,6 +62,7 @@ impl Door {
             calls: metrics.counter("table_calls", "Gets, scans and writes let in"),
             failures: metrics.counter("table_failures", "Calls answered with a failure"),
             shed: metrics.counter("table_shed", "Calls refused as overloaded"),
+            refreshes: Refreshes::start(host.clone(), directory.clone()),
             budget: Budget::default(),
             run_queue: RunQueue::default(),
             forwarder: Forwarder::new(&host),
@@ -80,7 +84,7 @@ impl Door {
 
     /// Must come before any answer that a table does not exist, which is a read like any other.
     async fn refresh_directory(&self) -> Result<(), pb::Failure> {
-        self.patiently(self.directory.refresh()).await
+        self.patiently(self.refreshes.next()).await
     }
 }
 

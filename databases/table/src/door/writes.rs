@@ -9,8 +9,9 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use stratum_host::Instant;
 use stratum_layers::sessions::{SessionId, WriteId};
-use stratum_stack::{Answer, DatasetId, Failure, Handle};
+use stratum_stack::{Answer, DatasetId, Failure, FailureKind, Handle};
 use stratum_table_api::fields;
+use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{self, Code};
 
@@ -91,7 +92,7 @@ impl Writes {
         self.proposed += 1;
         let (number, mailbox) = (self.proposed, self.mailbox.clone());
         self.in_flight.insert(number, (owed, now + PATIENCE));
-        let mut proposing = replica.propose(&write.command);
+        let mut proposing = replica.propose(&write.command).giving_way_above(SMALL_BYTES_MAX);
         if let Some(id) = write.id {
             proposing = proposing.with(id);
         }
@@ -148,6 +149,7 @@ fn reply(owed: Owed, outcome: Outcome, outbox: &mut Outbox) {
             outbox.reply(owed, &Response::Write(pb::WriteResponse::default()));
         }
         Ok(Err(rejection)) => outbox.fail(owed, Code::Invalid.because(rejection.to_string())),
+        Err(failure) if failure.kind == FailureKind::Overloaded => outbox.shed_owed(owed),
         Err(failure) => outbox.fail(owed, translate(failure)),
     }
 }

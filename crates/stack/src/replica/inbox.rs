@@ -9,6 +9,7 @@ use stratum_host::Instant;
 use tokio::sync::{Notify, oneshot};
 
 use super::lane::Lane;
+use super::round_size::{self, RoundSize};
 use crate::{Failure, FailureKind, Outcome, Proposal, ReplyTo};
 
 /// While this many entries are in the log and not yet applied, commands gather for the next
@@ -61,6 +62,7 @@ struct Queues {
     common: Lane,
     bulky: Lane,
     others_about_until: Instant,
+    round_size: RoundSize,
     /// Layers' own entries, each with the number of layers that it has to pass.
     urgent: Vec<(usize, Proposal)>,
     in_flight: BTreeMap<u64, (Class, ReplyTo)>,
@@ -127,7 +129,7 @@ impl Inbox {
             Backlog::None
         } else if queues.common.is_empty() || in_flight >= ENTRIES_IN_FLIGHT_MAX {
             Backlog::Blocked
-        } else if queues.common.fills_a_round() {
+        } else if queues.common.bytes() >= queues.round_size.bytes_max() {
             Backlog::Full
         } else {
             Backlog::Partial { overlaps: in_flight > 0 }
@@ -138,7 +140,8 @@ impl Inbox {
     pub(super) fn take_round(&self, now: Instant) -> Vec<Proposal> {
         let mut queues = self.queues.lock();
         queues.others_about_until = now + OTHERS_ARE_ABOUT_FOR;
-        queues.common.take_round(now)
+        let bytes_max = queues.round_size.bytes_max();
+        queues.common.take_round(bytes_max, now)
     }
 
     /// The next bulky commands to send, if there are some and there is room in flight.
@@ -147,7 +150,11 @@ impl Inbox {
         let is_shared = now < queues.others_about_until;
         let most = if is_shared { BULKY_IN_FLIGHT_AMONG_OTHERS_MAX } else { ENTRIES_IN_FLIGHT_MAX };
         let may_go = !queues.bulky.is_empty() && queues.in_flight(Class::Bulky) < most;
-        may_go.then(|| queues.bulky.take_round(now))
+        may_go.then(|| queues.bulky.take_round(round_size::BYTES_MAX, now))
+    }
+
+    pub(super) fn note_run(&self, bytes: usize, took: Duration) {
+        self.queues.lock().round_size.note_run(bytes, took);
     }
 
     pub(super) fn refuse_commands(&self, why: &Failure) {

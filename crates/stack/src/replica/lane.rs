@@ -7,7 +7,6 @@ use stratum_host::{Congestion, Instant, Wait};
 
 use crate::Proposal;
 
-const ROUND_BYTES_MAX: usize = 1 << 20;
 const WAIT_TOLERATED: Duration = Duration::from_millis(20);
 /// A round that began so promptly found no queue. Behind a slow disk or network some rounds are
 /// always late, so without this an overload there would never be over.
@@ -29,8 +28,8 @@ impl Lane {
         self.commands.is_empty()
     }
 
-    pub fn fills_a_round(&self) -> bool {
-        self.bytes >= ROUND_BYTES_MAX
+    pub fn bytes(&self) -> usize {
+        self.bytes
     }
 
     /// It is the newcomer that is refused, since nothing has been spent on it yet.
@@ -47,7 +46,7 @@ impl Lane {
         self.commands.push_back((proposal, now));
     }
 
-    pub fn take_round(&mut self, now: Instant) -> Vec<Proposal> {
+    pub fn take_round(&mut self, bytes_max: usize, now: Instant) -> Vec<Proposal> {
         match self.commands.front() {
             Some(&(_, arrived)) if now - arrived > WAIT_OF_NO_QUEUE => {
                 self.congestion.must_shed(Wait { arrived, now }, WAIT_TOLERATED);
@@ -56,7 +55,7 @@ impl Lane {
         }
         let (mut count, mut bytes) = (0, 0);
         for length in self.commands.iter().map(|(proposal, _)| proposal.bytes().len()) {
-            if count > 0 && bytes + length > ROUND_BYTES_MAX {
+            if count > 0 && bytes + length > bytes_max {
                 break;
             }
             (count, bytes) = (count + 1, bytes + length);

@@ -8,6 +8,7 @@ mod player;
 mod proposer;
 mod recovery;
 mod salvage;
+mod round_size;
 mod shared;
 mod switches;
 

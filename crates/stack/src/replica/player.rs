@@ -114,9 +114,11 @@ impl Replica {
     /// Applies as many of `entries` as it may, and stores the result with the cursor.
     fn apply(&self, base: View, entries: &mut VecDeque<Bytes>) -> Result<Run, Fault> {
         let mut txn = Txn::new(base, PLAYER, self.levels.iter().map(|level| level.name));
-        let mut outcomes = Vec::new();
+        let host = self.shared.peers.host();
+        let (began, mut run_bytes, mut outcomes) = (host.now(), 0, Vec::new());
         while !txn.run_ends() && !entries.is_empty() && self.held_until(txn.position()).is_none() {
             let bytes = entries.pop_front().unwrap_or_default();
+            run_bytes += bytes.len();
             let mut entry = Entry::new(&bytes, &self.levels);
             let ticket = entry.take()?;
             let outcome = entry.apply(&mut txn)?;
@@ -137,6 +139,7 @@ impl Replica {
         txn.put(CURSOR, wire::encode(&cursor));
         self.shared.store.write(&mut txn.changes())?;
         let view = View::new(self.shared.store.snapshot(), cursor, PLAYER);
+        self.shared.inbox.note_run(run_bytes, host.now() - began);
         Ok(Run { view, outcomes, switched: txn.tallies()[0].applied > 0 })
     }
 

@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use crate::Instant;
 
-/// Lateness must last this long to be overload, and be gone this long to be over.
+/// Lateness must last this long to be overload.
 const INTERVAL: Duration = Duration::from_millis(100);
 /// And it must be seen in so many separate arrivals, so that a stall or two prove nothing.
 const LATE_ARRIVALS_MIN: u32 = 8;
+/// Overload is over when work is on time and none has been late for this long. To end it too soon
+/// would let the queue grow back while it is found again.
+const CALM: Duration = Duration::from_millis(500);
 
 /// Watches one queue. It is overloaded when work has kept arriving, all of it has been late, and
 /// the wait is not shrinking. A burst of any size is not that, nor is what a stall leaves behind.
@@ -48,9 +51,8 @@ impl Congestion {
         let is_late = wait.length() > tolerated;
         let late_from_here = State::Late { first: wait, last_arrived: wait.arrived, arrivals: 1 };
         self.0 = match self.0 {
-            State::Overloaded { last_late } if wait.now - last_late < INTERVAL => {
-                State::Overloaded { last_late: if is_late { wait.now } else { last_late } }
-            }
+            State::Overloaded { .. } if is_late => State::Overloaded { last_late: wait.now },
+            State::Overloaded { last_late } if wait.now - last_late < CALM => return false,
             _ if !is_late => State::Clear,
             State::Clear | State::Overloaded { .. } => late_from_here,
             State::Late { first, last_arrived, arrivals } => {

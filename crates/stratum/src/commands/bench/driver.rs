@@ -20,7 +20,7 @@ use super::tally::{Miss, Tally};
 use crate::cluster_file::Target;
 
 /// For each thread. Beyond it operations wait their turn, and that counts in their latency.
-const IN_FLIGHT_MAX: usize = 16_384;
+const IN_FLIGHT_MAX: usize = 65_536;
 /// A thread that is behind stops this often to let its connections work.
 const BURST_MAX: usize = 1024;
 /// About half of what one thread can offer.

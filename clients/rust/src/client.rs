@@ -84,7 +84,9 @@ impl Client {
             routes: Mutex::default(),
             session: Mutex::default(),
             opening: tokio::sync::Mutex::default(),
-            backing_off: Arc::new(Semaphore::new(settings.backing_off_max.min(Semaphore::MAX_PERMITS))),
+            backing_off: Arc::new(Semaphore::new(
+                settings.backing_off_max.min(Semaphore::MAX_PERMITS),
+            )),
         })))
     }
 

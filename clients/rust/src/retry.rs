@@ -62,7 +62,12 @@ impl Retry {
     }
 
     /// Waits until it is time for another attempt, or says why there will be none.
-    pub async fn after(&mut self, client: &Client, node: Arc<Node>, failure: Failure) -> Result<(), Error> {
+    pub async fn after(
+        &mut self,
+        client: &Client,
+        node: Arc<Node>,
+        failure: Failure,
+    ) -> Result<(), Error> {
         let code = failure.code();
         match code {
             Code::Invalid => return Err(Error::Invalid(failure.message)),

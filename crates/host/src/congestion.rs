@@ -60,7 +60,7 @@ impl Congestion {
                 let lasted = (wait.now - first.now).min(wait.arrived - first.arrived);
                 if lasted < INTERVAL || arrivals < LATE_ARRIVALS_MIN {
                     State::Late { first, last_arrived: wait.arrived, arrivals }
-                } else if wait.length() < first.length() * 3 / 4 {
+                } else if wait.length() < first.length() {
                     late_from_here
                 } else {
                     State::Overloaded { last_late: wait.now }
@@ -94,13 +94,13 @@ mod tests {
 
     #[test]
     fn a_burst_is_served_however_long_it_takes() {
-        assert_eq!(shed((0..50_000).map(|_| 0), 100, 0), []);
-        assert_eq!(shed(0..50_000, 100, 0), []);
+        assert_eq!(shed((0..50_000).map(|_| 0), 100, 0).len(), 0);
+        assert_eq!(shed(0..50_000, 100, 0).len(), 0);
     }
 
     #[test]
     fn what_gathered_in_a_stall_is_served() {
-        assert_eq!(shed((0..3_000_000).step_by(200), 100, 500_000), []);
+        assert_eq!(shed((0..3_000_000).step_by(200), 100, 500_000).len(), 0);
     }
 
     #[test]

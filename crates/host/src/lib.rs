@@ -9,8 +9,8 @@
 //! The channels and locks of `tokio::sync` need no runtime, and are fine. But a `watch` channel wakes
 //! its receivers in a random order, so do not wait on one twice within one `FuturesUnordered`.
 
-mod current;
 mod congestion;
+mod current;
 mod disk;
 mod host;
 mod metrics;

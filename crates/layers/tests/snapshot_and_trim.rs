@@ -1,10 +1,13 @@
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use stratum_host::Instant;
 use stratum_host::sim::Sim;
 use stratum_layers::snapshot::{self, Snapshot};
 use stratum_layers::trim::{self, Trim};
 use stratum_stack::testing::{Add, Counters, TestShard};
-use stratum_stack::{Fault, Parts, Position, Stack};
+use stratum_stack::{Context, Fault, Layer, Parts, Position, Stack};
+use stratum_types::NodeId;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -109,5 +112,41 @@ fn a_damaged_replica_rebuilds_from_a_peer() {
         shard.database::<Counters>(2).report(Fault::Damaged("a test says so".into()));
         assert_eq!(shard.contents(2).await, shard.contents(1).await);
         assert_eq!(installs(sim), 1);
+    });
+}
+
+/// Lets n5 apply three entries a second.
+struct SlowN5(Context<Self>, Mutex<(Position, Instant)>);
+
+impl Layer for SlowN5 {
+    const NAME: &'static str = "slow";
+    type Header = ();
+
+    fn hold(&self, position: Position) -> Option<Instant> {
+        let (now, mut held) = (self.0.host().now(), self.1.lock());
+        if held.0 != position {
+            *held = (position, now + SECOND / 3);
+        }
+        Some(held.1).filter(|&until| now < until && self.0.me() == NodeId(5))
+    }
+}
+
+#[test]
+fn a_replica_that_is_slower_than_the_log_skips_ahead_and_does_not_hold_it_all() {
+    fn stack(parts: Parts) -> Stack {
+        let catch_up_max = 5 * SECOND;
+        let trim = trim::Settings { flush_every: SECOND, catch_up_max, ..Default::default() };
+        let stack = Stack::over(parts).layer(Snapshot::with(snapshot::Settings::default()));
+        stack.layer(Trim::with(trim)).layer(|it| SlowN5(it, Mutex::default())).serve(Counters)
+    }
+
+    let sim = Sim::new(0);
+    sim.clone().run(async move {
+        let shard = TestShard::start(&sim, 5, stack).await;
+        for _ in 0..10 {
+            write_for(&sim, &shard, 10).await;
+            assert!(shard.log.tail() - shard.log.trimmed() < 150, "15 s of the log is kept");
+        }
+        assert!(installs(&sim) > 1);
     });
 }

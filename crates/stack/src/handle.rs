@@ -34,7 +34,12 @@ impl<D: Database> Handle<D> {
     /// Prepares a command. Await the result, or finish it with [`then`](Proposing::then).
     pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
         let proposal = Proposal::of(Self::TAG, command);
-        Proposing { shared: self.replica.shared(), proposal, is_bulky: false, database: PhantomData }
+        Proposing {
+            shared: self.replica.shared(),
+            proposal,
+            is_bulky: false,
+            database: PhantomData,
+        }
     }
 
     /// A view that shows every write that anyone was told of, or saw, before this call. One view
@@ -55,7 +60,8 @@ impl<D: Database> Handle<D> {
 
     /// The newest view, for reads that were given one at `position` and have let it go.
     pub fn read_again(&self, position: Position) -> Result<View, Failure> {
-        let rebuilt = || FailureKind::Unavailable.because("this replica is rebuilding; try another");
+        let rebuilt =
+            || FailureKind::Unavailable.because("this replica is rebuilding; try another");
         Some(self.read_stale()?).filter(|view| view.position() >= position).ok_or_else(rebuilt)
     }
 

@@ -145,6 +145,25 @@ fn commands_that_wait_are_refused_when_the_log_goes_down_or_too_many_wait() {
 }
 
 #[test]
+fn a_small_command_overtakes_those_that_give_way() {
+    with_shard(async |sim, shard| {
+        let counters = shard.database::<Counters>(1);
+        counters.propose(&ONE).await.unwrap().unwrap();
+        shard.log.delay_appends(NodeId(1));
+        let mut bulky = Vec::new();
+        for _ in 0..10 {
+            bulky.push(counters.propose(&ONE).giving_way_above(0).into_future());
+            sim.host().sleep(Duration::from_millis(5)).await;
+        }
+        let small = counters.propose(&ONE).into_future();
+        sim.host().sleep(Duration::from_millis(5)).await;
+        shard.log.land_appends(NodeId(1));
+        assert_eq!(small.await, Ok(Ok(4)), "only two were let ahead of it");
+        assert_eq!(bulky.pop().unwrap().await, Ok(Ok(12)));
+    });
+}
+
+#[test]
 fn a_command_for_a_missing_layer_is_refused() {
     with_shard(async |_, shard| {
         let refused = shard.database::<Counters>(1).propose(&ONE).with("for no layer").await;

@@ -85,11 +85,15 @@ impl Inbox {
 
     pub fn push(&self, proposal: Proposal, is_bulky: bool, now: Instant) {
         let mut queues = self.queues.lock();
-        let Queues { common, bulky, closed, .. } = &mut *queues;
-        let lane = if is_bulky { bulky } else { common };
+        let Queues { common, bulky, round_size, closed, .. } = &mut *queues;
+        let (lane, round_bytes) = if is_bulky {
+            (bulky, round_size::BYTES_MAX)
+        } else {
+            (common, round_size.bytes_max())
+        };
         let refusal = if *closed {
             stopped()
-        } else if lane.must_refuse(now) {
+        } else if lane.must_refuse(round_bytes) {
             FailureKind::Overloaded.because("too many writes are waiting; back off, then retry")
         } else {
             if lane.is_empty() {
@@ -167,11 +171,7 @@ impl Inbox {
     }
 
     /// Tickets an entry, and keeps its proposer until [`finish`](Self::finish).
-    pub(super) fn launch(
-        &self,
-        mut proposal: Proposal,
-        class: Class,
-    ) -> (Ticket, bytes::Bytes) {
+    pub(super) fn launch(&self, mut proposal: Proposal, class: Class) -> (Ticket, bytes::Bytes) {
         let mut queues = self.queues.lock();
         queues.tickets_issued += 1;
         let ticket = Ticket { proposer: self.proposer, number: queues.tickets_issued };

@@ -7,8 +7,8 @@ mod levels;
 mod player;
 mod proposer;
 mod recovery;
-mod salvage;
 mod round_size;
+mod salvage;
 mod shared;
 mod switches;
 

@@ -7,6 +7,7 @@ use serde_json::Value;
 use stratum::scratch_cluster::ScratchCluster;
 use stratum_types::NodeId;
 
+use crate::ns::{HOLD, Running};
 use crate::{printed, start, stratum};
 
 struct Bench {
@@ -88,5 +89,28 @@ fn a_crowd_of_sessions_hears_every_change_and_none_expires_when_a_third_reconnec
     let result: Value = serde_json::from_str(&result).unwrap();
     assert_eq!(result["changes"].as_array().unwrap().len(), 3);
     assert!(result["idle_cores"].is_number() && result["kb_a_session"].is_number(), "{result}");
+    cluster.verify().unwrap();
+}
+
+#[test]
+fn overload_is_shed_and_costs_no_session_no_failover_and_no_answer() {
+    let cluster = start(3, &[]);
+    let mut holder = Running::start(&cluster, &[&["ns", "lock", "/lock"], &HOLD]);
+    holder.token();
+    let segments = || {
+        Vec::from_iter(cluster.status().unwrap().shards.iter().map(|shard| shard.status.segment))
+    };
+    let before = segments();
+
+    // A reply is so much larger than its call that no machine keeps up with two threads.
+    let load = "--keys 50 --value-bytes 30000 --reads 99.9 --threads 2 --shards 1";
+    let phases = "--rate 100 --seconds 1 --then 1000000:4 --then 100:5 --then 100:2";
+    let (succeeded, results) = Bench::start(&cluster, &format!("{load} {phases}")).finish();
+    assert!(succeeded, "{results:#}");
+    let [surge, after] = [1, 3].map(|phase| &results[phase]["kinds"]);
+    assert!(surge["shed"].is_object() && surge["read"]["ops_per_second"] != 0.0, "{surge:#}");
+    assert!(after["shed"].is_null() && results[3]["failed"]["count"] == 0, "{:#}", results[3]);
+    assert_eq!(segments(), before);
+    assert_eq!(holder.release(), Some(0));
     cluster.verify().unwrap();
 }

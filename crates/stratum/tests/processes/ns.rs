@@ -11,16 +11,16 @@ use stratum_types::NodeId;
 use crate::{complaint, printed, start, stratum};
 
 /// Prints its fencing token, and then runs until its input ends.
-const HOLD: [&str; 4] = ["--", "sh", "-c", "echo $STRATUM_FENCING_TOKEN; cat"];
+pub const HOLD: [&str; 4] = ["--", "sh", "-c", "echo $STRATUM_FENCING_TOKEN; cat"];
 
 /// A command in the background. Dropping it kills it.
-struct Running {
+pub struct Running {
     child: Child,
     lines: Lines<BufReader<ChildStdout>>,
 }
 
 impl Running {
-    fn start(cluster: &ScratchCluster, arguments: &[&[&str]]) -> Self {
+    pub fn start(cluster: &ScratchCluster, arguments: &[&[&str]]) -> Self {
         let mut command = stratum(cluster, &arguments.concat());
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         Self { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
@@ -30,8 +30,14 @@ impl Running {
         self.lines.next().expect("the command ended").unwrap()
     }
 
-    fn token(&mut self) -> u64 {
+    pub fn token(&mut self) -> u64 {
         self.line().parse().unwrap()
+    }
+
+    /// Ends a [`HOLD`], and gives the exit code.
+    pub fn release(&mut self) -> Option<i32> {
+        drop(self.child.stdin.take());
+        self.exit_code()
     }
 
     fn signal(&self, signal: Signal) {
@@ -143,8 +149,7 @@ fn a_holder_keeps_its_lock_and_a_waiter_its_place_while_each_node_dies_in_turn()
     let rival = ["ns", "lock", "/lock", "--wait", "1", "--", "true"];
     assert!(complaint(&cluster, &rival).contains("still held"));
 
-    drop(holder.child.stdin.take());
-    assert_eq!(holder.exit_code(), Some(0));
+    assert_eq!(holder.release(), Some(0));
     assert!(waiter.token() > first);
 }
 

@@ -1,7 +1,7 @@
 //! The calls of one stream, from arrival to reply. It has no task of its own: whoever wants the
 //! replies polls it, so a client that stops reading stops its own work and nobody else's.
 
-use std::collections::{BTreeMap};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
@@ -131,7 +131,8 @@ impl Exchange {
                 Destination::Here(replica, reads) => self.serve(call, table.id, replica, reads),
                 Destination::Elsewhere(detour) => self.forward(call, detour),
                 Destination::Nowhere => {
-                    let why = format!("a node's replica of {shard} is down or behind; retry shortly");
+                    let why =
+                        format!("a node's replica of {shard} is down or behind; retry shortly");
                     self.outbox.fail(call.owed, Code::Refused.because(why));
                 }
             }

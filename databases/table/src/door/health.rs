@@ -60,7 +60,10 @@ impl health_server::Health for Health {
         let start = (self.clone(), request.into_inner().service, None);
         let changes = stream::unfold(start, |(health, service, told)| async move {
             let status = health.next_after(told, &service).await;
-            Some((Ok(HealthCheckResponse { status: status.into() }), (health, service, Some(status))))
+            Some((
+                Ok(HealthCheckResponse { status: status.into() }),
+                (health, service, Some(status)),
+            ))
         });
         Ok(Response::new(changes.boxed()))
     }

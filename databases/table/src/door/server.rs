@@ -36,7 +36,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// `secret` signs sessions, so it is the same on every node.
 pub async fn routes(host: Host, directory: Arc<dyn Directory<Table>>, secret: Vec<u8>) -> Routes {
     let door = Arc::new(Door::new(host, directory, secret));
-    let tables = TableStoreServer::new(Service(door.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
+    let tables =
+        TableStoreServer::new(Service(door.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
     let tables =
         Routes::new(tables).into_axum_router().layer(axum::middleware::map_response(recode));
 

@@ -125,6 +125,20 @@ async fn routes_cover_every_hash_and_name_the_replicas() {
 }
 
 #[tokio::test]
+async fn health_follows_the_replicas() {
+    use health_check_response::ServingStatus::{NotServing, Serving};
+
+    let mut cluster = Cluster::start().await;
+    let mut health = HealthClient::new(cluster.channel(1).await);
+    let mut changes = health.watch(HealthCheckRequest::default()).await.unwrap().into_inner();
+    assert_eq!(changes.message().await.unwrap().unwrap().status(), Serving);
+    cluster.stop_replicas(1);
+    assert_eq!(changes.message().await.unwrap().unwrap().status(), NotServing);
+    let answer = health.check(HealthCheckRequest::default()).await.unwrap();
+    assert_eq!(answer.get_ref().status(), NotServing);
+}
+
+#[tokio::test]
 async fn health_and_reflection_are_on() {
     const SERVICE: &str = "stratum.table.v1.TableStore";
     let cluster = Cluster::start().await;

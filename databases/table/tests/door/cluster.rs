@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -51,6 +51,7 @@ pub struct Node {
 #[derive(Default)]
 pub struct Map {
     pub is_down: AtomicBool,
+    pub refreshes: AtomicU64,
     tables: Tables,
     doors: Mutex<Vec<String>>,
 }
@@ -77,6 +78,7 @@ impl Directory<Table> for StaleDirectory {
     }
 
     async fn refresh(&self) -> Result<(), Failure> {
+        self.map.refreshes.fetch_add(1, Relaxed);
         if self.map.is_down.load(Relaxed) {
             return Err(FailureKind::Unavailable.because("the test has taken the map down"));
         }

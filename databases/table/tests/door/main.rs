@@ -5,5 +5,6 @@ mod calls;
 mod client;
 mod cluster;
 mod faults;
+mod overload;
 mod raw;
 mod relay;

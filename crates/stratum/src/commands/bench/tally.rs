@@ -48,7 +48,12 @@ impl Tally {
     pub fn new(kinds: usize) -> Self {
         let micros = Histogram::new_with_max(LATENCY_MICROS_MAX, 3).expect("the bounds are valid");
         let (none, no_misses) = (Timings { micros, stall: Duration::ZERO }, Misses::default);
-        Self { kinds: vec![none.clone(); kinds], shed: none, failed: no_misses(), wrong: no_misses() }
+        Self {
+            kinds: vec![none.clone(); kinds],
+            shed: none,
+            failed: no_misses(),
+            wrong: no_misses(),
+        }
     }
 
     pub fn miss(&mut self, miss: Miss) {

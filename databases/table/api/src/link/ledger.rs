@@ -103,7 +103,8 @@ impl Ledger {
     /// Loses the overdue calls, and the hasty ones if the node is quiet. One that is still queued
     /// will be sent all the same.
     pub fn expire(&mut self, now: Instant, is_quiet: bool) {
-        let is_over = |_: &u64, call: &mut Call| call.deadline <= now || (is_quiet && call.is_hasty);
+        let is_over =
+            |_: &u64, call: &mut Call| call.deadline <= now || (is_quiet && call.is_hasty);
         for (_, call) in self.calls.extract_if(.., is_over) {
             let lost = Lost { may_have_arrived: true, why: "no reply came in time".into() };
             let _ = call.reply_to.send(Err(lost));

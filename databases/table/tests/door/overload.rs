@@ -1,0 +1,102 @@
+//! What a door and a client do with more calls than can be served, and with large ones among small.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use stratum_client::{Client, Error, Settings};
+use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::{self, Code};
+use stratum_types::NodeId;
+
+use crate::cluster::{Cluster, TABLE, partition_on};
+use crate::raw::{Pipeline, blob, code, get, put, scan, write};
+
+/// However fast the machine is, the door can serve only one call in four, since no more are read.
+#[tokio::test]
+async fn a_queue_that_stands_is_shed_and_every_call_is_answered_once() {
+    let cluster = Cluster::start().await;
+    let mut stub = cluster.stub(1).await;
+    stub.write(write([put("p", "s", blob(30_000))])).await.unwrap();
+    let mut pipeline = Pipeline::open(stub).await;
+    let (mut unanswered, mut sent, mut shed) = (BTreeSet::new(), 0, 0);
+    while shed == 0 || !unanswered.is_empty() {
+        if shed == 0 {
+            assert!(sent < 200_000, "nothing was shed");
+            pipeline.send((sent..sent + 64).map(|tag| (tag, Request::Get(get("p", "s")))));
+            unanswered.extend(sent..sent + 64);
+            sent += 64;
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+        for _ in 0..unanswered.len().min(16) {
+            let (tag, response) = pipeline.next().await;
+            assert!(unanswered.remove(&tag));
+            assert!(matches!(code(&response), None | Some(Code::Overloaded)));
+            shed += u64::from(code(&response).is_some());
+        }
+    }
+    assert_eq!(cluster.node(1).count("table_shed"), shed);
+    assert_eq!(code(&pipeline.call(Request::Get(get("p", "s"))).await), None);
+}
+
+#[tokio::test]
+async fn a_burst_is_not_shed_however_long_it_waits() {
+    const GETS: u64 = 4000;
+    let cluster = Cluster::start().await;
+    let mut stub = cluster.stub(1).await;
+    stub.write(write([put("p", "s", blob(30_000))])).await.unwrap();
+    let mut pipeline = Pipeline::open(stub).await;
+    pipeline.send((0..GETS).map(|tag| (tag, Request::Get(get("p", "s")))));
+    for count in 0..GETS {
+        assert_eq!(code(&pipeline.next().await.1), None);
+        if count % 100 == 0 {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_small_read_overtakes_large_rows_and_scans() {
+    let cluster = Cluster::start().await;
+    let mut stub = cluster.stub(1).await;
+    stub.write(write([put("p", "large", blob(500_000)), put("p", "small", blob(1))]))
+        .await
+        .unwrap();
+    let mut pipeline = Pipeline::open(stub).await;
+    let large = [Request::Get(get("p", "large")), Request::Scan(scan("p"))];
+    let calls = large.into_iter().cycle().take(20).chain([Request::Get(get("p", "small"))]);
+    pipeline.send((0..).zip(calls));
+    for tag in [20].into_iter().chain(0..20) {
+        let (answered, response) = pipeline.next().await;
+        assert_eq!((answered, code(&response)), (tag, None));
+    }
+}
+
+#[tokio::test]
+async fn a_client_with_no_room_to_back_off_says_so() {
+    let cluster = Cluster::start().await;
+    (1..=3).for_each(|node| cluster.logs[0].delay_appends(NodeId(node)));
+    let minute = Duration::from_secs(60);
+    let settings =
+        Settings { deadline: minute, patience: minute, silence_max: minute, backing_off_max: 0 };
+    let client = Client::with_settings([&cluster.node(1).relay.address], settings).unwrap();
+    let (table, partition) = (client.table(TABLE), partition_on(0));
+    let put = |_| table.put((&partition, "s"), [("v", vec![0; 1_000_000])]);
+    let mut puts = FuturesUnordered::from_iter((0..50).map(put));
+    assert_eq!(puts.next().await, Some(Err(Error::Overloaded)));
+}
+
+#[tokio::test]
+async fn calls_for_an_unknown_table_share_their_refreshes() {
+    const CALLS: u64 = 200;
+    let cluster = Cluster::start().await;
+    let stub = cluster.stub(1).await;
+    let ask = async |_| {
+        let misspelt = pb::GetRequest { table: "thing".into(), ..get("p", "s") };
+        assert_eq!(stub.clone().get(misspelt).await.unwrap_err().code(), tonic::Code::NotFound);
+    };
+    futures::future::join_all((0..CALLS).map(ask)).await;
+    assert!(cluster.map.refreshes.load(Relaxed) < CALLS / 4);
+}

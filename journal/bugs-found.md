@@ -35,3 +35,27 @@ None broke a promise about data.
 - **Refusals stopped for two seconds in the middle of an outage** (`majority-loss`, full rate). When a third server
   returned, the log went from "out of reach" to "being replaced", and took writes again until a MetaStore call timed
   out. The time out of reach now counts against the callers' patience: the first refusal came in 0.0 s, down from 2.0.
+
+## By the simulation of the whole stack
+None gave a client a wrong answer. See [whole-stack-simulation](whole-stack-simulation.md).
+
+- **A lost reply stalled a snapshot for a minute** (seed 68, and 9 more of the first 3,200). A replica
+  that had just restarted asked for a checkpoint, and heard nothing until its 60 s limit. Replies
+  travel on the callee's connection, which can break without the caller noticing, above all when it
+  still leads to the caller's last life. An operator's order would have waited ten minutes. Now each
+  pong says up to which request replies are in doubt, and those calls fail at once. We inferred the
+  cause from the log and the code; after the fix, none of 8,000 seeds stalled.
+- **A shard that left a node and soon came back never ran there again** (seeds 187, 480, 484 of 500).
+  Something still held the old store, opening it again failed, and the node gave up until it was
+  restarted. The simulation was blind to this at first, since a `MemoryStore` can be opened twice and
+  RocksDB cannot. We suspected it while reading, and made the simulated store as strict. The node now
+  tries again. We have not reproduced it on RocksDB itself.
+- **Snapshots spread damage that no audit has found** (seed 1673). This is a limit, and is not fixed.
+  A stray row was planted on one replica, two more copied it in snapshots during a move, and the six
+  replicas stood three against three. They report that they differ, and none rebuilds. Three of five
+  would outvote the sound ones. A whole digest before each loan would close this, at the price of
+  every replica reading all of its state just when one is catching up.
+- **Two gaps in the tests**, found by [planting traps](planted-traps.md): nothing showed that a replica
+  ahead of its log stops, nor that an outage *shorter* than a session's timeout grants a new one.
+- **One in the simulation itself** (seeds 10746, 10787, 10788). Timed faults ran on past the end of
+  the faults, and were then dropped with a node still paused or cut off.

@@ -22,6 +22,7 @@ use stratum_namespace::testing::client::{Answer, Client, Session};
 use stratum_namespace::{Namespace, door};
 use stratum_stack::{Replica, Stack};
 use stratum_types::{LogId, NodeId};
+use tokio::sync::watch;
 
 use self::lock::Lock;
 use self::registers::{ALWAYS_THERE, RECEIPTS};
@@ -44,6 +45,8 @@ pub struct ZooKeeperClients {
     watches: [Mutex<Watches>; VISITORS],
     /// Whether each session's node should be there in the end.
     presence: Mutex<BTreeMap<i64, bool>>,
+    /// Has every visitor read a register on the heels of a write, when a stale answer is likeliest.
+    just_written: watch::Sender<Key>,
 }
 
 fn door_address(node: NodeId) -> String {
@@ -53,8 +56,8 @@ fn door_address(node: NodeId) -> String {
 impl ZooKeeperClients {
     pub fn new(stage: &Stage) -> Arc<Self> {
         let history = History::new(&stage.sim, "the namespace".into());
-        let (lock, watches, presence) = Default::default();
-        Arc::new(Self { stage: stage.clone(), history, lock, watches, presence })
+        let (lock, watches, presence, just_written) = Default::default();
+        Arc::new(Self { stage: stage.clone(), history, lock, watches, presence, just_written })
     }
 
     fn some_replica(&self) -> Result<NodeId, String> {

@@ -104,17 +104,22 @@ impl Visitor {
         let stage = self.clients.stage.clone();
         client.send(self.greeting()).await;
         let (mut heard, mut spoke) = (self.host.now(), self.host.now());
-        let mut turn = heard + stage.gap();
+        let (mut turn, mut written) = (heard + stage.gap(), self.clients.just_written.subscribe());
         loop {
-            let due = turn.min(spoke + PING_AFTER);
-            match self.host.timeout(due - self.host.now(), client.next()).await {
-                Ok(Some(message)) => {
+            tokio::select! {
+                biased;
+                message = client.next() => {
+                    let Some(message) = message else { return Parting::Lost };
                     heard = self.host.now();
                     self.hear(message);
                     continue;
                 }
-                Ok(None) => return Parting::Lost,
-                Err(_) => spoke = self.host.now(),
+                _ = written.changed() => {
+                    let key = *written.borrow();
+                    client.send([self.use_register(key, None)]).await;
+                    continue;
+                }
+                () = self.host.sleep_until(turn.min(spoke + PING_AFTER)) => spoke = self.host.now(),
             }
             let mut requests = vec![call(PING, ())];
             if spoke >= turn {
@@ -235,6 +240,7 @@ impl Visitor {
         let (outcome, watches) = (registers::outcome(call, answer), self.watches());
         if let Event::Applied(_) = outcome {
             assert!(!watches.has(call.key), "NoMissedChange: call {id} fired no watch of its own");
+            self.clients.just_written.send_replace(call.key);
         } else if call.write.is_none() {
             watches.check(call.key, answer).unwrap_or_else(|how| panic!("{how}"));
         }

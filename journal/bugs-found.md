@@ -56,6 +56,6 @@ None gave a client a wrong answer. See [whole-stack-simulation](whole-stack-simu
   would outvote the sound ones. A whole digest before each loan would close this, at the price of
   every replica reading all of its state just when one is catching up.
 - **Two gaps in the tests**, found by [planting traps](planted-traps.md): nothing showed that a replica
-  ahead of its log stops, nor that an outage *shorter* than a session's timeout grants a new one.
+  ahead of its log stops, nor that an outage too short to unseat the judge grants a new timeout.
 - **One in the simulation itself** (seeds 10746, 10787, 10788). Timed faults ran on past the end of
   the faults, and were then dropped with a node still paused or cut off.

@@ -15,17 +15,53 @@ that the same seed hit without it, and one because our patch broke something els
 its checker, and the failing seed must pass without the trap.
 
 ## Results
-Numbers up to 22 follow the list of traps in the research notes; the rest are our own. Seeds count from zero, and
-move with any change to the code.
+Numbers up to 22 follow the list of traps in the research notes; the rest are our own. Seeds count
+from zero, and move with any change to the code. Where a test is named, the simulations were not
+shown to catch the trap.
 
-TABLE
+| trap | caught by | checker |
+| --- | --- | --- |
+| 01-tail-before-seal | `log`, seed 277 | the log's own assertion |
+| 02-records-not-synced | `log`, seed 0 | AckedByMajority |
+| 02-seal-not-saved | a test | named in the patch |
+| 03-sequencer-not-drained | `log`, seed 4 | the log's own assertion |
+| 04-commit-past-a-gap | `log`, seed 18 | AckedByMajority |
+| 05-duplicate-lowers-tail | a test | named in the patch |
+| 06-repair-stops-at-seal | `log`, seed 4 | Progress |
+| 07-empty-disk-testifies | `log`, seed 92 | the log's own assertion |
+| 07-old-disk-testifies | `log`, seed 5 | FreshBarriers |
+| 08-waits-for-everyone | `log`, seed 4 | Progress |
+| 09-trim-not-clamped | a test | named in the patch |
+| 10-repair-from-zero | `log`, seed 41 | Progress |
+| 11-repair-assumes-it-wins | `log`, seed 10 | AckedByMajority |
+| 12-reader-sleeps-through-seal | `log`, seed 2 | Progress |
+| 13-abandoned-seal-stays | `log`, seed 219 | Progress |
+| 14-dedup-by-highest | `stack`, seed 0 | FirstAnswer |
+| 14-retry-applied-again | `stack`, seed 2 | ReplicasAgree |
+| 15-refusal-of-a-sent-write | `stack`, seed 4 | RefusedNeverAppears |
+| 16-trim-to-applied | `stack`, seed 20 | Progress |
+| 17-not-found-without-barrier | `stack`, seed 6 | Linearizable |
+| 18-stale-barrier-round | `stack`, seed 3 | Progress |
+| 19-follower-outruns-holder | `stack`, seed 42 | Linearizable |
+| 19-lease-from-arrival | `stack`, seed 5 | Linearizable |
+| 19-lease-without-clock | `stack`, seed 3 | Linearizable |
+| 20-replica-ahead-of-log | a test | named in the patch |
+| 21-watch-misses-change | `stack`, seed 6 | NoMissedChange |
+| 21-watch-replays-change | `stack`, seed 2 | Linearizable |
+| 22-forgotten-session-returns | `stack`, seed 1014 | AtMostOnce |
+| 23-cut-off-node-keeps-clients | `stack`, seed 370 | KeptSessionsLast |
+| 23-outage-counts-as-silence | a test | named in the patch |
+| 24-write-overtakes-lost-one | a test | named in the patch |
+| 25-never-expires | `stack`, seed 2 | AbandonedSessionsExpire |
+| 26-lock-goes-with-another-session | `stack`, seed 81 | OneHolder |
 
 ## What we learned
 - Trap 15 as others had it, an acknowledgement before apply, cannot be written here: the stack hears
   of success only by playing the entry. We planted its mirror, a refusal of a write that was sent.
-- Trap 23 (an outage counts as silence) passed 2,000 seeds and the two tests named for it. A long
+- Trap 23-outage passed 2,000 seeds and the two tests named for it. A long
   outage also ends the judge's term, which resets the count a second way, and the simulated clients
-  try every node, the judge's too. A new test has a short outage.
+  try every node, the judge's too. Our new test missed it as well, with outages of 3 s and of 1 s. It
+  takes half a second, which is too short for the other replicas to unseat the judge.
 - Trap 24 passed 1,000 seeds. A write must fail while the next on its connection succeeds, which takes
   overload, and the simulation has none.
 - Trap 20 had no test. Trap 18 trips over that very check before any client sees a stale read.

@@ -35,12 +35,17 @@ than half of the first 200 seeds installed a snapshot, and 20 of them lost a don
 
 Our guess that random reads were enough was wrong. A follower that was let one entry ahead of the
 leaseholder went unnoticed for 614 seeds. With a read on the heels of each write, it took 13.
+The same for the namespace's clients brought a hasty "not found" from 601 seeds to 6.
 
 A seed has one of three hazards that the design does not survive together: forgetful disks; those
 and frozen clocks, with leases off; or one diverged replica.
 
 ## Cost
-COST
+A seed is about 21 s of virtual time, and took 0.26 s of CPU on a crowded machine, so 100,000 take
+about seven hours of one core. The profile is flat: the largest entries are `memmove` at 5.5% and the
+scheduler's draw at 4%. A build with fat LTO took four minutes and ran about a tenth faster, so we
+keep the one profile. Health is asked for only when wanted, and states are compared at one position
+in 32 and at every load.
 
 ## What it leaves out
 The table's gRPC door and its client, RocksDB, more than one thread in a node, and overload. A pause

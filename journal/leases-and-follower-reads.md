@@ -20,7 +20,7 @@ We built only the third. The comparison is reasoning.
 
 With the third, a database declares nothing, the holder's reads wait for nothing, and no write is
 ever rejected. A takeover is just another entry that the old holder has either applied or been waited
-out for, so the design's "a takeover names the renewal that it waited out" is not needed.
+out for.
 
 ## What it costs
 - One small message from the holder to each follower a run, and followers apply that much later.
@@ -37,3 +37,7 @@ out for, so the design's "a takeover names the renewal that it waited out" is no
 - **A snapshot is an announcement.** A checkpoint can hold a run that the holder has written and not
   yet shown, and the receiver would show it first. We missed this; the review against the model found
   it. A donor now passes a barrier before it lends.
+- **A late claim is void.** We had dropped the design's rule that a takeover names whom it replaces,
+  since safety does not need it. Then a real paused holder woke and the shard stalled for 0.2 s. The
+  likely cause was its old renewal landing, so that everyone waited for a replica 10 s behind; a test
+  reproduces that much. A claim now names the tenant that it replaces.

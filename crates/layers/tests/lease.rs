@@ -111,3 +111,29 @@ fn it_can_be_switched_off_and_on_under_reads() {
         read_until_leased(sim, &shard.database(1)).await;
     });
 }
+
+#[test]
+fn a_deposed_holders_late_renewal_is_void() {
+    with_lease_at_n1(async |sim, shard| {
+        shard.log.delay_appends(NodeId(1));
+        sim.host().sleep(MILLISECOND * 100).await;
+        shard.machine(1).pause();
+        shard.log.set_leader(NodeId(3));
+        read_until_leased(sim, &shard.database(3)).await;
+        shard.log.land_appends(NodeId(1));
+        let waits = sim.marks()["lease.waited_out"];
+        shard.database::<Counters>(3).propose(&ONE).await.unwrap().unwrap();
+        assert_eq!((local_count(&shard, 3), sim.marks()["lease.waited_out"]), (Some(1), waits));
+    });
+}
+
+#[test]
+fn a_followers_read_asks_the_holder_and_falls_back_to_the_log() {
+    with_lease_at_n1(async |_, shard| {
+        let count_at_n3 = async || Counters::get(&shard.database::<Counters>(3).read().await.unwrap(), 0);
+        shard.database::<Counters>(2).propose(&ONE).await.unwrap().unwrap();
+        assert_eq!((count_at_n3().await, shard.log.barriers()), (Ok(1), 0));
+        shard.machine(1).pause();
+        assert_eq!((count_at_n3().await, shard.log.barriers()), (Ok(1), 1));
+    });
+}

@@ -49,8 +49,8 @@ impl Default for Settings {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub enum Header {
-    /// Takes or renews the lease, whoever held it.
-    Claim(Claim),
+    /// Renews the lease, or takes it from the tenant whom the sender saw to have it.
+    Claim { claim: Claim, from: Option<Tenant> },
     /// Ends the lease, if this tenant still has it.
     Release(Tenant),
 }
@@ -136,6 +136,10 @@ impl Lease {
         (self.now() < over).then_some(claim.node)
     }
 
+    fn tenant_in(state: &impl Read) -> Result<Option<Tenant>, Fault> {
+        Ok(state.get_value::<Option<Claim>>(CLAIM)?.flatten().map(|claim| claim.tenant))
+    }
+
     fn now(&self) -> Instant {
         self.context.host().now()
     }
@@ -170,8 +174,9 @@ impl Lease {
         while self.leads() && self.now() - last_read < IDLE_AFTER {
             let (sent, tenant) = (self.now(), self.local.lock().tenant);
             let claim = Claim { node: self.context.me(), tenant, sent: sent.since_boot(), term };
+            let from = self.context.view().ok().and_then(|view| Self::tenant_in(&view).ok()?);
             // A claim that fails only leaves reads to the barrier.
-            let _ = self.context.propose(&Header::Claim(claim)).await;
+            let _ = self.context.propose(&Header::Claim { claim, from }).await;
             host.sleep_until(sent + term / RENEWALS_PER_TERM).await;
             if self.reads.swap(0, SeqCst) > 0 {
                 last_read = self.now();
@@ -199,12 +204,13 @@ impl Layer for Lease {
     type Header = Header;
 
     fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
+        let holder = Self::tenant_in(txn)?;
         let claim = match header {
-            Header::Claim(claim) => Some(claim),
-            Header::Release(tenant) => {
-                let held: Option<Claim> = txn.get_value(CLAIM)?.flatten();
-                held.filter(|claim| claim.tenant != tenant)
-            }
+            Header::Claim { claim, from } if [None, from, Some(claim.tenant)].contains(&holder) => Some(claim),
+            Header::Release(tenant) if holder == Some(tenant) => None,
+            // It was overtaken, as when its sender was paused. Heeding it would make everyone wait
+            // for a replica that is far behind.
+            _ => return rest.apply(txn),
         };
         txn.put_value(CLAIM, &claim);
         let mut local = self.local.lock();

@@ -130,7 +130,8 @@ fn a_deposed_holders_late_renewal_is_void() {
 #[test]
 fn a_followers_read_asks_the_holder_and_falls_back_to_the_log() {
     with_lease_at_n1(async |_, shard| {
-        let count_at_n3 = async || Counters::get(&shard.database::<Counters>(3).read().await.unwrap(), 0);
+        let count_at_n3 =
+            async || Counters::get(&shard.database::<Counters>(3).read().await.unwrap(), 0);
         shard.database::<Counters>(2).propose(&ONE).await.unwrap().unwrap();
         assert_eq!((count_at_n3().await, shard.log.barriers()), (Ok(1), 0));
         shard.machine(1).pause();

@@ -206,7 +206,9 @@ impl Layer for Lease {
     fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
         let holder = Self::tenant_in(txn)?;
         let claim = match header {
-            Header::Claim { claim, from } if [None, from, Some(claim.tenant)].contains(&holder) => Some(claim),
+            Header::Claim { claim, from } if [None, from, Some(claim.tenant)].contains(&holder) => {
+                Some(claim)
+            }
             Header::Release(tenant) if holder == Some(tenant) => None,
             // It was overtaken, as when its sender was paused. Heeding it would make everyone wait
             // for a replica that is far behind.

@@ -7,6 +7,7 @@ mod java;
 mod log;
 mod node;
 mod ns;
+mod readme;
 mod recover;
 mod table;
 

@@ -128,3 +128,16 @@ client on the same machine. These are rough. CPU is that of the one node that ha
 The gap between the first two rows suggests that about 7 µs of a lone get is its two system calls and its
 wake-up. A notification needs a write each too, so one thread is unlikely to reach 10,000 watchers in much
 under 100 ms here. That was not profiled.
+
+It has been since, with `stratum bench sessions`: with all 10,000 on one busy node, 65% of that node's samples
+were inside `send`, where loopback also does the receiver's work. Figures from a quiet machine are in
+`docs/benchmarks.md`.
+
+## Sessions expired in the benchmark's first runs
+One run never finished joining, and in the next, sessions expired that had not even moved. It looked like a
+server that drowns in a reconnect storm. But the clients had spent 78 s in the kernel in the first run, with 100,000
+sockets in `TIME_WAIT`. A small program showed why: Linux tries only half of the ephemeral ports first, and
+once those to one address are taken, a `connect` goes from 25 µs to 1,300 µs. 12,000 connections to a node and
+4,000 just closed are past that half, so each client thread spent seconds connecting, and sent no pings. The
+benchmark now resets a connection that it drops. With nothing else changed but that, and the ordering fix
+above, the next run lost no session on a machine about as busy.

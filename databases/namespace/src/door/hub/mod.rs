@@ -21,8 +21,9 @@ use crate::machine::Event;
 use crate::model::{Tenure, Zxid};
 use crate::tree::{Session, Totals};
 
-/// Each client that is woken makes a system call, so other tasks get a turn after this many.
-const WAKES_PER_TURN: usize = 64;
+/// Each client that is woken makes a system call, so other tasks get a turn after this many, or
+/// some 15 ms. With short turns, those who were told first read again before the last are told.
+const WAKES_PER_TURN: usize = 1024;
 
 pub(super) struct Hub {
     handle: Handle<Namespace>,

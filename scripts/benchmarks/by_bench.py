@@ -1,0 +1,108 @@
+"""Figures that `stratum bench` takes. It costs far less an operation than the referee."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+
+from .machine import STRATUM, cluster
+
+MILLION_ROWS = "--keys=1000000"
+
+
+def run(command):
+    done = subprocess.run([*command, "--json"], capture_output=True, text=True)
+    if done.returncode:
+        sys.exit(done.stdout[-500:] + done.stderr[-500:])
+    results = json.loads(done.stdout)
+    results = results if isinstance(results, list) else [results]
+    for result in results:
+        show(result)
+    return results
+
+
+def show(result):
+    kinds = (
+        "{} {p50:.2f}/{p99:.1f}".format(kind if kind == "shed" else kind[0], **it["latency_ms"])
+        for kind, it in result["kinds"].items()
+    )
+    misses = {"failed": result["failed"]["count"], "unsent": result["unsent"]}
+    print(
+        f"{result['ops_per_second'] / 1000:.1f}k/{result['offered_per_second'] / 1000:g}k",
+        *kinds,
+        f"cores {result['server_cores']:.2f}+{result['own_cores']:.0f}",
+        *(f"{what} {count}" for what, count in misses.items() if count),
+    )
+
+
+def table(read_percent, seconds, first_rate, *rates):
+    """A million rows of 600 B, at each rate in turn. Cores are the servers' + the bench's."""
+    steps = [f"--rate={first_rate}", f"--seconds={seconds}", *(f"--then={it}:{seconds}" for it in rates)]
+    with cluster() as nodes:
+        run(nodes.command("bench", MILLION_ROWS, f"--reads={read_percent}", *steps))
+
+
+def hot_key(reads=1_000_000, seconds=60):
+    """One row, read at this rate and written 1,000 times a second."""
+    rate = int(reads) + 1000
+    options = [f"--rate={rate}", f"--reads={100 * int(reads) / rate}", f"--seconds={seconds}"]
+    with cluster() as nodes:
+        run(nodes.command("bench", "--keys=1", *options))
+
+
+def lone():
+    """An idle cluster's CPU, then reads and writes 5 ms apart, each sent as it falls due."""
+    with cluster() as nodes:
+        time.sleep(2)
+        before = nodes.cpu_seconds()
+        time.sleep(10)
+        print(f"idle: {(nodes.cpu_seconds() - before) / 10:.3f} cores")
+        for reads in (100, 0):
+            options = ["--rate=200", "--tick=0", "--keys=1000", "--seconds=5"]
+            run(nodes.command("bench", f"--reads={reads}", *options))
+
+
+def barriers(*rates):
+    """Barrier rounds a second with leases off, at each rate of reads."""
+    with cluster() as nodes:
+        subprocess.run(nodes.command("shard", "layer", "s1", "lease", "off"), check=True)
+        subprocess.run(nodes.command("bench", "--seconds=1"), check=True, capture_output=True)
+        for rate in rates:
+            before = nodes.counter("stratum_log_barrier_rounds_total")
+            options = ["--reads=100", "--no-load", "--warm-up=0", "--seconds=4"]
+            [result] = run(nodes.command("bench", f"--rate={rate}", *options))
+            rounds = nodes.counter("stratum_log_barrier_rounds_total") - before
+            print(f"  {rounds / result['seconds']:.0f} rounds/s")
+
+
+def slow_follower(rate):
+    """The table mix, then the same while a follower is stopped for 90 ms in every 100."""
+    with cluster() as nodes:
+        command = nodes.command("bench", f"--rate={rate}", "--seconds=10")
+        run(command)
+        done = threading.Event()
+        slowing = threading.Thread(target=stutter, args=(nodes.follower()["pid"], done))
+        slowing.start()
+        try:
+            run(command)
+        finally:
+            done.set()
+            slowing.join()
+
+
+def stutter(pid, done):
+    while not done.wait(0.01):
+        os.kill(pid, signal.SIGSTOP)
+        time.sleep(0.09)
+        os.kill(pid, signal.SIGCONT)
+
+
+def log(rate=250_000):
+    """Appends of 600 B to a bare log."""
+    run([STRATUM, "bench", "log", "--scratch", f"--rate={rate}"])
+
+
+FIGURES = [table, hot_key, lone, barriers, slow_follower, log]

@@ -1,0 +1,89 @@
+"""Figures that the referee takes, from outside."""
+
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from .machine import BASE_PORT, STRATUM
+
+REFEREE = None
+
+
+def workload(name):
+    return json.loads(Path(REFEREE, "workloads", f"{name}.json").read_text())
+
+
+def referee(verb, load, *options, nodes=5):
+    with tempfile.TemporaryDirectory() as folder:
+        source, report = Path(folder, "workload.json"), Path(folder, "report.json")
+        source.write_text(json.dumps(load))
+        command = [Path(REFEREE, "run"), verb, source, f"--up={nodes}", f"--base-port={BASE_PORT}"]
+        environment = {**os.environ, "STRATUM": str(STRATUM)}
+        command += [f"--json={report}", *options]
+        run = subprocess.run(command, capture_output=True, text=True, env=environment)
+        if not report.exists():
+            sys.exit(run.stdout[-500:] + run.stderr[-500:])
+        return json.loads(report.read_text())
+
+
+def latencies(part):
+    reads, writes = ("{p50_ms:.1f}/{p99_ms:.1f}".format(**part[it]) for it in ("reads", "writes"))
+    return f"r {reads} w {writes}"
+
+
+def show(report):
+    for phase in report["phases"]:
+        cores, late = phase["server_cores"], phase["generator"]["lateness_p99_ms"]
+        print(f"{phase['rate'] / 1000:.1f}k {latencies(phase)} cores {cores:.2f} late {late:.1f}")
+    print(report["summary"])
+
+
+def kestrel_at(rate, **changes):
+    load = workload("kestrel")
+    load["phases"][0].update(rate=float(rate), **changes)
+    return load
+
+
+def seek(target="stratum"):
+    """The highest rate on kestrel.json, for stratum, zookeeper or etcd ($ETCD)."""
+    show(referee("seek", workload("kestrel"), f"--target={target}"))
+
+
+def hold(rate):
+    """kestrel.json at one rate for 60 s."""
+    report = referee("load", kestrel_at(rate, seconds=60))
+    show(report)
+    seconds = report["phases"][0]["timeline"]
+    print("read p99 by second:", *(f"{it['reads']['p99_ms']:.0f}" for it in seconds))
+    sys.exit(report["exit"])
+
+
+def scenario(name, nodes=5):
+    """One of the referee's own workloads, as it is."""
+    report = referee("load", workload(name), nodes=nodes)
+    show(report)
+    sys.exit(report["exit"])
+
+
+def fault(kind, rate):
+    """kestrel.json while the sequencer is struck (kill, pause or cut) from second 3 to second 9."""
+    strike = {"at_s": 3, "do": kind, "who": "sequencer", "for_s": 6}
+    report = referee("load", kestrel_at(rate, seconds=16, faults=[strike]), "--promises-only")
+    show(report)
+    phase = report["phases"][0]
+    for kind in ("reads", "writes"):
+        print(kind, "p99 by second:", *(f"{it[kind]['p99_ms']:.0f}" for it in phase["timeline"]))
+    print(phase["errors"])
+
+
+def namespace(first_rate=40_000):
+    """The highest rate on the namespace alone, at six reads a write."""
+    load = kestrel_at(10_000, mix={"ns_get": 6, "ns_set": 1}, watchers={})
+    del load["table"]
+    show(referee("seek", load, f"--scale={float(first_rate) / 10_000}"))
+
+
+FIGURES = [seek, hold, scenario, fault, namespace]

@@ -37,8 +37,11 @@ reply that shows z. Rejections carry a zxid for this reason: "node exists" shows
 The hub keeps no view between requests. That was the first plan, but an idle namespace would have pinned
 an old snapshot of a store that a busy table shares.
 
-Posting a notice does not wake its connection. The hub wakes 64, yields, and goes on, because 10,000
-woken tasks would otherwise all stand ahead of the node's heartbeats in the run queue.
+Posting a notice does not wake its connection. The hub wakes 1,024, yields, and goes on, because 10,000
+woken tasks would otherwise all stand ahead of the node's heartbeats in the run queue. It was 64 at first. Then
+the watchers who were told first read again before the last were told, and 10,000 over five nodes heard in 71 to
+136 ms. With 1,024 they hear in 56 to 99 ms, but the last has read the news later: 102 to 210 ms, against 88 to
+140. Followers' reads were changed between those two measurements too, so the turn may not be the only cause.
 
 **After a snapshot** the hub drops every connection. Comparing each watch with the new view would have been
 a second copy of `setWatches`, and could not have told a persistent watcher that it missed something.

@@ -50,6 +50,11 @@ None gave a client a wrong answer. See [whole-stack-simulation](whole-stack-simu
   restarted. The simulation was blind to this at first, since a `MemoryStore` can be opened twice and
   RocksDB cannot. We suspected it while reading, and made the simulated store as strict. The node now
   tries again. We have not reproduced it on RocksDB itself.
+- **Two audits waited for each other for ever** (seed 41516, after some 40,000 had passed). A replica
+  digested one audit only once the trial of the last was over, and a trial waits for any replica that
+  is still at work. A replica that had rebuilt met audits in another order than its peer, so each was
+  "at work" on what the other awaited, and `verify` never answered again. We confirmed the cycle by
+  logging who waited for whom. Digests no longer wait for trials. No test of its own holds this yet.
 - **Snapshots spread damage that no audit has found** (seed 1673). This is a limit, and is not fixed.
   A stray row was planted on one replica, two more copied it in snapshots during a move, and the six
   replicas stood three against three. They report that they differ, and none rebuilds. Three of five

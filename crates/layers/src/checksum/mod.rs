@@ -16,7 +16,7 @@ use stratum_host::Task;
 use stratum_net::Handler;
 use stratum_stack::{Context, Entry, Fault, Layer, Outcome, Position, Proposal, Read, Txn, View};
 use stratum_types::{NodeId, wire};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
 
 use self::jury::{Question, Testimony};
@@ -178,7 +178,19 @@ impl Checksum {
 }
 
 impl Witness {
+    /// A trial waits for other replicas' digests, so no digest may wait for a trial: two replicas
+    /// that meet audits in different orders, as after a rebuild, would wait for each other for ever.
     async fn keep_auditing(self: Arc<Self>) {
+        let (digested, mut untried) = mpsc::channel(AUDITS_MAX);
+        let trying = async {
+            while let Some((store, position, digest)) = untried.recv().await {
+                self.stand_trial(store, Question::Whole(position), digest).await;
+            }
+        };
+        futures::join!(self.keep_digesting(digested), trying);
+    }
+
+    async fn keep_digesting(&self, digested: mpsc::Sender<(u64, Position, u128)>) {
         loop {
             let (store, view) = {
                 let mut state = self.state.lock();
@@ -193,7 +205,7 @@ impl Witness {
             let testimony = digest.clone().map_or(Testimony::Unknown, Testimony::Digest);
             self.state.lock().audits.entry(position).and_modify(|audit| *audit = testimony);
             match digest {
-                Ok(digest) => _ = self.stand_trial(store, Question::Whole(position), digest).await,
+                Ok(digest) => _ = digested.try_send((store, position, digest)),
                 Err(fault) => self.report(store, fault),
             }
         }
@@ -268,8 +280,10 @@ impl Layer for Checksum {
         if state.audits.len() > AUDITS_MAX {
             state.audits.pop_first();
         }
-        if state.unaudited.len() > AUDITS_MAX {
-            state.unaudited.pop_front();
+        if state.unaudited.len() > AUDITS_MAX
+            && let Some(skipped) = state.unaudited.pop_front()
+        {
+            state.audits.remove(&skipped.position());
         }
         self.witness.audit_waits.notify_one();
     }

@@ -49,7 +49,8 @@ impl Donor {
 
     async fn lend(&self, receiver: NodeId, Borrow(at_least): Borrow) -> Result<Manifest, String> {
         let (host, store) = (self.context.host(), self.context.store());
-        if self.context.view().map_err(|why| why.message)?.position() < at_least {
+        let position = self.context.view().map_err(|why| why.message)?.position();
+        if position < at_least {
             return Err("it is behind the trim point itself".into());
         }
         let checkpoint = host.unblock(move || store.checkpoint()).await;
@@ -60,7 +61,7 @@ impl Donor {
         let id = LoanId(host.random());
         self.loans.lock().insert(receiver, Loan { id, checkpoint, last_used: host.now() });
         self.lent.notify_one();
-        Ok(Manifest { loan: id, files })
+        Ok(Manifest { loan: id, position, files })
     }
 
     fn read(&self, receiver: NodeId, chunk: ReadChunk, responder: Responder<ReadChunk>) {

@@ -16,6 +16,8 @@ pub(super) struct Borrow(pub Position);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {
     pub loan: LoanId,
+    /// The checkpoint reaches at least this far.
+    pub position: Position,
     /// Names and sizes.
     pub files: Vec<(String, u64)>,
 }

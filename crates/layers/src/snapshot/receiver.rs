@@ -43,10 +43,9 @@ impl Snapshot {
     }
 
     async fn rescue(&self) -> Result<(), String> {
-        let trimmed = self.context.log().trimmed();
-        let _pin = self.context.pin(trimmed);
         let mut refusals = Vec::new();
         for donor in self.donors() {
+            let trimmed = self.context.log().trimmed();
             let borrowing = self.context.peers().call(donor, &Borrow(trimmed), BORROW_WAIT);
             let result = match borrowing.await.unwrap_or_else(|error| Err(error.to_string())) {
                 Ok(manifest) => self.fetch(donor, manifest).await,
@@ -72,6 +71,9 @@ impl Snapshot {
 
     async fn fetch(&self, donor: NodeId, manifest: Manifest) -> Result<(), String> {
         let (host, store) = (self.context.host(), self.context.store());
+        // Until now the log was kept where it is. What the checkpoint covers may go, and then this
+        // node need not backfill it either.
+        let _pin = self.context.pin(manifest.position);
         let size: u64 = manifest.files.iter().map(|(_, size)| size).sum();
         tracing::info!("fetching a snapshot of {size} bytes from {donor}");
         let mut incoming = host.unblock(move || store.receive()).await.map_err(text)?;
@@ -92,7 +94,7 @@ impl Snapshot {
     }
 
     /// An empty file is one empty chunk.
-    fn chunks_of(&self, Manifest { loan, files }: Manifest) -> Vec<ReadChunk> {
+    fn chunks_of(&self, Manifest { loan, files, .. }: Manifest) -> Vec<ReadChunk> {
         let step = self.settings.chunk_bytes;
         let chunks_of_file = |(file, size): (String, u64)| {
             (0..size.max(1)).step_by(step).map(move |offset| {

@@ -22,9 +22,12 @@ use std::task::Poll;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use anyhow::Context;
 use clap::value_parser;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, future};
+use rand::Rng;
+use rand_distr::Zipf;
 
 pub use self::pulse::Pulse;
 pub use self::recipes::LOCK_TIMEOUT;
@@ -59,6 +62,9 @@ pub struct Options {
     /// How many rows to use
     #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u32).range(i64::from(HOT_KEYS)..))]
     pub keys: u32,
+    /// Choose rows with this Zipf exponent [default: a quarter of the time a hot one, else any]
+    #[arg(long, value_name = "EXPONENT")]
+    pub zipf: Option<f64>,
     /// The size of a row's value, which does not compress
     #[arg(long, default_value_t = 100, value_parser = value_parser!(u32).range(16..=1_000_000))]
     pub value_bytes: u32,
@@ -81,6 +87,7 @@ struct Load<'a> {
     options: &'a Options,
     doors: &'a Doors,
     recorder: Recorder,
+    ranks: Option<Zipf<f64>>,
     pulse: Pulse,
     /// Starts at random, so that no two loads use the same.
     next_stamp: AtomicU64,
@@ -95,9 +102,11 @@ pub fn run<T>(
     meanwhile: impl FnOnce(&Pulse) -> T,
 ) -> anyhow::Result<T> {
     let next_stamp = AtomicU64::new(rand::random_range(1..1 << 62));
+    let ranks = options.zipf.map(|exponent| Zipf::new(options.keys.into(), exponent));
+    let ranks = ranks.transpose().context("--zipf must be 0 or more")?;
     let recorder = Recorder::create(record)?;
     let (pulse, is_over) = Default::default();
-    let load = Load { options, doors, recorder, pulse, next_stamp, is_over };
+    let load = Load { options, doors, recorder, ranks, pulse, next_stamp, is_over };
     on_own_runtime(future::try_join(table::prepare(&load), namespace::prepare(&load)))?;
     let threads = options.rate.div_ceil(RATE_A_THREAD);
     let result = thread::scope(|scope| {
@@ -140,6 +149,11 @@ impl Load<'_> {
 
     fn new_stamp(&self) -> Stamp {
         self.next_stamp.fetch_add(1, Relaxed)
+    }
+
+    fn draw_row(&self) -> u32 {
+        let rank = |ranks: Zipf<f64>| rand::rng().sample(ranks) as u32 - 1;
+        self.ranks.map_or_else(|| draw_key(self.options.keys), rank)
     }
 
     fn draws_read(&self) -> bool {

@@ -76,7 +76,7 @@ impl<'a> User<'a> {
         let object = match rand::random_range(0..10) {
             0 => Object::Pair(draw_key(PAIRS)),
             1 | 2 => Object::Counter(draw_key(COUNTERS)),
-            _ => Object::Row(draw_key(self.load.options.keys)),
+            _ => Object::Row(self.load.draw_row()),
         };
         if self.load.draws_read() {
             self.read(object).await;

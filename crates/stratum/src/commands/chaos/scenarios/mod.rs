@@ -98,6 +98,7 @@ impl Plan {
             keys,
             value_bytes: 100,
             shards: None,
+            zipf: None,
             fill: false,
         };
         Self { nodes: 5, tuning: &[], load, script, review: |_| Ok(()) }

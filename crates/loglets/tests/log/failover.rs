@@ -80,6 +80,18 @@ fn a_sequencer_never_resumes_when_its_last_commit_notice_died_with_it() {
 }
 
 #[test]
+fn a_server_that_comes_back_does_not_take_the_sequencers_place() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.machine(4).kill();
+        cluster.append_paced(2, 100, 16, ms(10)).await;
+        cluster.start(&[4]).await;
+        cluster.settle(&FIVE).await;
+        assert_eq!(cluster.log(4).status().sequencer, Some(NodeId(1)));
+    });
+}
+
+#[test]
 fn a_sequencer_whose_disk_fails_hands_over() {
     simulate(&["log.failover"], async |cluster| {
         stall_after(cluster, || cluster.machine(1).set_sync_failing(true)).await;

@@ -44,9 +44,8 @@ impl<D: Database> Directory<D> for Node {
     fn doors(&self, shard: LogId) -> Doors {
         // Where this node has no replica to ask, it assumes the default.
         let replica = Node::replica(self, shard);
-        let has_leases = replica.is_none_or(|replica| {
-            replica.layer::<Lease>().is_some() && replica.switches().contains(&(Lease::NAME, true))
-        });
+        let has_leases =
+            replica.is_none_or(|replica| replica.switches().contains(&(Lease::NAME, true)));
 
         let map = self.map();
         let mut replicas = map.shards.get(&shard).map_or(Vec::new(), |it| it.replicas.clone());

@@ -2,7 +2,7 @@
 
 use stratum_layers::batching::Batching;
 use stratum_layers::checksum::Checksum;
-use stratum_layers::lease::{self, Lease, Leases};
+use stratum_layers::lease::{self, Lease};
 use stratum_layers::liveness::Liveness;
 use stratum_layers::observe::Observe;
 use stratum_layers::sessions::Sessions;
@@ -16,21 +16,15 @@ pub struct LayerSettings {
     pub snapshot: snapshot::Settings,
     pub trim: trim::Settings,
     pub lease: lease::Settings,
-    /// Every busy replica holds a lease, and not only the leader. All nodes must agree on this.
-    pub several_holders: bool,
 }
 
 /// Bottom up. Whatever is below batching is paid for once an entry, and not once a command.
 pub fn standard_layers(parts: Parts, settings: LayerSettings) -> Stack {
-    let lowest = Stack::over(parts)
+    Stack::over(parts)
         .layer(Observe::new) // lowest, so that it sees every entry
         .layer(Snapshot::with(settings.snapshot))
-        .layer(Trim::with(settings.trim));
-    let leased = match settings.several_holders {
-        true => lowest.layer(Leases::with(settings.lease)),
-        false => lowest.layer(Lease::with(settings.lease)),
-    };
-    leased
+        .layer(Trim::with(settings.trim))
+        .layer(Lease::with(settings.lease))
         .layer(Checksum::new) // below every layer whose writes it should cover
         .layer(Time::new) // below those that ask what time it is
         .layer(Liveness::new)

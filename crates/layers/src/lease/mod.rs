@@ -8,7 +8,6 @@
 //! It assumes that steady clocks differ in rate by under 2%, and that none stops.
 
 mod asking;
-mod several;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -24,7 +23,6 @@ use stratum_types::NodeId;
 use tokio::sync::Notify;
 
 use self::asking::{Asker, HowFar};
-pub use self::several::Leases;
 
 const CLAIM: &[u8] = b"claim";
 /// Others wait a twentieth longer than the holder serves, which covers the drift with room over.

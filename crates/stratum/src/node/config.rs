@@ -55,8 +55,6 @@ pub struct Tuning {
     pub rollbacks_tolerated: usize,
     #[serde(with = "humantime_serde")]
     pub lease_term: Duration,
-    /// Every busy replica holds a lease. The same on every node, and never changed.
-    pub several_holders: bool,
     /// How often stores are flushed, after which the log is trimmed.
     #[serde(with = "humantime_serde")]
     pub flush_every: Duration,
@@ -68,13 +66,12 @@ pub struct Tuning {
 
 impl Default for Tuning {
     fn default() -> Self {
-        let LayerSettings { snapshot, trim, lease, several_holders } = LayerSettings::default();
+        let LayerSettings { snapshot, trim, lease } = LayerSettings::default();
         Self {
             threads: 4,
             store_memory_mib: 2048,
             rollbacks_tolerated: 1,
             lease_term: lease.term,
-            several_holders,
             flush_every: trim.flush_every,
             absence_max: trim.absence_max,
             snapshot_mib_per_second: snapshot.bytes_per_second_max >> 20,
@@ -84,8 +81,7 @@ impl Default for Tuning {
 
 impl Tuning {
     pub fn layers(&self) -> LayerSettings {
-        let mut layers =
-            LayerSettings { several_holders: self.several_holders, ..Default::default() };
+        let mut layers = LayerSettings::default();
         layers.lease.term = self.lease_term;
         layers.trim.flush_every = self.flush_every;
         layers.trim.absence_max = self.absence_max;

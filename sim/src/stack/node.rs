@@ -115,6 +115,7 @@ impl StackSystem {
             storage: storage::Settings::tiny(),
             loglets: Default::default(),
             meta: self.site.settings.clone(),
+            replicas: stratum_cluster::COPIES_MAX,
             open_store: stores(host.clone()),
             stack: Arc::new(move |parts| system.stack(parts)),
         }

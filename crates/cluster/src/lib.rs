@@ -18,6 +18,6 @@ mod shard;
 pub use admin::{
     AdminError, Founding, Overview, Recovered, ReplicaStatus, ShardStatus, Verification,
 };
-pub use map::{COPIES_MAX, NodeRecord, Purpose};
+pub use map::{NodeRecord, Purpose};
 pub use node::{Node, OpenStore, Settings};
 pub use shard::{LayerSettings, standard_layers};

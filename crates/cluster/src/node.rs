@@ -36,8 +36,6 @@ pub struct Settings {
     pub storage: storage::Settings,
     pub loglets: stratum_loglets::Settings,
     pub meta: stratum_meta::Settings,
-    /// How many of a new shard's log servers also run its stack.
-    pub replicas: usize,
     pub open_store: OpenStore,
     /// The layers and databases that every shard runs.
     pub stack: Arc<dyn Fn(Parts) -> Stack + Send + Sync>,

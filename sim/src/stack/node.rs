@@ -115,7 +115,6 @@ impl StackSystem {
             storage: storage::Settings::tiny(),
             loglets: Default::default(),
             meta: self.site.settings.clone(),
-            replicas: stratum_cluster::COPIES_MAX,
             open_store: stores(host.clone()),
             stack: Arc::new(move |parts| system.stack(parts)),
         }

@@ -73,9 +73,6 @@ impl Node {
             };
             let chain = Chain::new(first_loglet(&replicas)).encode();
             self.meta().swap(&Key::Chain(id).to_string(), Version::ZERO, chain).await?;
-            if let Purpose::Databases(_) = purpose {
-                replicas.truncate(self.settings().replicas);
-            }
             replicas.sort();
             let record = ShardRecord { purpose: purpose.clone(), replicas };
             self.update(Key::Shard(id), |taken| taken.is_none().then(|| record.clone())).await?;

@@ -13,7 +13,6 @@ use stratum_stack::Dataset;
 use stratum_types::{LogId, NodeId};
 
 pub(crate) use self::edit::to_json;
-pub use self::placement::COPIES_MAX;
 pub(crate) use self::records::{CHAINS, ClusterRecord, Key, RECORDS, ShardRecord};
 pub use self::records::{NodeRecord, Purpose};
 

@@ -4,9 +4,9 @@ use stratum_log::LogletConfig;
 use stratum_loglets::{local, native};
 use stratum_types::{LogId, NodeId};
 
-pub const COPIES_MAX: usize = 5;
+const COPIES_MAX: usize = 5;
 
-/// A shard's first log servers, with its sequencer first. Its replicas are the first of them.
+/// A shard's first log servers, which are also its replicas, with its sequencer first.
 ///
 /// Shards take consecutive runs of nodes, so that a node has few peers. It follows from the ID
 /// alone, so two nodes that make the same shard at once agree.

@@ -2,13 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use stratum_cluster::{COPIES_MAX, LayerSettings};
+use stratum_cluster::LayerSettings;
 use stratum_types::NodeId;
 
 /// How many ports, from its first, a node may use.
@@ -63,8 +62,6 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     pub absence_max: Duration,
     pub snapshot_mib_per_second: u64,
-    /// How many of a new shard's log servers also keep its state.
-    pub replicas: NonZeroUsize,
 }
 
 impl Default for Tuning {
@@ -78,7 +75,6 @@ impl Default for Tuning {
             flush_every: trim.flush_every,
             absence_max: trim.absence_max,
             snapshot_mib_per_second: snapshot.bytes_per_second_max >> 20,
-            replicas: COPIES_MAX.try_into().expect("it is not zero"),
         }
     }
 }

@@ -101,7 +101,6 @@ fn settings(host: &Host, config: &Config) -> anyhow::Result<Settings> {
         storage: Default::default(),
         loglets: stratum_loglets::Settings { rollbacks_tolerated, ..Default::default() },
         meta: stratum_meta::Settings { rollbacks_tolerated, ..Default::default() },
-        replicas: config.tuning.replicas.get(),
         open_store: rocks_stores(host, config)?,
         stack: Arc::new(move |parts| doors::databases(standard_layers(parts, layers))),
     })

@@ -54,7 +54,8 @@ None gave a client a wrong answer. See [whole-stack-simulation](whole-stack-simu
   digested one audit only once the trial of the last was over, and a trial waits for any replica that
   is still at work. A replica that had rebuilt met audits in another order than its peer, so each was
   "at work" on what the other awaited, and `verify` never answered again. We confirmed the cycle by
-  logging who waited for whom. Digests no longer wait for trials. No test of its own holds this yet.
+  logging who waited for whom. Digests no longer wait for trials. The fix changes that
+  seed's course, so a test of its own holds it.
 - **Snapshots spread damage that no audit has found** (seed 1673). This is a limit, and is not fixed.
   A stray row was planted on one replica, two more copied it in snapshots during a move, and the six
   replicas stood three against three. They report that they differ, and none rebuilds. Three of five

@@ -154,3 +154,14 @@ fn verify_waits_for_a_slow_replica_and_names_a_silent_one() {
         assert!(!verify(&shard, 3).await.ok());
     });
 }
+
+/// If it did, two replicas that met audits in different orders would wait for each other for ever.
+#[test]
+fn no_digest_waits_for_an_earlier_audits_trial() {
+    with_replicas(5, async |sim, shard, _| {
+        shard.machine(5).pause();
+        let audits = futures::future::join_all((0..4).map(|_| verify(&shard, 1)));
+        let verdicts = sim.host().timeout(SECOND * 5, audits).await.expect("one wait for n5");
+        assert!(verdicts.iter().all(|verdict| verdict.digests.values().flatten().count() == 4));
+    });
+}

@@ -65,3 +65,9 @@ None gave a client a wrong answer. See [whole-stack-simulation](whole-stack-simu
   ahead of its log stops, nor that an outage too short to unseat the judge grants a new timeout.
 - **One in the simulation itself** (seeds 10746, 10787, 10788). Timed faults ran on past the end of
   the faults, and were then dropped with a node still paused or cut off.
+
+## Found by reading
+- **A flood of gRPC or HTTP connections could take every file that a node may open.** Only the
+  ZooKeeper port had a limit. The node's next flush or log file then failed, which takes it out until
+  it is restarted, and one flood could do that to every node. Client ports now leave a share of the
+  limit spare. `a_flood_of_connections_leaves_a_node_the_files_that_it_needs` fails without that.

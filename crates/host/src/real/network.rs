@@ -2,10 +2,12 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
 
 use async_trait::async_trait;
+use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
@@ -29,11 +31,7 @@ async fn socket_for(address: &str) -> io::Result<(TcpSocket, SocketAddr)> {
 #[async_trait]
 impl Network for Tcp {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        let (socket, resolved) = socket_for(address).await?;
-        socket.bind(resolved).map_err(|error| {
-            io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
-        })?;
-        Ok(Box::new(socket.listen(BACKLOG)?))
+        listen_sparing(address, Spare::NOTHING).await
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
@@ -45,11 +43,54 @@ impl Network for Tcp {
     }
 }
 
+/// The part of the process's limit on open files that one port's connections may not take. A node
+/// that cannot open a file must leave its logs, so no flood of clients may bring it to that.
+#[derive(Clone, Copy)]
+pub struct Spare {
+    sixty_fourths: u64,
+}
+
+impl Spare {
+    const NOTHING: Self = Self { sixty_fourths: 0 };
+    /// Less than clients leave, so that a flooded node can still be asked how it is.
+    pub const FROM_OPERATORS: Self = Self { sixty_fourths: 4 };
+    pub const FROM_CLIENTS: Self = Self { sixty_fourths: 5 };
+}
+
+/// Listens, and closes at once each connection that would eat into the spare files.
+pub async fn listen_sparing(address: &str, spare: Spare) -> io::Result<Box<dyn Listener>> {
+    let (socket, resolved) = socket_for(address).await?;
+    socket.bind(resolved).map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+    })?;
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let files_max = limit - limit / 64 * spare.sixty_fourths;
+    Ok(Box::new(Port { listener: socket.listen(BACKLOG)?, files_max }))
+}
+
+struct Port {
+    listener: TcpListener,
+    files_max: u64,
+}
+
 #[async_trait]
-impl Listener for TcpListener {
+impl Listener for Port {
     async fn accept(&mut self) -> io::Result<(Box<dyn Connection>, String)> {
-        let (stream, from) = TcpListener::accept(self).await?;
-        Ok((Box::new(Accepted::Unclaimed(Some(stream.into_std()?))), from.to_string()))
+        loop {
+            let (stream, from) = self.listener.accept().await?;
+            // A new file takes the lowest free number, so all the numbers below it are in use.
+            if (stream.as_raw_fd() as u64) < self.files_max {
+                let stream = Accepted::Unclaimed(Some(stream.into_std()?));
+                return Ok((Box::new(stream), from.to_string()));
+            }
+        }
+    }
+}
+
+/// For a socket that is already bound, as to a port of the kernel's choosing.
+impl From<TcpListener> for Box<dyn Listener> {
+    fn from(listener: TcpListener) -> Self {
+        Box::new(Port { listener, files_max: u64::MAX })
     }
 }
 

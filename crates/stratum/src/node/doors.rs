@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use stratum_cluster::{Node, Purpose};
-use stratum_host::real;
+use stratum_host::Listener;
+use stratum_host::real::{self, Spare};
 use stratum_namespace::Namespace;
 use stratum_stack::{Database, Replica, Stack};
 use stratum_table::Table;
@@ -30,7 +31,7 @@ async fn serve_grpc(node: &Node, config: &Config) -> anyhow::Result<()> {
     use stratum_table::door;
 
     let host = real::on_threads(node.host(), "grpc", config.tuning.threads);
-    let listener = host.network().listen(&config.listen_address(Port::Table)).await?;
+    let listener = listen(config, Port::Table).await?;
     let routes =
         door::routes(host.clone(), Arc::new(node.clone()), config.secret.clone().into()).await;
     let routes = routes.add_service(stratum_log_service::door::service(node.clone(), Table::NAME));
@@ -44,10 +45,13 @@ async fn serve_zookeeper(node: &Node, config: &Config) -> anyhow::Result<()> {
 
     let serve = async |replica: Replica| {
         let namespace = replica.database().expect("every stack has the namespace");
-        let listener =
-            node.host().network().listen(&config.listen_address(Port::ZooKeeper)).await?;
+        let listener = listen(config, Port::ZooKeeper).await?;
         door::serve(namespace, listener, door::Settings::default()).await;
         Ok(())
     };
     node.while_replica_of(Purpose::HOME, &serve).await
+}
+
+async fn listen(config: &Config, port: Port) -> std::io::Result<Box<dyn Listener>> {
+    real::listen_sparing(&config.listen_address(port), Spare::FROM_CLIENTS).await
 }

@@ -1,5 +1,8 @@
 //! The HTTP endpoints. A failure is a status code and a sentence.
 
+use std::io;
+use std::time::Duration;
+
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -9,12 +12,40 @@ use serde::{Deserialize, Serialize};
 use stratum_cluster::{
     AdminError, Founding, Node, Overview, Purpose, Recovered, ShardStatus, Verification,
 };
+use stratum_host::{Connection, Listener};
 use stratum_log::{Chain, Change};
 use stratum_types::{LogId, NodeId};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub(super) fn routes(node: Node) -> Router {
+/// Accepting fails when the process is out of files; this lets some close.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+pub(super) async fn serve(listener: Box<dyn Listener>, node: Node) -> io::Result<()> {
+    axum::serve(Connections(listener), routes(node)).await
+}
+
+struct Connections(Box<dyn Listener>);
+
+impl axum::serve::Listener for Connections {
+    type Io = Box<dyn Connection>;
+    type Addr = String;
+
+    async fn accept(&mut self) -> (Self::Io, String) {
+        loop {
+            match self.0.accept().await {
+                Ok(accepted) => return accepted,
+                Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
+            }
+        }
+    }
+
+    fn local_addr(&self) -> io::Result<String> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+}
+
+fn routes(node: Node) -> Router {
     Router::new()
         .route("/healthz", get(health))
         .route("/metrics", get(metrics))

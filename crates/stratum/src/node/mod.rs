@@ -7,10 +7,10 @@ pub mod http;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use stratum_cluster::{Node, NodeRecord, OpenStore, Settings, standard_layers};
 use stratum_host::Host;
+use stratum_host::real::{self, Spare};
 use stratum_store::{Buffered, Cached, RocksEngine, RocksStore, RowCache};
 use tokio::runtime;
 use tokio::signal::unix::{SignalKind, signal};
@@ -73,16 +73,15 @@ pub fn allow_all_open_files() {
 }
 
 async fn serve(config: Config) -> anyhow::Result<()> {
-    let host = stratum_host::real::host(&config.data, config.source())?;
+    let host = real::host(&config.data, config.source())?;
     let (node, _running) = Node::start(host.clone(), settings(&host, &config)?).await?;
     let http = config.listen_address(Port::Http);
-    let listener = tokio::net::TcpListener::bind(&http).await;
-    let listener = listener.with_context(|| format!("cannot listen on {http}"))?;
+    let listener = real::listen_sparing(&http, Spare::FROM_OPERATORS).await?;
     tracing::info!("{} has started; its status is at http://{http}/v1/status", config.node);
     tokio::select! {
         biased;
         stopped = until_told_to_stop() => stopped,
-        failed = axum::serve(listener, http::routes(node.clone())) => Ok(failed?),
+        failed = http::serve(listener, node.clone()) => Ok(failed?),
         failed = doors::serve(&node, &config) => failed,
     }
 }

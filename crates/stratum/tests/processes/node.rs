@@ -8,6 +8,7 @@ use anyhow::ensure;
 use stratum::node::config::{Config, Port};
 use stratum::node::http::Seal;
 use stratum::scratch_cluster::{ScratchCluster, comes_true, eventually};
+use stratum_client::Client;
 use stratum_types::NodeId;
 
 use crate::{complaint, printed, start, stratum};
@@ -110,4 +111,39 @@ fn garbage_and_a_node_of_another_cluster_are_turned_away() {
     await_in_log(&cluster, N1, "belongs to cluster \"another\"");
     stranger.kill().and_then(|()| stranger.wait()).unwrap();
     cluster.await_healthy().unwrap();
+}
+
+#[test]
+fn a_flood_of_connections_leaves_a_node_the_files_that_it_needs() {
+    stratum::node::allow_all_open_files();
+    let mut cluster = start(1, &["--tune", "flush_every=\"100ms\""]);
+    printed(&cluster, &["table", "create", "t"]);
+    cluster.kill(N1);
+    let mut node = std::process::Command::new("sh");
+    node.args(["-c", r#"ulimit -n 640 && exec "$@""#, "sh"]).args(&cluster.node(N1).argv);
+    let node = KillOnDrop(node.stderr(std::process::Stdio::null()).spawn().unwrap());
+    cluster.await_healthy().unwrap();
+
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let table = runtime
+        .block_on(async { Client::new([cluster.node(N1).table.clone()]).unwrap().table("t") });
+    let add = || runtime.block_on(table.add(("p", "s"), "n", 1)).unwrap();
+    add();
+    let flood: Vec<_> =
+        (0..800).map(|_| TcpStream::connect(&cluster.node(N1).table).unwrap()).collect();
+    // Each flush makes a file.
+    for _ in 0..10 {
+        add();
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    assert_eq!(cluster.admin().get_text("/healthz").unwrap(), "ok\n");
+    drop((flood, node));
+}
+
+struct KillOnDrop(std::process::Child);
+
+impl Drop for KillOnDrop {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
 }

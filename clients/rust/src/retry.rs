@@ -92,7 +92,10 @@ impl Retry {
         if self.tried.len() == TRIED_MAX {
             self.tried.clear();
         }
-        self.tried.push(node);
+        // Another node would only add a write to the same log's queue, out of the leader's sight.
+        if code != Code::Overloaded || self.effect == Effect::Reads {
+            self.tried.push(node);
+        }
         self.failures += 1;
         sleep_until(resume).await;
         Ok(())

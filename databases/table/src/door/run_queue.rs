@@ -21,7 +21,7 @@ struct Probes {
     is_one_out: bool,
     next_due: Instant,
     congestion: Congestion,
-    shed_until: Instant,
+    shed_until: Option<Instant>,
 }
 
 impl RunQueue {
@@ -34,7 +34,7 @@ impl RunQueue {
             let probe = async move { probes.lock().ran(Wait { arrived: now, now: clock.now() }) };
             host.spawn(probe).detach();
         }
-        now < probes.shed_until
+        probes.shed_until.is_some_and(|until| now < until)
     }
 }
 
@@ -43,6 +43,31 @@ impl Probes {
         let must_shed = self.congestion.must_shed(wait, WAIT_TOLERATED);
         self.is_one_out = false;
         self.next_due = if must_shed { wait.now } else { wait.arrived + PROBE_PAUSE };
-        self.shed_until = if must_shed { wait.now + VERDICT_LIFE } else { wait.now };
+        self.shed_until = must_shed.then(|| wait.now + VERDICT_LIFE);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_host::sim::Sim;
+
+    use super::*;
+
+    fn at(millis: u64) -> Instant {
+        Instant::after_boot(Duration::from_millis(millis))
+    }
+
+    #[test]
+    fn only_probes_that_stay_late_shed_and_not_for_ever() {
+        let sim = Sim::new(0);
+        sim.clone().run(async move {
+            let (queue, host) = (RunQueue::default(), sim.host());
+            queue.0.lock().ran(Wait { arrived: at(10), now: at(11) });
+            assert!(!queue.must_shed(&host, at(10)), "this thread read its clock a moment earlier");
+            for probe in 1..=10 {
+                queue.0.lock().ran(Wait { arrived: at(probe * 30), now: at(probe * 30 + 30) });
+            }
+            assert!(queue.must_shed(&host, at(340)) && !queue.must_shed(&host, at(500)));
+        });
     }
 }

@@ -23,6 +23,8 @@ ever rejected. A takeover is just another entry that the old holder has either a
 out for.
 
 ## What it costs
+[Measured against barriers, and against several holders](leases-against-barriers.md).
+
 - One small message from the holder to each follower a run, and followers apply that much later.
 - A slow holder slows its followers, by one term at most: then its claim has lapsed.
 - When the holder dies, the shard stalls for a term (180 ms), which overlaps the seal.

@@ -53,6 +53,7 @@ pub struct Tuning {
     /// How many of a log's disks may silently go back to older copies at once. With 1, any four
     /// of five recover from a total loss of power; with 2 that takes all five.
     pub rollbacks_tolerated: usize,
+    /// A holder that dies stalls its shard this long. Under two commits' time, leases have gaps.
     #[serde(with = "humantime_serde")]
     pub lease_term: Duration,
     /// How often stores are flushed, after which the log is trimmed.

@@ -71,3 +71,10 @@ None gave a client a wrong answer. See [whole-stack-simulation](whole-stack-simu
   ZooKeeper port had a limit. The node's next flush or log file then failed, which takes it out until
   it is restarted, and one flood could do that to every node. Client ports now leave a share of the
   limit spare. `a_flood_of_connections_leaves_a_node_the_files_that_it_needs` fails without that.
+- **A snapshot that took over five minutes never ended.** Its pin on the log lapsed, the trim passed
+  it, and the replica was stranded again as soon as it was installed. An independent review found it,
+  and wrote `a_transfer_that_outlasts_the_time_for_catching_up_still_ends`. A transfer now earns time,
+  for up to an hour.
+- **A move could say that it was done while a rival move had taken the log elsewhere**, if both had
+  widened the shard to the same replicas. The same review found the interleaving. A move now reads
+  the chain before and after it narrows. No test stages that race.

@@ -18,6 +18,9 @@ use stratum_stack::{Context, Fault, Layer, Position, View};
 use stratum_types::NodeId;
 
 const REPORT_WAIT: Duration = Duration::from_millis(500);
+/// A transfer may take this many times `catch_up_max`. Without an end, one that trickles would
+/// have the log fill the healthy replicas' disks.
+const TRANSFER_ALLOWANCE: u32 = 12;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -25,8 +28,8 @@ pub struct Settings {
     pub flush_every: Duration,
     /// How long the log is kept for a replica that does not answer.
     pub absence_max: Duration,
-    /// How long one that answers gets to come up to where the others were, as while it fetches a
-    /// snapshot. So one that is slower than the log keeps at most twice this much of it.
+    /// How long one that answers gets to come up to where the others were. So one that is slower
+    /// than the log keeps at most twice this much of it. Fetching a snapshot earns more time.
     pub catch_up_max: Duration,
 }
 
@@ -57,15 +60,31 @@ struct Progress {
     flushed: Option<Position>,
     /// Where it would have to read the log from, after a restart or a snapshot.
     needs: Position,
+    /// It is fetching a snapshot.
+    is_pinned: bool,
 }
 
 /// What the trimmer last heard from one replica.
 struct Claimant {
     needs: Position,
     heard: Instant,
-    /// How far a quorum had flushed when it last reached its goal, and when that was.
+    /// How far a quorum had flushed when it last reached its goal, and when it must reach this one.
     goal: Position,
-    goal_set: Instant,
+    goal_due: Instant,
+    pinned_since: Option<Instant>,
+}
+
+impl Claimant {
+    fn hear(&mut self, progress: Progress, now: Instant, catch_up_max: Duration) {
+        (self.needs, self.heard) = (progress.needs, now);
+        self.pinned_since = progress.is_pinned.then(|| self.pinned_since.unwrap_or(now));
+        if let Some(lasted) = self.pinned_since.map(|since| now - since)
+            && lasted < catch_up_max * TRANSFER_ALLOWANCE
+        {
+            // The longer a transfer takes, the more there is to play after it.
+            self.goal_due = now + catch_up_max + lasted;
+        }
+    }
 }
 
 pub struct Trim {
@@ -90,8 +109,9 @@ impl Trim {
     fn progress(&self) -> Progress {
         let Flushed { loaded_at, position, .. } = *self.flushed.lock();
         let flushed = position.filter(|_| self.context.view().is_ok());
-        let needs = self.context.pinned().unwrap_or(position.unwrap_or(loaded_at));
-        Progress { flushed, needs }
+        let pinned = self.context.pinned();
+        let needs = pinned.or(position).unwrap_or(loaded_at);
+        Progress { flushed, needs, is_pinned: pinned.is_some() }
     }
 
     async fn keep_flushing(&self) {
@@ -139,21 +159,21 @@ impl Trim {
         let ask = |&node| self.context.peers().call(node, &AskProgress, REPORT_WAIT);
         let answers = join_all(members.replicas.iter().map(ask)).await;
         let now = self.context.host().now();
-        let mut flushed = Vec::new();
+        let (mut flushed, goal_due) = (Vec::new(), now + self.settings.catch_up_max);
         claimants.retain(|node, _| members.replicas.contains(node));
         for (&node, answer) in members.replicas.iter().zip(answers) {
             // One that was never heard from gets the benefit of the doubt, once.
             let needs = self.context.log().trimmed();
-            let unheard = Claimant { needs, heard: now, goal: needs, goal_set: now };
+            let unheard = Claimant { needs, heard: now, goal: needs, goal_due, pinned_since: None };
             let claimant = claimants.entry(node).or_insert(unheard);
             let Ok(progress) = answer else { continue };
             flushed.extend(progress.flushed);
-            (claimant.needs, claimant.heard) = (progress.needs, now);
+            claimant.hear(progress, now, self.settings.catch_up_max);
         }
         flushed.sort_unstable_by(|a, b| b.cmp(a));
         let safe = flushed.get(members.quorum - 1).copied().unwrap_or_default();
         for claimant in claimants.values_mut().filter(|claimant| claimant.needs >= claimant.goal) {
-            (claimant.goal, claimant.goal_set) = (safe, now);
+            (claimant.goal, claimant.goal_due) = (safe, goal_due.max(claimant.goal_due));
         }
         safe
     }
@@ -162,8 +182,7 @@ impl Trim {
     fn still_needed(&self, claimants: &BTreeMap<NodeId, Claimant>) -> Position {
         let now = self.context.host().now();
         let is_awaited = |claimant: &&Claimant| {
-            now - claimant.heard < self.settings.absence_max
-                && now - claimant.goal_set < self.settings.catch_up_max
+            now - claimant.heard < self.settings.absence_max && now < claimant.goal_due
         };
         let needs = claimants.values().filter(is_awaited).map(|claimant| claimant.needs);
         needs.min().unwrap_or(Position::MAX)

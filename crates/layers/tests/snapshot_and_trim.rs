@@ -150,3 +150,28 @@ fn a_replica_that_is_slower_than_the_log_skips_ahead_and_does_not_hold_it_all() 
         assert!(installs(&sim) > 1);
     });
 }
+
+#[test]
+fn a_transfer_that_outlasts_the_time_for_catching_up_still_ends() {
+    fn stack(parts: Parts) -> Stack {
+        let slow = snapshot::Settings {
+            bytes_per_second_max: 200,
+            chunk_bytes: 100,
+            ..Default::default()
+        };
+        let catch_up_max = 5 * SECOND;
+        let trim = trim::Settings { flush_every: SECOND, catch_up_max, ..Default::default() };
+        Stack::over(parts).layer(Snapshot::with(slow)).layer(Trim::with(trim)).serve(Counters)
+    }
+
+    let sim = Sim::new(0);
+    sim.clone().run(async move {
+        let mut shard = TestShard::start(&sim, 5, stack).await;
+        strand_n5(&sim, &mut shard).await;
+        for _ in 0..15 {
+            write_for(&sim, &shard, 20).await;
+        }
+        let is_playing = shard.database::<Counters>(5).read_stale().is_ok();
+        assert!(is_playing && installs(&sim) == 1, "{} installs, in vain", installs(&sim));
+    });
+}

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use stratum_log::Change;
+use stratum_log::{Chain, Change, MetaStore, chain_key};
 use stratum_types::{LogId, NodeId};
 
 use super::orders::{Order, Task};
@@ -40,13 +40,25 @@ impl Node {
         self.reconfigure(shard, change).await?;
         self.until_settled(shard, &nodes).await?;
 
-        if !self
-            .change_replicas(shard, |replicas| (replicas == widened).then(|| nodes.clone()))
-            .await?
+        // The log's servers are checked too, since another move may have widened to the same
+        // replicas and then taken the log elsewhere.
+        let narrow = |replicas: &[NodeId]| (replicas == widened).then(|| nodes.clone());
+        if self.log_servers(shard).await? != nodes
+            || !self.change_replicas(shard, narrow).await?
+            || self.log_servers(shard).await? != nodes
         {
             return Err(unavailable(format!("another move of {shard} came between; try again")));
         }
         Ok(())
+    }
+
+    /// As the MetaStore has them now, in order.
+    async fn log_servers(&self, shard: LogId) -> Result<Vec<NodeId>, AdminError> {
+        let register = self.meta().read(&chain_key(shard)).await.map_err(unavailable)?;
+        let mut servers =
+            Chain::decode(&register.value).map_err(unavailable)?.live().config.servers.clone();
+        servers.sort();
+        Ok(servers)
     }
 
     async fn check_move(&self, shard: LogId, nodes: &[NodeId]) -> Result<(), AdminError> {

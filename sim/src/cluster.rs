@@ -12,8 +12,9 @@ use stratum_types::NodeId;
 use crate::ms;
 
 const SUPERVISION_TICK: Duration = ms(20);
-/// How long a system may take to be whole again, once nothing is wrong any more.
-pub(crate) const RECOVERY_TIME_MAX: Duration = ms(60_000);
+/// How long a system may take to be whole again: a minute from when the faults end, less the time
+/// that their delayed packets may take to land.
+pub(crate) const RECOVERY_TIME_MAX: Duration = ms(55_000);
 
 /// What is being tested.
 pub trait System: Send + Sync + 'static {

@@ -1,0 +1,38 @@
+# The journal
+
+One file for each key decision: the problem, the options with their numbers, what failed, and what we
+guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
+
+**The log**
+- [The loglet protocol](loglet-protocol.md)
+- [Resolving appends by reading](resolving-appends-by-reading.md)
+- [The restart rule for log servers](restart-rule.md)
+- [Log storage](log-storage.md)
+- [The MetaStore](meta-store.md), and [its restart rule](meta-store-restart-rule.md)
+- [The peer network](peer-network.md)
+- [Going on after too many disks are lost](going-on-after-lost-disks.md)
+
+**The stack**
+- [The `Layer` and `Database` contracts](layer-contract.md)
+- [The order of the layers](order-of-the-layers.md)
+- [Mixing leases with follower reads](leases-and-follower-reads.md)
+- [Sessions](sessions.md), [time](replicated-time.md), [liveness](liveness.md) and [checksums](checksums.md)
+
+**The databases**
+- [The table's keys and rows](table-keys-and-rows.md), and [its door](table-door.md)
+- [The namespace in the store](the-namespace-in-the-store.md), and its [ordering and watches](ordering-and-watches-in-the-namespace.md)
+
+**Speed**
+- [Measuring the bare log](measuring-the-bare-log.md)
+- [The buffered store and the row cache](buffered-store-and-row-cache.md)
+- [Threads, pacing and follower reads](threads-and-pacing.md)
+- [Leases against barriers](leases-against-barriers.md)
+- [Three replicas against five](three-replicas-against-five.md)
+- [Overload](overload.md)
+
+**Testing**
+- [Protocol models](protocol-models.md)
+- [A simulator of our own](simulator.md), simulating [the log](simulating-the-log.md) and [the whole stack](whole-stack-simulation.md)
+- [Showing that the checks can fail](planted-traps.md)
+- [Chaos on real processes](chaos-on-real-processes.md)
+- [The independent audit](independent-audit.md)

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::rngs::StdRng;
@@ -182,6 +184,71 @@ fn readers_and_flushes_on_other_threads_never_see_half_a_write() {
                 }
             }
             done.store(true, Relaxed);
+        });
+    });
+}
+
+const RING: u32 = 199;
+const CURSOR: [u8; 1] = [200];
+
+/// What write number `count` does to the key `count % RING`.
+fn ring_value(count: u32) -> Option<Bytes> {
+    (!count.is_multiple_of(5)).then(|| count.to_le_bytes().repeat(100).into())
+}
+
+/// Says after which write the snapshot was taken, and insists that all of it is from then.
+fn ring_cursor(snapshot: &dyn Snapshot) -> u32 {
+    let cursor = snapshot.get(&CURSOR).unwrap();
+    let cursor = cursor.map_or(0, |bytes| u32::from_le_bytes(bytes[..].try_into().unwrap()));
+    let writes = cursor.saturating_sub(RING)..=cursor;
+    let model = writes.map(|count| ([(count % RING) as u8], ring_value(count))).collect();
+    compare(snapshot, &model, [0], CURSOR);
+    cursor
+}
+
+/// Each write changes another key, so a read goes through every buffer, the cache and the disk.
+#[test]
+fn snapshots_and_checkpoints_on_other_threads_have_every_earlier_write_and_no_later() {
+    with_each_store(|open| {
+        let (store, copy) = (open("ring"), open("copy"));
+        let (written, copies) = (AtomicU32::new(0), AtomicU32::new(0));
+        let goes_on = || copies.load(SeqCst) < 10;
+        std::thread::scope(|scope| {
+            let read = || {
+                while goes_on() {
+                    let before = written.load(SeqCst);
+                    assert!(ring_cursor(&*store.snapshot()) >= before);
+                }
+            };
+            let flush = || {
+                while goes_on() {
+                    store.flush().unwrap();
+                    std::thread::sleep(Duration::from_millis(5));
+                }
+            };
+            let lend = || {
+                while copies.fetch_add(1, SeqCst) < 10 {
+                    let before = written.load(SeqCst);
+                    let (checkpoint, mut incoming) =
+                        (store.checkpoint().unwrap(), copy.receive().unwrap());
+                    for file in checkpoint.files() {
+                        let bytes = checkpoint.read(&file.name, 0, file.size as usize).unwrap();
+                        incoming.append(&file.name, &bytes).unwrap();
+                    }
+                    incoming.install().unwrap();
+                    assert!(ring_cursor(&*copy.snapshot()) >= before);
+                }
+            };
+            let others =
+                [scope.spawn(read), scope.spawn(read), scope.spawn(flush), scope.spawn(lend)];
+            for count in (1..).take_while(|_| others.iter().all(|other| !other.is_finished())) {
+                let (key, value) = ([(count % RING) as u8], ring_value(count));
+                let cursor = Bytes::copy_from_slice(&count.to_le_bytes());
+                let changes = [(&key[..], value.as_ref()), (&CURSOR[..], Some(&cursor))];
+                store.write(&mut changes.into_iter()).unwrap();
+                written.store(count, SeqCst);
+            }
+            copies.store(10, SeqCst);
         });
     });
 }

@@ -41,8 +41,8 @@ shown to catch the trap.
 | 15-refusal-of-a-sent-write | `stack`, seed 4 | RefusedNeverAppears |
 | 16-trim-to-applied | `stack`, seed 20 | Progress |
 | 17-not-found-without-barrier | `stack`, seed 6 | Linearizable |
-| 18-stale-barrier-round | `stack`, seed 3 | Progress |
-| 19-follower-outruns-holder | `stack`, seed 42 | Linearizable |
+| 18-stale-barrier-round | `stack`, seed 2 | Linearizable |
+| 19-follower-outruns-holder | `stack`, seed 9 | Linearizable |
 | 19-lease-from-arrival | `stack`, seed 5 | Linearizable |
 | 19-lease-without-clock | `stack`, seed 3 | Linearizable |
 | 20-replica-ahead-of-log | a test | named in the patch |
@@ -64,4 +64,5 @@ shown to catch the trap.
   takes half a second, which is too short for the other replicas to unseat the judge.
 - Trap 24 passed 1,000 seeds. A write must fail while the next on its connection succeeds, which takes
   overload, and the simulation has none.
-- Trap 20 had no test. Trap 18 trips over that very check before any client sees a stale read.
+- Trap 20 had no test. Traps 18 and 19-follower trip over that very check before any client sees a stale read,
+  so their patches take it out too. Otherwise they would show nothing about the linearizability checker.

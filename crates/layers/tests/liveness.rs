@@ -118,6 +118,16 @@ fn a_spell_without_a_majority_grants_a_full_timeout() {
     });
 }
 
+#[test]
+fn a_spell_that_ends_before_anything_is_overdue_grants_a_full_timeout() {
+    with_client(async |sim, shard| {
+        (1..=5).for_each(|node| shard.log.set_cut_off(NodeId(node), true));
+        sim.sleep(TIMEOUT - SECOND).await;
+        shard.heal();
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+    });
+}
+
 /// A longer one ends the judge's term, which hides whether the judge itself starts to count anew.
 #[test]
 fn a_spell_too_short_to_unseat_the_judge_grants_a_full_timeout() {

@@ -3,6 +3,7 @@
 use stratum_cluster::Verification;
 use stratum_types::{LogId, NodeId};
 
+use super::inspector::Inspector;
 use super::{Hazard, StackSystem};
 use crate::Cluster;
 use crate::faults::Nemesis;
@@ -54,9 +55,32 @@ impl StackSystem {
     async fn verify(&self) -> Result<(), String> {
         let node =
             self.stage.node(*self.site.sim.pick(&self.site.nodes)).ok_or("a node is down")?;
-        let is_excused = |it: &_| self.hazard == Hazard::Divergence && is_tie(it);
-        let failed = node.verify().await.into_iter().find(|it| !it.ok && !is_excused(it));
+        let failed = node.verify().await.into_iter().find(|it| !it.ok && !self.is_tie(it));
         failed.map_or(Ok(()), |verification| Err(format!("{verification:?}")))
+    }
+
+    /// Snapshots copy a stray row that no audit has found yet. Once exactly half of the replicas have
+    /// it, nothing tells which half is right, and all that they can do is say that they differ.
+    /// This known limit is excused only if every replica answered, and that row alone divides them.
+    fn is_tie(&self, Verification { id, digests, .. }: &Verification) -> bool {
+        let (mut strayed, mut sound) = (Vec::new(), Vec::new());
+        for &node in &self.site.nodes {
+            let Some(replica) = self.stage.replica(node, *id) else { continue };
+            let inspector = replica.layer::<Inspector>().expect("every stack has it");
+            match (inspector.has_stray_row(), digests.get(&node)) {
+                (Some(true), Some(digest)) => strayed.push(digest),
+                (Some(false), Some(digest)) => sound.push(digest),
+                _ => return false,
+            }
+        }
+        let is_half = |side: &[&String]| {
+            2 * side.len() == digests.len() && side.iter().all(|digest| *digest == side[0])
+        };
+        let is_tie = digests.len() > GROUP && is_half(&strayed) && is_half(&sound);
+        if is_tie {
+            self.site.sim.host().mark("fault.divergence_tied");
+        }
+        is_tie
     }
 
     fn check_no_false_alarm(&self) {
@@ -65,11 +89,4 @@ impl StackSystem {
             assert!(is_due, "NoFalseAlarm: {alarm} was marked, but no replica was tampered with");
         }
     }
-}
-
-/// Snapshots copy a stray row that no audit has found yet. Once exactly half of the replicas have
-/// it, nothing tells which half is right, and all that they can do is say that they differ.
-fn is_tie(Verification { digests, .. }: &Verification) -> bool {
-    let votes = |digest| digests.values().filter(|&other| other == digest).count();
-    digests.len() > GROUP && digests.values().all(|digest| 2 * votes(digest) == digests.len())
 }

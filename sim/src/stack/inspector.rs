@@ -31,6 +31,12 @@ impl Inspector {
         self.context.host().mark("fault.divergence");
     }
 
+    /// `None` unless the replica is playing.
+    pub fn has_stray_row(&self) -> Option<bool> {
+        self.context.view().ok()?;
+        Some(self.context.store().snapshot().get(&STRAY).ok()?.is_some())
+    }
+
     fn compare(&self, view: &View) {
         let mut hasher = DefaultHasher::new();
         let rows = view.everything().flatten().filter(|(key, _)| *key != STRAY[..]);

@@ -35,7 +35,8 @@ fn script(stage: &mut Stage) -> anyhow::Result<()> {
     stage.with_fault(Fault::Kill, &[a], |stage| {
         stage.with_fault(Fault::Kill, &[b], |stage| {
             stage.with_fault(Fault::Kill, &[third], |it| outage(it, witness, &[a, b, third]))?;
-            // Without a MetaStore it knows of no shard, but it does know whom it waits for.
+            // Even without a MetaStore it must show the shard, and whom it waits for.
+            eventually(|| stage.shard_at(third))?;
             eventually(|| {
                 let status: Status = stage.cluster.admin_at(third).get("/v1/status")?;
                 names(status.meta_store.awaiting.as_ref(), &[a, b])

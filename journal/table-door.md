@@ -60,7 +60,6 @@ reading its output:
   times from when operations began to wait.
 
 ## Known limits
-Budgets are for each stream, and there is none for a whole node. A client that stays connected and
-reads nothing keeps its views, and so old data on disk, for as long as it stays. Requests for unknown
-tables each cost a directory refresh, shared only within a turn. gRPC health says that the door is
-open, not that the node has caught up.
+The first door had no budget for a whole node, kept views for clients that read nothing, refreshed
+the directory for every unknown table, and always said that it was healthy. It also let overload
+queue unseen. `overload.md` tells how each was put right, and what is left.

@@ -24,7 +24,7 @@ To have a wait to measure, a stream now takes its messages from HTTP/2 at once (
 stamps them. In overload it refuses whichever are over 10 ms old, by reading only their tags and
 copying one encoded reply. Three more queues have a `Congestion` each: large reads, the stack's inbox,
 and the threads' run queue. The last is timed with an empty task, since load from thousands of
-streams makes no backlog in any of them. That one has no test and no measurement of its own.
+streams makes no backlog in any of them. That one has a unit test, and was never measured.
 
 The inbox refuses the newcomer, not the oldest, since a write has cost something by the time it waits
 there.
@@ -40,6 +40,20 @@ there.
   rounds waiting.
 - **The first runs measured the benchmark.** With 16,384 operations in flight a thread, it became a
   closed loop before the door had made up its mind.
+
+## Bugs that got onto main
+- **Calls were shed for nothing**, about one in a thousand, at any load. The quiet run showed it: the
+  referee counted hundreds of refusals in phases that had no queue. The run queue said "not shedding"
+  as "shedding until now", and another door thread had read its clock a moment earlier. The tests'
+  doors have one thread, and the client's retries hid it from `stratum bench`.
+- **Writes waited 220 to 240 ms at p50 in overload**, which is a full lane. We saw two causes by
+  reading, and fixed both without a quiet run to confirm either. One prompt round ended the lane's
+  overload, even if shedding had made it prompt. And the client sent a refused write to another node,
+  whose own lane put it in the same log.
+- **A snapshot that took over five minutes never ended**, since the log was trimmed past it. Found by
+  a reviewer, with a test. A transfer now keeps its claim, and earns as long again to catch up.
+- **A few clients that read nothing could keep the node's whole budget.** The same reviewer. Such a
+  stream is now ended after 30 to 45 s.
 
 ## Rounds are sized in time
 A lease lasts 180 ms, and its renewal waits behind all that is in flight: eight rounds of 1 MB. That is
@@ -74,12 +88,15 @@ A large reply that has begun still holds up its stream until it is sent.
 
 ## The door's other gaps
 Reads keep a position, not a view, and take the newest view when they are answered. So a client that
-reads nothing pins nothing, with no timer to evict it. All streams share a budget of 256 MB. Unknown
+reads nothing pins no old data. All streams share a budget of 256 MB. Unknown
 tables share one refresh each 50 ms. gRPC health asks what `/healthz` asks.
 
 ## Not solved
-- With all five nodes on **one** shared core, 225,000 ops/s from the referee (some three times what
-  that core can do) still ends in a storm of timeouts and closed namespace connections. Before, 5,500
+- A refusal is not "at once": 35 to 65 ms at p50 in the quiet runs, where the door tolerates 10. We did
+  not find where the rest goes. The benchmark itself had 11 to 19 of the 32 cores.
+- The referee sends a refused write to another node, so its overload can put five replicas' rounds in
+  the log, not one's.
+- With all five nodes on **one** shared core, 225,000 ops/s from the referee still ends in a storm of timeouts and closed namespace connections. Before, 5,500
   of 56,250 ops/s were done 5 to 8 s after it; now 52,000 are, but seconds late. On three cores it
   recovered within 5 s and closed no connection. Our guess is that a starved thread looks silent to
   the referee, which then sends everything again; we did not confirm it.

@@ -93,7 +93,7 @@ impl Inbox {
         };
         let refusal = if *closed {
             stopped()
-        } else if lane.must_refuse(round_bytes) {
+        } else if lane.must_refuse(round_bytes, now) {
             FailureKind::Overloaded.because("too many writes are waiting; back off, then retry")
         } else {
             if lane.is_empty() {

@@ -11,6 +11,8 @@ const WAIT_TOLERATED: Duration = Duration::from_millis(20);
 /// A round that began so promptly found no queue. Behind a slow disk or network some rounds are
 /// always late, so without this an overload there would never be over.
 const WAIT_OF_NO_QUEUE: Duration = Duration::from_millis(3);
+/// But not so soon after a refusal, when it may be the shedding that emptied the queue.
+const SHEDDING_LASTS: Duration = Duration::from_millis(500);
 /// In overload only so many wait: enough to fill the log's window if it all comes free at once.
 const OVERLOADED_ROUNDS_MAX: usize = 8;
 /// For a burst or a stall: about a tenth of a second of one shard's work at full rate.
@@ -23,6 +25,7 @@ pub(super) struct Lane {
     commands: VecDeque<(Proposal, Instant)>,
     bytes: usize,
     congestion: Congestion,
+    shedding_until: Instant,
 }
 
 impl Lane {
@@ -35,11 +38,13 @@ impl Lane {
     }
 
     /// It is the newcomer that is refused, since nothing has been spent on it yet.
-    pub fn must_refuse(&self, round_bytes: usize) -> bool {
-        self.commands.len() >= WAITING_MAX
-            || self.bytes >= WAITING_BYTES_MAX
-            || (self.congestion.is_overloaded()
-                && self.bytes >= OVERLOADED_ROUNDS_MAX * round_bytes)
+    pub fn must_refuse(&mut self, round_bytes: usize, now: Instant) -> bool {
+        let is_long = self.bytes >= OVERLOADED_ROUNDS_MAX * round_bytes;
+        let must_shed = is_long && self.congestion.is_overloaded();
+        if must_shed {
+            self.shedding_until = now + SHEDDING_LASTS;
+        }
+        must_shed || self.commands.len() >= WAITING_MAX || self.bytes >= WAITING_BYTES_MAX
     }
 
     pub fn push(&mut self, proposal: Proposal, now: Instant) {
@@ -49,7 +54,9 @@ impl Lane {
 
     pub fn take_round(&mut self, bytes_max: usize, now: Instant) -> Vec<Proposal> {
         match self.commands.front() {
-            Some(&(_, arrived)) if now - arrived > WAIT_OF_NO_QUEUE => {
+            Some(&(_, arrived))
+                if now - arrived > WAIT_OF_NO_QUEUE || now < self.shedding_until =>
+            {
                 self.congestion.must_shed(Wait { arrived, now }, WAIT_TOLERATED);
             }
             _ => self.congestion = Congestion::default(),
@@ -81,7 +88,7 @@ mod tests {
         for millis in 0..4000 {
             let now = Instant::after_boot(Duration::from_millis(millis));
             for _ in 0..commands(millis) {
-                if lane.must_refuse(100) {
+                if lane.must_refuse(100, now) {
                     refused.push(millis);
                 } else {
                     lane.push(Proposal::joining([&[0][..]].into_iter()), now);

@@ -7,6 +7,7 @@
 //!
 //! Calls wait in a stream's `backlog`, for a thread in the `run_queue`, and, if they are large,
 //! when they are `ready`. Each of those sheds when its wait stays long, and `budget` bounds memory.
+//! A stream that goes `unread` is ended.
 
 mod backlog;
 mod budget;
@@ -22,6 +23,7 @@ mod refreshes;
 mod run_queue;
 mod server;
 mod service;
+mod unread;
 mod writes;
 
 use std::sync::Arc;

@@ -18,6 +18,7 @@ use tonic::{Request, Response, Status, Streaming};
 use super::exchange::Exchange;
 use super::forward::Caller;
 use super::pipeline::Pipeline;
+use super::unread::ended_if_unread;
 use super::{Door, checks, no_such_table, translate};
 
 /// New shards may have to be started for it.
@@ -83,7 +84,7 @@ impl TableStore for Service {
 
     async fn pipeline(&self, request: Request<Streaming<Batch>>) -> Answer<Self::PipelineStream> {
         let pipeline = Pipeline::new(self.0.clone(), Caller::of(&request), request.into_inner());
-        Ok(Response::new(pipeline.into_replies().boxed()))
+        Ok(Response::new(ended_if_unread(&self.0.host, pipeline.into_replies().boxed()).boxed()))
     }
 }
 

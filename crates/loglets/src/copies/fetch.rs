@@ -65,7 +65,8 @@ impl Copies {
     }
 
     /// The other nodes that may hold committed records of a loglet: its own `servers`, and those of
-    /// each later segment. Different nodes start with different ones, to spread the load.
+    /// each later segment. Different nodes start with different ones, to spread the load, and
+    /// the sequencer comes last, since it already sends the most.
     pub(super) fn holders(&self, loglet: LogletId, servers: &[NodeId]) -> Vec<NodeId> {
         let chain = self.chain(loglet.log);
         let segments = chain.iter().flat_map(|chain| chain.segments());
@@ -77,6 +78,8 @@ impl Copies {
         holders.retain(|node| *node != self.peers.me());
         let turn = self.peers.me().0 as usize % holders.len().max(1);
         holders.rotate_left(turn);
+        let sequencer = chain.and_then(|chain| chain.live().config.sequencer);
+        holders.sort_by_key(|&node| Some(node) == sequencer);
         holders
     }
 

@@ -25,18 +25,18 @@ pub(crate) async fn plan(
     };
     let outlooks = Outlooks::gather(peers, servers.clone(), enough).await;
 
-    // A server that has just come back has catching up to do, and only seems to reach more than
-    // the others, who have yet to notice it. After that reach comes first, so that a partial
-    // partition ends with a sequencer that nobody minds.
+    // A server that has just come back has catching up to do, and who reaches it says only who has
+    // noticed it yet. After that reach comes first, so that a partial partition ends with a
+    // sequencer that nobody minds.
     let roster = Roster::of(current);
-    let has_stayed = |node| {
-        let recorded = roster.as_ref().and_then(|roster| roster.recorded(node));
-        outlooks.answered(node) && recorded == outlooks.life_of(node)
-    };
+    let recorded = |node| roster.as_ref().and_then(|roster| roster.recorded(node));
+    let is_back = |node| outlooks.life_of(node).is_some_and(|life| Some(life) != recorded(node));
     let merit = |&(place, &node): &(usize, &NodeId)| {
         let spread = (place + log.0 as usize) % servers.len();
         let is_incumbent = Some(node) == current.sequencer;
-        (has_stayed(node), outlooks.reach_of(node), is_incumbent, Some(node) != shunned, spread)
+        let reach = outlooks.reached_by(node).filter(|&other| !is_back(other)).count();
+        let fitness = (outlooks.answered(node), !is_back(node), reach);
+        (fitness, is_incumbent, Some(node) != shunned, spread)
     };
     let best = servers.iter().enumerate().max_by_key(merit).map(|(_, node)| *node);
     let Some(sequencer) = change.sequencer.or(best).filter(|_| enough(&outlooks)) else {

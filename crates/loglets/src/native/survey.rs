@@ -60,15 +60,15 @@ impl Outlooks {
         own_word.or_else(|| self.sightings().find_map(|(seen, life)| life.filter(|_| seen == node)))
     }
 
-    /// How many of the surveyed nodes this one can reach.
-    pub fn reach_of(&self, node: NodeId) -> usize {
-        self.0.get(&node).map_or(0, |outlook| outlook.reaches.len())
+    /// The surveyed nodes that this one can reach.
+    pub fn reached_by(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        self.0.get(&node).into_iter().flat_map(|outlook| &outlook.reaches).map(|(node, _)| *node)
     }
 
     /// Whether one of those that answered reaches every node that any of them does.
     pub fn has_hub(&self) -> bool {
         let reached: BTreeSet<NodeId> = self.sightings().map(|(node, _)| node).collect();
-        self.present().any(|(node, _)| self.reach_of(node) == reached.len())
+        self.present().any(|(node, _)| self.reached_by(node).count() == reached.len())
     }
 
     fn sightings(&self) -> impl Iterator<Item = (NodeId, Option<Incarnation>)> {

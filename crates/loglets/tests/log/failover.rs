@@ -80,8 +80,8 @@ fn a_sequencer_never_resumes_when_its_last_commit_notice_died_with_it() {
 }
 
 #[test]
-fn a_server_that_comes_back_does_not_take_the_sequencers_place() {
-    simulate(&[], async |cluster| {
+fn a_server_that_comes_back_does_not_move_the_sequencer() {
+    simulate_seeds(100, &[], async |cluster| {
         cluster.found_five().await;
         cluster.machine(4).kill();
         cluster.append_paced(2, 100, 16, ms(10)).await;

@@ -42,6 +42,12 @@ impl Loglets {
         let handlers = copies.serve().into_iter().chain(native.serve()).collect();
         Arc::new(Self { copies, native, _handlers: handlers })
     }
+
+    /// While `is_busy`, another node is made the sequencer of a new segment, if there is one.
+    /// Only the first call counts.
+    pub fn avoid_sequencing_while(&self, is_busy: impl Fn() -> bool + Send + Sync + 'static) {
+        let _ = self.native.is_busy.set(Box::new(is_busy));
+    }
 }
 
 #[async_trait]

@@ -27,6 +27,12 @@ pub(crate) struct Hosted {
     pub replica: Result<Option<Replica>, String>,
 }
 
+impl Hosted {
+    fn is_rebuilding(&self) -> bool {
+        matches!(&self.replica, Ok(Some(replica)) if replica.condition().borrow().view().is_err())
+    }
+}
+
 impl Node {
     pub fn log(&self, shard: LogId) -> Option<VirtualLog> {
         self.hosted().borrow().get(&shard).map(|hosted| hosted.log.clone())
@@ -70,6 +76,10 @@ impl Node {
 
     pub(crate) async fn host_shards(&self) {
         let _closing = CloseAll(self);
+        // Clients and the lease follow the sequencer, and a replica that is not playing serves neither.
+        let hosted = self.hosted().subscribe();
+        self.loglets()
+            .avoid_sequencing_while(move || hosted.borrow().values().any(Hosted::is_rebuilding));
         let mut changes = self.map_changes();
         let mut running = BTreeMap::new();
         loop {

@@ -53,7 +53,13 @@ impl Shared {
         change: &Change,
     ) -> Result<(), Unavailable> {
         let ((sealed, loglet), reason) = (view.live(), &change.reason);
-        tracing::info!("sealing segment {} of {}: {reason}", sealed.number, self.id);
+        let next_sequencer = successor.sequencer.map(tracing::field::display);
+        tracing::info!(
+            next_sequencer,
+            "sealing segment {} of {}: {reason}",
+            sealed.number,
+            self.id
+        );
         self.metrics.counter("log_seals", "Seals that this node began").inc();
         let sealing = if change.accept_loss { loglet.seal_accepting_loss() } else { loglet.seal() };
         let end = sealing.await?;

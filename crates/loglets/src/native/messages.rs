@@ -103,6 +103,8 @@ pub(super) struct Survey(pub Vec<NodeId>);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Outlook {
+    /// It would rather not be a sequencer just now.
+    pub is_busy: bool,
     pub life: Incarnation,
     /// Those that it does not know to be down, with their lives if it knows them.
     pub reaches: Vec<(NodeId, Option<Incarnation>)>,

@@ -26,8 +26,8 @@ pub(crate) async fn plan(
     let outlooks = Outlooks::gather(peers, servers.clone(), enough).await;
 
     // A server that has just come back has catching up to do, and who reaches it says only who has
-    // noticed it yet. After that reach comes first, so that a partial partition ends with a
-    // sequencer that nobody minds.
+    // noticed it yet. Among those with time to spare reach comes first, so that a partial
+    // partition ends with a sequencer that nobody minds.
     let roster = Roster::of(current);
     let recorded = |node| roster.as_ref().and_then(|roster| roster.recorded(node));
     let is_back = |node| outlooks.life_of(node).is_some_and(|life| Some(life) != recorded(node));
@@ -35,7 +35,7 @@ pub(crate) async fn plan(
         let spread = (place + log.0 as usize) % servers.len();
         let is_incumbent = Some(node) == current.sequencer;
         let reach = outlooks.reached_by(node).filter(|&other| !is_back(other)).count();
-        let fitness = (outlooks.answered(node), !is_back(node), reach);
+        let fitness = (outlooks.answered(node), !is_back(node), !outlooks.is_busy(node), reach);
         (fitness, is_incumbent, Some(node) != shunned, spread)
     };
     let best = servers.iter().enumerate().max_by_key(merit).map(|(_, node)| *node);

@@ -3,7 +3,7 @@
 //! It needs no chain. Each message says enough, so a new segment works from its first message.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,13 +25,19 @@ pub(super) const AWAIT_TIME_MAX: Duration = Duration::from_secs(5);
 pub(crate) struct Service {
     pub(super) copies: Arc<Copies>,
     pub(super) rollbacks_tolerated: usize,
+    pub is_busy: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     /// The latest sequencer of each log. It stays when it stops, so that it never starts again.
     sequencers: Mutex<BTreeMap<LogId, (SegmentNumber, Inbox)>>,
 }
 
 impl Service {
     pub fn new(copies: Arc<Copies>, rollbacks_tolerated: usize) -> Arc<Self> {
-        Arc::new(Self { copies, rollbacks_tolerated, sequencers: Mutex::default() })
+        Arc::new(Self {
+            copies,
+            rollbacks_tolerated,
+            is_busy: OnceLock::new(),
+            sequencers: Mutex::default(),
+        })
     }
 
     pub fn serve(self: &Arc<Self>) -> [Handler; 8] {
@@ -129,7 +135,8 @@ impl Service {
         if !self.copies.storage.has_failed() {
             let reached = nodes.into_iter().filter(|node| !self.peers().health(*node).is_down());
             let reaches = reached.map(|node| (node, self.peers().incarnation(node))).collect();
-            responder.reply(&Outlook { life: self.life(), reaches });
+            let is_busy = self.is_busy.get().is_some_and(|is_busy| is_busy());
+            responder.reply(&Outlook { is_busy, life: self.life(), reaches });
         }
     }
 

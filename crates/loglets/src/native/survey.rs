@@ -54,6 +54,10 @@ impl Outlooks {
         self.0.contains_key(&node)
     }
 
+    pub fn is_busy(&self, node: NodeId) -> bool {
+        self.0.get(&node).is_some_and(|outlook| outlook.is_busy)
+    }
+
     /// The life of a node that somebody can reach: by its own word, or else by another's.
     pub fn life_of(&self, node: NodeId) -> Option<Incarnation> {
         let own_word = self.0.get(&node).map(|outlook| outlook.life);

@@ -92,6 +92,19 @@ fn a_server_that_comes_back_does_not_move_the_sequencer() {
 }
 
 #[test]
+fn a_busy_server_is_passed_over_for_sequencer() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        [2, 4, 5]
+            .into_iter()
+            .for_each(|node| cluster.node(node).loglets.avoid_sequencing_while(|| true));
+        cluster.machine(1).kill();
+        cluster.append(2, 1).await;
+        assert_eq!(cluster.log(2).status().sequencer, Some(NodeId(3)));
+    });
+}
+
+#[test]
 fn a_sequencer_whose_disk_fails_hands_over() {
     simulate(&["log.failover"], async |cluster| {
         stall_after(cluster, || cluster.machine(1).set_sync_failing(true)).await;

@@ -10,6 +10,7 @@ use stratum_types::NodeId;
 use tokio::sync::oneshot;
 
 use crate::frame::Envelope;
+use crate::strand::Strand;
 use crate::{Lane, Peers, Request};
 
 /// Why a call got no reply. In every case the request may have been carried out, or may yet be.
@@ -25,7 +26,7 @@ pub enum CallError {
 
 /// Never used twice, even across restarts, so a late reply cannot pass for a fresh one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct CallId(u64);
+pub(crate) struct CallId(pub u64);
 
 type Answer = Result<BytesMut, CallError>;
 
@@ -33,7 +34,7 @@ pub(crate) struct Calls(Mutex<Waiting>);
 
 struct Waiting {
     last: u64,
-    calls: BTreeMap<CallId, (NodeId, Lane, oneshot::Sender<Answer>)>,
+    calls: BTreeMap<CallId, (NodeId, Strand, oneshot::Sender<Answer>)>,
 }
 
 impl Calls {
@@ -46,7 +47,7 @@ impl Calls {
         let mut waiting = self.0.lock();
         waiting.last += 1;
         let id = CallId(waiting.last);
-        waiting.calls.insert(id, (to, lane, answer));
+        waiting.calls.insert(id, (to, Strand::of_call(lane, id), answer));
         (id, answered)
     }
 
@@ -62,21 +63,24 @@ impl Calls {
     }
 
     /// Fails the calls that went out on a connection that is gone.
-    pub fn abandon(&self, node: NodeId, lane: Lane) {
-        self.0.lock().calls.retain(|_, (to, by, _)| (*to, *by) != (node, lane));
+    pub fn abandon(&self, node: NodeId, strand: Strand) {
+        self.0.lock().calls.retain(|_, (to, by, _)| (*to, *by) != (node, strand));
     }
 
     /// Fails the calls up to `last`, whose replies the callee may have lost.
-    pub fn abandon_up_to(&self, node: NodeId, lane: Lane, last: CallId) {
+    pub fn abandon_up_to(&self, node: NodeId, strand: Strand, last: CallId) {
         let mut waiting = self.0.lock();
         // Otherwise it is a call of an earlier life.
         if last.0 <= waiting.last {
-            waiting.calls.extract_if(..=last, |_, (to, by, _)| (*to, *by) == (node, lane)).count();
+            waiting
+                .calls
+                .extract_if(..=last, |_, (to, by, _)| (*to, *by) == (node, strand))
+                .count();
         }
     }
 }
 
-/// What a callee knows of one caller's requests on one lane.
+/// What a callee knows of one caller's requests on one strand.
 ///
 /// Replies travel on the callee's connection, which can break without the caller noticing, above
 /// all just after the caller restarts. So each pong says how far replies are in doubt.
@@ -102,7 +106,7 @@ impl<R: Request> Responder<R> {
 
     pub fn reply(mut self, reply: &R::Reply) {
         if let Some(id) = self.unanswered.take() {
-            self.peers.post(self.caller, R::LANE, Envelope::Reply(id), reply);
+            self.peers.post(self.caller, Strand::of_call(R::LANE, id), Envelope::Reply(id), reply);
         }
     }
 }
@@ -110,7 +114,12 @@ impl<R: Request> Responder<R> {
 impl<R: Request> Drop for Responder<R> {
     fn drop(&mut self) {
         if let Some(id) = self.unanswered {
-            self.peers.post(self.caller, R::LANE, Envelope::Unanswered(id), &());
+            self.peers.post(
+                self.caller,
+                Strand::of_call(R::LANE, id),
+                Envelope::Unanswered(id),
+                &(),
+            );
         }
     }
 }

@@ -7,17 +7,22 @@ use futures::future::select_all;
 use stratum_host::{Connection, Host};
 use stratum_types::NodeId;
 
+use crate::Peers;
 use crate::handshake::{self, HANDSHAKE_TIME_MAX, Hello};
-use crate::{Lane, Peers};
+use crate::strand::Strand;
 
 /// TCP tries again only after a second, which every healed cut would have to wait out. So further
 /// attempts start this far apart, and the first to get any answer decides.
 const ATTEMPT_GAP: Duration = Duration::from_millis(200);
 const ATTEMPTS: u32 = 5;
 
-pub(crate) async fn dial(peers: &Peers, to: NodeId, lane: Lane) -> io::Result<Box<dyn Connection>> {
+pub(crate) async fn dial(
+    peers: &Peers,
+    to: NodeId,
+    strand: Strand,
+) -> io::Result<Box<dyn Connection>> {
     let address = peers.address(to).ok_or(ErrorKind::AddrNotAvailable)?;
-    let hello = Hello { from: peers.identity().clone(), to, lane };
+    let hello = Hello { from: peers.identity().clone(), to, strand };
     let dialling = async {
         let mut stream = connect(peers.host(), &address).await?;
         handshake::greet(&mut stream, &hello).await?;

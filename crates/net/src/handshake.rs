@@ -8,11 +8,12 @@ use stratum_host::Connection;
 use stratum_types::{Incarnation, NodeId, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
+use crate::Peers;
 use crate::frame::{self, Reader, garbage};
-use crate::{Lane, Peers};
+use crate::strand::Strand;
 
 const MAGIC: &[u8; 7] = b"stratum";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// The caller's last word. A node that was paused finds many hellos whose callers have given up.
 const STILL_HERE: u8 = 1;
 const HANDSHAKE_BYTES_MAX: usize = 4096;
@@ -33,7 +34,7 @@ pub struct Identity {
 pub(crate) struct Hello {
     pub from: Identity,
     pub to: NodeId,
-    pub lane: Lane,
+    pub strand: Strand,
 }
 
 /// The answer to a [`Hello`]: nothing, or why not.

@@ -13,7 +13,8 @@ use stratum_types::{Incarnation, NodeId};
 use crate::calls::CallId;
 use crate::frame::{Envelope, FRAME_BYTES_MAX, Reader, Route};
 use crate::handshake::{self, HANDSHAKE_TIME_MAX, Hello};
-use crate::{CallError, Lane, Peers};
+use crate::strand::{STRANDS, Strand};
+use crate::{CallError, Peers};
 
 /// Accepting fails when the process is out of files; this lets some close.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -78,11 +79,11 @@ impl Peers {
     async fn admit(self, mut stream: Box<dyn Connection>, origin: String) {
         let admitting = handshake::admit(&mut stream, &self);
         match self.host().timeout(HANDSHAKE_TIME_MAX, admitting).await {
-            Ok(Ok(Hello { from, lane, .. })) => {
+            Ok(Ok(Hello { from, strand, .. })) => {
                 self.set_address(from.node, from.address);
                 let link = self.link(from.node);
-                let reader = self.host().spawn(self.clone().read(stream, from.node, lane));
-                let _replaced = link.readers.lock()[lane as usize].replace(reader);
+                let reader = self.host().spawn(self.clone().read(stream, from.node, strand));
+                let _replaced = link.readers.lock()[strand.index()].replace(reader);
                 // It may have just come back, and somebody may be waiting for that.
                 link.ping();
             }
@@ -95,11 +96,11 @@ impl Peers {
         }
     }
 
-    async fn read(self, mut stream: Box<dyn Connection>, from: NodeId, lane: Lane) {
+    async fn read(self, mut stream: Box<dyn Connection>, from: NodeId, strand: Strand) {
         let mut reader = Reader::default();
         let complaint = loop {
             match reader.next(&mut stream, FRAME_BYTES_MAX).await {
-                Ok(frame) => match self.deliver(from, lane, frame) {
+                Ok(frame) => match self.deliver(from, strand, frame) {
                     Ok(()) => {}
                     Err(error) => break error.to_string(),
                 },
@@ -115,7 +116,7 @@ impl Peers {
     pub(crate) fn deliver(
         &self,
         from: NodeId,
-        lane: Lane,
+        strand: Strand,
         mut frame: BytesMut,
     ) -> Result<(), Malformed> {
         let (envelope, body) = wire::decode_prefix(&frame)?;
@@ -123,7 +124,11 @@ impl Peers {
             Envelope::Ping => {
                 let link = self.link(from);
                 let in_doubt = link.callee.lock().map(|callee| callee.last_in_doubt);
-                link.post(Lane::Control, Envelope::Pong, &(self.identity().incarnation, in_doubt));
+                link.post(
+                    Strand::CONTROL,
+                    Envelope::Pong,
+                    &(self.identity().incarnation, in_doubt),
+                );
             }
             Envelope::Pong => self.hear_pong(from, wire::decode(body)?),
             Envelope::Message(route) => {
@@ -132,10 +137,10 @@ impl Peers {
                 }
             }
             Envelope::Request(route, id) => {
-                self.link(from).callee.lock()[lane as usize].last_heard = Some(id);
+                self.link(from).callee.lock()[strand.index()].last_heard = Some(id);
                 match self.handlers().find(route) {
                     Some(handle) => handle(from, Some(id), body)?,
-                    None => drop(self.post(from, lane, Envelope::Unanswered(id), &())),
+                    None => drop(self.post(from, strand, Envelope::Unanswered(id), &())),
                 }
             }
             Envelope::Reply(id) => {
@@ -147,11 +152,11 @@ impl Peers {
         Ok(())
     }
 
-    fn hear_pong(&self, from: NodeId, (life, in_doubt): (Incarnation, [Option<CallId>; 3])) {
+    fn hear_pong(&self, from: NodeId, (life, in_doubt): (Incarnation, [Option<CallId>; STRANDS])) {
         self.found_up(&self.link(from), life);
-        for lane in Lane::ALL {
-            if let Some(last) = in_doubt[lane as usize] {
-                self.calls().abandon_up_to(from, lane, last);
+        for strand in Strand::all() {
+            if let Some(last) = in_doubt[strand.index()] {
+                self.calls().abandon_up_to(from, strand, last);
             }
         }
     }

@@ -13,6 +13,7 @@ mod inbound;
 mod link;
 mod message;
 mod peers;
+mod strand;
 
 pub use calls::{CallError, Responder};
 pub use handshake::Identity;

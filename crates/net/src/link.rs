@@ -1,4 +1,4 @@
-//! The way to one node: a bounded queue and a connection for each lane.
+//! The way to one node: a bounded queue and a connection for each strand.
 //!
 //! A connection carries frames one way only, from the node that dialled it. Two nodes therefore
 //! never have to agree on whose connection to keep.
@@ -18,9 +18,10 @@ use tokio::sync::Notify;
 use crate::calls::Callee;
 use crate::frame::{self, Envelope, FRAME_BYTES_MAX, Reader, SPARE_BYTES_MAX};
 use crate::health::Vitals;
-use crate::{Lane, Peers, dial};
+use crate::strand::{STRANDS, Strand};
+use crate::{Peers, dial};
 
-/// What a lane holds for a node that is not reading. Later frames are dropped.
+/// What a strand holds for a node that is not reading. Later frames are dropped.
 const QUEUE_BYTES_MAX: usize = 16 << 20;
 /// A connection this new is not reset: a distant node may not have had time to answer on it.
 const YOUTH: Duration = Duration::from_millis(1500);
@@ -31,10 +32,10 @@ pub(crate) struct Link {
     pub vitals: Mutex<Vitals>,
     /// Whether anything but a ping was sent since the last look.
     used: AtomicBool,
-    outboxes: [Outbox; 3],
+    outboxes: [Outbox; STRANDS],
     /// What reads the node's connections to us. A new one replaces one that may be half dead.
-    pub readers: Mutex<[Option<Task>; 3]>,
-    pub callee: Mutex<[Callee; 3]>,
+    pub readers: Mutex<[Option<Task>; STRANDS]>,
+    pub callee: Mutex<[Callee; STRANDS]>,
 }
 
 #[derive(Default)]
@@ -54,15 +55,15 @@ impl Link {
             readers: Mutex::default(),
             callee: Mutex::default(),
         });
-        for lane in Lane::ALL {
-            peers.host().spawn(link.clone().carry(peers.clone(), lane)).detach();
+        for strand in Strand::all() {
+            peers.host().spawn(link.clone().carry(peers.clone(), strand)).detach();
         }
         link
     }
 
     /// Queues a frame, unless the queue is full.
-    pub fn post(&self, lane: Lane, envelope: Envelope, body: &impl Serialize) -> bool {
-        let outbox = &self.outboxes[lane as usize];
+    pub fn post(&self, strand: Strand, envelope: Envelope, body: &impl Serialize) -> bool {
+        let outbox = &self.outboxes[strand.index()];
         let mut frames = outbox.frames.lock();
         let queued = frames.len();
         if queued >= QUEUE_BYTES_MAX {
@@ -82,7 +83,7 @@ impl Link {
     }
 
     pub fn ping(&self) {
-        self.post(Lane::Control, Envelope::Ping, &());
+        self.post(Strand::CONTROL, Envelope::Ping, &());
     }
 
     /// Says whether this is the first use since the last look.
@@ -99,18 +100,18 @@ impl Link {
         self.outboxes.iter().for_each(|outbox| outbox.reset.notify_waiters());
     }
 
-    async fn carry(self: Arc<Self>, peers: Peers, lane: Lane) {
-        let outbox = &self.outboxes[lane as usize];
+    async fn carry(self: Arc<Self>, peers: Peers, strand: Strand) {
+        let outbox = &self.outboxes[strand.index()];
         if self.node == peers.me() {
-            return outbox.loop_back(&peers, lane).await;
+            return outbox.loop_back(&peers, strand).await;
         }
         let (host, mut last_complaint) = (peers.host(), String::new());
         loop {
             outbox.until_filled().await;
-            let error = match dial::dial(&peers, self.node, lane).await {
+            let error = match dial::dial(&peers, self.node, strand).await {
                 Ok(stream) => {
                     outbox.pour_into(host, stream).await;
-                    self.drop_queue(&peers, lane);
+                    self.drop_queue(&peers, strand);
                     // If the node died, dialling again will say so at once.
                     self.ping();
                     continue;
@@ -122,7 +123,7 @@ impl Link {
                 }
                 Err(error) => error,
             };
-            self.drop_queue(&peers, lane);
+            self.drop_queue(&peers, strand);
             if dial::found_nobody(&error) {
                 peers.found_gone(&self);
             }
@@ -134,10 +135,10 @@ impl Link {
         }
     }
 
-    fn drop_queue(&self, peers: &Peers, lane: Lane) {
-        *self.outboxes[lane as usize].frames.lock() = Vec::new();
-        peers.calls().abandon(self.node, lane);
-        let callee = &mut self.callee.lock()[lane as usize];
+    fn drop_queue(&self, peers: &Peers, strand: Strand) {
+        *self.outboxes[strand.index()].frames.lock() = Vec::new();
+        peers.calls().abandon(self.node, strand);
+        let callee = &mut self.callee.lock()[strand.index()];
         callee.last_in_doubt = callee.last_heard;
     }
 }
@@ -179,13 +180,13 @@ impl Outbox {
     }
 
     /// Delivers what a node sends itself from a task, so that a sender may hold its own locks.
-    async fn loop_back(&self, peers: &Peers, lane: Lane) {
+    async fn loop_back(&self, peers: &Peers, strand: Strand) {
         let (mut batch, mut reader) = (Vec::new(), Reader::default());
         loop {
             self.take(&mut batch).await;
             let mut frames = &batch[..];
             while let Ok(frame) = reader.next(&mut frames, FRAME_BYTES_MAX).await {
-                peers.deliver(peers.me(), lane, frame).expect("a node can read its own messages");
+                peers.deliver(peers.me(), strand, frame).expect("a node can read its own messages");
             }
             stratum_host::yield_now().await;
         }

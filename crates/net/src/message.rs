@@ -3,19 +3,16 @@
 use serde::{Deserialize, Serialize};
 use stratum_types::wire::Wire;
 
-/// Each lane to a node is a connection of its own, so that none waits behind another.
+/// Each lane to a node has connections of its own, so that none waits behind another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Lane {
     /// Small and urgent: heartbeats, acknowledgements, barriers, seals.
     Control,
     /// Entries on their way into a log.
     Data,
-    /// Large and patient: backfill and snapshots.
+    /// Large and patient: backfill and snapshots. Its calls are dealt out over several connections,
+    /// and may overtake each other.
     Bulk,
-}
-
-impl Lane {
-    pub(crate) const ALL: [Lane; 3] = [Lane::Control, Lane::Data, Lane::Bulk];
 }
 
 pub trait Message: Wire {

@@ -15,7 +15,8 @@ use crate::calls::{CallId, Calls};
 use crate::frame::{Envelope, Route};
 use crate::inbound::Handlers;
 use crate::link::Link;
-use crate::{CallError, Handler, Identity, Lane, Message, Request, Responder};
+use crate::strand::Strand;
+use crate::{CallError, Handler, Identity, Message, Request, Responder};
 
 /// A node's way to the others, and to itself. Clones share it, and it lasts as long as the node.
 #[derive(Clone)]
@@ -88,7 +89,8 @@ impl Peers {
 
     /// Queues a message. It never waits: `false` means that the queue was full.
     pub fn send<M: Message>(&self, to: NodeId, message: &M) -> bool {
-        self.post(to, M::LANE, Envelope::Message(Route::of::<M>(self.topic)), message)
+        let envelope = Envelope::Message(Route::of::<M>(self.topic));
+        self.post(to, Strand::first_of(M::LANE), envelope, message)
     }
 
     /// Sends a request now, and returns a future for its reply. A reply belongs to this very
@@ -101,7 +103,8 @@ impl Peers {
     ) -> impl Future<Output = Result<R::Reply, CallError>> + Send + use<R> {
         let (id, answered) = self.calls().begin(to, R::LANE);
         let call = OpenCall { peers: self.clone(), id };
-        if !self.post(to, R::LANE, Envelope::Request(Route::of::<R>(self.topic), id), request) {
+        let envelope = Envelope::Request(Route::of::<R>(self.topic), id);
+        if !self.post(to, Strand::of_call(R::LANE, id), envelope, request) {
             self.calls().forget(id);
         }
         async move {
@@ -147,7 +150,13 @@ impl Peers {
         self.shared.health_changes.subscribe()
     }
 
-    pub(crate) fn post(&self, to: NodeId, by: Lane, head: Envelope, body: &impl Serialize) -> bool {
+    pub(crate) fn post(
+        &self,
+        to: NodeId,
+        by: Strand,
+        head: Envelope,
+        body: &impl Serialize,
+    ) -> bool {
         let link = self.link(to);
         self.note_use(&link);
         link.post(by, head, body)

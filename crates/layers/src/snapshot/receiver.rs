@@ -11,7 +11,8 @@ use stratum_types::NodeId;
 use super::Snapshot;
 use super::messages::{Borrow, Manifest, ReadChunk};
 
-const CHUNKS_IN_FLIGHT: usize = 4;
+/// Enough to keep each connection of the bulk lane busy.
+const CHUNKS_IN_FLIGHT: usize = 12;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A donor must flush before it can lend, which may wait for its compactions.
 const BORROW_WAIT: Duration = Duration::from_secs(60);

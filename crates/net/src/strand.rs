@@ -1,0 +1,40 @@
+//! Which of the connections to a node a frame takes.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Lane;
+use crate::calls::CallId;
+
+/// Networks often limit what one connection carries, and a snapshot must outrun the log.
+const BULK_STRANDS: u8 = 4;
+pub(crate) const STRANDS: usize = 2 + BULK_STRANDS as usize;
+
+/// One connection of a lane. It is dialled when it is first needed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Strand(u8);
+
+impl Strand {
+    pub const CONTROL: Self = Self(0);
+
+    pub fn all() -> impl Iterator<Item = Self> {
+        (0..STRANDS as u8).map(Self)
+    }
+
+    /// Messages all take this, so that they stay in order.
+    pub fn first_of(lane: Lane) -> Self {
+        Self(lane as u8)
+    }
+
+    /// For a request, and for its reply.
+    pub fn of_call(lane: Lane, call: CallId) -> Self {
+        match lane {
+            Lane::Control | Lane::Data => Self::first_of(lane),
+            Lane::Bulk => Self(lane as u8 + (call.0 % u64::from(BULK_STRANDS)) as u8),
+        }
+    }
+
+    /// Always in range, whatever a peer has sent.
+    pub fn index(self) -> usize {
+        usize::from(self.0) % STRANDS
+    }
+}

@@ -78,3 +78,10 @@ None gave a client a wrong answer. See [whole-stack-simulation](whole-stack-simu
 - **A move could say that it was done while a rival move had taken the log elsewhere**, if both had
   widened the shard to the same replicas. The same review found the interleaving. A move now reads
   the chain before and after it narrows. No test stages that race.
+
+## A test that was wrong
+`overload_is_shed_and_costs_no_session_no_failover_and_no_answer` failed once on a busy machine, and 12
+times of 12 with six copies on two or four cores. It wanted a starved *client* to see a refusal within
+its 4 s surge, and to have finished retrying 5 s later, so it timed the machine. It now repeats the surge
+until both a node and the client have seen shedding, and counts the 5 s from when that client has gone.
+Recovery on the same stream is held by `a_queue_that_stands_is_shed_and_every_call_is_answered_once`.

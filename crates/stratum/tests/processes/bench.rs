@@ -2,9 +2,10 @@
 
 use std::io::{BufRead, BufReader, Lines};
 use std::process::{Child, ChildStderr, Stdio};
+use std::time::Duration;
 
 use serde_json::Value;
-use stratum::scratch_cluster::ScratchCluster;
+use stratum::scratch_cluster::{ScratchCluster, comes_true, eventually};
 use stratum_types::NodeId;
 
 use crate::ns::{HOLD, Running};
@@ -92,6 +93,19 @@ fn a_crowd_of_sessions_hears_every_change_and_none_expires_when_a_third_reconnec
     cluster.verify().unwrap();
 }
 
+/// By all the nodes, since they started.
+fn calls_shed(cluster: &ScratchCluster) -> u64 {
+    let pages = cluster
+        .ids()
+        .into_iter()
+        .map(|node| eventually(|| cluster.admin_at(node).get_text("/metrics")).unwrap());
+    let count = |page: String| -> u64 {
+        let line = page.lines().find(|line| line.starts_with("stratum_table_shed_total")).unwrap();
+        line.rsplit(' ').next().unwrap().parse().unwrap()
+    };
+    pages.map(count).sum()
+}
+
 #[test]
 fn overload_is_shed_and_costs_no_session_no_failover_and_no_answer() {
     let cluster = start(3, &[]);
@@ -102,14 +116,30 @@ fn overload_is_shed_and_costs_no_session_no_failover_and_no_answer() {
     };
     let before = segments();
 
-    // A reply is so much larger than its call that no machine keeps up with two threads.
+    // A reply is so much larger than its call that two threads outrun a node, if they get to run.
+    // On a busy machine they may not, so the surge goes on until both sides have seen shedding.
     let load = "--keys 50 --value-bytes 30000 --reads 99.9 --threads 2 --shards 1";
-    let phases = "--rate 100 --seconds 1 --then 1000000:4 --then 100:5 --then 100:2";
-    let (succeeded, results) = Bench::start(&cluster, &format!("{load} {phases}")).finish();
-    assert!(succeeded, "{results:#}");
-    let [surge, after] = [1, 3].map(|phase| &results[phase]["kinds"]);
-    assert!(surge["shed"].is_object() && surge["read"]["ops_per_second"] != 0.0, "{surge:#}");
-    assert!(after["shed"].is_null() && results[3]["failed"]["count"] == 0, "{:#}", results[3]);
+    let run = |rate_and_time: &str| {
+        let (succeeded, result) =
+            Bench::start(&cluster, &format!("{load} {rate_and_time}")).finish();
+        assert!(
+            succeeded && result["kinds"]["read"]["ops_per_second"].as_f64() > Some(0.0),
+            "{result:#}"
+        );
+        result
+    };
+    let mut surge = Value::Null;
+    let is_overloaded = comes_true(|| {
+        surge = run("--rate 1000000 --seconds 4");
+        calls_shed(&cluster) > 0 && surge["kinds"]["shed"].is_object()
+    });
+    assert!(is_overloaded, "{surge:#}");
+
+    // Timed from when the surge's client has gone, since until then it is still retrying.
+    std::thread::sleep(Duration::from_secs(5));
+    let shed_before = calls_shed(&cluster);
+    let after = run("--rate 100 --seconds 2");
+    assert!(calls_shed(&cluster) == shed_before && after["failed"]["count"] == 0, "{after:#}");
     assert_eq!(segments(), before);
     assert_eq!(holder.release(), Some(0));
     cluster.verify().unwrap();

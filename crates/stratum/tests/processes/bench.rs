@@ -140,6 +140,13 @@ fn overload_is_shed_and_costs_no_session_no_failover_and_no_answer() {
     let shed_before = calls_shed(&cluster);
     let after = run("--rate 100 --seconds 2");
     assert!(calls_shed(&cluster) == shed_before && after["failed"]["count"] == 0, "{after:#}");
+
+    // A client that stays recovers too. No call of its surge outlives the deadline of 10 s.
+    let phases = "--rate 1000000 --seconds 4 --then 100:10 --then 100:2";
+    let (succeeded, results) = Bench::start(&cluster, &format!("{load} {phases}")).finish();
+    let (kinds, failed) = (&results[2]["kinds"], &results[2]["failed"]["count"]);
+    assert!(succeeded && kinds["read"]["ops_per_second"].as_f64() > Some(0.0), "{results:#}");
+    assert!(kinds["shed"].is_null() && failed == 0, "{results:#}");
     assert_eq!(segments(), before);
     assert_eq!(holder.release(), Some(0));
     cluster.verify().unwrap();

@@ -36,3 +36,4 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Showing that the checks can fail](planted-traps.md)
 - [Chaos on real processes](chaos-on-real-processes.md)
 - [The independent audit](independent-audit.md)
+- [The second review, and the audit repeated](second-review.md)

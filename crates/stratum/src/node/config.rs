@@ -48,7 +48,7 @@ pub struct Config {
 pub struct Tuning {
     /// The threads that gRPC connections are dealt out to. The protocols have one of their own.
     pub threads: usize,
-    /// The most that the stores' caches and write buffers may take, together.
+    /// Five eighths go to caches that all shards share. Each busy shard may buffer a quarter more.
     pub store_memory_mib: usize,
     /// How many of a log's disks may silently go back to older copies at once. With 1, any four
     /// of five recover from a total loss of power; with 2 that takes all five.

@@ -66,6 +66,18 @@ None gave a client a wrong answer. See [whole-stack-simulation](whole-stack-simu
 - **One in the simulation itself** (seeds 10746, 10787, 10788). Timed faults ran on past the end of
   the faults, and were then dropped with a node still paused or cut off.
 
+## On separate machines
+None broke a promise. See [catching up on separate machines](catching-up-on-separate-machines.md).
+
+- **A returning node made itself the sequencer**, just when it had most to do. The first catch-up's p99
+  rose from 67 to 1,217 ms, and status showed no leaseholder until it had caught up. A simulated test
+  fails without the fix at its first seed: nothing had ever asked *who* the sequencer was.
+- **A return moved the sequencer to whoever noticed it first.** We saw it when the donor that we killed
+  turned out to be the sequencer, which we had put elsewhere.
+- **A node that was fetching a snapshot could be chosen in a failover.** Inferred from 22 s of slow
+  writes that ended with the next seal.
+- **A snapshot was limited to one TCP connection**, which made a catch-up take 66 s.
+
 ## Found by reading
 - **A flood of gRPC or HTTP connections could take every file that a node may open.** Only the
   ZooKeeper port had a limit. The node's next flush or log file then failed, which takes it out until

@@ -19,6 +19,9 @@ when first needed. Frames flow only from the node that dialled, so two nodes nev
 whose connection to keep. The cost is up to six connections a pair, and that a reply can be lost
 without the caller's connection breaking; the call's time limit covers that.
 
+Later the bulk lane got four connections, since one was too slow for a snapshot on
+[separate machines](catching-up-on-separate-machines.md).
+
 ## Health from pings
 Hearing from a node proves one direction only, so only a pong counts. Silence is counted in our own
 ticks, not in time, so a node that was paused does not wake up and blame everyone. In the simulator

@@ -97,3 +97,15 @@ times of 12 with six copies on two or four cores. It wanted a starved *client* t
 its 4 s surge, and to have finished retrying 5 s later, so it timed the machine. It now repeats the surge
 until both a node and the client have seen shedding, and counts the 5 s from when that client has gone.
 Recovery on the same stream is held by `a_queue_that_stands_is_shed_and_every_call_is_answered_once`.
+
+## Found by the last long run of log seeds
+- **A move could lose acknowledged entries** (log seed 4101 at aaf66fb). A server told the old ones
+  that it held the whole log while its copies were still only queued for a slow disk, since storage
+  counts a queued record as held. The old servers freed theirs, the new one's disk filled up, and the
+  entries were gone. It takes a move that leaves the lagging servers as the only keepers; the seed moved
+  a log to one node. A server now waits for its writes before it says so, to its peers and to `/healthz`.
+  `a_copy_that_has_not_reached_the_disk_frees_no_other` failed before the fix. An earlier 10,000 log
+  seeds and 200,000 of the whole stack had passed, so a clean run of that size proves less than we felt.
+- **A barrier was refused while a majority was up** (log seed 3654). An idle node still took a server
+  for dead 100 ms after its restart, when two others died. It meant to look again, but only at its
+  next tick. It now pings at once. A hint can still be a round trip out of date.

@@ -128,6 +128,7 @@ impl Peers {
     fn look_again_at_the_lost(&self) {
         for link in self.links().iter().filter(|link| link.vitals.lock().health.is_down()) {
             self.note_use(link);
+            link.ping();
         }
     }
 

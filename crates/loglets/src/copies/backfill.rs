@@ -9,9 +9,10 @@ use parking_lot::Mutex;
 use stratum_host::{Counter, Host, Instant};
 use stratum_log::{Chain, LogletId, Offset, Record, Segment, SegmentNumber, Unavailable};
 use stratum_types::LogId;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 
 use super::Copies;
+use crate::storage::Write;
 
 const CHUNK_BYTES_MAX: usize = 1 << 20;
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
@@ -30,7 +31,7 @@ enum Stock {
     Unchecked,
     /// What is being fetched, or cannot be.
     Lacking(String),
-    /// Nothing was missing from the chain that has this live segment.
+    /// All that is kept by the chain that has this live segment was here, and durable.
     Complete(SegmentNumber),
 }
 
@@ -108,9 +109,25 @@ impl Copies {
                 stock = Stock::Lacking(why.0);
             }
         }
+        if let Err(why) = self.until_durable(LogletId { log, segment: chain.live().number }).await {
+            stock = Stock::Lacking(why.0);
+        }
         let done = matches!(stock, Stock::Complete(_));
         *keeper.stock.lock() = stock;
         done
+    }
+
+    /// Storage counts a record as held from when it is queued. But other servers free their copies
+    /// on this one's word, so that must wait for every write made so far.
+    async fn until_durable(&self, loglet: LogletId) -> Result<(), Unavailable> {
+        let (first, committed) = (Offset::ZERO, Offset::ZERO);
+        let nothing = Write::Records { loglet, first, committed, records: Vec::new() };
+        let (tell, told) = oneshot::channel();
+        self.storage.write(nothing, |outcome| _ = tell.send(outcome.is_ok()));
+        match told.await {
+            Ok(true) => Ok(()),
+            _ => Err(Unavailable("the disk has failed".into())),
+        }
     }
 
     async fn fill(

@@ -45,6 +45,21 @@ fn old_servers_keep_their_copies_until_every_new_one_has_its_own() {
 }
 
 #[test]
+fn a_copy_that_has_not_reached_the_disk_frees_no_other() {
+    simulate(&["copies.released"], async |cluster| {
+        cluster.found_five().await;
+        cluster.machine(5).set_disk_latency(ms(5000)..ms(5001));
+        cluster.append(1, 20).await;
+        move_to(cluster, &[5]).await;
+        cluster.sim.sleep(ms(2000)).await;
+        assert_eq!(cluster.census(1).await, (20, 0));
+        cluster.machine(5).set_disk_latency(ms(1)..ms(2));
+        cluster.sim.sleep(ms(8000)).await;
+        assert_eq!(cluster.census(1).await, (0, 20));
+    });
+}
+
+#[test]
 fn an_idle_log_that_moves_twice_can_still_find_its_entries() {
     simulate(&["copies.released"], async |cluster| {
         cluster.found_five().await;

@@ -108,4 +108,5 @@ Recovery on the same stream is held by `a_queue_that_stands_is_shed_and_every_ca
   seeds and 200,000 of the whole stack had passed, so a clean run of that size proves less than we felt.
 - **A barrier was refused while a majority was up** (log seed 3654). An idle node still took a server
   for dead 100 ms after its restart, when two others died. It meant to look again, but only at its
-  next tick. It now pings at once. A hint can still be a round trip out of date.
+  next tick. It now pings at once. That was not enough (seed 1455): a dial that began while the server had
+  no power takes a second to fail. A node that is not a server now doubts an outage for 1.5 s.

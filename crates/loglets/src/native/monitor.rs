@@ -16,6 +16,9 @@ const TURN: Duration = Duration::from_millis(50);
 const GRACE: Duration = Duration::from_millis(200);
 /// How often a node that has doubts asks the others again.
 const RESURVEY_PERIOD: Duration = Duration::from_millis(200);
+/// A server that returns calls on the other servers, and on nobody else. Any other node has to find
+/// out by dialling, which may first have to time out, so it is slower to believe in an outage.
+const OUTSIDERS_DOUBT: Duration = Duration::from_millis(1500);
 /// A stall is counted in ticks, so that a node that was itself paused does not see one.
 const STALL_TICK: Duration = Duration::from_millis(250);
 const TICKS_TO_STALL: u32 = 8;
@@ -80,6 +83,10 @@ impl Native {
     async fn diagnose(&self) -> Condition {
         let down: Vec<NodeId> = self.roster.nodes().filter(|node| self.is_down(*node)).collect();
         if self.roster.servers.len() - down.len() < self.roster.majority() {
+            if !self.roster.contains(self.peers().me()) {
+                // Any news of health starts the diagnosis over.
+                self.host().sleep(OUTSIDERS_DOUBT).await;
+            }
             let why = format!("no majority of the log servers answers: awaiting {}", list(down));
             return Condition::OutOfReach(Unavailable(why));
         }

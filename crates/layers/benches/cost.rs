@@ -32,8 +32,11 @@ const LAYERS: [&str; 8] =
     ["observe", "snapshot", "trim", "lease", "checksum", "time", "liveness", "sessions"];
 const ROWS: u64 = 100_000;
 const ROW: &[u8] = &[7; 600];
-const TURNS: usize = 61;
+const TURNS: usize = 21;
 const COMMANDS_PER_TURN: u64 = 8192;
+/// The proposer spaces busy rounds this far apart. It is spun away untimed, or it would be all
+/// that is measured.
+const ROUND_GAP: Duration = Duration::from_millis(1);
 
 /// Reads a row and replaces it, as a table does. With no row it does nothing.
 struct Rows;
@@ -139,13 +142,17 @@ impl Subject {
     }
 
     async fn take_turn(&mut self, load: Load) -> Duration {
-        let (began, answers) = (Instant::now(), Arc::new(Semaphore::new(0)));
+        let (mut worked, answers) = (Duration::ZERO, Arc::new(Semaphore::new(0)));
         for _ in 0..COMMANDS_PER_TURN / load.batch {
+            let began = Instant::now();
             (0..load.batch).for_each(|_| self.send(load, answers.clone()));
             answers.acquire_many(load.batch as u32).await.unwrap().forget();
             self.log.trim(self.log.tail());
+            let ended = Instant::now();
+            worked += ended - began;
+            while ended.elapsed() < ROUND_GAP {}
         }
-        began.elapsed()
+        worked
     }
 
     fn send(&mut self, load: Load, answers: Arc<Semaphore>) {

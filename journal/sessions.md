@@ -69,6 +69,10 @@ run show. In the last row a fold writes one key a command; larger folds would st
 The benchmark's first result was that the full stack ran 2.9 times as *fast*. The stores of one
 measurement were being closed during the first turn of the next, which was always batching's.
 
+Later the store got faster, so the same cost became a larger share, and on a slower machine sessions took
+457 to 716 ns and the stack kept 54% to 86% (`docs/benchmarks.md`). For a while the benchmark hid this,
+since it was timing the proposer's 1 ms pace and not the work.
+
 ## Tests
 They found no bug in the layer. To see that they could, we took out the floor, the rule for
 sessions from the future, and the reloading of the list of pages. Each made a test fail.

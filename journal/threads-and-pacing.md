@@ -43,6 +43,9 @@ work-stealing ones. Both losing thread designs are in `908bb81`, and `c672536` r
   five times the rounds.
 - That spreading reads over all replicas would be free once barriers were running anyway. It made
   every read wait for two hops through busy threads.
+- That 194,000 ops/s would repeat. Three later runs on the same kind of machine, after overload control
+  had landed and with the search starting lower, gave 95,000 to 125,000. We have not found which of the
+  machine, the search and the code made the difference.
 
 ## What is left
 The profile is now flat, and mostly cache misses. At 175,000 ops/s the four followers' threads take

@@ -14,7 +14,7 @@ use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
-pub use self::network::{Spare, listen_sparing};
+pub use self::network::{Spare, listen_sparing, unused_address};
 pub use self::threads::on_threads;
 use crate::{Disk, Host, Instant, Machine, Network, Task, WallTime};
 

@@ -152,3 +152,11 @@ impl AsyncWrite for Accepted {
         self.get_mut().claim()?.poll_shutdown(context)
     }
 }
+
+/// A loopback address for a test to listen on. Asking the system for a free port and letting go of
+/// it is a race, since the next to ask, or to dial, may get the same. This draws one of four million
+/// addresses instead, with a port below those that the system gives out.
+pub fn unused_address() -> String {
+    let [_, second, third, fourth] = rand::random::<u32>().to_be_bytes();
+    format!("127.{}.{third}.{}:19999", second | 0xc0, fourth.clamp(1, 254))
+}

@@ -1,6 +1,5 @@
 //! Real sockets and real files, on several threads.
 
-use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -29,8 +28,7 @@ fn start(node: u32, data: &Path, addresses: &[String]) -> (Runtime, Arc<Meta>) {
 #[test]
 fn a_write_outlives_the_leader() {
     let data = tempfile::tempdir().unwrap();
-    let listeners = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    let addresses = listeners.map(|listener| listener.local_addr().unwrap().to_string());
+    let addresses = [(); 4].map(|()| stratum_host::real::unused_address());
     let mut members = Vec::from_iter((1..=3).map(|node| start(node, data.path(), &addresses)));
     let (runtime, client) = start(4, data.path(), &addresses);
 

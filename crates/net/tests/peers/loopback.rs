@@ -1,8 +1,6 @@
 //! The same code on real sockets.
 
-use std::net::TcpListener;
-
-use stratum_host::real;
+use stratum_host::real::{self, unused_address};
 use stratum_net::Health;
 use stratum_types::NodeId;
 use tempfile::TempDir;
@@ -11,10 +9,6 @@ use tokio::net::TcpStream;
 use tokio::runtime::Runtime;
 
 use crate::node::{N1, N2, Node, Parcel, ms};
-
-fn free_address() -> String {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
-}
 
 /// A node on threads of its own. Dropping it closes its sockets, as the end of a process would.
 struct Process {
@@ -41,8 +35,8 @@ impl Process {
 
 #[test]
 fn nodes_talk_in_order_and_notice_a_restart() {
-    let n1 = Process::start(N1, &free_address());
-    let address = free_address();
+    let n1 = Process::start(N1, &unused_address());
+    let address = unused_address();
     n1.node.peers.set_address(N2, address.clone());
     for _life in 0..2 {
         let n2 = Process::start(N2, &address);
@@ -67,7 +61,7 @@ fn nodes_talk_in_order_and_notice_a_restart() {
 
 #[test]
 fn a_web_client_is_told_that_it_has_the_wrong_port() {
-    let address = free_address();
+    let address = unused_address();
     let n1 = Process::start(N1, &address);
     let mut answer = Vec::new();
     n1.wait(async {

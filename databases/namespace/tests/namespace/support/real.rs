@@ -1,10 +1,10 @@
 //! Servers on real TCP: ours over a log in memory, and Debian's ZooKeeper.
 
-use std::net::TcpListener;
 use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stratum_host::real::unused_address;
 use stratum_host::{Host, Task};
 use stratum_namespace::{Namespace, door};
 use stratum_net::{Identity, Peers};
@@ -20,10 +20,6 @@ use super::cluster::stack;
 
 const ZOOKEEPER_JAR: &str = "/usr/share/java/zookeeper.jar";
 
-fn free_address() -> String {
-    TcpListener::bind("127.0.0.1:0").and_then(|socket| socket.local_addr()).unwrap().to_string()
-}
-
 pub struct Stratum {
     pub address: String,
     pub host: Host,
@@ -34,7 +30,7 @@ impl Stratum {
     pub async fn start() -> Self {
         let folder = TempDir::new().unwrap();
         let host = stratum_host::real::host(folder.path(), None).unwrap();
-        let (node, peer_address) = (NodeId(1), free_address());
+        let (node, peer_address) = (NodeId(1), unused_address());
         let incarnation = Incarnation { disk: DiskId(0), boot: BootId(0) };
         let identity =
             Identity { cluster: "test".into(), node, incarnation, address: peer_address.clone() };
@@ -43,7 +39,7 @@ impl Stratum {
         let log = FakeLog::new(1).at(node);
         let (replica, playing) = stack(Parts { shard: LogId(1), log, store, peers }).start();
 
-        let address = free_address();
+        let address = unused_address();
         let listener = host.network().listen(&address).await.unwrap();
         let handle = replica.database::<Namespace>().unwrap();
         let serving = host.spawn(door::serve(handle, listener, door::Settings::default()));
@@ -60,7 +56,7 @@ impl ZooKeeper {
     pub async fn start(host: &Host) -> Self {
         let is_installed = std::path::Path::new(ZOOKEEPER_JAR).exists();
         assert!(is_installed, "ZooKeeper is not installed; run `scripts/setup test`");
-        let (folder, address) = (TempDir::new().unwrap(), free_address());
+        let (folder, address) = (TempDir::new().unwrap(), unused_address());
         let (ip, port) = address.split_once(':').unwrap();
         let (data, config) = (folder.path().display(), folder.path().join("zoo.cfg"));
         let settings = format!(

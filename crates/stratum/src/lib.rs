@@ -15,10 +15,20 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+pub use self::node::Extension;
+
+/// The whole program: reads the command line, and does what it says.
+pub fn main(extension: impl Extension) -> ExitCode {
+    Command::parse().run(extension).unwrap_or_else(|error| {
+        eprintln!("stratum: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
 /// Several databases on one replicated log.
 #[derive(Parser)]
 #[command(name = "stratum", version)]
-pub enum Command {
+enum Command {
     /// Start a cluster on this machine, and keep it until interrupted
     Up(commands::up::Args),
     /// Run one node
@@ -44,10 +54,10 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn run(self) -> anyhow::Result<ExitCode> {
+    fn run(self, extension: impl Extension) -> anyhow::Result<ExitCode> {
         match self {
             Self::Up(args) => args.run()?,
-            Self::Node(args) => args.run()?,
+            Self::Node(args) => args.run(extension)?,
             Self::Init(args) => args.run()?,
             Self::Status(args) => args.run()?,
             Self::Table(args) => args.run()?,

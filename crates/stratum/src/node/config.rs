@@ -20,6 +20,8 @@ pub enum Port {
     Table = 1,
     ZooKeeper = 2,
     Peer = 4,
+    /// Left for the door of an [`Extension`](super::Extension).
+    Extension = 9,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

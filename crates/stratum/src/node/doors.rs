@@ -52,6 +52,7 @@ async fn serve_zookeeper(node: &Node, config: &Config) -> anyhow::Result<()> {
     node.while_replica_of(Purpose::HOME, &serve).await
 }
 
-async fn listen(config: &Config, port: Port) -> std::io::Result<Box<dyn Listener>> {
+/// Opens one of the node's ports to clients.
+pub async fn listen(config: &Config, port: Port) -> std::io::Result<Box<dyn Listener>> {
     real::listen_sparing(&config.listen_address(port), Spare::FROM_CLIENTS).await
 }

@@ -25,7 +25,8 @@ pub(super) async fn serve(listener: Box<dyn Listener>, node: Node) -> io::Result
     axum::serve(Connections(listener), routes(node)).await
 }
 
-struct Connections(Box<dyn Listener>);
+/// A listener in the form that `axum::serve` takes.
+pub struct Connections(pub Box<dyn Listener>);
 
 impl axum::serve::Listener for Connections {
     type Io = Box<dyn Connection>;

@@ -2,6 +2,7 @@
 
 pub mod config;
 mod doors;
+mod extension;
 pub mod http;
 
 use std::path::PathBuf;
@@ -17,6 +18,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use self::config::{Config, Port};
+pub use self::doors::listen;
+pub use self::extension::Extension;
 
 const STORES: &str = "stores";
 
@@ -28,13 +31,13 @@ pub struct Args {
 }
 
 impl Args {
-    pub fn run(self) -> anyhow::Result<()> {
+    pub fn run(self, extension: impl Extension) -> anyhow::Result<()> {
         let config = Config::read(&self.config)?;
         prepare_process();
         // One thread runs every protocol, so that a round of messages is never handed from core
         // to core.
         let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-        let served = runtime.block_on(serve(config));
+        let served = runtime.block_on(serve(config, Arc::new(extension)));
         // Stopping is crashing: all that was acknowledged is already durable. No destructor runs,
         // since RocksDB's would race with its own threads.
         std::mem::forget(runtime);
@@ -72,9 +75,10 @@ pub fn allow_all_open_files() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
-async fn serve(config: Config) -> anyhow::Result<()> {
+async fn serve(config: Config, extension: Arc<impl Extension>) -> anyhow::Result<()> {
     let host = real::host(&config.data, config.source())?;
-    let (node, _running) = Node::start(host.clone(), settings(&host, &config)?).await?;
+    let (node, _running) =
+        Node::start(host.clone(), settings(&host, &config, extension.clone())?).await?;
     let http = config.listen_address(Port::Http);
     let listener = real::listen_sparing(&http, Spare::FROM_OPERATORS).await?;
     tracing::info!("{} has started; its status is at http://{http}/v1/status", config.node);
@@ -83,10 +87,15 @@ async fn serve(config: Config) -> anyhow::Result<()> {
         stopped = until_told_to_stop() => stopped,
         failed = http::serve(listener, node.clone()) => Ok(failed?),
         failed = doors::serve(&node, &config) => failed,
+        Err(failure) = extension.serve(&node, &config) => Err(failure),
     }
 }
 
-fn settings(host: &Host, config: &Config) -> anyhow::Result<Settings> {
+fn settings(
+    host: &Host,
+    config: &Config,
+    extension: Arc<impl Extension>,
+) -> anyhow::Result<Settings> {
     let (layers, rollbacks_tolerated) = (config.tuning.layers(), config.tuning.rollbacks_tolerated);
     Ok(Settings {
         cluster: config.cluster.clone(),
@@ -101,7 +110,9 @@ fn settings(host: &Host, config: &Config) -> anyhow::Result<Settings> {
         loglets: stratum_loglets::Settings { rollbacks_tolerated, ..Default::default() },
         meta: stratum_meta::Settings { rollbacks_tolerated, ..Default::default() },
         open_store: rocks_stores(host, config)?,
-        stack: Arc::new(move |parts| doors::databases(standard_layers(parts, layers))),
+        stack: Arc::new(move |parts| {
+            doors::databases(extension.stack(standard_layers(parts, layers)))
+        }),
     })
 }
 

@@ -1,0 +1,26 @@
+//! How a program of your own adds layers, databases and doors to every node.
+
+use stratum_cluster::Node;
+use stratum_stack::Stack;
+
+use super::config::Config;
+
+/// Pass one to [`main`](crate::main), and your program is `stratum` with more in it: the same
+/// commands, the same cluster, the same log. `docs/write-a-database.md` builds one.
+#[allow(unused_variables)]
+pub trait Extension: Send + Sync + 'static {
+    /// Adds to the stack of every shard, above the standard layers.
+    fn stack(&self, standard: Stack) -> Stack;
+
+    /// Lets clients in, on [`Port::Extension`](super::config::Port). An error stops the node.
+    fn serve(&self, node: &Node, config: &Config) -> impl Future<Output = anyhow::Result<()>> {
+        async { Ok(()) }
+    }
+}
+
+/// Adds nothing.
+impl Extension for () {
+    fn stack(&self, standard: Stack) -> Stack {
+        standard
+    }
+}

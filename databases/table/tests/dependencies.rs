@@ -6,7 +6,8 @@ use std::process::Command;
 
 /// The only crates of ours that a database may reach, besides those in its own folder. A list of
 /// what is allowed also catches crates that have not been written yet.
-const ALLOWED: [&str; 6] = [
+const ALLOWED: [&str; 7] = [
+    "stratum-door",
     "stratum-stack",
     "stratum-layers",
     "stratum-store",

@@ -35,7 +35,7 @@ async fn serve_grpc(node: &Node, config: &Config) -> anyhow::Result<()> {
     let routes =
         door::routes(host.clone(), Arc::new(node.clone()), config.secret.clone().into()).await;
     let routes = routes.add_service(stratum_log_service::door::service(node.clone(), Table::NAME));
-    door::serve(host.clone(), listener, routes).await;
+    stratum_door::serve_grpc(host.clone(), listener, routes).await;
     Ok(())
 }
 

@@ -12,7 +12,7 @@ use stratum_host::{Congestion, Instant, Wait};
 use stratum_table_api::Batch;
 use tonic::{Status, Streaming};
 
-use super::budget::Share;
+use stratum_door::Share;
 
 const WAIT_TOLERATED: Duration = Duration::from_millis(10);
 /// Enough that a full backlog is a late one, even of writes, which are quick to pass on.

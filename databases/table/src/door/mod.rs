@@ -3,14 +3,13 @@
 //! Every call, unary or pipelined, goes through an `exchange`, which `checks` it and finds its
 //! shard. Then it joins that shard's `reads`, or the stream's `writes`, or is sent `forward` to a
 //! node with a replica. Its reply collects in the `outbox`. A `pipeline` feeds one exchange from a
-//! stream, `service` is the gRPC methods, and `server` is HTTP/2.
+//! stream, `service` is the gRPC methods, and `server` gathers them.
 //!
 //! Calls wait in a stream's `backlog`, for a thread in the `run_queue`, and, if they are large,
-//! when they are `ready`. Each of those sheds when its wait stays long, and `budget` bounds memory.
-//! A stream that goes `unread` is ended.
+//! when they are `ready`. Each of those sheds when its wait stays long, and a [`Budget`] bounds
+//! memory. A stream that goes unread is ended.
 
 mod backlog;
-mod budget;
 mod checks;
 mod exchange;
 mod forward;
@@ -23,18 +22,17 @@ mod refreshes;
 mod run_queue;
 mod server;
 mod service;
-mod unread;
 mod writes;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use server::{routes, serve};
+pub use server::routes;
+use stratum_door::Budget;
 use stratum_host::{Counter, Host};
 use stratum_stack::{Directory, Failure, FailureKind};
 use stratum_table_api::pb::{self, Code};
 
-use self::budget::Budget;
 use self::forward::Forwarder;
 use self::refreshes::Refreshes;
 use self::run_queue::RunQueue;

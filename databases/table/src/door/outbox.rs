@@ -7,7 +7,7 @@ use stratum_table_api::pb::{Code, Failure};
 use stratum_table_api::{Batch, BatchWriter};
 
 use super::Door;
-use super::budget::Share;
+use stratum_door::Share;
 
 /// For reads, and again for writes, so that neither crowds out the other.
 const OWED_BYTES_MAX: usize = 32 << 20;

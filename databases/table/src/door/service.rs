@@ -18,8 +18,8 @@ use tonic::{Request, Response, Status, Streaming};
 use super::exchange::Exchange;
 use super::forward::Caller;
 use super::pipeline::Pipeline;
-use super::unread::ended_if_unread;
 use super::{Door, checks, no_such_table, translate};
+use stratum_door::ended_if_unread;
 
 /// New shards may have to be started for it.
 const CREATE_WAIT_MAX: Duration = Duration::from_secs(30);

@@ -21,7 +21,7 @@ struct Watched<T> {
     looks: Option<u32>,
 }
 
-pub(super) fn ended_if_unread<T: Send + 'static>(
+pub fn ended_if_unread<T: Send + 'static>(
     host: &Host,
     replies: BoxStream<'static, Result<T, Status>>,
 ) -> impl Stream<Item = Result<T, Status>> + use<T> {

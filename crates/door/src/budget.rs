@@ -10,11 +10,12 @@ const MODEST_BYTES: usize = 64 << 10;
 /// A share changes in steps of this size, so that most turns leave the shared count alone.
 const STEP_BYTES: usize = 16 << 10;
 
-#[derive(Default)]
-pub(super) struct Budget(Arc<AtomicUsize>);
+/// Clones share it.
+#[derive(Clone, Default)]
+pub struct Budget(Arc<AtomicUsize>);
 
 /// One holder's part. It is updated once a turn, so a thread may overshoot by a turn's worth.
-pub(super) struct Share {
+pub struct Share {
     spent: Arc<AtomicUsize>,
     held: usize,
 }

@@ -110,3 +110,12 @@ Recovery on the same stream is held by `a_queue_that_stands_is_shed_and_every_ca
   for dead 100 ms after its restart, when two others died. It meant to look again, but only at its
   next tick. It now pings at once. That was not enough (seed 1455): a dial that began while the server had
   no power takes a second to fail. A node that is not a server now doubts an outage for 1.5 s.
+
+## Known limits that were wrong answers, and were mended before more speed work
+- **A snapshot spread damage** ([checksums](checksums.md#before-a-store-is-copied)).
+- **A recursive watch missed old deletions in silence.** It is now told that the parent's children changed.
+- **A server whose disk had just failed told a move that it held the log.** Found by reading; no test stages it.
+
+## Found by CI
+- **Tests raced for ports.** They asked for a free port, let go of it and listened again, and once another
+  test was given the same in between. Each now draws a loopback address of its own.

@@ -38,3 +38,20 @@ The hash is xxh3: it guards against accidents, not against a replica that lies.
 ## Tests
 They found no bug in the layer. Letting one vote count as a majority makes three of them fail.
 We have not measured a whole digest of a large state.
+
+## Before a store is copied
+The stack simulation plants a stray row on one replica. Of 1,413 such seeds, snapshots had copied it to half
+of the replicas in 7, and to all in 15, where it outvoted the sound ones.
+
+| option | |
+| --- | --- |
+| audit after each install | two empty nodes that copy the same donor are already a majority of three |
+| a new copy gets no vote until it is audited | that must outlive a restart, and all of a store is replicated |
+| **the donor is audited while its files travel** | chosen |
+
+The receiver installs only when one other replica has the donor's digest. One is enough, since damage is
+never copied. It costs each replica a read of its whole store for each snapshot. The snapshot layer does not
+know this one, so the contract gained a hook, `Layer::examine`.
+
+Our first version let a donor go ahead when nobody else answered within 3 s, and faults made that common
+enough: 6 times in 4,000 seeds. With 30 s it was once in 6,000.

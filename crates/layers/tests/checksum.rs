@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use stratum_host::sim::Sim;
 use stratum_layers::checksum::{Checksum, Settings, Verdict};
+use stratum_layers::snapshot::{self, Snapshot};
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
 use stratum_stack::{Abort, Database, Parts, Stack, Txn};
 use stratum_types::NodeId;
@@ -132,6 +133,36 @@ fn verify_finds_damage_that_nobody_has_read_even_with_the_layer_off() {
         sim.sleep(SECOND * 10).await;
         assert!(verify(&shard, 2).await.ok() && rebuilds(sim) == 1);
     });
+}
+
+#[test]
+fn a_snapshot_does_not_copy_damage_that_no_audit_has_found() {
+    let stack = |parts: Parts| {
+        let flaky = Flaky { node: parts.peers.me(), victim: Arc::default() };
+        let snapshot = Snapshot::with(snapshot::Settings::default());
+        Stack::over(parts).layer(snapshot).layer(Checksum::new).serve(flaky)
+    };
+    let mut refusals = 0;
+    for sim in (0..20).map(Sim::new) {
+        sim.run(async {
+            let mut shard = TestShard::start(&sim, 5, stack).await;
+            write(&shard, 1, 5).await;
+            sim.sleep(SECOND).await;
+            rot(&shard, 2);
+            shard.log.trim(shard.log.tail());
+            [4, 5].into_iter().for_each(|node| shard.machine(node).wipe());
+            for node in [4, 5] {
+                shard.restart(node).await;
+            }
+            sim.sleep(SECOND * 20).await;
+            for node in [3, 4, 5] {
+                assert_eq!(shard.contents(node).await, shard.contents(1).await);
+            }
+            assert_eq!(shard.store(1).snapshot().get(b"stray"), Ok(None));
+        });
+        refusals += sim.marked("checksum.copy_refused");
+    }
+    assert!(refusals > 0, "the damaged replica was never asked");
 }
 
 #[test]

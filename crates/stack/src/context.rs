@@ -1,7 +1,7 @@
 //! What a layer may do outside `apply`.
 
 use std::marker::PhantomData;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use stratum_host::Host;
 use stratum_net::Peers;
@@ -67,6 +67,15 @@ impl<L: Layer> Context<L> {
     /// Stops this replica.
     pub fn report(&self, fault: Fault) {
         self.shared.report(fault);
+    }
+
+    /// Has every layer that is on [examine](Layer::examine) this replica's state.
+    pub async fn examine(&self) -> Result<(), String> {
+        let levels = self.shared.levels.get().and_then(Weak::upgrade).ok_or("it is not running")?;
+        for level in levels.iter().filter(|level| level.is_on()) {
+            level.machine.examine().await?;
+        }
+        Ok(())
     }
 
     /// Replaces the state of a [stranded](Condition::Stranded) replica, which then plays on.

@@ -62,6 +62,11 @@ pub trait Layer: Send + Sync + Sized + 'static {
         async { None }
     }
 
+    /// Says why this replica's state should not be copied, if it should not. It may take long.
+    fn examine(&self) -> impl Future<Output = Result<(), String>> + Send {
+        async { Ok(()) }
+    }
+
     /// The layer's own work on this node: timers, messages, proposals. It may be stopped anywhere.
     fn run(self: Arc<Self>) -> impl Future<Output = ()> + Send {
         async {}

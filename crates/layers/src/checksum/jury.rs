@@ -3,16 +3,20 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use stratum_net::{Message, Request};
-use stratum_stack::{Context, Fault, Position};
+use stratum_stack::{Condition, Context, Fault, Position};
 use stratum_types::NodeId;
 
 use super::{Checksum, Witness};
 
 /// How long a replica is waited for that is silent or behind. One at work is waited for.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// How long others are waited for before a replica's state is copied on its own word.
+const LONE_PATIENCE: Duration = Duration::from_secs(30);
 const ASK_PAUSE_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -42,7 +46,12 @@ impl Request for Question {
 
 impl Witness {
     pub(super) fn testify(&self, question: Question) -> Testimony {
-        let applied = self.context.view().map(|view| view.position()).unwrap_or_default();
+        let applied = match &*self.context.condition().borrow() {
+            Condition::Playing(view) => view.position(),
+            Condition::Loading => Position::ZERO,
+            // It will not pass through that position, so nobody need wait for it.
+            Condition::Stranded(_) | Condition::Halted(_) => Position(u64::MAX),
+        };
         let state = self.state.lock();
         let (position, known) = match question {
             Question::Whole(position) => (position, state.audits.get(&position).copied()),
@@ -71,24 +80,56 @@ impl Witness {
     }
 }
 
+/// Succeeds once any other replica has this one's digest: damage is not copied unless this has
+/// passed, so two do not share it. It also succeeds if no other has a digest at all, since the
+/// last copy of a shard must be passed on, whatever it is.
+pub(super) async fn seek_second_opinion(
+    context: &Context<Checksum>,
+    question: Question,
+) -> Result<(), String> {
+    let mine = ask(context, context.me(), question, PATIENCE).await.ok_or("it gave no digest")?;
+    let others = context.log().members().replicas.into_iter().filter(|&node| node != context.me());
+    let mut digests: FuturesUnordered<_> =
+        others.map(|node| ask(context, node, question, LONE_PATIENCE)).collect();
+    let mut is_disputed = false;
+    while let Some(digest) = digests.next().await {
+        if digest == Some(mine) {
+            return Ok(());
+        }
+        is_disputed |= digest.is_some();
+    }
+    if is_disputed {
+        context.host().mark("checksum.copy_refused");
+        return Err("its state differs from that of every other replica that answers".into());
+    }
+    context.host().mark("checksum.lone_witness");
+    Ok(())
+}
+
 /// Every replica's answer, this one's included.
 pub(super) async fn gather(
     context: &Context<Checksum>,
     question: Question,
 ) -> BTreeMap<NodeId, Option<u128>> {
     let replicas = context.log().members().replicas;
-    let digests = join_all(replicas.iter().map(|&node| ask(context, node, question))).await;
+    let digests =
+        join_all(replicas.iter().map(|&node| ask(context, node, question, PATIENCE))).await;
     replicas.into_iter().zip(digests).collect()
 }
 
-async fn ask(context: &Context<Checksum>, node: NodeId, question: Question) -> Option<u128> {
+async fn ask(
+    context: &Context<Checksum>,
+    node: NodeId,
+    question: Question,
+    patience: Duration,
+) -> Option<u128> {
     let host = context.host();
-    let (mut give_up, mut pause) = (host.now() + PATIENCE, Duration::from_millis(10));
+    let (mut give_up, mut pause) = (host.now() + patience, Duration::from_millis(10));
     while host.now() < give_up {
         match context.peers().call(node, &question, give_up - host.now()).await {
             Ok(Testimony::Digest(digest)) => return Some(digest),
             Ok(Testimony::Unknown) => return None,
-            Ok(Testimony::Working) => give_up = host.now() + PATIENCE,
+            Ok(Testimony::Working) => give_up = host.now() + patience,
             Ok(Testimony::Behind) | Err(_) => {}
         }
         host.sleep(pause).await;

@@ -120,14 +120,19 @@ impl Checksum {
     /// it all does. One that differs from the majority rebuilds.
     pub async fn verify(&self) -> Verdict {
         let context = &self.witness.context;
-        let outcome = context.host().timeout(PROPOSAL_WAIT_MAX, context.propose(&Header::Audit));
-        let Some(position) = outcome.await.ok().and_then(|at| wire::decode(&at.ok()?).ok()) else {
+        let Some(position) = self.begin_audit().await else {
             let digests = context.log().members().replicas.into_iter().map(|node| (node, None));
             return Verdict { position: context.log().committed(), digests: digests.collect() };
         };
         let digests = jury::gather(context, Question::Whole(position)).await.into_iter();
         let digests = digests.map(|(node, digest)| (node, digest.map(|d| format!("{d:032x}"))));
         Verdict { position, digests: digests.collect() }
+    }
+
+    async fn begin_audit(&self) -> Option<Position> {
+        let context = &self.witness.context;
+        let outcome = context.host().timeout(PROPOSAL_WAIT_MAX, context.propose(&Header::Audit));
+        wire::decode(&outcome.await.ok()?.ok()?).ok()
     }
 
     fn roll(&self, txn: &mut Txn, rest: Entry) -> Result<Outcome, Fault> {
@@ -286,6 +291,14 @@ impl Layer for Checksum {
             state.audits.remove(&skipped.position());
         }
         self.witness.audit_waits.notify_one();
+    }
+
+    async fn examine(&self) -> Result<(), String> {
+        let store = self.witness.state.lock().store;
+        let position = self.begin_audit().await.ok_or("it could not begin an audit")?;
+        jury::seek_second_opinion(&self.witness.context, Question::Whole(position)).await?;
+        let is_same_store = self.witness.state.lock().store == store;
+        is_same_store.then_some(()).ok_or_else(|| "it has rebuilt meanwhile".into())
     }
 
     async fn run(self: Arc<Self>) {

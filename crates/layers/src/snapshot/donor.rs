@@ -1,17 +1,17 @@
 //! Lends checkpoints.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use stratum_host::Instant;
+use stratum_host::{Instant, Task};
 use stratum_net::Responder;
 use stratum_stack::Context;
 use stratum_store::Checkpoint;
 use stratum_types::NodeId;
 use tokio::sync::Notify;
 
-use super::messages::{Borrow, LoanId, Manifest, ReadChunk};
+use super::messages::{Borrow, IsSound, LoanId, Manifest, ReadChunk};
 use super::{Settings, Snapshot};
 
 pub(super) struct Donor {
@@ -26,6 +26,9 @@ struct Loan {
     id: LoanId,
     checkpoint: Arc<dyn Checkpoint>,
     last_used: Instant,
+    /// The state is examined while the files travel, since each takes about as long.
+    finding: Arc<OnceLock<Result<(), String>>>,
+    _examining: Task,
 }
 
 impl Donor {
@@ -44,6 +47,11 @@ impl Donor {
         let _reading = self.context.peers().serve(move |receiver, chunk, responder| {
             donor.read(receiver, chunk, responder);
         });
+        let donor = self.clone();
+        let _vouching = self.context.peers().serve(move |receiver, IsSound(loan), responder| {
+            let finding = donor.using(receiver, loan, |loan| loan.finding.get().cloned());
+            responder.reply(&finding.and_then(Option::transpose).map(|found| found.is_some()));
+        });
         self.recall_unused_loans().await;
     }
 
@@ -59,20 +67,35 @@ impl Donor {
         self.context.barrier().await.map_err(|why| why.message)?;
         let files = checkpoint.files().into_iter().map(|file| (file.name, file.size)).collect();
         let id = LoanId(host.random());
-        self.loans.lock().insert(receiver, Loan { id, checkpoint, last_used: host.now() });
+        let finding = Arc::new(OnceLock::new());
+        let (context, found) = (self.context.clone(), finding.clone());
+        let _examining = host.spawn(async move { _ = found.set(context.examine().await) });
+        let loan = Loan { id, checkpoint, last_used: host.now(), finding, _examining };
+        self.loans.lock().insert(receiver, loan);
         self.lent.notify_one();
         Ok(Manifest { loan: id, position, files })
     }
 
+    fn using<T>(
+        &self,
+        receiver: NodeId,
+        id: LoanId,
+        look: impl FnOnce(&Loan) -> T,
+    ) -> Result<T, String> {
+        let mut loans = self.loans.lock();
+        let loan = loans.get_mut(&receiver).filter(|loan| loan.id == id);
+        let loan = loan.ok_or("it no longer has that checkpoint")?;
+        loan.last_used = self.context.host().now();
+        Ok(look(loan))
+    }
+
     fn read(&self, receiver: NodeId, chunk: ReadChunk, responder: Responder<ReadChunk>) {
         let host = self.context.host();
-        let mut loans = self.loans.lock();
-        let Some(loan) = loans.get_mut(&receiver).filter(|loan| loan.id == chunk.loan) else {
-            return responder.reply(&Err("it no longer has that checkpoint".into()));
+        let checkpoint = match self.using(receiver, chunk.loan, |loan| loan.checkpoint.clone()) {
+            Ok(checkpoint) => checkpoint,
+            Err(why) => return responder.reply(&Err(why)),
         };
         host.mark("snapshot.chunk_lent");
-        loan.last_used = host.now();
-        let checkpoint = loan.checkpoint.clone();
         let reading =
             host.unblock(move || checkpoint.read(&chunk.file, chunk.offset, chunk.length as usize));
         host.spawn(

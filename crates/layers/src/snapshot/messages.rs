@@ -46,3 +46,15 @@ impl Message for ReadChunk {
 impl Request for ReadChunk {
     type Reply = Result<Bytes, String>;
 }
+
+/// Asks whether the donor has found its state fit to be copied. `false` means "not yet".
+#[derive(Serialize, Deserialize)]
+pub(super) struct IsSound(pub LoanId);
+
+impl Message for IsSound {
+    const NAME: &'static str = "snapshot.is_sound";
+}
+
+impl Request for IsSound {
+    type Reply = Result<bool, String>;
+}

@@ -2,6 +2,7 @@
 //!
 //! The receiver pulls a checkpoint file by file on the bulk lane, at a bounded rate, and asks
 //! again for whatever is lost. It pins the log meanwhile, so that it can play on afterwards.
+//! It installs nothing that the donor's layers have not examined, so that damage does not spread.
 
 mod donor;
 mod messages;

@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
-use stratum_net::Health;
+use stratum_net::{Health, Request};
 use stratum_stack::Condition;
 use stratum_types::NodeId;
 
 use super::Snapshot;
-use super::messages::{Borrow, Manifest, ReadChunk};
+use super::messages::{Borrow, IsSound, Manifest, ReadChunk};
 
 /// Enough to keep each connection of the bulk lane busy.
 const CHUNKS_IN_FLIGHT: usize = 12;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+const FINDING_PAUSE: Duration = Duration::from_millis(20);
 /// A donor must flush before it can lend, which may wait for its compactions.
 const BORROW_WAIT: Duration = Duration::from_secs(60);
 
@@ -74,12 +74,12 @@ impl Snapshot {
         let (host, store) = (self.context.host(), self.context.store());
         // Until now the log was kept where it is. What the checkpoint covers may go, and then this
         // node need not backfill it either.
-        let _pin = self.context.pin(manifest.position);
+        let (_pin, loan) = (self.context.pin(manifest.position), manifest.loan);
         let size: u64 = manifest.files.iter().map(|(_, size)| size).sum();
         tracing::info!("fetching a snapshot of {size} bytes from {donor}");
         let mut incoming = host.unblock(move || store.receive()).await.map_err(text)?;
         let mut chunks = futures::stream::iter(self.chunks_of(manifest))
-            .map(|chunk| self.fetch_chunk(donor, chunk))
+            .map(async |chunk| self.ask(donor, &chunk).await.map(|bytes| (chunk.file, bytes)))
             .buffered(CHUNKS_IN_FLIGHT);
         let mut due = host.now();
         while let Some(fetched) = chunks.next().await {
@@ -90,6 +90,9 @@ impl Snapshot {
             let appending = move || incoming.append(&file, &bytes).map(|()| incoming);
             incoming = host.unblock(appending).await.map_err(text)?;
             host.sleep_until(due).await;
+        }
+        while !self.ask(donor, &IsSound(loan)).await? {
+            host.sleep(FINDING_PAUSE).await;
         }
         self.context.install(incoming).await.map_err(text)
     }
@@ -107,17 +110,17 @@ impl Snapshot {
     }
 
     /// Rides out a broken connection or a short pause, so that the transfer resumes where it was.
-    async fn fetch_chunk(
+    async fn ask<T>(
         &self,
         donor: NodeId,
-        chunk: ReadChunk,
-    ) -> Result<(String, Bytes), String> {
+        request: &impl Request<Reply = Result<T, String>>,
+    ) -> Result<T, String> {
         let (host, peers, patience) =
             (self.context.host(), self.context.peers(), self.settings.patience);
         let deadline = host.now() + patience;
         loop {
-            match peers.call(donor, &chunk, patience / 2).await {
-                Ok(read) => return Ok((chunk.file, read?)),
+            match peers.call(donor, request, patience / 2).await {
+                Ok(reply) => return reply,
                 Err(error) if host.now() > deadline || peers.health(donor) == Health::Gone => {
                     return Err(text(error));
                 }

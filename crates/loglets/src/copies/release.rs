@@ -34,7 +34,8 @@ impl Copies {
     pub(super) fn serve_stock_checks(self: &Arc<Self>) -> Handler {
         let copies = self.clone();
         self.peers.serve(move |_, CheckStock { log, before }, responder| {
-            responder.reply(&copies.keeper(log).is_some_and(|it| it.has_all_before(before)));
+            let has_all = copies.keeper(log).is_some_and(|it| it.has_all_before(before));
+            responder.reply(&(has_all && copies.storage.failure().borrow().is_none()));
         })
     }
 

@@ -129,6 +129,9 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn barrier(&self) -> BoxFuture<'_, Option<Position>> {
         Box::pin(async { None })
     }
+    fn examine(&self) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(async { Ok(()) })
+    }
     fn run(self: Arc<Self>) -> BoxFuture<'static, ()> {
         Box::pin(async {})
     }
@@ -161,6 +164,9 @@ impl<L: Layer> Machine for L {
     }
     fn barrier(&self) -> BoxFuture<'_, Option<Position>> {
         Box::pin(Layer::barrier(self))
+    }
+    fn examine(&self) -> BoxFuture<'_, Result<(), String>> {
+        Box::pin(Layer::examine(self))
     }
     fn run(self: Arc<Self>) -> BoxFuture<'static, ()> {
         Box::pin(Layer::run(self))

@@ -36,6 +36,7 @@ pub struct Replica {
 impl Replica {
     pub(crate) fn start(shared: Arc<Shared>, levels: Levels) -> (Self, Task) {
         let replica = Self { shared, levels: Arc::new(levels) };
+        replica.shared.levels.get_or_init(|| Arc::downgrade(&replica.levels));
         let host = replica.shared.peers.host();
         let loaded = replica.load();
         if let Ok(view) = &loaded {

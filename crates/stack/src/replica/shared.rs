@@ -1,6 +1,6 @@
 //! What the player, the proposer, the layers and the doors of one replica have in common.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -10,6 +10,7 @@ use stratum_store::{Store, StoreError};
 use stratum_types::{LogId, Position};
 use tokio::sync::{Notify, watch};
 
+use super::Levels;
 use super::inbox::Inbox;
 use super::lag::Lag;
 use crate::{Failure, FailureKind, Fault, Log, Parts, View};
@@ -52,6 +53,8 @@ pub(crate) struct Shared {
     pub peers: Peers,
     pub metrics: Metrics,
     pub inbox: Inbox,
+    /// Set when the replica starts.
+    pub levels: OnceLock<Weak<Levels>>,
     pub condition: watch::Sender<Condition>,
     pub nudged: Notify,
     pub lag: Mutex<Lag>,
@@ -70,6 +73,7 @@ impl Shared {
             store,
             metrics: peers.host().metrics().labelled("shard", shard),
             inbox: Inbox::new(peers.host().random()),
+            levels: OnceLock::new(),
             peers: peers.about(shard),
             condition: watch::Sender::new(Condition::Loading),
             nudged: Notify::new(),

@@ -15,6 +15,7 @@ use crate::protocol::AddMode;
 use crate::tree::Node;
 
 /// A recursive watch is compared with this many nodes at most, since a whole crowd may be moving.
+/// If there are more, it is told that the watched node's children changed.
 const COMPARED_MAX: usize = 100_000;
 
 pub(super) struct Absence {
@@ -41,14 +42,20 @@ impl Absence {
             Some(node) => {
                 missed.extend(self.written(&self.path, &node));
                 missed.extend(self.new_children(&node));
+                missed.extend(self.perhaps_lost_children(&self.path, &node));
             }
             None if self.deletions.iter().any(|deletion| deletion.path == self.path) => {}
             None => missed.extend(self.perhaps_deleted(view)?),
         }
         if self.is_recursive() {
-            for row in Node::all_below(view, &self.path).take(COMPARED_MAX) {
+            let mut below = Node::all_below(view, &self.path);
+            for row in below.by_ref().take(COMPARED_MAX) {
                 let (path, node) = row?;
                 missed.extend(self.written(&path, &node));
+                missed.extend(self.perhaps_lost_children(&path, &node));
+            }
+            if below.next().is_some() {
+                missed.push((Zxid(i64::MAX), Change::Children, self.path.clone()));
             }
         }
         missed.sort_by_key(|(zxid, ..)| *zxid);
@@ -72,7 +79,14 @@ impl Absence {
         self.may_read(node).then(|| (zxid, change, path.into()))
     }
 
-    /// Recursive watches are never told of children.
+    /// A recursive watch is told of children only if it cannot be told which were deleted.
+    fn perhaps_lost_children(&self, path: &str, node: &Node) -> Option<Missed> {
+        let has_lost_some = node.children_made.cast_unsigned() != node.child_count();
+        let is_in_doubt = self.is_recursive() && !self.has_all_deletions && has_lost_some;
+        (is_in_doubt && node.children_changed > self.since && self.may_read(node))
+            .then(|| (node.children_changed, Change::Children, path.into()))
+    }
+
     fn new_children(&self, node: &Node) -> Option<Missed> {
         let has_changed = node.children_changed > self.since && node.children_made != 0;
         (has_changed && !self.is_recursive() && self.may_read(node))

@@ -103,7 +103,7 @@ fn a_door_remembers_only_so_many_deletions() {
         change(cluster, [vec![delete("/a/first")], churn, vec![delete("/a/last")]].concat()).await;
 
         let mut client = resume(cluster, 2, &old, [&[], &["/a"]]).await;
-        assert_told(&mut client, &[(Deleted, "/a/last")]).await;
+        assert_told(&mut client, &[(Deleted, "/a/last"), (Children, "/a")]).await;
         let mut client = resume(cluster, 2, &old, [&["/a/first"], &[]]).await;
         assert_told(&mut client, &[(Deleted, "/a/first")]).await;
     });

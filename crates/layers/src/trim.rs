@@ -108,7 +108,9 @@ impl Trim {
 
     fn progress(&self) -> Progress {
         let Flushed { loaded_at, position, .. } = *self.flushed.lock();
-        let flushed = position.filter(|_| self.context.view().is_ok());
+        // This store may have come as a snapshot, and so stand for no copy of a split's other half.
+        let counts = self.context.view().is_ok_and(|view| !view.ownership().has_dependant);
+        let flushed = position.filter(|_| counts);
         let pinned = self.context.pinned();
         let needs = pinned.or(position).unwrap_or(loaded_at);
         Progress { flushed, needs, is_pinned: pinned.is_some() }

@@ -2,7 +2,7 @@
 
 use stratum_types::wire::Wire;
 
-use crate::{Fault, Txn};
+use crate::{DatasetId, Fault, Place, Txn};
 
 /// A deterministic state machine, and nothing more: it knows of no log, peer, disk or crash.
 ///
@@ -10,6 +10,8 @@ use crate::{Fault, Txn};
 pub trait Database: Send + Sync + 'static {
     /// Marks this database's entries and keys, so it never changes.
     const NAME: &'static str;
+    /// Whether it is spread over shards by hash. If so, the last two methods let those split.
+    const IS_SHARDED: bool = false;
 
     type Command: Wire;
     type Reply: Wire;
@@ -29,6 +31,20 @@ pub trait Database: Send + Sync + 'static {
         command: Self::Command,
         events: &mut Vec<Self::Event>,
     ) -> Result<Self::Reply, Abort<Self::Rejection>>;
+
+    /// The partition that a command is for. Only the shard that owns it applies the command. One
+    /// that names none is applied wherever it is sent, and its timers fire on both halves of a
+    /// split.
+    fn place_of(_command: &Self::Command) -> Option<Place> {
+        None
+    }
+
+    /// For a key that belongs to a partition: the dataset, and where in the key the hash lies,
+    /// big-endian. The bytes before the hash must decide both. A split leaves all keys on both
+    /// halves, and later deletes these from the half that does not own them.
+    fn hash_in_key(_key: &[u8]) -> Option<(DatasetId, usize)> {
+        None
+    }
 }
 
 /// What a database said to a command.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use stratum_types::wire;
 
 use crate::replica::Levels;
-use crate::{Database, Fault, Outcome, Txn};
+use crate::{Database, Fault, Outcome, Sweep, Txn};
 
 /// The short form of a layer's or a database's name, which begins its headers and its keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -58,6 +58,12 @@ impl<'a> Entry<'a> {
     /// A command that a layer kept for later, as an entry to apply now.
     pub fn revive<'b>(&'b self, command: &'b Addressed) -> Entry<'b> {
         Entry::new(&command.0, self.levels)
+    }
+
+    /// Deletes a few more of the databases' keys that this shard does not own. Returns how far it
+    /// has come, unless it is done.
+    pub fn sweep(&self, txn: &mut Txn, from: Sweep) -> Result<Option<Sweep>, Fault> {
+        self.levels.sweep(txn, from)
     }
 
     pub(crate) fn take<T: DeserializeOwned>(&mut self) -> Result<T, Fault> {

@@ -30,6 +30,8 @@ pub enum FailureKind {
     Overloaded,
     /// What it was made under, such as its session, is over for good.
     Expired,
+    /// A split has given its place to another shard, which the [`Ownership`](crate::Ownership) names.
+    Moved,
 }
 
 impl FailureKind {

@@ -3,6 +3,7 @@
 use std::any::Any;
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::BoxFuture;
 use stratum_host::Host;
@@ -74,6 +75,11 @@ impl<D: Database> Handle<D> {
     pub fn report(&self, fault: Fault) -> Failure {
         self.replica.shared().report(fault.clone());
         fault.into()
+    }
+
+    /// Adds to the replica's [`Load`](crate::Load).
+    pub fn count_reads(&self, reads: usize) {
+        self.replica.shared().counts.reads.fetch_add(reads as u64, Relaxed);
     }
 
     pub fn feed(&self) -> Feed<D::Event> {

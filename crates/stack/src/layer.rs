@@ -47,6 +47,12 @@ pub trait Layer: Send + Sync + Sized + 'static {
     /// A run is in the store, and `view` shows it.
     fn played(&self, view: &View) {}
 
+    /// Makes its keyspace fit for a new shard that starts as a copy of this one. The writes go
+    /// only to the copy.
+    fn bequeath(&self, txn: &mut Txn) -> Result<(), Fault> {
+        Ok(())
+    }
+
     /// Keeps this replica from applying `position` until then, or until the layer nudges it.
     fn hold(&self, position: Position) -> Option<Instant> {
         None

@@ -151,6 +151,14 @@ impl Store for Cached {
         self.below.checkpoint()
     }
 
+    fn size(&self) -> u64 {
+        self.below.size()
+    }
+
+    fn reclaim(&self) -> Result<(), StoreError> {
+        self.below.reclaim()
+    }
+
     fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {
         let store = self.clone();
         Ok(crate::relay(self.below.receive()?, move |files| {

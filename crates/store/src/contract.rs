@@ -1,5 +1,7 @@
 //! What every store promises.
 
+use std::any::Any;
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -33,7 +35,7 @@ pub enum Direction {
 }
 
 /// One thread writes, and any may read. Calls marked *slow* belong in `Host::unblock`.
-pub trait Store: Send + Sync {
+pub trait Store: Any + Send + Sync {
     /// Everything written so far. It is cheap, and it survives `clear` and `install`.
     fn snapshot(&self) -> Arc<dyn Snapshot>;
 
@@ -54,6 +56,29 @@ pub trait Store: Send + Sync {
 
     /// Makes room for another store's checkpoint. *Slow.*
     fn receive(&self) -> Result<Box<dyn Incoming>, StoreError>;
+
+    /// Takes the contents of a store of the same kind on this node, with `changes` on top. Nobody
+    /// may write to either meanwhile. A crash may leave a part of it, but `changes` come last, and
+    /// `origin` makes no later write durable before them. *Slow*, but not in a
+    /// [`Buffered`](crate::Buffered).
+    fn fork_from(
+        &self,
+        origin: &dyn Store,
+        changes: &mut dyn Iterator<Item = Change>,
+    ) -> Result<(), StoreError> {
+        let mut incoming = self.receive()?;
+        incoming.take_all(&*origin.checkpoint()?)?;
+        incoming.install()?;
+        self.write(changes).and_then(|()| self.flush())
+    }
+
+    /// About how many bytes it holds. Cheap.
+    fn size(&self) -> u64;
+
+    /// Gives back the space of deleted rows now, and not whenever it would have. *Slow.*
+    fn reclaim(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
 }
 
 /// The store at one instant.
@@ -76,6 +101,11 @@ pub trait Checkpoint: Send + Sync {
 
     /// *Slow.*
     fn read(&self, file: &str, offset: u64, length: usize) -> Result<Bytes, StoreError>;
+
+    /// Where its files are, if they are real ones that can be linked to.
+    fn folder(&self) -> Option<&Path> {
+        None
+    }
 }
 
 /// A checkpoint on its way in. The store keeps its own contents meanwhile, and dropping this
@@ -83,6 +113,13 @@ pub trait Checkpoint: Send + Sync {
 pub trait Incoming: Send + Sync {
     /// Adds to the end of a file, making it if need be. *Slow.*
     fn append(&mut self, file: &str, bytes: &[u8]) -> Result<(), StoreError>;
+
+    /// Takes every file of a checkpoint on this node. *Slow.*
+    fn take_all(&mut self, checkpoint: &dyn Checkpoint) -> Result<(), StoreError> {
+        checkpoint.files().iter().try_for_each(|CheckpointFile { name, size }| {
+            self.append(name, &checkpoint.read(name, 0, *size as usize)?)
+        })
+    }
 
     /// Checks what was received, and durably makes it the store's contents. A failure or a crash
     /// leaves the old contents or the new. Nobody may write to the store meanwhile. *Slow.*

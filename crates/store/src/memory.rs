@@ -87,6 +87,10 @@ impl Store for MemoryStore {
         Ok(Box::new(Image(to_image(&self.rows.lock()).into())))
     }
 
+    fn size(&self) -> u64 {
+        self.rows.lock().iter().map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+
     fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {
         Ok(Box::new(IncomingImage { store: self.clone(), image: Vec::new() }))
     }

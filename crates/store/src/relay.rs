@@ -1,6 +1,6 @@
 //! For a store that wraps another, and must know when that one's contents are replaced.
 
-use crate::{Incoming, StoreError};
+use crate::{Checkpoint, Incoming, StoreError};
 
 /// Receives into `files`, and leaves installing them to `install`.
 pub(crate) fn relay(
@@ -21,6 +21,10 @@ where
 {
     fn append(&mut self, file: &str, bytes: &[u8]) -> Result<(), StoreError> {
         self.files.append(file, bytes)
+    }
+
+    fn take_all(&mut self, checkpoint: &dyn Checkpoint) -> Result<(), StoreError> {
+        self.files.take_all(checkpoint)
     }
 
     fn install(self: Box<Self>) -> Result<(), StoreError> {

@@ -252,3 +252,24 @@ fn snapshots_and_checkpoints_on_other_threads_have_every_earlier_write_and_no_la
         });
     });
 }
+
+#[test]
+fn a_fork_has_its_origin_as_it_was_and_then_each_goes_its_own_way() {
+    with_each_store(|open| {
+        let (origin, heir) = (open("origin"), open("heir"));
+        write(&*heir, &[("x", Some("gone"))]);
+        write(&*origin, &[("a", Some("1")), ("b", Some("2")), ("c", Some("3"))]);
+        origin.flush().unwrap();
+        write(&*origin, &[("b", None), ("d", Some("4"))]);
+        let changed = Bytes::from("5");
+        heir.fork_from(&*origin, &mut [(&b"c"[..], Some(&changed))].into_iter()).unwrap();
+        write(&*origin, &[("a", None), ("d", Some("6"))]);
+        assert_eq!([all(&*origin), all(&*heir)], ["c3d6", "a1c5d4"]);
+
+        // The origin cannot get past the fork on disk and leave the heir with nothing.
+        origin.flush().unwrap();
+        origin.clear().unwrap();
+        drop(heir);
+        assert_eq!(all(&*open("heir")), "a1c5d4");
+    });
+}

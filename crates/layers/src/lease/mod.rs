@@ -243,6 +243,12 @@ impl Layer for Lease {
         }
     }
 
+    /// The claim is to this shard. A copy that kept it would begin by waiting it out.
+    fn bequeath(&self, txn: &mut Txn) -> Result<(), Fault> {
+        txn.delete(CLAIM);
+        Ok(())
+    }
+
     fn hold(&self, position: Position) -> Option<Instant> {
         if position.0 < self.cleared.load(SeqCst) {
             return None;

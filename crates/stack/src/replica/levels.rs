@@ -11,10 +11,14 @@ use stratum_host::Instant;
 use stratum_types::{Position, wire};
 use tokio::sync::Notify;
 
+use super::sweep::Finding;
 use super::switches::Switches;
 use crate::entry::unreadable;
 use crate::feed::Feeds;
-use crate::{Abort, Answer, Database, Entry, Fault, Layer, Outcome, Proposal, Tag, Txn, View};
+use crate::{
+    Abort, Answer, Database, Entry, FailureKind, Fault, Layer, Outcome, Ownership, Proposal, Tag,
+    Txn, View,
+};
 
 /// Bottom up: the switches, the layers, the databases.
 pub(crate) struct Levels(Vec<Level>);
@@ -120,6 +124,15 @@ pub(crate) trait Machine: Any + Send + Sync {
     }
     fn save(&self, txn: &mut Txn) {}
     fn played(&self, view: &View) {}
+    fn bequeath(&self, txn: &mut Txn) -> Result<(), Fault> {
+        Ok(())
+    }
+    fn is_database(&self) -> bool {
+        false
+    }
+    fn judge_key(&self, ownership: &Ownership, key: &[u8]) -> Finding {
+        Finding::Own
+    }
     fn hold(&self, position: Position) -> Option<Instant> {
         None
     }
@@ -156,6 +169,9 @@ impl<L: Layer> Machine for L {
     fn played(&self, view: &View) {
         Layer::played(self, view);
     }
+    fn bequeath(&self, txn: &mut Txn) -> Result<(), Fault> {
+        Layer::bequeath(self, txn)
+    }
     fn hold(&self, position: Position) -> Option<Instant> {
         Layer::hold(self, position)
     }
@@ -182,9 +198,14 @@ pub(crate) struct Served<D: Database> {
 
 impl<D: Database> Machine for Served<D> {
     fn apply(&self, txn: &mut Txn, mut entry: Entry) -> Result<Outcome, Fault> {
+        let command = entry.take()?;
+        if !txn.ownership().admits::<D>(&command) {
+            let why = "a split has moved this to another shard; send it again";
+            return Ok(Err(FailureKind::Moved.because(why)));
+        }
         let mut events = self.events.lock();
         let (mark, earlier_events) = (txn.mark(), events.len());
-        let answer: Answer<D> = match self.database.apply(txn, entry.take()?, &mut events) {
+        let answer: Answer<D> = match self.database.apply(txn, command, &mut events) {
             Ok(reply) => Ok(reply),
             Err(Abort::Fault(fault)) => return Err(fault),
             Err(Abort::Rejected(rejection)) => {
@@ -200,6 +221,14 @@ impl<D: Database> Machine for Served<D> {
         self.events.lock().clear();
         self.feeds.publish(view, Arc::new([]), true);
         Ok(())
+    }
+
+    fn is_database(&self) -> bool {
+        true
+    }
+
+    fn judge_key(&self, ownership: &Ownership, key: &[u8]) -> Finding {
+        Finding::of::<D>(ownership, key)
     }
 
     fn announce(&self, view: &View) {

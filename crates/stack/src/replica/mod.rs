@@ -1,15 +1,18 @@
 //! A running stack. `proposer` is the way down, and `player` the way up.
 
+mod fork;
 mod inbox;
 mod lag;
 mod lane;
 mod levels;
+mod load;
 mod player;
 mod proposer;
 mod recovery;
 mod round_size;
 mod salvage;
 mod shared;
+mod sweep;
 mod switches;
 
 use std::sync::Arc;
@@ -21,8 +24,11 @@ use tokio::sync::watch;
 
 pub(crate) use self::levels::Levels;
 use self::levels::Served;
+pub use self::load::Load;
+pub(crate) use self::player::{OWNERSHIP, PLAYER};
 pub use self::shared::Condition;
 pub(crate) use self::shared::Shared;
+pub use self::sweep::Sweep;
 use self::switches::{Switch, Switches};
 use crate::{Database, Failure, FailureKind, Fault, Handle, Layer, Members, Position, Proposal};
 
@@ -38,7 +44,7 @@ impl Replica {
         let replica = Self { shared, levels: Arc::new(levels) };
         replica.shared.levels.get_or_init(|| Arc::downgrade(&replica.levels));
         let host = replica.shared.peers.host();
-        let loaded = replica.load();
+        let loaded = replica.reload();
         if let Ok(view) = &loaded {
             replica.shared.resume(view.clone());
         }

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use stratum_host::Instant;
@@ -14,8 +16,9 @@ use super::switches::Switches;
 use crate::{Entry, Fault, Outcome, Read, Tag, Trimmed, Txn, View};
 
 /// The player's own keyspace, and in it the first position that is not applied.
-pub(super) const PLAYER: Tag = Tag::of("player");
+pub(crate) const PLAYER: Tag = Tag::of("player");
 pub(super) const CURSOR: &[u8] = b"cursor";
+pub(crate) const OWNERSHIP: &[u8] = b"ownership";
 
 const RUN_BYTES_MAX: usize = 1 << 20;
 /// A longer run is worth a hand-off to another thread, and would hold up this one's messages.
@@ -46,11 +49,13 @@ impl Replica {
         let snapshot = self.shared.store.snapshot();
         let unplaced = View::new(snapshot.clone(), Position::ZERO, PLAYER);
         super::recovery::check_not_condemned(&unplaced)?;
-        Ok(View::new(snapshot, unplaced.get_value(CURSOR)?.unwrap_or_default(), PLAYER))
+        let mut view = View::new(snapshot, unplaced.get_value(CURSOR)?.unwrap_or_default(), PLAYER);
+        view.ownership = unplaced.get_value(OWNERSHIP)?.map(Arc::new);
+        Ok(view)
     }
 
     /// Reads the store's cursor, and has every layer reload.
-    pub(super) fn load(&self) -> Result<View, Fault> {
+    pub(super) fn reload(&self) -> Result<View, Fault> {
         let view = self.stored()?;
         for level in self.levels.iter() {
             level.machine.load(&view.clone().of(level.tag))?;
@@ -138,7 +143,10 @@ impl Replica {
         let cursor = txn.position();
         txn.put(CURSOR, wire::encode(&cursor));
         self.shared.store.write(&mut txn.changes())?;
-        let view = View::new(self.shared.store.snapshot(), cursor, PLAYER);
+        let view = txn.view_of(self.shared.store.snapshot());
+        let tallies = self.levels.iter().zip(txn.tallies());
+        let commands = tallies.filter(|(level, _)| level.machine.is_database());
+        self.shared.counts.writes.fetch_add(commands.map(|(_, it)| it.applied).sum(), Relaxed);
         self.shared.inbox.note_run(run_bytes, host.now() - began);
         Ok(Run { view, outcomes, switched: txn.tallies()[0].applied > 0 })
     }

@@ -17,7 +17,7 @@ const CONDEMNED: &[u8] = b"condemned";
 const REPLAY_PAUSE: Duration = Duration::from_millis(100);
 
 impl Replica {
-    /// `loaded` is the result of the first [`load`](Self::load).
+    /// `loaded` is the result of the first [`reload`](Self::reload).
     pub(super) async fn keep_playing(self, mut loaded: Result<View, Fault>) {
         loop {
             let Err(stop) = match loaded {
@@ -29,7 +29,7 @@ impl Replica {
                 return self.shared.stop(Condition::Halted(fault.to_string()));
             }
             let replica = self.clone();
-            loaded = self.shared.peers.host().unblock(move || replica.load()).await;
+            loaded = self.shared.peers.host().unblock(move || replica.reload()).await;
             if let Ok(view) = &loaded {
                 self.shared.resume(view.clone());
             }
@@ -45,6 +45,7 @@ impl Replica {
                 tracing::error!(shard = %self.shared.shard, "the replica must rebuild: {why}");
                 host.mark("stack.damaged");
                 self.shared.stop(Condition::Loading);
+                let _alone = self.shared.replacing_store.lock().await;
                 if self.shared.log.trimmed() == Position::ZERO {
                     host.mark("stack.replayed_from_the_start");
                     host.unblock(move || store.clear()).await?;

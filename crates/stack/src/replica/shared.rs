@@ -13,6 +13,7 @@ use tokio::sync::{Notify, watch};
 use super::Levels;
 use super::inbox::Inbox;
 use super::lag::Lag;
+use super::load::Counts;
 use crate::{Failure, FailureKind, Fault, Log, Parts, View};
 
 /// A read that this replica cannot catch up to by then is better off at another.
@@ -58,11 +59,13 @@ pub(crate) struct Shared {
     pub condition: watch::Sender<Condition>,
     pub nudged: Notify,
     pub lag: Mutex<Lag>,
+    pub counts: Counts,
     pub pins: Mutex<Vec<Position>>,
     /// A fault found outside the player, until the player has stopped for it.
     fault: Mutex<Option<Fault>>,
     reported: Notify,
-    rescuing: tokio::sync::Mutex<()>,
+    /// Held by whoever gives the store other contents, or needs it to keep them.
+    pub(super) replacing_store: tokio::sync::Mutex<()>,
 }
 
 impl Shared {
@@ -81,7 +84,8 @@ impl Shared {
             pins: Mutex::default(),
             fault: Mutex::default(),
             reported: Notify::new(),
-            rescuing: Default::default(),
+            replacing_store: Default::default(),
+            counts: Counts::default(),
         }
     }
 
@@ -174,7 +178,7 @@ impl Shared {
         &self,
         change: impl FnOnce() -> Result<(), StoreError> + Send + 'static,
     ) -> Result<(), Fault> {
-        let _alone = self.rescuing.lock().await;
+        let _alone = self.replacing_store.lock().await;
         if matches!(*self.condition.borrow(), Condition::Stranded(_)) {
             self.peers.host().unblock(change).await?;
             self.condition.send_replace(Condition::Loading);

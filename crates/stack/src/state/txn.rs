@@ -2,16 +2,18 @@
 
 use std::any::Any;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
 use stratum_host::{Host, WallTime};
-use stratum_store::{Change, Direction, merge};
+use stratum_store::{Change, Direction, Snapshot, merge};
 use stratum_types::{Position, wire};
 
 use super::read::{StoreKey, store_key, store_range, untag};
-use crate::{Fault, Read, Tag, View};
+use crate::replica::{OWNERSHIP, PLAYER};
+use crate::{Fault, Ownership, Read, Tag, View};
 
 /// Reads see the writes made so far. All of them reach the store together, or none does.
 pub struct Txn {
@@ -78,6 +80,11 @@ impl Txn {
         self.now
     }
 
+    /// For work that goes over many partitions. Keys that it does not own may linger, or be gone.
+    pub fn ownership(&self) -> &Ownership {
+        self.base.ownership()
+    }
+
     /// Leaves a request, such as for a timer, to the layer that takes requests of this type.
     pub fn ask(&mut self, request: impl Any + Send) {
         self.asks.push((self.owner, Box::new(request)));
@@ -102,6 +109,11 @@ impl Txn {
     /// Sets [`now`](Self::now) for the rest of this entry.
     pub fn set_now(&mut self, now: WallTime) {
         self.now = now;
+    }
+
+    pub fn set_ownership(&mut self, ownership: Ownership) {
+        self.as_owner(PLAYER, |txn| txn.put_value(OWNERSHIP, &ownership));
+        self.base.ownership = Some(Arc::new(ownership));
     }
 
     pub fn mark(&self) -> Mark {
@@ -194,6 +206,13 @@ impl Txn {
         (self.now, self.stopwatch) = (WallTime::default(), None);
         self.position += 1;
         Ok(())
+    }
+
+    /// The state after this transaction, once `snapshot` has its changes.
+    pub(crate) fn view_of(&self, snapshot: Arc<dyn Snapshot>) -> View {
+        let mut view = View::new(snapshot, self.position, PLAYER);
+        view.ownership = self.base.ownership.clone();
+        view
     }
 
     pub(crate) fn run_ends(&self) -> bool {

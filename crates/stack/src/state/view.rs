@@ -7,7 +7,8 @@ use stratum_store::{Direction, Rows, Snapshot};
 use stratum_types::Position;
 
 use super::read::{store_key, store_range, untag};
-use crate::{Fault, Read, Tag};
+use crate::ownership::UNDIVIDED;
+use crate::{Fault, Ownership, Read, Tag};
 
 /// One keyspace as it was at one position. It never changes, and any thread may read it. Keeping
 /// it for long keeps old data on disk.
@@ -16,16 +17,23 @@ pub struct View {
     pub(super) snapshot: Arc<dyn Snapshot>,
     position: Position,
     owner: Tag,
+    /// `None` until the shard has had a part in a split.
+    pub(crate) ownership: Option<Arc<Ownership>>,
 }
 
 impl View {
     pub(crate) fn new(snapshot: Arc<dyn Snapshot>, position: Position, owner: Tag) -> Self {
-        Self { snapshot, position, owner }
+        Self { snapshot, position, owner, ownership: None }
     }
 
     /// The first entry that this does not show.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// A read of a sharded database counts only if the view that it reads owns its place.
+    pub fn ownership(&self) -> &Ownership {
+        self.ownership.as_deref().unwrap_or(&UNDIVIDED)
     }
 
     /// Every keyspace, in the store's own terms. Replicas at one position have the same.

@@ -4,8 +4,10 @@
 //! have kept. A hot key, however often it is written, reaches that store once a batch.
 
 mod buffer;
+mod handover;
 mod snapshot;
 
+use std::any::Any;
 use std::collections::VecDeque;
 use std::ops::Bound::Unbounded;
 use std::sync::{Arc, Weak};
@@ -14,6 +16,7 @@ use parking_lot::Mutex;
 use stratum_host::Host;
 
 use self::buffer::{Buffer, Serial};
+use self::handover::Handover;
 use self::snapshot::{SharedBuffer, Strata};
 use crate::{Change, Checkpoint, Direction, Incoming, Snapshot, Store, StoreError};
 
@@ -34,12 +37,14 @@ struct State {
     now: Strata,
     /// The snapshots of the filling buffer that may still be in use, oldest first.
     readers: VecDeque<(Serial, Weak<Strata>)>,
+    /// The last fork from this store or into it. It must be finished before `below` changes.
+    handover: Option<Arc<Handover>>,
 }
 
 impl Buffered {
     pub fn new(host: Host, below: impl Store + 'static, buffer_bytes_max: usize) -> Self {
         let below: Arc<dyn Store> = Arc::new(below);
-        let state = Mutex::new(State::over(&host, &*below));
+        let state = Mutex::new(State::over(&host, below.snapshot()));
         Self(Arc::new(Inner {
             host,
             below,
@@ -60,6 +65,7 @@ impl Buffered {
         else {
             return Ok(());
         };
+        self.finish_handover()?;
         let buffer = draining.buffer.read();
         self.0.below.write(&mut buffer.range(
             serial,
@@ -86,18 +92,25 @@ impl Buffered {
         replace: impl FnOnce() -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let _alone = self.0.writing_below.lock();
+        self.forget_handover();
         replace()?;
-        *self.0.state.lock() = State::over(&self.0.host, &*self.0.below);
+        *self.0.state.lock() = State::over(&self.0.host, self.0.below.snapshot());
         Ok(())
+    }
+
+    fn strata(&self) -> Arc<Strata> {
+        let mut state = self.0.state.lock();
+        let snapshot = Arc::new(state.now.clone());
+        state.readers.push_back((snapshot.serial, Arc::downgrade(&snapshot)));
+        snapshot
     }
 }
 
 impl State {
-    fn over(host: &Host, below: &dyn Store) -> Self {
+    fn over(host: &Host, below: Arc<dyn Snapshot>) -> Self {
         let filling = SharedBuffer::new(host, Buffer::default());
-        let now =
-            Strata { serial: Serial::default(), filling, draining: None, below: below.snapshot() };
-        Self { now, readers: VecDeque::new() }
+        let now = Strata { serial: Serial::default(), filling, draining: None, below };
+        Self { now, readers: VecDeque::new(), handover: None }
     }
 
     fn oldest_read(&mut self) -> Serial {
@@ -120,10 +133,7 @@ impl State {
 
 impl Store for Buffered {
     fn snapshot(&self) -> Arc<dyn Snapshot> {
-        let mut state = self.0.state.lock();
-        let snapshot = Arc::new(state.now.clone());
-        state.readers.push_back((snapshot.serial, Arc::downgrade(&snapshot)));
-        snapshot
+        self.strata()
     }
 
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
@@ -160,6 +170,25 @@ impl Store for Buffered {
 
     fn checkpoint(&self) -> Result<Box<dyn Checkpoint>, StoreError> {
         self.drain_all().and_then(|()| self.0.below.checkpoint())
+    }
+
+    fn fork_from(
+        &self,
+        origin: &dyn Store,
+        changes: &mut dyn Iterator<Item = Change>,
+    ) -> Result<(), StoreError> {
+        let other_kind = || StoreError::Disk("a store of another kind cannot be forked".into());
+        self.take_over((origin as &dyn Any).downcast_ref().ok_or_else(other_kind)?, changes)
+    }
+
+    fn size(&self) -> u64 {
+        let now = self.0.state.lock().now.clone();
+        let buffered: usize = now.buffers().map(|shared| shared.buffer.read().bytes()).sum();
+        self.0.below.size() + buffered as u64
+    }
+
+    fn reclaim(&self) -> Result<(), StoreError> {
+        self.drain_all().and_then(|()| self.0.below.reclaim())
     }
 
     fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {

@@ -73,7 +73,8 @@ pub(super) struct Strata {
 }
 
 impl Strata {
-    fn buffers(&self) -> impl DoubleEndedIterator<Item = &Arc<SharedBuffer>> {
+    /// Newest first.
+    pub fn buffers(&self) -> impl DoubleEndedIterator<Item = &Arc<SharedBuffer>> {
         std::iter::once(&self.filling).chain(&self.draining)
     }
 }

@@ -16,7 +16,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::RwLock;
-use rocksdb::Options;
+use rocksdb::properties::LIVE_SST_FILES_SIZE;
+use rocksdb::{CompactOptions, Options};
 
 pub use self::engine::RocksEngine;
 use self::generation::Generation;
@@ -107,6 +108,17 @@ impl Store for RocksStore {
     fn checkpoint(&self) -> Result<Box<dyn Checkpoint>, StoreError> {
         let folder = self.root().join(format!("checkpoint-{}", self.next_number()));
         Ok(Box::new(LinkedFiles::of(self.current().db(), folder)?))
+    }
+
+    fn size(&self) -> u64 {
+        self.current().db().property_int_value(LIVE_SST_FILES_SIZE).ok().flatten().unwrap_or(0)
+    }
+
+    fn reclaim(&self) -> Result<(), StoreError> {
+        let mut options = CompactOptions::default();
+        options.set_exclusive_manual_compaction(false);
+        self.current().db().compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
+        Ok(())
     }
 
     fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {

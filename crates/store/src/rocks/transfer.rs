@@ -62,6 +62,10 @@ impl Checkpoint for LinkedFiles {
         File::open(inside(self.folder.path(), file)?)?.read_exact_at(&mut bytes, offset)?;
         Ok(bytes.into())
     }
+
+    fn folder(&self) -> Option<&Path> {
+        Some(self.folder.path())
+    }
 }
 
 pub(super) struct ArrivingFiles {
@@ -69,13 +73,21 @@ pub(super) struct ArrivingFiles {
     number: u64,
     folder: Scratch,
     unsynced_bytes: usize,
+    /// The files are links to ones in use here, so reading them all would show nothing new.
+    are_linked: bool,
 }
 
 impl ArrivingFiles {
     pub fn as_generation(store: RocksStore, number: u64) -> Result<Self, StoreError> {
         let folder = Generation::folder(store.root(), number);
         fs::create_dir(&folder)?;
-        Ok(Self { store, number, folder: Scratch(Some(folder)), unsynced_bytes: 0 })
+        Ok(Self {
+            store,
+            number,
+            folder: Scratch(Some(folder)),
+            unsynced_bytes: 0,
+            are_linked: false,
+        })
     }
 }
 
@@ -92,12 +104,24 @@ impl Incoming for ArrivingFiles {
         Ok(())
     }
 
+    fn take_all(&mut self, checkpoint: &dyn Checkpoint) -> Result<(), StoreError> {
+        let other_kind = || StoreError::Disk("a store of another kind cannot be forked".into());
+        let folder = checkpoint.folder().ok_or_else(other_kind)?;
+        for CheckpointFile { name, .. } in checkpoint.files() {
+            fs::hard_link(folder.join(&name), self.folder.path().join(&name))?;
+        }
+        self.are_linked = true;
+        Ok(())
+    }
+
     fn install(mut self: Box<Self>) -> Result<(), StoreError> {
         for entry in fs::read_dir(self.folder.path())? {
             File::open(entry?.path())?.sync_all()?;
         }
         File::open(self.folder.path())?.sync_all()?;
-        Generation::verify(self.folder.path())?;
+        if !self.are_linked {
+            Generation::verify(self.folder.path())?;
+        }
         let generation = Generation::open(self.store.root(), self.number, self.store.options())?;
         self.folder.0 = None;
         self.store.switch_to(generation)

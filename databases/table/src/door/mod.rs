@@ -92,7 +92,7 @@ fn translate(Failure { kind, message }: Failure) -> pb::Failure {
     let code = match kind {
         FailureKind::OutcomeUnknown => Code::OutcomeUnknown,
         FailureKind::Invalid => Code::Invalid,
-        FailureKind::Unavailable => Code::Refused,
+        FailureKind::Unavailable | FailureKind::Moved => Code::Refused,
         FailureKind::Overloaded => Code::Overloaded,
         FailureKind::Expired => Code::SessionExpired,
     };

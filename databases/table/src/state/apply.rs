@@ -2,11 +2,12 @@
 
 use std::convert::Infallible;
 
-use stratum_stack::{Abort, Database, DatasetId, Fault, Read, Txn};
+use stratum_stack::{Abort, Database, DatasetId, Fault, Place, Read, Txn};
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX, WRITE_READ_BYTES_MAX};
+use stratum_table_api::partition_hash;
 use stratum_table_api::pb::{Value, value::Kind};
 
-use super::partition::last_version_key;
+use super::partition::{hash_in_key, last_version_key};
 use super::{Change, Columns, Command, Mutation, Partition, Rejection, StoredRow, Written};
 
 /// The parts of any number of tables that live on one shard.
@@ -14,6 +15,7 @@ pub struct Table;
 
 impl Database for Table {
     const NAME: &'static str = "table";
+    const IS_SHARDED: bool = true;
 
     type Command = Command;
     type Reply = Written;
@@ -41,6 +43,14 @@ impl Database for Table {
             write.change(index, mutation)?;
         }
         Ok(write.written)
+    }
+
+    fn place_of(Command::Write { table, partition, .. }: &Command) -> Option<Place> {
+        Some(Place { dataset: *table, hash: partition_hash(partition) })
+    }
+
+    fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
+        hash_in_key(key)
     }
 }
 

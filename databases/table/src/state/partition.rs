@@ -5,7 +5,7 @@
 //! table 1 hash length partition sort   a row
 //! ```
 //! The table's ID and the partition's hash are big-endian. So a table is one range of keys, and so
-//! is any range of its hashes: a split moves that range, and copies the last version.
+//! is any range of its hashes. A split keeps the last version on both sides.
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -31,6 +31,13 @@ fn key_in(table: DatasetId, space: Space) -> Key {
 
 pub(super) fn last_version_key(table: DatasetId) -> Key {
     key_in(table, Space::LastVersion)
+}
+
+/// For a key that belongs to a partition: its table, and where the partition's hash lies in it.
+pub(super) fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
+    let (&table, rest) = key.split_first_chunk()?;
+    let is_row = *rest.first()? == Space::Rows as u8;
+    is_row.then_some((DatasetId(u32::from_be_bytes(table)), table.len() + 1))
 }
 
 /// The rows of one table that share a partition key.

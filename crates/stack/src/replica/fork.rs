@@ -1,0 +1,45 @@
+//! Starting another shard's replica on this node from this one's state.
+
+use std::sync::Arc;
+
+use stratum_types::{Position, wire};
+
+use super::player::{CURSOR, PLAYER};
+use super::{Condition, Replica};
+use crate::{Fault, Txn};
+
+impl Replica {
+    /// Gives `heir` the state that this replica has at `position`, where a layer must be holding
+    /// it, as each layer [bequeaths](crate::Layer::bequeath) it. The heir plays on from `start`,
+    /// where its log begins. It takes the same short time for any size of store.
+    ///
+    /// This replica's store keeps nothing later durably until the heir's has all of it. Returns
+    /// false if either replica stopped meanwhile, and nothing was done.
+    pub async fn fork(
+        &self,
+        position: Position,
+        heir: &Self,
+        start: Position,
+    ) -> Result<bool, Fault> {
+        let is_begun = |now: &Condition| now.view().is_ok_and(|view| view.position() >= start);
+        let is_ready = |now: &Condition| is_begun(now) || matches!(now, Condition::Stranded(_));
+        let _ = heir.condition().wait_for(is_ready).await;
+        let has_state = || heir.stored().is_ok_and(|view| view.position() >= start);
+        if has_state() || heir.shared.log.trimmed() > start {
+            return Ok(true);
+        }
+
+        let _unreplaced = self.shared.replacing_store.lock().await;
+        let Some(view) = self.shared.view().ok().filter(|view| view.position() == position) else {
+            return Ok(false);
+        };
+        let mut txn = Txn::new(view, PLAYER, std::iter::empty());
+        for level in self.levels.iter() {
+            txn.as_owner(level.tag, |txn| level.machine.bequeath(txn))?;
+        }
+        txn.put(CURSOR, wire::encode(&start));
+        let (origin, store) = (Arc::clone(&self.shared.store), Arc::clone(&heir.shared.store));
+        heir.shared.rescue(move || store.fork_from(&*origin, &mut txn.changes())).await?;
+        Ok(has_state())
+    }
+}

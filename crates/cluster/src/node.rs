@@ -51,6 +51,8 @@ struct Inner {
     storage: Storage,
     meta: Arc<Meta>,
     loglets: Arc<Loglets>,
+    /// Whether the node is about to stop.
+    departure: watch::Sender<bool>,
     map: RwLock<Map>,
     map_changes: watch::Sender<()>,
     hosted: watch::Sender<BTreeMap<LogId, Hosted>>,
@@ -78,6 +80,7 @@ impl Node {
             meta: Meta::start(peers.clone(), meta).await?,
             settings,
             peers,
+            departure: watch::Sender::new(false),
             storage,
             map: RwLock::default(),
             map_changes: watch::Sender::new(()),
@@ -149,6 +152,10 @@ impl Node {
 
     pub(crate) fn settings(&self) -> &Settings {
         &self.0.settings
+    }
+
+    pub(crate) fn departure(&self) -> &watch::Sender<bool> {
+        &self.0.departure
     }
 
     pub(crate) fn storage(&self) -> &Storage {

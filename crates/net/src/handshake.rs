@@ -1,6 +1,7 @@
 //! The first words on a connection, which keep strangers out.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,9 @@ use crate::frame::{self, Reader, garbage};
 use crate::strand::Strand;
 
 const MAGIC: &[u8; 7] = b"stratum";
-const VERSION: u8 = 2;
+/// The peer protocols that this build can live with. Two builds talk if their ranges meet, so a
+/// cluster can be upgraded node by node: one release raises the end, and a later one the start.
+const PROTOCOLS: RangeInclusive<u8> = 3..=3;
 /// The caller's last word. A node that was paused finds many hellos whose callers have given up.
 const STILL_HERE: u8 = 1;
 const HANDSHAKE_BYTES_MAX: usize = 4096;
@@ -41,7 +44,7 @@ pub(crate) struct Hello {
 type Verdict = Result<(), String>;
 
 pub(crate) async fn greet(stream: &mut Box<dyn Connection>, hello: &Hello) -> io::Result<()> {
-    let mut buffer = [&MAGIC[..], &[VERSION]].concat();
+    let mut buffer = [&MAGIC[..], &[*PROTOCOLS.start(), *PROTOCOLS.end()]].concat();
     frame::write(&mut buffer, hello);
     stream.write_all(&buffer).await?;
     let frame = Reader::default().next(stream, HANDSHAKE_BYTES_MAX).await?;
@@ -62,20 +65,28 @@ pub(crate) async fn admit(stream: &mut Box<dyn Connection>, peers: &Peers) -> io
 }
 
 async fn hear(stream: &mut Box<dyn Connection>) -> io::Result<Hello> {
-    let mut preamble = [0; MAGIC.len() + 1];
+    let mut preamble = [0; MAGIC.len() + 2];
     stream.read_exact(&mut preamble).await?;
-    let [magic @ .., version] = preamble;
+    let [magic @ .., oldest, newest] = preamble;
     if &magic != MAGIC {
         return Err(garbage(
             "this is Stratum's port for peers; clients use the node's other ports",
         ));
     }
-    if version != VERSION {
-        return Err(garbage(format!(
-            "the caller speaks peer protocol {version}, not {VERSION}; run matching builds"
-        )));
-    }
+    check_protocols(oldest..=newest).map_err(garbage)?;
     wire::decode(&Reader::default().next(stream, HANDSHAKE_BYTES_MAX).await?).map_err(garbage)
+}
+
+fn check_protocols(theirs: RangeInclusive<u8>) -> Result<(), String> {
+    // The first two protocols named no range.
+    let theirs = if *theirs.start() <= 2 { *theirs.start()..=*theirs.start() } else { theirs };
+    if theirs.start() <= PROTOCOLS.end() && PROTOCOLS.start() <= theirs.end() {
+        return Ok(());
+    }
+    Err(format!(
+        "the caller speaks peer protocols {theirs:?}, and this node {PROTOCOLS:?}; upgrade by way \
+         of a release that speaks both"
+    ))
 }
 
 fn check(hello: Hello, peers: &Peers) -> io::Result<Hello> {
@@ -99,4 +110,17 @@ fn check(hello: Hello, peers: &Peers) -> io::Result<Hello> {
         )));
     }
     Ok(hello)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn builds_talk_if_their_ranges_of_protocols_meet() {
+        let newest = *PROTOCOLS.end();
+        assert_eq!(check_protocols(newest..=newest + 1), Ok(()));
+        assert!(check_protocols(newest + 1..=newest + 2).unwrap_err().contains("upgrade"));
+        assert!(check_protocols(2..=u8::MAX).is_err());
+    }
 }

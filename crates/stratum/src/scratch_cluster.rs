@@ -104,6 +104,14 @@ impl ScratchCluster {
         comes_true(|| !process.exists());
     }
 
+    /// Sends SIGTERM, and returns once the node has ended by itself.
+    pub fn terminate(&mut self, id: NodeId) -> anyhow::Result<()> {
+        self.node(id).signal(Signal::TERM);
+        ensure!(comes_true(|| !self.node(id).is_running()), "{id} does not stop");
+        self.kill(id);
+        Ok(())
+    }
+
     /// Starts a node, after killing it if it runs.
     pub fn restart(&mut self, id: NodeId) -> anyhow::Result<()> {
         self.restart_with(id, &[])

@@ -12,6 +12,9 @@ const CATCH_UP_WAIT: Duration = Duration::from_millis(700);
 impl Node {
     /// Says what stands in the way, if anything does.
     pub async fn health(&self) -> Result<(), String> {
+        if self.is_leaving() {
+            return Err("it is stopping".into());
+        }
         if let Some(failure) = &*self.storage().failure().borrow() {
             return Err(failure.to_string());
         }

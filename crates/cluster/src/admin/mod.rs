@@ -2,6 +2,7 @@
 
 mod founding;
 mod health;
+mod leaving;
 mod moves;
 mod orders;
 mod recovery;
@@ -32,7 +33,7 @@ pub(crate) fn unavailable(why: impl ToString) -> AdminError {
 }
 
 impl Node {
-    pub(crate) fn serve_peers(&self) -> [Handler; 2] {
-        [self.serve_orders(), self.serve_reports()]
+    pub(crate) fn serve_peers(&self) -> [Handler; 3] {
+        [self.serve_leavers(), self.serve_orders(), self.serve_reports()]
     }
 }

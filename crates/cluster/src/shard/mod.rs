@@ -77,9 +77,10 @@ impl Node {
     pub(crate) async fn host_shards(&self) {
         let _closing = CloseAll(self);
         // Clients and the lease follow the sequencer, and a replica that is not playing serves neither.
-        let hosted = self.hosted().subscribe();
-        self.loglets()
-            .avoid_sequencing_while(move || hosted.borrow().values().any(Hosted::is_rebuilding));
+        let (hosted, departure) = (self.hosted().subscribe(), self.departure().subscribe());
+        self.loglets().avoid_sequencing_while(move || {
+            *departure.borrow() || hosted.borrow().values().any(Hosted::is_rebuilding)
+        });
         let mut changes = self.map_changes();
         let mut running = BTreeMap::new();
         loop {

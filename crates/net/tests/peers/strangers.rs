@@ -8,7 +8,8 @@ use crate::node::{N1, N2, N3, Node, Parcel, ms, pair};
 #[test]
 fn garbage_and_silence_are_hung_up_on() {
     pair(async |sim, n1, _n2| {
-        let preamble = *sim.pick(&[&b""[..], b"stratum\x01", b"stratum\x01\x08\0\0\0"]);
+        let preamble =
+            *sim.pick(&[&b""[..], b"stratum\x01", b"stratum\x01\x08\0\0\0", b"stratum\x03\xff"]);
         let noise = (0..sim.below(40)).map(|_| sim.random() as u8);
         let words: Vec<u8> = preamble.iter().copied().chain(noise).collect();
         let mut stream = sim.host().network().connect("n2:7000").await.unwrap();

@@ -69,6 +69,8 @@ struct Queues {
     /// By class.
     in_flight_counts: [usize; 3],
     tickets_issued: u64,
+    /// Only layers may still propose.
+    closing: bool,
     closed: bool,
 }
 
@@ -85,13 +87,13 @@ impl Inbox {
 
     pub fn push(&self, proposal: Proposal, is_bulky: bool, now: Instant) {
         let mut queues = self.queues.lock();
-        let Queues { common, bulky, round_size, closed, .. } = &mut *queues;
+        let Queues { common, bulky, round_size, closing, .. } = &mut *queues;
         let (lane, round_bytes) = if is_bulky {
             (bulky, round_size::BYTES_MAX)
         } else {
             (common, round_size.bytes_max())
         };
-        let refusal = if *closed {
+        let refusal = if *closing {
             stopped()
         } else if lane.must_refuse(round_bytes, now) {
             FailureKind::Overloaded.because("too many writes are waiting; back off, then retry")
@@ -207,7 +209,19 @@ impl Inbox {
         self.stirred.notify_one();
     }
 
+    pub(super) fn stop_admitting(&self) {
+        self.queues.lock().closing = true;
+    }
+
+    /// Whether any command has yet to be answered.
+    pub(super) fn has_commands(&self) -> bool {
+        let queues = self.queues.lock();
+        let in_flight = queues.in_flight(Class::Common) + queues.in_flight(Class::Bulky);
+        in_flight > 0 || !queues.common.is_empty() || !queues.bulky.is_empty()
+    }
+
     pub(super) fn close(&self) {
+        self.stop_admitting();
         self.queues.lock().closed = true;
         self.refuse_commands(&stopped());
         drop(self.take_urgent());
@@ -216,5 +230,5 @@ impl Inbox {
 }
 
 fn stopped() -> Failure {
-    FailureKind::Unavailable.because("this replica has shut down; try another node")
+    FailureKind::Unavailable.because("this replica is shutting down; try another node")
 }

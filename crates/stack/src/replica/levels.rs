@@ -197,8 +197,8 @@ pub(crate) struct Served<D: Database> {
 }
 
 impl<D: Database> Machine for Served<D> {
-    fn apply(&self, txn: &mut Txn, mut entry: Entry) -> Result<Outcome, Fault> {
-        let command = entry.take()?;
+    fn apply(&self, txn: &mut Txn, entry: Entry) -> Result<Outcome, Fault> {
+        let command = entry.take_last()?;
         if !txn.ownership().admits::<D>(&command) {
             let why = "a split has moved this to another shard; send it again";
             return Ok(Err(FailureKind::Moved.because(why)));

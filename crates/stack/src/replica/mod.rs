@@ -1,9 +1,11 @@
 //! A running stack. `proposer` is the way down, and `player` the way up.
 
 mod fork;
+mod format;
 mod inbox;
 mod lag;
 mod lane;
+mod leaving;
 mod levels;
 mod load;
 mod player;

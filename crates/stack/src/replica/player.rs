@@ -48,6 +48,7 @@ impl Replica {
     pub(super) fn stored(&self) -> Result<View, Fault> {
         let snapshot = self.shared.store.snapshot();
         let unplaced = View::new(snapshot.clone(), Position::ZERO, PLAYER);
+        super::format::check(&unplaced)?;
         super::recovery::check_not_condemned(&unplaced)?;
         let mut view = View::new(snapshot, unplaced.get_value(CURSOR)?.unwrap_or_default(), PLAYER);
         view.ownership = unplaced.get_value(OWNERSHIP)?.map(Arc::new);

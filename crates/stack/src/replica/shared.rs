@@ -1,5 +1,6 @@
 //! What the player, the proposer, the layers and the doors of one replica have in common.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -61,6 +62,8 @@ pub(crate) struct Shared {
     pub lag: Mutex<Lag>,
     pub counts: Counts,
     pub pins: Mutex<Vec<Position>>,
+    pub is_leaving: AtomicBool,
+    pub left: Notify,
     /// A fault found outside the player, until the player has stopped for it.
     fault: Mutex<Option<Fault>>,
     reported: Notify,
@@ -82,6 +85,8 @@ impl Shared {
             nudged: Notify::new(),
             lag: Mutex::default(),
             pins: Mutex::default(),
+            is_leaving: AtomicBool::new(false),
+            left: Notify::new(),
             fault: Mutex::default(),
             reported: Notify::new(),
             replacing_store: Default::default(),

@@ -84,7 +84,7 @@ async fn serve(config: Config, extension: Arc<impl Extension>) -> anyhow::Result
     tracing::info!("{} has started; its status is at http://{http}/v1/status", config.node);
     tokio::select! {
         biased;
-        stopped = until_told_to_stop() => stopped,
+        stopped = leave_when_told(&node) => stopped,
         failed = http::serve(listener, node.clone()) => Ok(failed?),
         failed = doors::serve(&node, &config) => failed,
         Err(failure) = extension.serve(&node, &config) => Err(failure),
@@ -127,13 +127,26 @@ fn rocks_stores(host: &Host, config: &Config) -> anyhow::Result<OpenStore> {
     }))
 }
 
+/// SIGTERM has the node hand over first. SIGINT, or a second signal, stops it at once.
+async fn leave_when_told(node: &Node) -> anyhow::Result<()> {
+    if until_told_to_stop().await? == SignalKind::terminate() {
+        tracing::info!("{} was told to stop, and hands over", node.id());
+        tokio::select! {
+            biased;
+            _ = until_told_to_stop() => {}
+            () = node.leave() => {}
+        }
+    }
+    Ok(())
+}
+
 /// Ends at SIGINT or SIGTERM. It listens from its first poll.
-pub async fn until_told_to_stop() -> anyhow::Result<()> {
+pub async fn until_told_to_stop() -> anyhow::Result<SignalKind> {
     let (mut interrupt, mut terminate) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     tokio::select! {
         biased;
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(SignalKind::interrupt()),
+        _ = terminate.recv() => Ok(SignalKind::terminate()),
     }
 }

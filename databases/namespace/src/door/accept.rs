@@ -70,6 +70,9 @@ pub(super) async fn keep_accepting(door: &Arc<Door>, mut listener: Box<dyn Liste
             door.back_off().await;
             continue;
         };
+        if door.handle.replica().is_leaving() {
+            continue;
+        }
         number += 1;
         if connections.len() < door.settings.connections_max || connections.evict_stranger() {
             let attending = attend(door.clone(), stream, address, number, report.clone());

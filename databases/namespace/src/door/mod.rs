@@ -88,6 +88,7 @@ pub async fn serve(handle: Handle<Namespace>, listener: Box<dyn Listener>, setti
         host.spawn(door.clone().keep_notifying()),
         host.spawn(door.clone().keep_passing_barriers()),
         host.spawn(door.clone().keep_patrolling()),
+        host.spawn(door.clone().wake_all_when_leaving()),
         host.spawn(door.clone().keep_within_budget()),
     ];
     accept::keep_accepting(&door, listener).await;

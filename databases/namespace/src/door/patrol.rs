@@ -17,6 +17,12 @@ pub(super) fn patience(timeout: Duration) -> Duration {
 }
 
 impl Door {
+    /// Each connection then hangs up as soon as it owes its client nothing.
+    pub(super) async fn wake_all_when_leaving(self: Arc<Self>) {
+        self.handle.replica().until_leaving().await;
+        self.hub.wake_all();
+    }
+
     pub(super) async fn keep_patrolling(self: Arc<Self>) {
         let patience_min = patience(self.settings.session_timeout_min);
         loop {

@@ -64,7 +64,7 @@ impl Args {
         let mut processes = Vec::new();
         let result = tokio::select! {
             biased;
-            stopped = until_told_to_stop() => stopped,
+            stopped = until_told_to_stop() => stopped.map(drop),
             failed = self.start_and_watch(&dir, configs, &mut processes) => failed,
         };
         processes::stop_all(processes).await;

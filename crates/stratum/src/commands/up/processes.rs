@@ -42,7 +42,8 @@ impl Process {
 
     async fn stop(mut self) {
         if let Some(pid) = self.child.id().and_then(|pid| Pid::from_raw(pid as i32)) {
-            let _ = kill_process(pid, Signal::TERM);
+            // All are stopping, so there is nobody to hand over to.
+            let _ = kill_process(pid, Signal::INT);
         }
         // A paused node never sees the first signal.
         if tokio::time::timeout(STOP_WAIT, self.child.wait()).await.is_err() {

@@ -78,13 +78,22 @@ impl<'a> Connection<'a> {
     pub async fn run(mut self) -> Result<Infallible, Hangup> {
         self.take_requests()?;
         loop {
-            self.until(|this| !this.backlog.is_empty() && !this.socket.is_congested()).await?;
+            let has_work = |this: &Self| !this.backlog.is_empty() && !this.socket.is_congested();
+            self.until(|this| has_work(this) || this.should_move()).await?;
+            if self.should_move() {
+                return Err(Hangup::Finished);
+            }
             if let Some((request, bytes)) = self.backlog.pop_front() {
                 self.backlog_bytes -= bytes;
                 self.serve(request, bytes).await?;
                 self.pace().await;
             }
         }
+    }
+
+    /// The node is stopping, and the client is owed nothing, so it loses nothing by moving now.
+    fn should_move(&self) -> bool {
+        self.answered == self.received && self.door.handle.replica().is_leaving()
     }
 
     async fn serve(&mut self, Tagged { xid, request }: Tagged, bytes: usize) -> Result<(), Hangup> {

@@ -116,6 +116,11 @@ impl Clients {
         }
     }
 
+    pub(super) fn line_up_all(&mut self) {
+        let mailboxes = self.by_session.values().map(|client| &client.mailbox);
+        self.line.extend(mailboxes.filter(|mailbox| mailbox.join_line()).cloned());
+    }
+
     pub(super) fn has_line(&self) -> bool {
         !self.line.is_empty()
     }

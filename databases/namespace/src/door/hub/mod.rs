@@ -88,6 +88,11 @@ impl Hub {
         self.line_formed.notify_one();
     }
 
+    pub fn wake_all(&self) {
+        self.state.lock().clients.line_up_all();
+        self.line_formed.notify_one();
+    }
+
     pub fn dismiss_heaviest(&self, room: usize) {
         self.state.lock().clients.dismiss_heaviest(room);
         self.line_formed.notify_one();

@@ -11,6 +11,7 @@ mod minority;
 mod paused_leaseholder;
 mod random;
 mod review;
+mod rolling_restart;
 mod seals_under_fire;
 mod snapshots;
 
@@ -53,6 +54,8 @@ enum Scenario {
     FullDisk,
     /// The sequencer's wall clock steps by years, each way
     ClockSteps,
+    /// Each node in turn is stopped with SIGTERM and started again
+    RollingRestart,
 }
 
 #[derive(clap::Args)]
@@ -122,6 +125,7 @@ impl Scenario {
             Self::FlippedBits => disks::flipped,
             Self::FullDisk => disks::full,
             Self::ClockSteps => clocks::plan,
+            Self::RollingRestart => rolling_restart::plan,
         };
         plan(is_small)
     }

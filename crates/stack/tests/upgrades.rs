@@ -1,0 +1,74 @@
+//! What a replica does for a rolling upgrade: it leaves tidily, and stops at what it cannot read.
+
+use bytes::Bytes;
+use stratum_host::sim::Sim;
+use stratum_stack::testing::{Add, Counters, TestShard};
+use stratum_stack::{Condition, Database, FailureKind, Stack, Tag, Urgency};
+use stratum_types::{NodeId, wire};
+
+const ONE: Add = Add { counter: 7, amount: 1 };
+
+async fn start(sim: &Sim) -> TestShard {
+    TestShard::start(sim, 1, |parts| Stack::over(parts).serve(Counters)).await
+}
+
+async fn why_halted(shard: &TestShard) -> String {
+    let mut condition = shard.replica(1).condition();
+    match &*condition.wait_for(|now| matches!(now, Condition::Halted(_))).await.unwrap() {
+        Condition::Halted(why) => why.clone(),
+        _ => unreachable!(),
+    }
+}
+
+#[test]
+fn an_entry_of_a_newer_build_stops_the_replica_and_is_not_skipped() {
+    let (ticket, known) = (([0u8; 8], 1u64), Tag::of(Counters::NAME));
+    let new_database = wire::encode(&(ticket, Tag::of("graph"), ONE));
+    let new_field = wire::encode(&(ticket, known, ONE, 5u8));
+    for entry in [new_database, new_field] {
+        let sim = Sim::new(1);
+        sim.run(async {
+            let shard = start(&sim).await;
+            let log = shard.log.at(NodeId(1));
+            for entry in [entry, wire::encode(&(ticket, known, ONE))] {
+                log.append(entry, Urgency::Normal, Box::new(drop));
+            }
+            assert!(why_halted(&shard).await.contains("upgrade this node"));
+            let stored = shard.store(1).snapshot();
+            assert_eq!(stored.range(&[], &[0xff], stratum_stack::Direction::Forward).count(), 0);
+        });
+    }
+}
+
+#[test]
+fn a_store_in_a_newer_format_is_refused_and_left_alone() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let mut shard = start(&sim).await;
+        let key = [&Tag::of("player").bytes()[..], b"format"].concat();
+        let format: Bytes = wire::encode(&99u32);
+        shard.store(1).write(&mut [(&key[..], Some(&format))].into_iter()).unwrap();
+        shard.store(1).flush().unwrap();
+        shard.restart(1).await;
+        assert!(why_halted(&shard).await.contains("format 99"));
+        assert_eq!(shard.store(1).snapshot().get(&key).unwrap(), Some(format));
+    });
+}
+
+#[test]
+fn a_replica_that_leaves_answers_what_it_took_and_refuses_the_rest() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let shard = start(&sim).await;
+        let counters = shard.database::<Counters>(1);
+        shard.log.delay_appends(NodeId(1));
+        let taken = counters.propose(&ONE).into_future();
+        let finishing = || shard.replica(1).finish_commands();
+        let second = std::time::Duration::from_secs(1);
+        assert!(sim.host().timeout(second, finishing()).await.is_err());
+        assert_eq!(counters.propose(&ONE).await.unwrap_err().kind, FailureKind::Unavailable);
+        shard.log.land_appends(NodeId(1));
+        finishing().await;
+        assert_eq!(taken.await, Ok(Ok(1)));
+    });
+}

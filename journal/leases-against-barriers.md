@@ -7,7 +7,7 @@ pays for that when the holder dies.
 - **One holder** ([how it works](leases-and-follower-reads.md)). Table reads are routed to it. A read
   at a follower asks it how far it has applied.
 - **Barriers alone.** Every read asks a quorum of the log, and table reads are spread over the
-  replicas. It stays as a switch (`stratum shard layer s1 lease off`), for machines whose clocks stop.
+  replicas. It stays as a switch (`stratum layer disable lease`), for machines whose clocks stop.
 - **Several holders.** Every busy replica holds a lease, and table reads are spread over them. A holder
   that learns of committed entries makes its reads wait for them and says so; a replica applies an
   entry once every other holder has said so, or has been waited out. Added in `0549794` (tuning

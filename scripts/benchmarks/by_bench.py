@@ -68,7 +68,7 @@ def lone():
 def barriers(*rates):
     """Barrier rounds a second with leases off, at each rate of reads."""
     with cluster() as nodes:
-        subprocess.run(nodes.command("shard", "layer", "s1", "lease", "off"), check=True)
+        subprocess.run(nodes.command("layer", "disable", "lease"), check=True)
         subprocess.run(nodes.command("bench", "--seconds=1"), check=True, capture_output=True)
         for rate in rates:
             before = nodes.counter("stratum_log_barrier_rounds_total")

@@ -12,6 +12,9 @@ pub enum Error {
     /// An [`if_version`](crate::Mutation::if_version) did not hold.
     #[error("a row is not at the expected version, so nothing was written; read it again")]
     VersionDiffers,
+    /// A later holder of the [lock](crate::Table::fenced) has written.
+    #[error("the write was fenced off: {0}")]
+    Fenced(String),
     /// No node served the call before its deadline. It is safe to make it again.
     #[error("no node served the request, and nothing changed: {0}")]
     Refused(String),

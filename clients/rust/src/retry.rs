@@ -72,6 +72,10 @@ impl Retry {
         match code {
             Code::Invalid => return Err(Error::Invalid(failure.message)),
             Code::NoSuchTable => return Err(Error::NoSuchTable(failure.message)),
+            Code::Fenced if self.may_have_changed() => {
+                return Err(Error::OutcomeUnknown(failure.message));
+            }
+            Code::Fenced => return Err(Error::Fenced(failure.message)),
             Code::OutcomeUnknown => self.unanswered += 1,
             Code::Overloaded if self.backing_off.is_none() => {
                 self.backing_off = client.room_to_back_off();

@@ -22,6 +22,7 @@ pub struct Table {
     client: Client,
     routes: Arc<Routes>,
     deadline: Duration,
+    fence: Option<pb::Fence>,
 }
 
 /// Which of a partition's rows to read.
@@ -61,12 +62,18 @@ pub struct Page {
 
 impl Table {
     pub(crate) fn new(client: Client, routes: Arc<Routes>) -> Self {
-        Self { deadline: client.settings().deadline, client, routes }
+        Self { deadline: client.settings().deadline, client, routes, fence: None }
     }
 
     /// The same table, on which each call may take this long.
     pub fn within(&self, deadline: Duration) -> Self {
         Self { deadline, ..self.clone() }
+    }
+
+    /// The same table, for the holder of a lock. Its writes fail as [`Error::Fenced`] in any
+    /// partition that has had a write with a higher token for that lock, and perhaps in others.
+    pub fn fenced(&self, lock: impl Into<String>, token: u64) -> Self {
+        Self { fence: Some(pb::Fence { lock: lock.into(), token }), ..self.clone() }
     }
 
     pub async fn get(&self, key: impl Into<Key>) -> Result<Option<Row>, Error> {
@@ -130,7 +137,8 @@ impl Table {
         let partition = partition.into_bytes();
         let mutations =
             mutations.into_iter().map(|it| it.into_message(partition.clone())).collect();
-        let write = pb::WriteRequest { table: self.name(), id: None, mutations };
+        let write =
+            pb::WriteRequest { table: self.name(), id: None, mutations, fence: self.fence.clone() };
         match self.write_once(Request::Write(write)).await? {
             Response::Write(pb::WriteResponse { applied: false, .. }) => Err(Error::VersionDiffers),
             Response::Write(done) => Ok(Written { version: done.version, rows: rows(done.rows) }),

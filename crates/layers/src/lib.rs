@@ -2,6 +2,7 @@
 
 pub mod batching;
 pub mod checksum;
+pub mod fencing;
 pub mod lease;
 pub mod liveness;
 pub mod observe;

@@ -32,6 +32,8 @@ pub enum FailureKind {
     Expired,
     /// A split has given its place to another shard, which the [`Ownership`](crate::Ownership) names.
     Moved,
+    /// A later holder of its lock has been here. It can never succeed.
+    Superseded,
 }
 
 impl FailureKind {

@@ -17,6 +17,9 @@ pub trait Layer: Send + Sync + Sized + 'static {
     /// Whether it may be switched off. Then `wrap`, `is_current`, `barrier` and `run` are left out;
     /// the rest still see the entries that it wrapped before.
     const OPTIONAL: bool = false;
+    /// Whether a shard has it on until it is switched. It never changes. A layer that is new to a
+    /// running cluster starts off, so that no replica meets its header before it is upgraded.
+    const STARTS_ON: bool = true;
 
     type Header: Wire;
 

@@ -45,8 +45,10 @@ enum Command {
     Bench(commands::bench::Args),
     /// Break things under load, record what clients see, and check it against the promises
     Chaos(commands::chaos::Args),
-    /// Seal, move or verify shards, and switch their layers
+    /// Seal, move or verify shards
     Shard(commands::shard::Args),
+    /// Switch a layer on or off, while the cluster serves
+    Layer(commands::layer::Args),
     /// Say what a cluster that has lost too many disks awaits, or go on without it
     Recover(commands::recover::Args),
     /// Read, write and watch the namespace, and hold its locks
@@ -65,6 +67,7 @@ impl Command {
             Self::Bench(args) => args.run()?,
             Self::Chaos(args) => args.run()?,
             Self::Shard(args) => args.run()?,
+            Self::Layer(args) => args.run()?,
             Self::Recover(args) => args.run()?,
             Self::Ns(args) => return args.run(),
         }

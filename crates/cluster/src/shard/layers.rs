@@ -2,6 +2,7 @@
 
 use stratum_layers::batching::Batching;
 use stratum_layers::checksum::Checksum;
+use stratum_layers::fencing::Fencing;
 use stratum_layers::lease::{self, Lease};
 use stratum_layers::liveness::Liveness;
 use stratum_layers::observe::Observe;
@@ -30,4 +31,5 @@ pub fn standard_layers(parts: Parts, settings: LayerSettings) -> Stack {
         .layer(Liveness::new)
         .layer(Batching::new)
         .layer(Sessions::new) // above batching, since a retry is of one command
+        .layer(Fencing::new) // above sessions, so that a retry gets its first answer
 }

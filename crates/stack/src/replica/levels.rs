@@ -27,6 +27,7 @@ pub(crate) struct Level {
     pub name: &'static str,
     pub tag: Tag,
     pub optional: bool,
+    pub starts_on: bool,
     pub machine: Arc<dyn Machine>,
     on: AtomicBool,
     switched: Notify,
@@ -40,21 +41,28 @@ impl Levels {
     }
 
     pub fn add_layer<L: Layer>(&mut self, layer: L) {
-        self.add(L::NAME, L::OPTIONAL, Arc::new(layer));
+        const { assert!(L::STARTS_ON || L::OPTIONAL, "a layer that starts off must be optional") };
+        self.add(L::NAME, L::OPTIONAL, L::STARTS_ON, Arc::new(layer));
     }
 
     pub fn add_database<D: Database>(&mut self, database: D) {
         let served = Served { database, events: Mutex::default(), feeds: Arc::new(Feeds::new()) };
-        self.add(D::NAME, false, Arc::new(served));
+        self.add(D::NAME, false, true, Arc::new(served));
     }
 
-    fn add(&mut self, name: &'static str, optional: bool, machine: Arc<dyn Machine>) {
+    fn add(
+        &mut self,
+        name: &'static str,
+        optional: bool,
+        starts_on: bool,
+        machine: Arc<dyn Machine>,
+    ) {
         let tag = Tag::of(name);
         if let Ok((_, other)) = self.find(tag) {
             panic!("{name:?} and {:?} have the same tag; rename the newer one", other.name);
         }
-        let (on, switched) = (AtomicBool::new(true), Notify::new());
-        self.0.push(Level { name, tag, optional, machine, on, switched });
+        let (on, switched) = (AtomicBool::new(starts_on), Notify::new());
+        self.0.push(Level { name, tag, optional, starts_on, machine, on, switched });
     }
 
     pub fn find(&self, tag: Tag) -> Result<(usize, &Level), Fault> {
@@ -67,9 +75,9 @@ impl Levels {
             .find_map(|level| (level.machine.clone() as Arc<dyn Any + Send + Sync>).downcast().ok())
     }
 
-    pub fn switch_off_only(&self, off: &BTreeSet<Tag>) {
+    pub fn flip_only(&self, flipped: &BTreeSet<Tag>) {
         for level in self.iter() {
-            level.on.store(!off.contains(&level.tag), Relaxed);
+            level.on.store(level.starts_on != flipped.contains(&level.tag), Relaxed);
             level.switched.notify_one();
         }
     }

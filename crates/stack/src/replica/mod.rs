@@ -31,8 +31,7 @@ pub(crate) use self::player::{OWNERSHIP, PLAYER};
 pub use self::shared::Condition;
 pub(crate) use self::shared::Shared;
 pub use self::sweep::Sweep;
-use self::switches::{Switch, Switches};
-use crate::{Database, Failure, FailureKind, Fault, Handle, Layer, Members, Position, Proposal};
+use crate::{Database, Failure, Fault, Handle, Layer, Members, Position};
 
 /// One node's copy of one shard. Clones share it.
 #[derive(Clone)]
@@ -58,9 +57,9 @@ impl Replica {
             let levels = replica.levels.clone();
             host.spawn(async move { levels[index].run().await })
         }));
-        let shared = replica.shared.clone();
+        let (shared, serving) = (replica.shared.clone(), replica.serve_layer_checks());
         let running = Task::stopped_by(move || {
-            drop(tasks);
+            drop((tasks, serving));
             shared.stop(Condition::Halted("it was shut down".into()));
             shared.inbox.close();
         });
@@ -75,24 +74,6 @@ impl Replica {
 
     pub fn layer<L: Layer>(&self) -> Option<Arc<L>> {
         self.levels.get()
-    }
-
-    /// The layers that can be switched, and whether each is on.
-    pub fn switches(&self) -> Vec<(&'static str, bool)> {
-        let optional = self.levels.iter().filter(|level| level.optional);
-        optional.map(|level| (level.name, level.is_on())).collect()
-    }
-
-    /// Switches a layer on or off on every replica, through the log.
-    pub async fn switch(&self, layer: &str, on: bool) -> Result<(), Failure> {
-        let Some(level) = self.levels.iter().find(|level| level.optional && level.name == layer)
-        else {
-            let names: Vec<_> = self.switches().into_iter().map(|(name, _)| name).collect();
-            let why = format!("{layer:?} cannot be switched; these can: {}", names.join(", "));
-            return Err(FailureKind::Invalid.because(why));
-        };
-        let switch = Proposal::of(Switches::TAG, &Switch { layer: level.tag, on });
-        self.shared.inbox.push_urgent(0, switch).await.map(drop)
     }
 
     /// Waits until this replica has applied all that was committed before the call.

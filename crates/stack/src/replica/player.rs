@@ -172,7 +172,7 @@ impl Replica {
     }
 
     fn follow_switches(&self, view: &View) -> Result<(), Fault> {
-        self.levels.switch_off_only(&Switches::off(&view.clone().of(Switches::TAG))?);
+        self.levels.flip_only(&Switches::flipped(&view.clone().of(Switches::TAG))?);
         Ok(())
     }
 }

@@ -1,27 +1,46 @@
-//! Which layers are switched off. The log decides, so every replica switches alike.
+//! Which layers are switched on. The log decides, so every replica switches alike.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use stratum_net::{Handler, Message, Request};
 
-use crate::{Entry, Fault, Layer, Outcome, Read, Tag, Txn};
+use super::Replica;
+use crate::{Entry, Failure, FailureKind, Fault, Layer, Outcome, Proposal, Read, Tag, Txn};
 
-const OFF: &[u8] = b"off";
+const FLIPPED: &[u8] = b"off";
+const ANSWER_WAIT: Duration = Duration::from_secs(10);
 
 /// The lowest layer of every stack.
 pub(super) struct Switches;
 
+/// It does not say on or off, so that a build which lacks the layer applies it just as others do.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Switch {
-    pub layer: Tag,
-    pub on: bool,
+    layer: Tag,
+    is_as_it_started: bool,
+}
+
+/// Asks whether a replica's build has the layer of this name.
+#[derive(Serialize, Deserialize)]
+struct HasLayer(String);
+
+impl Message for HasLayer {
+    const NAME: &'static str = "switches.has_layer";
+}
+
+impl Request for HasLayer {
+    type Reply = bool;
 }
 
 impl Switches {
     pub const TAG: Tag = Tag::of(Self::NAME);
 
-    pub fn off(state: &impl Read) -> Result<BTreeSet<Tag>, Fault> {
-        Ok(state.get_value(OFF)?.unwrap_or_default())
+    /// The layers that are not as they [start](Layer::STARTS_ON).
+    pub fn flipped(state: &impl Read) -> Result<BTreeSet<Tag>, Fault> {
+        Ok(state.get_value(FLIPPED)?.unwrap_or_default())
     }
 }
 
@@ -30,13 +49,58 @@ impl Layer for Switches {
     type Header = Switch;
 
     fn apply(&self, txn: &mut Txn, switch: Switch, rest: Entry) -> Result<Outcome, Fault> {
-        let mut off = Self::off(txn)?;
-        if switch.on {
-            off.remove(&switch.layer);
+        let mut flipped = Self::flipped(txn)?;
+        if switch.is_as_it_started {
+            flipped.remove(&switch.layer);
         } else {
-            off.insert(switch.layer);
+            flipped.insert(switch.layer);
         }
-        txn.put_value(OFF, &off);
+        txn.put_value(FLIPPED, &flipped);
         rest.apply(txn)
+    }
+}
+
+impl Replica {
+    /// The layers that can be switched, and whether each is on.
+    pub fn switches(&self) -> Vec<(&'static str, bool)> {
+        let optional = self.levels.iter().filter(|level| level.optional);
+        optional.map(|level| (level.name, level.is_on())).collect()
+    }
+
+    /// Switches a layer on or off on every replica, through the log. A replica stops at the first
+    /// header that it cannot read, so a layer goes on only if all of them say that they have it.
+    pub async fn switch(&self, layer: &str, on: bool) -> Result<(), Failure> {
+        let Some(level) = self.levels.iter().find(|level| level.optional && level.name == layer)
+        else {
+            let names: Vec<_> = self.switches().into_iter().map(|(name, _)| name).collect();
+            let (node, names) = (self.node(), names.join(", "));
+            let why = format!("the build on {node} cannot switch {layer:?}; it has {names}");
+            return Err(FailureKind::Invalid.because(why));
+        };
+        if on {
+            self.check_every_build_has(layer).await?;
+        }
+        let switch = Switch { layer: level.tag, is_as_it_started: on == level.starts_on };
+        self.shared.inbox.push_urgent(0, Proposal::of(Switches::TAG, &switch)).await.map(drop)
+    }
+
+    async fn check_every_build_has(&self, layer: &str) -> Result<(), Failure> {
+        let (replicas, question) = (self.members().replicas, HasLayer(layer.into()));
+        let ask = |&node| self.shared.peers.call(node, &question, ANSWER_WAIT);
+        for (node, answer) in replicas.iter().zip(join_all(replicas.iter().map(ask)).await) {
+            let unknown = |why| format!("cannot tell whether {node} has {layer:?} yet: {why}");
+            if !answer.map_err(|why| FailureKind::Unavailable.because(unknown(why)))? {
+                let why = format!("{node} runs a build without {layer:?}; upgrade it first");
+                return Err(FailureKind::Invalid.because(why));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn serve_layer_checks(&self) -> Handler {
+        let names: Vec<_> = self.levels.iter().map(|level| level.name).collect();
+        self.shared.peers.serve(move |_, HasLayer(name), responder| {
+            responder.reply(&names.contains(&name.as_str()));
+        })
     }
 }

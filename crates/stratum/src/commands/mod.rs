@@ -3,6 +3,7 @@
 pub mod bench;
 pub mod chaos;
 pub mod init;
+pub mod layer;
 pub mod log;
 pub mod ns;
 pub mod recover;

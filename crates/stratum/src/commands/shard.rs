@@ -6,7 +6,7 @@ use stratum_types::{LogId, NodeId};
 use super::listed;
 use crate::admin_client::AdminClient;
 use crate::cluster_file::Target;
-use crate::node::http::{Move, Seal, Switch, Verified};
+use crate::node::http::{Move, Seal, Verified};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,13 +31,6 @@ enum Command {
         #[arg(id = "to", value_name = "NODE", required = true, value_delimiter = ',')]
         nodes: Vec<NodeId>,
     },
-    /// Switch a layer of a shard on or off, such as `lease`
-    Layer {
-        shard: LogId,
-        layer: String,
-        #[arg(value_parser = ["on", "off"])]
-        state: String,
-    },
     /// Have the replicas of every shard compare their states
     Verify,
 }
@@ -52,8 +45,6 @@ impl Args {
             Command::Move { shard, nodes } => {
                 admin.post(&format!("/v1/shards/{shard}/move"), &Move { nodes })
             }
-            Command::Layer { shard, layer, state } => admin
-                .post(&format!("/v1/shards/{shard}/layers/{layer}"), &Switch { on: state == "on" }),
             Command::Verify => verify(&admin),
         }
     }

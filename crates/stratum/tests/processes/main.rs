@@ -3,6 +3,7 @@
 
 mod bench;
 mod chaos;
+mod fencing;
 mod java;
 mod log;
 mod node;

@@ -26,7 +26,7 @@ impl Running {
         Self { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
     }
 
-    fn line(&mut self) -> String {
+    pub fn line(&mut self) -> String {
         self.lines.next().expect("the command ended").unwrap()
     }
 
@@ -34,9 +34,13 @@ impl Running {
         self.line().parse().unwrap()
     }
 
+    pub fn end_input(&mut self) {
+        drop(self.child.stdin.take());
+    }
+
     /// Ends a [`HOLD`], and gives the exit code.
     pub fn release(&mut self) -> Option<i32> {
-        drop(self.child.stdin.take());
+        self.end_input();
         self.exit_code()
     }
 

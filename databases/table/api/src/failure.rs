@@ -7,13 +7,14 @@ use tonic::{ConnectError, Status};
 use crate::limits::WRITE_BYTES_MAX;
 use crate::pb::{Code, Failure};
 
-const STATUSES: [(Code, tonic::Code); 6] = [
+const STATUSES: [(Code, tonic::Code); 7] = [
     (Code::OutcomeUnknown, tonic::Code::DeadlineExceeded),
     (Code::Invalid, tonic::Code::InvalidArgument),
     (Code::NoSuchTable, tonic::Code::NotFound),
     (Code::Refused, tonic::Code::Unavailable),
     (Code::Overloaded, tonic::Code::ResourceExhausted),
     (Code::SessionExpired, tonic::Code::FailedPrecondition),
+    (Code::Fenced, tonic::Code::Aborted),
 ];
 
 impl Code {

@@ -80,6 +80,10 @@ fn write(write: &WriteRequest) -> Checked {
         write.id.as_ref().is_none_or(|id| id.request > 0),
         "the request number is 0; number a session's writes from 1"
     );
+    if let Some(fence) = &write.fence {
+        require!(!fence.lock.is_empty(), "the fence names no lock; name one");
+        key_size("lock's name", fence.lock.as_bytes(), KEY_BYTES_MAX)?;
+    }
     let no_key = Key::default();
     let mut keys = write.mutations.iter().map(|mutation| mutation.key.as_ref().unwrap_or(&no_key));
     keys.clone().try_for_each(key)?;

@@ -95,6 +95,7 @@ fn translate(Failure { kind, message }: Failure) -> pb::Failure {
         FailureKind::Unavailable | FailureKind::Moved => Code::Refused,
         FailureKind::Overloaded => Code::Overloaded,
         FailureKind::Expired => Code::SessionExpired,
+        FailureKind::Superseded => Code::Fenced,
     };
     code.because(message)
 }

@@ -8,6 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use stratum_host::Instant;
+use stratum_layers::fencing::Fence;
 use stratum_layers::sessions::{SessionId, WriteId};
 use stratum_stack::{Answer, DatasetId, Failure, FailureKind, Handle};
 use stratum_table_api::fields;
@@ -30,6 +31,7 @@ type Outcome = Result<Answer<Table>, Failure>;
 pub(super) struct Prepared {
     command: Command,
     id: Option<WriteId>,
+    fence: Option<Fence>,
 }
 
 impl Prepared {
@@ -40,16 +42,23 @@ impl Prepared {
         write: pb::WriteRequest,
     ) -> Result<Self, pb::Failure> {
         let id = write.id.map(|id| write_id(door, &id)).transpose()?;
+        let fence = write.fence.map(|it| fence(table, &it));
         let first_key = write.mutations.first().and_then(|first| first.key.as_ref());
         let partition = first_key.map(|key| key.partition.clone()).unwrap_or_default();
         let mutations = write.mutations.into_iter().map(mutation).collect::<Result<_, _>>()?;
-        Ok(Self { command: Command::Write { table, partition, mutations }, id })
+        Ok(Self { command: Command::Write { table, partition, mutations }, id, fence })
     }
 }
 
 fn write_id(door: &Door, id: &pb::WriteId) -> Result<WriteId, pb::Failure> {
     let session = SessionId::parse(&id.session, &door.secret).map_err(translate)?;
     Ok(WriteId { session, request: id.request, settled_below: id.settled_below })
+}
+
+/// Each table has locks of its own, so that who may write one table cannot shut another's.
+fn fence(table: DatasetId, fence: &pb::Fence) -> Fence {
+    let lock = [&table.0.to_be_bytes(), fence.lock.as_bytes()].concat();
+    Fence { lock: lock.into(), token: fence.token }
 }
 
 fn mutation(
@@ -95,6 +104,9 @@ impl Writes {
         let mut proposing = replica.propose(&write.command).giving_way_above(SMALL_BYTES_MAX);
         if let Some(id) = write.id {
             proposing = proposing.with(id);
+        }
+        if let Some(fence) = write.fence {
+            proposing = proposing.with(fence);
         }
         proposing.then(move |outcome| {
             let mut mailbox = mailbox.lock();

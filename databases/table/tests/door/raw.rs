@@ -39,7 +39,12 @@ pub fn add(partition: &str, sort: &str, column: &str, amount: i64) -> pb::Mutati
 }
 
 pub fn write(mutations: impl IntoIterator<Item = pb::Mutation>) -> pb::WriteRequest {
-    pb::WriteRequest { table: TABLE.into(), id: None, mutations: Vec::from_iter(mutations) }
+    pb::WriteRequest {
+        table: TABLE.into(),
+        id: None,
+        mutations: Vec::from_iter(mutations),
+        fence: None,
+    }
 }
 
 pub fn blob(bytes: usize) -> Kind {

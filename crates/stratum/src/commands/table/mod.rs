@@ -89,6 +89,12 @@ struct Condition {
     /// Only if the row is at this version; 0 for only if there is no such row
     #[arg(long, value_name = "VERSION")]
     if_version: Option<u64>,
+    /// Only if no later holder of this lock has written
+    #[arg(long, value_name = "LOCK", requires = "token")]
+    fence: Option<String>,
+    /// This holder's token for --fence, which `stratum ns lock` sets
+    #[arg(long, env = "STRATUM_FENCING_TOKEN")]
+    token: Option<u64>,
 }
 
 impl Args {
@@ -149,7 +155,10 @@ impl Args {
         condition: &Condition,
     ) -> anyhow::Result<u64> {
         let mutation = condition.if_version.into_iter().fold(mutation, Mutation::if_version);
-        let table = client.table(&place.table);
+        let mut table = client.table(&place.table);
+        if let (Some(lock), Some(token)) = (&condition.fence, condition.token) {
+            table = table.fenced(lock, token);
+        }
         Ok(table.write(self.key(&place.partition)?, [mutation]).await?.version)
     }
 

@@ -89,7 +89,12 @@ fn message_key(object: Object) -> Option<pb::Key> {
 fn write(load: &Load, object: Object, change: Change, id: Option<pb::WriteId>) -> call::Request {
     let mutation =
         pb::Mutation { key: message_key(object), if_version: None, change: Some(change) };
-    call::Request::Write(pb::WriteRequest { table: load.name(), id, mutations: vec![mutation] })
+    call::Request::Write(pb::WriteRequest {
+        table: load.name(),
+        id,
+        mutations: vec![mutation],
+        fence: None,
+    })
 }
 
 async fn send(load: &Load<'_>, link: &Link, op: Op, request: call::Request) {

@@ -5,6 +5,7 @@
 //! shard      the logs and replicas that the map puts on this node
 //! directory  the map as a door sees it
 //! bare       logs with no stack on them, for clients to use by name
+//! split      dividing a shard while it serves
 //! admin      founding, status, and what an operator can do to a shard
 //! ```
 
@@ -14,6 +15,7 @@ mod directory;
 mod map;
 mod node;
 mod shard;
+mod split;
 
 pub use admin::{
     AdminError, Founding, Overview, Recovered, ReplicaStatus, ShardStatus, Verification,

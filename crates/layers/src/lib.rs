@@ -8,5 +8,6 @@ pub mod liveness;
 pub mod observe;
 pub mod sessions;
 pub mod snapshot;
+pub mod split;
 pub mod time;
 pub mod trim;

@@ -54,7 +54,12 @@ impl Segment {
 impl Chain {
     /// The chain of a new log.
     pub fn new(config: LogletConfig) -> Self {
-        let (number, start) = (SegmentNumber::ZERO, Position::ZERO);
+        Self::starting_at(Position::ZERO, config)
+    }
+
+    /// The chain of a new log that looks as if all before `start` had been trimmed.
+    pub fn starting_at(start: Position, config: LogletConfig) -> Self {
+        let number = SegmentNumber::ZERO;
         let first = Segment { number, start, config, reason: "the log was founded".into() };
         Self { segments: vec![first], trimmed: start, gap: None }
     }

@@ -1,12 +1,16 @@
 //! All that the door of a sharded database knows of the cluster.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use stratum_types::LogId;
 
-use crate::{Database, Failure, Handle};
+use crate::{Condition, Database, Failure, FailureKind, Handle, Place};
+
+/// An heir begins within moments of its parent's refusing, unless it needs a snapshot.
+const HEIR_WAIT_MAX: Duration = Duration::from_millis(200);
 
 /// Says where a database's datasets (tables, say) are, as one node sees it.
 #[async_trait]
@@ -32,6 +36,19 @@ pub trait Directory<D: Database>: Send + Sync {
 
     /// This node's door, as [`doors`](Self::doors) would name it.
     fn own_door(&self) -> &str;
+
+    /// The replica to try next when that of `shard` does not own `place`. A split's heir begins on
+    /// the same nodes, so there is one here unless this node's map is far behind.
+    async fn heir(&self, shard: LogId, place: Place) -> Result<Handle<D>, Failure> {
+        let view = self.replica(shard).and_then(|replica| replica.read_stale().ok());
+        let heir = view.and_then(|view| self.replica(view.ownership().heir(place)?));
+        let gone = || FailureKind::Unavailable.because(format!("{shard} has split; retry shortly"));
+        let heir = heir.ok_or_else(gone)?;
+        let is_begun = |now: &Condition| now.view().is_ok_and(|it| !it.ownership().is_undivided());
+        let begun = async { heir.replica().condition().wait_for(is_begun).await.is_ok() };
+        heir.host().timeout(HEIR_WAIT_MAX, begun).await.map_err(|_| gone())?;
+        Ok(heir)
+    }
 }
 
 /// Begins a dataset's keys. It is never given to a second dataset, even one of the same name.
@@ -73,6 +90,15 @@ impl Dataset {
             shard,
         });
         Self { id, ranges: ranges.collect() }
+    }
+
+    /// With the hashes of `parent` from `first_hash` up given to `heir`, if it still has them.
+    pub fn divided(mut self, parent: LogId, first_hash: u64, heir: LogId) -> Option<Self> {
+        let index = self.ranges.partition_point(|range| range.last_hash < first_hash);
+        let range = self.ranges.get_mut(index).filter(|range| range.shard == parent)?;
+        let last_hash = std::mem::replace(&mut range.last_hash, first_hash.checked_sub(1)?);
+        self.ranges.insert(index + 1, HashRange { first_hash, last_hash, shard: heir });
+        Some(self)
     }
 
     pub fn shard_of(&self, hash: u64) -> LogId {

@@ -13,6 +13,7 @@ use stratum_net::Handler;
 
 pub use self::founding::Founding;
 pub use self::orders::Verification;
+pub(crate) use self::orders::{Order, Task};
 pub use self::recovery::Recovered;
 pub use self::status::{Overview, ReplicaStatus, ShardStatus};
 use crate::Node;

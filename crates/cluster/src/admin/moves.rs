@@ -26,13 +26,17 @@ impl Node {
         self.check_move(shard, &nodes).await?;
 
         let mut widened = Vec::new();
-        self.change_replicas(shard, |replicas| {
-            widened = [replicas, &nodes].concat();
-            widened.sort();
-            widened.dedup();
-            Some(widened.clone())
-        })
-        .await?;
+        let is_widened = self
+            .change_replicas(shard, |replicas| {
+                widened = [replicas, &nodes].concat();
+                widened.sort();
+                widened.dedup();
+                Some(widened.clone())
+            })
+            .await?;
+        if !is_widened {
+            return Err(unavailable(format!("{shard} is splitting; try again in a moment")));
+        }
         self.until_settled(shard, &nodes).await?;
 
         let change =
@@ -83,7 +87,7 @@ impl Node {
         mut change: impl FnMut(&[NodeId]) -> Option<Vec<NodeId>>,
     ) -> Result<bool, AdminError> {
         let change_record = |record: Option<ShardRecord>| {
-            let record = record?;
+            let record = record.filter(|record| record.lineage.split.is_none())?;
             Some(ShardRecord { replicas: change(&record.replicas)?, ..record })
         };
         self.update(Key::Shard(shard), change_record).await.map_err(unavailable)

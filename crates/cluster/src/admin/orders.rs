@@ -12,16 +12,17 @@ use stratum_stack::FailureKind;
 use stratum_types::{LogId, NodeId, Position};
 
 use super::{AdminError, unavailable};
+use crate::split::Errand;
 use crate::{Node, Purpose};
 
 /// Long enough to digest a large store. A node that dies is given up on much sooner.
 const ORDER_WAIT: Duration = Duration::from_secs(600);
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct Order(pub LogId, pub Task);
+pub(crate) struct Order(pub LogId, pub Task);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) enum Task {
+pub(crate) enum Task {
     Reconfigure(Change),
     Switch {
         layer: String,
@@ -37,10 +38,11 @@ pub(super) enum Task {
     /// The steps of [`super::recovery`].
     PlayOut,
     SkipGap,
+    Split(Errand),
 }
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum Done {
+pub(crate) enum Done {
     Plainly,
     Verified(Verification),
     At(Position),
@@ -98,7 +100,7 @@ impl Node {
     }
 
     /// Tries the shard's nodes in turn, this one first, until one is able to answer.
-    pub(super) async fn delegate(&self, shard: LogId, task: Task) -> Result<Done, AdminError> {
+    pub(crate) async fn delegate(&self, shard: LogId, task: Task) -> Result<Done, AdminError> {
         let mut nodes = self.replicas_of(shard).await?;
         nodes.retain(|&node| !self.peers().health(node).is_down());
         nodes.sort_by_key(|&node| node != self.id());
@@ -112,7 +114,7 @@ impl Node {
         Err(first_error.unwrap_or_else(|| unavailable(format!("no node of {shard} answers"))))
     }
 
-    pub(super) async fn replicas_of(&self, shard: LogId) -> Result<Vec<NodeId>, AdminError> {
+    pub(crate) async fn replicas_of(&self, shard: LogId) -> Result<Vec<NodeId>, AdminError> {
         if !self.map().shards.contains_key(&shard) {
             self.refresh_map().await.map_err(unavailable)?;
         }
@@ -122,11 +124,11 @@ impl Node {
         })
     }
 
-    pub(super) async fn order(&self, node: NodeId, order: Order) -> <Order as Request>::Reply {
+    pub(crate) async fn order(&self, node: NodeId, order: Order) -> <Order as Request>::Reply {
         self.peers().call(node, &order, ORDER_WAIT).await.map_err(unavailable)?
     }
 
-    pub(super) fn serve_orders(&self) -> Handler {
+    pub(crate) fn serve_orders(&self) -> Handler {
         let node = self.clone();
         self.peers().serve(move |_, order: Order, responder| {
             let obeying = node.clone();
@@ -178,6 +180,7 @@ impl Node {
                 log()?.barrier().await.map_err(unavailable)?;
                 return Ok(replica()?.play_out().await.map_or(Done::Plainly, Done::At));
             }
+            Task::Split(errand) => self.run_errand(shard, errand).await?,
             Task::SkipGap => {
                 let start = log()?.chain().live().start;
                 log()?.trim(start).await.map_err(unavailable)?;

@@ -50,18 +50,21 @@ impl Node {
     ///
     /// Makers take the lowest ID that they have not seen, so each sees every earlier shard, and no
     /// purpose gets two. The chain comes first: one that is left without a record is the next
-    /// maker's.
+    /// maker's, unless it is a split's.
     pub async fn ensure_shard(&self, purpose: Purpose) -> Result<LogId, MetaError> {
         if self.map().find_shard(&purpose).is_none() {
             self.refresh_map().await?;
         }
+        let mut claimed = Vec::new();
         loop {
             let (id, mut replicas) = {
                 let map = self.map();
                 if let Some(id) = map.find_shard(&purpose) {
                     return Ok(id);
                 }
-                let unseen = (1..).map(LogId).find(|id| !map.shards.contains_key(id));
+                let unseen = (1..)
+                    .map(LogId)
+                    .find(|id| !map.shards.contains_key(id) && !claimed.contains(id));
                 let (id, nodes) = (
                     unseen.expect("IDs do not run out"),
                     Vec::from_iter(map.nodes.keys().copied()),
@@ -72,9 +75,14 @@ impl Node {
                 (id, place(id, &nodes))
             };
             let chain = Chain::new(first_loglet(&replicas)).encode();
-            self.meta().swap(&Key::Chain(id).to_string(), Version::ZERO, chain).await?;
+            let made = self.meta().swap(&Key::Chain(id).to_string(), Version::ZERO, chain).await?;
+            if self.is_claimed(id, &made).await? {
+                claimed.push(id);
+                continue;
+            }
             replicas.sort();
-            let record = ShardRecord { purpose: purpose.clone(), replicas };
+            let record =
+                ShardRecord { purpose: purpose.clone(), replicas, lineage: Default::default() };
             self.update(Key::Shard(id), |taken| taken.is_none().then(|| record.clone())).await?;
         }
     }

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use stratum_log::chain_key;
 use stratum_types::{LogId, NodeId};
 
+use crate::split::Lineage;
+
 /// What the keys of the map's own records begin with, and those of the logs' chains.
 pub(crate) const RECORDS: &str = "map/";
 pub(crate) const CHAINS: &str = "chain/";
@@ -30,6 +32,8 @@ pub(crate) struct ShardRecord {
     pub purpose: Purpose,
     /// Who plays the log. Who stores it is in its chain.
     pub replicas: Vec<NodeId>,
+    #[serde(default)]
+    pub lineage: Lineage,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

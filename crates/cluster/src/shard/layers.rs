@@ -8,6 +8,7 @@ use stratum_layers::liveness::Liveness;
 use stratum_layers::observe::Observe;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::snapshot::{self, Snapshot};
+use stratum_layers::split::Split;
 use stratum_layers::time::Time;
 use stratum_layers::trim::{self, Trim};
 use stratum_stack::{Parts, Stack};
@@ -28,6 +29,7 @@ pub fn standard_layers(parts: Parts, settings: LayerSettings) -> Stack {
         .layer(Lease::with(settings.lease))
         .layer(Checksum::new) // below every layer whose writes it should cover
         .layer(Time::new) // below those that ask what time it is
+        .layer(Split::new)
         .layer(Liveness::new)
         .layer(Batching::new)
         .layer(Sessions::new) // above batching, since a retry is of one command

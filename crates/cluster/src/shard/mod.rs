@@ -124,8 +124,12 @@ impl Node {
             let log = Arc::new(ShardLog { log: log.clone(), replicas: replicas.clone() });
             let parts = Parts { shard, log, store, peers: self.peers().clone() };
             let (replica, _running) = (self.settings().stack)(parts).start();
-            show(Ok(Some(replica)));
-            let _ = replicas.wait_for(|replicas| !replicas.contains(&self.id())).await;
+            show(Ok(Some(replica.clone())));
+            tokio::select! {
+                biased;
+                _ = replicas.wait_for(|replicas| !replicas.contains(&self.id())) => {}
+                () = self.attend_splits(&replica) => {}
+            }
             show(Ok(None));
         }
     }

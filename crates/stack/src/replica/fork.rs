@@ -14,16 +14,27 @@ impl Replica {
     /// where its log begins. It takes the same short time for any size of store.
     ///
     /// This replica's store keeps nothing later durably until the heir's has all of it. Returns
-    /// false if either replica stopped meanwhile, and nothing was done.
-    pub async fn fork(
+    /// whether the heir has no more need of this state, which it may not have had at all.
+    pub async fn fork(&self, position: Position, heir: &Self, start: Position) -> bool {
+        self.try_fork(position, heir, start).await.unwrap_or_else(|fault| {
+            self.shared.report(fault);
+            false
+        })
+    }
+
+    /// A new heir is stranded as soon as it has looked at its log, and can then be forked into.
+    pub async fn until_stranded_or_at(&self, start: Position) {
+        let is_begun = |now: &Condition| now.view().is_ok_and(|view| view.position() >= start);
+        let is_ready = |now: &Condition| is_begun(now) || matches!(now, Condition::Stranded(_));
+        let _ = self.condition().wait_for(is_ready).await;
+    }
+
+    async fn try_fork(
         &self,
         position: Position,
         heir: &Self,
         start: Position,
     ) -> Result<bool, Fault> {
-        let is_begun = |now: &Condition| now.view().is_ok_and(|view| view.position() >= start);
-        let is_ready = |now: &Condition| is_begun(now) || matches!(now, Condition::Stranded(_));
-        let _ = heir.condition().wait_for(is_ready).await;
         let has_state = || heir.stored().is_ok_and(|view| view.position() >= start);
         if has_state() || heir.shared.log.trimmed() > start {
             return Ok(true);

@@ -25,6 +25,8 @@ enum Command {
         #[arg(long)]
         sequencer: Option<NodeId>,
     },
+    /// Give half of a shard's rows to a new shard on the same nodes, while it serves
+    Split { shard: LogId },
     /// Move a shard's log and replicas to these nodes, while it serves
     Move {
         shard: LogId,
@@ -41,6 +43,11 @@ impl Args {
         match self.command {
             Command::Seal { shard, sequencer } => {
                 admin.post(&format!("/v1/shards/{shard}/seal"), &Seal { sequencer })
+            }
+            Command::Split { shard } => {
+                let child: LogId = admin.post(&format!("/v1/shards/{shard}/split"), &())?;
+                println!("{child} now has half of {shard}");
+                Ok(())
             }
             Command::Move { shard, nodes } => {
                 admin.post(&format!("/v1/shards/{shard}/move"), &Move { nodes })

@@ -57,6 +57,7 @@ fn routes(node: Node) -> Router {
         .route("/v1/verify", post(verify))
         .route("/v1/shards/{id}/chain", get(chain))
         .route("/v1/shards/{id}/seal", post(seal))
+        .route("/v1/shards/{id}/split", post(split_shard))
         .route("/v1/shards/{id}/move", post(move_shard))
         .route("/v1/shards/{id}/layers/{layer}", post(switch_layer))
         .with_state(node)
@@ -186,6 +187,10 @@ async fn seal(
     reply(
         node.reconfigure(shard, Change { sequencer, ..Change::because("an operator asked") }).await,
     )
+}
+
+async fn split_shard(State(node): State<Node>, Path(shard): Path<LogId>) -> Reply<LogId> {
+    reply(node.split_shard(shard).await)
 }
 
 async fn move_shard(

@@ -21,8 +21,8 @@ use super::forward::{Caller, Detour};
 use super::outbox::{Outbox, Owed};
 use super::reads::{Query, Read};
 use super::ready::Ready;
-use super::writes::{Prepared, Writes};
-use super::{Door, checks, no_such_table};
+use super::writes::{Misrouted, Prepared, Writes};
+use super::{Door, checks, no_such_table, translate};
 use crate::Table;
 
 /// Their replies come whether or not the client is reading, and have to be kept.
@@ -52,6 +52,9 @@ enum Resumed {
     Barrier(Handle<Table>, Vec<Read>, Result<View, Failure>),
     Refresh(Vec<Call>, Result<(), Failure>),
     Forward(Owed, Response, Option<OwnedSemaphorePermit>),
+    /// After a split, the replica that has taken a call's place over.
+    HeirForRead(Read, Result<Handle<Table>, Failure>),
+    HeirForWrite(Owed, Prepared, Result<Handle<Table>, Failure>),
 }
 
 /// Where one batch's calls for one shard go.
@@ -109,7 +112,33 @@ impl Exchange {
         self.writes.collect(&self.door, &mut self.outbox, context);
         self.ready.answer(&mut self.outbox, self.door.host.now());
         self.outbox.account();
+        if self.reroute() {
+            context.waker().wake_by_ref();
+        }
         self.ready.is_empty() && !self.outbox.is_full()
+    }
+
+    /// Sends on the calls that a split has overtaken, and says whether there were any.
+    fn reroute(&mut self) -> bool {
+        if self.ready.misrouted.is_empty() && self.writes.misrouted.is_empty() {
+            return false;
+        }
+        self.door.host.mark("table.rerouted");
+        for (shard, read) in std::mem::take(&mut self.ready.misrouted) {
+            let directory = self.door.directory.clone();
+            self.wait(async move {
+                let heir = directory.heir(shard, read.place()).await;
+                Resumed::HeirForRead(read, heir.map_err(translate))
+            });
+        }
+        for Misrouted { owed, shard, place, write } in std::mem::take(&mut self.writes.misrouted) {
+            let directory = self.door.directory.clone();
+            self.wait(async move {
+                let heir = directory.heir(shard, place).await;
+                Resumed::HeirForWrite(owed, write, heir.map_err(translate))
+            });
+        }
+        true
     }
 
     /// Sends each call toward its shard, and returns those whose table is not known here.
@@ -223,6 +252,12 @@ impl Exchange {
                 calls.into_iter().for_each(|call| self.outbox.fail(call.owed, failure.clone()));
             }
             Resumed::Forward(owed, response, _permit) => self.outbox.reply(owed, &response),
+            Resumed::HeirForRead(read, Ok(heir)) => self.read(heir, vec![read]),
+            Resumed::HeirForWrite(owed, write, Ok(heir)) => {
+                self.writes.propose(&heir, owed, write, self.door.host.now());
+            }
+            Resumed::HeirForRead(Read { owed, .. }, Err(failure))
+            | Resumed::HeirForWrite(owed, _, Err(failure)) => self.outbox.fail(owed, failure),
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Answering gets and scans from a view, without decoding a row.
 
-use stratum_stack::{DatasetId, Handle, View};
+use stratum_stack::{DatasetId, Handle, Place, View};
 use stratum_table_api::limits::SMALL_BYTES_MAX;
-use stratum_table_api::{fields, pb};
+use stratum_table_api::{fields, partition_hash, pb};
 
 use super::outbox::{Outbox, Owed};
 use super::translate;
@@ -26,6 +26,14 @@ pub(super) enum Query {
 }
 
 impl Read {
+    pub fn place(&self) -> Place {
+        let partition = match &self.query {
+            Query::Get(key) => &key.partition,
+            Query::Scan(scan) => &scan.partition,
+        };
+        Place { dataset: self.table, hash: partition_hash(partition) }
+    }
+
     /// Gives the read back if it is a scan, or its row is large.
     pub fn answer_if_small(
         self,

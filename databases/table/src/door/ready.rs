@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use stratum_host::{Congestion, Instant, Wait};
 use stratum_stack::{Handle, Position, View};
+use stratum_types::LogId;
 
 use super::outbox::{BATCH_BYTES_MAX, Outbox};
 use super::reads::Read;
@@ -23,6 +24,8 @@ pub(super) struct Ready {
     large: VecDeque<(Group, Instant)>,
     large_waiting: usize,
     congestion: Congestion,
+    /// Reads whose shard has given their place away, for the exchange to send on.
+    pub misrouted: Vec<(LogId, Read)>,
 }
 
 /// Reads of one shard. They keep a position and not a view, since a client may take for ever to
@@ -36,6 +39,7 @@ struct Group {
 impl Ready {
     /// `view` was taken after all of the reads arrived.
     pub fn add(&mut self, replica: Handle<Table>, view: &View, reads: Vec<Read>) {
+        replica.count_reads(reads.len());
         self.small.push_back(Group { replica, position: view.position(), reads: reads.into() });
     }
 
@@ -52,7 +56,7 @@ impl Ready {
         while !outbox.is_full()
             && let Some(group) = self.small.front_mut()
         {
-            let reads = group.answer_small(outbox);
+            let reads = group.answer_small(outbox, &mut self.misrouted);
             if !reads.is_empty() {
                 self.large_waiting += reads.len();
                 let replica = group.replica.clone();
@@ -69,7 +73,7 @@ impl Ready {
             self.large_waiting -= group.reads.len();
             if self.congestion.must_shed(Wait { arrived: *arrived, now }, LARGE_WAIT_TOLERATED) {
                 group.reads.drain(..).for_each(|read| outbox.shed_owed(read.owed));
-            } else if let Some(view) = group.view(outbox) {
+            } else if let Some(view) = group.view(outbox, &mut self.misrouted) {
                 while left > 0
                     && outbox.bytes() < bytes_max
                     && let Some(read) = group.reads.pop_front()
@@ -87,10 +91,25 @@ impl Ready {
 }
 
 impl Group {
+    fn set_aside_foreign(&mut self, view: &View, misrouted: &mut Vec<(LogId, Read)>) {
+        let ownership = view.ownership();
+        let is_own = |read: &Read| ownership.owns(read.place());
+        if !ownership.is_undivided() && !self.reads.iter().all(is_own) {
+            let (own, foreign): (_, VecDeque<_>) = self.reads.drain(..).partition(is_own);
+            let shard = self.replica.replica().shard();
+            misrouted.extend(foreign.into_iter().map(|read| (shard, read)));
+            self.reads = own;
+        }
+    }
+
     /// Goes on until the outbox is full, and returns the reads that it found to be large.
-    fn answer_small(&mut self, outbox: &mut Outbox) -> VecDeque<Read> {
+    fn answer_small(
+        &mut self,
+        outbox: &mut Outbox,
+        misrouted: &mut Vec<(LogId, Read)>,
+    ) -> VecDeque<Read> {
         let mut large = VecDeque::new();
-        let Some(view) = self.view(outbox) else { return large };
+        let Some(view) = self.view(outbox, misrouted) else { return large };
         while !outbox.is_full()
             && let Some(read) = self.reads.pop_front()
         {
@@ -99,12 +118,14 @@ impl Group {
         large
     }
 
-    /// Fails all of the reads if there is none.
-    fn view(&mut self, outbox: &mut Outbox) -> Option<View> {
+    /// Fails all of the reads if there is none. Those that it may not answer are taken out.
+    fn view(&mut self, outbox: &mut Outbox, misrouted: &mut Vec<(LogId, Read)>) -> Option<View> {
         let failed = |failure| {
             let failure = translate(failure);
             self.reads.drain(..).for_each(|read| outbox.fail(read.owed, failure.clone()));
         };
-        self.replica.read_again(self.position).map_err(failed).ok()
+        let view = self.replica.read_again(self.position).map_err(failed).ok()?;
+        self.set_aside_foreign(&view, misrouted);
+        Some(view)
     }
 }

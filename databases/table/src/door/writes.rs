@@ -10,11 +10,12 @@ use parking_lot::Mutex;
 use stratum_host::Instant;
 use stratum_layers::fencing::Fence;
 use stratum_layers::sessions::{SessionId, WriteId};
-use stratum_stack::{Answer, DatasetId, Failure, FailureKind, Handle};
+use stratum_stack::{Answer, Database, DatasetId, Failure, FailureKind, Handle, Place};
 use stratum_table_api::fields;
 use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{self, Code};
+use stratum_types::LogId;
 
 use super::outbox::{Outbox, Owed};
 use super::{Door, PATIENCE, checks, translate};
@@ -50,6 +51,14 @@ impl Prepared {
     }
 }
 
+/// A write that reached a shard which has given its place away.
+pub(super) struct Misrouted {
+    pub owed: Owed,
+    pub shard: LogId,
+    pub place: Place,
+    pub write: Prepared,
+}
+
 fn write_id(door: &Door, id: &pb::WriteId) -> Result<WriteId, pb::Failure> {
     let session = SessionId::parse(&id.session, &door.secret).map_err(translate)?;
     Ok(WriteId { session, request: id.request, settled_below: id.settled_below })
@@ -82,11 +91,20 @@ fn mutation(
 #[derive(Default)]
 pub(super) struct Writes {
     /// By the order of proposal, which is also that of their deadlines.
-    in_flight: BTreeMap<u64, (Owed, Instant)>,
+    in_flight: BTreeMap<u64, InFlight>,
     proposed: u64,
     mailbox: Arc<Mutex<Mailbox>>,
     /// Set for the deadline of what was the oldest write then.
     alarm: Option<BoxFuture<'static, ()>>,
+    /// For the exchange to send on.
+    pub misrouted: Vec<Misrouted>,
+}
+
+struct InFlight {
+    owed: Owed,
+    deadline: Instant,
+    shard: LogId,
+    write: Prepared,
 }
 
 /// Where players leave outcomes.
@@ -100,14 +118,15 @@ impl Writes {
     pub fn propose(&mut self, replica: &Handle<Table>, owed: Owed, write: Prepared, now: Instant) {
         self.proposed += 1;
         let (number, mailbox) = (self.proposed, self.mailbox.clone());
-        self.in_flight.insert(number, (owed, now + PATIENCE));
         let mut proposing = replica.propose(&write.command).giving_way_above(SMALL_BYTES_MAX);
         if let Some(id) = write.id {
             proposing = proposing.with(id);
         }
-        if let Some(fence) = write.fence {
-            proposing = proposing.with(fence);
+        if let Some(fence) = &write.fence {
+            proposing = proposing.with(fence.clone());
         }
+        let (deadline, shard) = (now + PATIENCE, replica.replica().shard());
+        self.in_flight.insert(number, InFlight { owed, deadline, shard, write });
         proposing.then(move |outcome| {
             let mut mailbox = mailbox.lock();
             mailbox.outcomes.push_back((number, outcome));
@@ -125,8 +144,13 @@ impl Writes {
         }
         let mut mailbox = self.mailbox.lock();
         while let Some((number, outcome)) = mailbox.outcomes.pop_front() {
-            if let Some((owed, _)) = self.in_flight.remove(&number) {
-                reply(owed, outcome, outbox);
+            let Some(InFlight { owed, shard, write, .. }) = self.in_flight.remove(&number) else {
+                continue;
+            };
+            let has_moved = outcome.as_ref().is_err_and(|it| it.kind == FailureKind::Moved);
+            match has_moved.then(|| Table::place_of(&write.command)).flatten() {
+                Some(place) => self.misrouted.push(Misrouted { owed, shard, place, write }),
+                None => reply(owed, outcome, outbox),
             }
             if outbox.is_full() {
                 return;
@@ -138,17 +162,19 @@ impl Writes {
     }
 
     fn give_up_on_overdue(&mut self, door: &Door, outbox: &mut Outbox, context: &mut Context) {
-        while let Some((_, &(_, deadline))) = self.in_flight.first_key_value() {
+        while let Some((_, &InFlight { deadline, .. })) = self.in_flight.first_key_value() {
             let alarm = self.alarm.get_or_insert_with(|| door.host.sleep_until(deadline));
             if alarm.poll_unpin(context).is_pending() {
                 return;
             }
             self.alarm = None;
             let now = door.host.now();
-            while let Some(oldest) = self.in_flight.first_entry().filter(|it| it.get().1 <= now) {
+            while let Some(oldest) =
+                self.in_flight.first_entry().filter(|it| it.get().deadline <= now)
+            {
                 door.host.mark("table.write_overdue");
                 let why = "the write is not confirmed yet; send it again with the same WriteId";
-                outbox.fail(oldest.remove().0, Code::OutcomeUnknown.because(why));
+                outbox.fail(oldest.remove().owed, Code::OutcomeUnknown.because(why));
             }
         }
     }

@@ -1,0 +1,65 @@
+//! What the driver of a split asks of the shard's nodes.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_layers::split::{Fork, Split};
+use stratum_stack::{Condition, Replica};
+use stratum_types::{LogId, Position};
+
+use crate::admin::unavailable;
+use crate::{AdminError, Node};
+
+const WAIT_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Errand {
+    /// Succeeds once this heir's log takes appends and its replica is open, and the parent's
+    /// replica is caught up with little in its buffers. So the fork has nothing to wait for.
+    Prepare(LogId),
+    Fork(Fork),
+    /// To the heir. Succeeds once its store durably holds the state at this position or later.
+    Secure(Position),
+    Release(LogId),
+}
+
+impl Node {
+    pub(crate) async fn run_errand(&self, shard: LogId, errand: Errand) -> Result<(), AdminError> {
+        let replica = self.soon(self.until_replica(shard)).await?;
+        let layer = replica.layer::<Split>();
+        let layer = layer.ok_or_else(|| unavailable("this build has no split layer"))?;
+        match errand {
+            Errand::Prepare(heir) => {
+                self.soon(self.until_replica(heir)).await?;
+                let log = self.log(heir).ok_or_else(|| unavailable("the heir has left"))?;
+                log.barrier().await.map_err(unavailable)?;
+                replica.flush().await.map_err(unavailable)?;
+                replica.catch_up().await.map(drop).map_err(unavailable)
+            }
+            Errand::Fork(fork) => self.soon(layer.fork(fork)).await?.map_err(unavailable),
+            Errand::Secure(start) => {
+                let is_begun = |now: &Condition| now.view().is_ok_and(|it| it.position() >= start);
+                self.soon(async { replica.condition().wait_for(is_begun).await.is_ok() }).await?;
+                replica.flush().await.map_err(unavailable)?;
+                // It may have been found damaged meanwhile.
+                replica.catch_up().await.map(drop).map_err(unavailable)
+            }
+            Errand::Release(heir) => self.soon(layer.release(heir)).await?.map_err(unavailable),
+        }
+    }
+
+    async fn until_replica(&self, shard: LogId) -> Replica {
+        let mut changes = self.hosted().subscribe();
+        loop {
+            match self.replica(shard) {
+                Some(replica) => return replica,
+                None => _ = changes.changed().await,
+            }
+        }
+    }
+
+    async fn soon<T>(&self, work: impl Future<Output = T>) -> Result<T, AdminError> {
+        let late = |_| unavailable(format!("{} is not ready for the split yet", self.id()));
+        self.host().timeout(WAIT_MAX, work).await.map_err(late)
+    }
+}

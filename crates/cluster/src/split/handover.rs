@@ -1,0 +1,43 @@
+//! Takes one replica across a fork. It needs no driver, so a replica that comes to the entry days
+//! later does the same as the first.
+
+use std::time::Duration;
+
+use stratum_layers::split::{Fork, Split};
+use stratum_stack::Replica;
+use stratum_types::Position;
+
+use crate::Node;
+
+/// How long one try waits for the heir's replica, which may leave this node meanwhile.
+const TRY_MAX: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(10);
+
+impl Node {
+    pub(super) async fn hand_over_at_forks(&self, replica: &Replica) {
+        let Some(layer) = replica.layer::<Split>() else { return };
+        loop {
+            let (fork, position) = layer.until_forking().await;
+            match self.hand_over(replica, &fork, position).await {
+                true => layer.go_on(position),
+                false => self.host().sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// Says whether the replica may go on. Until a split is finished, its store and log may be
+    /// the only source of the heir's state, so it passes the heir by only after that.
+    async fn hand_over(&self, replica: &Replica, fork: &Fork, position: Position) -> bool {
+        // The heir's replicas are the parent's until the split is finished, in every version.
+        let Ok(replicas) = self.replicas_of(fork.heir).await else { return false };
+        if !replicas.contains(&self.id()) {
+            return true;
+        }
+        let Some(heir) = self.replica(fork.heir) else { return false };
+        if self.host().timeout(TRY_MAX, heir.until_stranded_or_at(fork.start)).await.is_err() {
+            let map = self.map();
+            return map.shards.get(&fork.heir).is_some_and(|it| it.lineage.split.is_none());
+        }
+        replica.fork(position, &heir, fork.start).await
+    }
+}

@@ -1,0 +1,208 @@
+//! Gives ranges of hashes to a new shard, at one entry.
+//!
+//! After that entry the shard refuses those ranges, and each replica forks its store into the new
+//! shard's replica on the same node. So all that the layers keep, such as sessions' answers, goes
+//! along without their knowing. Both halves then sweep out what is the other's.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_host::Instant;
+use stratum_stack::{
+    Condition, Context, Entry, Failure, FailureKind, Fault, Layer, Outcome, Ownership, Position,
+    Read, Slice, Sweep, Txn, View,
+};
+use stratum_types::LogId;
+use tokio::sync::{Notify, watch};
+
+/// The last fork, and the position of the state that it copies.
+const FORK: &[u8] = b"fork";
+/// How far the sweep has come, while there is one.
+const SWEEP: &[u8] = b"sweep";
+
+const NOWHERE: u64 = u64::MAX;
+/// Leaves most of the player's time to clients, and still deletes some 50,000 rows a second.
+const SWEEP_PAUSE: Duration = Duration::from_millis(10);
+const LEADER_CHECK: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fork {
+    pub heir: LogId,
+    /// Where the heir's log begins. It is past every position in the state that is copied.
+    pub start: Position,
+    pub slices: Vec<Slice>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Header {
+    Fork(Fork),
+    /// Enough of this heir's stores are durable.
+    Release(LogId),
+    Sweep,
+}
+
+pub struct Split {
+    context: Context<Self>,
+    /// The fork that this replica has reached and not yet made, with its position.
+    due: watch::Sender<Option<(Fork, Position)>>,
+    /// That position again, for the player to check without a lock.
+    held_at: AtomicU64,
+    is_sweeping: watch::Sender<bool>,
+    swept: Notify,
+}
+
+impl Split {
+    pub fn new(context: Context<Self>) -> Self {
+        let (due, is_sweeping, swept) = Default::default();
+        Self { context, due, held_at: AtomicU64::new(NOWHERE), is_sweeping, swept }
+    }
+
+    /// It happens once, however often it is asked for. Every replica must have one of the heir's
+    /// beside it, and none may leave until [`release`](Self::release).
+    pub async fn fork(&self, fork: Fork) -> Result<(), Failure> {
+        self.context.propose(&Header::Fork(fork)).await.map(drop)
+    }
+
+    /// Lets the log be trimmed again, once a quorum of the heir's stores is durable.
+    pub async fn release(&self, heir: LogId) -> Result<(), Failure> {
+        self.context.propose(&Header::Release(heir)).await.map(drop)
+    }
+
+    /// Waits until this replica stands at a fork. It stays there until it is told to
+    /// [`go_on`](Self::go_on), after a restart too.
+    pub async fn until_forking(&self) -> (Fork, Position) {
+        let (mut due, mut condition) = (self.due.subscribe(), self.context.condition());
+        loop {
+            let _ = due.wait_for(Option::is_some).await;
+            let Some((fork, position)) = due.borrow().clone() else { continue };
+            let is_there = |now: &Condition| now.view().is_ok_and(|it| it.position() == position);
+            tokio::select! {
+                biased;
+                _ = due.changed() => {}
+                _ = condition.wait_for(is_there) => return (fork, position),
+            }
+        }
+    }
+
+    pub fn go_on(&self, from: Position) {
+        let _ = self.held_at.compare_exchange(from.0, NOWHERE, SeqCst, SeqCst);
+        self.due.send_if_modified(|due| due.take_if(|(_, position)| *position == from).is_some());
+        self.context.nudge();
+    }
+
+    /// Whether the store still has keys of the other half.
+    pub fn is_sweeping(&self) -> bool {
+        *self.is_sweeping.borrow()
+    }
+
+    fn stop_at(&self, due: Option<(Fork, Position)>) {
+        self.held_at.store(due.as_ref().map_or(NOWHERE, |(_, position)| position.0), SeqCst);
+        self.due.send_replace(due);
+    }
+
+    fn apply_fork(&self, txn: &mut Txn, fork: Fork) -> Result<(), Failure> {
+        let (mut ownership, after) = (txn.ownership().clone(), txn.position() + 1);
+        if ownership.has_heir(fork.heir) {
+            return Ok(());
+        }
+        let are_own = fork.slices.iter().all(|&slice| ownership.owns_all(slice));
+        if ownership.has_dependant || after >= fork.start || !are_own {
+            return Err(FailureKind::Invalid.because("the split does not fit the shard's state"));
+        }
+        ownership.cede(&fork.slices, fork.heir);
+        ownership.has_dependant = true;
+        txn.set_ownership(ownership);
+        txn.put_value(FORK, &(&fork, after));
+        txn.put_value(SWEEP, &Sweep::default());
+        txn.end_run();
+        self.is_sweeping.send_replace(true);
+        self.stop_at(Some((fork, after)));
+        Ok(())
+    }
+
+    fn apply_release(txn: &mut Txn, heir: LogId) -> Result<(), Fault> {
+        if txn.get_value::<(Fork, Position)>(FORK)?.is_some_and(|(fork, _)| fork.heir == heir) {
+            let mut ownership = txn.ownership().clone();
+            ownership.has_dependant = false;
+            txn.set_ownership(ownership);
+            txn.delete(FORK);
+        }
+        Ok(())
+    }
+
+    fn apply_sweep(&self, txn: &mut Txn, entry: &Entry) -> Result<(), Fault> {
+        let Some(from) = txn.get_value(SWEEP)? else { return Ok(()) };
+        // The entry is small and its work is not, so many in one run would hold up the node.
+        txn.end_run();
+        match entry.sweep(txn, from)? {
+            Some(next) => txn.put_value(SWEEP, &next),
+            None => {
+                txn.delete(SWEEP);
+                self.is_sweeping.send_replace(false);
+                self.swept.notify_one();
+            }
+        }
+        Ok(())
+    }
+
+    async fn keep_sweeping(&self) {
+        let mut is_sweeping = self.is_sweeping.subscribe();
+        while is_sweeping.wait_for(|&is_sweeping| is_sweeping).await.is_ok() {
+            let leads = self.context.log().members().leader == self.context.me();
+            let has_swept = leads && self.context.propose(&Header::Sweep).await.is_ok();
+            self.context.host().sleep(if has_swept { SWEEP_PAUSE } else { LEADER_CHECK }).await;
+        }
+    }
+
+    async fn keep_reclaiming(&self) {
+        loop {
+            self.swept.notified().await;
+            let store = self.context.store();
+            match self.context.host().unblock(move || store.reclaim()).await {
+                Ok(()) => self.context.host().mark("split.swept"),
+                Err(error) => self.context.report(error.into()),
+            }
+        }
+    }
+}
+
+impl Layer for Split {
+    const NAME: &'static str = "split";
+    type Header = Header;
+
+    fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
+        match header {
+            Header::Fork(fork) => {
+                return Ok(self.apply_fork(txn, fork).map(|()| Default::default()));
+            }
+            Header::Release(heir) => Self::apply_release(txn, heir)?,
+            Header::Sweep => self.apply_sweep(txn, &rest)?,
+        }
+        rest.apply(txn)
+    }
+
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        let last = view.get_value::<(Fork, Position)>(FORK)?;
+        self.stop_at(last.filter(|(_, position)| *position == view.position()));
+        self.is_sweeping.send_replace(view.get(SWEEP)?.is_some());
+        Ok(())
+    }
+
+    fn bequeath(&self, txn: &mut Txn) -> Result<(), Fault> {
+        let lost = || Fault::Damaged("the store has lost a split".into());
+        let (fork, _): (Fork, Position) = txn.get_value(FORK)?.ok_or_else(lost)?;
+        txn.delete(FORK);
+        txn.set_ownership(Ownership::inheriting(fork.slices));
+        Ok(())
+    }
+
+    fn hold(&self, position: Position) -> Option<Instant> {
+        (position.0 == self.held_at.load(SeqCst)).then(|| self.context.host().now() + LEADER_CHECK)
+    }
+
+    async fn run(self: Arc<Self>) {
+        futures::join!(self.keep_sweeping(), self.keep_reclaiming());
+    }
+}

@@ -16,7 +16,7 @@ use stratum_types::{NodeId, wire};
 use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::client::{Client, PrefixWatch, Watches, keep_polling};
+use crate::client::{Client, PrefixWatch, Relay, Watches, keep_polling};
 use crate::inquest::{self, Inquest};
 use crate::member::{Enquire, Found, Occupancy, Seat};
 use crate::protocol::{Answer, Operation};
@@ -90,7 +90,9 @@ impl Meta {
         let watches = Arc::<Watches>::default();
         let mut _handlers = seat.listen();
         _handlers.push(inquest::testify(&client.peers, seat.clone(), watches.clone()));
-        let polling = keep_polling(client.clone(), watches.clone(), seat.standing());
+        let relay = Relay::new(watches.clone(), client.directory.clone());
+        _handlers.push(relay.listen(&client.peers));
+        let polling = keep_polling(client.clone(), watches.clone(), relay, seat.standing());
         let _polling = client.peers.host().spawn(polling);
         Ok(Arc::new(Self { client, watches, seat, _handlers, _polling }))
     }
@@ -173,6 +175,25 @@ impl Meta {
 
     pub fn watch_prefix(&self, prefix: &str) -> PrefixWatch {
         self.watches.prefix(prefix)
+    }
+
+    /// Returns once this node's watches of `prefix` hold every write made before the call. It
+    /// fetches only what they had not heard.
+    pub async fn catch_up(&self, prefix: &str) -> Result<(), MetaError> {
+        let keys = Keys::Prefix(prefix.to_owned());
+        let seen = self.watches.complete_to(&keys);
+        let reading = Operation::ReadSince(keys.clone(), seen);
+        let Answer::Changes(changes) = self.client.ask(reading).await? else {
+            return Err(wrong_answer());
+        };
+        self.watches.absorb(&[(keys, seen)], changes);
+        Ok(())
+    }
+
+    /// Has this node's watches fed by the first of `relays` that can, to spare the members. A relay
+    /// must watch all that this node does, and must never in turn be fed by it.
+    pub fn prefer_relays(&self, relays: Vec<NodeId>) {
+        self.watches.relays.send_if_modified(|old| std::mem::replace(old, relays) != *old);
     }
 
     async fn read_keys(&self, keys: Keys) -> Result<BTreeMap<String, Versioned>, MetaError> {

@@ -66,6 +66,8 @@ pub enum Operation {
     /// Is the store open, with the whole roster voting and nobody else?
     IsSettled,
     HandOver(NodeId),
+    /// Like `Read`, but only what was written after this revision.
+    ReadSince(Keys, Revision),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -74,6 +76,7 @@ pub enum Answer {
     Swap(Swap),
     Yes,
     No,
+    Changes(Changes),
 }
 
 /// A long poll for all that a node watches. It takes the place of the node's last.
@@ -85,7 +88,28 @@ pub struct Poll {
     /// Answer even if nothing has changed.
     pub at_once: bool,
 }
-request!(Poll, "meta.poll", Reply<Changes>);
+
+impl Message for Poll {
+    const NAME: &'static str = "meta.poll";
+    const IS_ROUTINE: bool = true;
+}
+
+impl Request for Poll {
+    type Reply = Reply<Changes>;
+}
+
+/// The same, of a node that passes on what it has heard, and need not be a member.
+#[derive(Serialize, Deserialize)]
+pub struct PollRelay(pub Poll);
+
+impl Message for PollRelay {
+    const NAME: &'static str = "meta.poll_relay";
+    const IS_ROUTINE: bool = true;
+}
+
+impl Request for PollRelay {
+    type Reply = Reply<Changes>;
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Changes {

@@ -80,6 +80,13 @@ impl Keys {
         }
     }
 
+    pub fn covers(&self, other: &Keys) -> bool {
+        match (self, other) {
+            (_, Keys::One(key)) | (Keys::Prefix(_), Keys::Prefix(key)) => self.contains(key),
+            (Keys::One(_), Keys::Prefix(_)) => false,
+        }
+    }
+
     /// The part of `map` that these keys select.
     pub fn among<'a, V>(
         &'a self,

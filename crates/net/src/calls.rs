@@ -62,6 +62,10 @@ impl Calls {
         self.0.lock().calls.remove(&id);
     }
 
+    pub fn awaits(&self, node: NodeId) -> bool {
+        self.0.lock().calls.values().any(|(to, ..)| *to == node)
+    }
+
     /// Fails the calls that went out on a connection that is gone.
     pub fn abandon(&self, node: NodeId, strand: Strand) {
         self.0.lock().calls.retain(|_, (to, by, _)| (*to, *by) != (node, strand));
@@ -106,7 +110,7 @@ impl<R: Request> Responder<R> {
 
     pub fn reply(mut self, reply: &R::Reply) {
         if let Some(id) = self.unanswered.take() {
-            self.peers.post(self.caller, Strand::of_call(R::LANE, id), Envelope::Reply(id), reply);
+            self.peers.post::<R>(self.caller, Strand::of_call(R::LANE, id), Envelope::Reply(id), reply);
         }
     }
 }
@@ -114,7 +118,7 @@ impl<R: Request> Responder<R> {
 impl<R: Request> Drop for Responder<R> {
     fn drop(&mut self) {
         if let Some(id) = self.unanswered {
-            self.peers.post(
+            self.peers.post::<R>(
                 self.caller,
                 Strand::of_call(R::LANE, id),
                 Envelope::Unanswered(id),

@@ -1,8 +1,11 @@
 //! Who answers. It is only ever a hint: it decides when to act, never what is true.
 //!
-//! A node pings the peers that it is sending to often, those that it has asked about rarely, and
-//! the rest never. A pong proves both directions, so a one-way cut shows too.
+//! A node pings the peers that it is sending to often, those that it has lately asked about or sent
+//! routine messages rarely, and the rest never: their links are *dormant*, and cost a tick nothing.
+//! A pong proves both directions, so a one-way cut shows too.
 
+use std::mem::replace;
+use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_types::{Incarnation, NodeId};
@@ -16,10 +19,15 @@ const TICK: Duration = Duration::from_millis(100);
 const TICKS_TO_SILENT: u32 = 5;
 const TICKS_TO_IDLE: u32 = 10;
 const IDLE_TICK: Duration = Duration::from_secs(1);
+/// A watch ends this long after the last question, so that former peers do not add up.
+const IDLE_TICKS_WATCHED: u32 = 15;
+/// With this many left, whoever waits for news is woken, and renews the watch by asking again.
+const IDLE_TICKS_OF_NOTICE: u32 = 2;
+const IDLE_TICKS_AFTER_ROUTINE: u32 = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Health {
-    /// Not asked before; the answer is half a second away at most.
+    /// Not asked lately; the answer is half a second away at most.
     #[default]
     Unknown,
     Up,
@@ -46,11 +54,21 @@ pub(crate) struct Vitals {
     ticks_unanswered: u32,
     /// How many more ticks the link counts as busy, after its last message.
     ticks_busy: u32,
-    /// Somebody has asked about the node.
-    watched: bool,
+    /// How many more idle ticks it is watched for, since somebody asked about the node.
+    idle_ticks_watched: u32,
+    /// How many more it is pinged for, after a routine message.
+    idle_ticks_routine: u32,
 }
 
 impl Vitals {
+    fn is_watched(&self) -> bool {
+        self.idle_ticks_watched > 0
+    }
+
+    fn needs_idle_ticks(&self) -> bool {
+        self.is_watched() || self.idle_ticks_routine > 0
+    }
+
     fn needs_every_tick(&self) -> bool {
         self.ticks_busy > 0 || (self.ticks_unanswered > 0 && !self.health.is_down())
     }
@@ -60,12 +78,28 @@ impl Link {
     pub fn seems_up(&self) -> bool {
         self.vitals.lock().health.is_up()
     }
+
+    pub fn is_dormant(&self) -> bool {
+        let vitals = self.vitals.lock();
+        !(vitals.needs_every_tick() || vitals.needs_idle_ticks() || self.is_marked_used())
+    }
 }
 
 impl Peers {
-    /// Asking about a node starts watching it.
+    /// Asking about a node starts watching it. To go on watching, ask again at each of the
+    /// [`health_changes`](Self::health_changes).
     pub fn health(&self, node: NodeId) -> Health {
         if node == self.me() { Health::Up } else { self.watch(node).0 }
+    }
+
+    /// Starts no watch, so it may be asked about every node of a large cluster.
+    pub fn health_if_watched(&self, node: NodeId) -> Health {
+        if node == self.me() {
+            return Health::Up;
+        }
+        let Some(link) = self.existing_link(node) else { return Health::Unknown };
+        let vitals = link.vitals.lock();
+        if vitals.is_watched() { vitals.health } else { Health::Unknown }
     }
 
     /// The life in which `node` last answered. It may have ended since.
@@ -76,11 +110,24 @@ impl Peers {
     fn watch(&self, node: NodeId) -> (Health, Option<Incarnation>) {
         let link = self.link(node);
         let mut vitals = link.vitals.lock();
-        if !std::mem::replace(&mut vitals.watched, true) {
+        let is_new = !vitals.is_watched();
+        if is_new && !vitals.needs_every_tick() && !vitals.needs_idle_ticks() {
+            vitals.health = Health::Unknown; // what was known may be hours old
+        }
+        vitals.idle_ticks_watched = IDLE_TICKS_WATCHED;
+        let known = (vitals.health, vitals.incarnation);
+        drop(vitals);
+        if is_new {
             self.note_use(&link);
             link.ping();
         }
-        (vitals.health, vitals.incarnation)
+        known
+    }
+
+    pub(crate) fn note_routine_use(&self, link: &Arc<Link>) {
+        if replace(&mut link.vitals.lock().idle_ticks_routine, IDLE_TICKS_AFTER_ROUTINE) == 0 {
+            self.rouse(link);
+        }
     }
 
     /// Whether another process with the caller's ID is up at another address.
@@ -114,6 +161,9 @@ impl Peers {
         let before = (vitals.health, vitals.incarnation);
         change(&mut vitals);
         let after = (vitals.health, vitals.incarnation);
+        if !vitals.is_watched() {
+            return;
+        }
         drop(vitals);
         if before != after {
             tracing::info!("{} is {:?}", link.node, after.0);
@@ -126,7 +176,8 @@ impl Peers {
 
     /// Losses are about to be added up, and a quiet link may not have noticed a return.
     fn look_again_at_the_lost(&self) {
-        for link in self.links().iter().filter(|link| link.vitals.lock().health.is_down()) {
+        let is_lost = |link: &&Arc<Link>| self.health_if_watched(link.node).is_down();
+        for link in self.active_links().iter().filter(is_lost) {
             self.note_use(link);
             link.ping();
         }
@@ -139,20 +190,37 @@ impl Peers {
             if idle_tick {
                 next_idle_tick = self.host().now() + IDLE_TICK;
             }
-            self.links().iter().for_each(|link| self.tick(link, idle_tick));
+            self.active_links().iter().for_each(|link| self.tick(link, idle_tick));
+            if idle_tick {
+                self.age_watches();
+            }
             self.host().sleep(TICK).await;
-            if !self.links().iter().any(|link| link.vitals.lock().needs_every_tick()) {
+            if !self.active_links().iter().any(|link| link.vitals.lock().needs_every_tick()) {
                 let rest = next_idle_tick - self.host().now();
                 let _ = self.host().timeout(rest, self.until_used()).await;
             }
         }
     }
 
+    fn age_watches(&self) {
+        let mut is_notice_due = false;
+        for link in self.active_links() {
+            let mut vitals = link.vitals.lock();
+            vitals.idle_ticks_routine = vitals.idle_ticks_routine.saturating_sub(1);
+            vitals.idle_ticks_watched = vitals.idle_ticks_watched.saturating_sub(1);
+            is_notice_due |= (1..=IDLE_TICKS_OF_NOTICE).contains(&vitals.idle_ticks_watched);
+        }
+        if is_notice_due {
+            self.announce_health_change();
+        }
+        self.set_dormant_links_aside();
+    }
+
     fn tick(&self, link: &Link, idle_tick: bool) {
         self.update(link, |vitals| {
             let busy = if link.take_use() { TICKS_TO_IDLE } else { vitals.ticks_busy };
             vitals.ticks_busy = busy.saturating_sub(1);
-            if !(vitals.needs_every_tick() || (idle_tick && vitals.watched)) {
+            if !(vitals.needs_every_tick() || (idle_tick && vitals.needs_idle_ticks())) {
                 return;
             }
             if vitals.ticks_unanswered < TICKS_TO_SILENT {

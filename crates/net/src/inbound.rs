@@ -137,10 +137,14 @@ impl Peers {
                 }
             }
             Envelope::Request(route, id) => {
-                self.link(from).callee.lock()[strand.index()].last_heard = Some(id);
+                let link = self.link(from);
+                link.callee.lock()[strand.index()].last_heard = Some(id);
                 match self.handlers().find(route) {
                     Some(handle) => handle(from, Some(id), body)?,
-                    None => drop(self.post(from, strand, Envelope::Unanswered(id), &())),
+                    None => {
+                        self.note_use(&link);
+                        link.post(strand, Envelope::Unanswered(id), &());
+                    }
                 }
             }
             Envelope::Reply(id) => {

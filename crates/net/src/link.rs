@@ -1,7 +1,8 @@
 //! The way to one node: a bounded queue and a connection for each strand.
 //!
 //! A connection carries frames one way only, from the node that dialled it. Two nodes therefore
-//! never have to agree on whose connection to keep.
+//! never have to agree on whose connection to keep, and each closes its own when it has no more use
+//! for it.
 
 use std::io;
 use std::sync::Arc;
@@ -26,6 +27,8 @@ const QUEUE_BYTES_MAX: usize = 16 << 20;
 /// A connection this new is not reset: a distant node may not have had time to answer on it.
 const YOUTH: Duration = Duration::from_millis(1500);
 const REDIAL_PAUSE: Duration = Duration::from_millis(40);
+/// A dormant link's connection is closed after carrying nothing for once or twice this long.
+const DISUSE: Duration = Duration::from_secs(4);
 
 pub(crate) struct Link {
     pub node: NodeId,
@@ -43,6 +46,10 @@ struct Outbox {
     frames: Mutex<Vec<u8>>,
     filled: Notify,
     reset: Notify,
+    /// Whether frames were taken since the last look.
+    has_carried: AtomicBool,
+    /// Whether some that were taken have yet to be written, and would be lost with the connection.
+    is_writing: AtomicBool,
 }
 
 impl Link {
@@ -91,6 +98,10 @@ impl Link {
         !self.used.load(Relaxed) && !self.used.swap(true, Relaxed)
     }
 
+    pub fn is_marked_used(&self) -> bool {
+        self.used.load(Relaxed)
+    }
+
     pub fn take_use(&self) -> bool {
         self.used.swap(false, Relaxed)
     }
@@ -103,19 +114,14 @@ impl Link {
     async fn carry(self: Arc<Self>, peers: Peers, strand: Strand) {
         let outbox = &self.outboxes[strand.index()];
         if self.node == peers.me() {
-            return outbox.loop_back(&peers, strand).await;
+            return Box::pin(outbox.loop_back(&peers, strand)).await;
         }
         let (host, mut last_complaint) = (peers.host(), String::new());
         loop {
             outbox.until_filled().await;
-            let error = match dial::dial(&peers, self.node, strand).await {
-                Ok(stream) => {
-                    outbox.pour_into(host, stream).await;
-                    self.drop_queue(&peers, strand);
-                    // If the node died, dialling again will say so at once.
-                    self.ping();
-                    continue;
-                }
+            // Boxed, since most strands of most links wait above for ever.
+            let error = match Box::pin(self.connect_and_pour(&peers, strand)).await {
+                Ok(()) => continue,
                 // The node came back just as the dial ran out. Nothing was sent, so nothing is lost.
                 Err(error) if error.kind() == io::ErrorKind::TimedOut && self.seems_up() => {
                     peers.note_use(&self); // so that pings find out if it is not up after all
@@ -132,6 +138,35 @@ impl Link {
                 tracing::warn!("cannot talk to {}: {error}", self.node);
             }
             host.sleep(host.jitter(REDIAL_PAUSE)).await;
+        }
+    }
+
+    /// Fails if it cannot connect.
+    async fn connect_and_pour(&self, peers: &Peers, strand: Strand) -> io::Result<()> {
+        let outbox = &self.outboxes[strand.index()];
+        let stream = dial::dial(peers, self.node, strand).await?;
+        tokio::select! {
+            biased;
+            () = outbox.pour_into(peers.host(), stream) => {
+                self.drop_queue(peers, strand);
+                // If the node died, dialling again will say so at once.
+                self.ping();
+            }
+            () = self.until_disused(peers, outbox) => {}
+        }
+        Ok(())
+    }
+
+    async fn until_disused(&self, peers: &Peers, outbox: &Outbox) {
+        loop {
+            peers.host().sleep(DISUSE).await;
+            let is_spent = !outbox.has_carried.swap(false, Relaxed)
+                && !outbox.is_writing.load(Relaxed)
+                && self.is_dormant()
+                && !peers.calls().awaits(self.node);
+            if is_spent {
+                return;
+            }
         }
     }
 
@@ -154,7 +189,10 @@ impl Outbox {
     async fn take(&self, batch: &mut Vec<u8>) {
         batch.clear();
         batch.shrink_to(SPARE_BYTES_MAX);
+        self.is_writing.store(false, Relaxed);
         self.until_filled().await;
+        self.is_writing.store(true, Relaxed);
+        self.has_carried.store(true, Relaxed);
         std::mem::swap(batch, &mut self.frames.lock());
     }
 

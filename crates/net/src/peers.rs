@@ -31,6 +31,8 @@ struct Shared {
     identity: Identity,
     addresses: RwLock<BTreeMap<NodeId, String>>,
     links: RwLock<BTreeMap<NodeId, Arc<Link>>>,
+    /// Those to other nodes that are not dormant.
+    active_links: Mutex<BTreeMap<NodeId, Arc<Link>>>,
     handlers: Handlers,
     calls: Calls,
     health_changes: watch::Sender<()>,
@@ -49,6 +51,7 @@ impl Peers {
             identity,
             addresses: RwLock::default(),
             links: RwLock::default(),
+            active_links: Mutex::default(),
             handlers: Handlers::default(),
             health_changes: watch::Sender::new(()),
             last_complaint: Mutex::default(),
@@ -90,7 +93,7 @@ impl Peers {
     /// Queues a message. It never waits: `false` means that the queue was full.
     pub fn send<M: Message>(&self, to: NodeId, message: &M) -> bool {
         let envelope = Envelope::Message(Route::of::<M>(self.topic));
-        self.post(to, Strand::first_of(M::LANE), envelope, message)
+        self.post::<M>(to, Strand::first_of(M::LANE), envelope, message)
     }
 
     /// Sends a request now, and returns a future for its reply. A reply belongs to this very
@@ -104,7 +107,7 @@ impl Peers {
         let (id, answered) = self.calls().begin(to, R::LANE);
         let call = OpenCall { peers: self.clone(), id };
         let envelope = Envelope::Request(Route::of::<R>(self.topic), id);
-        if !self.post(to, Strand::of_call(R::LANE, id), envelope, request) {
+        if !self.post::<R>(to, Strand::of_call(R::LANE, id), envelope, request) {
             self.calls().forget(id);
         }
         async move {
@@ -145,12 +148,13 @@ impl Peers {
     }
 
     /// Changes whenever some node's [`health`](Self::health) or
-    /// [`incarnation`](Self::incarnation) does.
+    /// [`incarnation`](Self::incarnation) does, and now and then for no reason.
     pub fn health_changes(&self) -> watch::Receiver<()> {
         self.shared.health_changes.subscribe()
     }
 
-    pub(crate) fn post(
+    /// Sends an `M`, or an answer to one.
+    pub(crate) fn post<M: Message>(
         &self,
         to: NodeId,
         by: Strand,
@@ -158,19 +162,35 @@ impl Peers {
         body: &impl Serialize,
     ) -> bool {
         let link = self.link(to);
-        self.note_use(&link);
+        if M::IS_ROUTINE { self.note_routine_use(&link) } else { self.note_use(&link) }
         link.post(by, head, body)
     }
 
-    pub(crate) fn note_use(&self, link: &Link) {
+    pub(crate) fn note_use(&self, link: &Arc<Link>) {
         if link.mark_use() {
+            self.rouse(link);
             self.shared.link_used.notify_one();
         }
     }
 
+    /// Must follow whatever ends a link's dormancy, with its vitals unlocked.
+    pub(crate) fn rouse(&self, link: &Arc<Link>) {
+        if link.node != self.me() {
+            self.shared.active_links.lock().entry(link.node).or_insert_with(|| link.clone());
+        }
+    }
+
+    pub(crate) fn set_dormant_links_aside(&self) {
+        self.shared.active_links.lock().retain(|_, link| !link.is_dormant());
+    }
+
+    pub(crate) fn existing_link(&self, node: NodeId) -> Option<Arc<Link>> {
+        self.shared.links.read().get(&node).cloned()
+    }
+
     pub(crate) fn link(&self, node: NodeId) -> Arc<Link> {
-        if let Some(link) = self.shared.links.read().get(&node) {
-            return link.clone();
+        if let Some(link) = self.existing_link(node) {
+            return link;
         }
         let mut links = self.shared.links.write();
         let link = links.entry(node).or_insert_with(|| Link::open(self, node));
@@ -180,9 +200,8 @@ impl Peers {
         link.clone()
     }
 
-    /// The links to other nodes.
-    pub(crate) fn links(&self) -> Vec<Arc<Link>> {
-        self.shared.links.read().values().filter(|link| link.node != self.me()).cloned().collect()
+    pub(crate) fn active_links(&self) -> Vec<Arc<Link>> {
+        self.shared.active_links.lock().values().cloned().collect()
     }
 
     pub(crate) async fn until_used(&self) {

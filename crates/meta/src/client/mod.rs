@@ -2,11 +2,13 @@
 //! member that can reach it.
 
 mod poller;
+mod relay;
 mod watches;
 
 use std::time::Duration;
 
 pub use poller::keep_polling;
+pub use relay::Relay;
 use stratum_host::Histogram;
 use stratum_log::MetaError;
 use stratum_net::Peers;
@@ -79,14 +81,18 @@ impl Client {
     }
 
     /// Whom to try, in order: `first`, this node if it is a member, the other members from a random
-    /// one on, and the seeds.
+    /// one on, and the seeds likewise.
     fn contacts(&self, first: Option<NodeId>) -> Vec<NodeId> {
-        let mut members = Vec::from_iter(self.directory.view().nodes());
-        let start = self.peers.host().random() as usize % members.len().max(1);
-        members.rotate_left(start);
+        let (mut members, mut seeds) =
+            (Vec::from_iter(self.directory.view().nodes()), self.seeds.clone());
+        let random = self.peers.host().random() as usize;
+        for nodes in [&mut members, &mut seeds] {
+            let start = random % nodes.len().max(1);
+            nodes.rotate_left(start);
+        }
         members.sort_by_key(|&node| node != self.peers.me());
         let mut contacts = Vec::new();
-        for node in first.into_iter().chain(members).chain(self.seeds.iter().copied()) {
+        for node in first.into_iter().chain(members).chain(seeds) {
             if !contacts.contains(&node) {
                 contacts.push(node);
             }

@@ -1,4 +1,5 @@
-//! Feeds a node's watches, and its view, from one long poll to one member.
+//! Feeds a node's watches, and its view, from one long poll: to its own member, or else to a relay,
+//! or else to any member.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,71 +9,121 @@ use stratum_net::CallError;
 use stratum_types::NodeId;
 use tokio::sync::watch;
 
-use super::{Client, Watches};
+use super::{Client, Relay, Watches};
 use crate::member::Standing;
-use crate::protocol::Poll;
+use crate::protocol::{Poll, PollRelay};
 use crate::reach::Reach;
 
 /// A poll is renewed this often, in case its reply was lost.
 const REMOTE_POLL_TIME: Duration = Duration::from_secs(2);
 /// A node's messages to itself are not lost.
 const LOCAL_POLL_TIME: Duration = Duration::from_secs(3600);
+/// A node that has had to pass its first relay by tries it again after about this long.
+const DETOUR_TIME: Duration = Duration::from_secs(5);
+/// A relay keeps its nodes through this many failed rounds, which is longer than an election.
+/// Otherwise each election would bring the whole cluster to the members.
+const RELAY_PATIENCE_ROUNDS: u32 = 6;
+/// For the same reason, while the store is down such nodes try it no more often than this.
+const RELAYED_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-/// Polls this node's own member whenever that is current, and otherwise any member that is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Relay(NodeId),
+    Member(NodeId),
+}
+
+struct Poller {
+    client: Client,
+    watches: Arc<Watches>,
+    relay: Arc<Relay>,
+}
+
 pub async fn keep_polling(
     client: Client,
     watches: Arc<Watches>,
+    relay: Arc<Relay>,
     mut own: watch::Receiver<Standing>,
 ) {
-    loop {
-        let is_current = own.borrow_and_update().is_current();
-        tokio::select! {
-            biased;
-            _ = own.wait_for(|own| own.is_current() != is_current) => {}
-            () = poll_around(&client, &watches, is_current.then(|| client.peers.me())) => {}
-        }
-    }
-}
-
-async fn poll_around(client: &Client, watches: &Watches, first: Option<NodeId>) {
-    let mut failed_rounds = 0;
-    loop {
-        for node in client.contacts(first) {
-            if poll_while_fed(client, watches, node).await {
-                failed_rounds = 0;
+    let mut relays = watches.relays.subscribe();
+    let poller = Poller { client, watches, relay };
+    let polling = async {
+        loop {
+            let is_current = own.borrow_and_update().is_current();
+            let usable = if is_current { Vec::new() } else { relays.borrow_and_update().clone() };
+            tokio::select! {
+                biased;
+                _ = own.wait_for(|own| own.is_current() != is_current) => {}
+                _ = relays.changed(), if !is_current => {}
+                () = poller.poll_around(is_current, &usable) => {}
             }
         }
-        if failed_rounds > 0 {
-            watches.is_fed.store(false, Relaxed);
-        }
-        client.pause(failed_rounds).await;
-        failed_rounds += 1;
-    }
+    };
+    futures::join!(polling, poller.relay.hold_rounds(poller.client.peers.host()));
 }
 
-/// Polls `node` until it fails or falls behind. Returns whether it ever answered.
-async fn poll_while_fed(client: &Client, watches: &Watches, node: NodeId) -> bool {
-    let limit = if node == client.peers.me() { LOCAL_POLL_TIME } else { REMOTE_POLL_TIME };
-    let mut has_answered = false;
-    loop {
-        let seen = watches.interests();
-        let view = client.directory.view().recency();
-        let poll = Poll { seen: seen.clone(), view, at_once: !has_answered };
-        let reply = tokio::select! {
-            biased;
-            reply = client.peers.call_unless_down(node, poll, limit) => reply,
-            () = watches.widened.notified() => continue,
-        };
-        match reply {
-            Ok(reply) => {
-                client.directory.learn(reply.view);
-                let Some(changes) = reply.answer else { return has_answered };
-                watches.absorb(&seen, changes);
-                watches.is_fed.store(true, Relaxed);
-                has_answered = true;
+impl Poller {
+    async fn poll_around(&self, is_own_current: bool, relays: &[NodeId]) {
+        let (client, host) = (&self.client, self.client.peers.host());
+        let mut failed_rounds = 0;
+        'rounds: loop {
+            let members = client.contacts(is_own_current.then(|| client.peers.me()));
+            let relayed = relays.iter().copied().map(Source::Relay);
+            for (place, source) in relayed.chain(members.into_iter().map(Source::Member)).enumerate()
+            {
+                let polling = self.poll_while_fed(source, &mut failed_rounds);
+                if place == 0 || relays.is_empty() {
+                    polling.await;
+                } else if host.timeout(host.jitter(DETOUR_TIME), polling).await.is_err() {
+                    continue 'rounds;
+                }
             }
-            Err(CallError::TimedOut(_)) if has_answered => {}
-            Err(_) => return has_answered,
+            if failed_rounds > 0 {
+                self.watches.is_fed.store(false, Relaxed);
+            }
+            if failed_rounds >= RELAY_PATIENCE_ROUNDS {
+                self.relay.pass_on(false);
+            }
+            if failed_rounds > 0 && !relays.is_empty() {
+                host.sleep(host.jitter(RELAYED_RETRY_PAUSE)).await;
+            }
+            client.pause(failed_rounds).await;
+            failed_rounds += 1;
+        }
+    }
+
+    /// Polls `source` until it fails or falls behind.
+    async fn poll_while_fed(&self, source: Source, failed_rounds: &mut u32) {
+        let Self { client: Client { peers, directory, .. }, watches, relay } = self;
+        let is_local = source == Source::Member(peers.me());
+        let limit = if is_local { LOCAL_POLL_TIME } else { REMOTE_POLL_TIME };
+        let mut has_answered = false;
+        loop {
+            let seen = watches.interests();
+            let view = directory.view().recency();
+            let poll = Poll { seen: seen.clone(), view, at_once: !has_answered };
+            let asking = async {
+                match source {
+                    Source::Relay(node) => peers.call_unless_down(node, PollRelay(poll), limit).await,
+                    Source::Member(node) => peers.call_unless_down(node, poll, limit).await,
+                }
+            };
+            let reply = tokio::select! {
+                biased;
+                reply = asking => reply,
+                () = watches.widened.notified() => continue,
+            };
+            match reply {
+                Ok(reply) => {
+                    directory.learn(reply.view);
+                    let Some(changes) = reply.answer else { return };
+                    watches.absorb(&seen, changes);
+                    watches.is_fed.store(true, Relaxed);
+                    relay.pass_on(true);
+                    (has_answered, *failed_rounds) = (true, 0);
+                }
+                Err(CallError::TimedOut(_)) if has_answered => {}
+                Err(_) => return,
+            }
         }
     }
 }

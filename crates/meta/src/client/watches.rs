@@ -1,11 +1,12 @@
 //! The newest value that this node has heard of for each register, and who on this node wants it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use stratum_log::Versioned;
+use stratum_types::NodeId;
 use tokio::sync::{Notify, watch};
 
 use crate::protocol::Changes;
@@ -18,6 +19,8 @@ pub struct Watches {
     pub(super) widened: Notify,
     /// Whether a member that is up to date is feeding these watches.
     pub is_fed: AtomicBool,
+    /// Whom this node would rather poll than a member, best first.
+    pub relays: watch::Sender<Vec<NodeId>>,
 }
 
 #[derive(Default)]
@@ -26,6 +29,10 @@ struct State {
     /// What is watched, and the revision that `known` is complete up to for it.
     seen: BTreeMap<Keys, Revision>,
     prefixes: Vec<(Keys, Weak<Unread>)>,
+    /// The revision of the answer that last brought each register. It was written no later.
+    heard_at: BTreeMap<String, Revision>,
+    /// The same, in the order of revisions.
+    news: BTreeSet<(Revision, String)>,
 }
 
 #[derive(Default)]
@@ -43,12 +50,24 @@ impl PrefixWatch {
     /// To begin with, all count as changed. Nothing is lost if the future is dropped.
     pub async fn changed(&mut self) -> BTreeMap<String, Versioned> {
         loop {
-            let registers = std::mem::take(&mut *self.0.registers.lock());
+            let registers = self.take();
             if !registers.is_empty() {
                 return registers;
             }
+            self.until_changed().await;
+        }
+    }
+
+    /// For one task at a time.
+    pub async fn until_changed(&self) {
+        while self.0.registers.lock().is_empty() {
             self.0.filled.notified().await;
         }
+    }
+
+    /// Like [`changed`](Self::changed), without waiting.
+    pub fn take(&self) -> BTreeMap<String, Versioned> {
+        std::mem::take(&mut *self.0.registers.lock())
     }
 }
 
@@ -82,7 +101,7 @@ impl Watches {
 
     /// What to poll for. Forgets the watches that nobody holds any more.
     pub(super) fn interests(&self) -> Vec<(Keys, Revision)> {
-        let State { known, seen, prefixes } = &mut *self.state.lock();
+        let State { known, seen, prefixes, .. } = &mut *self.state.lock();
         prefixes.retain(|(_, unread)| unread.strong_count() > 0);
         seen.retain(|keys, _| match keys {
             Keys::One(key) => known.get(key).is_some_and(|it| it.receiver_count() > 0),
@@ -92,14 +111,41 @@ impl Watches {
     }
 
     /// Takes in the answer to a poll for `asked`.
-    pub(super) fn absorb(&self, asked: &[(Keys, Revision)], changes: Changes) {
+    pub fn absorb(&self, asked: &[(Keys, Revision)], changes: Changes) {
         let mut state = self.state.lock();
-        changes.registers.iter().for_each(|(key, heard)| state.learn(key, heard));
-        for (keys, _) in asked {
-            if let Some(seen) = state.seen.get_mut(keys) {
+        for (key, heard) in changes.registers {
+            state.learn(&key, &heard);
+            state.date(key, changes.revision);
+        }
+        for (keys, since) in asked {
+            // A watch that was dropped and begun again meanwhile has seen less than was claimed.
+            if let Some(seen) = state.seen.get_mut(keys).filter(|seen| **seen >= *since) {
                 *seen = changes.revision.max(*seen);
             }
         }
+    }
+
+    /// The revision up to which every change to `keys` has been heard.
+    pub fn complete_to(&self, keys: &Keys) -> Revision {
+        self.state.lock().complete_to(keys).unwrap_or_default()
+    }
+
+    /// Answers another node's poll from what this one has heard, unless that asks for more than is
+    /// watched here. The answer may repeat what the other has seen, and may be behind it.
+    pub(super) fn changes(&self, asked: &[(Keys, Revision)]) -> Option<Changes> {
+        let state = self.state.lock();
+        let mut revision = None;
+        for (keys, _) in asked {
+            let complete = state.complete_to(keys)?;
+            revision = Some(revision.map_or(complete, |least: Revision| least.min(complete)));
+        }
+        let oldest = asked.iter().map(|(_, seen)| *seen).min().unwrap_or_default();
+        let is_wanted = |(heard_at, key): &&(Revision, String)| {
+            asked.iter().any(|(keys, seen)| heard_at > seen && keys.contains(key))
+        };
+        let news = state.news.range((oldest + 1, String::new())..).filter(is_wanted);
+        let registers = news.map(|(_, key)| (key.clone(), state.known[key].borrow().clone()));
+        Some(Changes { registers: registers.collect(), revision: revision.unwrap_or_default() })
     }
 
     fn widen(&self, state: &mut State, keys: Keys) {
@@ -111,6 +157,18 @@ impl Watches {
 }
 
 impl State {
+    fn complete_to(&self, keys: &Keys) -> Option<Revision> {
+        self.seen.iter().filter(|(watched, _)| watched.covers(keys)).map(|(_, &seen)| seen).max()
+    }
+
+    fn date(&mut self, key: String, revision: Revision) {
+        let heard_at = self.heard_at.entry(key.clone()).or_default();
+        if *heard_at < revision {
+            self.news.remove(&(std::mem::replace(heard_at, revision), key.clone()));
+            self.news.insert((revision, key));
+        }
+    }
+
     fn learn(&mut self, key: &str, heard: &Versioned) {
         let known = self.known.entry(key.to_owned()).or_default();
         if heard.version <= known.borrow().version {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use stratum_types::NodeId;
 
 use super::{Member, Standing};
-use crate::protocol::{Answer, Ask, Operation};
+use crate::protocol::{Answer, Ask, Changes, Operation};
 use crate::reach::Reach;
 use crate::registers::{Command, Revision};
 
@@ -66,6 +66,13 @@ impl Member {
                 self.read_barrier().await?;
                 let found = self.node.feed.read(|it| it.changed(&keys, Revision::ZERO).collect());
                 Some(Answer::Registers(found))
+            }
+            Operation::ReadSince(keys, seen) => {
+                self.read_barrier().await?;
+                Some(Answer::Changes(self.node.feed.read(|it| Changes {
+                    registers: it.changed(&keys, seen).collect(),
+                    revision: it.revision,
+                })))
             }
             Operation::Swap(write) => {
                 let _no_hand_over = self.writes.read().await;

@@ -1,0 +1,113 @@
+//! Feeds other nodes' watches from this node's own, so that the members of a large cluster's store
+//! have few polls to answer. Like any watch, these may lag.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_host::Host;
+use stratum_net::{Handler, Peers, Responder};
+use stratum_types::NodeId;
+use tokio::sync::Notify;
+
+use super::Watches;
+use crate::protocol::{Changes, Poll, PollRelay, Reply};
+use crate::registers::Keys;
+use crate::view::Directory;
+
+/// Changes under a prefix concern every node, so they go out in rounds at least this far apart,
+/// however many there are. A register that is watched by name, as a log's chain is by the log's own
+/// nodes, goes out at once.
+const ROUND_GAP: Duration = Duration::from_millis(100);
+
+pub struct Relay {
+    watches: Arc<Watches>,
+    directory: Directory,
+    state: Mutex<State>,
+    round_wanted: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// Whether this node is itself being fed. If not, polls are sent elsewhere.
+    is_open: bool,
+    /// At most one a node.
+    polls: BTreeMap<NodeId, (Poll, Responder<PollRelay>)>,
+}
+
+/// How soon a poll should be answered.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Due {
+    Now,
+    NextRound,
+    NotYet,
+}
+
+impl Relay {
+    pub fn new(watches: Arc<Watches>, directory: Directory) -> Arc<Self> {
+        Arc::new(Self { watches, directory, state: Mutex::default(), round_wanted: Notify::new() })
+    }
+
+    pub fn listen(self: &Arc<Self>, peers: &Peers) -> Handler {
+        let relay = self.clone();
+        peers.serve(move |from, PollRelay(poll), responder| {
+            let state = &mut *relay.state.lock();
+            state.polls.remove(&from);
+            relay.answer_or_keep(state, from, poll, responder, Due::Now);
+        })
+    }
+
+    /// Follows each answer that this node gets, and the loss of its feed.
+    pub(super) fn pass_on(&self, is_fed: bool) {
+        self.state.lock().is_open = is_fed;
+        self.answer_all(Due::Now);
+    }
+
+    pub(super) async fn hold_rounds(&self, host: &Host) {
+        loop {
+            self.round_wanted.notified().await;
+            self.answer_all(Due::NextRound);
+            host.sleep(ROUND_GAP).await;
+        }
+    }
+
+    fn answer_all(&self, up_to: Due) {
+        let state = &mut *self.state.lock();
+        for (from, (poll, responder)) in std::mem::take(&mut state.polls) {
+            self.answer_or_keep(state, from, poll, responder, up_to);
+        }
+    }
+
+    fn answer_or_keep(
+        &self,
+        state: &mut State,
+        from: NodeId,
+        poll: Poll,
+        responder: Responder<PollRelay>,
+        up_to: Due,
+    ) {
+        let answer = state.is_open.then(|| self.watches.changes(&poll.seen)).flatten();
+        let view = self.directory.view();
+        let due = match &answer {
+            Some(changes) if !poll.at_once && !view.has_news_for(poll.view) => due(&poll, changes),
+            _ => Due::Now,
+        };
+        if due <= up_to {
+            return responder.reply(&Reply { answer, view });
+        }
+        if due == Due::NextRound {
+            self.round_wanted.notify_one();
+        }
+        state.polls.insert(from, (poll, responder));
+    }
+}
+
+fn due(poll: &Poll, changes: &Changes) -> Due {
+    // An answer that does not move the poll on would only be asked for again.
+    let behind = || poll.seen.iter().filter(|(_, seen)| *seen < changes.revision);
+    let has_changed = |keys: &Keys| keys.among(&changes.registers).next().is_some();
+    let urgency = |keys: &Keys| if matches!(keys, Keys::One(_)) { Due::Now } else { Due::NextRound };
+    let changed = behind().map(|(keys, _)| keys).filter(|keys| has_changed(keys));
+    changed.map(urgency).min().unwrap_or(Due::NotYet)
+}

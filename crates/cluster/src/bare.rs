@@ -44,7 +44,7 @@ impl Node {
             |node: &NodeId| Some((*node, map.nodes.get(node)?.doors.get(door)?.clone()));
         let mut hosts = Vec::from_iter(nodes.filter_map(with_address));
         hosts.sort_by_cached_key(|&(node, _)| {
-            (self.peers().health(node).is_down(), Some(node) != map.sequencer(shard))
+            (self.peers().health_if_watched(node).is_down(), Some(node) != map.sequencer(shard))
         });
         hosts
     }

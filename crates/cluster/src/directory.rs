@@ -49,7 +49,7 @@ impl<D: Database> Directory<D> for Node {
 
         let map = self.map();
         let mut replicas = map.shards.get(&shard).map_or(Vec::new(), |it| it.replicas.clone());
-        let is_down = |node: NodeId| self.peers().health(node).is_down();
+        let is_down = |node: NodeId| self.peers().health_if_watched(node).is_down();
         let leads = |node: NodeId| Some(node) == map.sequencer(shard);
         replicas.sort_by_cached_key(|&node| (is_down(node), !leads(node)));
         let readers = match replicas.first() {

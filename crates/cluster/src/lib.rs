@@ -3,6 +3,7 @@
 //! ```text
 //! map        which nodes, shards and datasets there are; kept in the MetaStore
 //! shard      the logs and replicas that the map puts on this node
+//! fleet      how the map reaches a thousand nodes, and their reports come back
 //! directory  the map as a door sees it
 //! bare       logs with no stack on them, for clients to use by name
 //! split      dividing a shard while it serves
@@ -12,6 +13,7 @@
 mod admin;
 mod bare;
 mod directory;
+mod fleet;
 mod map;
 mod node;
 mod shard;

@@ -10,13 +10,14 @@ use stratum_host::{Host, Task};
 use stratum_log::Versioned;
 use stratum_loglets::Loglets;
 use stratum_loglets::storage::{self, Storage};
-use stratum_meta::Meta;
+use stratum_meta::{Meta, PrefixWatch};
 use stratum_net::{Identity, Peers};
 use stratum_stack::{Parts, Stack};
 use stratum_store::{Store, StoreError};
 use stratum_types::{BootId, Incarnation, LogId, NodeId};
 use tokio::sync::watch;
 
+use crate::fleet::relays_for;
 use crate::map::{CHAINS, Key, Map, NodeRecord, RECORDS};
 use crate::shard::Hosted;
 
@@ -54,6 +55,8 @@ struct Inner {
     /// Whether the node is about to stop.
     departure: watch::Sender<bool>,
     map: RwLock<Map>,
+    /// The changes to records and to chains that have been heard, and are not yet on the map.
+    unread: [PrefixWatch; 2],
     map_changes: watch::Sender<()>,
     hosted: watch::Sender<BTreeMap<LogId, Hosted>>,
 }
@@ -75,9 +78,12 @@ impl Node {
         }
         let seeds = settings.seeds.keys().copied().collect();
         let meta = stratum_meta::Settings { seeds, ..settings.meta.clone() };
+        let loglets = Loglets::start(peers.clone(), storage.clone(), settings.loglets.clone());
+        let meta = Meta::start(peers.clone(), meta).await?;
         let node = Self(Arc::new(Inner {
-            loglets: Loglets::start(peers.clone(), storage.clone(), settings.loglets.clone()),
-            meta: Meta::start(peers.clone(), meta).await?,
+            unread: [RECORDS, CHAINS].map(|prefix| meta.watch_prefix(prefix)),
+            loglets,
+            meta,
             settings,
             peers,
             departure: watch::Sender::new(false),
@@ -91,24 +97,26 @@ impl Node {
 
     async fn run(self) {
         let _serving = self.serve_peers();
-        futures::join!(
-            self.follow(RECORDS),
-            self.follow(CHAINS),
-            self.register(),
-            self.host_shards()
-        );
+        futures::join!(self.follow_map(), self.register(), self.host_shards());
     }
 
-    async fn follow(&self, prefix: &str) {
-        let mut registers = self.meta().watch_prefix(prefix);
+    async fn follow_map(&self) {
+        let [records, chains] = &self.0.unread;
         loop {
-            self.absorb(registers.changed().await);
+            tokio::select! {
+                biased;
+                () = records.until_changed() => {}
+                () = chains.until_changed() => {}
+            }
+            self.absorb([]);
         }
     }
 
+    /// Puts these on the map, and all that the watches have heard.
     pub(crate) fn absorb(&self, registers: impl IntoIterator<Item = (String, Versioned)>) {
         let mut map = self.0.map.write();
-        for (key, register) in registers {
+        let unread = self.0.unread.iter().flat_map(PrefixWatch::take);
+        for (key, register) in unread.chain(registers) {
             map.absorb(&key, &register);
             if let Some(Key::Node(id)) = Key::parse(&key)
                 && let Some(record) = map.nodes.get(&id)
@@ -116,6 +124,7 @@ impl Node {
                 self.peers().set_address(id, record.peer_address.clone());
             }
         }
+        self.meta().prefer_relays(relays_for(self.id(), &map.nodes));
         drop(map);
         self.0.map_changes.send_replace(());
     }

@@ -110,7 +110,12 @@ impl<R: Request> Responder<R> {
 
     pub fn reply(mut self, reply: &R::Reply) {
         if let Some(id) = self.unanswered.take() {
-            self.peers.post::<R>(self.caller, Strand::of_call(R::LANE, id), Envelope::Reply(id), reply);
+            self.peers.post::<R>(
+                self.caller,
+                Strand::of_call(R::LANE, id),
+                Envelope::Reply(id),
+                reply,
+            );
         }
     }
 }

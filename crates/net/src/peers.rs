@@ -162,7 +162,11 @@ impl Peers {
         body: &impl Serialize,
     ) -> bool {
         let link = self.link(to);
-        if M::IS_ROUTINE { self.note_routine_use(&link) } else { self.note_use(&link) }
+        if M::IS_ROUTINE {
+            self.note_routine_use(&link)
+        } else {
+            self.note_use(&link)
+        }
         link.post(by, head, body)
     }
 

@@ -34,7 +34,7 @@ pub(crate) fn unavailable(why: impl ToString) -> AdminError {
 }
 
 impl Node {
-    pub(crate) fn serve_peers(&self) -> [Handler; 3] {
-        [self.serve_leavers(), self.serve_orders(), self.serve_reports()]
+    pub(crate) fn serve_peers(&self) -> [Handler; 4] {
+        [self.serve_leavers(), self.serve_orders(), self.serve_reports(), self.speak_for_group()]
     }
 }

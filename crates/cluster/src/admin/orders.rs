@@ -102,7 +102,7 @@ impl Node {
     /// Tries the shard's nodes in turn, this one first, until one is able to answer.
     pub(crate) async fn delegate(&self, shard: LogId, task: Task) -> Result<Done, AdminError> {
         let mut nodes = self.replicas_of(shard).await?;
-        nodes.retain(|&node| !self.peers().health(node).is_down());
+        nodes.retain(|&node| !self.peers().health_if_watched(node).is_down());
         nodes.sort_by_key(|&node| node != self.id());
         let mut first_error = None;
         for node in nodes {

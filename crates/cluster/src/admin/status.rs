@@ -1,20 +1,16 @@
 //! The whole cluster at a glance. It answers quickly during faults too, with what it could learn.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use stratum_layers::lease::Lease;
 use stratum_log::{Chain, SegmentNumber, Versioned};
-use stratum_net::{Handler, Message, Request};
-use stratum_stack::Replica;
 use stratum_types::{LogId, NodeId, Position};
 
 use super::recovery::GAP;
 use super::{AdminError, unavailable};
+use crate::fleet::{Census, Report};
 use crate::map::{Map, ShardRecord};
-use crate::shard::Hosted;
 use crate::{Node, Purpose};
 
 const REPORT_WAIT: Duration = Duration::from_millis(150);
@@ -55,34 +51,8 @@ pub struct ReplicaStatus {
     pub applied: Position,
 }
 
-#[derive(Serialize, Deserialize)]
-struct AskReports;
-
-impl Message for AskReports {
-    const NAME: &'static str = "cluster.reports";
-}
-
-impl Request for AskReports {
-    type Reply = BTreeMap<LogId, Report>;
-}
-
-/// One node's word on one shard.
-#[derive(Serialize, Deserialize)]
-struct Report {
-    committed: Position,
-    problem: Option<String>,
-    outage: Option<String>,
-    playing: Option<Playing>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Playing {
-    applied: Position,
-    leaseholder: Option<NodeId>,
-    layers_off: Vec<String>,
-}
-
-type Reports = BTreeMap<NodeId, BTreeMap<LogId, Report>>;
+/// What each node that has one shard says of it.
+type Reports<'a> = BTreeMap<NodeId, &'a Report>;
 
 impl Node {
     pub async fn overview(&self) -> Overview {
@@ -96,13 +66,21 @@ impl Node {
             remains = Some(self.map_of(&inquest.registers()));
         }
         let nodes = Vec::from_iter(remains.as_ref().unwrap_or(&self.map()).nodes.keys().copied());
-        let reports = self.gather_reports(nodes).await;
+        let mut census = Census::default();
+        if remains.is_some() {
+            census = Census::take_directly(self.peers(), &nodes, REPORT_WAIT).await;
+        } else {
+            census.take(self.peers(), &nodes, REPORT_WAIT).await;
+        }
         let own = self.map();
         let map = remains.as_ref().unwrap_or(&own);
+        let (mut reports, mut datasets) = (census.reports(), datasets_by_shard(map));
         let describe = |(&id, record)| {
-            let status = describe(map, id, record, map.chains.get(&id)?, &reports);
+            let reports = reports.remove(&id).unwrap_or_default();
+            let status = describe(id, record, map.chains.get(&id)?, &reports, &census);
+            let datasets = datasets.remove(&id).unwrap_or_default();
             let down = why_down(&status, &reports, meta_store_down.as_deref());
-            Some(ShardStatus { down, ..status })
+            Some(ShardStatus { datasets, down, ..status })
         };
         let shards = map.shards.iter().filter_map(describe).collect();
         Overview { meta_store, meta_store_down, shards }
@@ -120,68 +98,32 @@ impl Node {
         map
     }
 
-    async fn gather_reports(&self, mut nodes: Vec<NodeId>) -> Reports {
-        nodes.retain(|&node| !self.peers().health(node).is_down());
-        let answers =
-            join_all(nodes.iter().map(|&node| self.peers().call(node, &AskReports, REPORT_WAIT)));
-        let answers = nodes.iter().copied().zip(answers.await);
-        answers.filter_map(|(node, answer)| Some((node, answer.ok()?))).collect()
-    }
-
     /// The newest chain of a shard's log that this node knows.
     pub async fn chain(&self, shard: LogId) -> Result<Chain, AdminError> {
         self.replicas_of(shard).await?;
         let chain = self.map().chains.get(&shard).cloned();
         chain.ok_or_else(|| unavailable(format!("{} has not yet heard of that chain", self.id())))
     }
-
-    pub(super) fn serve_reports(&self) -> Handler {
-        let hosted = self.hosted().subscribe();
-        self.peers().serve(move |_, AskReports, responder| {
-            let hosted = hosted.borrow().clone();
-            responder.reply(
-                &hosted.into_iter().map(|(shard, hosted)| (shard, report(hosted))).collect(),
-            );
-        })
-    }
-}
-
-fn report(Hosted { log, replica }: Hosted) -> Report {
-    let status = log.status();
-    let playing = replica.and_then(|replica| replica.as_ref().map(playing).transpose());
-    let problem = status.awaiting.or(playing.as_ref().err().cloned());
-    let outage = log.outage().map(|why| why.0);
-    Report { committed: status.committed, problem, outage, playing: playing.ok().flatten() }
-}
-
-fn playing(replica: &Replica) -> Result<Playing, String> {
-    let applied = replica.condition().borrow().view().map_err(|why| why.message)?.position();
-    let off = replica.switches().into_iter().filter(|(_, on)| !on);
-    Ok(Playing {
-        applied,
-        leaseholder: replica.layer::<Lease>().and_then(|lease| lease.holder()),
-        layers_off: off.map(|(name, _)| name.to_owned()).collect(),
-    })
 }
 
 fn describe(
-    map: &Map,
     id: LogId,
     record: &ShardRecord,
     chain: &Chain,
     reports: &Reports,
+    census: &Census,
 ) -> ShardStatus {
     let live = &chain.live().config;
-    let heard = || reports.iter().filter_map(|(&node, reports)| Some((node, reports.get(&id)?)));
+    let heard = || reports.iter().map(|(&node, &report)| (node, report));
     let playing = || heard().filter_map(|(node, report)| Some((node, report.playing.as_ref()?)));
     let foremost = playing().map(|(_, playing)| playing).max_by_key(|playing| playing.applied);
     let silent =
-        record.replicas.iter().chain(&live.servers).filter(|node| !reports.contains_key(node));
+        record.replicas.iter().chain(&live.servers).filter(|&&node| !census.has_answered(node));
     let complaints = heard().filter_map(|(node, report)| Some((node, report.problem.clone()?)));
     ShardStatus {
         id,
         purpose: record.purpose.clone(),
-        datasets: datasets_on(map, id),
+        datasets: BTreeMap::new(),
         segment: chain.live().number,
         loglet: live.kind.clone(),
         sequencer: live.sequencer,
@@ -204,7 +146,7 @@ fn why_down(
     reports: &Reports,
     meta_store_down: Option<&str>,
 ) -> Option<String> {
-    let heard = || reports.values().filter_map(|reports| reports.get(&shard.id));
+    let heard = || reports.values();
     if heard().all(|report| report.outage.is_some()) {
         let outage = heard().find_map(|report| report.outage.as_deref());
         let reasons = [outage.unwrap_or("no node has its log open")].into_iter();
@@ -215,12 +157,13 @@ fn why_down(
         .then(|| "no replica has a store from which it can play the log".into())
 }
 
-fn datasets_on(map: &Map, shard: LogId) -> BTreeMap<String, Vec<String>> {
-    let mut names = BTreeMap::<_, Vec<_>>::new();
+fn datasets_by_shard(map: &Map) -> BTreeMap<LogId, BTreeMap<String, Vec<String>>> {
+    let mut names = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
     for (database, datasets) in &map.datasets {
         for (name, dataset) in datasets {
-            if dataset.ranges.iter().any(|range| range.shard == shard) {
-                names.entry(database.clone()).or_default().push(name.clone());
+            for shard in BTreeSet::from_iter(dataset.ranges.iter().map(|range| range.shard)) {
+                let here = names.entry(shard).or_default();
+                here.entry(database.clone()).or_default().push(name.clone());
             }
         }
     }

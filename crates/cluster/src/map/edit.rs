@@ -18,7 +18,8 @@ pub(crate) fn to_json(record: &impl Serialize) -> Bytes {
 impl Node {
     /// Brings this node's records up to date with everything written before the call.
     pub(crate) async fn refresh_map(&self) -> Result<(), MetaError> {
-        self.absorb(self.meta().list(RECORDS).await?);
+        self.meta().catch_up(RECORDS).await?;
+        self.absorb([]);
         Ok(())
     }
 

@@ -68,7 +68,8 @@ impl Poller {
         'rounds: loop {
             let members = client.contacts(is_own_current.then(|| client.peers.me()));
             let relayed = relays.iter().copied().map(Source::Relay);
-            for (place, source) in relayed.chain(members.into_iter().map(Source::Member)).enumerate()
+            for (place, source) in
+                relayed.chain(members.into_iter().map(Source::Member)).enumerate()
             {
                 let polling = self.poll_while_fed(source, &mut failed_rounds);
                 if place == 0 || relays.is_empty() {
@@ -103,7 +104,9 @@ impl Poller {
             let poll = Poll { seen: seen.clone(), view, at_once: !has_answered };
             let asking = async {
                 match source {
-                    Source::Relay(node) => peers.call_unless_down(node, PollRelay(poll), limit).await,
+                    Source::Relay(node) => {
+                        peers.call_unless_down(node, PollRelay(poll), limit).await
+                    }
                     Source::Member(node) => peers.call_unless_down(node, poll, limit).await,
                 }
             };

@@ -107,7 +107,8 @@ fn due(poll: &Poll, changes: &Changes) -> Due {
     // An answer that does not move the poll on would only be asked for again.
     let behind = || poll.seen.iter().filter(|(_, seen)| *seen < changes.revision);
     let has_changed = |keys: &Keys| keys.among(&changes.registers).next().is_some();
-    let urgency = |keys: &Keys| if matches!(keys, Keys::One(_)) { Due::Now } else { Due::NextRound };
+    let urgency =
+        |keys: &Keys| if matches!(keys, Keys::One(_)) { Due::Now } else { Due::NextRound };
     let changed = behind().map(|(keys, _)| keys).filter(|keys| has_changed(keys));
     changed.map(urgency).min().unwrap_or(Due::NotYet)
 }

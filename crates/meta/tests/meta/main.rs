@@ -8,5 +8,6 @@ mod history;
 mod membership;
 mod random_faults;
 mod registers;
+mod relays;
 mod restarts;
 mod sockets;

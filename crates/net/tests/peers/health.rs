@@ -1,6 +1,6 @@
 //! How soon a node finds out, in virtual time, and that it blames nobody else.
 
-use stratum_net::Health::{Gone, Silent, Up};
+use stratum_net::Health::{Gone, Silent, Unknown, Up};
 
 use crate::node::{N1, N2, N3, Node, ms, pair};
 
@@ -121,5 +121,33 @@ fn a_node_met_once_is_not_pinged_for_ever() {
         sim.sleep(ms(3000)).await;
         let mut port = sim.machine("n3").boot().network().listen("n3:7000").await.unwrap();
         assert!(sim.host().timeout(ms(5000), port.accept()).await.is_err());
+    });
+}
+
+#[test]
+fn a_watch_lasts_only_while_somebody_waits_for_news() {
+    pair(async |sim, n1, n2| {
+        let death = async {
+            sim.sleep(sim.between(ms(30_000)..ms(60_000))).await;
+            assert_eq!(n1.peers.health_if_watched(N2), Up);
+            assert_eq!(n2.peers.health_if_watched(N1), Unknown);
+            sim.machine("n2").lose_power();
+            sim.elapsed()
+        };
+        let (_, died) = futures::join!(n1.until(N2, Silent), death);
+        assert!(sim.elapsed() - died < ms(2000));
+    });
+}
+
+#[test]
+fn connections_that_go_unused_are_closed_and_dialled_again_when_needed() {
+    pair(async |sim, n1, _n2| {
+        sim.sleep(ms(40_000)).await;
+        // A connection that was still open would break now, and be dialled again.
+        sim.machine("n2").kill();
+        let mut port = sim.machine("n2").boot().network().listen("n2:7000").await.unwrap();
+        assert!(sim.host().timeout(ms(5000), port.accept()).await.is_err());
+        let _n2 = Node::boot(sim, N2).await;
+        n1.echo(N2).await.unwrap();
     });
 }

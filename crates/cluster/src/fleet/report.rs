@@ -1,0 +1,73 @@
+//! What a node says of the shards that it has.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use stratum_layers::lease::Lease;
+use stratum_net::{Handler, Message, Request};
+use stratum_stack::Replica;
+use stratum_types::{LogId, NodeId, Position};
+
+use crate::Node;
+use crate::shard::Hosted;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct AskReports;
+
+impl Message for AskReports {
+    const NAME: &'static str = "cluster.reports";
+    const IS_ROUTINE: bool = true;
+}
+
+impl Request for AskReports {
+    type Reply = Reports;
+}
+
+/// One node's.
+pub(super) type Reports = BTreeMap<LogId, Report>;
+
+/// One node's word on one shard. It is passed on only when it changes, so an idle shard's must not.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Report {
+    pub committed: Position,
+    pub problem: Option<String>,
+    pub outage: Option<String>,
+    pub playing: Option<Playing>,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Playing {
+    pub applied: Position,
+    pub leaseholder: Option<NodeId>,
+    pub layers_off: Vec<String>,
+}
+
+impl Node {
+    pub(crate) fn serve_reports(&self) -> Handler {
+        let hosted = self.hosted().subscribe();
+        self.peers().serve(move |_, AskReports, responder| {
+            let hosted = hosted.borrow().clone();
+            responder.reply(
+                &hosted.into_iter().map(|(shard, hosted)| (shard, report(hosted))).collect(),
+            );
+        })
+    }
+}
+
+fn report(Hosted { log, replica }: Hosted) -> Report {
+    let status = log.status();
+    let playing = replica.and_then(|replica| replica.as_ref().map(playing).transpose());
+    let problem = status.awaiting.or(playing.as_ref().err().cloned());
+    let outage = log.outage().map(|why| why.0);
+    Report { committed: status.committed, problem, outage, playing: playing.ok().flatten() }
+}
+
+fn playing(replica: &Replica) -> Result<Playing, String> {
+    let applied = replica.condition().borrow().view().map_err(|why| why.message)?.position();
+    let off = replica.switches().into_iter().filter(|(_, on)| !on);
+    Ok(Playing {
+        applied,
+        leaseholder: replica.layer::<Lease>().and_then(|lease| lease.holder()),
+        layers_off: off.map(|(name, _)| name.to_owned()).collect(),
+    })
+}

@@ -1,0 +1,86 @@
+//! Watches that are fed by other nodes. Nodes 6 and 7 relay for those above them.
+
+use std::collections::BTreeMap;
+
+use stratum_log::{MetaStore, Version};
+use stratum_meta::PrefixWatch;
+
+use crate::cluster::{Cluster, for_seeds, ids, millis};
+
+fn watch_through_relays(cluster: &Cluster, node: u32) -> PrefixWatch {
+    cluster.meta(node).prefer_relays(ids(6..node.min(8)));
+    cluster.meta(node).watch_prefix("map/")
+}
+
+#[test]
+fn a_node_cut_off_from_every_member_hears_through_its_relay() {
+    for_seeds(0..10, 8, async |cluster| {
+        cluster.found(5).await;
+        let [_relayed, _too, mut all] = [6, 7, 8].map(|node| watch_through_relays(&cluster, node));
+        let named = cluster.meta(8).watch("map/k");
+        (1..=5).for_each(|member| cluster.cut_both_ways(8, member));
+        cluster.sim.sleep(millis(10_000)).await;
+        for version in 1..=5 {
+            // Each starts a round, which the named register does not wait out.
+            cluster.put(1, "map/other", "v").await.unwrap();
+            cluster.put(1, "map/k", "v").await.unwrap();
+            let is_seen = || named.borrow().version == Version(version);
+            assert!(cluster.until("it is seen", is_seen).await <= millis(10));
+            assert_eq!(Vec::from_iter(all.changed().await.into_keys()), ["map/k", "map/other"]);
+        }
+        assert!(cluster.status(8).caught_up);
+    });
+}
+
+#[test]
+fn no_change_is_missed_while_relays_die_stall_and_are_cut_off() {
+    for_seeds(0..60, 10, async |cluster| {
+        cluster.found(5).await;
+        let sim = &cluster.sim;
+        let mut watches: BTreeMap<_, _> =
+            (6..=10).map(|node| (node, watch_through_relays(&cluster, node))).collect();
+        let mut heard = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for _ in 0..6 {
+            let (relay, fault) = (6 + sim.below(2) as u32, sim.below(4));
+            match fault {
+                0 => cluster.machine(relay).kill(),
+                1 => cluster.machine(relay).lose_power(),
+                2 => cluster.machine(relay).pause(),
+                _ => (1..=5).for_each(|member| cluster.cut_both_ways(relay, member)),
+            }
+            for _ in 0..10 {
+                cluster.put(1, &format!("map/{}", sim.below(20)), "v").await.unwrap();
+                if sim.chance(0.2) {
+                    cluster.on(10, async |meta| meta.catch_up("map/").await).await.unwrap();
+                }
+                sim.sleep(sim.between(millis(0)..millis(200))).await;
+            }
+            sim.sleep(millis(8_000)).await;
+            let truth = cluster.on(1, async |meta| meta.list("map/").await).await.unwrap();
+            for node in 8..=10 {
+                heard.entry(node).or_default().extend(watches[&node].take());
+                assert_eq!(heard[&node], truth, "n{node}, after fault {fault} of n{relay}");
+            }
+            match fault {
+                0 | 1 => cluster.boot(relay).await,
+                2 => cluster.machine(relay).resume(),
+                _ => sim.heal_all(),
+            }
+            watches.insert(relay, watch_through_relays(&cluster, relay));
+        }
+    });
+}
+
+#[test]
+fn catching_up_does_not_wait_for_a_stalled_relay() {
+    for_seeds(0..10, 7, async |cluster| {
+        cluster.found(5).await;
+        let [_relayed, mut watch] = [6, 7].map(|node| watch_through_relays(&cluster, node));
+        cluster.put(1, "map/old", "v").await.unwrap();
+        watch.changed().await;
+        cluster.machine(6).pause();
+        cluster.put(1, "map/new", "v").await.unwrap();
+        cluster.on(7, async |meta| meta.catch_up("map/").await).await.unwrap();
+        assert_eq!(Vec::from_iter(watch.take().into_keys()), ["map/new"]);
+    });
+}

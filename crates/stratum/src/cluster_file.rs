@@ -26,6 +26,8 @@ pub struct NodeEntry {
     pub table: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub zookeeper: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub etcd: Option<String>,
     pub http: String,
 }
 

@@ -19,6 +19,7 @@ pub enum Port {
     Http = 0,
     Table = 1,
     ZooKeeper = 2,
+    Etcd = 3,
     Peer = 4,
     /// Left for the door of an [`Extension`](super::Extension).
     Extension = 9,
@@ -65,6 +66,9 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     pub absence_max: Duration,
     pub snapshot_mib_per_second: u64,
+    /// How long the key-value store keeps past revisions. With "0s", only clients compact them.
+    #[serde(with = "humantime_serde")]
+    pub kv_history: Duration,
 }
 
 impl Default for Tuning {
@@ -78,6 +82,7 @@ impl Default for Tuning {
             flush_every: trim.flush_every,
             absence_max: trim.absence_max,
             snapshot_mib_per_second: snapshot.bytes_per_second_max >> 20,
+            kv_history: Duration::from_secs(3600),
         }
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use stratum_cluster::{Node, Purpose};
 use stratum_host::Listener;
 use stratum_host::real::{self, Spare};
+use stratum_kv::Kv;
 use stratum_namespace::Namespace;
 use stratum_stack::{Database, Replica, Stack};
 use stratum_table::Table;
@@ -14,17 +15,23 @@ use super::config::{Config, Port};
 
 /// The top of every shard's stack.
 pub(super) fn databases(layers: Stack) -> Stack {
-    layers.serve(Table).serve(Namespace)
+    layers.serve(Table).serve(Namespace).serve(Kv)
 }
 
 pub(super) fn addresses(config: &Config) -> BTreeMap<String, String> {
-    let doors = [(Table::NAME, Port::Table), (Namespace::NAME, Port::ZooKeeper)];
+    let doors =
+        [(Table::NAME, Port::Table), (Namespace::NAME, Port::ZooKeeper), (Kv::NAME, Port::Etcd)];
     doors.map(|(database, port)| (database.to_owned(), config.address(port))).into()
 }
 
 /// Returns only if a door cannot be opened.
 pub(super) async fn serve(node: &Node, config: &Config) -> anyhow::Result<()> {
-    futures::try_join!(serve_grpc(node, config), serve_zookeeper(node, config)).map(drop)
+    futures::try_join!(
+        serve_grpc(node, config),
+        serve_zookeeper(node, config),
+        serve_etcd(node, config)
+    )
+    .map(drop)
 }
 
 async fn serve_grpc(node: &Node, config: &Config) -> anyhow::Result<()> {
@@ -47,6 +54,30 @@ async fn serve_zookeeper(node: &Node, config: &Config) -> anyhow::Result<()> {
         let namespace = replica.database().expect("every stack has the namespace");
         let listener = listen(config, Port::ZooKeeper).await?;
         door::serve(namespace, listener, door::Settings::default()).await;
+        Ok(())
+    };
+    node.while_replica_of(Purpose::HOME, &serve).await
+}
+
+/// This port too is open only where there is a replica.
+async fn serve_etcd(node: &Node, config: &Config) -> anyhow::Result<()> {
+    use stratum_kv::door::{Door, Settings};
+
+    let host = real::on_threads(node.host(), "etcd", config.tuning.threads);
+    let serve = async |replica: Replica| {
+        let (node, shard) = (node.clone(), replica.shard());
+        let settings = Settings {
+            cluster_id: xxhash_rust::xxh3::xxh3_64(config.cluster.as_bytes()),
+            history: config.tuning.kv_history,
+            url_of: Box::new(move |member| {
+                let mut doors = node.hosts_of(shard, Kv::NAME).into_iter();
+                doors.find(|(id, _)| *id == member).map(|(_, door)| format!("http://{door}"))
+            }),
+        };
+        let kv = replica.database().expect("every stack has the key-value store");
+        let (door, _open) = Door::open(host.clone(), kv, settings);
+        let listener = listen(config, Port::Etcd).await?;
+        stratum_door::serve_grpc(host.clone(), listener, door.routes()).await;
         Ok(())
     };
     node.while_replica_of(Purpose::HOME, &serve).await

@@ -142,7 +142,7 @@ async fn metrics(State(node): State<Node>) -> impl IntoResponse {
 async fn status(State(node): State<Node>) -> Json<Status> {
     let describe = |status: ShardStatus| {
         let databases: &[&str] = match status.purpose {
-            Purpose::HOME => &["table", "namespace"],
+            Purpose::HOME => &["table", "namespace", "kv"],
             Purpose::Databases(_) => &["table"],
             Purpose::Bare(_) => &[],
         };

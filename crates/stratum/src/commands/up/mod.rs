@@ -117,6 +117,7 @@ fn entry((config, process): (&Config, &Process)) -> NodeEntry {
         data: config.data.clone(),
         table: config.address(Port::Table),
         zookeeper: Some(config.address(Port::ZooKeeper)),
+        etcd: Some(config.address(Port::Etcd)),
         http: config.address(Port::Http),
     }
 }
@@ -140,7 +141,9 @@ fn make_ready(file: &mut ClusterFile, founding: Founding, marker: &Path) -> anyh
         ready.next().context("its shard is not ready")
     });
     for node in &mut file.nodes {
-        node.zookeeper.take_if(|_| !home.replicas.iter().any(|replica| replica.node == node.id));
+        if !home.replicas.iter().any(|replica| replica.node == node.id) {
+            (node.zookeeper, node.etcd) = (None, None);
+        }
     }
     Ok(())
 }
@@ -169,6 +172,9 @@ fn print_welcome(file: &ClusterFile, path: &Path) {
     println!("  tables (gRPC)          {}", first.table);
     if let Some(address) = file.nodes.iter().find_map(|node| node.zookeeper.as_ref()) {
         println!("  namespace (ZooKeeper)  {address}");
+    }
+    if let Some(address) = file.nodes.iter().find_map(|node| node.etcd.as_ref()) {
+        println!("  key-value (etcd)       {address}");
     }
     println!("  status                 http://{}/v1/status", first.http);
     println!("  every node             {}\n\nIn another terminal:\n", path.display());

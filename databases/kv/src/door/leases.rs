@@ -1,0 +1,97 @@
+//! The Lease service. Renewals stay out of the log: the liveness layer counts them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use tonic::Status;
+
+use super::{Door, Streaming, no_leader, translate};
+use crate::Refusal::TtlTooLarge;
+use crate::history::{Lease, Totals};
+use crate::machine::Command;
+use crate::refusal::Checked;
+use crate::{Kv, pb};
+
+const TTL_SECONDS_MIN: i64 = 2;
+const TTL_SECONDS_MAX: i64 = 9_000_000_000;
+/// It outlasts a failover, and leaves the client of a node that is cut off time to find another.
+const RENEWAL_WAIT_MAX: Duration = Duration::from_secs(2);
+const RENEWALS_AT_ONCE: usize = 256;
+
+impl Door {
+    pub async fn grant(&self, request: pb::GrantRequest) -> Result<pb::LeaseResponse, Status> {
+        if request.ttl > TTL_SECONDS_MAX {
+            return Err(TtlTooLarge.into());
+        }
+        let id = if request.id == 0 { (self.host.random() >> 1).cast_signed() } else { request.id };
+        let ttl = request.ttl.max(TTL_SECONDS_MIN);
+        let reply = self.propose(Command::Grant { id, ttl_seconds: ttl }).await?;
+        Ok(pb::LeaseResponse { header: self.header(reply.revision), id, ttl })
+    }
+
+    pub async fn revoke(&self, request: pb::LeaseId) -> Result<pb::Done, Status> {
+        let reply = self.propose(Command::Revoke(request.id)).await?;
+        Ok(pb::Done { header: self.header(reply.revision) })
+    }
+
+    pub fn keep_alive(
+        self: Arc<Self>,
+        requests: Streaming<pb::LeaseId>,
+    ) -> Streaming<pb::LeaseResponse> {
+        let renew = move |request| {
+            let door = self.clone();
+            async move { door.renew(request).await }
+        };
+        requests.map_ok(renew).try_buffered(RENEWALS_AT_ONCE).boxed()
+    }
+
+    /// The lease lasts for the TTL in the answer, from this call. It is zero if there is no lease.
+    pub async fn renew(
+        &self,
+        pb::LeaseId { id }: pb::LeaseId,
+    ) -> Result<pb::LeaseResponse, Status> {
+        let renewing = self.liveness.keep_alive_confirmed::<Kv>(id.cast_unsigned());
+        let renewed = self.host.timeout(RENEWAL_WAIT_MAX, renewing).await;
+        let is_renewed = renewed.map_err(|_| no_leader())?.map_err(translate)?;
+        // A replica that is rebuilding may have forgotten the lease, and must not say that it is gone.
+        let mut view = self.stale_view()?;
+        if is_renewed && self.sound(Lease::load(&view, id))?.is_none() {
+            view = self.fresh_view().await?;
+        }
+        let lease = self.sound(Lease::load(&view, id))?.filter(|_| is_renewed);
+        let header = self.header(self.sound(Totals::load(&view))?.revision);
+        Ok(pb::LeaseResponse { header, id, ttl: lease.map_or(0, |lease| lease.ttl_seconds) })
+    }
+
+    pub async fn time_to_live(
+        &self,
+        pb::TimeToLiveRequest { id, keys }: pb::TimeToLiveRequest,
+    ) -> Result<pb::TimeToLiveResponse, Status> {
+        let left = self.patiently(self.liveness.time_left::<Kv>(id.cast_unsigned())).await?;
+        let reading = self.query(self.fresh_view().await?, move |view, _, meter| {
+            let mut answer = pb::TimeToLiveResponse { id, ttl: -1, ..Default::default() };
+            if let (Some(left), Some(lease)) = (left, Lease::load(view, id)?) {
+                (answer.ttl, answer.granted_ttl) =
+                    (left.as_secs().cast_signed(), lease.ttl_seconds);
+                for key in keys.then(|| Lease::keys(view, id)).into_iter().flatten() {
+                    let key = key?;
+                    meter.keep(key.len())?;
+                    answer.keys.push(key);
+                }
+            }
+            Ok(answer)
+        });
+        let (revision, answer) = reading.await?;
+        Ok(pb::TimeToLiveResponse { header: self.header(revision), ..answer })
+    }
+
+    pub async fn leases(&self, _: pb::Empty) -> Result<pb::LeasesResponse, Status> {
+        let reading = self.query(self.fresh_view().await?, |view, _, meter| {
+            let list = |id| -> Checked<_> { meter.keep(0).and(Ok(pb::LeaseId { id: id? })) };
+            Lease::ids(view).map(list).collect()
+        });
+        let (revision, leases) = reading.await?;
+        Ok(pb::LeasesResponse { header: self.header(revision), leases })
+    }
+}

@@ -1,0 +1,149 @@
+//! The Lock service. The keys are laid out as by etcd's `concurrency` package, so the two mix:
+//! each contender has a key under the lock's name, and the oldest key holds it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use tokio::sync::oneshot;
+use tonic::Status;
+
+use super::{Door, Streaming, timed_out};
+use crate::history::Revision;
+use crate::pb::compare::{Operand, Target};
+use crate::pb::range_request::SortTarget;
+use crate::pb::request_op::Request;
+use crate::pb::response_op::Response;
+use crate::pb::{self, SortOrder, watch_request};
+
+/// For the lease of a contender that brought none.
+const TTL_SECONDS: i64 = 60;
+
+impl Door {
+    pub async fn lock(
+        self: &Arc<Self>,
+        request: pb::CampaignRequest,
+    ) -> Result<pb::LockResponse, Status> {
+        let pb::CampaignResponse { header, leader } = self.campaign(request).await?;
+        Ok(pb::LockResponse { header, key: leader.unwrap_or_default().key })
+    }
+
+    pub async fn unlock(&self, request: pb::UnlockRequest) -> Result<pb::Done, Status> {
+        let delete = pb::DeleteRequest { key: request.key, ..Default::default() };
+        Ok(pb::Done { header: self.delete(delete).await?.header })
+    }
+
+    /// Joins the line, and waits to be first. It runs as a task of its own, so that it can leave
+    /// the line when the caller has gone.
+    pub async fn campaign(
+        self: &Arc<Self>,
+        request: pb::CampaignRequest,
+    ) -> Result<pb::CampaignResponse, Status> {
+        let (door, (mut answer, answered)) = (self.clone(), oneshot::channel());
+        let contending = async move {
+            let (leader, joined) = match door.join(request).await {
+                Ok(place) => place,
+                Err(status) => return drop(answer.send(Err(status))),
+            };
+            let first = tokio::select! {
+                biased;
+                first = door.until_first(&leader) => first,
+                () = answer.closed() => Err(timed_out()),
+            };
+            // Not if the client has asked again since, here or at another node, and may hold it.
+            if first.is_err() {
+                let delete = pb::DeleteRequest { key: leader.key.clone(), ..Default::default() };
+                let untouched = (Target::Mod, Operand::ModRevision(joined));
+                let _or_with_its_lease =
+                    door.only_if(&leader.key, untouched, Request::Delete(delete)).await;
+            }
+            let leader = Some(leader);
+            let _ = answer.send(first.map(|header| pb::CampaignResponse { header, leader }));
+        };
+        self.host.spawn(contending).detach();
+        answered.await.map_err(|_| timed_out())?
+    }
+
+    /// Returns the contender's place, which it keeps if it had one, and the revision of this put.
+    async fn join(
+        &self,
+        request: pb::CampaignRequest,
+    ) -> Result<(pb::LeaderKey, Revision), Status> {
+        let pb::CampaignRequest { name, mut lease, value } = request;
+        if lease == 0 {
+            lease = self.grant(pb::GrantRequest { ttl: TTL_SECONDS, id: 0 }).await?.id;
+        }
+        let sign = if lease < 0 { "-" } else { "" };
+        let key = under(&name, &format!("/{sign}{:x}", lease.unsigned_abs()));
+        let put =
+            pb::PutRequest { key: key.clone(), value, lease, prev_kv: true, ..Default::default() };
+        let put = self.put(put).await?;
+        let joined = put.header.unwrap_or_default().revision;
+        let rev = put.prev_kv.map_or(joined, |before| before.create_revision);
+        Ok((pb::LeaderKey { name, key, rev, lease }, joined))
+    }
+
+    async fn until_first(
+        self: &Arc<Self>,
+        place: &pb::LeaderKey,
+    ) -> Result<Option<pb::Header>, Status> {
+        let just_ahead = pb::RangeRequest {
+            max_create_revision: place.rev - 1,
+            ..line(&place.name, SortOrder::Descend)
+        };
+        loop {
+            let in_line = (Target::Create, Operand::CreateRevision(place.rev));
+            let look =
+                self.only_if(&place.key, in_line, Request::Range(just_ahead.clone())).await?;
+            let Some(Response::Range(found)) =
+                look.responses.into_iter().find_map(|op| op.response)
+            else {
+                return Err(Status::unknown("mutex: session is expired"));
+            };
+            let Some(ahead) = found.kvs.into_iter().next() else { return Ok(look.header) };
+            let start_revision = look.header.unwrap_or_default().revision + 1;
+            let watch = pb::WatchCreate { key: ahead.key, start_revision, ..Default::default() };
+            self.clone().changes(watch).try_next().await?;
+        }
+    }
+
+    pub(super) async fn only_if(
+        &self,
+        key: &Bytes,
+        (target, operand): (Target, Operand),
+        request: Request,
+    ) -> Result<pb::TxnResponse, Status> {
+        let (key, target, operand) = (key.clone(), target.into(), Some(operand));
+        let compare = vec![pb::Compare { key, target, operand, ..Default::default() }];
+        let success = vec![pb::RequestOp { request: Some(request) }];
+        self.txn(pb::TxnRequest { compare, success, failure: Vec::new() }).await
+    }
+
+    /// The revision of each event of one watch. It ends if the watch is cancelled.
+    pub(super) fn changes(self: Arc<Self>, watch: pb::WatchCreate) -> Streaming<Revision> {
+        let create = pb::WatchRequest { request: Some(watch_request::Request::Create(watch)) };
+        let revisions = |response: pb::WatchResponse| {
+            let changed = response.events.into_iter().flat_map(|event| event.kv);
+            stream::iter(changed.map(|kv| Ok(kv.mod_revision)))
+        };
+        let responses = self.watch(stream::iter([Ok(create)]).boxed(), false);
+        let open = responses.try_take_while(|response| future::ok(!response.canceled));
+        open.map_ok(revisions).try_flatten().boxed()
+    }
+}
+
+/// Asks for the contender at one end of a name's line.
+pub(super) fn line(name: &[u8], order: SortOrder) -> pb::RangeRequest {
+    pb::RangeRequest {
+        key: under(name, "/"),
+        range_end: under(name, "0"),
+        limit: 1,
+        sort_target: SortTarget::Create.into(),
+        sort_order: order.into(),
+        ..Default::default()
+    }
+}
+
+fn under(name: &[u8], suffix: &str) -> Bytes {
+    [name, suffix.as_bytes()].concat().into()
+}

@@ -1,0 +1,78 @@
+//! One answer's worth of a watcher's events. A revision is never cut in two, since a client that
+//! reconnects goes on from the revision after the last that it saw.
+
+use bytes::Bytes;
+use prost::Message;
+use stratum_stack::{Fault, View};
+
+use super::Watcher;
+use crate::Refusal::TooMuchWork;
+use crate::door::grpc::MESSAGE_BYTES_MAX;
+use crate::history::{Change, KEPT_BYTES_MAX, Revision, weight};
+use crate::pb::{self, event::Kind};
+use crate::refusal::Checked;
+
+/// A page ends with the revision that takes it to this size, counting the changes passed over.
+const PAGE_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub struct Page {
+    pub events: Vec<pb::Event>,
+    pub bytes: usize,
+    /// The first revision that did not fit.
+    pub rest: Option<Revision>,
+}
+
+impl Page {
+    /// Each change comes with its value, or else `view` has that.
+    pub fn fill(
+        watcher: &Watcher,
+        view: &View,
+        changes: impl Iterator<Item = Result<(Change, Option<Bytes>), Fault>>,
+    ) -> Checked<Self> {
+        let (mut page, mut passed, mut last) = (Self::default(), 0, 0);
+        for change in changes {
+            let (Change { stamp, key, before, after }, value) = change?;
+            if stamp.revision != last && page.bytes + passed >= PAGE_BYTES {
+                return Ok(Self { rest: Some(stamp.revision), ..page });
+            }
+            last = stamp.revision;
+            let kind = if after.is_some() { Kind::Put } else { Kind::Delete }.into();
+            if !watcher.span.contains(&key) || watcher.request.filters.contains(&kind) {
+                passed += weight(key.len());
+                continue;
+            }
+            let prev_kv = match before.filter(|_| watcher.request.prev_kv) {
+                Some(old) => old.value_if_kept(view)?.map(|it| old.to_message(key.clone(), it)),
+                None => None,
+            };
+            let kv = match after {
+                Some(new) => new.to_message(key, value.map_or_else(|| new.value(view), Ok)?),
+                None => pb::KeyValue { key, mod_revision: last, ..Default::default() },
+            };
+            let event = pb::Event { kind, kv: Some(kv), prev_kv };
+            page.bytes += event.encoded_len();
+            page.events.push(event);
+            if page.bytes > KEPT_BYTES_MAX + 2 * PAGE_BYTES {
+                return Err(TooMuchWork.into());
+            }
+        }
+        Ok(page)
+    }
+
+    /// The events, in one part unless the client can put fragments together.
+    pub fn parts(self, may_fragment: bool) -> Vec<Vec<pb::Event>> {
+        let (mut parts, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+        for event in self.events {
+            bytes += weight(event.encoded_len());
+            match parts.last_mut() {
+                Some(part) if !may_fragment || bytes <= MESSAGE_BYTES_MAX => part.push(event),
+                _ => {
+                    bytes = weight(event.encoded_len());
+                    parts.push(vec![event]);
+                }
+            }
+        }
+        parts
+    }
+}

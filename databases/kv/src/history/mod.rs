@@ -1,0 +1,165 @@
+//! Every key's versions, as the store has them.
+//!
+//! ```text
+//! t              Totals
+//! k key          Version   what a key is now; the past costs a scan of these nothing
+//! p key stamp    Version   what it was until that change
+//! c stamp        Change    every change in order, for watches and for compaction
+//! v stamp        bytes     the value that this change put, written once
+//! l id           Lease
+//! a id key                 a key that is attached to that lease
+//! ```
+
+mod lease;
+mod meter;
+mod scan;
+mod span;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratum_stack::{Direction, Fault, Read, Txn};
+use stratum_types::wire;
+
+pub use self::lease::{Lease, LeaseId};
+pub use self::meter::{KEPT_BYTES_MAX, Meter, weight};
+pub use self::scan::scan;
+pub use self::span::Span;
+use crate::pb;
+
+const TOTALS: &[u8] = b"t";
+const CURRENT: u8 = b'k';
+const PAST: u8 = b'p';
+const CHANGE: u8 = b'c';
+const VALUE: u8 = b'v';
+
+/// Counts the commands that changed a key. The empty store is at 1.
+pub type Revision = i64;
+
+/// One change's place among all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    pub revision: Revision,
+    pub index: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub revision: Revision,
+    /// The earliest that may be read or watched from.
+    pub compacted: Revision,
+    /// The first change whose rows may still be there.
+    pub swept: Stamp,
+    /// Of the keys and values of all versions that are kept.
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Version {
+    pub created: Revision,
+    pub modified: Stamp,
+    /// How many puts there have been since the key was created.
+    pub number: i64,
+    pub lease: LeaseId,
+    pub value_bytes: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Change {
+    pub stamp: Stamp,
+    pub key: Bytes,
+    pub before: Option<Version>,
+    pub after: Option<Version>,
+}
+
+impl Stamp {
+    const BYTES: usize = 12;
+
+    pub fn first_of(revision: Revision) -> Self {
+        Self { revision, index: 0 }
+    }
+
+    fn after(self, prefix: &[u8]) -> Vec<u8> {
+        [prefix, &self.revision.to_be_bytes(), &self.index.to_be_bytes()].concat()
+    }
+}
+
+impl Totals {
+    pub fn load(state: &impl Read) -> Result<Self, Fault> {
+        let empty = Self { revision: 1, compacted: -1, swept: Stamp::default(), bytes: 0 };
+        Ok(state.get_value(TOTALS)?.unwrap_or(empty))
+    }
+
+    pub fn save(&self, txn: &mut Txn) {
+        txn.put_value(TOTALS, self);
+    }
+}
+
+impl Version {
+    pub fn current(state: &impl Read, key: &[u8]) -> Result<Option<Self>, Fault> {
+        state.get_value(&current_row(key))
+    }
+
+    /// There is none once the version has been swept away.
+    pub fn value_if_kept(&self, state: &impl Read) -> Result<Option<Bytes>, Fault> {
+        state.get(&self.modified.after(&[VALUE]))
+    }
+
+    pub fn value(&self, state: &impl Read) -> Result<Bytes, Fault> {
+        self.value_if_kept(state)?.ok_or_else(|| Fault::Damaged("a key has lost its value".into()))
+    }
+
+    pub fn to_message(self, key: Bytes, value: Bytes) -> pb::KeyValue {
+        let Self { created: create_revision, number: version, lease, .. } = self;
+        let mod_revision = self.modified.revision;
+        pb::KeyValue { key, create_revision, mod_revision, version, value, lease }
+    }
+}
+
+impl Change {
+    pub fn since(state: &impl Read, first: Stamp) -> impl Iterator<Item = Result<Self, Fault>> {
+        let rows = state.range(&first.after(&[CHANGE]), Some(&[CHANGE + 1]), Direction::Forward);
+        rows.map(|row| Ok(wire::decode(&row?.1)?))
+    }
+
+    pub fn record(&self, txn: &mut Txn, totals: &mut Totals, value: Bytes) {
+        txn.put_value(&self.stamp.after(&[CHANGE]), self);
+        if let Some(before) = &self.before {
+            txn.put_value(&past_row(&self.key, self.stamp), before);
+        }
+        let Some(after) = &self.after else { return txn.delete(&current_row(&self.key)) };
+        totals.bytes += (self.key.len() + value.len()) as u64;
+        txn.put_value(&current_row(&self.key), after);
+        txn.put(&self.stamp.after(&[VALUE]), value);
+    }
+
+    /// Removes the record of this change, and the version that it ended.
+    pub fn forget(&self, txn: &mut Txn, totals: &mut Totals) {
+        txn.delete(&self.stamp.after(&[CHANGE]));
+        if let Some(before) = self.before {
+            totals.bytes -= (self.key.len() + before.value_bytes) as u64;
+            txn.delete(&past_row(&self.key, self.stamp));
+            txn.delete(&before.modified.after(&[VALUE]));
+        }
+    }
+}
+
+fn current_row(key: &[u8]) -> Vec<u8> {
+    [&[CURRENT], key].concat()
+}
+
+/// Sorts by key and then by stamp: a key's zero is written as 0 1, and its end as 0 0.
+fn past_row(key: &[u8], ended: Stamp) -> Vec<u8> {
+    let parts: Vec<_> = key.split(|&byte| byte == 0).collect();
+    ended.after(&[&[PAST], &parts.join(&[0, 1][..])[..], &[0, 0]].concat())
+}
+
+fn parse_past_row(row: &[u8]) -> Result<(Bytes, Revision), Fault> {
+    let short = || Fault::Damaged("the key of a past version is cut short".into());
+    let (escaped, [0, 0, revision @ .., _, _, _, _]) =
+        row.split_last_chunk::<{ Stamp::BYTES + 2 }>().ok_or_else(short)?
+    else {
+        return Err(short());
+    };
+    let key = escaped.windows(2).filter(|pair| pair[0] != 0).map(|pair| pair[1]).collect();
+    Ok((key, Revision::from_be_bytes(*revision)))
+}

@@ -1,0 +1,18 @@
+//! A key-value store with revisions, watches and leases, for unmodified etcd clients.
+//!
+//! From the bottom: [`pb`] is the wire format, `history` lays keys and their past out in the store,
+//! [`machine`] reads and changes them, and the [`door`] serves that.
+//!
+//! The stack beneath needs two layers: time and liveness.
+
+pub mod door;
+mod history;
+pub mod machine;
+mod refusal;
+
+pub use machine::Kv;
+pub use refusal::Refusal;
+
+pub mod pb {
+    include!(concat!(env!("OUT_DIR"), "/etcd.rs"));
+}

@@ -1,0 +1,50 @@
+//! What goes into the log, and what comes of it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+
+use crate::history::{Change, LeaseId, Revision};
+use crate::pb;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// A put, a deletion or a transaction.
+    Write(Proto<pb::RequestOp>),
+    Grant {
+        id: LeaseId,
+        ttl_seconds: i64,
+    },
+    Revoke(LeaseId),
+    Compact(Revision),
+    /// Frees a little of what was compacted. A timer sends it.
+    Sweep,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reply {
+    pub revision: Revision,
+    /// It is empty for all but a write.
+    pub op: Proto<pb::ResponseOp>,
+}
+
+pub struct Event {
+    pub(crate) change: Change,
+    /// What was put, if it is at hand.
+    pub(crate) value: Option<Bytes>,
+}
+
+/// A message that is stored as protobuf, so that it may gain fields.
+#[derive(Clone, Debug)]
+pub struct Proto<M>(pub M);
+
+impl<M: prost::Message> Serialize for Proto<M> {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(&self.0.encode_to_vec())
+    }
+}
+
+impl<'de, M: prost::Message + Default> Deserialize<'de> for Proto<M> {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        M::decode(<&[u8]>::deserialize(from)?).map(Self).map_err(de::Error::custom)
+    }
+}

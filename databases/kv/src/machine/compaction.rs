@@ -1,0 +1,63 @@
+//! Compaction takes effect at once, and frees space later, a small step at a time.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use stratum_layers::time::Timer;
+use stratum_stack::Addressed;
+
+use super::{Command, Edit, Kv};
+use crate::Refusal::{Compacted, FutureRevision};
+use crate::history::{Change, Revision, Stamp, weight};
+use crate::refusal::Checked;
+
+/// About a thousand changes.
+const STEP_WEIGHT: usize = 192 << 10;
+/// Puts each step in an entry of its own, so that other commands come between.
+const STEP_PAUSE: Duration = Duration::from_millis(1);
+/// Lets events that are on their way to watchers still find their previous values.
+const GRACE: Duration = Duration::from_secs(1);
+
+impl Edit<'_> {
+    pub(super) fn compact(&mut self, revision: Revision) -> Checked {
+        if revision <= self.totals.compacted {
+            return Err(Compacted.into());
+        } else if revision > self.totals.revision {
+            return Err(FutureRevision.into());
+        }
+        // To set the timer again would put off a sweep that is due.
+        if self.totals.swept.revision >= self.totals.compacted {
+            self.sweep_after(GRACE);
+        }
+        self.totals.compacted = revision;
+        Ok(())
+    }
+
+    /// The changes of the compacted revision itself stay, since a watch may begin with them.
+    pub(super) fn sweep(&mut self) -> Checked {
+        let (mut step, mut spent) = (Vec::new(), 0);
+        let mut rest = Stamp::first_of(self.totals.compacted);
+        for change in Change::since(self.txn, self.totals.swept) {
+            let change = change?;
+            if change.stamp.revision >= self.totals.compacted {
+                break;
+            } else if spent >= STEP_WEIGHT {
+                rest = change.stamp;
+                break;
+            }
+            spent += weight(change.key.len());
+            step.push(change);
+        }
+        step.iter().for_each(|change| change.forget(self.txn, &mut self.totals));
+        self.totals.swept = rest;
+        if rest.revision < self.totals.compacted {
+            self.sweep_after(STEP_PAUSE);
+        }
+        Ok(())
+    }
+
+    fn sweep_after(&mut self, pause: Duration) {
+        let (at, command) = (self.txn.now() + pause, Addressed::to::<Kv>(&Command::Sweep));
+        self.txn.ask(Timer::Set { key: Bytes::from_static(b"sweep"), at, command });
+    }
+}

@@ -1,0 +1,92 @@
+//! The state machine, and the reads.
+//!
+//! Where a request is wrong in two ways, the checks run in etcd's order, so that the client gets
+//! the same error.
+
+mod command;
+mod compaction;
+mod leases;
+mod plan;
+mod range;
+mod writes;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stratum_stack::{Database, Txn};
+
+pub use self::command::{Command, Event, Proto, Reply};
+pub(crate) use self::plan::read_only;
+pub(crate) use self::range::range;
+use crate::history::{Change, Lease, Meter, Revision, Stamp, Totals, Version};
+use crate::refusal::Checked;
+use crate::{Refusal, pb};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Kv;
+
+impl Database for Kv {
+    const NAME: &'static str = "kv";
+
+    type Command = Command;
+    type Reply = Reply;
+    type Rejection = Refusal;
+    type Event = Arc<Event>;
+
+    fn apply(
+        &self,
+        txn: &mut Txn,
+        command: Command,
+        events: &mut Vec<Arc<Event>>,
+    ) -> Checked<Reply> {
+        let before = Totals::load(txn)?;
+        let next = Stamp::first_of(before.revision + 1);
+        let mut edit = Edit { txn, events, totals: before, next, meter: Meter::COMMAND };
+        let mut response = None;
+        match command {
+            Command::Write(Proto(op)) => response = Some(edit.write(&op)?),
+            Command::Grant { id, ttl_seconds } => edit.grant(id, ttl_seconds)?,
+            Command::Revoke(id) => edit.revoke(id)?,
+            Command::Compact(revision) => edit.compact(revision)?,
+            Command::Sweep => edit.sweep()?,
+        }
+        if edit.totals != before {
+            edit.totals.save(edit.txn);
+        }
+        Ok(Reply { revision: edit.totals.revision, op: Proto(pb::ResponseOp { response }) })
+    }
+}
+
+/// One command under way.
+struct Edit<'a> {
+    txn: &'a mut Txn,
+    events: &'a mut Vec<Arc<Event>>,
+    totals: Totals,
+    /// For the next change. All of one command's have the same revision.
+    next: Stamp,
+    meter: Meter,
+}
+
+impl Edit<'_> {
+    fn change(
+        &mut self,
+        key: Bytes,
+        before: Option<Version>,
+        after: Option<(Version, Bytes)>,
+    ) -> Checked {
+        let (after, value) = after.unzip();
+        let lease = |version: Option<Version>| version.map_or(0, |version| version.lease);
+        Lease::move_key(self.txn, &key, lease(before), lease(after))?;
+        let change = Change { stamp: self.next, key, before, after };
+        change.record(self.txn, &mut self.totals, value.clone().unwrap_or_default());
+        self.events.push(Arc::new(Event { change, value }));
+        self.totals.revision = self.next.revision;
+        self.next.index += 1;
+        Ok(())
+    }
+}
+
+/// The door fills in the rest, on the outermost answer.
+fn header(revision: Revision) -> Option<pb::Header> {
+    Some(pb::Header { revision, ..Default::default() })
+}

@@ -1,0 +1,120 @@
+//! Reading a range, with all of its options.
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+use stratum_stack::Read;
+
+use super::header;
+use crate::Refusal::{Compacted, FutureRevision};
+use crate::history::{Meter, Revision, Span, Totals, Version, scan};
+use crate::pb::range_request::SortTarget;
+use crate::pb::{self, SortOrder};
+use crate::refusal::Checked;
+
+/// The revision to read at, unless it is the newest.
+pub(super) fn past(request: &pb::RangeRequest, totals: &Totals) -> Checked<Option<Revision>> {
+    match request.revision {
+        ..=0 => Ok(None),
+        asked if asked > totals.revision => Err(FutureRevision.into()),
+        asked if asked < totals.compacted => Err(Compacted.into()),
+        asked => Ok((asked < totals.revision).then_some(asked)),
+    }
+}
+
+pub fn range(
+    state: &impl Read,
+    totals: &Totals,
+    request: &pb::RangeRequest,
+    meter: &mut Meter,
+) -> Checked<pb::RangeResponse> {
+    let span = Span::new(&request.key, &request.range_end);
+    let limit = usize::try_from(request.limit).ok().filter(|&it| it > 0).unwrap_or(usize::MAX);
+    let mut best = Best { request, limit, found: Vec::new(), is_cut: false };
+    let mut count = 0;
+    scan(state, &span, past(request, totals)?, meter, |meter, key, version| {
+        count += 1;
+        if request.count_only || !passes_filters(request, &version) {
+            return Ok(());
+        }
+        let mut value = None;
+        if request.sort_target() == SortTarget::Value {
+            meter.visit(version.value_bytes)?;
+            value = Some(version.value(state)?);
+        }
+        best.offer(Found { key, version, value }, meter)
+    })?;
+    best.cut(meter);
+
+    let finish = |Found { key, version, value }| {
+        let value = match value {
+            _ if request.keys_only => Bytes::new(),
+            Some(value) => value,
+            None => meter.keep(version.value_bytes).and_then(|()| Ok(version.value(state)?))?,
+        };
+        Ok(version.to_message(key, value))
+    };
+    let kvs = best.found.into_iter().map(finish).collect::<Checked<_>>()?;
+    Ok(pb::RangeResponse { header: header(totals.revision), kvs, more: best.is_cut, count })
+}
+
+fn passes_filters(request: &pb::RangeRequest, version: &Version) -> bool {
+    let within = |revision, min, max| revision >= min && (max == 0 || revision <= max);
+    within(version.modified.revision, request.min_mod_revision, request.max_mod_revision)
+        && within(version.created, request.min_create_revision, request.max_create_revision)
+}
+
+struct Found {
+    key: Bytes,
+    version: Version,
+    /// Only if the order depends on it.
+    value: Option<Bytes>,
+}
+
+impl Found {
+    fn bytes(&self) -> usize {
+        self.key.len() + self.value.as_ref().map_or(0, Bytes::len)
+    }
+}
+
+/// The first `limit` keys in the order asked for, found in memory for twice as many.
+struct Best<'a> {
+    request: &'a pb::RangeRequest,
+    limit: usize,
+    found: Vec<Found>,
+    /// Some were left out. Then the first `limit` of `found` are in order.
+    is_cut: bool,
+}
+
+impl Best<'_> {
+    fn offer(&mut self, found: Found, meter: &mut Meter) -> Checked {
+        if !self.is_cut || order(self.request, &found, &self.found[self.limit - 1]).is_lt() {
+            meter.keep(found.bytes())?;
+            self.found.push(found);
+        }
+        if self.found.len() / 2 >= self.limit {
+            self.cut(meter);
+        }
+        Ok(())
+    }
+
+    fn cut(&mut self, meter: &mut Meter) {
+        self.found.sort_by(|a, b| order(self.request, a, b));
+        for surplus in self.found.drain(self.limit.min(self.found.len())..) {
+            meter.release(surplus.bytes());
+            self.is_cut = true;
+        }
+    }
+}
+
+fn order(request: &pb::RangeRequest, a: &Found, b: &Found) -> Ordering {
+    let ascending = match request.sort_target() {
+        SortTarget::Key => a.key.cmp(&b.key),
+        SortTarget::Version => a.version.number.cmp(&b.version.number),
+        SortTarget::Create => a.version.created.cmp(&b.version.created),
+        SortTarget::Mod => a.version.modified.revision.cmp(&b.version.modified.revision),
+        SortTarget::Value => a.value.cmp(&b.value),
+    };
+    let descends = request.sort_order() == SortOrder::Descend;
+    if descends { ascending.reverse() } else { ascending }.then_with(|| a.key.cmp(&b.key))
+}

@@ -1,0 +1,101 @@
+//! Puts, deletions and transactions.
+
+use bytes::Bytes;
+
+use super::plan::Plan;
+use super::range::past;
+use super::{Edit, header, range};
+use crate::Refusal::{KeyNotFound, LeaseNotFound};
+use crate::history::{Lease, LeaseId, Span, Version, scan};
+use crate::pb;
+use crate::pb::request_op::Request;
+use crate::pb::response_op::Response;
+use crate::refusal::Checked;
+
+impl Edit<'_> {
+    pub(super) fn write(&mut self, op: &pb::RequestOp) -> Checked<Response> {
+        self.run(op.request.as_ref().ok_or(KeyNotFound)?)
+    }
+
+    fn run(&mut self, request: &Request) -> Checked<Response> {
+        Ok(match request {
+            Request::Range(it) => {
+                Response::Range(range(self.txn, &self.totals, it, &mut self.meter)?)
+            }
+            Request::Put(it) => Response::Put(self.put(it)?),
+            Request::Delete(it) => Response::Delete(self.delete(it)?),
+            Request::Txn(it) => Response::Txn(self.transact(it)?),
+        })
+    }
+
+    fn transact(&mut self, request: &pb::TxnRequest) -> Checked<pb::TxnResponse> {
+        let mut steps = Vec::new();
+        let plan = Plan::choose(self.txn, request, &mut self.meter, &mut steps)?;
+        for step in &steps {
+            if let Request::Put(put) = step {
+                if put.ignore_value || put.ignore_lease {
+                    Version::current(self.txn, &put.key)?.ok_or(KeyNotFound)?;
+                }
+                self.check_lease(put.lease)?;
+            }
+        }
+        for step in &steps {
+            if let Request::Range(range) = step {
+                past(range, &self.totals)?;
+            }
+        }
+        let answers = steps.into_iter().map(|step| self.run(step)).collect::<Checked<Vec<_>>>()?;
+        Ok(plan.answer(&mut answers.into_iter()))
+    }
+
+    fn check_lease(&self, id: LeaseId) -> Checked {
+        let is_known = id == 0 || Lease::load(self.txn, id)?.is_some();
+        if is_known { Ok(()) } else { Err(LeaseNotFound.into()) }
+    }
+
+    fn put(&mut self, request: &pb::PutRequest) -> Checked<pb::PutResponse> {
+        self.check_lease(request.lease)?;
+        let (key, before) = (&request.key, Version::current(self.txn, &request.key)?);
+        let value = match request.ignore_value {
+            true => self.recall(key, before.ok_or(KeyNotFound)?)?.value,
+            false => request.value.clone(),
+        };
+        let after = Version {
+            created: before.map_or(self.next.revision, |before| before.created),
+            modified: self.next,
+            number: before.map_or(1, |before| before.number + 1),
+            lease: if request.ignore_lease {
+                before.ok_or(KeyNotFound)?.lease
+            } else {
+                request.lease
+            },
+            value_bytes: value.len(),
+        };
+        let previous = before.filter(|_| request.prev_kv);
+        let prev_kv = previous.map(|before| self.recall(key, before)).transpose()?;
+        self.change(key.clone(), before, Some((after, value)))?;
+        Ok(pb::PutResponse { header: header(self.totals.revision), prev_kv })
+    }
+
+    fn delete(&mut self, request: &pb::DeleteRequest) -> Checked<pb::DeleteResponse> {
+        let (span, mut doomed) = (Span::new(&request.key, &request.range_end), Vec::new());
+        scan(self.txn, &span, None, &mut self.meter, |meter, key, version| {
+            meter.keep(key.len())?;
+            doomed.push((key, version));
+            Ok(())
+        })?;
+        let (deleted, mut prev_kvs) = (doomed.len() as i64, Vec::new());
+        for (key, before) in doomed {
+            if request.prev_kv {
+                prev_kvs.push(self.recall(&key, before)?);
+            }
+            self.change(key, Some(before), None)?;
+        }
+        Ok(pb::DeleteResponse { header: header(self.totals.revision), deleted, prev_kvs })
+    }
+
+    fn recall(&mut self, key: &Bytes, version: Version) -> Checked<pb::KeyValue> {
+        self.meter.keep(version.value_bytes)?;
+        Ok(version.to_message(key.clone(), version.value(self.txn)?))
+    }
+}

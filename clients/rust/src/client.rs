@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stratum_table_api::Stub;
 use stratum_table_api::pb::{self, Code};
+use stratum_tls::Dialer;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
 
@@ -70,6 +71,15 @@ impl Client {
         nodes: impl IntoIterator<Item = impl Into<String>>,
         settings: Settings,
     ) -> Result<Self, Error> {
+        Self::with_dialer(nodes, settings, Dialer::default())
+    }
+
+    /// For a cluster with TLS: `Dialer::with_tls(Files::in_folder(folder, "my-name"))`.
+    pub fn with_dialer(
+        nodes: impl IntoIterator<Item = impl Into<String>>,
+        settings: Settings,
+        dialer: Dialer,
+    ) -> Result<Self, Error> {
         let seeds: Vec<String> = nodes.into_iter().map(Into::into).collect();
         let has_port = |seed: &String| {
             seed.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok())
@@ -80,7 +90,7 @@ impl Client {
         }
         Ok(Self(Arc::new(Shared {
             settings,
-            nodes: Nodes::new(&seeds, settings.silence_max),
+            nodes: Nodes::new(&seeds, dialer, settings.silence_max),
             routes: Mutex::default(),
             session: Mutex::default(),
             opening: tokio::sync::Mutex::default(),

@@ -9,6 +9,9 @@ pub enum Error {
     Invalid(String),
     #[error("{0}")]
     NoSuchTable(String),
+    /// This client lacks a right.
+    #[error("{0}")]
+    Denied(String),
     /// An [`if_version`](crate::Mutation::if_version) did not hold.
     #[error("a row is not at the expected version, so nothing was written; read it again")]
     VersionDiffers,

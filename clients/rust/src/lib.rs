@@ -37,4 +37,5 @@ pub use client::{Client, Settings};
 pub use error::Error;
 pub use mutation::{Mutation, Written};
 pub use row::{IntoBytes, Key, Row, Value};
+pub use stratum_tls::{Dialer, Files};
 pub use table::{Page, Scan, Table};

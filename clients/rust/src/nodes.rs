@@ -1,7 +1,6 @@
 //! The nodes that a client knows, and the choice of one.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -9,8 +8,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::pb::call::Request;
-use stratum_table_api::{Dial, Link, Stub, stub};
-use tokio::net::TcpStream;
+use stratum_table_api::{Link, Stub, stub};
+use stratum_tls::Dialer;
 
 /// How many calls in a row go to the same one of several equal nodes, to share a batch.
 const CALLS_A_TURN: usize = 32;
@@ -43,14 +42,16 @@ pub(crate) struct Nodes {
     seeds: Vec<Arc<Node>>,
     /// Those, and the ones that routes have named.
     known: Mutex<BTreeMap<String, Arc<Node>>>,
+    dialer: Dialer,
     silence_max: Duration,
     calls: AtomicUsize,
 }
 
 impl Nodes {
-    pub fn new(seeds: &[String], silence_max: Duration) -> Self {
+    pub fn new(seeds: &[String], dialer: Dialer, silence_max: Duration) -> Self {
         let calls = AtomicUsize::new(rand::random::<u16>().into());
-        let mut nodes = Self { seeds: Vec::new(), known: Mutex::default(), silence_max, calls };
+        let mut nodes =
+            Self { seeds: Vec::new(), known: Mutex::default(), dialer, silence_max, calls };
         nodes.seeds = seeds.iter().map(|address| nodes.at(address)).collect();
         nodes
     }
@@ -59,9 +60,9 @@ impl Nodes {
     pub fn at(&self, address: &str) -> Arc<Node> {
         let open = || Node {
             address: address.into(),
-            small: Link::new(address, Tcp, Default::default(), self.silence_max),
-            large: Link::new(address, Tcp, Default::default(), self.silence_max),
-            stub: stub(address, Tcp),
+            small: Link::new(address, self.dialer.clone(), Default::default(), self.silence_max),
+            large: Link::new(address, self.dialer.clone(), Default::default(), self.silence_max),
+            stub: stub(address, self.dialer.clone()),
         };
         self.known.lock().entry(address.into()).or_insert_with(|| Arc::new(open())).clone()
     }
@@ -94,17 +95,4 @@ pub(crate) fn first_usable(
         !tried.iter().any(|other| Arc::ptr_eq(node, other)) && !node.is_suspect()
     };
     after.iter().chain(before).find(is_usable).cloned()
-}
-
-#[derive(Clone)]
-struct Tcp;
-
-impl Dial for Tcp {
-    type Connection = TcpStream;
-
-    async fn dial(&self, address: &str) -> io::Result<TcpStream> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        Ok(stream)
-    }
 }

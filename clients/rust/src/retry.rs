@@ -76,6 +76,11 @@ impl Retry {
                 return Err(Error::OutcomeUnknown(failure.message));
             }
             Code::Fenced => return Err(Error::Fenced(failure.message)),
+            // The right may have been taken away after an earlier attempt went through.
+            Code::Denied if self.may_have_changed() => {
+                return Err(Error::OutcomeUnknown(failure.message));
+            }
+            Code::Denied => return Err(Error::Denied(failure.message)),
             Code::OutcomeUnknown => self.unanswered += 1,
             Code::Overloaded if self.backing_off.is_none() => {
                 self.backing_off = client.room_to_back_off();

@@ -7,9 +7,11 @@
 //! directory  the map as a door sees it
 //! bare       logs with no stack on them, for clients to use by name
 //! split      dividing a shard while it serves
+//! access     clients' grants
 //! admin      founding, status, and what an operator can do to a shard
 //! ```
 
+mod access;
 mod admin;
 mod bare;
 mod directory;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{RwLock, RwLockReadGuard};
+use stratum_access::Gate;
 use stratum_host::{Host, Task};
 use stratum_log::Versioned;
 use stratum_loglets::Loglets;
@@ -51,6 +52,7 @@ struct Inner {
     peers: Peers,
     storage: Storage,
     meta: Arc<Meta>,
+    gate: Gate,
     loglets: Arc<Loglets>,
     /// Whether the node is about to stop.
     departure: watch::Sender<bool>,
@@ -87,6 +89,7 @@ impl Node {
             settings,
             peers,
             departure: watch::Sender::new(false),
+            gate: Gate::default(),
             storage,
             map: RwLock::default(),
             map_changes: watch::Sender::new(()),
@@ -97,7 +100,12 @@ impl Node {
 
     async fn run(self) {
         let _serving = self.serve_peers();
-        futures::join!(self.follow_map(), self.register(), self.host_shards());
+        futures::join!(
+            self.follow_map(),
+            self.follow_grants(),
+            self.register(),
+            self.host_shards()
+        );
     }
 
     async fn follow_map(&self) {
@@ -153,6 +161,11 @@ impl Node {
 
     pub fn peers(&self) -> &Peers {
         &self.0.peers
+    }
+
+    /// Says what each caller may do.
+    pub fn gate(&self) -> &Gate {
+        &self.0.gate
     }
 
     pub fn meta(&self) -> &Arc<Meta> {

@@ -2,8 +2,10 @@
 
 mod budget;
 mod grpc;
+mod http;
 mod unread;
 
 pub use budget::{Budget, Share};
-pub use grpc::serve_grpc;
+pub use grpc::{permit_of, refuse, serve_grpc};
+pub use http::serve_http;
 pub use unread::ended_if_unread;

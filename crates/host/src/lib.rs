@@ -26,7 +26,7 @@ pub use congestion::{Congestion, Wait};
 pub use disk::{Disk, File};
 pub use host::{Host, Machine, TimedOut};
 pub use metrics::{Counter, Gauge, Histogram, Metrics};
-pub use network::{Connection, Listener, Network};
+pub use network::{Connection, Handshake, Listener, Network, Spare, without_handshake};
 pub use pace::Pace;
 pub use rounds::Rounds;
 pub use task::{Task, yield_now};

@@ -3,24 +3,58 @@
 use std::io;
 
 use async_trait::async_trait;
+use futures::future::BoxFuture;
+use stratum_types::Principal;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-/// TCP, or a simulation of it. Addresses are `host:port`.
+/// TCP, with or without TLS, or a simulation of it. Addresses are `host:port`.
 #[async_trait]
 pub trait Network: Send + Sync {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
 
+    /// Listens, and closes at once each connection that would eat into the spare files.
+    async fn listen_sparing(&self, address: &str, _: Spare) -> io::Result<Box<dyn Listener>> {
+        self.listen(address).await
+    }
+
     /// Fails at once if nothing listens there, and may hang if the way there is cut.
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>>;
+
+    /// The first half of `connect`, for a caller that must know who answers.
+    async fn reach(&self, address: &str) -> io::Result<Handshake> {
+        self.connect(address).await.map(without_handshake)
+    }
 }
 
 #[async_trait]
 pub trait Listener: Send + Sync {
     /// The next connection, and the address that it came from.
-    async fn accept(&mut self) -> io::Result<(Box<dyn Connection>, String)>;
+    async fn accept(&mut self) -> io::Result<(Handshake, String)>;
+}
+
+/// Gives a connection once the other end has proved who it is. That end may take its time, so
+/// await it in the connection's own task.
+pub type Handshake = BoxFuture<'static, io::Result<(Box<dyn Connection>, Principal)>>;
+
+pub fn without_handshake(stream: Box<dyn Connection>) -> Handshake {
+    Box::pin(std::future::ready(Ok((stream, Principal::Anyone))))
 }
 
 /// Delivers bytes in order, without waiting to fill a packet. Dropping it closes it.
 pub trait Connection: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Connection for T {}
+
+/// The part of the process's limit on open files that one port's connections may not take. A node
+/// that cannot open a file must leave its logs, so no flood of clients may bring it to that.
+#[derive(Clone, Copy)]
+pub struct Spare {
+    pub(crate) sixty_fourths: u64,
+}
+
+impl Spare {
+    pub(crate) const NOTHING: Self = Self { sixty_fourths: 0 };
+    /// Less than clients leave, so that a flooded node can still be asked how it is.
+    pub const FROM_OPERATORS: Self = Self { sixty_fourths: 4 };
+    pub const FROM_CLIENTS: Self = Self { sixty_fourths: 5 };
+}

@@ -4,10 +4,11 @@ use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use futures::future::select_all;
-use stratum_host::{Connection, Host};
+use stratum_host::{Connection, Handshake, Host};
 use stratum_types::NodeId;
 
 use crate::Peers;
+use crate::frame::garbage;
 use crate::handshake::{self, HANDSHAKE_TIME_MAX, Hello};
 use crate::strand::Strand;
 
@@ -24,7 +25,10 @@ pub(crate) async fn dial(
     let address = peers.address(to).ok_or(ErrorKind::AddrNotAvailable)?;
     let hello = Hello { from: peers.identity().clone(), to, strand };
     let dialling = async {
-        let mut stream = connect(peers.host(), &address).await?;
+        let (mut stream, callee) = connect(peers.host(), &address).await?.await?;
+        if !callee.may_be(to) {
+            return Err(garbage(format!("the certificate at {address} is that of {callee}")));
+        }
         handshake::greet(&mut stream, &hello).await?;
         Ok(stream)
     };
@@ -44,13 +48,13 @@ pub(crate) fn found_nobody(error: &io::Error) -> bool {
     matches!(error.kind(), ConnectionRefused | ConnectionReset | BrokenPipe | UnexpectedEof)
 }
 
-async fn connect(host: &Host, address: &str) -> io::Result<Box<dyn Connection>> {
+async fn connect(host: &Host, address: &str) -> io::Result<Handshake> {
     let attempts = (0..ATTEMPTS).map(|attempt| {
         Box::pin(async move {
             if attempt > 0 {
                 host.sleep(ATTEMPT_GAP * attempt).await;
             }
-            host.network().connect(address).await
+            host.network().reach(address).await
         })
     });
     select_all(attempts).await.0

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_host::Connection;
-use stratum_types::{Incarnation, NodeId, wire};
+use stratum_types::{Incarnation, NodeId, Principal, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::Peers;
@@ -53,8 +53,12 @@ pub(crate) async fn greet(stream: &mut Box<dyn Connection>, hello: &Hello) -> io
 }
 
 /// The greeter sends nothing more until it has the verdict, so no later bytes are consumed here.
-pub(crate) async fn admit(stream: &mut Box<dyn Connection>, peers: &Peers) -> io::Result<Hello> {
-    let hello = hear(stream).await.and_then(|hello| check(hello, peers));
+pub(crate) async fn admit(
+    stream: &mut Box<dyn Connection>,
+    caller: &Principal,
+    peers: &Peers,
+) -> io::Result<Hello> {
+    let hello = hear(stream).await.and_then(|hello| check(hello, caller, peers));
     let verdict: Verdict = hello.as_ref().map(drop).map_err(ToString::to_string);
     let mut buffer = Vec::new();
     frame::write(&mut buffer, &verdict);
@@ -89,7 +93,13 @@ fn check_protocols(theirs: RangeInclusive<u8>) -> Result<(), String> {
     ))
 }
 
-fn check(hello: Hello, peers: &Peers) -> io::Result<Hello> {
+fn check(hello: Hello, caller: &Principal, peers: &Peers) -> io::Result<Hello> {
+    if !caller.may_be(hello.from.node) {
+        return Err(garbage(format!(
+            "the caller says that it is {}, but its certificate is that of {caller}",
+            hello.from.node
+        )));
+    }
     let me = peers.identity();
     if hello.from.cluster != me.cluster {
         return Err(garbage(format!(

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use parking_lot::RwLock;
-use stratum_host::{Connection, Listener};
+use stratum_host::{Connection, Handshake, Listener};
 use stratum_types::wire::{self, Malformed};
 use stratum_types::{Incarnation, NodeId};
 
@@ -70,16 +70,19 @@ impl Peers {
         let _when_the_node_ends = DropHandlers(self.handlers().clone());
         loop {
             match listener.accept().await {
-                Ok((stream, from)) => self.host().spawn(self.clone().admit(stream, from)).detach(),
+                Ok((caller, from)) => self.host().spawn(self.clone().admit(caller, from)).detach(),
                 Err(_) => self.host().sleep(ACCEPT_PAUSE).await,
             }
         }
     }
 
-    async fn admit(self, mut stream: Box<dyn Connection>, origin: String) {
-        let admitting = handshake::admit(&mut stream, &self);
+    async fn admit(self, arriving: Handshake, origin: String) {
+        let admitting = async {
+            let (mut stream, caller) = arriving.await?;
+            handshake::admit(&mut stream, &caller, &self).await.map(|hello| (stream, hello))
+        };
         match self.host().timeout(HANDSHAKE_TIME_MAX, admitting).await {
-            Ok(Ok(Hello { from, strand, .. })) => {
+            Ok(Ok((stream, Hello { from, strand, .. }))) => {
                 self.set_address(from.node, from.address);
                 let link = self.link(from.node);
                 let reader = self.host().spawn(self.clone().read(stream, from.node, strand));

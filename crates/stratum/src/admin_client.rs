@@ -5,7 +5,9 @@ use std::time::Duration;
 use anyhow::{anyhow, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use stratum_tls::{Dialer, Pems};
 use ureq::http::Response;
+use ureq::tls::{ClientCert, PemItem, PrivateKey, TlsConfig, parse_pem};
 use ureq::{Agent, Body};
 
 use crate::cluster_file::Target;
@@ -18,21 +20,28 @@ const GET_WAIT: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub struct AdminClient {
     addresses: Vec<String>,
+    scheme: &'static str,
     agent: Agent,
 }
 
 impl AdminClient {
-    pub fn new(addresses: Vec<String>) -> Self {
-        let config = Agent::config_builder()
-            .http_status_as_error(false)
-            .proxy(None)
-            .max_idle_connections(0)
-            .timeout_connect(Some(CONNECT_WAIT));
-        Self { addresses, agent: config.build().into() }
+    pub fn new(addresses: Vec<String>, dialer: &Dialer) -> Self {
+        let (mut scheme, mut config) = (
+            "http",
+            Agent::config_builder()
+                .http_status_as_error(false)
+                .proxy(None)
+                .max_idle_connections(0)
+                .timeout_connect(Some(CONNECT_WAIT)),
+        );
+        if let Some(credentials) = dialer.credentials() {
+            (scheme, config) = ("https", config.tls_config(tls_config(&credentials.pems())));
+        }
+        Self { addresses, scheme, agent: config.build().into() }
     }
 
     pub fn of(target: &Target) -> anyhow::Result<Self> {
-        Ok(Self::new(target.addresses(|node| Some(node.http))?))
+        Ok(Self::new(target.addresses(|node| Some(node.http))?, &target.dialer()?))
     }
 
     pub fn get<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
@@ -61,7 +70,7 @@ impl AdminClient {
     ) -> anyhow::Result<String> {
         let mut failure = anyhow!("no node was named");
         for address in &self.addresses {
-            match request(format!("http://{address}{path}")) {
+            match request(format!("{}://{address}{path}", self.scheme)) {
                 Ok(mut response) => {
                     let text =
                         response.body_mut().with_config().limit(u64::MAX).read_to_string()?;
@@ -77,4 +86,17 @@ impl AdminClient {
         }
         Err(failure)
     }
+}
+
+fn tls_config(pems: &Pems) -> TlsConfig {
+    let certificates = |pem: &str| {
+        let certificates = parse_pem(pem.as_bytes()).filter_map(|item| match item {
+            Ok(PemItem::Certificate(certificate)) => Some(certificate),
+            _ => None,
+        });
+        Vec::from_iter(certificates)
+    };
+    let key = PrivateKey::from_pem(pems.key.as_bytes()).ok();
+    let own = key.map(|key| ClientCert::new_with_certs(&certificates(&pems.cert), key));
+    TlsConfig::builder().root_certs(certificates(&pems.ca).into()).client_cert(own).build()
 }

@@ -35,6 +35,10 @@ enum Command {
     Node(node::Args),
     /// Found a cluster on nodes that you have started yourself
     Init(commands::init::Args),
+    /// Make a certificate authority, and certificates for nodes and clients
+    Certs(commands::certs::Args),
+    /// Give clients rights, take them away, and list them
+    Access(commands::access::Args),
     /// Show every shard, and what is wrong with it
     Status(commands::status::Args),
     /// Create a table, and put, get, scan or delete its rows
@@ -61,6 +65,8 @@ impl Command {
             Self::Up(args) => args.run()?,
             Self::Node(args) => args.run(extension)?,
             Self::Init(args) => args.run()?,
+            Self::Certs(args) => args.run()?,
+            Self::Access(args) => args.run()?,
             Self::Status(args) => args.run()?,
             Self::Table(args) => args.run()?,
             Self::Log(args) => args.run()?,

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use stratum_tls::Dialer;
 use stratum_types::NodeId;
 use tempfile::TempDir;
 
@@ -45,7 +46,7 @@ impl ScratchCluster {
         up.args(["--base-port", &claim.local_addr()?.port().to_string()]);
         up.arg("--dir").arg(folder.path()).stdin(Stdio::null()).stdout(Stdio::null());
         up.stderr(File::create(folder.path().join("up.log"))?);
-        let (launcher, file) = (up.spawn()?, ClusterFile { nodes: Vec::new() });
+        let (launcher, file) = (up.spawn()?, ClusterFile { nodes: Vec::new(), certs: None });
         let mut cluster =
             Self { file, up, launcher, restarted: BTreeMap::new(), folder, _port_claim: claim };
         cluster.read_file_when_ready().map(|()| cluster)
@@ -73,13 +74,21 @@ impl ScratchCluster {
         &self.file.nodes[id.0 as usize - 1]
     }
 
+    /// Calls as root, if the cluster has TLS.
+    pub fn dialer(&self) -> Dialer {
+        self.file.dialer().expect("`stratum up` has made root's certificate")
+    }
+
     /// Asks whichever node answers first in order.
     pub fn admin(&self) -> AdminClient {
-        AdminClient::new(self.file.nodes.iter().map(|node| node.http.clone()).collect())
+        AdminClient::new(
+            self.file.nodes.iter().map(|node| node.http.clone()).collect(),
+            &self.dialer(),
+        )
     }
 
     pub fn admin_at(&self, id: NodeId) -> AdminClient {
-        AdminClient::new(vec![self.node(id).http.clone()])
+        AdminClient::new(vec![self.node(id).http.clone()], &self.dialer())
     }
 
     pub fn status(&self) -> anyhow::Result<Status> {

@@ -2,7 +2,9 @@
 
 mod ids;
 mod position;
+mod principal;
 pub mod wire;
 
 pub use ids::{BootId, DiskId, Incarnation, LogId, NodeId, ParseIdError};
 pub use position::Position;
+pub use principal::Principal;

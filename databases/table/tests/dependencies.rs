@@ -6,13 +6,15 @@ use std::process::Command;
 
 /// The only crates of ours that a database may reach, besides those in its own folder. A list of
 /// what is allowed also catches crates that have not been written yet.
-const ALLOWED: [&str; 7] = [
+const ALLOWED: &[&str] = &[
     "stratum-door",
     "stratum-stack",
     "stratum-layers",
     "stratum-store",
     "stratum-net",
     "stratum-host",
+    "stratum-access",
+    "stratum-tls",
     "stratum-types",
 ];
 const FORBIDDEN_WORDS: [&str; 2] = ["rocksdb", "raft"];

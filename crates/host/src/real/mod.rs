@@ -14,23 +14,28 @@ use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
-pub use self::network::{Spare, listen_sparing, unused_address};
+pub use self::network::{Tcp, unused_address};
 pub use self::threads::on_threads;
 use crate::{Disk, Host, Instant, Machine, Network, Task, WallTime};
 
 /// A host on the current tokio runtime that keeps its files in `data`, which it locks against
 /// other processes. It dials from `source` if there is one.
 pub fn host(data: &Path, source: Option<IpAddr>) -> io::Result<Host> {
+    host_on(Box::new(Tcp { source }), data)
+}
+
+/// The same on another network, such as one with TLS.
+pub fn host_on(network: Box<dyn Network>, data: &Path) -> io::Result<Host> {
     Ok(Host::new(Arc::new(RealMachine {
         runtime: Handle::current(),
-        network: network::Tcp { source },
+        network,
         disk: Arc::new(disk::Folder::lock(data)?),
     })))
 }
 
 struct RealMachine {
     runtime: Handle,
-    network: network::Tcp,
+    network: Box<dyn Network>,
     disk: Arc<disk::Folder>,
 }
 
@@ -63,7 +68,7 @@ impl Machine for RealMachine {
     }
 
     fn network(&self) -> &dyn Network {
-        &self.network
+        &*self.network
     }
 
     fn disk(&self) -> Arc<dyn Disk> {

@@ -11,12 +11,13 @@ use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
-use crate::{Connection, Listener, Network};
+use crate::{Connection, Handshake, Listener, Network, Spare, without_handshake};
 
 /// Room for a reconnect storm. The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
 
-pub(super) struct Tcp {
+pub struct Tcp {
+    /// The address to dial from, if it matters.
     pub source: Option<IpAddr>,
 }
 
@@ -31,7 +32,17 @@ async fn socket_for(address: &str) -> io::Result<(TcpSocket, SocketAddr)> {
 #[async_trait]
 impl Network for Tcp {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        listen_sparing(address, Spare::NOTHING).await
+        self.listen_sparing(address, Spare::NOTHING).await
+    }
+
+    async fn listen_sparing(&self, address: &str, spare: Spare) -> io::Result<Box<dyn Listener>> {
+        let (socket, resolved) = socket_for(address).await?;
+        socket.bind(resolved).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+        })?;
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let files_max = limit - limit / 64 * spare.sixty_fourths;
+        Ok(Box::new(Port { listener: socket.listen(BACKLOG)?, files_max }))
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
@@ -43,31 +54,6 @@ impl Network for Tcp {
     }
 }
 
-/// The part of the process's limit on open files that one port's connections may not take. A node
-/// that cannot open a file must leave its logs, so no flood of clients may bring it to that.
-#[derive(Clone, Copy)]
-pub struct Spare {
-    sixty_fourths: u64,
-}
-
-impl Spare {
-    const NOTHING: Self = Self { sixty_fourths: 0 };
-    /// Less than clients leave, so that a flooded node can still be asked how it is.
-    pub const FROM_OPERATORS: Self = Self { sixty_fourths: 4 };
-    pub const FROM_CLIENTS: Self = Self { sixty_fourths: 5 };
-}
-
-/// Listens, and closes at once each connection that would eat into the spare files.
-pub async fn listen_sparing(address: &str, spare: Spare) -> io::Result<Box<dyn Listener>> {
-    let (socket, resolved) = socket_for(address).await?;
-    socket.bind(resolved).map_err(|error| {
-        io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
-    })?;
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    let files_max = limit - limit / 64 * spare.sixty_fourths;
-    Ok(Box::new(Port { listener: socket.listen(BACKLOG)?, files_max }))
-}
-
 struct Port {
     listener: TcpListener,
     files_max: u64,
@@ -75,13 +61,13 @@ struct Port {
 
 #[async_trait]
 impl Listener for Port {
-    async fn accept(&mut self) -> io::Result<(Box<dyn Connection>, String)> {
+    async fn accept(&mut self) -> io::Result<(Handshake, String)> {
         loop {
             let (stream, from) = self.listener.accept().await?;
             // A new file takes the lowest free number, so all the numbers below it are in use.
             if (stream.as_raw_fd() as u64) < self.files_max {
                 let stream = Accepted::Unclaimed(Some(stream.into_std()?));
-                return Ok((Box::new(stream), from.to_string()));
+                return Ok((without_handshake(Box::new(stream)), from.to_string()));
             }
         }
     }

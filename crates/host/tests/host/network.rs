@@ -17,7 +17,7 @@ fn connected(story: impl AsyncFn(&Sim, Stream, Stream)) {
             let (a, b) = (sim.machine("a").boot(), sim.machine("b").boot());
             let mut listener = b.network().listen("b:1").await.unwrap();
             let dialled = a.network().connect("b:1").await.unwrap();
-            story(&sim, dialled, listener.accept().await.unwrap().0).await;
+            story(&sim, dialled, listener.accept().await.unwrap().0.await.unwrap().0).await;
         });
     }
 }

@@ -7,6 +7,8 @@ use std::error::Error;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use hyper_util::rt::TokioIo;
+use stratum_tls::Dialer;
 use stratum_types::Position;
 use tonic::transport::{Channel, Endpoint};
 use tonic::{Response, Status};
@@ -37,12 +39,24 @@ pub struct Log {
     addresses: Vec<String>,
     connection: Option<Stub>,
     patience: Duration,
+    dialer: Dialer,
 }
 
 impl Log {
     /// `addresses` are the table ports of any of the cluster's nodes, in the order to try them.
     pub fn new(name: impl Into<String>, addresses: Vec<String>) -> Self {
-        Self { name: name.into(), addresses, connection: None, patience: PATIENCE }
+        Self {
+            name: name.into(),
+            addresses,
+            connection: None,
+            patience: PATIENCE,
+            dialer: Dialer::default(),
+        }
+    }
+
+    /// For a cluster with TLS.
+    pub fn with_dialer(self, dialer: Dialer) -> Self {
+        Self { dialer, ..self }
     }
 
     /// Sets how long a call goes on trying nodes.
@@ -91,8 +105,8 @@ impl Log {
 
     /// Gets ready to try elsewhere, unless that would not help or has gone on too long.
     async fn recover(&mut self, status: &Status, since: Instant) -> Result<(), Failure> {
-        use tonic::Code::{InvalidArgument, NotFound, OutOfRange};
-        if matches!(status.code(), InvalidArgument | NotFound | OutOfRange) {
+        use tonic::Code::{InvalidArgument, NotFound, OutOfRange, PermissionDenied};
+        if matches!(status.code(), InvalidArgument | NotFound | OutOfRange | PermissionDenied) {
             return Err(Code::Invalid.because(status.message()));
         }
         let why = self.leave(status);
@@ -132,7 +146,13 @@ impl Log {
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(WINDOW_BYTES)
             .max_frame_size(FRAME_BYTES_MAX);
-        let stub = Stub::new(endpoint.connect_lazy()).max_decoding_message_size(MESSAGE_BYTES_MAX);
+        let (dialer, address) = (self.dialer.clone(), address.clone());
+        let connector = tower::service_fn(move |_| {
+            let (dialer, address) = (dialer.clone(), address.clone());
+            async move { dialer.dial(&address).await.map(TokioIo::new) }
+        });
+        let stub = Stub::new(endpoint.connect_with_connector_lazy(connector))
+            .max_decoding_message_size(MESSAGE_BYTES_MAX);
         Ok(self.connection.insert(stub).clone())
     }
 }

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
+use stratum_access::{Keys, Need, Permit, Resource, Right};
 use stratum_cluster::{AdminError, Node};
+use stratum_door::{permit_of, refuse};
 use stratum_log::VirtualLog;
 use stratum_types::{LogId, Position};
 use tonic::{Request, Response, Status, Streaming};
@@ -22,6 +24,20 @@ pub fn service(node: Node, door: &'static str) -> LogsServer<impl Logs> {
     LogsServer::new(Door { node, door }).max_decoding_message_size(MESSAGE_BYTES_MAX)
 }
 
+/// What grants call bare logs.
+pub const DATABASE: &str = "log";
+
+/// The methods that ask the permit themselves. Any other is for administrators.
+pub fn needs(path: &str) -> Option<Need> {
+    let method = path.strip_prefix("/stratum.log.v1.Logs/")?;
+    matches!(method, "Create" | "Locate" | "Append" | "Follow" | "GetBounds" | "Trim")
+        .then_some(Need::Certificate)
+}
+
+fn check(permit: &Permit, right: Right, name: &str) -> Result<(), Status> {
+    permit.check(right, Resource { database: DATABASE, name, keys: Keys::All }).map_err(refuse)
+}
+
 struct Door {
     node: Node,
     door: &'static str,
@@ -33,11 +49,13 @@ type Answers<T> = BoxStream<'static, Result<T, Status>>;
 #[tonic::async_trait]
 impl Logs for Door {
     async fn create(&self, request: Request<pb::Name>) -> Answer<pb::Location> {
+        check(permit_of(&request), Right::Admin, &request.get_ref().log)?;
         let creating = self.node.create_bare_log(&request.get_ref().log);
         Ok(Response::new(self.location(self.patiently(creating).await?.map_err(translate)?)))
     }
 
     async fn locate(&self, request: Request<pb::Name>) -> Answer<pb::Location> {
+        check(permit_of(&request), Right::Read, &request.get_ref().log)?;
         Ok(Response::new(self.location(self.find(&request.get_ref().log).await?)))
     }
 
@@ -47,8 +65,9 @@ impl Logs for Door {
         &self,
         request: Request<Streaming<AppendRequest>>,
     ) -> Answer<Self::AppendStream> {
-        let mut later = request.into_inner();
+        let (permit, mut later) = (permit_of(&request).clone(), request.into_inner());
         let first = later.message().await?.unwrap_or_default();
+        check(&permit, Right::Write, &first.log)?;
         let log = self.open(&first.log).await?;
         let requests = stream::iter([Ok(first)]).chain(later).boxed();
         Ok(self.while_hosted(log.id(), append::outcomes(log, requests)))
@@ -57,6 +76,7 @@ impl Logs for Door {
     type FollowStream = Answers<pb::Entries>;
 
     async fn follow(&self, request: Request<pb::FollowRequest>) -> Answer<Self::FollowStream> {
+        check(permit_of(&request), Right::Read, &request.get_ref().log)?;
         let pb::FollowRequest { log, from, until } = request.into_inner();
         let log = self.open(&log).await?;
         let until = until.map_or(Position::MAX, Position);
@@ -64,12 +84,14 @@ impl Logs for Door {
     }
 
     async fn get_bounds(&self, request: Request<pb::Name>) -> Answer<pb::Bounds> {
+        check(permit_of(&request), Right::Read, &request.get_ref().log)?;
         let log = self.open(&request.get_ref().log).await?;
         let tail = self.tail(&log).await?;
         Ok(bounds(&log, tail))
     }
 
     async fn trim(&self, request: Request<pb::TrimRequest>) -> Answer<pb::Bounds> {
+        check(permit_of(&request), Right::Admin, &request.get_ref().log)?;
         let log = self.open(&request.get_ref().log).await?;
         let (before, tail) = (Position(request.get_ref().before), self.tail(&log).await?);
         if before > tail {

@@ -3,6 +3,7 @@
 use stratum_cluster::Founding;
 
 use crate::admin_client::AdminClient;
+use crate::cluster_file::Identity;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -15,12 +16,15 @@ pub struct Args {
     /// How many shards a table gets by default [default: one for every five nodes]
     #[arg(long)]
     shards: Option<u32>,
+    #[command(flatten)]
+    identity: Identity,
 }
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
         let founding = founding(self.nodes, self.shards);
-        AdminClient::new(vec![self.node]).post::<()>("/v1/init", &founding)?;
+        AdminClient::new(vec![self.node], &self.identity.dialer()?)
+            .post::<()>("/v1/init", &founding)?;
         println!("Founded: {} nodes, {} shards.", founding.nodes, founding.shards);
         Ok(())
     }

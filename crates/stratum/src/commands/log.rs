@@ -107,7 +107,8 @@ impl Args {
     }
 
     fn open(&self, name: &str) -> anyhow::Result<Log> {
-        Ok(Log::new(name, self.target.addresses(|node| Some(node.table))?))
+        Ok(Log::new(name, self.target.addresses(|node| Some(node.table))?)
+            .with_dialer(self.target.dialer()?))
     }
 
     fn find_shard(&self, name_or_id: &str) -> anyhow::Result<(AdminClient, LogId)> {

@@ -1,6 +1,8 @@
 //! One module for each command.
 
+pub mod access;
 pub mod bench;
+pub mod certs;
 pub mod chaos;
 pub mod init;
 pub mod layer;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use stratum_cluster::LayerSettings;
+use stratum_tls::Files;
 use stratum_types::NodeId;
 
 /// How many ports, from its first, a node may use.
@@ -31,7 +32,7 @@ pub struct Config {
     /// The same on every node. Nodes of different clusters refuse to talk.
     pub cluster: String,
     /// The same on every node, and kept from clients. It signs their sessions.
-    pub secret: String,
+    pub secret: Secret,
     pub node: NodeId,
     pub data: PathBuf,
     /// The name or address by which peers and clients reach this node.
@@ -42,8 +43,27 @@ pub struct Config {
     pub port: u16,
     /// The peer addresses of a few nodes. The cluster is founded on the first five.
     pub seeds: BTreeMap<NodeId, String>,
+    /// With this, every port speaks TLS and asks for a certificate. The files may be replaced live.
+    pub tls: Option<Files>,
     #[serde(default)]
     pub tuning: Tuning,
+}
+
+/// Text that no log and no error may show.
+#[derive(Clone, Serialize)]
+pub struct Secret(pub String);
+
+impl std::fmt::Debug for Secret {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("(secret)")
+    }
+}
+
+impl<'de> Deserialize<'de> for Secret {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let unquoted = |_| serde::de::Error::custom("`secret` must be in quotes");
+        String::deserialize(from).map(Self).map_err(unquoted)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -110,21 +130,34 @@ impl Tuning {
 
 impl Config {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
-        let read = || toml::from_str::<Self>(&std::fs::read_to_string(path)?)?.checked();
+        let read = || Self::parse(&std::fs::read_to_string(path)?)?.checked();
         read().with_context(|| format!("cannot use the config file {}", path.display()))
+    }
+
+    /// The parser's own error would quote the line, which may be the secret's.
+    fn parse(text: &str) -> anyhow::Result<Self> {
+        toml::from_str(text).map_err(|error| {
+            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or("");
+            anyhow::anyhow!("line {}: {}", before.split('\n').count(), error.message())
+        })
     }
 
     pub fn checked(self) -> anyhow::Result<Self> {
         let last_port = u16::MAX - PORTS_PER_NODE;
         ensure!((1..=last_port).contains(&self.port), "`port` must be from 1 to {last_port}");
         ensure!(!self.seeds.is_empty(), "`seeds` must name a node, if only this one");
-        ensure!(self.secret.len() >= 16, "`secret` must be 16 or more random characters");
+        ensure!(self.secret.0.len() >= 16, "`secret` must be 16 or more random characters");
         self.tuning.check().map(|()| self)
     }
 
     /// Where others reach one of this node's ports.
     pub fn address(&self, port: Port) -> String {
         join(&self.host, self.port + port as u16)
+    }
+
+    /// What this node's URLs begin with.
+    pub fn scheme(&self) -> &'static str {
+        if self.tls.is_some() { "https" } else { "http" }
     }
 
     pub fn listen_address(&self, port: Port) -> String {

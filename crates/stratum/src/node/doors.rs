@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use stratum_access::Entrance;
 use stratum_cluster::{Node, Purpose};
-use stratum_host::Listener;
-use stratum_host::real::{self, Spare};
+use stratum_host::{Spare, real};
 use stratum_kv::Kv;
 use stratum_namespace::Namespace;
 use stratum_stack::{Database, Replica, Stack};
 use stratum_table::Table;
 
 use super::config::{Config, Port};
+use super::needs;
 
 /// The top of every shard's stack.
 pub(super) fn databases(layers: Stack) -> Stack {
@@ -38,9 +39,9 @@ async fn serve_grpc(node: &Node, config: &Config) -> anyhow::Result<()> {
     use stratum_table::door;
 
     let host = real::on_threads(node.host(), "grpc", config.tuning.threads);
-    let listener = listen(config, Port::Table).await?;
+    let listener = listen(node, config, Port::Table).await?;
     let routes =
-        door::routes(host.clone(), Arc::new(node.clone()), config.secret.clone().into()).await;
+        door::routes(host.clone(), Arc::new(node.clone()), config.secret.0.clone().into()).await;
     let routes = routes.add_service(stratum_log_service::door::service(node.clone(), Table::NAME));
     stratum_door::serve_grpc(host.clone(), listener, routes).await;
     Ok(())
@@ -52,7 +53,7 @@ async fn serve_zookeeper(node: &Node, config: &Config) -> anyhow::Result<()> {
 
     let serve = async |replica: Replica| {
         let namespace = replica.database().expect("every stack has the namespace");
-        let listener = listen(config, Port::ZooKeeper).await?;
+        let listener = listen(node, config, Port::ZooKeeper).await?;
         door::serve(namespace, listener, door::Settings::default()).await;
         Ok(())
     };
@@ -65,25 +66,30 @@ async fn serve_etcd(node: &Node, config: &Config) -> anyhow::Result<()> {
 
     let host = real::on_threads(node.host(), "etcd", config.tuning.threads);
     let serve = async |replica: Replica| {
-        let (node, shard) = (node.clone(), replica.shard());
+        let listener = listen(node, config, Port::Etcd).await?;
+        let (node, shard, scheme) = (node.clone(), replica.shard(), config.scheme());
         let settings = Settings {
             cluster_id: xxhash_rust::xxh3::xxh3_64(config.cluster.as_bytes()),
             history: config.tuning.kv_history,
             url_of: Box::new(move |member| {
                 let mut doors = node.hosts_of(shard, Kv::NAME).into_iter();
-                doors.find(|(id, _)| *id == member).map(|(_, door)| format!("http://{door}"))
+                doors.find(|(id, _)| *id == member).map(|(_, door)| format!("{scheme}://{door}"))
             }),
         };
         let kv = replica.database().expect("every stack has the key-value store");
         let (door, _open) = Door::open(host.clone(), kv, settings);
-        let listener = listen(config, Port::Etcd).await?;
         stratum_door::serve_grpc(host.clone(), listener, door.routes()).await;
         Ok(())
     };
     node.while_replica_of(Purpose::HOME, &serve).await
 }
 
-/// Opens one of the node's ports to clients.
-pub async fn listen(config: &Config, port: Port) -> std::io::Result<Box<dyn Listener>> {
-    real::listen_sparing(&config.listen_address(port), Spare::FROM_CLIENTS).await
+/// Opens one of the node's ports to clients. It speaks TLS if the node does.
+pub async fn listen(node: &Node, config: &Config, port: Port) -> std::io::Result<Entrance> {
+    let spare = if let Port::Http = port { Spare::FROM_OPERATORS } else { Spare::FROM_CLIENTS };
+    let host = node.host();
+    let listener = host.network().listen_sparing(&config.listen_address(port), spare).await?;
+    let mut entrance = Entrance::new(host.clone(), listener, node.gate().clone());
+    entrance.needs = needs::on(port);
+    Ok(entrance)
 }

@@ -1,8 +1,5 @@
 //! The HTTP endpoints. A failure is a status code and a sentence.
 
-use std::io;
-use std::time::Duration;
-
 use axum::extract::{Path, State};
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -12,41 +9,13 @@ use serde::{Deserialize, Serialize};
 use stratum_cluster::{
     AdminError, Founding, Node, Overview, Purpose, Recovered, ShardStatus, Verification,
 };
-use stratum_host::{Connection, Listener};
 use stratum_log::{Chain, Change};
 use stratum_types::{LogId, NodeId};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-/// Accepting fails when the process is out of files; this lets some close.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
-
-pub(super) async fn serve(listener: Box<dyn Listener>, node: Node) -> io::Result<()> {
-    axum::serve(Connections(listener), routes(node)).await
-}
-
-/// A listener in the form that `axum::serve` takes.
-pub struct Connections(pub Box<dyn Listener>);
-
-impl axum::serve::Listener for Connections {
-    type Io = Box<dyn Connection>;
-    type Addr = String;
-
-    async fn accept(&mut self) -> (Self::Io, String) {
-        loop {
-            match self.0.accept().await {
-                Ok(accepted) => return accepted,
-                Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
-            }
-        }
-    }
-
-    fn local_addr(&self) -> io::Result<String> {
-        Err(io::ErrorKind::Unsupported.into())
-    }
-}
-
-fn routes(node: Node) -> Router {
+/// All but those that `needs.rs` lists are for the cluster's administrators.
+pub(super) fn routes(node: Node) -> Router {
     Router::new()
         .route("/healthz", get(health))
         .route("/metrics", get(metrics))
@@ -60,6 +29,7 @@ fn routes(node: Node) -> Router {
         .route("/v1/shards/{id}/split", post(split_shard))
         .route("/v1/shards/{id}/move", post(move_shard))
         .route("/v1/shards/{id}/layers/{layer}", post(switch_layer))
+        .merge(super::grants::routes())
         .with_state(node)
 }
 
@@ -112,9 +82,9 @@ pub struct Consent {
     pub accept_loss: bool,
 }
 
-struct Refusal(AdminError);
+pub(super) struct Refusal(pub AdminError);
 
-type Reply<T = ()> = Result<Json<T>, Refusal>;
+pub(super) type Reply<T = ()> = Result<Json<T>, Refusal>;
 
 impl IntoResponse for Refusal {
     fn into_response(self) -> Response {
@@ -127,7 +97,7 @@ impl IntoResponse for Refusal {
     }
 }
 
-fn reply<T>(result: Result<T, AdminError>) -> Reply<T> {
+pub(super) fn reply<T>(result: Result<T, AdminError>) -> Reply<T> {
     result.map(Json).map_err(Refusal)
 }
 

@@ -3,15 +3,19 @@
 pub mod config;
 mod doors;
 mod extension;
+pub mod grants;
 pub mod http;
+mod needs;
+pub(crate) mod network;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use stratum_cluster::{Node, NodeRecord, OpenStore, Settings, standard_layers};
+use stratum_door::serve_http;
 use stratum_host::Host;
-use stratum_host::real::{self, Spare};
+use stratum_host::real::{self, Tcp};
 use stratum_store::{Buffered, Cached, RocksEngine, RocksStore, RowCache};
 use tokio::runtime;
 use tokio::signal::unix::{SignalKind, signal};
@@ -28,6 +32,9 @@ pub struct Args {
     /// The node's config file; `stratum up` writes examples
     #[arg(long)]
     config: PathBuf,
+    /// Listen beyond loopback without TLS, so that whoever reaches a port may do anything
+    #[arg(long)]
+    insecure: bool,
 }
 
 impl Args {
@@ -37,7 +44,7 @@ impl Args {
         // One thread runs every protocol, so that a round of messages is never handed from core
         // to core.
         let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
-        let served = runtime.block_on(serve(config, Arc::new(extension)));
+        let served = runtime.block_on(serve(config, self.insecure, Arc::new(extension)));
         // Stopping is crashing: all that was acknowledged is already durable. No destructor runs,
         // since RocksDB's would race with its own threads.
         std::mem::forget(runtime);
@@ -75,17 +82,24 @@ pub fn allow_all_open_files() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
-async fn serve(config: Config, extension: Arc<impl Extension>) -> anyhow::Result<()> {
-    let host = real::host(&config.data, config.source())?;
+async fn serve(
+    config: Config,
+    insecure: bool,
+    extension: Arc<impl Extension>,
+) -> anyhow::Result<()> {
+    let credentials = network::credentials(&config, insecure).await?;
+    let tcp = Tcp { source: config.source() };
+    let host = real::host_on(network::over(tcp, credentials.clone()), &config.data)?;
+    let _reloading = credentials.map(|it| host.spawn(network::keep_reloading(host.clone(), it)));
     let (node, _running) =
         Node::start(host.clone(), settings(&host, &config, extension.clone())?).await?;
-    let http = config.listen_address(Port::Http);
-    let listener = real::listen_sparing(&http, Spare::FROM_OPERATORS).await?;
-    tracing::info!("{} has started; its status is at http://{http}/v1/status", config.node);
+    let operators = listen(&node, &config, Port::Http).await?;
+    let http = format!("{}://{}", config.scheme(), config.address(Port::Http));
+    tracing::info!("{} has started; its status is at {http}/v1/status", config.node);
     tokio::select! {
         biased;
         stopped = leave_when_told(&node) => stopped,
-        failed = http::serve(listener, node.clone()) => Ok(failed?),
+        never = serve_http(host.clone(), operators, http::routes(node.clone())) => match never {},
         failed = doors::serve(&node, &config) => failed,
         Err(failure) = extension.serve(&node, &config) => Err(failure),
     }

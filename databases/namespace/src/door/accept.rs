@@ -7,12 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_host::{Connection, Listener, Task};
+use stratum_access::{Admission, Entrance, Permit, Right};
+use stratum_host::{Connection, Task};
 use tokio::sync::mpsc;
 
-use super::Door;
 use super::hangup::Hangup;
 use super::socket::Socket;
+use super::{Door, WHOLE};
 
 /// A storm of connections leaves other tasks a turn after this many.
 const ACCEPTS_PER_TURN: u64 = 16;
@@ -51,7 +52,7 @@ impl Connections {
     }
 }
 
-pub(super) async fn keep_accepting(door: &Arc<Door>, mut listener: Box<dyn Listener>) {
+pub(super) async fn keep_accepting(door: &Arc<Door>, mut entrance: Entrance) {
     let (report, mut reports) = mpsc::unbounded_channel();
     let (mut connections, mut number) = (Connections::default(), 0);
     loop {
@@ -62,9 +63,9 @@ pub(super) async fn keep_accepting(door: &Arc<Door>, mut listener: Box<dyn Liste
                 connections.note(progress);
                 continue;
             }
-            accepted = listener.accept() => accepted,
+            accepted = entrance.accept() => accepted,
         };
-        let Ok((stream, address)) = accepted else {
+        let Ok((admission, address)) = accepted else {
             // Most likely the process is out of files.
             connections.evict_stranger();
             door.back_off().await;
@@ -75,7 +76,7 @@ pub(super) async fn keep_accepting(door: &Arc<Door>, mut listener: Box<dyn Liste
         }
         number += 1;
         if connections.len() < door.settings.connections_max || connections.evict_stranger() {
-            let attending = attend(door.clone(), stream, address, number, report.clone());
+            let attending = attend(door.clone(), admission, address, number, report.clone());
             connections.strangers.insert(number, door.host().spawn(attending));
         } else {
             door.host().mark("namespace.full");
@@ -89,24 +90,54 @@ pub(super) async fn keep_accepting(door: &Arc<Door>, mut listener: Box<dyn Liste
 /// A connection's whole life.
 async fn attend(
     door: Arc<Door>,
-    stream: Box<dyn Connection>,
+    admission: Admission,
     address: String,
     number: u64,
     report: mpsc::UnboundedSender<Progress>,
 ) {
+    let why = match admission.await {
+        Ok((stream, permit)) if permit.allows(Right::Read, WHOLE) => {
+            let greeted = || drop(report.send(Progress::Greeted(number)));
+            tokio::select! {
+                biased;
+                why = converse(&door, stream, &permit, address, greeted) => why,
+                () = permit.until_narrowed() => Hangup::Denied,
+            }
+        }
+        _ => Hangup::Denied,
+    };
+    if why != Hangup::Finished {
+        door.note_hangup(why);
+    }
+    let _ = report.send(Progress::Ended(number));
+}
+
+async fn converse(
+    door: &Door,
+    stream: Box<dyn Connection>,
+    permit: &Permit,
+    address: String,
+    greeted: impl FnOnce(),
+) -> Hangup {
     let mut socket = Socket::new(stream, door.budget.share());
     let Err(why) = async {
         let hello = door.hear_hello(&mut socket).await?;
-        let _ = report.send(Progress::Greeted(number));
+        greeted();
         // Boxed, since every idle connection would otherwise keep room for it.
         let connection = Box::pin(door.welcome(&mut socket, hello, address)).await?;
-        connection.run().await
+        connection.run(permit).await
     }
     .await;
-    door.host().mark(why.mark());
-    door.traffic.hung_up(why);
     if why == Hangup::Finished {
-        let _ = door.host().timeout(FAREWELL_WAIT, socket.flush()).await;
+        door.note_hangup(why);
+        let _ = door.host().timeout(FAREWELL_WAIT, socket.close()).await;
     }
-    let _ = report.send(Progress::Ended(number));
+    why
+}
+
+impl Door {
+    fn note_hangup(&self, why: Hangup) {
+        self.host().mark(why.mark());
+        self.traffic.hung_up(why);
+    }
 }

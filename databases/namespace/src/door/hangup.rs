@@ -10,6 +10,8 @@ pub(super) enum Hangup {
     /// It has had its last reply.
     Finished,
     BadInput,
+    /// It has no right to the namespace, or has just lost some right.
+    Denied,
     /// It took too long to say who it is.
     Silent,
     /// It has seen a zxid that this namespace never reached, so it comes from another.
@@ -35,6 +37,7 @@ impl Hangup {
             Self::ClientLeft => "namespace.client_left",
             Self::Finished => "namespace.finished",
             Self::BadInput => "namespace.bad_input",
+            Self::Denied => "namespace.denied",
             Self::Silent => "namespace.silent",
             Self::Foreign => "namespace.foreign",
             Self::SessionEnded => "namespace.session_ended",

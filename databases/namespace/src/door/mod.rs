@@ -25,9 +25,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use stratum_host::{Host, Listener};
+use stratum_access::{Entrance, Resource};
+use stratum_host::Host;
 use stratum_layers::liveness::Liveness;
-use stratum_stack::Handle;
+use stratum_stack::{Database, Handle};
 use tokio::sync::Semaphore;
 
 use self::barriers::Barriers;
@@ -37,6 +38,8 @@ use self::traffic::Traffic;
 use crate::Namespace;
 use crate::model::SessionId;
 
+/// Rights are to the namespace as a whole. Within it, ACLs decide.
+const WHOLE: Resource = Resource::all_of(Namespace::NAME);
 /// How many reads of many rows may run at once, each on a thread of its own.
 const LONG_READS_MAX: usize = 2;
 
@@ -72,7 +75,7 @@ impl Default for Settings {
 ///
 /// # Panics
 /// If the stack has no liveness layer.
-pub async fn serve(handle: Handle<Namespace>, listener: Box<dyn Listener>, settings: Settings) {
+pub async fn serve(handle: Handle<Namespace>, entrance: impl Into<Entrance>, settings: Settings) {
     let door = Arc::new(Door {
         liveness: handle.layer().expect("the namespace needs the liveness layer"),
         hub: Hub::new(handle.clone(), settings),
@@ -91,7 +94,7 @@ pub async fn serve(handle: Handle<Namespace>, listener: Box<dyn Listener>, setti
         host.spawn(door.clone().wake_all_when_leaving()),
         host.spawn(door.clone().keep_within_budget()),
     ];
-    accept::keep_accepting(&door, listener).await;
+    accept::keep_accepting(&door, entrance.into()).await;
 }
 
 /// What all of one listener's connections share.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use stratum_host::Connection;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::budget::Share;
 use super::hangup::Hangup;
@@ -116,7 +116,9 @@ impl Socket {
         Poll::Ready(Ok(()))
     }
 
-    pub async fn flush(&mut self) -> Result<(), Hangup> {
-        poll_fn(|context| self.poll_flush(context)).await
+    /// Sends what is left. A TLS client takes an end that is not announced for a failure.
+    pub async fn close(&mut self) -> Result<(), Hangup> {
+        poll_fn(|context| self.poll_flush(context)).await?;
+        Ok(self.stream.shutdown().await?)
     }
 }

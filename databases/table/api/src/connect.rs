@@ -3,6 +3,7 @@
 use std::io;
 
 use hyper_util::rt::TokioIo;
+use stratum_tls::{Dialer, Stream};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tonic::transport::{Channel, Endpoint};
 
@@ -16,6 +17,14 @@ pub trait Dial: Clone + Send + Sync + 'static {
     type Connection: AsyncRead + AsyncWrite + Send + Unpin + 'static;
 
     fn dial(&self, address: &str) -> impl Future<Output = io::Result<Self::Connection>> + Send;
+}
+
+impl Dial for Dialer {
+    type Connection = Box<dyn Stream>;
+
+    async fn dial(&self, address: &str) -> io::Result<Self::Connection> {
+        Dialer::dial(self, address).await
+    }
 }
 
 /// A client with a connection of its own to `host:port`, which it makes when it is first used.

@@ -7,7 +7,7 @@ use tonic::{ConnectError, Status};
 use crate::limits::WRITE_BYTES_MAX;
 use crate::pb::{Code, Failure};
 
-const STATUSES: [(Code, tonic::Code); 7] = [
+const STATUSES: &[(Code, tonic::Code)] = &[
     (Code::OutcomeUnknown, tonic::Code::DeadlineExceeded),
     (Code::Invalid, tonic::Code::InvalidArgument),
     (Code::NoSuchTable, tonic::Code::NotFound),
@@ -15,6 +15,7 @@ const STATUSES: [(Code, tonic::Code); 7] = [
     (Code::Overloaded, tonic::Code::ResourceExhausted),
     (Code::SessionExpired, tonic::Code::FailedPrecondition),
     (Code::Fenced, tonic::Code::Aborted),
+    (Code::Denied, tonic::Code::PermissionDenied),
 ];
 
 impl Code {

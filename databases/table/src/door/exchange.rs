@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
+use stratum_access::Permit;
 use stratum_stack::{Dataset, DatasetId, Handle, View};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::call::Request;
@@ -22,7 +23,7 @@ use super::outbox::{Outbox, Owed};
 use super::reads::{Query, Read};
 use super::ready::Ready;
 use super::writes::{Misrouted, Prepared, Writes};
-use super::{Door, checks, no_such_table, translate};
+use super::{Door, checks, no_such_table, rights, translate};
 use crate::Table;
 
 /// Their replies come whether or not the client is reading, and have to be kept.
@@ -33,6 +34,7 @@ const LAG_MAX: Duration = Duration::from_millis(500);
 pub(super) struct Exchange {
     door: Arc<Door>,
     caller: Caller,
+    permit: Permit,
     /// Let in since the last poll.
     arrived: Vec<Call>,
     waits: FuturesUnordered<BoxFuture<'static, Resumed>>,
@@ -65,9 +67,10 @@ enum Destination {
 }
 
 impl Exchange {
-    pub fn new(door: Arc<Door>, caller: Caller) -> Self {
+    pub fn new(door: Arc<Door>, caller: Caller, permit: Permit) -> Self {
         Self {
             caller,
+            permit,
             arrived: Vec::new(),
             waits: FuturesUnordered::new(),
             forwarded_reads: Arc::new(Semaphore::new(FORWARDED_READS_MAX)),
@@ -85,7 +88,7 @@ impl Exchange {
 
     /// Takes a call of `bytes` bytes, which will get exactly one reply.
     pub fn admit(&mut self, tag: u64, bytes: usize, request: Request) {
-        match checks::request(&request) {
+        match checks::request(&request).and_then(|()| rights::call(&self.permit, &request)) {
             Ok(()) => {
                 let owed = self.outbox.owe(tag, bytes, request.is_write());
                 self.arrived.extend(owed.map(|owed| Call { owed, request }));

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stratum_access::{Resource, Right};
+use stratum_door::permit_of;
 use stratum_host::{Connection, Counter, Host};
 use stratum_stack::Doors;
 use stratum_table_api::pb::Code;
@@ -30,7 +32,12 @@ pub(super) enum Caller {
 
 impl Caller {
     pub fn of<T>(request: &tonic::Request<T>) -> Self {
-        if request.metadata().contains_key(FORWARDED) { Self::Node } else { Self::Client }
+        let is_trusted = || permit_of(request).allows(Right::Admin, Resource::CLUSTER);
+        if request.metadata().contains_key(FORWARDED) && is_trusted() {
+            Self::Node
+        } else {
+            Self::Client
+        }
     }
 }
 

@@ -1,6 +1,6 @@
 //! The table store's gRPC door.
 //!
-//! Every call, unary or pipelined, goes through an `exchange`, which `checks` it and finds its
+//! Every call, unary or pipelined, goes through an `exchange`, which `checks` it and its caller's `rights`, and finds its
 //! shard. Then it joins that shard's `reads`, or the stream's `writes`, or is sent `forward` to a
 //! node with a replica. Its reply collects in the `outbox`. A `pipeline` feeds one exchange from a
 //! stream, `service` is the gRPC methods, and `server` gathers them.
@@ -19,6 +19,7 @@ mod pipeline;
 mod reads;
 mod ready;
 mod refreshes;
+mod rights;
 mod run_queue;
 mod server;
 mod service;
@@ -27,6 +28,7 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use rights::needs;
 pub use server::routes;
 use stratum_door::Budget;
 use stratum_host::{Counter, Host};

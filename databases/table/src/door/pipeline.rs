@@ -7,6 +7,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::Stream;
 use prost::{DecodeError, Message};
+use stratum_door::permit_of;
 use stratum_host::Instant;
 use stratum_table_api::Batch;
 use stratum_table_api::limits::WRITE_BYTES_MAX;
@@ -42,9 +43,11 @@ struct TagOnly {
 }
 
 impl Pipeline {
-    pub fn new(door: Arc<Door>, caller: Caller, input: Streaming<Batch>) -> Self {
-        let backlog = Backlog::new(input, door.budget.share());
-        Self { exchange: Exchange::new(door.clone(), caller), door, backlog, is_busy: false }
+    pub fn new(door: Arc<Door>, request: tonic::Request<Streaming<Batch>>) -> Self {
+        let exchange =
+            Exchange::new(door.clone(), Caller::of(&request), permit_of(&request).clone());
+        let backlog = Backlog::new(request.into_inner(), door.budget.share());
+        Self { exchange, door, backlog, is_busy: false }
     }
 
     pub fn into_replies(self) -> impl Stream<Item = Result<Batch, Status>> {

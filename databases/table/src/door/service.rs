@@ -8,6 +8,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use prost::Message;
+use stratum_access::{Keys, Right};
+use stratum_door::permit_of;
 use stratum_layers::sessions::SessionId;
 use stratum_stack::{Dataset, Doors};
 use stratum_table_api::Batch;
@@ -18,7 +20,7 @@ use tonic::{Request, Response, Status, Streaming};
 use super::exchange::Exchange;
 use super::forward::Caller;
 use super::pipeline::Pipeline;
-use super::{Door, checks, no_such_table, translate};
+use super::{Door, checks, no_such_table, rights, translate};
 use stratum_door::ended_if_unread;
 
 /// New shards may have to be started for it.
@@ -34,6 +36,7 @@ impl TableStore for Service {
         &self,
         request: Request<pb::CreateTableRequest>,
     ) -> Answer<pb::CreateTableResponse> {
+        rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
         let (door, request) = (&self.0, request.into_inner());
         checks::table_name(&request.table)?;
         let creating = door.directory.create(&request.table, request.shards);
@@ -51,6 +54,7 @@ impl TableStore for Service {
     }
 
     async fn routes(&self, request: Request<pb::RoutesRequest>) -> Answer<pb::RoutesResponse> {
+        rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::Any)?;
         let table = self.find(&request.get_ref().table).await?;
         let routes = table.ranges.iter().map(|range| {
             let Doors { readers, writers } = self.0.directory.doors(range.shard);
@@ -60,21 +64,21 @@ impl TableStore for Service {
     }
 
     async fn get(&self, request: Request<pb::GetRequest>) -> Answer<pb::GetResponse> {
-        match self.call_alone(call::Request::Get(request.into_inner())).await? {
+        match self.call_alone(request.map(call::Request::Get)).await? {
             reply::Response::Get(response) => Ok(Response::new(response)),
             other => Err(failed(other)),
         }
     }
 
     async fn scan(&self, request: Request<pb::ScanRequest>) -> Answer<pb::ScanResponse> {
-        match self.call_alone(call::Request::Scan(request.into_inner())).await? {
+        match self.call_alone(request.map(call::Request::Scan)).await? {
             reply::Response::Scan(response) => Ok(Response::new(response)),
             other => Err(failed(other)),
         }
     }
 
     async fn write(&self, request: Request<pb::WriteRequest>) -> Answer<pb::WriteResponse> {
-        match self.call_alone(call::Request::Write(request.into_inner())).await? {
+        match self.call_alone(request.map(call::Request::Write)).await? {
             reply::Response::Write(response) => Ok(Response::new(response)),
             other => Err(failed(other)),
         }
@@ -83,7 +87,7 @@ impl TableStore for Service {
     type PipelineStream = BoxStream<'static, Result<Batch, Status>>;
 
     async fn pipeline(&self, request: Request<Streaming<Batch>>) -> Answer<Self::PipelineStream> {
-        let pipeline = Pipeline::new(self.0.clone(), Caller::of(&request), request.into_inner());
+        let pipeline = Pipeline::new(self.0.clone(), request);
         Ok(Response::new(ended_if_unread(&self.0.host, pipeline.into_replies().boxed()).boxed()))
     }
 }
@@ -99,8 +103,10 @@ impl Service {
     }
 
     /// A unary call is a pipeline of one, so that the two cannot come to differ.
-    async fn call_alone(&self, request: call::Request) -> Result<reply::Response, Status> {
-        let mut exchange = Exchange::new(self.0.clone(), Caller::Client);
+    async fn call_alone(&self, request: Request<call::Request>) -> Result<reply::Response, Status> {
+        let mut exchange =
+            Exchange::new(self.0.clone(), Caller::Client, permit_of(&request).clone());
+        let request = request.into_inner();
         if self.0.run_queue.must_shed(&self.0.host, self.0.host.now()) {
             exchange.outbox.shed(0);
         } else {

@@ -141,7 +141,11 @@ impl Cluster {
         let (map, own_door) = (self.map.clone(), relay.address.clone());
         let directory = StaleDirectory { map, known: Tables::default(), replicas, own_door };
         let routes = door::routes(host.clone(), Arc::new(directory), b"secret".into()).await;
-        let serving = host.spawn(stratum_door::serve_grpc(host.clone(), listener.into(), routes));
+        let serving = host.spawn(stratum_door::serve_grpc(
+            host.clone(),
+            Box::<dyn stratum_host::Listener>::from(listener),
+            routes,
+        ));
         Node { relay, host, players, _door: serving, _folder: folder }
     }
 

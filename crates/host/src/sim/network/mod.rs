@@ -15,7 +15,7 @@ use self::stream::Stream;
 use super::clock::Sleep;
 use super::process::Process;
 use super::world::{MachineId, Status, World};
-use crate::{Connection, Listener, Network};
+use crate::{Connection, Handshake, Listener, Network, without_handshake};
 
 /// As on Linux, an unanswered attempt to connect is made again after 1 s, 2 s and so on.
 const CONNECT_ATTEMPTS: u32 = 7;
@@ -105,7 +105,7 @@ struct Port {
 
 #[async_trait]
 impl Listener for Port {
-    async fn accept(&mut self) -> io::Result<(Box<dyn Connection>, String)> {
+    async fn accept(&mut self) -> io::Result<(Handshake, String)> {
         std::future::poll_fn(|context| {
             let Self { process, port } = self;
             let mut world = process.world.lock();
@@ -119,8 +119,8 @@ impl Listener for Port {
             };
             let client = world.network.socket(socket.peer()).machine;
             let from = format!("{}:{}", world.machines[client].name, socket.port());
-            let stream: Box<dyn Connection> = Box::new(Stream { process: process.clone(), socket });
-            Poll::Ready(Ok((stream, from)))
+            let stream = Box::new(Stream { process: process.clone(), socket });
+            Poll::Ready(Ok((without_handshake(stream), from)))
         })
         .await
     }

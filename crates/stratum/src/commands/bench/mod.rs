@@ -42,10 +42,11 @@ impl Args {
         match &self.instead {
             Some(Instead::Log(log)) => log::run(log, &self.options, &self.target),
             Some(Instead::Sessions(crowd)) => sessions::run(crowd, &self.options, &self.target),
-            None => {
-                let nodes = self.target.addresses(|node| Some(node.table))?;
-                driver::run(&table::Tables::new(nodes, self.table)?, &self.options, &self.target)
-            }
+            None => driver::run(
+                &table::Tables::new(self.target.clone(), self.table)?,
+                &self.options,
+                &self.target,
+            ),
         }
     }
 }

@@ -94,11 +94,16 @@ impl LoadArgs {
             [] => self.target.addresses(|node| node.zookeeper)?,
             _ => self.zookeeper,
         };
-        load::run(&self.options, &load::Doors { table, namespace }, &self.record, |_| {
-            eprintln!("the load has started");
-            std::thread::sleep(Duration::from_secs(self.seconds));
-            eprintln!("reading everything back");
-        })
+        load::run(
+            &self.options,
+            &load::Doors { table, namespace, dialer: self.target.dialer()? },
+            &self.record,
+            |_| {
+                eprintln!("the load has started");
+                std::thread::sleep(Duration::from_secs(self.seconds));
+                eprintln!("reading everything back");
+            },
+        )
     }
 }
 

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow};
 use stratum_namespace::model::path;
-use zookeeper_client::{Client, Error};
+use zookeeper_client::{Client, Error, TlsOptions};
 
 use crate::cluster_file::Target;
 
@@ -62,11 +62,17 @@ impl Args {
     }
 
     async fn connect(&self) -> anyhow::Result<Client> {
-        let addresses = self.target.addresses(|node| node.zookeeper)?.join(",");
+        let mut addresses = self.target.addresses(|node| node.zookeeper)?;
         let timeout = Duration::from_secs(self.session_timeout);
         // Soon enough to leave a silent node, and reach another, while a lock is still certain.
-        let connector =
+        let mut connector =
             Client::connector().with_session_timeout(timeout).with_connection_timeout(timeout / 5);
+        if let Some(pems) = self.target.dialer()?.credentials().map(|it| it.pems()) {
+            let trusting = TlsOptions::new().with_pem_ca(&(pems.ca + &pems.crl))?;
+            connector = connector.with_tls(trusting.with_pem_identity(&pems.cert, &pems.key)?);
+            addresses = addresses.iter().map(|it| format!("tcp+tls://{it}")).collect();
+        }
+        let addresses = addresses.join(",");
         let connected = connector.connect(&addresses).await;
         connected.with_context(|| format!("no node answers at {addresses}; is the cluster up?"))
     }

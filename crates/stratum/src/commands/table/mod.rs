@@ -112,9 +112,8 @@ impl Args {
     }
 
     async fn dispatch(&self) -> anyhow::Result<()> {
-        let nodes = self.target.addresses(|node| Some(node.table))?;
         let deadline = Duration::from_secs(self.timeout.into());
-        let client = Client::with_settings(nodes, Settings { deadline, ..Settings::default() })?;
+        let client = self.target.client(Settings { deadline, ..Settings::default() })?;
         match &self.command {
             Command::Create { table, shards } => self.create(&client, table, *shards).await,
             Command::Put { place, columns, condition } => {

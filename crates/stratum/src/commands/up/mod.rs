@@ -42,6 +42,9 @@ pub struct Args {
     /// Give each node a loopback address of its own, so that a firewall can cut it off
     #[arg(long)]
     own_addresses: bool,
+    /// Give a new cluster TLS on every port, with certificates in DIR/certs
+    #[arg(long, env = "STRATUM_TLS")]
+    tls: bool,
     /// A line for the [tuning] section of a new cluster's configs, such as threads=2
     #[arg(long, value_name = "KEY=VALUE", env = "STRATUM_TUNE", value_delimiter = ',')]
     tune: Vec<String>,
@@ -80,7 +83,9 @@ impl Args {
         for config in &configs {
             processes.push(Process::start(dir, config.node)?);
         }
-        let mut file = ClusterFile { nodes: configs.iter().zip(&*processes).map(entry).collect() };
+        let nodes = configs.iter().zip(&*processes).map(entry).collect();
+        let mut file =
+            ClusterFile { nodes, certs: configs[0].tls.as_ref().map(|_| dir.join(plan::CERTS)) };
         let (founding, marker) = (founding(configs.len(), self.shards), dir.join(FOUNDED));
         let readying = tokio::task::spawn_blocking(move || {
             make_ready(&mut file, founding, &marker).map(|()| file)
@@ -124,7 +129,8 @@ fn entry((config, process): (&Config, &Process)) -> NodeEntry {
 
 /// Founds the cluster if it is new, waits for every node, and notes which serve the namespace.
 fn make_ready(file: &mut ClusterFile, founding: Founding, marker: &Path) -> anyhow::Result<()> {
-    let admin = |node: &NodeEntry| AdminClient::new(vec![node.http.clone()]);
+    let dialer = file.dialer()?;
+    let admin = |node: &NodeEntry| AdminClient::new(vec![node.http.clone()], &dialer);
     let first = admin(&file.nodes[0]);
     if !marker.exists() {
         keep_trying("the founding", || first.post::<()>("/v1/init", &founding));
@@ -176,7 +182,11 @@ fn print_welcome(file: &ClusterFile, path: &Path) {
     if let Some(address) = file.nodes.iter().find_map(|node| node.etcd.as_ref()) {
         println!("  key-value (etcd)       {address}");
     }
-    println!("  status                 http://{}/v1/status", first.http);
+    let scheme = if file.certs.is_some() { "https" } else { "http" };
+    println!("  status                 {scheme}://{}/v1/status", first.http);
+    if let Some(certs) = &file.certs {
+        println!("  certificates           {}", certs.display());
+    }
     println!("  every node             {}\n\nIn another terminal:\n", path.display());
     println!("  alias stratum={program}");
     if path != Path::new(DEFAULT_PATH) {

@@ -8,11 +8,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use stratum_meta::MEMBERS_MAX;
-use stratum_types::NodeId;
+use stratum_tls::Authority;
+use stratum_types::{NodeId, Principal};
 
 use super::Args;
-use crate::node::config::{Config, PORTS_PER_NODE, Port, Tuning};
+use crate::commands::certs::DAYS;
+use crate::node::config::{Config, PORTS_PER_NODE, Port, Secret, Tuning};
 
+pub(super) const CERTS: &str = "certs";
 /// The last byte of an address is from 1 to this.
 const HOSTS_PER_SUBNET: u32 = 254;
 
@@ -30,16 +33,23 @@ pub(super) fn existing(args: &Args, dir: &Path) -> anyhow::Result<Vec<Config>> {
         has == args.nodes as usize,
         "{dir} holds a cluster of {has}; pass --nodes {has}, or another --dir"
     );
+    ensure!(
+        !args.tls || configs[0].tls.is_some(),
+        "{dir} holds a cluster without TLS; leave out --tls, or pass another --dir"
+    );
     Ok(configs)
 }
 
 pub(super) fn create(args: &Args, dir: &Path) -> anyhow::Result<Vec<Config>> {
     let tuning: Tuning = toml::from_str(&args.tune.join("\n")).context("cannot use --tune")?;
     let cluster = format!("local-{:08x}", rand::random::<u32>());
-    let secret = format!("{:032x}", rand::random::<u128>());
+    let secret = Secret(format!("{:032x}", rand::random::<u128>()));
+    let authority = args.tls.then(|| authority(&dir.join(CERTS))).transpose()?;
     let mut configs = Vec::new();
     for index in 0..args.nodes {
         let (node, (host, port)) = (NodeId(index + 1), endpoint(args, index)?);
+        let issue =
+            |it: &Authority| it.issue_node(node, &[host.to_string()], Authority::days(DAYS));
         configs.push(Config {
             cluster: cluster.clone(),
             secret: secret.clone(),
@@ -49,6 +59,7 @@ pub(super) fn create(args: &Args, dir: &Path) -> anyhow::Result<Vec<Config>> {
             bind: None,
             port,
             seeds: Default::default(),
+            tls: authority.as_ref().map(issue).transpose()?,
             tuning: tuning.clone(),
         });
     }
@@ -67,6 +78,12 @@ pub(super) fn create(args: &Args, dir: &Path) -> anyhow::Result<Vec<Config>> {
         Ok(config)
     };
     configs.into_iter().map(finish).collect()
+}
+
+fn authority(folder: &Path) -> anyhow::Result<Authority> {
+    let authority = Authority::open(folder).or_else(|_| Authority::create(folder))?;
+    authority.issue_client(Principal::ROOT, Authority::days(DAYS))?;
+    Ok(authority)
 }
 
 /// A node's address and first port.

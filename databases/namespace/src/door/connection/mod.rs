@@ -12,13 +12,14 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use stratum_access::{Permit, Right};
 use stratum_host::Instant;
 
 use self::writes::Writes;
-use super::Door;
 use super::hangup::Hangup;
 use super::mailbox::Mailbox;
 use super::socket::Socket;
+use super::{Door, WHOLE};
 use crate::machine::Command;
 use crate::model::acl::Credentials;
 use crate::model::{Code, Tenure, Zxid};
@@ -75,7 +76,7 @@ impl<'a> Connection<'a> {
         }
     }
 
-    pub async fn run(mut self) -> Result<Infallible, Hangup> {
+    pub async fn run(mut self, permit: &Permit) -> Result<Infallible, Hangup> {
         self.take_requests()?;
         loop {
             let has_work = |this: &Self| !this.backlog.is_empty() && !this.socket.is_congested();
@@ -83,8 +84,13 @@ impl<'a> Connection<'a> {
             if self.should_move() {
                 return Err(Hangup::Finished);
             }
-            if let Some((request, bytes)) = self.backlog.pop_front() {
+            if let Some((mut request, bytes)) = self.backlog.pop_front() {
                 self.backlog_bytes -= bytes;
+                if matches!(request.request, Request::Write(..))
+                    && !permit.allows(Right::Write, WHOLE)
+                {
+                    request.request = Request::Refused(Code::NoAuth);
+                }
                 self.serve(request, bytes).await?;
                 self.pace().await;
             }

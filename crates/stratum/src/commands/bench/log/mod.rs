@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use stratum_log::PAYLOAD_BYTES_MAX;
 use stratum_log_service::client::{Appender, Log};
 use stratum_log_service::pb::{Failure, Location};
+use stratum_tls::Dialer;
 use stratum_types::Position;
 use tokio::sync::watch;
 
@@ -54,7 +55,11 @@ pub struct Options {
 pub fn run(options: &Options, pace: &driver::Options, target: &Target) -> anyhow::Result<()> {
     let start = |nodes| ScratchCluster::start(std::env::current_exe()?, nodes, &["--shards", "1"]);
     let scratch = options.scratch.map(start).transpose()?;
-    let own = scratch.as_ref().map(|it| Target { cluster: it.file_path(), nodes: Vec::new() });
+    let own = scratch.as_ref().map(|it| Target {
+        cluster: it.file_path(),
+        nodes: Vec::new(),
+        ..target.clone()
+    });
     let target = own.as_ref().unwrap_or(target);
     let appends = &on_own_runtime(Appends::new(options, target, scratch))?;
 
@@ -86,6 +91,7 @@ struct Appends<'a> {
     options: &'a Options,
     /// Its first host is the first that clients take.
     location: Location,
+    dialer: Dialer,
     ledger: Ledger,
     followers: Followers,
     writers: AtomicUsize,
@@ -106,7 +112,9 @@ impl<'a> Appends<'a> {
         target: &Target,
         scratch: Option<ScratchCluster>,
     ) -> anyhow::Result<Self> {
-        let mut log = Log::new(&options.log, target.addresses(|node| Some(node.table))?);
+        let dialer = target.dialer()?;
+        let mut log = Log::new(&options.log, target.addresses(|node| Some(node.table))?)
+            .with_dialer(dialer.clone());
         log.create().await?;
         let (kept, mut location) = (log.bounds().await?, log.locate().await?);
         // The sequencer goes last. Appends then take the longer way, and when it fails they show
@@ -116,6 +124,7 @@ impl<'a> Appends<'a> {
         Ok(Self {
             options,
             location,
+            dialer,
             ledger: Ledger::new(options.entry_bytes as usize),
             followers: Followers::new(options.followers.into(), kept.end),
             writers: AtomicUsize::new(0),
@@ -128,6 +137,7 @@ impl<'a> Appends<'a> {
         let hosts = &self.location.hosts;
         let in_turn = hosts.iter().cycle().skip(index).take(hosts.len());
         Log::new(&self.options.log, in_turn.map(|host| host.address.clone()).collect())
+            .with_dialer(self.dialer.clone())
     }
 }
 

@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use stratum_tls::Dialer;
 use tokio::sync::{Semaphore, mpsc};
 
 use super::Plan;
@@ -108,7 +109,8 @@ impl Drop for Crew {
 /// A crew's own side. It ends with its input, or when a member finds something wrong.
 pub async fn obey() -> anyhow::Result<()> {
     crate::node::allow_all_open_files();
-    let (plan, numbers): (Plan, Range<u32>) = read_input().await?.context("no plan came")?;
+    let (mut plan, numbers): (Plan, Range<u32>) = read_input().await?.context("no plan came")?;
+    plan.dialer = plan.tls.clone().map(Dialer::with_tls).transpose()?.unwrap_or_default();
     let (plan, joining) = (Arc::new(plan), Arc::new(Semaphore::new(JOINING_MAX)));
     let (report, mut reports) = mpsc::channel(numbers.len().max(1));
     let members: Vec<_> = numbers

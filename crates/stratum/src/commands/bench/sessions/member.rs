@@ -9,6 +9,7 @@ use stratum_namespace::model::{Change, Code};
 use stratum_namespace::protocol::opcode::{CLOSE_SESSION, PING};
 use stratum_namespace::testing::calls::{self, Body, Call, EPHEMERAL};
 use stratum_namespace::testing::client::{Answer, Client, Message, Refusal, Session, event};
+use stratum_tls::Dialer;
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -218,7 +219,7 @@ impl Member {
     async fn connect(&mut self) -> anyhow::Result<()> {
         loop {
             let door = &self.plan.doors[self.door % self.plan.doors.len()];
-            let connecting = dial(door, self.session.clone());
+            let connecting = dial(&self.plan.dialer, door, self.session.clone());
             match timeout(self.session.timeout / 3, connecting).await {
                 Ok(Ok(client)) => {
                     (self.session, self.client) = (client.session.clone(), Some(client));
@@ -244,9 +245,10 @@ impl Member {
 
 /// The connection is reset when it is dropped. Closed in the usual way it would keep its port for a
 /// minute, and with half of the ports to one door taken, Linux spends a millisecond on each connect.
-pub async fn dial(door: &str, session: Session) -> Result<Client, Refusal> {
+pub async fn dial(dialer: &Dialer, door: &str, session: Session) -> Result<Client, Refusal> {
     let stream = TcpStream::connect(door).await.map_err(|_| Refusal::Closed)?;
-    stream.set_nodelay(true).and(stream.set_zero_linger()).map_err(|_| Refusal::Closed)?;
+    stream.set_zero_linger().map_err(|_| Refusal::Closed)?;
+    let stream = dialer.adopt(stream, door).await.map_err(|_| Refusal::Closed)?;
     Client::greet(Box::new(stream), session).await
 }
 

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use stratum_namespace::protocol::opcode::CLOSE_SESSION;
 use stratum_namespace::testing::calls::{self, Body, Call, PERSISTENT};
 use stratum_namespace::testing::client::{Client, Session, TIMEOUT};
+use stratum_tls::{Dialer, Files};
 use tokio::time::sleep;
 
 use self::crew::{Crews, Order};
@@ -57,6 +58,9 @@ struct Plan {
     doors: Vec<String>,
     /// This run's own part of the namespace.
     root: String,
+    tls: Option<Files>,
+    #[serde(skip)]
+    dialer: Dialer,
 }
 
 impl Plan {
@@ -84,7 +88,9 @@ pub fn run(options: &Options, common: &driver::Options, target: &Target) -> anyh
         let doors = target.addresses(|node| node.zookeeper)?;
         ensure!(!doors.is_empty(), "no node serves the namespace");
         let root = format!("/bench-{:x}", rand::random::<u64>());
-        let plan = Plan { options: options.clone(), doors, root };
+        let dialer = target.dialer()?;
+        let tls = dialer.credentials().map(|it| it.files().clone());
+        let plan = Plan { options: options.clone(), doors, root, tls, dialer };
         let mut run = Run { crews: Crews::start(&plan)?, plan, version: 0 };
         let idle = Duration::from_secs(common.seconds.into());
         run.measure(CpuMeter::of_servers(target), idle).await?.print(common.json);
@@ -173,7 +179,7 @@ impl Run {
 
     async fn connect(&self) -> anyhow::Result<Client> {
         let door = &self.plan.doors[0];
-        let connected = member::dial(door, Session::new(TIMEOUT)).await;
+        let connected = member::dial(&self.plan.dialer, door, Session::new(TIMEOUT)).await;
         connected.map_err(|_| anyhow!("{door} gives no session; see `stratum status`"))
     }
 }

@@ -7,11 +7,12 @@ use clap::value_parser;
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::Rng;
 use rand_distr::{Bernoulli, Zipf};
-use stratum_client::{Client, Error, Key, Mutation, Row, Scan, Table};
+use stratum_client::{Error, Key, Mutation, Row, Scan, Table};
 
 use self::checker::{COLUMN, Checker, VALUE_BYTES_MIN};
 use super::driver::Workload;
 use super::tally::Miss;
+use crate::cluster_file::Target;
 
 const READ: usize = 0;
 const WRITE: usize = 1;
@@ -46,7 +47,7 @@ pub struct Options {
 }
 
 pub struct Tables {
-    nodes: Vec<String>,
+    target: Target,
     options: Options,
     ranks: Zipf<f64>,
     is_read: Bernoulli,
@@ -55,14 +56,14 @@ pub struct Tables {
 }
 
 impl Tables {
-    pub fn new(nodes: Vec<String>, options: Options) -> anyhow::Result<Self> {
+    pub fn new(target: Target, options: Options) -> anyhow::Result<Self> {
         let ranks =
             Zipf::new(options.keys as f64, options.zipf).context("--zipf must be 0 or more")?;
         let is_read = Bernoulli::new(options.reads / 100.0).context("--reads must be 0 to 100")?;
         let rows_a_partition = (BULK_BYTES / 4 / options.value_bytes).min(PARTITION_ROWS_MAX);
         let partitions = options.keys.div_ceil(rows_a_partition);
         let checker = Checker::new(options.keys, options.value_bytes as usize);
-        Ok(Self { nodes, options, ranks, is_read, partitions, checker })
+        Ok(Self { target, options, ranks, is_read, partitions, checker })
     }
 
     /// Neighbours are in different partitions, so the hottest keys are too.
@@ -122,12 +123,12 @@ impl Workload for Tables {
     type Client = Table;
 
     fn connect(&self) -> anyhow::Result<Table> {
-        Ok(Client::new(&self.nodes)?.table(&self.options.table))
+        Ok(self.target.client(Default::default())?.table(&self.options.table))
     }
 
     async fn prepare(&self, table: &Table) -> anyhow::Result<()> {
         let Options { table: name, shards, keys, value_bytes, no_load, .. } = &self.options;
-        Client::new(&self.nodes)?.create_table(name, *shards).await?;
+        self.target.client(Default::default())?.create_table(name, *shards).await?;
         if *no_load {
             return Ok(());
         }

@@ -1,6 +1,5 @@
 //! Table calls to a chosen node, each made once, for what a good client would hide.
 
-use std::io;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -8,8 +7,7 @@ use stratum_table_api::pb::mutation::{Add, Change, Put};
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::value::Kind;
 use stratum_table_api::pb::{self, Code, call};
-use stratum_table_api::{Dial, Link, Lost, stub};
-use tokio::net::TcpStream;
+use stratum_table_api::{Link, Lost, stub};
 use tokio::time::{Instant, timeout};
 
 use super::table::{COLUMN, COUNTERS, key};
@@ -25,7 +23,9 @@ const REPLAYS_A_SECOND: u32 = 100;
 const REPLAY_LAG_MAX: u64 = 200;
 
 pub async fn offer(load: &Load<'_>) -> anyhow::Result<()> {
-    let link = |door: &String| Link::new(door, Tcp, Default::default(), PROBE_PATIENCE);
+    let link = |door: &String| {
+        Link::new(door, load.doors.dialer.clone(), Default::default(), PROBE_PATIENCE)
+    };
     let links = Vec::from_iter(load.doors.table.iter().map(link));
     let probes = links.iter().map(|link| load.at_rate(PROBES_A_SECOND, move || probe(load, link)));
     join(join_all(probes), replay(load, &links)).await;
@@ -72,7 +72,7 @@ async fn replay(load: &Load<'_>, links: &[Link]) {
 
 async fn open_session(load: &Load<'_>) -> Option<bytes::Bytes> {
     for door in load.doors.table.iter().cycle().take_while(|_| !load.is_over()) {
-        let (mut stub, wait) = (stub(door, Tcp), Duration::from_millis(500));
+        let (mut stub, wait) = (stub(door, load.doors.dialer.clone()), Duration::from_millis(500));
         match timeout(wait, stub.open_session(pb::OpenSessionRequest {})).await {
             Ok(Ok(opened)) => return Some(opened.into_inner().session),
             _ => tokio::time::sleep(wait / 10).await,
@@ -125,17 +125,4 @@ async fn send(load: &Load<'_>, link: &Link, op: Op, request: call::Request) {
 
 fn column(row: &pb::Row) -> Option<&Kind> {
     row.columns.get(COLUMN)?.kind.as_ref()
-}
-
-#[derive(Clone)]
-struct Tcp;
-
-impl Dial for Tcp {
-    type Connection = TcpStream;
-
-    async fn dial(&self, address: &str) -> io::Result<TcpStream> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        Ok(stream)
-    }
 }

@@ -80,6 +80,7 @@ pub struct Options {
 pub struct Doors {
     pub table: Vec<String>,
     pub namespace: Vec<String>,
+    pub dialer: stratum_tls::Dialer,
 }
 
 /// What all of a load's clients share.

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use futures::future::{join, join_all};
 use stratum_host::Host;
+use stratum_host::real::{self, Tcp};
 use stratum_namespace::model::Code;
 use stratum_namespace::protocol::opcode::SET_DATA;
 use stratum_namespace::testing::calls::{self, ANY_VERSION, Call, PERSISTENT};
@@ -16,6 +17,7 @@ use super::direct::{PROBE_PATIENCE, PROBES_A_SECOND};
 use super::session::{PATIENCE, Session};
 use super::{HOT_KEYS, Load, Pace, RECOVERY_WAIT, draw_key, recipes, value};
 use crate::commands::chaos::record::{Object, Op, Outcome, Request, Role, now};
+use crate::node::network;
 
 pub const NODES: u32 = 64;
 /// A write waits for its session's earlier reads, and they for earlier writes. So on a slow disk
@@ -83,7 +85,8 @@ async fn with_host(
         return Ok(());
     }
     let folder = tempfile::tempdir()?;
-    work(&stratum_host::real::host(folder.path(), None)?).await
+    let network = network::over(Tcp { source: None }, load.doors.dialer.credentials().cloned());
+    work(&real::host_on(network, folder.path())?).await
 }
 
 pub async fn insist(session: &mut Session<'_>, call: Call) -> Option<Answer> {

@@ -23,7 +23,7 @@ pub fn key(object: Object) -> Key {
 
 pub async fn prepare(load: &Load<'_>) -> anyhow::Result<()> {
     let settings = stratum_client::Settings { deadline: RECOVERY_WAIT, ..Default::default() };
-    let client = Client::with_settings(&load.doors.table, settings)?;
+    let client = Client::with_dialer(&load.doors.table, settings, load.doors.dialer.clone())?;
     client.create_table(&load.name(), load.options.shards).await?;
     let user = &User { load, table: client.table(&load.name()), role: Role::Recipe };
     user.table.get(key(Object::Row(0))).await?;
@@ -69,7 +69,16 @@ struct User<'a> {
 
 impl<'a> User<'a> {
     fn connect(load: &'a Load, role: Role) -> anyhow::Result<Self> {
-        Ok(Self { load, table: Client::new(&load.doors.table)?.table(&load.name()), role })
+        Ok(Self {
+            load,
+            table: Client::with_dialer(
+                &load.doors.table,
+                Default::default(),
+                load.doors.dialer.clone(),
+            )?
+            .table(&load.name()),
+            role,
+        })
     }
 
     async fn operate(&self) {

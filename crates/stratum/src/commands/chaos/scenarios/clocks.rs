@@ -67,7 +67,11 @@ fn lead_and_tell_year(stage: &Stage, node: NodeId) -> anyhow::Result<u32> {
 fn write_in_a_session_from(stage: &Stage, node: NodeId) -> anyhow::Result<()> {
     eventually(|| {
         on_own_runtime(async {
-            let client = Client::new([&stage.cluster.node(node).table])?;
+            let client = Client::with_dialer(
+                [&stage.cluster.node(node).table],
+                Default::default(),
+                stage.cluster.dialer(),
+            )?;
             client.create_table("clocks", None).await?;
             Ok(client.table("clocks").add(("steps", ""), "count", 1).await.map(drop)?)
         })

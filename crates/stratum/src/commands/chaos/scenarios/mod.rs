@@ -184,5 +184,5 @@ fn doors(cluster: &ScratchCluster) -> anyhow::Result<Doors> {
     let config = |node| Config::read(&cluster.folder().join(format!("{node}.toml")));
     let configs = cluster.ids().into_iter().map(config).collect::<anyhow::Result<Vec<_>>>()?;
     let all = |port| configs.iter().map(|config| config.address(port)).collect();
-    Ok(Doors { table: all(Port::Table), namespace: all(Port::ZooKeeper) })
+    Ok(Doors { table: all(Port::Table), namespace: all(Port::ZooKeeper), dialer: cluster.dialer() })
 }

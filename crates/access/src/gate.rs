@@ -1,0 +1,76 @@
+//! A node's copy of every client's grants.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use parking_lot::Mutex;
+use stratum_types::Principal;
+use tokio::sync::{Notify, watch};
+
+use crate::{Grant, Permit, Resource, Right};
+
+/// Clones share it. Whoever keeps it up to date need not begin until a client with a name calls.
+#[derive(Clone, Default)]
+pub struct Gate(Arc<Shared>);
+
+#[derive(Default)]
+struct Shared {
+    holders: Mutex<BTreeMap<Arc<str>, Arc<Holder>>>,
+    needed: Notify,
+    is_filled: watch::Sender<bool>,
+}
+
+pub(crate) struct Holder {
+    pub name: Arc<str>,
+    grants: ArcSwap<Vec<Grant>>,
+    pub losses: watch::Sender<u64>,
+}
+
+impl Holder {
+    pub fn may(&self, right: Right, resource: Resource) -> bool {
+        self.grants.load().iter().any(|grant| grant.covers(right, resource))
+    }
+}
+
+impl Gate {
+    /// For a client other than root, it waits until the gate is filled: a refusal is final, so it
+    /// must not come of ignorance.
+    pub async fn permit(&self, principal: &Principal) -> Permit {
+        match principal {
+            Principal::Anyone | Principal::Node(_) => Permit::UNLIMITED,
+            Principal::Client(name) if &**name == Principal::ROOT => Permit::UNLIMITED,
+            Principal::Client(name) => {
+                self.0.needed.notify_one();
+                let _ = self.0.is_filled.subscribe().wait_for(|&is_filled| is_filled).await;
+                Permit::of(self.holder(name))
+            }
+        }
+    }
+
+    pub async fn until_needed(&self) {
+        self.0.needed.notified().await;
+    }
+
+    /// Replaces a client's grants.
+    pub fn set(&self, client: &str, grants: Vec<Grant>) {
+        let (holder, grants) = (self.holder(client), Arc::new(grants));
+        if holder.grants.swap(grants.clone()).iter().any(|old| !grants.contains(old)) {
+            holder.losses.send_modify(|losses| *losses += 1);
+        }
+    }
+
+    /// Says that every client's grants have been set.
+    pub fn mark_filled(&self) {
+        self.0.is_filled.send_replace(true);
+    }
+
+    fn holder(&self, name: &str) -> Arc<Holder> {
+        let mut holders = self.0.holders.lock();
+        let holder = holders.entry(name.into()).or_insert_with_key(|name| {
+            let (grants, losses) = Default::default();
+            Arc::new(Holder { name: name.clone(), grants, losses })
+        });
+        holder.clone()
+    }
+}

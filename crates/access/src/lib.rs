@@ -1,0 +1,15 @@
+//! Who may read, write and administer what.
+//!
+//! A client has [`Grant`]s, which a node's [`Gate`] keeps. A door takes its connections from an
+//! [`Entrance`], each with a [`Permit`], and asks that before it does anything for the caller.
+//! Whatever no grant covers is refused.
+
+mod entrance;
+mod gate;
+mod grant;
+mod permit;
+
+pub use entrance::{Admission, Entrance};
+pub use gate::Gate;
+pub use grant::{CLUSTER, Grant, Keys, Resource, Right};
+pub use permit::{Denied, Need, Needs, Permit};

@@ -1,0 +1,74 @@
+//! Clients' grants: one MetaStore register for each client, which every node's gate follows.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use stratum_access::Grant;
+use stratum_log::{MetaStore, Swap, Version, Versioned};
+
+use crate::admin::unavailable;
+use crate::map::to_json;
+use crate::{AdminError, Node};
+
+const GRANTS: &str = "access/";
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+impl Node {
+    /// Every client that has grants.
+    pub async fn grants(&self) -> Result<BTreeMap<String, Vec<Grant>>, AdminError> {
+        let registers = self.meta().list(GRANTS).await.map_err(unavailable)?;
+        let clients = registers.iter().map(|(key, it)| (key[GRANTS.len()..].into(), decode(it)));
+        Ok(clients.filter(|(_, grants)| !grants.is_empty()).collect())
+    }
+
+    /// Changes a client's grants, and says what they are now. `change` may be called again.
+    pub async fn change_grants(
+        &self,
+        client: &str,
+        change: impl Fn(&mut Vec<Grant>),
+    ) -> Result<Vec<Grant>, AdminError> {
+        let key = format!("{GRANTS}{client}");
+        let mut register = self.meta().read(&key).await.map_err(unavailable)?;
+        loop {
+            let mut grants = decode(&register);
+            change(&mut grants);
+            grants.sort();
+            grants.dedup();
+            let swapping = self.meta().swap(&key, register.version, to_json(&grants));
+            match swapping.await.map_err(unavailable)? {
+                Swap::Done(_) => return Ok(grants),
+                Swap::Lost(newer) => register = newer,
+            }
+        }
+    }
+
+    /// Costs nothing until a client with a certificate calls.
+    pub(crate) async fn follow_grants(&self) {
+        self.gate().until_needed().await;
+        let mut changes = self.meta().watch_prefix(GRANTS);
+        // The watch may start from an old state, and cannot say that there are no grants at all.
+        let mut registers = loop {
+            match self.meta().list(GRANTS).await {
+                Ok(registers) => break registers,
+                Err(_) => self.host().sleep(self.host().jitter(RETRY_PAUSE)).await,
+            }
+        };
+        let mut versions = BTreeMap::<String, Version>::new();
+        loop {
+            for (key, register) in registers {
+                let known = versions.entry(key.clone()).or_default();
+                if register.version > *known {
+                    *known = register.version;
+                    self.gate().set(&key[GRANTS.len()..], decode(&register));
+                }
+            }
+            self.gate().mark_filled();
+            registers = changes.changed().await;
+        }
+    }
+}
+
+/// What cannot be read grants nothing.
+fn decode(register: &Versioned) -> Vec<Grant> {
+    serde_json::from_slice(&register.value).unwrap_or_default()
+}

@@ -1,0 +1,101 @@
+//! `stratum access`.
+
+use std::collections::BTreeMap;
+
+use anyhow::ensure;
+use stratum_access::{Grant, Right};
+
+use crate::admin_client::AdminClient;
+use crate::cluster_file::Target;
+use crate::node::grants::Amendment;
+
+const PATH: &str = "/v1/access";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Give a client a right, such as `grant billing write table invoices --prefix eu-`
+    Grant(Words),
+    /// Take away a right, written as it was given, and close the client's connections
+    Revoke(Words),
+    /// Take away all of a client's rights
+    Remove { client: String },
+    /// Show who has which rights
+    List,
+}
+
+#[derive(clap::Args)]
+struct Words {
+    /// The name in its certificate
+    client: String,
+    /// Each includes those before it
+    #[arg(value_parser = ["read", "write", "admin"])]
+    right: String,
+    /// table, kv, namespace, log or cluster. Whoever administers the cluster has every right
+    on: String,
+    /// One table or log [default: all of them]
+    name: Option<String>,
+    /// Only the kv keys, or a table's partition keys, that begin with this
+    #[arg(long, default_value = "", hide_default_value = true)]
+    prefix: String,
+}
+
+impl Words {
+    fn parse(self) -> anyhow::Result<(String, Grant)> {
+        let Self { client, right, on, name, prefix } = self;
+        let is_in = |databases: &[&str]| databases.contains(&&*on);
+        ensure!(name.is_none() || !is_in(&["kv", "namespace", "cluster"]), "{on} takes no name");
+        ensure!(
+            prefix.is_empty() || !is_in(&["log", "namespace", "cluster"]),
+            "{on} takes no --prefix"
+        );
+        if !is_in(&["table", "kv", "namespace", "log", "cluster"]) {
+            eprintln!("Unless your program adds a database named {on:?}, this covers nothing.");
+        }
+        let right: Right = serde_json::from_value(right.into())?;
+        Ok((client, Grant { right, on, name, prefix }))
+    }
+}
+
+impl Args {
+    pub fn run(self) -> anyhow::Result<()> {
+        let admin = AdminClient::of(&self.target)?;
+        let list = || admin.get::<BTreeMap<String, Vec<Grant>>>(PATH);
+        let of = |client| Amendment { client, revoke_all: false, revoke: vec![], grant: vec![] };
+        let amendment = match self.command {
+            Command::Grant(words) => {
+                let (client, grant) = words.parse()?;
+                Amendment { grant: vec![grant], ..of(client) }
+            }
+            Command::Revoke(words) => {
+                let (client, grant) = words.parse()?;
+                ensure!(
+                    list()?.get(&client).is_some_and(|held| held.contains(&grant)),
+                    "{client} was not given `{grant}`; write it as `stratum access list` does"
+                );
+                Amendment { revoke: vec![grant], ..of(client) }
+            }
+            Command::Remove { client } => Amendment { revoke_all: true, ..of(client) },
+            Command::List => {
+                list()?.iter().for_each(|(client, grants)| print(client, grants));
+                return Ok(());
+            }
+        };
+        print(&amendment.client, &admin.post::<Vec<Grant>>(PATH, &amendment)?);
+        Ok(())
+    }
+}
+
+fn print(client: &str, grants: &[Grant]) {
+    if grants.is_empty() {
+        println!("{client} has no rights");
+    }
+    grants.iter().for_each(|grant| println!("{client} {grant}"));
+}

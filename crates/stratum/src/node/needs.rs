@@ -1,0 +1,29 @@
+//! Which paths are open to callers who do not administer the cluster. A path that is not listed
+//! here is closed to them, so that one added later is no side door.
+
+use stratum_access::{Need, Needs, Right};
+
+use super::config::Port;
+
+pub(super) fn on(port: Port) -> Needs {
+    match port {
+        Port::Http => http,
+        Port::Table => table,
+        _ => |_| None,
+    }
+}
+
+/// List only paths that change nothing, whatever the method, or that ask the permit themselves.
+fn http(path: &str) -> Option<Need> {
+    match path.split('/').collect::<Vec<_>>()[1..] {
+        ["healthz"] => Some(Need::Certificate),
+        ["metrics"] | ["v1", "status"] | ["v1", "shards", _, "chain"] => {
+            Some(Need::Cluster(Right::Read))
+        }
+        _ => None,
+    }
+}
+
+fn table(path: &str) -> Option<Need> {
+    stratum_table::door::needs(path).or_else(|| stratum_log_service::door::needs(path))
+}

@@ -1,0 +1,157 @@
+//! A cluster's certificate authority. It keeps its files, and those that it issues, in one folder.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use rcgen::{
+    BasicConstraints, CertificateParams, CertificateRevocationListParams, DistinguishedName,
+    DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
+    RevokedCertParams, SerialNumber,
+};
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
+use stratum_types::NodeId;
+
+use crate::subject::NODE_UNIT;
+use crate::trust::sections;
+use crate::{Files, Subject, invalid, unix_seconds};
+
+const AUTHORITY: &str = "ca";
+const DAY: Duration = Duration::from_hours(24);
+const AUTHORITY_DAYS: u32 = 3650;
+/// A certificate begins this long ago, for the sake of slow clocks.
+const CLOCK_MARGIN: Duration = Duration::from_hours(1);
+
+pub type Validity = std::ops::Range<SystemTime>;
+
+pub struct Authority {
+    folder: PathBuf,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    /// From now, for so many days.
+    pub fn days(days: u32) -> Validity {
+        SystemTime::now() - CLOCK_MARGIN..SystemTime::now() + DAY * days
+    }
+
+    /// Makes a new one, unless the folder has one.
+    pub fn create(folder: &Path) -> io::Result<Self> {
+        let files = Files::in_folder(folder, AUTHORITY);
+        if files.cert.exists() || files.key.exists() {
+            let why = format!("{} has an authority already; use another folder", folder.display());
+            return Err(io::Error::new(ErrorKind::AlreadyExists, why));
+        }
+        let key = KeyPair::generate().map_err(invalid)?;
+        // Each has a name of its own, so that two can be trusted while one replaces the other.
+        let mark: String =
+            key.public_key_raw()[1..5].iter().map(|it| format!("{it:02x}")).collect();
+        let mut params = params(&format!("Stratum CA {mark}"), &[], Self::days(AUTHORITY_DAYS))?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        fs::create_dir_all(folder)?;
+        save(&files, &params.self_signed(&key).map_err(invalid)?.pem(), &key)?;
+        Self::open(folder)
+    }
+
+    /// Its own certificate is the first in `ca.pem`.
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        let pems = Files::in_folder(folder, AUTHORITY).read()?;
+        let key = KeyPair::from_pem(&pems.key).map_err(|_| invalid("ca.key holds no key"))?;
+        let own = sections::<CertificateDer>(&pems.cert, "ca.pem")?.swap_remove(0);
+        let issuer = Issuer::from_ca_cert_der(&own, key).map_err(invalid)?;
+        Ok(Self { folder: folder.into(), issuer })
+    }
+
+    /// `hosts` are the names and addresses by which the node is reached.
+    pub fn issue_node(&self, node: NodeId, hosts: &[String], valid: Validity) -> io::Result<Files> {
+        let mut params = params(&node.to_string(), hosts, valid)?;
+        params.distinguished_name.push(DnType::OrganizationalUnitName, NODE_UNIT);
+        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        self.issue(&node.to_string(), params)
+    }
+
+    pub fn issue_client(&self, name: &str, valid: Validity) -> io::Result<Files> {
+        let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_.@".contains(it);
+        let is_taken = name == AUTHORITY || name.parse::<NodeId>().is_ok();
+        if is_taken || !(1..=64).contains(&name.len()) || !name.chars().all(is_plain) {
+            return Err(invalid(format!(
+                "{name:?} cannot name a client; use up to 64 letters, digits and -_.@, \
+                 and neither \"ca\" nor a node's ID"
+            )));
+        }
+        self.issue(name, params(name, &[], valid)?)
+    }
+
+    fn issue(&self, name: &str, mut params: CertificateParams) -> io::Result<Files> {
+        params.extended_key_usages.push(ExtendedKeyUsagePurpose::ClientAuth);
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.use_authority_key_identifier_extension = true;
+        params.is_ca = IsCa::ExplicitNoCa;
+        let key = KeyPair::generate().map_err(invalid)?;
+        let files = Files::in_folder(&self.folder, name);
+        save(&files, &params.signed_by(&key, &self.issuer).map_err(invalid)?.pem(), &key)?;
+        Ok(files)
+    }
+
+    /// Adds the certificate in this file to the folder's revocation list, and says where that is.
+    pub fn revoke(&self, certificate: &Path) -> io::Result<PathBuf> {
+        let pem = fs::read_to_string(certificate)?;
+        let subject = Subject::of(&sections::<CertificateDer>(&pem, "the file")?[0])?;
+        let files = Files::in_folder(&self.folder, AUTHORITY);
+        let mut serials = serials_in(&files.read()?.crl)?;
+        serials.push(subject.serial);
+        let Validity { start, end } = Self::days(AUTHORITY_DAYS);
+        let revoked = serials.into_iter().map(|serial| RevokedCertParams {
+            serial_number: serial.into(),
+            revocation_time: start.into(),
+            reason_code: None,
+            invalidity_date: None,
+        });
+        let list = CertificateRevocationListParams {
+            this_update: start.into(),
+            next_update: end.into(),
+            crl_number: SerialNumber::from(unix_seconds() as u64),
+            issuing_distribution_point: None,
+            revoked_certs: revoked.collect(),
+            key_identifier_method: KeyIdMethod::Sha256,
+        };
+        let pem = list.signed_by(&self.issuer).and_then(|list| list.pem()).map_err(invalid)?;
+        let path = files.crl.expect("a folder has a place for the list");
+        replace(&path, &pem, 0o644).map(|()| path)
+    }
+}
+
+fn serials_in(crl: &str) -> io::Result<Vec<Vec<u8>>> {
+    if crl.is_empty() {
+        return Ok(Vec::new());
+    }
+    let list = sections::<CertificateRevocationListDer>(crl, "ca.crl")?.swap_remove(0);
+    let (_, list) = x509_parser::parse_x509_crl(&list).map_err(invalid)?;
+    Ok(list.iter_revoked_certificates().map(|revoked| revoked.raw_serial().into()).collect())
+}
+
+fn params(name: &str, hosts: &[String], valid: Validity) -> io::Result<CertificateParams> {
+    let mut params = CertificateParams::new(hosts).map_err(invalid)?;
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, name);
+    (params.not_before, params.not_after) = (valid.start.into(), valid.end.into());
+    Ok(params)
+}
+
+fn save(files: &Files, certificate: &str, key: &KeyPair) -> io::Result<()> {
+    replace(&files.key, &key.serialize_pem(), 0o600)?;
+    replace(&files.cert, certificate, 0o644)
+}
+
+/// Whoever reads the file sees all of the old text, or all of the new.
+fn replace(path: &Path, text: &str, mode: u32) -> io::Result<()> {
+    let draft = path.with_added_extension("draft");
+    let _ = fs::remove_file(&draft);
+    let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    fs::rename(draft, path)
+}

@@ -1,0 +1,134 @@
+//! One party's certificate and key, and whom it trusts.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicI64, AtomicU64};
+
+use arc_swap::ArcSwap;
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::server::Acceptor;
+use stratum_types::Principal;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
+
+use crate::read_ahead::ReadAhead;
+use crate::trust::{Trust, sections};
+use crate::{Files, Pems, Secured, Subject, invalid, unix_seconds};
+
+/// Clones share them.
+#[derive(Clone)]
+pub struct Credentials(Arc<Shared>);
+
+struct Shared {
+    files: Files,
+    trust: ArcSwap<Trust>,
+    /// Counts the changes to `trust`, so that a stream sees cheaply that there was none.
+    generation: AtomicU64,
+    /// The time of the last reload, which is clock enough to see that a certificate has expired.
+    unix_seconds: AtomicI64,
+}
+
+impl Credentials {
+    pub fn load(files: Files) -> io::Result<Self> {
+        let trust = Trust::new(files.read()?).map_err(|why| unusable(&files, why))?;
+        Ok(Self(Arc::new(Shared {
+            files,
+            trust: ArcSwap::from_pointee(trust),
+            generation: AtomicU64::new(0),
+            unix_seconds: AtomicI64::new(unix_seconds()),
+        })))
+    }
+
+    /// Reads the files again, and says whether they had changed. After an error, the old ones stay
+    /// in use. Open streams whose other end is no longer trusted fail when next used.
+    pub fn reload(&self) -> io::Result<bool> {
+        let Shared { files, trust, generation, .. } = &*self.0;
+        self.0.unix_seconds.store(unix_seconds(), Relaxed);
+        let pems = files.read()?;
+        if pems == trust.load().pems {
+            return Ok(false);
+        }
+        let new = Trust::new(pems).map_err(|why| unusable(files, why))?;
+        if new.own.principal != self.own().principal {
+            return Err(unusable(files, invalid(format!("it is of {}", new.own.principal))));
+        }
+        trust.store(Arc::new(new));
+        generation.fetch_add(1, Release);
+        Ok(true)
+    }
+
+    pub fn files(&self) -> &Files {
+        &self.0.files
+    }
+
+    /// For a library that speaks TLS by itself.
+    pub fn pems(&self) -> Pems {
+        self.trust().pems.clone()
+    }
+
+    pub fn own(&self) -> Subject {
+        self.0.trust.load().own.clone()
+    }
+
+    /// Whether a party that trusts what this one does would accept it as the node at `address`.
+    pub fn check_own(&self, address: &str) -> io::Result<()> {
+        let trust = self.trust();
+        let chain = sections::<CertificateDer>(&trust.pems.cert, "the certificate's file")?;
+        let checked = trust.check(&chain, Some(&name_in(address)?)).and(trust.check(&chain, None));
+        checked.map_err(|why| unusable(self.files(), why))
+    }
+
+    /// Answers a caller. It has no time limit of its own.
+    pub async fn accept<S>(&self, stream: S) -> io::Result<Secured<S>>
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+    {
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), ReadAhead::new(stream)).await?;
+        let (generation, trust) = (self.generation(), self.trust());
+        // gRPC clients insist on being told "h2", and offer nothing else that matters. Browsers and
+        // curl offer HTTP/1.1 too, which is what the HTTP port speaks.
+        let offers = hello.client_hello().alpn().into_iter().flatten().any(|it| it == b"http/1.1");
+        let config = if offers { &trust.answering_http1 } else { &trust.answering };
+        let stream = hello.into_stream(config.clone()).await?;
+        Secured::new(stream.into(), self.clone(), generation, None)
+    }
+
+    /// Calls the node at `address`, as `host:port`. Its certificate must name that host.
+    pub async fn connect<S>(&self, stream: S, address: &str) -> io::Result<Secured<S>>
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+    {
+        let (name, generation) = (name_in(address)?, self.generation());
+        let connector = TlsConnector::from(self.trust().calling.clone());
+        let stream = connector.connect(name.clone(), ReadAhead::new(stream)).await?;
+        let stream = Secured::new(stream.into(), self.clone(), generation, Some(name))?;
+        match stream.principal() {
+            Principal::Node(_) => Ok(stream),
+            other => Err(invalid(format!("{address} is no node: its certificate is of {other}"))),
+        }
+    }
+
+    pub(crate) fn trust(&self) -> Arc<Trust> {
+        self.0.trust.load_full()
+    }
+
+    /// Read this before [`trust`](Self::trust), which is then at least as new.
+    pub(crate) fn generation(&self) -> u64 {
+        self.0.generation.load(Acquire)
+    }
+
+    pub(crate) fn has_passed(&self, unix_seconds: i64) -> bool {
+        self.0.unix_seconds.load(Relaxed) > unix_seconds
+    }
+}
+
+fn name_in(address: &str) -> io::Result<ServerName<'static>> {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+    ServerName::try_from(host.trim_matches(['[', ']']).to_owned())
+        .map_err(|_| invalid(format!("write {address:?} as host:port")))
+}
+
+fn unusable(files: &Files, why: io::Error) -> io::Error {
+    invalid(format!("cannot use the certificate {}: {why}", files.cert.display()))
+}

@@ -1,0 +1,31 @@
+//! Certificates, and connections that prove who is at each end.
+//!
+//! An [`Authority`] makes certificates. [`Credentials`] are one party's, as read from its
+//! [`Files`], and make a [`Secured`] stream of a plain one. Clients use a [`Dialer`].
+//!
+//! Both ends always show a certificate. Its common name says who it is: a node if its
+//! organizational unit is `stratum-node`, and otherwise a client.
+
+mod authority;
+mod credentials;
+mod dialer;
+mod files;
+mod read_ahead;
+mod secured;
+mod subject;
+mod trust;
+
+pub use authority::{Authority, Validity};
+pub use credentials::Credentials;
+pub use dialer::{Dialer, Stream};
+pub use files::{Files, Pems};
+pub use secured::Secured;
+pub use subject::Subject;
+
+fn invalid(why: impl ToString) -> std::io::Error {
+    std::io::Error::new(std::io::ErrorKind::InvalidData, why.to_string())
+}
+
+fn unix_seconds() -> i64 {
+    rustls::pki_types::UnixTime::now().as_secs() as i64
+}

@@ -1,0 +1,116 @@
+//! One reading of a party's files, made ready for rustls.
+
+use std::io;
+use std::sync::Arc;
+
+use rustls::client::danger::ServerCertVerifier;
+use rustls::client::{Resumption, WebPkiServerVerifier};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{
+    CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime,
+};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
+use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig};
+
+use crate::files::Pems;
+use crate::{Subject, invalid};
+
+pub(crate) struct Trust {
+    pub pems: Pems,
+    pub own: Subject,
+    pub calling: Arc<ClientConfig>,
+    /// For HTTP/2 and the protocols that are not HTTP.
+    pub answering: Arc<ServerConfig>,
+    /// The same, for a port that speaks HTTP/1.1.
+    pub answering_http1: Arc<ServerConfig>,
+    callers: Arc<dyn ClientCertVerifier>,
+    callees: Arc<WebPkiServerVerifier>,
+}
+
+impl Trust {
+    /// No error quotes the files, since a key may have been put in the wrong one.
+    pub fn new(pems: Pems) -> io::Result<Self> {
+        let mut roots = RootCertStore::empty();
+        for authority in sections::<CertificateDer>(&pems.ca, "the CA's file")? {
+            roots.add(authority).map_err(invalid)?;
+        }
+        let revoked = match pems.crl.as_str() {
+            "" => Vec::new(),
+            crl => sections::<CertificateRevocationListDer>(crl, "the revocation list")?,
+        };
+        let chain = sections::<CertificateDer>(&pems.cert, "the certificate's file")?;
+        let key = sections::<PrivateKeyDer>(&pems.key, "the key's file")?.swap_remove(0);
+
+        let (roots, provider) = (Arc::new(roots), provider());
+        let callers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
+            .with_crls(revoked.clone())
+            .allow_unknown_revocation_status()
+            .build()
+            .map_err(invalid)?;
+        let callees = WebPkiServerVerifier::builder_with_provider(roots, provider.clone())
+            .with_crls(revoked)
+            .allow_unknown_revocation_status()
+            .build()
+            .map_err(invalid)?;
+
+        let mut calling = ClientConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()
+            .map_err(invalid)?
+            .with_webpki_verifier(callees.clone())
+            .with_client_auth_cert(chain.clone(), key.clone_key())
+            .map_err(|why| invalid(format!("the key does not suit the certificate: {why}")))?;
+        let mut answering = ServerConfig::builder_with_provider(provider)
+            .with_safe_default_protocol_versions()
+            .map_err(invalid)?
+            .with_client_cert_verifier(callers.clone())
+            .with_single_cert(chain.clone(), key)
+            .map_err(invalid)?;
+        // A resumed session shows no certificate, so it would outlive expiry and revocation.
+        calling.resumption = Resumption::disabled();
+        answering.session_storage = Arc::new(NoServerSessionStorage {});
+        answering.send_tls13_tickets = 0;
+        let offering = |protocol: &[u8]| {
+            let mut config = answering.clone();
+            config.alpn_protocols = vec![protocol.into()];
+            Arc::new(config)
+        };
+        Ok(Self {
+            own: Subject::of(&chain[0])?,
+            calling: Arc::new(calling),
+            answering: offering(b"h2"),
+            answering_http1: offering(b"http/1.1"),
+            pems,
+            callers,
+            callees,
+        })
+    }
+
+    /// Whether a handshake would accept this chain now: from a caller, or from the `callee`.
+    pub fn check(&self, chain: &[CertificateDer], callee: Option<&ServerName>) -> io::Result<()> {
+        let (own, rest) = chain.split_first().ok_or_else(|| invalid("no certificate was shown"))?;
+        let now = UnixTime::now();
+        let checked = match callee {
+            Some(name) => self.callees.verify_server_cert(own, rest, name, &[], now).map(drop),
+            None => self.callers.verify_client_cert(own, rest, now).map(drop),
+        };
+        checked.map_err(invalid)
+    }
+}
+
+/// The same provider becomes the process's default, for the libraries that make their own configs.
+fn provider() -> Arc<CryptoProvider> {
+    let mut provider = aws_lc_rs::default_provider();
+    provider.cipher_suites.sort_by_key(|it| it.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    let _ = provider.clone().install_default();
+    Arc::new(provider)
+}
+
+/// There is at least one.
+pub(crate) fn sections<T: PemObject>(pem: &str, what: &str) -> io::Result<Vec<T>> {
+    let sections = T::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>().ok();
+    sections
+        .filter(|sections| !sections.is_empty())
+        .ok_or_else(|| invalid(format!("{what} does not hold what it should, in PEM")))
+}

@@ -1,0 +1,35 @@
+//! Who is at the other end of a connection.
+
+use std::fmt;
+use std::sync::Arc;
+
+use crate::NodeId;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Principal {
+    /// The connection has no TLS, so nothing is known, and nothing is refused.
+    Anyone,
+    Node(NodeId),
+    Client(Arc<str>),
+}
+
+impl Principal {
+    /// The client that has every right without being given any, so that there is always one who
+    /// can found a cluster, recover it, and give rights to others.
+    pub const ROOT: &str = "root";
+
+    /// Whether it may be taken at its word that it is this node.
+    pub fn may_be(&self, node: NodeId) -> bool {
+        *self == Self::Anyone || *self == Self::Node(node)
+    }
+}
+
+impl fmt::Display for Principal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Anyone => f.write_str("anyone"),
+            Self::Node(node) => write!(f, "node {node}"),
+            Self::Client(name) => write!(f, "client {name:?}"),
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! Which right each call takes. The node that a client calls asks; a node that it forwards to
+//! takes its word.
+
+use stratum_access::{Keys, Need, Permit, Resource, Right};
+use stratum_stack::Database;
+use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::{Code, Failure};
+
+use crate::Table;
+
+/// The methods that ask the permit themselves, or tell nothing. Any other is for administrators.
+pub fn needs(path: &str) -> Option<Need> {
+    let (service, method) = path.strip_prefix('/')?.split_once('/')?;
+    let is_listed = match service {
+        "stratum.table.v1.TableStore" => matches!(
+            method,
+            "CreateTable" | "OpenSession" | "Routes" | "Get" | "Scan" | "Write" | "Pipeline"
+        ),
+        "grpc.health.v1.Health" => true,
+        "grpc.reflection.v1.ServerReflection" | "grpc.reflection.v1alpha.ServerReflection" => true,
+        _ => false,
+    };
+    is_listed.then_some(Need::Certificate)
+}
+
+/// The request must have passed `checks`, which keep a write to one partition.
+#[inline]
+pub(super) fn call(permit: &Permit, request: &Request) -> Result<(), Failure> {
+    let right = match request {
+        Request::Get(_) | Request::Scan(_) => Right::Read,
+        Request::Write(_) => Right::Write,
+    };
+    table(permit, right, request.table(), Keys::One(request.partition()))
+}
+
+#[inline]
+pub(super) fn table(permit: &Permit, right: Right, name: &str, keys: Keys) -> Result<(), Failure> {
+    let checked = permit.check(right, Resource { database: Table::NAME, name, keys });
+    checked.map_err(|denied| Code::Denied.because(denied.to_string()))
+}

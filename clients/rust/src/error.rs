@@ -18,6 +18,10 @@ pub enum Error {
     /// A later holder of the [lock](crate::Table::fenced) has written.
     #[error("the write was fenced off: {0}")]
     Fenced(String),
+    /// The change feed no longer has all that followed a watch's cursor. Forget what was read, and
+    /// watch again [with the rows](crate::Watch::with_rows).
+    #[error("{0}")]
+    CursorTooOld(String),
     /// No node served the call before its deadline. It is safe to make it again.
     #[error("no node served the request, and nothing changed: {0}")]
     Refused(String),

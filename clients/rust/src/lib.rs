@@ -23,19 +23,25 @@
 //! Each call goes straight to a node with its shard, and is retried through other nodes until its
 //! deadline. A write takes effect at most once, however often it is retried.
 
+mod admin;
 mod client;
 mod error;
 mod mutation;
 mod nodes;
+mod pages;
 mod retry;
 mod routes;
 mod row;
 mod session;
 mod table;
+mod watch;
 
+pub use admin::{Description, Index};
 pub use client::{Client, Settings};
 pub use error::Error;
 pub use mutation::{Mutation, Written};
+pub use pages::Query;
 pub use row::{IntoBytes, Key, Row, Value};
 pub use stratum_tls::{Dialer, Files};
 pub use table::{Page, Scan, Table};
+pub use watch::{Change, ChangeKind, Changes, Watch, Watcher};

@@ -1,8 +1,12 @@
 //! The parts of a write, and its result.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use bytes::Bytes;
 use stratum_table_api::pb::{self, mutation};
 
+use crate::row::milliseconds;
 use crate::{IntoBytes, Row, Value};
 
 /// What a [write](crate::Table::write) does to the row with one sort key.
@@ -20,9 +24,44 @@ impl Mutation {
         sort: impl IntoBytes,
         columns: impl IntoIterator<Item = (impl Into<String>, impl Into<Value>)>,
     ) -> Self {
-        let encode = |(name, value)| (Into::into(name), Into::<Value>::into(value).into_message());
-        let columns = columns.into_iter().map(encode).collect();
-        Self::new(sort, Some(mutation::Change::Put(mutation::Put { columns })))
+        let put = mutation::Put { columns: encode(columns), ttl_ms: 0 };
+        Self::new(sort, Some(mutation::Change::Put(put)))
+    }
+
+    /// Sets some columns, and leaves the others and the row's expiry as they are. It makes the row
+    /// if there is none.
+    pub fn update(
+        sort: impl IntoBytes,
+        columns: impl IntoIterator<Item = (impl Into<String>, impl Into<Value>)>,
+    ) -> Self {
+        let update = mutation::Update { columns: encode(columns), ..Default::default() };
+        Self::new(sort, Some(mutation::Change::Update(update)))
+    }
+
+    /// Has an [update](Self::update) remove these columns too.
+    ///
+    /// # Panics
+    /// If this is not an update.
+    pub fn removing(mut self, columns: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        let Some(mutation::Change::Update(update)) = &mut self.change else {
+            panic!("only an update can remove columns");
+        };
+        update.remove.extend(columns.into_iter().map(Into::into));
+        self
+    }
+
+    /// Has the row deleted this long after the write, or never.
+    ///
+    /// # Panics
+    /// If this is neither a put nor an update.
+    pub fn ttl(mut self, ttl: impl Into<Option<Duration>>) -> Self {
+        let ttl_ms = ttl.into().map_or(0, milliseconds);
+        match &mut self.change {
+            Some(mutation::Change::Put(put)) => put.ttl_ms = ttl_ms,
+            Some(mutation::Change::Update(update)) => update.ttl_ms = Some(ttl_ms),
+            _ => panic!("only a put or an update can give a row a time to live"),
+        }
+        self
     }
 
     /// Adds to an integer column. A missing row or column counts as zero.
@@ -60,6 +99,13 @@ impl Mutation {
         let Self { sort, if_version, change } = self;
         pb::Mutation { key: Some(pb::Key { partition, sort }), if_version, change }
     }
+}
+
+fn encode(
+    columns: impl IntoIterator<Item = (impl Into<String>, impl Into<Value>)>,
+) -> BTreeMap<String, pb::Value> {
+    let encode = |(name, value)| (Into::into(name), Into::<Value>::into(value).into_message());
+    columns.into_iter().map(encode).collect()
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -81,6 +81,7 @@ impl Retry {
                 return Err(Error::OutcomeUnknown(failure.message));
             }
             Code::Denied => return Err(Error::Denied(failure.message)),
+            Code::CursorTooOld => return Err(Error::CursorTooOld(failure.message)),
             Code::OutcomeUnknown => self.unanswered += 1,
             Code::Overloaded if self.backing_off.is_none() => {
                 self.backing_off = client.room_to_back_off();

@@ -1,6 +1,7 @@
 //! Keys, values and rows.
 
 use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use stratum_table_api::pb::{self, value::Kind};
@@ -96,6 +97,8 @@ pub struct Row {
     pub columns: BTreeMap<String, Value>,
     /// Greater after every write to this key, and never used again, even after a delete.
     pub version: u64,
+    /// When it will be deleted, by its shard's time, if it has a time to live.
+    pub expires_at: Option<SystemTime>,
 }
 
 impl Row {
@@ -105,6 +108,21 @@ impl Row {
         for (name, value) in row.columns {
             columns.extend(Value::from_message(value).map(|value| (name, value)));
         }
-        Self { key: Key { partition, sort }, columns, version: row.version }
+        Self {
+            key: Key { partition, sort },
+            columns,
+            version: row.version,
+            expires_at: time(row.expires_at_ms),
+        }
     }
+}
+
+/// Zero stands for none.
+pub(crate) fn time(ms: u64) -> Option<SystemTime> {
+    UNIX_EPOCH.checked_add(Duration::from_millis(ms)).filter(|_| ms > 0)
+}
+
+/// Never zero, which would stand for none.
+pub(crate) fn milliseconds(duration: Duration) -> u64 {
+    duration.as_millis().clamp(1, u64::MAX.into()) as u64
 }

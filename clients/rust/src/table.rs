@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use stratum_table_api::Lost;
 use stratum_table_api::limits::WRITE_BYTES_MAX;
 use stratum_table_api::pb::call::Request;
@@ -16,12 +16,14 @@ use crate::retry::{Effect, Retry};
 use crate::routes::Routes;
 use crate::{Client, Error, IntoBytes, Key, Mutation, Row, Value, Written};
 
+const GETS_AT_ONCE: usize = 256;
+
 /// Every read shows every write that was acknowledged before the read began.
 #[derive(Clone)]
 pub struct Table {
-    client: Client,
+    pub(crate) client: Client,
     routes: Arc<Routes>,
-    deadline: Duration,
+    pub(crate) deadline: Duration,
     fence: Option<pb::Fence>,
 }
 
@@ -46,17 +48,27 @@ impl Scan {
         Self(pb::ScanRequest { to: sort.into_bytes(), ..self.0 })
     }
 
+    /// Gives the same rows, last first.
+    pub fn backward(self) -> Self {
+        Self(pb::ScanRequest { backward: true, ..self.0 })
+    }
+
+    /// The rest, given a page's `next`.
+    pub fn after_page(self, next: Bytes) -> Self {
+        if self.0.backward { self.before(next) } else { self.from(next) }
+    }
+
     /// Puts at most so many rows in a page. The server has limits of its own.
     pub fn page_rows(self, limit: u32) -> Self {
         Self(pb::ScanRequest { limit, ..self.0 })
     }
 }
 
-/// Rows in order, all from one instant.
+/// Rows in order. Those of one partition's scan are all from one instant.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Page {
     pub rows: Vec<Row>,
-    /// If there are more rows, where to [start](Scan::from) for them.
+    /// If there may be more rows, where to go on for them.
     pub next: Option<Bytes>,
 }
 
@@ -85,6 +97,16 @@ impl Table {
         }
     }
 
+    /// One result for each key, in order. They are not all from one instant.
+    pub async fn get_many(
+        &self,
+        keys: impl IntoIterator<Item = impl Into<Key>>,
+    ) -> Result<Vec<Option<Row>>, Error> {
+        // Better than `BatchGet`: each goes straight to its shard, in a batch with the others.
+        let keys: Vec<Key> = keys.into_iter().map(Into::into).collect();
+        stream::iter(keys).map(|key| self.get(key)).buffered(GETS_AT_ONCE).try_collect().await
+    }
+
     pub async fn page(&self, Scan(scan): Scan) -> Result<Page, Error> {
         match self.read(Request::Scan(pb::ScanRequest { table: self.name(), ..scan })).await? {
             Response::Scan(page) => Ok(Page { rows: rows(page.rows), next: page.next }),
@@ -97,7 +119,10 @@ impl Table {
         let pages = stream::try_unfold(Some(scan), move |scan| async move {
             let Some(scan) = scan else { return Ok(None) };
             let Page { rows, next } = self.page(scan.clone()).await?;
-            Ok(Some((stream::iter(rows.into_iter().map(Ok)), next.map(|next| scan.from(next)))))
+            Ok(Some((
+                stream::iter(rows.into_iter().map(Ok)),
+                next.map(|next| scan.after_page(next)),
+            )))
         });
         pages.try_flatten()
     }
@@ -110,6 +135,16 @@ impl Table {
     ) -> Result<u64, Error> {
         let Key { partition, sort } = key.into();
         Ok(self.write(partition, [Mutation::put(sort, columns)]).await?.version)
+    }
+
+    /// Sets some columns of a row, making it if need be, and returns its version.
+    pub async fn update(
+        &self,
+        key: impl Into<Key>,
+        columns: impl IntoIterator<Item = (impl Into<String>, impl Into<Value>)>,
+    ) -> Result<u64, Error> {
+        let Key { partition, sort } = key.into();
+        Ok(self.write(partition, [Mutation::update(sort, columns)]).await?.version)
     }
 
     /// Adds to an integer column, and returns the sum. A missing row or column counts as zero.
@@ -146,7 +181,7 @@ impl Table {
         }
     }
 
-    fn name(&self) -> String {
+    pub(crate) fn name(&self) -> String {
         self.routes.table.clone()
     }
 
@@ -211,6 +246,6 @@ impl Table {
 
 const WRONG_KIND: &str = "a node's reply does not fit the request; check that it runs Stratum";
 
-fn rows(messages: Vec<pb::Row>) -> Vec<Row> {
+pub(crate) fn rows(messages: Vec<pb::Row>) -> Vec<Row> {
     messages.into_iter().map(Row::from_message).collect()
 }

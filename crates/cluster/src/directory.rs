@@ -5,10 +5,13 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use stratum_layers::lease::Lease;
 use stratum_log::MetaError;
-use stratum_stack::{Database, Dataset, Directory, Doors, Failure, FailureKind, Handle, Layer};
+use stratum_stack::{
+    Database, Dataset, DatasetId, Directory, Doors, Failure, FailureKind, Handle, Layer,
+};
 use stratum_types::{LogId, NodeId};
 
 use crate::Node;
+use crate::map::Key;
 
 /// Each shard costs every one of its replicas a store, so a slip of the finger must not make many.
 const SHARDS_PER_NODE_MAX: usize = 16;
@@ -27,6 +30,30 @@ impl<D: Database> Directory<D> for Node {
 
     fn find(&self, name: &str) -> Option<Arc<Dataset>> {
         self.map().datasets.get(D::NAME)?.get(name).cloned()
+    }
+
+    fn list(&self) -> Vec<(String, Arc<Dataset>)> {
+        self.map().datasets.get(D::NAME).cloned().into_iter().flatten().collect()
+    }
+
+    async fn annotate(
+        &self,
+        name: &str,
+        id: DatasetId,
+        old: &[u8],
+        new: &[u8],
+    ) -> Result<bool, Failure> {
+        let swap = |dataset: Option<Dataset>| {
+            let dataset = dataset.filter(|it| it.id == id && it.notes == old)?;
+            Some(Dataset { notes: new.into(), ..dataset })
+        };
+        self.update(Key::Dataset { database: D::NAME, name }, swap).await.map_err(unavailable)
+    }
+
+    async fn remove(&self, name: &str, id: DatasetId) -> Result<(), Failure> {
+        let erase = |record: Option<Option<Dataset>>| (record??.id == id).then_some(None);
+        let key = Key::Dataset { database: D::NAME, name };
+        self.update(key, erase).await.map(drop).map_err(unavailable)
     }
 
     async fn refresh(&self) -> Result<(), Failure> {

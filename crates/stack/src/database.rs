@@ -10,7 +10,7 @@ use crate::{DatasetId, Fault, Place, Txn};
 pub trait Database: Send + Sync + 'static {
     /// Marks this database's entries and keys, so it never changes.
     const NAME: &'static str;
-    /// Whether it is spread over shards by hash. If so, the last two methods let those split.
+    /// Whether it is spread over shards by hash. If so, the last three methods let those split.
     const IS_SHARDED: bool = false;
 
     type Command: Wire;
@@ -37,6 +37,12 @@ pub trait Database: Send + Sync + 'static {
     /// split.
     fn place_of(_command: &Self::Command) -> Option<Place> {
         None
+    }
+
+    /// Whether a rejection only means that the command's dataset is no longer here. That is no
+    /// answer: it fails as [`Moved`](crate::FailureKind::Moved), and no session keeps it.
+    fn is_misdirected(_rejection: &Self::Rejection) -> bool {
+        false
     }
 
     /// For a key that belongs to a partition: the dataset, and where in the key the hash lies,

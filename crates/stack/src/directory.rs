@@ -22,7 +22,23 @@ pub trait Directory<D: Database>: Send + Sync {
     /// Cheap, and possibly out of date.
     fn find(&self, name: &str) -> Option<Arc<Dataset>>;
 
-    /// Waits until [`find`](Self::find) knows of every dataset that was created before this call.
+    /// Like [`find`](Self::find), for all of them, by name.
+    fn list(&self) -> Vec<(String, Arc<Dataset>)>;
+
+    /// Replaces a dataset's notes, if it still has this ID and the `old` ones. Says whether it did.
+    async fn annotate(
+        &self,
+        name: &str,
+        id: DatasetId,
+        old: &[u8],
+        new: &[u8],
+    ) -> Result<bool, Failure>;
+
+    /// Frees a name, if the dataset with this ID still has it. Its shards must have stopped serving
+    /// it, since other nodes hear of this late.
+    async fn remove(&self, name: &str, id: DatasetId) -> Result<(), Failure>;
+
+    /// Waits until [`find`](Self::find) knows of every change that was made before this call.
     async fn refresh(&self) -> Result<(), Failure>;
 
     /// Says why this node is not caught up and serving, if it is not.
@@ -42,7 +58,11 @@ pub trait Directory<D: Database>: Send + Sync {
     async fn heir(&self, shard: LogId, place: Place) -> Result<Handle<D>, Failure> {
         let view = self.replica(shard).and_then(|replica| replica.read_stale().ok());
         let heir = view.and_then(|view| self.replica(view.ownership().heir(place)?));
-        let gone = || FailureKind::Unavailable.because(format!("{shard} has split; retry shortly"));
+        let gone = || {
+            FailureKind::Unavailable.because(format!(
+                "{shard} no longer has this, after a split or a drop; retry shortly"
+            ))
+        };
         let heir = heir.ok_or_else(gone)?;
         let is_begun = |now: &Condition| now.view().is_ok_and(|it| !it.ownership().is_undivided());
         let begun = async { heir.replica().condition().wait_for(is_begun).await.is_ok() };
@@ -60,6 +80,9 @@ pub struct Dataset {
     pub id: DatasetId,
     /// In order, and covering every hash once.
     pub ranges: Vec<HashRange>,
+    /// The database's own.
+    #[serde(default)]
+    pub notes: Vec<u8>,
 }
 
 /// The part of a dataset whose hashes lie in `first_hash..=last_hash`.
@@ -89,7 +112,7 @@ impl Dataset {
             last_hash: (boundary(index + 1) - 1) as u64,
             shard,
         });
-        Self { id, ranges: ranges.collect() }
+        Self { id, ranges: ranges.collect(), notes: Vec::new() }
     }
 
     /// With the hashes of `parent` from `first_hash` up given to `heir`, if it still has them.

@@ -7,5 +7,6 @@ pub mod door;
 mod state;
 
 pub use state::{
-    Change, Columns, Command, Mutation, Page, Partition, Rejection, StoredRow, Table, Written,
+    Change, Changed, Columns, Command, Mutation, Page, Partition, Rejection, Settings, StoredRow,
+    Table, Written,
 };

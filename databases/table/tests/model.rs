@@ -41,7 +41,12 @@ struct Model {
 }
 
 fn row(partition: &'static [u8], sort: &'static [u8], (version, columns): (u64, Cells)) -> Row {
-    Row { key: Some(Key { partition: partition.into(), sort: sort.into() }), columns, version }
+    Row {
+        key: Some(Key { partition: partition.into(), sort: sort.into() }),
+        columns,
+        version,
+        expires_at_ms: 0,
+    }
 }
 
 fn integer(value: i64) -> Value {

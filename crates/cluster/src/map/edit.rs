@@ -36,7 +36,8 @@ impl Node {
             let record =
                 (register.version > Version::ZERO).then(|| serde_json::from_slice(&register.value));
             let record = record.transpose().map_err(|why| MetaError(format!("{key}: {why}")))?;
-            let Some(changed) = change(record) else { break };
+            // One that was removed is `null`.
+            let Some(changed) = change(record.flatten()) else { break };
             (register, is_written) =
                 match self.meta().swap(&key, register.version, to_json(&changed)).await? {
                     Swap::Done(register) => (register, true),

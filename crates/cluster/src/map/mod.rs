@@ -48,7 +48,10 @@ impl Map {
             Some(Key::Chain(id)) => _ = self.chains.insert(id, Chain::decode(value)?),
             Some(Key::Dataset { database, name }) => {
                 let datasets = self.datasets.entry(database.into()).or_default();
-                datasets.insert(name.into(), Arc::new(serde_json::from_slice(value)?));
+                match serde_json::from_slice(value)? {
+                    Some(dataset) => datasets.insert(name.into(), Arc::new(dataset)),
+                    None => datasets.remove(name),
+                };
             }
             Some(Key::LastDatasetId) | None => {}
         }

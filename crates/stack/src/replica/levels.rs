@@ -219,6 +219,11 @@ impl<D: Database> Machine for Served<D> {
             Err(Abort::Rejected(rejection)) => {
                 txn.roll_back(mark);
                 events.truncate(earlier_events);
+                if D::is_misdirected(&rejection) {
+                    return Ok(Err(
+                        FailureKind::Moved.because("it is being dropped; retry shortly")
+                    ));
+                }
                 Err(rejection)
             }
         };

@@ -16,6 +16,7 @@ const STATUSES: &[(Code, tonic::Code)] = &[
     (Code::SessionExpired, tonic::Code::FailedPrecondition),
     (Code::Fenced, tonic::Code::Aborted),
     (Code::Denied, tonic::Code::PermissionDenied),
+    (Code::CursorTooOld, tonic::Code::OutOfRange),
 ];
 
 impl Code {

@@ -12,6 +12,13 @@ pub const MUTATIONS_MAX: usize = 10_000;
 pub const WRITE_READ_BYTES_MAX: usize = 32 << 20;
 /// For the rows in a `WriteResponse`. With them, a message still fits gRPC's usual 4 MiB.
 pub const WRITE_ANSWER_BYTES_MAX: usize = 3 << 20;
+/// For what one write adds to a change feed, so that it fits a message too.
+pub const WRITE_CHANGES_BYTES_MAX: usize = 3 << 20;
+
+pub const INDEXES_MAX: usize = 16;
+pub const INDEXED_COLUMN_NAME_BYTES_MAX: usize = 255;
+/// How much of a text or a blob an index is ordered by.
+pub const INDEXED_BYTES_MAX: usize = 256;
 
 /// A row or a write beyond this size gives way to those within it.
 pub const SMALL_BYTES_MAX: usize = 32 << 10;

@@ -1,12 +1,15 @@
 //! What can be refused without looking at any data.
 
+use std::collections::BTreeMap;
+
 use prost::Message;
 use stratum_table_api::limits::{
-    KEY_BYTES_MAX, MUTATIONS_MAX, ROW_BYTES_MAX, TABLE_NAME_BYTES_MAX, WRITE_BYTES_MAX,
+    INDEXED_COLUMN_NAME_BYTES_MAX, KEY_BYTES_MAX, MUTATIONS_MAX, ROW_BYTES_MAX,
+    TABLE_NAME_BYTES_MAX, WRITE_BYTES_MAX,
 };
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::mutation::Change;
-use stratum_table_api::pb::{Code, Failure, Key, Mutation, ScanRequest, WriteRequest};
+use stratum_table_api::pb::{Code, Failure, Key, Mutation, ScanRequest, Value, WriteRequest};
 
 type Checked = Result<(), Failure>;
 
@@ -20,8 +23,11 @@ macro_rules! require {
 }
 
 pub(super) fn request(request: &Request) -> Checked {
-    table_name(request.table())?;
+    if !matches!(request, Request::Part(_)) {
+        table_name(request.table())?;
+    }
     match request {
+        Request::Part(_) => Err(not_for_clients()),
         Request::Get(get) => key(get.key.as_ref().unwrap_or(&Key::default())),
         Request::Scan(request) => scan(request),
         Request::Write(request) => write(request),
@@ -34,6 +40,27 @@ pub(super) fn table_name(name: &str) -> Checked {
         "give the table's name as 1 to {TABLE_NAME_BYTES_MAX} bytes, without control characters"
     );
     Ok(())
+}
+
+pub(super) fn not_for_clients() -> Failure {
+    Code::Invalid.because("`part` is for calls between nodes; set get, scan or write")
+}
+
+pub(super) fn not_a_page() -> Failure {
+    Code::Invalid.because("the page is not the `next` of an earlier one; check it")
+}
+
+pub(super) fn page(page: &[u8]) -> Checked {
+    // Two keys, and an indexed value with every byte escaped.
+    if page.len() > 3 * KEY_BYTES_MAX { Err(not_a_page()) } else { Ok(()) }
+}
+
+pub(super) fn indexed_column(name: &str) -> Checked {
+    require!(
+        name.len() <= INDEXED_COLUMN_NAME_BYTES_MAX,
+        "an indexed column's name may have {INDEXED_COLUMN_NAME_BYTES_MAX} bytes; shorten it"
+    );
+    column_name(name)
 }
 
 pub(super) fn row_size(bytes: usize) -> Checked {
@@ -49,7 +76,7 @@ fn key(key: &Key) -> Checked {
     key_size("sort key", &key.sort, KEY_BYTES_MAX)
 }
 
-fn partition(name: &[u8]) -> Checked {
+pub(super) fn partition(name: &[u8]) -> Checked {
     require!(!name.is_empty(), "the partition key is empty; give it at least one byte");
     key_size("partition key", name, KEY_BYTES_MAX)
 }
@@ -97,13 +124,18 @@ fn write(write: &WriteRequest) -> Checked {
 
 fn change(mutation: &Mutation) -> Checked {
     match &mutation.change {
-        Some(Change::Put(put)) => put.columns.iter().try_for_each(|(name, value)| {
-            require!(value.kind.is_some(), "column {name:.64} has no value; set one, or omit it");
-            column_name(name)
-        }),
+        Some(Change::Put(put)) => columns(&put.columns),
+        Some(Change::Update(update)) => columns(&update.columns),
         Some(Change::Add(add)) => column_name(&add.column),
         Some(Change::Delete(_)) | None => Ok(()),
     }
+}
+
+fn columns(columns: &BTreeMap<String, Value>) -> Checked {
+    columns.iter().try_for_each(|(name, value)| {
+        require!(value.kind.is_some(), "column {name:.64} has no value; set one, or omit it");
+        column_name(name)
+    })
 }
 
 fn column_name(name: &str) -> Checked {

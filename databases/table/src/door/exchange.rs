@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -23,7 +24,7 @@ use super::outbox::{Outbox, Owed};
 use super::reads::{Query, Read};
 use super::ready::Ready;
 use super::writes::{Misrouted, Prepared, Writes};
-use super::{Door, checks, no_such_table, rights, translate};
+use super::{Door, checks, no_such_table, patiently, rights, translate};
 use crate::Table;
 
 /// Their replies come whether or not the client is reading, and have to be kept.
@@ -88,6 +89,9 @@ impl Exchange {
 
     /// Takes a call of `bytes` bytes, which will get exactly one reply.
     pub fn admit(&mut self, tag: u64, bytes: usize, request: Request) {
+        if let (Request::Part(work), Caller::Node) = (&request, self.caller) {
+            return self.admit_job(tag, bytes, work.clone());
+        }
         match checks::request(&request).and_then(|()| rights::call(&self.permit, &request)) {
             Ok(()) => {
                 let owed = self.outbox.owe(tag, bytes, request.is_write());
@@ -95,6 +99,15 @@ impl Exchange {
             }
             Err(failure) => self.outbox.turn_away(tag, failure),
         }
+    }
+
+    fn admit_job(&mut self, tag: u64, bytes: usize, work: Bytes) {
+        let Some(owed) = self.outbox.owe(tag, bytes, false) else { return };
+        let across = self.door.across.clone();
+        self.wait(async move {
+            let response = across.serve(&work).await.map_or_else(Response::Failure, Response::Part);
+            Resumed::Forward(owed, response, None)
+        });
     }
 
     /// Does a turn's work, and says whether that was all that can be done now. If so, the task is
@@ -201,6 +214,7 @@ impl Exchange {
                 reads.push(Read { owed, table, query: Query::Get(get.key.unwrap_or_default()) });
             }
             Request::Scan(scan) => reads.push(Read { owed, table, query: Query::Scan(scan) }),
+            Request::Part(_) => self.outbox.fail(owed, checks::not_for_clients()),
             Request::Write(write) => match Prepared::new(&self.door, table, write) {
                 Ok(write) => self.writes.propose(replica, owed, write, self.door.host.now()),
                 Err(failure) => self.outbox.fail(owed, failure),
@@ -217,7 +231,7 @@ impl Exchange {
         }
         let door = self.door.clone();
         self.wait(async move {
-            let view = door.patiently(replica.read()).await;
+            let view = patiently(&door.host, replica.read()).await;
             Resumed::Barrier(replica, reads, view)
         });
     }
@@ -266,7 +280,7 @@ impl Exchange {
 }
 
 /// The leader is never passed by: if it is behind, the shard is overloaded, and no other will help.
-fn is_fit(handle: &Handle<Table>) -> bool {
+pub(super) fn is_fit(handle: &Handle<Table>) -> bool {
     let replica = handle.replica();
     let leads = || replica.members().leader == replica.node();
     handle.read_stale().is_ok() && (replica.lag() < LAG_MAX || leads())

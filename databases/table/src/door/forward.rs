@@ -9,14 +9,15 @@ use parking_lot::Mutex;
 use stratum_access::{Resource, Right};
 use stratum_door::permit_of;
 use stratum_host::{Connection, Counter, Host};
-use stratum_stack::Doors;
+use stratum_stack::{Directory, Doors};
 use stratum_table_api::pb::Code;
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::{Dial, Link};
 use tonic::metadata::{MetadataMap, MetadataValue};
 
-use super::PATIENCE;
+use super::{PATIENCE, Relay};
+use crate::Table;
 
 /// Marks a stream whose calls have been forwarded once, and must not be again.
 const FORWARDED: &str = "stratum-forwarded";
@@ -117,6 +118,22 @@ impl Detour {
             Response::Failure(refusal)
         }
     }
+}
+
+/// It has links of its own, since its replies are large and forwarded gets would wait for them.
+pub(super) fn relay(host: &Host, directory: &Arc<dyn Directory<Table>>) -> Relay {
+    let (forwarder, directory) = (Forwarder::new(host), directory.clone());
+    Box::new(move |shard, work| {
+        let detour = forwarder.detour(directory.doors(shard), directory.own_door());
+        let sending = detour.send(Request::Part(work));
+        Box::pin(async move {
+            match sending.await {
+                Response::Part(reply) => Ok(reply),
+                Response::Failure(failure) => Err(failure),
+                _ => Err(Code::Refused.because("another node gave a reply of the wrong kind")),
+            }
+        })
+    })
 }
 
 #[derive(Clone)]

@@ -3,13 +3,16 @@
 //! Every call, unary or pipelined, goes through an `exchange`, which `checks` it and its caller's `rights`, and finds its
 //! shard. Then it joins that shard's `reads`, or the stream's `writes`, or is sent `forward` to a
 //! node with a replica. Its reply collects in the `outbox`. A `pipeline` feeds one exchange from a
-//! stream, `service` is the gRPC methods, and `server` gathers them.
+//! stream, `service` is the gRPC methods, and `server` gathers them. Calls that need more than
+//! one shard go `across` them.
 //!
 //! Calls wait in a stream's `backlog`, for a thread in the `run_queue`, and, if they are large,
 //! when they are `ready`. Each of those sheds when its wait stays long, and a [`Budget`] bounds
 //! memory. A stream that goes unread is ended.
 
+mod across;
 mod backlog;
+mod batch_get;
 mod checks;
 mod exchange;
 mod forward;
@@ -28,10 +31,11 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use across::{Across, Relay};
 pub use rights::needs;
 pub use server::routes;
 use stratum_door::Budget;
-use stratum_host::{Counter, Host};
+use stratum_host::{Counter, Host, Task};
 use stratum_stack::{Directory, Failure, FailureKind};
 use stratum_table_api::pb::{self, Code};
 
@@ -50,6 +54,8 @@ struct Door {
     secret: Vec<u8>,
     forwarder: Forwarder,
     refreshes: Refreshes,
+    across: Arc<Across>,
+    _settling: Task,
     budget: Budget,
     run_queue: RunQueue,
     calls: Counter,
@@ -60,7 +66,11 @@ struct Door {
 impl Door {
     fn new(host: Host, directory: Arc<dyn Directory<Table>>, secret: Vec<u8>) -> Self {
         let metrics = host.metrics();
+        let across =
+            Across::new(host.clone(), directory.clone(), forward::relay(&host, &directory));
         Self {
+            _settling: host.spawn(across.clone().keep_settling()),
+            across,
             calls: metrics.counter("table_calls", "Gets, scans and writes let in"),
             failures: metrics.counter("table_failures", "Calls answered with a failure"),
             shed: metrics.counter("table_shed", "Calls refused as overloaded"),
@@ -74,20 +84,19 @@ impl Door {
         }
     }
 
-    /// Gives up on work that changes nothing.
-    async fn patiently<T>(
-        &self,
-        work: impl Future<Output = Result<T, Failure>>,
-    ) -> Result<T, pb::Failure> {
-        let late =
-            |_| Code::Refused.because("the cluster did not answer in time; try another node");
-        self.host.timeout(PATIENCE, work).await.map_err(late)?.map_err(translate)
-    }
-
     /// Must come before any answer that a table does not exist, which is a read like any other.
     async fn refresh_directory(&self) -> Result<(), pb::Failure> {
-        self.patiently(self.refreshes.next()).await
+        patiently(&self.host, self.refreshes.next()).await
     }
+}
+
+/// Gives up on work that changes nothing, or may be done twice.
+async fn patiently<T>(
+    host: &Host,
+    work: impl Future<Output = Result<T, Failure>>,
+) -> Result<T, pb::Failure> {
+    let late = |_| Code::Refused.because("the cluster did not answer in time; try another node");
+    host.timeout(PATIENCE, work).await.map_err(late)?.map_err(translate)
 }
 
 fn translate(Failure { kind, message }: Failure) -> pb::Failure {

@@ -1,6 +1,6 @@
 //! Answering gets and scans from a view, without decoding a row.
 
-use stratum_stack::{DatasetId, Handle, Place, View};
+use stratum_stack::{DatasetId, Direction, Handle, Place, View};
 use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::{fields, partition_hash, pb};
 
@@ -59,7 +59,14 @@ impl Read {
             },
             Query::Scan(scan) => {
                 let partition = Partition::new(table, &scan.partition);
-                match partition.scan(view, &scan.from, &scan.to, scan.limit as usize) {
+                let direction =
+                    if scan.backward { Direction::Backward } else { Direction::Forward };
+                match partition.scan_in(
+                    direction,
+                    view,
+                    (&scan.from, &scan.to),
+                    scan.limit as usize,
+                ) {
                     Ok(page) => reply_to_scan(owed, partition.name, &page, outbox),
                     Err(fault) => outbox.fail(owed, translate(replica.report(fault))),
                 }

@@ -14,7 +14,23 @@ pub fn needs(path: &str) -> Option<Need> {
     let is_listed = match service {
         "stratum.table.v1.TableStore" => matches!(
             method,
-            "CreateTable" | "OpenSession" | "Routes" | "Get" | "Scan" | "Write" | "Pipeline"
+            "CreateTable"
+                | "OpenSession"
+                | "Routes"
+                | "Get"
+                | "Scan"
+                | "Write"
+                | "Pipeline"
+                | "ListTables"
+                | "DescribeTable"
+                | "DropTable"
+                | "CreateIndex"
+                | "DropIndex"
+                | "ConfigureFeed"
+                | "BatchGet"
+                | "ScanTable"
+                | "QueryIndex"
+                | "Watch"
         ),
         "grpc.health.v1.Health" => true,
         "grpc.reflection.v1.ServerReflection" | "grpc.reflection.v1alpha.ServerReflection" => true,
@@ -29,6 +45,7 @@ pub(super) fn call(permit: &Permit, request: &Request) -> Result<(), Failure> {
     let right = match request {
         Request::Get(_) | Request::Scan(_) => Right::Read,
         Request::Write(_) => Right::Write,
+        Request::Part(_) => return Err(super::checks::not_for_clients()),
     };
     table(permit, right, request.table(), Keys::One(request.partition()))
 }

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use stratum_access::{Keys, Right};
 use stratum_door::permit_of;
@@ -20,7 +20,7 @@ use tonic::{Request, Response, Status, Streaming};
 use super::exchange::Exchange;
 use super::forward::Caller;
 use super::pipeline::Pipeline;
-use super::{Door, checks, no_such_table, rights, translate};
+use super::{Across, Door, batch_get, checks, no_such_table, rights, translate};
 use stratum_door::ended_if_unread;
 
 /// New shards may have to be started for it.
@@ -90,9 +90,106 @@ impl TableStore for Service {
         let pipeline = Pipeline::new(self.0.clone(), request);
         Ok(Response::new(ended_if_unread(&self.0.host, pipeline.into_replies().boxed()).boxed()))
     }
+
+    async fn list_tables(
+        &self,
+        request: Request<pb::ListTablesRequest>,
+    ) -> Answer<pb::ListTablesResponse> {
+        let mut tables = self.across()?.list_tables().await?;
+        tables.retain(|it| rights::table(permit_of(&request), Right::Read, it, Keys::Any).is_ok());
+        Ok(Response::new(pb::ListTablesResponse { tables }))
+    }
+
+    async fn describe_table(
+        &self,
+        request: Request<pb::DescribeTableRequest>,
+    ) -> Answer<pb::DescribeTableResponse> {
+        rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::Any)?;
+        let pb::DescribeTableRequest { table } = request.get_ref();
+        Ok(Response::new(self.across()?.describe_table(table).await?))
+    }
+
+    async fn drop_table(
+        &self,
+        request: Request<pb::DropTableRequest>,
+    ) -> Answer<pb::DropTableResponse> {
+        rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
+        let pb::DropTableRequest { table, if_id } = request.get_ref();
+        let dropped = self.across()?.drop_table(table, *if_id).await?;
+        Ok(Response::new(pb::DropTableResponse { dropped }))
+    }
+
+    async fn create_index(
+        &self,
+        request: Request<pb::CreateIndexRequest>,
+    ) -> Answer<pb::CreateIndexResponse> {
+        rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
+        let pb::CreateIndexRequest { table, column } = request.get_ref();
+        let created = self.across()?.create_index(table, column).await?;
+        Ok(Response::new(pb::CreateIndexResponse { created }))
+    }
+
+    async fn drop_index(
+        &self,
+        request: Request<pb::DropIndexRequest>,
+    ) -> Answer<pb::DropIndexResponse> {
+        rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
+        let pb::DropIndexRequest { table, column } = request.get_ref();
+        let dropped = self.across()?.drop_index(table, column).await?;
+        Ok(Response::new(pb::DropIndexResponse { dropped }))
+    }
+
+    async fn configure_feed(
+        &self,
+        request: Request<pb::ConfigureFeedRequest>,
+    ) -> Answer<pb::ConfigureFeedResponse> {
+        rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
+        let pb::ConfigureFeedRequest { table, retention_ms } = request.get_ref();
+        self.across()?.configure_feed(table, *retention_ms).await?;
+        Ok(Response::new(pb::ConfigureFeedResponse {}))
+    }
+
+    async fn batch_get(
+        &self,
+        request: Request<pb::BatchGetRequest>,
+    ) -> Answer<pb::BatchGetResponse> {
+        self.across()?;
+        let exchange = Exchange::new(self.0.clone(), Caller::Client, permit_of(&request).clone());
+        Ok(Response::new(batch_get::answer(exchange, request.into_inner()).await?))
+    }
+
+    async fn scan_table(&self, request: Request<pb::ScanTableRequest>) -> Answer<pb::RowsPage> {
+        rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::All)?;
+        Ok(Response::new(self.across()?.scan_table(request.get_ref()).await?))
+    }
+
+    async fn query_index(&self, request: Request<pb::QueryIndexRequest>) -> Answer<pb::RowsPage> {
+        rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::All)?;
+        Ok(Response::new(self.across()?.query_index(request.get_ref()).await?))
+    }
+
+    type WatchStream = BoxStream<'static, Result<pb::WatchResponse, Status>>;
+
+    async fn watch(&self, request: Request<pb::WatchRequest>) -> Answer<Self::WatchStream> {
+        let pb::WatchRequest { table, partition, .. } = request.get_ref();
+        let keys = if partition.is_empty() { Keys::All } else { Keys::One(partition) };
+        rights::table(permit_of(&request), Right::Read, table, keys)?;
+        // Failures go in the stream, since OUT_OF_RANGE in a header is taken for tonic's own.
+        let opened = self.across()?.watch(request.get_ref()).await;
+        let responses = futures::stream::iter([opened]).try_flatten().err_into();
+        Ok(Response::new(ended_if_unread(&self.0.host, responses.boxed()).boxed()))
+    }
 }
 
 impl Service {
+    /// Fails if the node is overloaded.
+    fn across(&self) -> Result<&Arc<Across>, pb::Failure> {
+        match self.0.run_queue.must_shed(&self.0.host, self.0.host.now()) {
+            true => Err(Code::Overloaded.because("overloaded; back off")),
+            false => Ok(&self.0.across),
+        }
+    }
+
     async fn find(&self, name: &str) -> Result<Arc<Dataset>, pb::Failure> {
         checks::table_name(name)?;
         if let Some(table) = self.0.directory.find(name) {

@@ -77,7 +77,13 @@ fn mutation(
         Some(pb::mutation::Change::Put(put)) => {
             let columns = Columns::encode(put.columns);
             checks::row_size(columns.bytes())?;
-            Some(Change::Put(columns))
+            Some(match put.ttl_ms {
+                0 => Change::Put(columns),
+                ttl_ms => Change::PutFor { columns, ttl_ms },
+            })
+        }
+        Some(pb::mutation::Change::Update(pb::mutation::Update { columns, remove, ttl_ms })) => {
+            Some(Change::Update { columns: Columns::encode(columns), remove, ttl_ms })
         }
         Some(pb::mutation::Change::Add(add)) => {
             Some(Change::Add { column: add.column, amount: add.amount })

@@ -1,14 +1,20 @@
 //! Applying a write.
 
-use std::convert::Infallible;
+use std::time::Duration;
 
-use stratum_stack::{Abort, Database, DatasetId, Fault, Place, Read, Txn};
+use bytes::Bytes;
+use stratum_stack::{Abort, Database, DatasetId, Place, Txn, WallTime};
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX, WRITE_READ_BYTES_MAX};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::{Value, value::Kind};
 
-use super::partition::{hash_in_key, last_version_key};
-use super::{Change, Columns, Command, Mutation, Partition, Rejection, StoredRow, Written};
+use super::features::{self, Followers};
+use super::head::{Head, Mode};
+use super::row::Cells;
+use super::{
+    Change, Changed, Columns, Command, Mutation, Partition, Rejection, StoredRow, Written, chores,
+    expiry,
+};
 
 /// The parts of any number of tables that live on one shard.
 pub struct Table;
@@ -20,57 +26,77 @@ impl Database for Table {
     type Command = Command;
     type Reply = Written;
     type Rejection = Rejection;
-    type Event = Infallible;
+    type Event = Changed;
 
-    fn apply(
-        &self,
-        txn: &mut Txn,
-        Command::Write { table, partition, mutations }: Command,
-        _: &mut Vec<Infallible>,
-    ) -> Result<Written, Abort<Rejection>> {
-        let mut write = Write {
-            partition: Partition::new(table, &partition),
-            txn,
-            written: Written::default(),
-            bytes_read: 0,
-            bytes_returned: 0,
-        };
-        mutations.iter().try_for_each(|mutation| write.check(mutation))?;
-        if mutations.iter().any(|mutation| mutation.change.is_some()) {
-            write.written.version = next_version(write.txn, table)?;
+    fn apply(&self, txn: &mut Txn, command: Command, events: &mut Vec<Changed>) -> Step<Written> {
+        match command {
+            Command::Write { table, partition, mutations } => {
+                return write(txn, table, &partition, &mutations, events);
+            }
+            Command::Configure { table, settings } => features::configure(txn, table, settings)?,
+            Command::Chore { table } => chores::run(txn, table, events)?,
         }
-        for (index, mutation) in mutations.iter().enumerate() {
-            write.change(index, mutation)?;
-        }
-        Ok(write.written)
+        Ok(Written::default())
     }
 
-    fn place_of(Command::Write { table, partition, .. }: &Command) -> Option<Place> {
+    fn place_of(command: &Command) -> Option<Place> {
+        let Command::Write { table, partition, .. } = command else { return None };
         Some(Place { dataset: *table, hash: partition_hash(partition) })
     }
 
+    fn is_misdirected(rejection: &Rejection) -> bool {
+        *rejection == Rejection::Dropped
+    }
+
     fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
-        hash_in_key(key)
+        super::keys::hash_in_key(key)
     }
 }
 
-/// Versions come from a count that outlives every row, so a deleted row's is never given out again.
-fn next_version(txn: &mut Txn, table: DatasetId) -> Result<u64, Fault> {
-    let key = last_version_key(table);
-    let version = txn.get_value::<u64>(&key)?.unwrap_or(0) + 1;
-    txn.put_value(&key, &version);
-    Ok(version)
+fn write(
+    txn: &mut Txn,
+    table: DatasetId,
+    partition: &[u8],
+    mutations: &[Mutation],
+    events: &mut Vec<Changed>,
+) -> Step<Written> {
+    let mut head = Head::read(txn, table)?;
+    if head.mode == Mode::Dropped {
+        return Err(Rejection::Dropped.into());
+    }
+    let mut write = Write {
+        table,
+        partition: Partition::new(table, partition),
+        followers: Followers::of(txn, table, &head)?,
+        txn,
+        written: Written::default(),
+        bytes_read: 0,
+        bytes_returned: 0,
+    };
+    mutations.iter().try_for_each(|mutation| write.check(mutation))?;
+    if mutations.iter().any(|mutation| mutation.change.is_some()) {
+        write.written.version = head.next_version(write.txn, table);
+    }
+    for (index, mutation) in mutations.iter().enumerate() {
+        write.change(index, mutation)?;
+    }
+    if let Some(followers) = write.followers {
+        followers.follow(write.txn, &write.partition, write.written.version, events)?;
+    }
+    Ok(write.written)
 }
 
 struct Write<'a> {
     txn: &'a mut Txn,
+    table: DatasetId,
     partition: Partition<'a>,
+    followers: Option<Box<Followers>>,
     written: Written,
     bytes_read: usize,
     bytes_returned: usize,
 }
 
-type Step<T = ()> = Result<T, Abort<Rejection>>;
+pub(super) type Step<T = ()> = Result<T, Abort<Rejection>>;
 
 impl From<Rejection> for Abort<Rejection> {
     fn from(rejection: Rejection) -> Self {
@@ -86,29 +112,65 @@ impl Write<'_> {
     }
 
     fn change(&mut self, index: usize, Mutation { sort, change, .. }: &Mutation) -> Step {
+        let Some(change) = change else { return Ok(()) };
+        self.touch(sort)?;
         match change {
-            Some(Change::Put(columns)) => drop(self.put(index, sort, columns)?),
-            Some(Change::Add { column, amount }) => self.add(index, sort, column, *amount)?,
-            Some(Change::Delete) => self.txn.delete(&self.partition.key(sort)),
-            None => {}
+            Change::Put(columns) => drop(self.put(index, sort, None, columns)?),
+            Change::Add { column, amount } => self.add(index, sort, column, *amount)?,
+            Change::Delete => self.txn.delete(&self.partition.key(sort)),
+            Change::PutFor { columns, ttl_ms } => {
+                let old = self.read(sort)?.and_then(|row| row.expiry());
+                let expiry = self.renew(sort, old, *ttl_ms)?;
+                self.put(index, sort, expiry, columns)?;
+            }
+            Change::Update { columns, remove, ttl_ms } => {
+                let (mut cells, old) = self.open(index, sort)?;
+                remove.iter().for_each(|name| drop(cells.remove(name)));
+                cells.extend(columns.decode().ok_or(Rejection::RowMalformed { mutation: index })?);
+                let expiry = ttl_ms.map_or(Ok(old), |ttl_ms| self.renew(sort, old, ttl_ms))?;
+                self.put(index, sort, expiry, &Columns::encode(cells))?;
+            }
         }
         Ok(())
     }
 
-    fn put(&mut self, mutation: usize, sort: &[u8], columns: &Columns) -> Step<StoredRow> {
+    /// Tells the followers of a row that is about to change.
+    fn touch(&mut self, sort: &Bytes) -> Step {
+        let Some(followers) = &self.followers else { return Ok(()) };
+        let old = if followers.wants_old_row(sort) { self.read(sort)? } else { None };
+        self.followers.iter_mut().for_each(|followers| followers.touch(sort, old.clone()));
+        Ok(())
+    }
+
+    fn renew(&mut self, sort: &[u8], old: Option<WallTime>, ttl_ms: u64) -> Step<Option<WallTime>> {
+        let new = (ttl_ms > 0).then(|| self.txn.now() + Duration::from_millis(ttl_ms));
+        expiry::reschedule(self.txn, self.table, &self.partition.key(sort), old, new)?;
+        Ok(new)
+    }
+
+    fn put(
+        &mut self,
+        mutation: usize,
+        sort: &[u8],
+        expiry: Option<WallTime>,
+        columns: &Columns,
+    ) -> Step<StoredRow> {
         if columns.bytes() > ROW_BYTES_MAX {
             return Err(Rejection::RowTooLarge { mutation }.into());
         }
-        let row = StoredRow::new(self.written.version, columns);
+        let row = StoredRow::new(self.written.version, expiry, columns);
         self.txn.put(&self.partition.key(sort), row.0.clone());
         Ok(row)
     }
 
+    /// A row's columns and expiry, to be changed and put back.
+    fn open(&mut self, mutation: usize, sort: &[u8]) -> Step<(Cells, Option<WallTime>)> {
+        let Some(row) = self.read(sort)? else { return Ok(Default::default()) };
+        Ok((row.columns().ok_or(Rejection::RowMalformed { mutation })?, row.expiry()))
+    }
+
     fn add(&mut self, mutation: usize, sort: &[u8], column: &str, amount: i64) -> Step {
-        let mut columns = match self.read(sort)? {
-            Some(row) => row.columns().ok_or(Rejection::RowMalformed { mutation })?,
-            None => Default::default(),
-        };
+        let (mut columns, expiry) = self.open(mutation, sort)?;
         let cell = columns.entry(column.into()).or_insert(Value { kind: Some(Kind::Integer(0)) });
         let Some(Kind::Integer(value)) = &mut cell.kind else {
             return Err(Rejection::NotAnInteger { mutation }.into());
@@ -116,7 +178,7 @@ impl Write<'_> {
         *value =
             value.checked_add(amount).ok_or(Rejection::Overflow { mutation, value: *value })?;
 
-        let row = self.put(mutation, sort, &Columns::encode(columns))?;
+        let row = self.put(mutation, sort, expiry, &Columns::encode(columns))?;
         let message = row.to_message(self.partition.name, sort);
         self.bytes_returned += message.len();
         if self.bytes_returned > WRITE_ANSWER_BYTES_MAX {

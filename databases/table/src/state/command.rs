@@ -3,15 +3,21 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_stack::DatasetId;
-use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX, WRITE_READ_BYTES_MAX};
+use stratum_table_api::limits::{
+    ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX, WRITE_CHANGES_BYTES_MAX, WRITE_READ_BYTES_MAX,
+};
 
-use super::Columns;
+use super::{Columns, Settings};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Every condition is checked against the rows as they were. Then the changes are made in
     /// order, and each sees the ones before it.
     Write { table: DatasetId, partition: Bytes, mutations: Vec<Mutation> },
+    /// Does nothing if the table has had later settings here, or was dropped.
+    Configure { table: DatasetId, settings: Settings },
+    /// A bounded share of the table's background work. A timer gives it.
+    Chore { table: DatasetId },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,8 +31,21 @@ pub struct Mutation {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
     Put(Columns),
-    Add { column: String, amount: i64 },
+    Add {
+        column: String,
+        amount: i64,
+    },
     Delete,
+    PutFor {
+        columns: Columns,
+        ttl_ms: u64,
+    },
+    /// With no `ttl_ms` the row expires when it would have, and with zero it never does.
+    Update {
+        columns: Columns,
+        remove: Vec<String>,
+        ttl_ms: Option<u64>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,10 +67,14 @@ pub enum Rejection {
     Overflow { mutation: usize, value: i64 },
     #[error("mutation {mutation} makes a row of over {ROW_BYTES_MAX} bytes; use several rows")]
     RowTooLarge { mutation: usize },
-    #[error("mutation {mutation} adds to a row whose columns do not decode; put the row again")]
+    #[error("mutation {mutation} changes a row whose columns do not decode; put the row again")]
     RowMalformed { mutation: usize },
     #[error("the write looks at over {WRITE_READ_BYTES_MAX} bytes of rows; split it into several")]
     ReadsTooMuch,
     #[error("the adds return over {WRITE_ANSWER_BYTES_MAX} bytes of rows; use several writes")]
     AnswerTooLarge,
+    #[error("the write adds over {WRITE_CHANGES_BYTES_MAX} bytes to the feed; use several writes")]
+    ChangesTooLarge,
+    #[error("the table is being dropped; retry shortly")]
+    Dropped,
 }

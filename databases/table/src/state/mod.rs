@@ -1,11 +1,26 @@
 //! The state machine, and the reads that go with it.
+//!
+//! `apply` changes the rows of a `partition`. A table with `features` also keeps an `index` or a
+//! `feed` in the same transaction, and a row with a time to live has an entry in `expiry`. What is
+//! too much for one entry of the log is left to `chores`. `keys` says where all of it is kept.
 
 mod apply;
+mod chores;
 mod command;
+mod expiry;
+pub(crate) mod features;
+pub(crate) mod feed;
+pub(crate) mod head;
+pub(crate) mod index;
+pub(crate) mod keys;
+pub(crate) mod listing;
 mod partition;
 mod row;
 
 pub use apply::Table;
 pub use command::{Change, Command, Mutation, Rejection, Written};
+pub use features::Settings;
+pub use feed::Changed;
+pub(crate) use partition::page_rows;
 pub use partition::{Page, Partition};
 pub use row::{Columns, StoredRow};

@@ -1,18 +1,22 @@
-//! A row is stored as a `Row` message without its key: the version, then the columns by name.
-//! Protobuf fields may be joined end to end, so a read puts the key in front and is done.
+//! A row is stored as a `Row` message without its key: the version, when it expires if it does,
+//! and the columns by name. Protobuf fields may be joined end to end, so a read puts the key in
+//! front and is done.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use prost::Message;
 use serde::{Deserialize, Serialize};
-use stratum_stack::Fault;
+use stratum_stack::{Fault, WallTime};
 use stratum_table_api::{fields, pb};
 
 const ROW_KEY: u32 = 1;
 const ROW_VERSION: u32 = 3;
+const ROW_EXPIRY: u32 = 4;
 const KEY_PARTITION: u32 = 1;
 const KEY_SORT: u32 = 2;
+
+pub(super) type Cells = BTreeMap<String, pb::Value>;
 
 /// The `columns` fields of a `Row` message. The door encodes them once, for all replicas.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +30,10 @@ impl Columns {
     pub fn bytes(&self) -> usize {
         self.0.len()
     }
+
+    pub(super) fn decode(&self) -> Option<Cells> {
+        Some(pb::Row::decode(self.0.clone()).ok()?.columns)
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -36,9 +44,14 @@ impl StoredRow {
         self.0.len()
     }
 
-    pub(super) fn new(version: u64, columns: &Columns) -> Self {
-        let mut row = Vec::with_capacity(fields::integer_size(version) + columns.bytes());
+    pub(super) fn new(version: u64, expiry: Option<WallTime>, columns: &Columns) -> Self {
+        let expiry_size = expiry.map_or(0, |at| fields::integer_size(at.0));
+        let mut row =
+            Vec::with_capacity(fields::integer_size(version) + expiry_size + columns.bytes());
         fields::put_integer(ROW_VERSION, version, &mut row);
+        if let Some(at) = expiry {
+            fields::put_integer(ROW_EXPIRY, at.0, &mut row);
+        }
         row.extend_from_slice(&columns.0);
         Self(row.into())
     }
@@ -49,7 +62,14 @@ impl StoredRow {
             .map_err(|_| Fault::Damaged("a stored row has no version".into()))
     }
 
-    pub(super) fn columns(&self) -> Option<BTreeMap<String, pb::Value>> {
+    pub(super) fn expiry(&self) -> Option<WallTime> {
+        let mut rest = self.0.get(1..)?;
+        prost::encoding::decode_varint(&mut rest).ok()?;
+        let (ROW_EXPIRY, _) = prost::encoding::decode_key(&mut rest).ok()? else { return None };
+        prost::encoding::decode_varint(&mut rest).ok().map(WallTime)
+    }
+
+    pub(super) fn columns(&self) -> Option<Cells> {
         Some(pb::Row::decode(self.0.clone()).ok()?.columns)
     }
 

@@ -24,7 +24,7 @@ fn invalid_requests(session: &bytes::Bytes) -> Vec<(&'static str, Request)> {
     let mut forged = session.to_vec();
     forged[3] ^= 1;
     let columns = [("v".into(), pb::Value::default())].into();
-    let valueless = Some(pb::mutation::Change::Put(pb::mutation::Put { columns }));
+    let valueless = Some(pb::mutation::Change::Put(pb::mutation::Put { columns, ttl_ms: 0 }));
     let check_big = pb::Mutation { if_version: Some(1), change: None, ..put("p", "big", blob(0)) };
     vec![
         ("table's name", Request::Get(pb::GetRequest { table: String::new(), ..get("p", "s") })),

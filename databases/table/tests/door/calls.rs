@@ -20,8 +20,12 @@ async fn every_node_answers_for_a_row_written_through_any_other() {
         let value = Kind::Integer(writer.into());
         let written = cluster.stub(writer).await.write(write([put("p", "s", value.clone())])).await;
         let columns = [("v".into(), pb::Value { kind: Some(value) })].into();
-        let row =
-            pb::Row { key: key("p", "s"), columns, version: written.unwrap().get_ref().version };
+        let row = pb::Row {
+            key: key("p", "s"),
+            columns,
+            version: written.unwrap().get_ref().version,
+            expires_at_ms: 0,
+        };
         for reader in 1..=NO_REPLICA {
             let mut stub = cluster.stub(reader).await;
             assert_eq!(stub.get(get("p", "s")).await.unwrap().into_inner().row.unwrap(), row);

@@ -23,7 +23,8 @@ async fn rows_of_every_kind_are_put_changed_scanned_and_deleted() {
         [vec![0, 255].into(), "".into(), (-3).into(), 0.5.into(), false.into()];
     let columns = ["a", "b", "c", "d", "e"].map(String::from).into_iter().zip(values);
     let version = table.put(("p", "row"), columns.clone()).await.unwrap();
-    let row = Row { key: ("p", "row").into(), columns: columns.collect(), version };
+    let row =
+        Row { key: ("p", "row").into(), columns: columns.collect(), version, expires_at: None };
     assert_eq!(table.get(("p", "row")).await, Ok(Some(row)));
 
     let claim = || Mutation::put("claim", [("by", "ada")]).if_absent();

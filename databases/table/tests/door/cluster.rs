@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -52,6 +52,7 @@ pub struct Node {
 pub struct Map {
     pub is_down: AtomicBool,
     pub refreshes: AtomicU64,
+    last_id: AtomicU32,
     tables: Tables,
     doors: Mutex<Vec<String>>,
 }
@@ -68,13 +69,35 @@ struct StaleDirectory {
 impl Directory<Table> for StaleDirectory {
     async fn create(&self, name: &str, _: u32) -> Result<bool, Failure> {
         let mut tables = self.map.tables.lock();
-        let (id, is_new) = (DatasetId(tables.len() as u32), !tables.contains_key(name));
+        let (id, is_new) =
+            (DatasetId(self.map.last_id.fetch_add(1, Relaxed)), !tables.contains_key(name));
         tables.entry(name.into()).or_insert_with(|| Arc::new(Dataset::spread(id, &SHARDS)));
         Ok(is_new)
     }
 
     fn find(&self, name: &str) -> Option<Arc<Dataset>> {
         self.known.lock().get(name).cloned()
+    }
+
+    fn list(&self) -> Vec<(String, Arc<Dataset>)> {
+        self.known.lock().clone().into_iter().collect()
+    }
+
+    async fn annotate(
+        &self,
+        name: &str,
+        id: DatasetId,
+        old: &[u8],
+        new: &[u8],
+    ) -> Result<bool, Failure> {
+        let mut tables = self.map.tables.lock();
+        let table = tables.get_mut(name).filter(|it| it.id == id && it.notes == old);
+        Ok(table.map(|table| Arc::make_mut(table).notes = new.into()).is_some())
+    }
+
+    async fn remove(&self, _: &str, id: DatasetId) -> Result<(), Failure> {
+        self.map.tables.lock().retain(|_, table| table.id != id);
+        Ok(())
     }
 
     async fn refresh(&self) -> Result<(), Failure> {

@@ -29,7 +29,7 @@ pub fn scan(partition: &str) -> pb::ScanRequest {
 /// Makes `value` the row's column `v`.
 pub fn put(partition: &str, sort: &str, value: Kind) -> pb::Mutation {
     let columns = BTreeMap::from([("v".into(), pb::Value { kind: Some(value) })]);
-    let change = Some(mutation::Change::Put(mutation::Put { columns }));
+    let change = Some(mutation::Change::Put(mutation::Put { columns, ttl_ms: 0 }));
     pb::Mutation { key: key(partition, sort), if_version: None, change }
 }
 
@@ -74,6 +74,7 @@ pub async fn unary(stub: &mut Stub, request: Request) -> Result<Response, Status
         Request::Get(get) => Response::Get(stub.get(get).await?.into_inner()),
         Request::Scan(scan) => Response::Scan(stub.scan(scan).await?.into_inner()),
         Request::Write(write) => Response::Write(stub.write(write).await?.into_inner()),
+        Request::Part(_) => unreachable!("it has no method of its own"),
     })
 }
 

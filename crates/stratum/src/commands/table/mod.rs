@@ -1,15 +1,15 @@
 //! `stratum table`.
 
+mod admin;
 mod notation;
+mod reading;
 
 use std::io::{self, Write};
-use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use futures::{StreamExt, TryStreamExt};
 use serde_json::json;
-use stratum_client::{Client, Mutation, Row, Scan, Settings, Value};
+use stratum_client::{Client, Mutation, Row, Settings, Value};
 
 use crate::cluster_file::Target;
 
@@ -47,25 +47,33 @@ enum Command {
         /// NAME=TEXT; NAME:=8, NAME:=0.5 or NAME:=true; a blob as NAME:=0xC0FFEE or NAME@FILE
         #[arg(required = true, value_name = "COLUMN", value_parser = notation::parse_column)]
         columns: Vec<(String, Value)>,
+        /// Delete the row after this long: 30s, 5m, 2h
+        #[arg(long, value_name = "TIME", value_parser = notation::parse_duration)]
+        ttl: Option<Duration>,
+        #[command(flatten)]
+        condition: Condition,
+    },
+    /// Change some columns of a row, and leave the others
+    Update {
+        #[command(flatten)]
+        place: Place,
+        /// As for `put`
+        #[arg(value_name = "COLUMN", value_parser = notation::parse_column)]
+        columns: Vec<(String, Value)>,
+        /// Remove this column; may be repeated
+        #[arg(long, value_name = "NAME")]
+        remove: Vec<String>,
+        /// Delete the row this long from now [default: when it would have been]
+        #[arg(long, value_name = "TIME", value_parser = notation::parse_duration)]
+        ttl: Option<Duration>,
+        /// Keep the row for good
+        #[arg(long, conflicts_with = "ttl")]
+        no_ttl: bool,
         #[command(flatten)]
         condition: Condition,
     },
     /// Read a row; fails if there is none
     Get(Place),
-    /// Read a partition's rows, in order
-    Scan {
-        table: String,
-        partition: String,
-        /// Start at this sort key
-        #[arg(long, default_value = "", hide_default_value = true, value_name = "SORT")]
-        from: String,
-        /// Stop before this sort key
-        #[arg(long, default_value = "", hide_default_value = true, value_name = "SORT")]
-        to: String,
-        /// Stop after this many rows
-        #[arg(long)]
-        limit: Option<u32>,
-    },
     /// Delete a row, if there is one
     Delete {
         #[command(flatten)]
@@ -73,6 +81,10 @@ enum Command {
         #[command(flatten)]
         condition: Condition,
     },
+    #[command(flatten)]
+    Reading(reading::Command),
+    #[command(flatten)]
+    Admin(admin::Command),
 }
 
 #[derive(clap::Args)]
@@ -116,17 +128,21 @@ impl Args {
         let client = self.target.client(Settings { deadline, ..Settings::default() })?;
         match &self.command {
             Command::Create { table, shards } => self.create(&client, table, *shards).await,
-            Command::Put { place, columns, condition } => {
-                let put = Mutation::put(self.key(&place.sort)?, columns.iter().cloned());
+            Command::Put { place, columns, ttl, condition } => {
+                let put = Mutation::put(self.key(&place.sort)?, columns.iter().cloned()).ttl(*ttl);
                 let version = self.write(&client, place, put, condition).await?;
                 self.print(json!({ "version": version }), format!("written at version {version}"))
             }
-            Command::Get(place) => self.get(&client, place).await,
-            Command::Scan { table, partition, from, to, limit } => {
-                let scan =
-                    Scan::of(self.key(partition)?).from(self.key(from)?).before(self.key(to)?);
-                self.scan(&client, table, scan, *limit).await
+            Command::Update { place, columns, remove, ttl, no_ttl, condition } => {
+                let update = Mutation::update(self.key(&place.sort)?, columns.iter().cloned());
+                let update = if *no_ttl || ttl.is_some() { update.ttl(*ttl) } else { update };
+                let version =
+                    self.write(&client, place, update.removing(remove), condition).await?;
+                self.print(json!({ "version": version }), format!("written at version {version}"))
             }
+            Command::Reading(command) => self.read(&client, command).await,
+            Command::Admin(command) => self.administer(&client, command).await,
+            Command::Get(place) => self.get(&client, place).await,
             Command::Delete { place, condition } => {
                 let delete = Mutation::delete(self.key(&place.sort)?);
                 let version = self.write(&client, place, delete, condition).await?;
@@ -167,22 +183,6 @@ impl Args {
             Some(row) => self.print_row(&row),
             None => bail!("table {table} has no row {sort:?} in partition {partition:?}"),
         }
-    }
-
-    async fn scan(
-        &self,
-        client: &Client,
-        table: &str,
-        scan: Scan,
-        limit: Option<u32>,
-    ) -> anyhow::Result<()> {
-        let table = client.table(table);
-        let rows = table.scan(scan.page_rows(limit.unwrap_or(0)));
-        let mut rows = pin!(rows.take(limit.map_or(usize::MAX, |limit| limit as usize)));
-        while let Some(row) = rows.try_next().await? {
-            self.print_row(&row)?;
-        }
-        Ok(())
     }
 
     fn key(&self, text: &str) -> anyhow::Result<Vec<u8>> {

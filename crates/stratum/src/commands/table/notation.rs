@@ -1,5 +1,7 @@
 //! How rows are written on a command line, and how they are printed.
 
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
 use serde_json::json;
 use stratum_client::{Row, Value};
 
@@ -21,6 +23,22 @@ pub fn parse_column(text: &str) -> Result<(String, Value), String> {
         None => (name, rest.into()),
     };
     Ok((name.into(), value))
+}
+
+/// `=TEXT` or `:=8`, as a column is written after its name. Anything else is text.
+pub fn parse_value(text: &str) -> Result<Value, String> {
+    match text.starts_with('=') || text.starts_with(":=") {
+        true => parse_column(text).map(|(_, value)| value),
+        false => Ok(text.into()),
+    }
+}
+
+pub fn parse_duration(text: &str) -> Result<Duration, String> {
+    let units = [("ms", 1), ("s", 1000), ("m", 60_000), ("h", 3_600_000), ("d", 86_400_000)];
+    let in_unit =
+        |(unit, ms): (&str, u64)| text.strip_suffix(unit)?.parse::<u64>().ok()?.checked_mul(ms);
+    let ms = units.into_iter().find_map(in_unit).filter(|&ms| ms > 0);
+    ms.map(Duration::from_millis).ok_or_else(|| "write a time as 500ms, 30s, 5m, 2h or 7d".into())
 }
 
 fn parse_literal(text: &str) -> Option<Value> {
@@ -48,7 +66,13 @@ pub fn row_as_text(row: &Row) -> String {
     });
     let key = |key| str::from_utf8(key).map_or_else(|_| format!("0x{}", hex::encode(key)), word);
     let (partition, sort) = (key(&row.key.partition), key(&row.key.sort));
-    format!("{partition} {sort} (version {}){}", row.version, String::from_iter(columns))
+    let left = row.expires_at.map(|at| at.duration_since(SystemTime::now()).unwrap_or_default());
+    let expiry = left.map_or(String::new(), |left| format!(", expires in {} s", left.as_secs()));
+    format!("{partition} {sort} (version {}{expiry}){}", row.version, String::from_iter(columns))
+}
+
+pub fn milliseconds(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
 }
 
 /// Quoted if it would not read as one word. That also keeps control codes from the terminal.
@@ -72,12 +96,16 @@ pub fn row_as_json(row: &Row) -> serde_json::Value {
         };
         (name.clone(), value)
     });
-    json!({
+    let mut json = json!({
         "partition": key(&row.key.partition),
         "sort": key(&row.key.sort),
         "version": row.version,
         "columns": serde_json::Map::from_iter(columns),
-    })
+    });
+    if let Some(at) = row.expires_at {
+        json["expires_at_ms"] = milliseconds(at).into();
+    }
+    json
 }
 
 #[cfg(test)]
@@ -88,7 +116,7 @@ mod tests {
     fn columns_are_printed_as_they_are_written() {
         let written = "a=ada@example.org b:=0xc0ffee c:=-8 d:=2.0 e:=true f=8 g:=NaN";
         let columns = written.split(' ').map(|column| parse_column(column).unwrap()).collect();
-        let row = Row { key: ("two words", &[0xff]).into(), columns, version: 3 };
+        let row = Row { key: ("two words", &[0xff]).into(), columns, version: 3, expires_at: None };
         assert_eq!(row_as_text(&row), format!("\"two words\" 0xff (version 3) {written}"));
         let columns = json!({
             "a": "ada@example.org", "b": {"hex": "c0ffee"}, "c": -8, "d": 2.0, "e": true, "f": "8",

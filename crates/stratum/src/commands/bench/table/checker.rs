@@ -109,6 +109,7 @@ mod tests {
             key: ("", "").into(),
             columns: [(COLUMN.into(), value.clone().into())].into(),
             version,
+            expires_at: None,
         }
     }
 

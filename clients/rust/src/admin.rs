@@ -1,0 +1,122 @@
+//! Listing, describing, changing and dropping tables.
+
+use std::time::Duration;
+
+use stratum_table_api::pb;
+
+use crate::retry::{Effect, Retry};
+use crate::row::milliseconds;
+use crate::{Client, Error, Table};
+
+/// These wait for every shard, and a node knows better when to give up.
+const PATIENCE: Duration = Duration::from_secs(4);
+const BUILD_CHECK_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[non_exhaustive]
+pub struct Description {
+    /// Differs from that of any earlier table of this name.
+    pub id: u32,
+    pub shards: u32,
+    pub indexes: Vec<Index>,
+    /// How long its change feed keeps a change, if it has one.
+    pub feed_retention: Option<Duration>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Index {
+    pub column: String,
+    /// If not, it is still being built.
+    pub is_ready: bool,
+}
+
+impl Client {
+    /// Their names, in order.
+    pub async fn list_tables(&self) -> Result<Vec<String>, Error> {
+        let retry = Retry::within(self.settings().deadline, Effect::Reads);
+        let answer = self.ask(retry, PATIENCE, |mut stub| async move {
+            stub.list_tables(pb::ListTablesRequest {}).await
+        });
+        Ok(answer.await?.tables)
+    }
+
+    /// Deletes a table with all of its rows, and frees its name. Returns false if there was none.
+    pub async fn drop_table(&self, name: &str) -> Result<bool, Error> {
+        // With its ID, a retry cannot drop a newer table of the same name.
+        let if_id = match self.table(name).describe().await {
+            Err(Error::NoSuchTable(_)) => return Ok(false),
+            described => Some(described?.id),
+        };
+        let retry = Retry::within(self.settings().deadline, Effect::Changes);
+        let answer = self.ask(retry, PATIENCE, |mut stub| async move {
+            stub.drop_table(pb::DropTableRequest { table: name.into(), if_id }).await
+        });
+        answer.await.map(|_| true)
+    }
+}
+
+impl Table {
+    pub async fn describe(&self) -> Result<Description, Error> {
+        let retry = Retry::within(self.deadline, Effect::Reads);
+        let answer = self.client.ask(retry, PATIENCE, |mut stub| async move {
+            stub.describe_table(pb::DescribeTableRequest { table: self.name() }).await
+        });
+        let pb::DescribeTableResponse { id, shards, indexes, feed_retention_ms } = answer.await?;
+        let index = |pb::Index { column, ready }| Index { column, is_ready: ready };
+        Ok(Description {
+            id,
+            shards,
+            indexes: indexes.into_iter().map(index).collect(),
+            feed_retention: (feed_retention_ms > 0)
+                .then(|| Duration::from_millis(feed_retention_ms)),
+        })
+    }
+
+    /// Starts to build an index, while writes go on. Returns false if it was there already, which
+    /// may be the work of an attempt whose answer was lost.
+    pub async fn create_index(&self, column: &str) -> Result<bool, Error> {
+        let retry = Retry::within(self.deadline, Effect::Changes);
+        let answer = self.client.ask(retry, PATIENCE, |mut stub| async move {
+            stub.create_index(pb::CreateIndexRequest { table: self.name(), column: column.into() })
+                .await
+        });
+        Ok(answer.await?.created)
+    }
+
+    /// Waits until an index is built, however long that takes.
+    pub async fn await_index(&self, column: &str) -> Result<(), Error> {
+        loop {
+            match self.describe().await?.indexes.iter().find(|index| index.column == column) {
+                Some(index) if index.is_ready => return Ok(()),
+                Some(_) => tokio::time::sleep(BUILD_CHECK_PAUSE).await,
+                None => {
+                    return Err(Error::Invalid(format!("the table has no index on {column:?}")));
+                }
+            }
+        }
+    }
+
+    /// Returns false if there was none, which may be the work of an attempt whose answer was lost.
+    pub async fn drop_index(&self, column: &str) -> Result<bool, Error> {
+        let retry = Retry::within(self.deadline, Effect::Changes);
+        let answer = self.client.ask(retry, PATIENCE, |mut stub| async move {
+            stub.drop_index(pb::DropIndexRequest { table: self.name(), column: column.into() })
+                .await
+        });
+        Ok(answer.await?.dropped)
+    }
+
+    /// Gives the table a change feed that keeps each change this long, or takes it away. It must
+    /// have one to be [watched](Self::watch). Each write then stores a second copy of its rows.
+    pub async fn configure_feed(
+        &self,
+        retention: impl Into<Option<Duration>>,
+    ) -> Result<(), Error> {
+        let retention_ms = retention.into().map_or(0, milliseconds);
+        let retry = Retry::within(self.deadline, Effect::Changes);
+        let answer = self.client.ask(retry, PATIENCE, |mut stub| async move {
+            stub.configure_feed(pb::ConfigureFeedRequest { table: self.name(), retention_ms }).await
+        });
+        answer.await.map(drop)
+    }
+}

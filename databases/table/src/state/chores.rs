@@ -1,0 +1,125 @@
+//! A table's background work: expiring rows, building indexes, trimming the feed, and
+//! freeing what was dropped. A timer in the log runs a bounded share of it at a time, so every
+//! replica does the same, and a table with nothing to do has no timer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratum_layers::time::Timer;
+use stratum_stack::{Addressed, DatasetId, Direction, Fault, Read, Txn, WallTime};
+
+use super::features::Features;
+use super::keys::Space;
+use super::{Changed, Command, Table, expiry, feed, index};
+
+/// For each kind of work in one chore. Writes wait while it runs. These decide what an entry does,
+/// so changing them needs a new command.
+const SHARE_ROWS_MAX: usize = 500;
+const SHARE_BYTES_MAX: usize = 1 << 20;
+
+/// Each kind of work goes on from where it was, since looking at deleted keys again is slow.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Chores {
+    /// What the timer is set for.
+    due: Option<WallTime>,
+    /// Ranges of keys to delete.
+    sweeps: VecDeque<(Bytes, Bytes)>,
+    /// No row expires before this.
+    expired_before: WallTime,
+    /// The feed has nothing up to this version.
+    feed_trimmed: u64,
+}
+
+/// The first rows of a range.
+pub(super) struct Share {
+    pub rows: Vec<(Bytes, Bytes)>,
+    /// The first key that is not among them.
+    pub next: Option<Bytes>,
+}
+
+impl Share {
+    pub fn of(txn: &Txn, from: &[u8], until: &[u8]) -> Result<Self, Fault> {
+        Self::while_holds(txn, from, until, |_| true)
+    }
+
+    pub fn while_holds(
+        txn: &Txn,
+        from: &[u8],
+        until: &[u8],
+        holds: impl Fn(&(Bytes, Bytes)) -> bool,
+    ) -> Result<Self, Fault> {
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        for row in txn.range(from, Some(until), Direction::Forward) {
+            let row = row?;
+            if rows.len() == SHARE_ROWS_MAX || bytes >= SHARE_BYTES_MAX || !holds(&row) {
+                return Ok(Self { rows, next: Some(row.0) });
+            }
+            bytes += row.0.len() + row.1.len();
+            rows.push(row);
+        }
+        Ok(Self { rows, next: None })
+    }
+}
+
+impl Chores {
+    pub fn read(txn: &Txn, table: DatasetId) -> Result<Self, Fault> {
+        Ok(txn.get_value(&Space::Chores.of(table))?.unwrap_or_default())
+    }
+
+    pub fn sweep(&mut self, from: &[u8], until: &[u8]) {
+        self.sweeps.push_back((Bytes::copy_from_slice(from), Bytes::copy_from_slice(until)));
+    }
+
+    /// Saves these, and has them run at `at` if not before.
+    pub fn run_by(mut self, txn: &mut Txn, table: DatasetId, at: WallTime) {
+        // A timer for this very time would fire in this entry, and again, and again.
+        let at = at.max(txn.now() + Duration::from_millis(1));
+        if self.due.is_none_or(|due| at < due) {
+            self.due = Some(at);
+            let key = Bytes::copy_from_slice(&Space::Chores.of(table));
+            txn.ask(Timer::Set {
+                key,
+                at,
+                command: Addressed::to::<Table>(&Command::Chore { table }),
+            });
+        }
+        txn.put_value(&Space::Chores.of(table), &self);
+    }
+
+    fn sweep_some(&mut self, txn: &mut Txn) -> Result<(), Fault> {
+        let Some((from, until)) = self.sweeps.pop_front() else { return Ok(()) };
+        let Share { rows, next } = Share::of(txn, &from, &until)?;
+        rows.iter().for_each(|(key, _)| txn.delete(key));
+        next.into_iter().for_each(|next| self.sweeps.push_front((next, until.clone())));
+        Ok(())
+    }
+}
+
+/// Makes sure that the chores run at `at`, or before.
+pub(super) fn wake_by(txn: &mut Txn, table: DatasetId, at: WallTime) -> Result<(), Fault> {
+    let chores = Chores::read(txn, table)?;
+    if chores.due.is_none_or(|due| at < due) {
+        chores.run_by(txn, table, at);
+    }
+    Ok(())
+}
+
+pub(super) fn run(txn: &mut Txn, table: DatasetId, events: &mut Vec<Changed>) -> Result<(), Fault> {
+    let (mut chores, mut features) = (Chores::read(txn, table)?, Features::read(txn, table)?);
+    chores.sweep_some(txn)?;
+    let mut wanted = vec![(!chores.sweeps.is_empty()).then_some(txn.now())];
+    if !features.settings.is_dropped {
+        wanted.push(expiry::expire_some(txn, table, &mut chores.expired_before, events)?);
+        wanted.push(index::build_some(txn, table, &mut features)?);
+        wanted.push(feed::trim_some(txn, table, &mut features, &mut chores.feed_trimmed)?);
+        features.write(txn, table);
+    }
+    chores.due = None;
+    match wanted.into_iter().flatten().min() {
+        Some(at) => chores.run_by(txn, table, at),
+        None => txn.put_value(&Space::Chores.of(table), &chores),
+    }
+    Ok(())
+}

@@ -1,0 +1,93 @@
+//! Rows with a time to live. One is there, for reads and writes alike, until an entry of the log
+//! deletes it: no reader's clock has a say.
+//!
+//! A plain put or a delete does not read the row that it replaces, so it leaves that row's entry
+//! here. An entry therefore counts only if the row still names its time.
+
+use bytes::Bytes;
+use stratum_stack::{Abort, DatasetId, Fault, Read, Txn, WallTime};
+use stratum_table_api::pb::row_change::Kind;
+
+use super::chores::{self, Share};
+use super::features::Followers;
+use super::head::Head;
+use super::keys::{Address, Key, PREFIX_BYTES, Space, split_number};
+use super::{Changed, Partition, StoredRow};
+
+/// For the rows that one chore reads.
+const READ_BYTES_MAX: usize = 4 << 20;
+
+fn entry(table: DatasetId, at: WallTime, address: &[u8]) -> Key {
+    Space::Expiry.key(table, &[&at.0.to_be_bytes(), address])
+}
+
+fn parse(entry: &[u8]) -> Result<(WallTime, &[u8]), Fault> {
+    split_number(&entry[PREFIX_BYTES..]).map(|(at, address)| (WallTime(at), address))
+}
+
+pub(super) fn reschedule(
+    txn: &mut Txn,
+    table: DatasetId,
+    row_key: &[u8],
+    old: Option<WallTime>,
+    new: Option<WallTime>,
+) -> Result<(), Fault> {
+    let address = &row_key[PREFIX_BYTES..];
+    old.into_iter().for_each(|old| txn.delete(&entry(table, old, address)));
+    let Some(new) = new else { return Ok(()) };
+    txn.put(&entry(table, new, address), Bytes::new());
+    chores::wake_by(txn, table, new)
+}
+
+/// Deletes some rows that are due, and says when the next one is.
+pub(super) fn expire_some(
+    txn: &mut Txn,
+    table: DatasetId,
+    expired_before: &mut WallTime,
+    events: &mut Vec<Changed>,
+) -> Result<Option<WallTime>, Fault> {
+    let (now, owned, mut bytes_read) = (txn.now(), txn.ownership().hashes(table), 0);
+    let (from, until) = (entry(table, *expired_before, &[]), Space::Expiry.end(table));
+    let is_due = |(key, _): &(Bytes, Bytes)| parse(key).is_ok_and(|(at, _)| at <= now);
+    let Share { rows, mut next } = Share::while_holds(txn, &from, &until, is_due)?;
+    for (key, _) in rows {
+        if bytes_read >= READ_BYTES_MAX {
+            next = Some(key);
+            break;
+        }
+        txn.delete(&key);
+        let (at, address) = parse(&key)?;
+        let row = txn.get(&Space::Rows.key(table, &[address]))?.map(StoredRow);
+        bytes_read += row.as_ref().map_or(0, StoredRow::bytes);
+        let address = Address::parse(address)?;
+        if let Some(row) =
+            row.filter(|row| row.expiry() == Some(at) && owned.contains(&address.hash))
+        {
+            expire(txn, table, &address, row, events)?;
+        }
+    }
+    let next = next.map(|key| parse(&key).map(|(at, _)| at)).transpose()?;
+    *expired_before = next.map_or(now, |next| next.min(now));
+    Ok(next)
+}
+
+/// It is a write like any other: it takes a version, and indexes and the feed follow it.
+fn expire(
+    txn: &mut Txn,
+    table: DatasetId,
+    address: &Address,
+    row: StoredRow,
+    events: &mut Vec<Changed>,
+) -> Result<(), Fault> {
+    let (mut head, partition) = (Head::read(txn, table)?, Partition::new(table, address.partition));
+    let version = head.next_version(txn, table);
+    txn.delete(&partition.key(address.sort));
+    let Some(mut followers) = Followers::of(txn, table, &head)? else { return Ok(()) };
+    followers.removal = Kind::Expired;
+    followers.touch(&Bytes::copy_from_slice(address.sort), Some(row));
+    match followers.follow(txn, &partition, version, events) {
+        Err(Abort::Fault(fault)) => Err(fault),
+        // One key is never too large for the feed.
+        Ok(()) | Err(Abort::Rejected(_)) => Ok(()),
+    }
+}

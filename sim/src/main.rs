@@ -36,6 +36,8 @@ struct Arguments {
 enum Subject {
     /// Whole nodes, with every layer and both databases.
     Stack,
+    /// The same, while shards split.
+    Splits,
     /// The virtual log, its loglets and the MetaStore.
     Log,
     /// The MetaStore alone.
@@ -46,6 +48,7 @@ impl Subject {
     fn simulation(self) -> Simulation {
         match self {
             Subject::Stack => stratum_sim::stack::simulate,
+            Subject::Splits => stratum_sim::stack::simulate_splits,
             Subject::Log => stratum_sim::log::simulate,
             Subject::Meta => stratum_sim::meta::simulate,
         }

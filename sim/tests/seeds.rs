@@ -57,9 +57,17 @@ fn the_whole_stack_keeps_its_promises() {
 }
 
 #[test]
+fn splits_keep_every_promise() {
+    let report = run(stratum_sim::stack::simulate_splits, 48);
+    assert_reached(&report, "split", "handed_over released taken_over swept");
+    assert_reached(&report, "fault", "split_driver_died power_loss_of_all");
+    assert_reached(&report, "client", "rerouted");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     use stratum_sim::{log, meta, stack};
-    for simulation in [log::simulate, meta::simulate, stack::simulate] {
+    for simulation in [log::simulate, meta::simulate, stack::simulate, stack::simulate_splits] {
         assert_eq!(run(simulation, 8), run(simulation, 8));
     }
 }

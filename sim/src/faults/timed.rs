@@ -23,6 +23,17 @@ impl Nemesis {
         }
     }
 
+    /// Now and then cuts every node's power, soon after one of them marks `path`.
+    pub async fn black_out_after(self, path: &'static str) {
+        loop {
+            self.lie_in_wait(path).await;
+            if self.sim().chance(0.15) {
+                self.sim().sleep(self.up_to(ms(20))).await;
+                self.cut_power(&self.cluster.nodes).await;
+            }
+        }
+    }
+
     /// Now and then pauses the process that marks `path`, within its next few steps. Half of the
     /// time it wakes cut off, with only its clock to warn it.
     pub async fn pause_at(self, path: &'static str, fault: &'static str) {

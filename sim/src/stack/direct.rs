@@ -10,7 +10,9 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use stratum_host::{Task, yield_now};
 use stratum_layers::sessions::{SessionId, WriteId};
-use stratum_stack::{Database, Failure, FailureKind, Fault, Handle, Stack, View};
+use stratum_stack::{
+    Database, Dataset, Directory, Failure, FailureKind, Fault, Handle, Place, Stack, View,
+};
 use stratum_types::{LogId, NodeId, wire};
 use tokio::sync::oneshot;
 
@@ -40,11 +42,23 @@ pub trait Registers: Database {
     fn receipts(view: &View) -> Result<Vec<CallId>, Fault>;
 }
 
-pub struct DirectClients<D> {
+/// One set of [`Registers`].
+#[expect(clippy::type_complexity, reason = "they are that trait's functions")]
+pub struct Layout<D: Database> {
+    /// In which dataset they are, if they are found by hash and so can move to another shard.
+    pub place: Option<(&'static str, Place)>,
+    pub command: Box<dyn Fn(CallId, Key, Write) -> D::Command + Send + Sync>,
+    pub get: Box<dyn Fn(&View, Key) -> Result<Option<CallId>, Fault> + Send + Sync>,
+    pub receipts: Box<dyn Fn(&View) -> Result<Vec<CallId>, Fault> + Send + Sync>,
+}
+
+pub struct DirectClients<D: Database> {
     stage: Stage,
-    shard: LogId,
+    /// Where the registers have been known to be, in order.
+    shards: Mutex<Vec<LogId>>,
     history: History,
-    database: fn() -> D,
+    database: Option<fn() -> D>,
+    layout: Arc<Layout<D>>,
 }
 
 struct Session {
@@ -56,7 +70,26 @@ struct Session {
 impl<D: Registers> DirectClients<D> {
     pub fn new(database: fn() -> D, stage: &Stage, shard: LogId) -> Arc<Self> {
         let history = History::new(&stage.sim, format!("the {} on {shard}", D::NAME));
-        Arc::new(Self { stage: stage.clone(), shard, history, database })
+        let (command, get) = (Box::new(D::command), Box::new(D::get));
+        let layout = Layout { place: None, command, get, receipts: Box::new(D::receipts) }.into();
+        let (stage, shards) = (stage.clone(), vec![shard].into());
+        Arc::new(Self { stage, shards, history, database: Some(database), layout })
+    }
+
+    /// Clients that follow their registers from shard to shard, often by an old route.
+    pub fn following(layout: Layout<D>, stage: &Stage) -> Arc<Self> {
+        let (_, place) = layout.place.expect("only what has a place moves");
+        let history = History::new(&stage.sim, format!("the {} at {:x}", D::NAME, place.hash));
+        let first = Dataset::spread(place.dataset, &stage.shards).shard_of(place.hash);
+        let (stage, shards) = (stage.clone(), vec![first].into());
+        Arc::new(Self { stage, shards, history, database: None, layout: layout.into() })
+    }
+
+    fn route(&self) -> LogId {
+        let latest = self.shard();
+        let shards = self.shards.lock();
+        let is_stale = shards.len() > 1 && self.stage.is_under_load() && self.stage.sim.chance(0.3);
+        if is_stale { *self.stage.sim.pick(&shards) } else { latest }
     }
 
     /// Reads come in bursts, as it takes a few to make a lease worth having.
@@ -96,7 +129,7 @@ impl<D: Registers> DirectClients<D> {
     /// Often whoever some replica takes to lead, which may be a paused or deposed leaseholder.
     fn choose_node(&self) -> NodeId {
         let (sim, any) = (&self.stage.sim, *self.stage.sim.pick(&self.stage.ids));
-        let asked = self.stage.replica(any, self.shard).filter(|_| sim.chance(0.6));
+        let asked = self.stage.replica(any, self.shard()).filter(|_| sim.chance(0.6));
         asked.map_or(any, |replica| replica.members().leader)
     }
 
@@ -107,13 +140,15 @@ impl<D: Registers> DirectClients<D> {
 
     async fn read(&self, node: NodeId, key: Key) -> Result<(), Failure> {
         let id = self.history.begin(Call::of(key, None));
-        let reading = async move |handle: Handle<D>| {
+        let layout = self.layout.clone();
+        let reading = move |handle: Handle<D>| async move {
             handle.host().mark(if handle.try_read().is_some() { LEASE_READ } else { BARRIER_READ });
             // Each yield is a point at which the node can be paused.
             yield_now().await;
             let view = handle.read().await?;
             yield_now().await;
-            D::get(&view, key).map_err(|fault| handle.report(fault))
+            layout.check_owner(&view)?;
+            (layout.get)(&view, key).map_err(|fault| handle.report(fault))
         };
         let value = self.call(node, PATIENCE_MAX, reading).await?;
         self.history.record(id, Event::Saw(value.map_or(Seen::Absent, Seen::Value)));
@@ -164,8 +199,9 @@ impl<D: Registers> DirectClients<D> {
         key: Key,
         write: Write,
     ) -> Result<(), Failure> {
-        let proposing = async move |handle: Handle<D>| {
-            let proposing = handle.propose(&D::command(id, key, write));
+        let layout = self.layout.clone();
+        let proposing = move |handle: Handle<D>| async move {
+            let proposing = handle.propose(&(layout.command)(id, key, write));
             once.into_iter()
                 .fold(proposing, |proposing, once| proposing.with(once))
                 .into_future()
@@ -186,22 +222,45 @@ impl<D: Registers> DirectClients<D> {
         Ok(())
     }
 
-    /// Runs `work` on the node. It goes on there if the client gives up.
+    /// Runs `work` on the node, and again at each heir that it is sent to. It goes on there if the client gives up.
     async fn call<T: Send + 'static, F: Future<Output = Result<T, Failure>> + Send + 'static>(
         &self,
         node: NodeId,
         patience: Duration,
-        work: impl FnOnce(Handle<D>) -> F,
+        work: impl FnOnce(Handle<D>) -> F + Clone + Send + 'static,
     ) -> Result<T, Failure> {
-        let handle = self.stage.replica(node, self.shard).and_then(|replica| replica.database());
-        let handle = handle.ok_or_else(|| FailureKind::Unavailable.because("it has no replica"))?;
+        let found = self
+            .stage
+            .node(node)
+            .and_then(|node| Some((node.replica(self.route())?.database()?, node)));
+        let (mut handle, node): (Handle<D>, _) =
+            found.ok_or_else(|| FailureKind::Unavailable.because("it has no replica"))?;
         let ((answer, answered), host) = (oneshot::channel(), handle.host().clone());
-        let working = work(handle);
+        let place = self.layout.place;
+        let working = async move {
+            loop {
+                let shard = handle.replica().shard();
+                match (work.clone()(handle).await, place) {
+                    (Err(why), Some((_, place))) if why.kind == FailureKind::Moved => {
+                        node.host().mark("client.rerouted");
+                        handle = node.heir(shard, place).await?;
+                    }
+                    (result, _) => return result,
+                }
+            }
+        };
         host.spawn(async move { drop(answer.send(working.await)) }).detach();
         match self.stage.sim.host().timeout(patience, answered).await {
             Ok(Ok(result)) => result,
             _ => Err(FailureKind::OutcomeUnknown.because("it gave no answer")),
         }
+    }
+}
+
+impl<D: Database> Layout<D> {
+    fn check_owner(&self, view: &View) -> Result<(), Failure> {
+        let is_owner = self.place.is_none_or(|(_, place)| view.ownership().owns(place));
+        if is_owner { Ok(()) } else { Err(FailureKind::Moved.because("it has split")) }
     }
 }
 
@@ -215,11 +274,19 @@ impl Session {
 #[async_trait]
 impl<D: Registers> Workload for DirectClients<D> {
     fn shard(&self) -> LogId {
-        self.shard
+        let mut shards = self.shards.lock();
+        if let Some((name, place)) = self.layout.place {
+            let nodes = self.stage.nodes.all();
+            let maps = nodes.iter().filter_map(|it| Directory::<D>::find(&it.node, name));
+            let newest = maps.max_by_key(|dataset| dataset.ranges.len());
+            let news = newest.map(|it| it.shard_of(place.hash)).filter(|it| !shards.contains(it));
+            shards.extend(news);
+        }
+        *shards.last().expect("they begin somewhere")
     }
 
     fn serve(&self, layers: Stack) -> Stack {
-        layers.serve((self.database)())
+        self.database.into_iter().fold(layers, |layers, database| layers.serve(database()))
     }
 
     fn start_clients(self: Arc<Self>) -> Vec<Task> {
@@ -238,7 +305,12 @@ impl<D: Registers> Workload for DirectClients<D> {
         for key in 0..KEYS {
             self.read(node, key).await.map_err(|why| why.message)?;
         }
-        let reading = async |handle: Handle<D>| Ok(D::receipts(&handle.read().await?)?);
+        let layout = self.layout.clone();
+        let reading = move |handle: Handle<D>| async move {
+            let view = handle.read().await?;
+            layout.check_owner(&view)?;
+            Ok((layout.receipts)(&view)?)
+        };
         let order = self.call(node, PATIENCE_MAX, reading).await.map_err(|why| why.message)?;
         self.history.finish(&order);
         Ok(())

@@ -8,6 +8,7 @@
 //! history    what clients were told of some registers, and the checkers of that
 //! direct     clients for any database that can play registers, such as the `table`
 //! namespace  ZooKeeper clients, with watches and a lock
+//! splits     an operator who splits shards, in runs of their own
 //! ending     what must hold once the faults stop
 //! ```
 
@@ -18,6 +19,7 @@ mod inspector;
 mod namespace;
 mod node;
 mod operator;
+mod splits;
 mod table;
 mod workload;
 
@@ -37,6 +39,7 @@ use self::direct::{BARRIER_READ, DirectClients, LEASE_READ};
 use self::inspector::Digests;
 use self::namespace::ZooKeeperClients;
 use self::node::Process;
+use self::splits::Splits;
 use self::workload::{Stage, Workload};
 use crate::faults::{Fault, HarmedDisks, Nemesis};
 use crate::meta::site::Site;
@@ -51,6 +54,7 @@ struct StackSystem {
     layers: LayerSettings,
     digests: Digests,
     hazard: Hazard,
+    has_splits: bool,
 }
 
 /// The design rides out each of these, but not two at once.
@@ -65,8 +69,22 @@ enum Hazard {
 }
 
 pub fn simulate(sim: &Sim) -> Result<(), String> {
+    run(sim, StackSystem::draw)
+}
+
+/// As [`simulate`], while the table's shards split.
+pub fn simulate_splits(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| {
+        let system = StackSystem::draw(sim);
+        let mut workloads = Splits::workloads(&system.stage);
+        workloads.push(ZooKeeperClients::new(&system.stage));
+        StackSystem { workloads, has_splits: true, ..system }
+    })
+}
+
+fn run(sim: &Sim, draw: fn(&Sim) -> StackSystem) -> Result<(), String> {
     sim.try_run(async {
-        let system = Arc::new(StackSystem::draw(sim));
+        let system = Arc::new(draw(sim));
         let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
         system.found(&cluster).await;
         let _clients: Vec<_> =
@@ -91,8 +109,9 @@ impl System for StackSystem {
     }
 
     fn key_nodes(&self) -> Vec<NodeId> {
+        let shards = self.stage.known_shards();
         let of_node = |process: &Arc<Process>| {
-            let replicas = self.stage.shards.iter().filter_map(|&it| process.node.replica(it));
+            let replicas = shards.iter().filter_map(|&it| process.node.replica(it));
             let leaders = replicas.map(|replica| replica.members().leader);
             leaders.chain(process.node.meta().leader()).collect::<Vec<_>>()
         };
@@ -100,8 +119,9 @@ impl System for StackSystem {
     }
 
     fn groups(&self) -> Vec<Vec<NodeId>> {
+        let shards = self.stage.known_shards();
         let of_node = |process: &Arc<Process>| {
-            let logs = self.stage.shards.iter().filter_map(|&shard| process.node.log(shard));
+            let logs = shards.iter().filter_map(|&shard| process.node.log(shard));
             logs.map(|log| log.status().servers).collect::<Vec<_>>()
         };
         self.stage.nodes.all().iter().flat_map(of_node).collect()
@@ -120,7 +140,15 @@ impl StackSystem {
         let hazard = *sim.pick(&[Amnesia, Amnesia, Amnesia, Amnesia, FrozenClocks, Divergence]);
         let layers = node::draw_layer_settings(sim);
         tracing::info!(?hazard, ?layers);
-        Self { site, stage, workloads, layers, digests: Digests::default(), hazard }
+        Self {
+            site,
+            stage,
+            workloads,
+            layers,
+            digests: Digests::default(),
+            hazard,
+            has_splits: false,
+        }
     }
 
     async fn found(&self, cluster: &Cluster) {
@@ -160,6 +188,12 @@ impl StackSystem {
             pause_at(LEASE_READ, "fault.holder_paused"),
             pause_at(BARRIER_READ, "fault.reader_paused"),
         ];
+        if self.has_splits {
+            let steps = ["split.planned", "split.prepared", "split.forked", "split.released"];
+            timed_faults.extend(steps.map(|step| crash_at(step, "fault.split_driver_died")));
+            timed_faults.push(crash_at("split.handed_over", "fault.died_at_fork"));
+            timed_faults.push(host.spawn(nemesis.clone().black_out_after("split.handed_over")));
+        }
         timed_faults.retain(|_| sim.chance(0.5));
         timed_faults
     }

@@ -17,6 +17,7 @@ use stratum_types::NodeId;
 
 use super::StackSystem;
 use super::inspector::Inspector;
+use super::splits::Splits;
 use crate::meta::site::address;
 use crate::ms;
 
@@ -127,6 +128,9 @@ impl StackSystem {
             shard,
             digests,
         });
+        if self.has_splits {
+            return Splits::serve_all(layers);
+        }
         let here = self.workloads.iter().filter(|workload| workload.shard() == shard);
         here.fold(layers, |stack, workload| workload.serve(stack))
     }

@@ -32,7 +32,7 @@ impl StackSystem {
             let Some(node) = self.stage.node(*sim.pick(&self.site.nodes)) else { continue };
             let (system, host) = (self.clone(), node.host().clone());
             under_way.push(host.spawn(async move {
-                let shard = *system.site.sim.pick(&system.stage.shards);
+                let shard = *system.site.sim.pick(&system.stage.known_shards());
                 if let Ok(done) = system.command(&node, shard).await {
                     node.host().mark(done);
                 }

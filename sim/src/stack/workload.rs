@@ -15,6 +15,9 @@ use super::node::Process;
 use crate::ms;
 use crate::processes::Processes;
 
+/// Splits that fail early use up IDs too.
+const SHARD_ID_MAX: u32 = 48;
+
 /// One database on one shard, with its clients. A broken promise is a panic that names its checker.
 /// An `Err` means "not yet", and fails the run only if it lasts.
 #[async_trait]
@@ -69,6 +72,14 @@ impl Stage {
             gap_max: *sim.pick(&[ms(200), ms(600), ms(600), ms(600), ms(1500), ms(5000)]),
             is_under_load: Arc::new(AtomicBool::new(true)),
         }
+    }
+
+    /// Those that it began with, and those that any node has opened since.
+    pub fn known_shards(&self) -> Vec<LogId> {
+        let nodes = self.nodes.all();
+        let is_open = |&shard: &LogId| nodes.iter().any(|it| it.node.log(shard).is_some());
+        let later = (self.shards.len() as u32 + 1..=SHARD_ID_MAX).map(LogId).filter(is_open);
+        self.shards.iter().copied().chain(later).collect()
     }
 
     pub fn node(&self, id: NodeId) -> Option<Node> {

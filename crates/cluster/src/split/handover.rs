@@ -19,7 +19,10 @@ impl Node {
         loop {
             let (fork, position) = layer.until_forking().await;
             match self.hand_over(replica, &fork, position).await {
-                true => layer.go_on(position),
+                true => {
+                    layer.go_on(position);
+                    self.host().mark("split.handed_over");
+                }
                 false => self.host().sleep(RETRY_PAUSE).await,
             }
         }

@@ -54,6 +54,11 @@ impl Node {
         Ok(plan.fork.heir)
     }
 
+    /// As far as this node has heard.
+    pub fn is_splitting(&self, shard: LogId) -> bool {
+        self.map().shards.get(&shard).is_some_and(|record| record.lineage.split.is_some())
+    }
+
     /// Runs beside each replica.
     pub(crate) async fn attend_splits(&self, replica: &stratum_stack::Replica) {
         futures::join!(self.hand_over_at_forks(replica), self.finish_splits(replica.shard()));

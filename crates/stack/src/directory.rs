@@ -125,7 +125,11 @@ impl Dataset {
     }
 
     pub fn shard_of(&self, hash: u64) -> LogId {
-        self.ranges[self.ranges.partition_point(|range| range.last_hash < hash)].shard
+        self.range_of(hash).shard
+    }
+
+    pub fn range_of(&self, hash: u64) -> HashRange {
+        self.ranges[self.ranges.partition_point(|range| range.last_hash < hash)]
     }
 }
 

@@ -8,3 +8,4 @@ mod faults;
 mod overload;
 mod raw;
 mod relay;
+mod whole_tables;

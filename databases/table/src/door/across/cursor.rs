@@ -14,7 +14,7 @@ use crate::state::feed::Progress;
 /// Each costs a job. It is more than a table has shards.
 const SPANS_MAX: usize = 1 << 14;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Cursor {
     pub table: DatasetId,
     pub partition: Option<Bytes>,

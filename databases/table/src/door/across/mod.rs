@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
 use stratum_host::Host;
-use stratum_stack::{Dataset, DatasetId, Directory};
+use stratum_stack::{Dataset, DatasetId, Directory, HashRange};
 use stratum_table_api::limits::PAGE_BYTES_MAX;
 use stratum_table_api::pb::{Code, Failure};
 use stratum_types::{LogId, wire};
@@ -119,9 +119,12 @@ impl Across {
     /// Has a job done for the first of `hashes`, and returns the last one that it was done for.
     async fn ask(&self, table: &Found, hashes: Hashes, job: Job) -> Result<(u64, Done), Stop> {
         let (id, deadline) = (table.dataset.id, self.host.now() + PATIENCE);
-        let mut work = Work { shard: LogId(0), table: id, hashes, job };
+        let (first, last) = hashes.into_inner();
         loop {
-            work.shard = self.shard_of(&table.name, id, *work.hashes.start())?;
+            // A shard knows only what it has given away, and not where its range ended before that.
+            let HashRange { shard, last_hash, .. } = self.range_of(&table.name, id, first)?;
+            let work =
+                Work { shard, table: id, hashes: first..=last.min(last_hash), job: job.clone() };
             let outcome = match self.directory.replica(work.shard).filter(is_fit) {
                 Some(replica) => self.perform(&replica, &work).await?,
                 None => {
@@ -142,9 +145,9 @@ impl Across {
         }
     }
 
-    fn shard_of(&self, name: &str, id: DatasetId, hash: u64) -> Result<LogId, Stop> {
+    fn range_of(&self, name: &str, id: DatasetId, hash: u64) -> Result<HashRange, Stop> {
         let dataset = self.directory.find(name).filter(|dataset| dataset.id == id);
-        Ok(dataset.ok_or(Stop::Gone)?.shard_of(hash))
+        Ok(dataset.ok_or(Stop::Gone)?.range_of(hash))
     }
 
     /// Has a job done for every hash of a table.

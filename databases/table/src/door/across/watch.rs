@@ -9,7 +9,6 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt};
 use prost::Message;
 use stratum_host::Instant;
-use stratum_table_api::limits::PAGE_ROWS_MAX;
 use stratum_table_api::pb::{self, Code, Failure};
 
 use super::cursor::{Cursor, Span};
@@ -18,6 +17,7 @@ use super::{Across, Found, Stop, garbled, share_bytes};
 use crate::door::{checks, no_such_table};
 use crate::state::feed::Stretch;
 use crate::state::listing::Room;
+use crate::state::page_rows;
 
 type Asked = Result<(u64, Done), Stop>;
 
@@ -25,6 +25,7 @@ struct Watch {
     across: Arc<Across>,
     table: Found,
     cursor: Cursor,
+    limit: usize,
     /// Each gives its span's first hash too.
     jobs: FuturesUnordered<BoxFuture<'static, (u64, Asked)>>,
     /// The spans that have not yet been read to their end in this call.
@@ -43,15 +44,15 @@ impl Across {
         partition.iter().try_for_each(|name| checks::partition(name))?;
         let given = match &request.cursor[..] {
             [] => None,
-            cursor => Some(Cursor::parse(cursor, &partition)?.to_bytes()),
+            cursor => Some(Cursor::parse(cursor, &partition)?),
         };
         let (partition, given) = (&partition, &given);
         let open = |table: Found| async move {
             let cursor = match given {
-                Some(cursor) => Cursor::parse(cursor, partition)?,
+                Some(cursor) => cursor.clone(),
                 None => Cursor::new(&table.dataset, partition.clone(), request.with_rows),
             };
-            self.open(table, cursor).await
+            self.open(table, cursor, page_rows(request.limit as usize)).await
         };
         let (first, watch) = self.with_table(&request.table, open).await?;
         let rest = stream::try_unfold(watch, |mut watch| async move {
@@ -68,6 +69,7 @@ impl Across {
         self: &Arc<Self>,
         table: Found,
         cursor: Cursor,
+        limit: usize,
     ) -> Result<(pb::WatchResponse, Watch), Stop> {
         if cursor.table != table.dataset.id {
             self.refresh().await?;
@@ -79,7 +81,7 @@ impl Across {
         }
         let behind = BTreeSet::from_iter(cursor.spans.keys().copied());
         let (across, jobs) = (self.clone(), FuturesUnordered::new());
-        let mut watch = Watch { across, table, cursor, jobs, behind, responded: None };
+        let mut watch = Watch { across, table, cursor, limit, jobs, behind, responded: None };
         watch.behind.clone().into_iter().for_each(|first| watch.ask(first));
         Ok((watch.next().await?, watch))
     }
@@ -89,7 +91,7 @@ impl Watch {
     fn ask(&mut self, first: u64) {
         let Span { last_hash, progress } = self.cursor.spans[&first].clone();
         // Until the whole cursor is placed nothing can be sent, so nothing is fetched.
-        let rows = if progress.after.is_some() { PAGE_ROWS_MAX } else { 0 };
+        let rows = if progress.after.is_some() { self.limit } else { 0 };
         let job = Job::Changes {
             partition: self.cursor.partition.clone(),
             room: Room { rows, bytes: share_bytes(self.cursor.spans.len()) },

@@ -1,0 +1,157 @@
+//! Work that takes many entries, and what is left in the store after it.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use stratum_host::sim::Sim;
+use stratum_stack::{FailureKind, Handle, Read};
+use stratum_table::door::Across;
+use stratum_table::{Change, Columns, Command, Mutation, Rejection, Table};
+use stratum_table_api::pb::{self, Code, Value, value::Kind};
+
+use crate::one_shard::{across, name};
+use crate::start;
+use crate::whole::all_pages;
+use crate::writes::TABLES;
+
+/// Several chores' worth.
+const ROWS: u64 = 2000;
+/// A table's head, features and chores.
+const RECORDS: usize = 3;
+const LONG: Duration = Duration::from_secs(10);
+
+struct Rig {
+    sim: Sim,
+    replica: Handle<Table>,
+    across: Arc<Across>,
+    table: String,
+}
+
+fn run(test: impl AsyncFn(Rig)) {
+    let sim = Sim::new(7);
+    sim.run(async {
+        let shard = start(&sim).await;
+        let (replica, table) = (shard.database::<Table>(1), name(TABLES[0]));
+        test(Rig { sim: sim.clone(), across: across(replica.clone()), replica, table }).await;
+        assert_eq!(shard.contents(1).await, shard.contents(2).await);
+    });
+}
+
+fn puts(rows: impl Iterator<Item = u64>, value: Kind, ttl_ms: u64) -> Command {
+    let columns = Columns::encode([("v".into(), Value { kind: Some(value) })].into());
+    let put = |row: u64| {
+        let change = Some(Change::PutFor { columns: columns.clone(), ttl_ms });
+        Mutation { sort: row.to_be_bytes().to_vec().into(), if_version: None, change }
+    };
+    Command::Write { table: TABLES[0], partition: "p".into(), mutations: rows.map(put).collect() }
+}
+
+impl Rig {
+    async fn put(&self, rows: impl Iterator<Item = u64>, value: i64, ttl_ms: u64) {
+        self.replica.propose(&puts(rows, Kind::Integer(value), ttl_ms)).await.unwrap().unwrap();
+    }
+
+    async fn keys_after_a_while(&self) -> usize {
+        self.sim.sleep(LONG).await;
+        self.replica.read().await.unwrap().with_prefix(&[]).count()
+    }
+
+    async fn query(&self) -> Result<Vec<pb::Row>, Code> {
+        let query = pb::QueryIndexRequest {
+            table: self.table.clone(),
+            column: "v".into(),
+            ..Default::default()
+        };
+        all_pages(async |page| {
+            self.across.query_index(&pb::QueryIndexRequest { page, ..query.clone() }).await
+        })
+        .await
+    }
+
+    async fn watch(&self, cursor: Bytes) -> Result<pb::WatchResponse, Code> {
+        let (table, partition) = (self.table.clone(), "p".into());
+        let request = pb::WatchRequest { table, partition, cursor, ..Default::default() };
+        let responses = self.across.watch(&request).await.map_err(|failure| failure.code())?;
+        Ok(pin!(responses).next().await.unwrap().unwrap())
+    }
+}
+
+#[test]
+fn an_index_is_built_while_rows_change_and_leaves_nothing_when_dropped() {
+    run(async |rig| {
+        rig.put(0..ROWS, 0, 0).await;
+        assert_eq!(rig.query().await, Err(Code::Invalid));
+        rig.across.create_index(&rig.table, "v").await.unwrap();
+        let mut writes = 0;
+        while rig.query().await == Err(Code::Refused) {
+            writes += 1;
+            rig.put((0..20).map(|_| rig.sim.below(ROWS)), writes, 0).await;
+            rig.sim.sleep(Duration::from_millis(3)).await;
+        }
+        assert!(writes > 3, "{writes}");
+        let rows = rig.query().await.unwrap();
+        assert!(rows.len() == ROWS as usize && rows.is_sorted_by_key(|row| row.version));
+        assert_eq!(rig.keys_after_a_while().await, 2 * ROWS as usize + RECORDS);
+        rig.across.drop_index(&rig.table, "v").await.unwrap();
+        assert_eq!(rig.keys_after_a_while().await, ROWS as usize + RECORDS);
+    });
+}
+
+#[test]
+fn rows_that_expire_and_a_feed_that_ages_leave_nothing() {
+    run(async |rig| {
+        rig.across.create_index(&rig.table, "v").await.unwrap();
+        rig.across.configure_feed(&rig.table, 1000).await.unwrap();
+        let cursor = rig.watch(Bytes::new()).await.unwrap().cursor;
+        rig.put(0..ROWS, 0, 1000).await;
+        rig.put(0..ROWS / 2, 1, 2000).await;
+        assert!(!rig.watch(cursor.clone()).await.unwrap().changes.is_empty());
+        assert_eq!(rig.keys_after_a_while().await, RECORDS);
+        assert_eq!(rig.watch(cursor).await, Err(Code::CursorTooOld));
+    });
+}
+
+#[test]
+fn a_cursor_is_too_old_only_if_a_change_after_it_is_missing() {
+    run(async |rig| {
+        assert_eq!(rig.watch(Bytes::new()).await, Err(Code::Invalid));
+        rig.across.configure_feed(&rig.table, 1000).await.unwrap();
+        rig.put(0..1, 0, 0).await;
+        let cursor = rig.watch(Bytes::new()).await.unwrap().cursor;
+        rig.sim.sleep(LONG).await;
+        assert!(rig.watch(cursor.clone()).await.unwrap().synced);
+
+        rig.across.configure_feed(&rig.table, 0).await.unwrap();
+        rig.put(0..1, 1, 0).await;
+        rig.across.configure_feed(&rig.table, 1000).await.unwrap();
+        assert_eq!(rig.watch(cursor).await, Err(Code::CursorTooOld));
+    });
+}
+
+#[test]
+fn a_write_too_large_for_the_feed_is_rejected_whole() {
+    run(async |rig| {
+        rig.across.configure_feed(&rig.table, 1000).await.unwrap();
+        let huge = puts(0..4, Kind::Blob(vec![0; 900_000].into()), 0);
+        assert_eq!(rig.replica.propose(&huge).await, Ok(Err(Rejection::ChangesTooLarge)));
+        assert_eq!(rig.keys_after_a_while().await, RECORDS);
+    });
+}
+
+#[test]
+fn a_dropped_table_takes_no_write_and_leaves_only_its_tombstone() {
+    run(async |rig| {
+        rig.across.create_index(&rig.table, "v").await.unwrap();
+        rig.across.configure_feed(&rig.table, u64::MAX).await.unwrap();
+        rig.put(0..ROWS, 0, u64::MAX).await;
+        assert_eq!(rig.across.drop_table(&rig.table, Some(1)).await, Ok(false));
+        assert_eq!(rig.across.drop_table(&rig.table, None).await, Ok(true));
+        let late = rig.replica.propose(&puts(0..1, Kind::Flag(true), 0)).await;
+        assert_eq!(late.unwrap_err().kind, FailureKind::Moved);
+        assert_eq!(rig.keys_after_a_while().await, RECORDS);
+        assert_eq!(rig.query().await, Err(Code::NoSuchTable));
+    });
+}

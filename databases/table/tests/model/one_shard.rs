@@ -1,0 +1,80 @@
+//! The calls that concern whole tables, on a map that puts every range on one replica.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use stratum_stack::{Dataset, DatasetId, Directory, Doors, Failure, Handle};
+use stratum_table::Table;
+use stratum_table::door::Across;
+use stratum_types::LogId;
+
+use crate::writes::TABLES;
+
+struct OneShard {
+    replica: Handle<Table>,
+    tables: Mutex<BTreeMap<String, Arc<Dataset>>>,
+}
+
+pub fn name(table: DatasetId) -> String {
+    table.0.to_string()
+}
+
+/// Each table has three ranges, so that pages are merged and cursors have several spans.
+pub fn across(replica: Handle<Table>) -> Arc<Across> {
+    let tables = TABLES.map(|id| (name(id), Arc::new(Dataset::spread(id, &[LogId(1); 3]))));
+    let (host, tables) = (replica.host().clone(), Mutex::new(tables.into()));
+    let relay = Box::new(|_, _| unreachable!("the replica is here"));
+    Across::new(host, Arc::new(OneShard { replica, tables }), relay)
+}
+
+#[tonic::async_trait]
+impl Directory<Table> for OneShard {
+    async fn create(&self, _: &str, _: u32) -> Result<bool, Failure> {
+        Ok(false)
+    }
+
+    fn find(&self, name: &str) -> Option<Arc<Dataset>> {
+        self.tables.lock().get(name).cloned()
+    }
+
+    fn list(&self) -> Vec<(String, Arc<Dataset>)> {
+        self.tables.lock().clone().into_iter().collect()
+    }
+
+    async fn annotate(
+        &self,
+        name: &str,
+        _: DatasetId,
+        _: &[u8],
+        new: &[u8],
+    ) -> Result<bool, Failure> {
+        Arc::make_mut(self.tables.lock().get_mut(name).unwrap()).notes = new.into();
+        Ok(true)
+    }
+
+    async fn remove(&self, name: &str, _: DatasetId) -> Result<(), Failure> {
+        self.tables.lock().remove(name);
+        Ok(())
+    }
+
+    async fn refresh(&self) -> Result<(), Failure> {
+        Ok(())
+    }
+
+    async fn check_health(&self) -> Result<(), Failure> {
+        Ok(())
+    }
+
+    fn replica(&self, _: LogId) -> Option<Handle<Table>> {
+        Some(self.replica.clone())
+    }
+
+    fn doors(&self, _: LogId) -> Doors {
+        Doors::default()
+    }
+
+    fn own_door(&self) -> &str {
+        ""
+    }
+}

@@ -5,6 +5,8 @@
 //! shard      the logs and replicas that the map puts on this node
 //! fleet      how the map reaches a thousand nodes, and their reports come back
 //! directory  the map as a door sees it
+//! placement  which nodes a shard should be on
+//! controller moves shards there: repair, drains and balance
 //! bare       logs with no stack on them, for clients to use by name
 //! split      dividing a shard while it serves
 //! access     clients' grants
@@ -14,16 +16,21 @@
 mod access;
 mod admin;
 mod bare;
+mod controller;
 mod directory;
 mod fleet;
 mod map;
 mod node;
+mod placement;
 mod shard;
 mod split;
 
 pub use admin::{
-    AdminError, Founding, Overview, Recovered, ReplicaStatus, ShardStatus, Verification,
+    AdminError, Admission, Applicant, Founding, Member, MemberState, Overview, Recovered,
+    ReplicaStatus, ShardStatus, Verification,
 };
-pub use map::{NodeRecord, Purpose};
-pub use node::{Node, OpenStore, Settings};
-pub use shard::{LayerSettings, standard_layers};
+pub use controller::ControllerSettings;
+pub use map::{Move, NodeRecord, Purpose, Reason};
+pub use node::{Node, Settings};
+pub use placement::{Location, Placement};
+pub use shard::{LayerSettings, Stores, standard_layers};

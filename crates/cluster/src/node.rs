@@ -14,18 +14,15 @@ use stratum_loglets::storage::{self, Storage};
 use stratum_meta::{Meta, PrefixWatch};
 use stratum_net::{Identity, Peers};
 use stratum_stack::{Parts, Stack};
-use stratum_store::{Store, StoreError};
 use stratum_types::{BootId, Incarnation, LogId, NodeId};
 use tokio::sync::watch;
 
 use crate::fleet::relays_for;
 use crate::map::{CHAINS, Key, Map, NodeRecord, RECORDS};
 use crate::shard::Hosted;
+use crate::{ControllerSettings, Stores};
 
 const REGISTER_RETRY_PAUSE: Duration = Duration::from_millis(200);
-
-/// Opens a shard's store on this node. It may block.
-pub type OpenStore = Arc<dyn Fn(LogId) -> Result<Arc<dyn Store>, StoreError> + Send + Sync>;
 
 pub struct Settings {
     pub cluster: String,
@@ -38,7 +35,8 @@ pub struct Settings {
     pub storage: storage::Settings,
     pub loglets: stratum_loglets::Settings,
     pub meta: stratum_meta::Settings,
-    pub open_store: OpenStore,
+    pub controller: ControllerSettings,
+    pub stores: Arc<dyn Stores>,
     /// The layers and databases that every shard runs.
     pub stack: Arc<dyn Fn(Parts) -> Stack + Send + Sync>,
 }
@@ -104,7 +102,9 @@ impl Node {
             self.follow_map(),
             self.follow_grants(),
             self.register(),
-            self.host_shards()
+            self.host_shards(),
+            self.discard_old_stores(),
+            self.control_while_leading()
         );
     }
 

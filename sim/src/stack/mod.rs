@@ -20,6 +20,7 @@ mod namespace;
 mod node;
 mod operator;
 mod splits;
+mod stores;
 mod table;
 mod workload;
 

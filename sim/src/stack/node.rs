@@ -1,23 +1,22 @@
 //! One node's program, as `stratum node` runs it but for the store and the sizes.
 
-use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stratum_cluster::{LayerSettings, Node, NodeRecord, OpenStore, Settings, standard_layers};
+use stratum_cluster::{LayerSettings, Node, NodeRecord, Settings, standard_layers};
 use stratum_host::sim::Sim;
 use stratum_host::{Host, Task};
 use stratum_layers::{lease, snapshot, trim};
 use stratum_loglets::storage;
 use stratum_stack::{Parts, Stack};
-use stratum_store::{Buffered, Cached, MemoryStore, RowCache, StoreError};
 use stratum_types::NodeId;
 
 use super::StackSystem;
 use super::inspector::Inspector;
 use super::splits::Splits;
+use super::stores::MemoryStores;
 use crate::meta::site::address;
 use crate::ms;
 
@@ -81,22 +80,6 @@ pub fn draw_layer_settings(sim: &Sim) -> LayerSettings {
     }
 }
 
-/// Like RocksDB's, a store cannot be opened while anything still holds it from last time.
-fn stores(host: Host) -> OpenStore {
-    let opened = Mutex::new(BTreeMap::<_, Weak<_>>::new());
-    Arc::new(move |shard| {
-        if opened.lock().get(&shard).is_some_and(|store| store.strong_count() > 0) {
-            return Err(StoreError::Disk("it is open already".into()));
-        }
-        // So small that buffers turn over, and rows are evicted, all the time.
-        let disk = MemoryStore::open(host.disk(), format!("store-{shard}"))?;
-        let cached = Cached::new(&RowCache::new(16 << 10), disk);
-        let store = Arc::new(Buffered::new(host.clone(), cached, 8 << 10));
-        opened.lock().insert(shard, Arc::downgrade(&store));
-        Ok(store)
-    })
-}
-
 impl StackSystem {
     pub(super) async fn start_node(self: Arc<Self>, id: NodeId, host: Host) -> io::Result<Process> {
         let (node, running) = Node::start(host.clone(), self.settings(id, &host)).await?;
@@ -110,13 +93,18 @@ impl StackSystem {
         Settings {
             cluster: "sim".into(),
             id,
-            record: NodeRecord { peer_address: address(id), doors: Default::default() },
+            record: NodeRecord {
+                peer_address: address(id),
+                doors: Default::default(),
+                location: Default::default(),
+            },
             listen: address(id),
             seeds: self.site.nodes.iter().map(|&node| (node, address(node))).collect(),
             storage: storage::Settings::tiny(),
             loglets: Default::default(),
             meta: self.site.settings.clone(),
-            open_store: stores(host.clone()),
+            controller: Default::default(),
+            stores: Arc::new(MemoryStores::new(host)),
             stack: Arc::new(move |parts| system.stack(parts)),
         }
     }

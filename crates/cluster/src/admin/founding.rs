@@ -35,10 +35,9 @@ impl Node {
             _ => unavailable(error),
         })?;
         self.until_joined(nodes).await?;
-        for index in 0..shards {
-            self.ensure_shard(Purpose::Databases(index)).await.map_err(unavailable)?;
-        }
-        Ok(())
+        let indexes = 0..self.map().first_dataset_shard() + shards;
+        let purposes = Vec::from_iter(indexes.map(Purpose::Databases));
+        self.ensure_shards(&purposes).await.map(drop).map_err(unavailable)
     }
 
     async fn until_joined(&self, nodes: usize) -> Result<(), AdminError> {

@@ -3,20 +3,24 @@
 mod founding;
 mod health;
 mod leaving;
+mod membership;
 mod moves;
 mod orders;
 mod recovery;
 mod status;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stratum_net::Handler;
 
 pub use self::founding::Founding;
+pub use self::membership::{Admission, Applicant, Member, MemberState};
 pub use self::orders::Verification;
 pub(crate) use self::orders::{Order, Task};
 pub use self::recovery::Recovered;
 pub use self::status::{Overview, ReplicaStatus, ShardStatus};
 use crate::Node;
+use crate::map::{Key, Map};
 
 /// Every command is safe to give again after an error.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -34,7 +38,25 @@ pub(crate) fn unavailable(why: impl ToString) -> AdminError {
 }
 
 impl Node {
-    pub(crate) fn serve_peers(&self) -> [Handler; 4] {
-        [self.serve_leavers(), self.serve_orders(), self.serve_reports(), self.speak_for_group()]
+    pub(crate) fn serve_peers(&self) -> Vec<Handler> {
+        vec![
+            self.serve_leavers(),
+            self.serve_orders(),
+            self.serve_reports(),
+            self.speak_for_group(),
+            self.serve_presence(),
+        ]
+    }
+
+    /// Swaps in what `amend` makes of a record, unless it refuses.
+    async fn amend<R: Serialize + DeserializeOwned>(
+        &self,
+        key: Key<'_>,
+        amend: impl Fn(&Map, Option<R>) -> Result<R, AdminError>,
+    ) -> Result<(), AdminError> {
+        let mut refusal = None;
+        let change = |record| amend(&self.map(), record).map_err(|why| refusal = Some(why)).ok();
+        self.update(key, change).await.map_err(unavailable)?;
+        refusal.map_or(Ok(()), Err)
     }
 }

@@ -1,16 +1,17 @@
-//! Moving a shard to other nodes. It grows before it shrinks, so a move that is cut short leaves
-//! only spare copies behind, and giving the command again finishes it.
+//! An operator's say in where a shard is. These commands record a wish, and wait for the controller
+//! to meet it, which it does even if nobody waits any longer.
 
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use stratum_log::{Chain, Change, MetaStore, chain_key};
+use stratum_log::SegmentNumber;
 use stratum_types::{LogId, NodeId};
 
 use super::orders::{Order, Task};
 use super::{AdminError, unavailable};
-use crate::Node;
-use crate::map::{Key, ShardRecord};
+use crate::map::{Key, Map, Reason, ShardRecord};
+use crate::placement::{COPIES, Placement, majority, union};
+use crate::{Node, Purpose};
 
 const SETTLE_CHECK: Duration = Duration::from_millis(50);
 const SETTLE_WAIT: Duration = Duration::from_secs(3600);
@@ -18,79 +19,78 @@ const SETTLE_WAIT: Duration = Duration::from_secs(3600);
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 impl Node {
-    /// Makes `nodes` the shard's log servers and its replicas.
-    pub async fn move_shard(&self, shard: LogId, mut nodes: Vec<NodeId>) -> Result<(), AdminError> {
-        nodes.sort();
-        nodes.dedup();
-        self.refresh_map().await.map_err(unavailable)?;
-        self.check_move(shard, &nodes).await?;
-
-        let mut widened = Vec::new();
-        let is_widened = self
-            .change_replicas(shard, |replicas| {
-                widened = [replicas, &nodes].concat();
-                widened.sort();
-                widened.dedup();
-                Some(widened.clone())
-            })
-            .await?;
-        if !is_widened {
-            return Err(unavailable(format!("{shard} is splitting; try again in a moment")));
+    /// Makes `nodes` the shard's log servers, and pins it there. Its replicas go with them.
+    pub async fn move_shard(&self, shard: LogId, nodes: Vec<NodeId>) -> Result<(), AdminError> {
+        let (servers, id) = (union(&nodes, &[]), self.host().random());
+        self.amend_shard(shard, |map, record| {
+            if record.lineage.split.is_some() {
+                return Err(unavailable(format!("{shard} is splitting; try again in a moment")));
+            }
+            let to = check_move(map, shard, &record, servers.clone())?;
+            Ok(record.sent(id, &to, Reason::Operator))
+        })
+        .await?;
+        let has_ended = |map: &Map| map.shards[&shard].moving.as_ref().is_none_or(|it| it.id != id);
+        self.until_map(has_ended).await;
+        let record = self.map().shards[&shard].clone();
+        if record.placement().servers == servers && record.destination().servers == servers {
+            return Ok(());
         }
-        self.until_settled(shard, &nodes).await?;
+        Err(match servers.iter().find(|&&node| self.peers().health(node).is_down()) {
+            Some(node) => unavailable(format!("{node} cannot take {shard}: it does not answer")),
+            None => unavailable(format!("another move of {shard} came between; try again")),
+        })
+    }
 
-        let change =
-            Change { servers: Some(nodes.clone()), ..Change::because("the shard was moved") };
-        self.reconfigure(shard, change).await?;
-        self.until_settled(shard, &nodes).await?;
+    /// Lets the controller move a shard to even things out, though an operator placed it.
+    pub async fn unpin_shard(&self, shard: LogId) -> Result<(), AdminError> {
+        self.amend_shard(shard, |_, record| Ok(ShardRecord { is_pinned: false, ..record })).await
+    }
 
-        // The log's servers are checked too, since another move may have widened to the same
-        // replicas and then taken the log elsewhere.
-        let narrow = |replicas: &[NodeId]| (replicas == widened).then(|| nodes.clone());
-        if self.log_servers(shard).await? != nodes
-            || !self.change_replicas(shard, narrow).await?
-            || self.log_servers(shard).await? != nodes
-        {
-            return Err(unavailable(format!("another move of {shard} came between; try again")));
-        }
+    /// Gives a shard this many replicas from now on, or with `None` the usual number.
+    pub async fn set_replicas(&self, shard: LogId, count: Option<usize>) -> Result<(), AdminError> {
+        self.amend_shard(shard, |map, record| {
+            count.map_or(Ok(()), |count| check_replicas(map, shard, &record, count))?;
+            Ok(ShardRecord { replicas_wanted: count, ..record })
+        })
+        .await?;
+        self.until_map(|map| {
+            let record = &map.shards[&shard];
+            let wanted = map.replicas_wanted(record).unwrap_or(record.placement().servers.len());
+            record.replicas_wanted != count
+                || (record.moving.is_none() && record.replicas.len() == wanted)
+        })
+        .await;
         Ok(())
     }
 
-    /// As the MetaStore has them now, in order.
-    async fn log_servers(&self, shard: LogId) -> Result<Vec<NodeId>, AdminError> {
-        let register = self.meta().read(&chain_key(shard)).await.map_err(unavailable)?;
-        let mut servers =
-            Chain::decode(&register.value).map_err(unavailable)?.live().config.servers.clone();
-        servers.sort();
-        Ok(servers)
-    }
-
-    async fn check_move(&self, shard: LogId, nodes: &[NodeId]) -> Result<(), AdminError> {
-        self.replicas_of(shard).await?;
-        let map = self.map();
-        if let Some(stranger) = nodes.iter().find(|node| !map.nodes.contains_key(node)) {
-            return Err(AdminError::Invalid(format!("{stranger} has not joined the cluster")));
-        }
-        let copies = map.chains.get(&shard).map_or(1, |chain| chain.live().config.servers.len());
-        if nodes.len() < copies {
-            let why = format!(
-                "{shard} has {copies} copies and would be left with fewer; name {copies} nodes"
-            );
-            return Err(AdminError::Invalid(why));
-        }
-        Ok(())
-    }
-
-    async fn change_replicas(
+    async fn amend_shard(
         &self,
         shard: LogId,
-        mut change: impl FnMut(&[NodeId]) -> Option<Vec<NodeId>>,
-    ) -> Result<bool, AdminError> {
-        let change_record = |record: Option<ShardRecord>| {
-            let record = record.filter(|record| record.lineage.split.is_none())?;
-            Some(ShardRecord { replicas: change(&record.replicas)?, ..record })
-        };
-        self.update(Key::Shard(shard), change_record).await.map_err(unavailable)
+        amend: impl Fn(&Map, ShardRecord) -> Result<ShardRecord, AdminError>,
+    ) -> Result<(), AdminError> {
+        self.refresh_map().await.map_err(unavailable)?;
+        self.replicas_of(shard).await?;
+        let gone = || AdminError::NotFound(format!("there is no shard {shard}"));
+        self.amend(Key::Shard(shard), |map, record| amend(map, record.ok_or_else(gone)?)).await
+    }
+
+    pub(super) async fn until_map(&self, holds: impl Fn(&Map) -> bool) {
+        let mut changes = self.map_changes();
+        while !holds(&self.map()) && changes.changed().await.is_ok() {}
+    }
+
+    /// Succeeds if `node` knows of the segment `since`, holds all that it should of the log, and
+    /// has a durable store that is up to date if it is to have one.
+    pub(crate) async fn settle(
+        &self,
+        shard: LogId,
+        node: NodeId,
+        is_replica: bool,
+        since: SegmentNumber,
+    ) -> Result<(), AdminError> {
+        let is_replica = is_replica && self.runs_stack(shard);
+        self.order(node, Order(shard, Task::Settle { is_replica, since })).await.map(drop)
     }
 
     pub(super) async fn until_settled(
@@ -98,11 +98,10 @@ impl Node {
         shard: LogId,
         nodes: &[NodeId],
     ) -> Result<(), AdminError> {
-        let is_replica = self.runs_stack(shard);
         let deadline = self.host().now() + SETTLE_WAIT;
         let settle = async |&node: &NodeId| {
             let mut heard = self.host().now();
-            while let Err(why) = self.order(node, Order(shard, Task::Settle { is_replica })).await {
+            while let Err(why) = self.settle(shard, node, true, SegmentNumber::ZERO).await {
                 let now = self.host().now();
                 if !self.peers().health(node).is_down() {
                     heard = now;
@@ -116,4 +115,50 @@ impl Node {
         };
         try_join_all(nodes.iter().map(settle)).await.map(drop)
     }
+}
+
+fn check_move(
+    map: &Map,
+    shard: LogId,
+    record: &ShardRecord,
+    servers: Vec<NodeId>,
+) -> Result<Placement, AdminError> {
+    let (layout, now) = (map.filled_layout(), record.placement());
+    let copies = now.servers.len();
+    let why = if let Some(node) = servers.iter().find(|node| !map.nodes.contains_key(node)) {
+        format!("{node} has not joined the cluster")
+    } else if let Some(node) = servers.iter().find(|node| map.roll.draining.contains(node)) {
+        format!("{node} is drained; name another, or run `stratum node drain {node} --cancel`")
+    } else if let Some(node) = servers.iter().find(|node| map.roll.lost.contains(node)) {
+        format!("{node} has been down too long to be given anything; name another")
+    } else if servers.len() < copies {
+        format!("{shard} has {copies} copies and would be left with fewer; name {copies} nodes")
+    } else if layout.least_crowding(servers.len()).is_some_and(|it| it < layout.crowding(&servers))
+    {
+        format!("one zone or rack would hold more of {shard} than it need; see `stratum node list`")
+    } else {
+        let wanted = map.replicas_wanted(record).map(|it| it.max(majority(servers.len())));
+        return Ok(layout.with_replicas(servers, &now, wanted, &|node| map.roll.is_leaving(node)));
+    };
+    Err(AdminError::Invalid(why))
+}
+
+fn check_replicas(
+    map: &Map,
+    shard: LogId,
+    record: &ShardRecord,
+    count: usize,
+) -> Result<(), AdminError> {
+    let least = majority(record.destination().servers.len().max(COPIES));
+    let most = map.nodes.keys().filter(|&&node| !map.roll.is_leaving(node)).count();
+    let why = if matches!(record.purpose, Purpose::Bare(_)) {
+        format!("{shard} is a bare log, which has no replicas")
+    } else if count < least {
+        format!("stores are the only copies of what was trimmed, so {shard} needs {least} or more")
+    } else if count > most {
+        format!("there are only {most} nodes to put {count} replicas on; add nodes first")
+    } else {
+        return Ok(());
+    };
+    Err(AdminError::Invalid(why))
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stratum_layers::checksum::Checksum;
-use stratum_log::Change;
+use stratum_log::{Change, SegmentNumber};
 use stratum_net::{Handler, Message, Request};
 use stratum_stack::FailureKind;
 use stratum_types::{LogId, NodeId, Position};
@@ -32,6 +32,8 @@ pub(crate) enum Task {
     /// Succeeds once the node holds all of the log, and a durable store that is up to date.
     Settle {
         is_replica: bool,
+        /// Its word counts only if it has heard of this segment.
+        since: SegmentNumber,
     },
     /// Succeeds if the node could answer a linearizable read.
     Probe,
@@ -166,7 +168,10 @@ impl Node {
                     problem: None,
                 }));
             }
-            Task::Settle { is_replica } => {
+            Task::Settle { is_replica, since } => {
+                if log()?.chain().live().number < since {
+                    return Err(not_here("news"));
+                }
                 self.check_shard(shard, is_replica).await.map_err(unavailable)?;
                 if is_replica {
                     replica()?.flush().await.map_err(unavailable)?;

@@ -11,7 +11,7 @@ use super::recovery::GAP;
 use super::{AdminError, unavailable};
 use crate::fleet::{Census, Report};
 use crate::map::{Map, ShardRecord};
-use crate::{Node, Purpose};
+use crate::{Move, Node, Purpose};
 
 const REPORT_WAIT: Duration = Duration::from_millis(150);
 
@@ -39,6 +39,7 @@ pub struct ShardStatus {
     pub layers_off: Vec<String>,
     /// Those that answered and are playing.
     pub replicas: Vec<ReplicaStatus>,
+    pub moving: Option<Move>,
     /// What is wrong or unfinished, in words, by the node that says so or does not answer.
     pub problems: BTreeMap<NodeId, String>,
     /// Why no node can serve it, if none can.
@@ -137,6 +138,7 @@ fn describe(
             .map(|&node| (node, "it does not answer".into()))
             .chain(complaints)
             .collect(),
+        moving: record.moving.clone(),
         down: None,
     }
 }

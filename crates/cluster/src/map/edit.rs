@@ -1,15 +1,17 @@
 //! Reading the map afresh, and changing it. Any node may, and any change may be tried again.
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_log::{Chain, MetaError, MetaStore, Swap, Version};
 use stratum_stack::{Dataset, DatasetId};
 use stratum_types::LogId;
 
-use super::placement::{first_loglet, place};
 use super::{Key, Purpose, RECORDS, ShardRecord};
 use crate::Node;
+
+const CHAINS_AT_ONCE: usize = 64;
 
 pub(crate) fn to_json(record: &impl Serialize) -> Bytes {
     serde_json::to_vec(record).expect("records have only string keys").into()
@@ -48,45 +50,77 @@ impl Node {
         Ok(is_written)
     }
 
+    /// A shard's record as it is now.
+    pub(crate) async fn read_shard(&self, shard: LogId) -> Result<Option<ShardRecord>, MetaError> {
+        self.update(Key::Shard(shard), |_| None::<ShardRecord>).await?;
+        Ok(self.map().shards.get(&shard).cloned())
+    }
+
     /// Finds the shard with this purpose, or makes it.
+    pub async fn ensure_shard(&self, purpose: Purpose) -> Result<LogId, MetaError> {
+        Ok(self.ensure_shards(&[purpose]).await?[0])
+    }
+
+    /// Finds or makes a shard for each purpose.
     ///
     /// Makers take the lowest ID that they have not seen, so each sees every earlier shard, and no
-    /// purpose gets two. The chain comes first: one that is left without a record is the next
-    /// maker's, unless it is a split's.
-    pub async fn ensure_shard(&self, purpose: Purpose) -> Result<LogId, MetaError> {
-        if self.map().find_shard(&purpose).is_none() {
+    /// purpose gets two. The chain comes first, and says where the shard is: one that is left
+    /// without a record is the next maker's, unless it is a split's.
+    pub(crate) async fn ensure_shards(
+        &self,
+        purposes: &[Purpose],
+    ) -> Result<Vec<LogId>, MetaError> {
+        let find = |purpose| self.map().find_shard(purpose);
+        if purposes.iter().any(|purpose| find(purpose).is_none()) {
             self.refresh_map().await?;
         }
         let mut claimed = Vec::new();
         loop {
-            let (id, mut replicas) = {
-                let map = self.map();
-                if let Some(id) = map.find_shard(&purpose) {
-                    return Ok(id);
-                }
-                let unseen = (1..)
-                    .map(LogId)
-                    .find(|id| !map.shards.contains_key(id) && !claimed.contains(id));
-                let (id, nodes) = (
-                    unseen.expect("IDs do not run out"),
-                    Vec::from_iter(map.nodes.keys().copied()),
-                );
-                if nodes.is_empty() {
-                    return Err(MetaError("no node has joined the cluster yet".into()));
-                }
-                (id, place(id, &nodes))
-            };
-            let chain = Chain::new(first_loglet(&replicas)).encode();
-            let made = self.meta().swap(&Key::Chain(id).to_string(), Version::ZERO, chain).await?;
-            if self.is_claimed(id, &made).await? {
-                claimed.push(id);
-                continue;
+            let missing = Vec::from_iter(purposes.iter().filter(|purpose| find(purpose).is_none()));
+            if missing.is_empty() {
+                return Ok(purposes.iter().filter_map(find).collect());
             }
-            replicas.sort();
-            let record =
-                ShardRecord { purpose: purpose.clone(), replicas, lineage: Default::default() };
-            self.update(Key::Shard(id), |taken| taken.is_none().then(|| record.clone())).await?;
+            for (id, made) in self.ensure_chains(missing.len(), &claimed).await? {
+                if self.is_claimed(id, &made).await? {
+                    claimed.push(id);
+                    continue;
+                }
+                let (Swap::Done(chain) | Swap::Lost(chain)) = made;
+                let chain =
+                    Chain::decode(&chain.value).map_err(|why| MetaError(why.to_string()))?;
+                let Some(purpose) = missing.iter().find(|purpose| find(purpose).is_none()) else {
+                    break;
+                };
+                let record =
+                    self.map().first_record((*purpose).clone(), &chain.live().config.servers);
+                let key = Key::Shard(id).to_string();
+                let (Swap::Done(register) | Swap::Lost(register)) =
+                    self.meta().swap(&key, Version::ZERO, to_json(&record)).await?;
+                self.absorb([(key, register)]);
+            }
         }
+    }
+
+    /// Sees that the lowest IDs without a record have chains, and returns those.
+    async fn ensure_chains(
+        &self,
+        count: usize,
+        claimed: &[LogId],
+    ) -> Result<Vec<(LogId, Swap)>, MetaError> {
+        let loglets: Vec<_> = {
+            let map = self.map();
+            let unseen =
+                (1..).map(LogId).filter(|id| !map.shards.contains_key(id) && !claimed.contains(id));
+            unseen.zip(map.first_loglets(count.min(CHAINS_AT_ONCE))).collect()
+        };
+        if loglets.is_empty() {
+            return Err(MetaError("no node has joined the cluster yet".into()));
+        }
+        let ensure = async |(id, loglet)| {
+            let (key, chain) = (Key::Chain(id).to_string(), Chain::new(loglet).encode());
+            Ok((id, self.meta().swap(&key, Version::ZERO, chain).await?))
+        };
+        try_join_all(loglets.into_iter().map(ensure)).await
     }
 
     /// Returns false if there already is such a dataset.
@@ -96,10 +130,9 @@ impl Node {
         name: &str,
         shard_count: u32,
     ) -> Result<bool, MetaError> {
-        let mut shards = Vec::new();
-        for index in 0..shard_count {
-            shards.push(self.ensure_shard(Purpose::Databases(index)).await?);
-        }
+        let first = self.map().first_dataset_shard();
+        let purposes = Vec::from_iter((first..first + shard_count).map(Purpose::Databases));
+        let shards = self.ensure_shards(&purposes).await?;
         let mut id = 0;
         self.update(Key::LastDatasetId, |last| {
             id = last.unwrap_or(0) + 1;

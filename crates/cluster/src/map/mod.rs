@@ -2,7 +2,7 @@
 //! it can gain fields. A node's copy may lag, and that may cost a hop but never an answer.
 
 mod edit;
-mod placement;
+mod placing;
 mod records;
 
 use std::collections::BTreeMap;
@@ -13,6 +13,8 @@ use stratum_stack::Dataset;
 use stratum_types::{LogId, NodeId};
 
 pub(crate) use self::edit::to_json;
+pub(crate) use self::placing::Roll;
+pub use self::placing::{Move, Reason};
 pub(crate) use self::records::{CHAINS, ClusterRecord, Key, RECORDS, ShardRecord};
 pub use self::records::{NodeRecord, Purpose};
 
@@ -20,6 +22,7 @@ pub use self::records::{NodeRecord, Purpose};
 pub(crate) struct Map {
     pub cluster: Option<ClusterRecord>,
     pub nodes: BTreeMap<NodeId, NodeRecord>,
+    pub roll: Roll,
     pub shards: BTreeMap<LogId, ShardRecord>,
     pub chains: BTreeMap<LogId, Chain>,
     /// By database, then by name.
@@ -43,6 +46,7 @@ impl Map {
     fn decode(&mut self, key: &str, value: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
         match Key::parse(key) {
             Some(Key::Cluster) => self.cluster = Some(serde_json::from_slice(value)?),
+            Some(Key::Roll) => self.roll = serde_json::from_slice(value)?,
             Some(Key::Node(id)) => _ = self.nodes.insert(id, serde_json::from_slice(value)?),
             Some(Key::Shard(id)) => _ = self.shards.insert(id, serde_json::from_slice(value)?),
             Some(Key::Chain(id)) => _ = self.chains.insert(id, Chain::decode(value)?),

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use stratum_log::chain_key;
 use stratum_types::{LogId, NodeId};
 
+use super::Move;
+use crate::Location;
 use crate::split::Lineage;
 
 /// What the keys of the map's own records begin with, and those of the logs' chains.
@@ -25,15 +27,44 @@ pub struct NodeRecord {
     pub peer_address: String,
     /// Where clients reach each database, by its name.
     pub doors: BTreeMap<String, String>,
+    #[serde(default)]
+    pub location: Location,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ShardRecord {
     pub purpose: Purpose,
-    /// Who plays the log. Who stores it is in its chain.
+    /// Who plays the log.
     pub replicas: Vec<NodeId>,
     #[serde(default)]
     pub lineage: Lineage,
+    /// Who should store it; who does is in its chain. Old records leave it to mean the replicas.
+    #[serde(default)]
+    pub servers: Vec<NodeId>,
+    #[serde(default)]
+    pub moving: Option<Move>,
+    /// An operator's wish, in place of the usual number.
+    #[serde(default)]
+    pub replicas_wanted: Option<usize>,
+    /// An operator put it where it is, so it is not moved merely to even things out.
+    #[serde(default)]
+    pub is_pinned: bool,
+}
+
+impl ShardRecord {
+    /// With a replica on each log server.
+    pub fn new(purpose: Purpose, servers: Vec<NodeId>) -> Self {
+        let (lineage, moving, replicas_wanted, is_pinned) = Default::default();
+        Self {
+            purpose,
+            replicas: servers.clone(),
+            servers,
+            lineage,
+            moving,
+            replicas_wanted,
+            is_pinned,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +85,7 @@ impl Purpose {
 #[derive(Clone, Copy)]
 pub(crate) enum Key<'a> {
     Cluster,
+    Roll,
     Node(NodeId),
     Shard(LogId),
     Chain(LogId),
@@ -68,6 +100,7 @@ impl<'a> Key<'a> {
         }
         match key.strip_prefix(RECORDS)?.splitn(3, '/').collect::<Vec<_>>()[..] {
             ["cluster"] => Some(Self::Cluster),
+            ["roll"] => Some(Self::Roll),
             ["node", id] => id.parse().ok().map(Self::Node),
             ["shard", id] => id.parse().ok().map(Self::Shard),
             ["dataset", database, name] => Some(Self::Dataset { database, name }),
@@ -81,6 +114,7 @@ impl fmt::Display for Key<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Cluster => write!(f, "{RECORDS}cluster"),
+            Self::Roll => write!(f, "{RECORDS}roll"),
             Self::Node(id) => write!(f, "{RECORDS}node/{id}"),
             Self::Shard(id) => write!(f, "{RECORDS}shard/{id}"),
             Self::Chain(id) => f.write_str(&chain_key(*id)),

@@ -2,6 +2,7 @@
 
 mod layers;
 mod log;
+mod stores;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use tokio::sync::watch;
 
 pub use self::layers::{LayerSettings, standard_layers};
 use self::log::ShardLog;
+pub use self::stores::Stores;
 use crate::{Node, Purpose};
 
 const REOPEN_PAUSE: Duration = Duration::from_millis(500);
@@ -139,8 +141,8 @@ impl Node {
     async fn open_store(&self, shard: LogId, complain: impl Fn(String)) -> Arc<dyn Store> {
         let mut last_error = None;
         loop {
-            let open_store = self.settings().open_store.clone();
-            let error = match self.host().unblock(move || open_store(shard)).await {
+            let stores = self.settings().stores.clone();
+            let error = match self.host().unblock(move || stores.open(shard)).await {
                 Ok(store) => return store,
                 Err(error) => error,
             };

@@ -69,6 +69,9 @@ impl Node {
 }
 
 fn check(shard: LogId, record: &ShardRecord, slices: &[Slice]) -> Result<(), AdminError> {
+    if record.moving.is_some() {
+        return Err(unavailable(format!("{shard} is moving; try again once it has arrived")));
+    }
     let why = if !matches!(record.purpose, Purpose::Databases(_)) {
         format!("{shard} is a bare log, which cannot be split")
     } else if slices.is_empty() {
@@ -94,7 +97,7 @@ impl ShardRecord {
     /// On the parent's servers, and led by another of them, so that the split spreads load at once.
     fn heir_loglet(&self, parent: &Chain) -> stratum_log::LogletConfig {
         let live = &parent.live().config;
-        let servers = self.replicas.clone();
+        let servers = self.placement().servers;
         let after =
             servers.iter().position(|&it| Some(it) == live.sequencer).map_or(0, |at| at + 1);
         match servers[..] {

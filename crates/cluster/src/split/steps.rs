@@ -97,7 +97,7 @@ impl Node {
             answer.flatten().map_err(|why| format!("{node}: {why}"))
         };
         let mut answers: FuturesUnordered<_> = record.replicas.iter().map(ask).collect();
-        let (mut missing, mut complaints) = (record.replicas.len() / 2 + 1, Vec::new());
+        let (mut missing, mut complaints) = (record.placement().servers.len() / 2 + 1, Vec::new());
         while missing > 0 {
             match answers.next().await {
                 Some(Ok(_)) => missing -= 1,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use stratum_cluster::LayerSettings;
+use stratum_cluster::{ControllerSettings, LayerSettings};
 use stratum_tls::Files;
 use stratum_types::NodeId;
 
@@ -41,6 +41,12 @@ pub struct Config {
     pub bind: Option<IpAddr>,
     /// The first of the node's ports.
     pub port: u16,
+    /// What the node fails together with. No zone, and then no rack, is given a majority of a log
+    /// where that can be avoided.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub zone: String,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub rack: String,
     /// The peer addresses of a few nodes. The cluster is founded on the first five.
     pub seeds: BTreeMap<NodeId, String>,
     /// With this, every port speaks TLS and asks for a certificate. The files may be replaced live.
@@ -89,11 +95,18 @@ pub struct Tuning {
     /// How long the key-value store keeps past revisions. With "0s", only clients compact them.
     #[serde(with = "humantime_serde")]
     pub kv_history: Duration,
+    /// How long a node may be down before others take its place. Make it longer than a reboot.
+    #[serde(with = "humantime_serde")]
+    pub replace_after: Duration,
+    /// How long no node must have joined or left, before shards move to even things out.
+    #[serde(with = "humantime_serde")]
+    pub balance_after: Duration,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
         let LayerSettings { snapshot, trim, lease } = LayerSettings::default();
+        let ControllerSettings { replace_after, balance_after, .. } = Default::default();
         Self {
             threads: 4,
             store_memory_mib: 2048,
@@ -103,6 +116,8 @@ impl Default for Tuning {
             absence_max: trim.absence_max,
             snapshot_mib_per_second: snapshot.bytes_per_second_max >> 20,
             kv_history: Duration::from_secs(3600),
+            replace_after,
+            balance_after,
         }
     }
 }
@@ -117,12 +132,17 @@ impl Tuning {
         layers
     }
 
+    pub fn controller(&self) -> ControllerSettings {
+        ControllerSettings { replace_after: self.replace_after, balance_after: self.balance_after }
+    }
+
     fn check(&self) -> anyhow::Result<()> {
         let brief = Duration::from_millis(10);
         ensure!(self.threads > 0, "`threads` must be 1 or more");
         ensure!(self.store_memory_mib >= 16, "`store_memory_mib` must be 16 or more");
         ensure!(self.lease_term >= brief, "`lease_term` must be {brief:?} or more");
         ensure!(self.flush_every >= brief, "`flush_every` must be {brief:?} or more");
+        ensure!(self.replace_after.as_secs() >= 1, "`replace_after` must be 1s or more");
         ensure!(self.snapshot_mib_per_second > 0, "`snapshot_mib_per_second` must be 1 or more");
         Ok(())
     }

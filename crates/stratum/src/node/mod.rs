@@ -7,16 +7,16 @@ pub mod grants;
 pub mod http;
 mod needs;
 pub(crate) mod network;
+mod stores;
 
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use stratum_cluster::{Node, NodeRecord, OpenStore, Settings, standard_layers};
+use stratum_cluster::{Location, Node, NodeRecord, Settings, standard_layers};
 use stratum_door::serve_http;
 use stratum_host::Host;
 use stratum_host::real::{self, Tcp};
-use stratum_store::{Buffered, Cached, RocksEngine, RocksStore, RowCache};
 use tokio::runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -24,8 +24,7 @@ use tracing_subscriber::EnvFilter;
 use self::config::{Config, Port};
 pub use self::doors::listen;
 pub use self::extension::Extension;
-
-const STORES: &str = "stores";
+use self::stores::RocksStores;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -114,31 +113,27 @@ fn settings(
     Ok(Settings {
         cluster: config.cluster.clone(),
         id: config.node,
-        record: NodeRecord {
-            peer_address: config.address(Port::Peer),
-            doors: doors::addresses(config),
-        },
+        record: record(config),
         listen: config.listen_address(Port::Peer),
         seeds: config.seeds.clone(),
         storage: Default::default(),
         loglets: stratum_loglets::Settings { rollbacks_tolerated, ..Default::default() },
         meta: stratum_meta::Settings { rollbacks_tolerated, ..Default::default() },
-        open_store: rocks_stores(host, config)?,
+        controller: config.tuning.controller(),
+        stores: Arc::new(RocksStores::new(host, config)?),
         stack: Arc::new(move |parts| {
             doors::databases(extension.stack(standard_layers(parts, layers)))
         }),
     })
 }
 
-fn rocks_stores(host: &Host, config: &Config) -> anyhow::Result<OpenStore> {
-    host.disk().create_dir(STORES.as_ref())?;
-    let (host, folder) = (host.clone(), config.data.join(STORES));
-    let memory = config.tuning.store_memory_mib << 20;
-    let (rows, engine) = (RowCache::new(memory / 2), RocksEngine::new(memory / 8));
-    Ok(Arc::new(move |shard| {
-        let disk = RocksStore::open(&engine, &folder.join(shard.to_string()))?;
-        Ok(Arc::new(Buffered::new(host.clone(), Cached::new(&rows, disk), memory / 8)))
-    }))
+/// What the map is to say of a node.
+pub(crate) fn record(config: &Config) -> NodeRecord {
+    NodeRecord {
+        peer_address: config.address(Port::Peer),
+        doors: doors::addresses(config),
+        location: Location { zone: config.zone.clone(), rack: config.rack.clone() },
+    }
 }
 
 /// SIGTERM has the node hand over first. SIGINT, or a second signal, stops it at once.

@@ -58,6 +58,8 @@ pub(super) fn create(args: &Args, dir: &Path) -> anyhow::Result<Vec<Config>> {
             host: host.to_string(),
             bind: None,
             port,
+            zone: String::new(),
+            rack: String::new(),
             seeds: Default::default(),
             tls: authority.as_ref().map(issue).transpose()?,
             tuning: tuning.clone(),

@@ -1,0 +1,194 @@
+//! The nodes as placement sees them, and the one rule by which it picks among them.
+
+use std::collections::BTreeMap;
+
+use stratum_types::NodeId;
+
+use super::{Location, Placement, majority};
+
+/// How many others a node should share logs with. Each costs a heartbeat, and each further group
+/// is one more way for three deaths to stop a shard. Only failure domains come before this.
+pub(super) const PEERS_MAX: usize = 16;
+
+/// What a shard costs each node that it is on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Weight(pub u64);
+
+impl Weight {
+    /// Of a shard that does nothing.
+    pub const IDLE: Self = Self(1000);
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Presence {
+    pub is_down: bool,
+    /// It is being drained, or has been given up for dead.
+    pub is_leaving: bool,
+}
+
+/// How far a group's zones, and then its racks, are from each holding a minority. Less is better.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Crowding([usize; 2]);
+
+#[derive(Clone, Default)]
+pub(crate) struct Layout {
+    nodes: BTreeMap<NodeId, Spot>,
+}
+
+#[derive(Clone, Default)]
+struct Spot {
+    /// Numbers for its zone and its rack.
+    domains: [usize; 2],
+    presence: Presence,
+    burden: Weight,
+    /// How many logs it shares with each.
+    peers: BTreeMap<NodeId, usize>,
+}
+
+impl Layout {
+    pub fn new<'a>(nodes: impl IntoIterator<Item = (NodeId, &'a Location, Presence)>) -> Self {
+        let mut numbers = BTreeMap::new();
+        let mut number = |domain: (&'a str, Option<&'a str>)| {
+            let next = numbers.len();
+            *numbers.entry(domain).or_insert(next)
+        };
+        let spots = nodes.into_iter().map(|(node, Location { zone, rack }, presence)| {
+            let domains = [number((zone, None)), number((zone, Some(rack)))];
+            (node, Spot { domains, presence, ..Spot::default() })
+        });
+        Self { nodes: spots.collect() }
+    }
+
+    pub fn size(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes.keys().copied()
+    }
+
+    /// A node that is not on the map counts as down.
+    pub fn presence(&self, node: NodeId) -> Presence {
+        let stranger = Presence { is_down: true, is_leaving: false };
+        self.nodes.get(&node).map_or(stranger, |spot| spot.presence)
+    }
+
+    /// Whether a node may be given work.
+    pub fn is_open(&self, node: NodeId) -> bool {
+        self.presence(node) == Presence::default()
+    }
+
+    pub fn has_majority_up(&self, group: &[NodeId]) -> bool {
+        group.iter().filter(|&&node| !self.presence(node).is_down).count() >= majority(group.len())
+    }
+
+    pub fn burden(&self, node: NodeId) -> Weight {
+        self.nodes.get(&node).map_or(Weight(0), |spot| spot.burden)
+    }
+
+    #[cfg(test)]
+    pub fn peer_count(&self, node: NodeId) -> usize {
+        self.nodes[&node].peers.len()
+    }
+
+    pub fn add(&mut self, placement: &Placement, weight: Weight) {
+        self.for_each_spot(placement, |spot, peers| {
+            spot.burden.0 += weight.0;
+            peers.iter().for_each(|&peer| *spot.peers.entry(peer).or_default() += 1);
+        });
+    }
+
+    /// Undoes an [`add`](Self::add).
+    pub fn remove(&mut self, placement: &Placement, weight: Weight) {
+        self.for_each_spot(placement, |spot, peers| {
+            spot.burden.0 -= weight.0;
+            peers.iter().for_each(|peer| _ = spot.peers.get_mut(peer).map(|logs| *logs -= 1));
+            spot.peers.retain(|_, logs| *logs > 0);
+        });
+    }
+
+    fn for_each_spot(&mut self, placement: &Placement, act: impl Fn(&mut Spot, &[NodeId])) {
+        for node in placement.nodes() {
+            let is_server = placement.servers.contains(&node);
+            let peers = placement.servers.iter().filter(|&&peer| is_server && peer != node);
+            if let Some(spot) = self.nodes.get_mut(&node) {
+                act(spot, &Vec::from_iter(peers.copied()));
+            }
+        }
+    }
+
+    /// Adds `eligible` nodes to a group until it has `size`, or there are none left.
+    ///
+    /// Each is the node that crowds the domains least, then keeps peers within bounds, then has the
+    /// least to do, then has the fewest strangers in the group. So groups repeat, as copysets.
+    pub fn fill(
+        &self,
+        mut group: Vec<NodeId>,
+        size: usize,
+        eligible: impl Fn(NodeId) -> bool,
+    ) -> Vec<NodeId> {
+        while group.len() < size {
+            let members = self.spots(&group);
+            let cost = |(&node, spot): (&NodeId, &Spot)| {
+                let neighbours = spot.neighbours(&members);
+                let crowding =
+                    neighbours.map(|before| excess(before + 1, size) - excess(before, size));
+                let (strangers, overflow) = spot.strangers(&members);
+                (crowding, overflow, spot.burden, strangers, neighbours, node)
+            };
+            let candidates =
+                self.nodes.iter().filter(|&(node, _)| eligible(*node) && !group.contains(node));
+            let Some((.., best)) = candidates.map(cost).min() else { break };
+            group.push(best);
+        }
+        group.sort();
+        group
+    }
+
+    pub fn crowding(&self, group: &[NodeId]) -> Crowding {
+        let members = self.spots(group);
+        let mut crowding = [0; 2];
+        for (place, (_, spot)) in members.iter().enumerate() {
+            for (sum, before) in crowding.iter_mut().zip(spot.neighbours(&members[..place])) {
+                *sum += excess(before + 1, group.len()) - excess(before, group.len());
+            }
+        }
+        Crowding(crowding)
+    }
+
+    /// The least that a group of this size must be crowded, if there are enough nodes for one.
+    pub fn least_crowding(&self, size: usize) -> Option<Crowding> {
+        let best = self.fill(Vec::new(), size, |node| self.is_open(node));
+        (best.len() == size).then(|| self.crowding(&best))
+    }
+
+    /// Whether `node` can join `group` and leave everyone's peers within bounds.
+    pub(super) fn has_room(&self, group: &[NodeId], node: NodeId) -> bool {
+        self.nodes.get(&node).is_some_and(|spot| spot.strangers(&self.spots(group)).1 == 0)
+    }
+
+    fn spots(&self, group: &[NodeId]) -> Vec<(NodeId, &Spot)> {
+        group.iter().filter_map(|&node| Some((node, self.nodes.get(&node)?))).collect()
+    }
+}
+
+impl Spot {
+    /// How many of `members` share its zone, and how many its rack.
+    fn neighbours(&self, members: &[(NodeId, &Spot)]) -> [usize; 2] {
+        [0, 1].map(|at| members.iter().filter(|(_, it)| it.domains[at] == self.domains[at]).count())
+    }
+
+    /// How many of `members` are not its peers yet, and by how much they would break the bound.
+    fn strangers(&self, members: &[(NodeId, &Spot)]) -> (usize, usize) {
+        let strangers = members.iter().filter(|(node, _)| !self.peers.contains_key(node));
+        let full = strangers.clone().filter(|(_, it)| it.peers.len() >= PEERS_MAX).count();
+        let count = strangers.count();
+        (count, full + count.saturating_sub(PEERS_MAX.saturating_sub(self.peers.len())))
+    }
+}
+
+/// The cost of one domain's holding `held` of a group: nothing if the group outlives its loss. It
+/// is convex, which is why picking one node at a time finds the best group.
+fn excess(held: usize, size: usize) -> usize {
+    held.saturating_sub(size - majority(size)).pow(2)
+}

@@ -1,0 +1,72 @@
+//! The shards' stores, a folder each.
+
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use stratum_cluster::Stores;
+use stratum_host::Host;
+use stratum_store::{Buffered, Cached, RocksEngine, RocksStore, RowCache, Store, StoreError};
+use stratum_types::LogId;
+
+use super::config::Config;
+
+const STORES: &str = "stores";
+/// A store that is being deleted gets this extension first, so that nobody opens half of one.
+const DISCARDED: &str = "discarded";
+
+pub(super) struct RocksStores {
+    host: Host,
+    folder: PathBuf,
+    rows: RowCache,
+    engine: RocksEngine,
+    buffer_bytes: usize,
+    /// Shared by those who open a store, and taken by one who takes a store away.
+    removal: RwLock<()>,
+}
+
+impl RocksStores {
+    pub fn new(host: &Host, config: &Config) -> anyhow::Result<Self> {
+        host.disk().create_dir(STORES.as_ref())?;
+        let (folder, memory) = (config.data.join(STORES), config.tuning.store_memory_mib << 20);
+        for entry in fs::read_dir(&folder)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == DISCARDED) {
+                fs::remove_dir_all(path)?;
+            }
+        }
+        let (rows, engine) = (RowCache::new(memory / 2), RocksEngine::new(memory / 8));
+        let (host, removal) = (host.clone(), RwLock::new(()));
+        Ok(Self { host, folder, rows, engine, buffer_bytes: memory / 8, removal })
+    }
+
+    fn path(&self, shard: LogId) -> PathBuf {
+        self.folder.join(shard.to_string())
+    }
+}
+
+impl Stores for RocksStores {
+    fn open(&self, shard: LogId) -> Result<Arc<dyn Store>, StoreError> {
+        let _opening = self.removal.read();
+        let cached = Cached::new(&self.rows, RocksStore::open(&self.engine, &self.path(shard))?);
+        Ok(Arc::new(Buffered::new(self.host.clone(), cached, self.buffer_bytes)))
+    }
+
+    fn list(&self) -> Result<Vec<LogId>, StoreError> {
+        let names = self.host.disk().list(STORES.as_ref())?;
+        Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
+    fn remove(&self, shard: LogId) -> Result<(), StoreError> {
+        let (path, removing) = (self.path(shard), self.removal.write());
+        // RocksDB's own lock is what knows whether anything still holds it.
+        drop(RocksStore::open(&self.engine, &path)?);
+        let discarded = path.with_extension(DISCARDED);
+        let _ = fs::remove_dir_all(&discarded);
+        fs::rename(path, &discarded)?;
+        self.host.disk().sync_dir(STORES.as_ref())?;
+        drop(removing);
+        Ok(fs::remove_dir_all(discarded)?)
+    }
+}

@@ -11,10 +11,12 @@
 //! split      dividing a shard while it serves
 //! access     clients' grants
 //! admin      founding, status, and what an operator can do to a shard
+//! backup     copies of it all outside the cluster, and founding a cluster on one
 //! ```
 
 mod access;
 mod admin;
+pub mod backup;
 mod bare;
 mod controller;
 mod directory;

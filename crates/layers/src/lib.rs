@@ -1,5 +1,6 @@
 //! The layers: one file or folder each. None knows another, or any database.
 
+pub mod backup;
 pub mod batching;
 pub mod checksum;
 pub mod fencing;

@@ -112,8 +112,11 @@ impl Trim {
         let counts = self.context.view().is_ok_and(|view| !view.ownership().has_dependant);
         let flushed = position.filter(|_| counts);
         let pinned = self.context.pinned();
-        let needs = pinned.or(position).unwrap_or(loaded_at);
-        Progress { flushed, needs, is_pinned: pinned.is_some() }
+        let own = position.unwrap_or(loaded_at);
+        // A replica that plays needs its own part of the log too, and a pin earns it no more time.
+        let is_pinned = pinned.is_some() && self.context.view().is_err();
+        let needs = pinned.map_or(own, |pinned| if is_pinned { pinned } else { pinned.min(own) });
+        Progress { flushed, needs, is_pinned }
     }
 
     async fn keep_flushing(&self) {

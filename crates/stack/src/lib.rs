@@ -34,7 +34,7 @@ pub use layer::Layer;
 pub use log::{Log, Members, Trimmed, Urgency};
 pub use ownership::{Ownership, Place, Slice};
 pub use proposal::{Proposal, ReplyTo};
-pub use replica::{Condition, Load, Replica, Sweep};
+pub use replica::{Condition, Load, Rebuild, Replica, Sweep};
 pub use stack::{Parts, Stack};
 pub use state::{Mark, Read, Tally, Txn, View};
 pub use stratum_host::WallTime;

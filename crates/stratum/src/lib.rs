@@ -6,6 +6,7 @@
 //! ```
 
 pub mod admin_client;
+mod archive;
 pub mod cluster_file;
 mod commands;
 pub mod node;
@@ -55,6 +56,10 @@ enum Command {
     Layer(commands::layer::Args),
     /// Say what a cluster that has lost too many disks awaits, or go on without it
     Recover(commands::recover::Args),
+    /// Back the cluster up to a folder or to S3, and check a backup
+    Backup(commands::backup::Args),
+    /// Build a new cluster from a backup, as it was at a chosen moment
+    Restore(commands::backup::restore::Args),
     /// Read, write and watch the namespace, and hold its locks
     Ns(commands::ns::Args),
 }
@@ -75,6 +80,8 @@ impl Command {
             Self::Shard(args) => args.run()?,
             Self::Layer(args) => args.run()?,
             Self::Recover(args) => args.run()?,
+            Self::Backup(args) => args.run()?,
+            Self::Restore(args) => args.run()?,
             Self::Ns(args) => return args.run(),
         }
         Ok(ExitCode::SUCCESS)

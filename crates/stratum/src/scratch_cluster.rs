@@ -39,10 +39,16 @@ pub struct ScratchCluster {
 impl ScratchCluster {
     /// Runs `program up` with these further options, such as `--shards 2`, until it is ready.
     pub fn start(program: impl AsRef<Path>, nodes: u32, options: &[&str]) -> anyhow::Result<Self> {
+        let mut up = Command::new(program.as_ref());
+        up.arg("up").args(options);
+        Self::launch(up, nodes)
+    }
+
+    /// Runs a command that takes the options of `stratum up`, as `stratum restore` does.
+    pub fn launch(mut up: Command, nodes: u32) -> anyhow::Result<Self> {
         let folder = tempfile::Builder::new().prefix("stratum-").tempdir()?;
         let claim = claim_base_port()?;
-        let mut up = Command::new(program.as_ref());
-        up.args(["up", "--own-addresses", "--nodes", &nodes.to_string()]).args(options);
+        up.args(["--own-addresses", "--nodes", &nodes.to_string()]);
         up.args(["--base-port", &claim.local_addr()?.port().to_string()]);
         up.arg("--dir").arg(folder.path()).stdin(Stdio::null()).stdout(Stdio::null());
         up.stderr(File::create(folder.path().join("up.log"))?);

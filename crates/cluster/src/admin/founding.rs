@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_meta::MEMBERS_MAX;
 
@@ -27,17 +28,26 @@ impl Node {
         if nodes == 0 || shards == 0 {
             return Err(AdminError::Invalid("a cluster needs a node and a shard at least".into()));
         }
-        let members = self.settings().seeds.keys().copied().take(MEMBERS_MAX).collect();
         let cluster =
             (Key::Cluster.to_string(), to_json(&ClusterRecord { shards_per_dataset: shards }));
-        self.meta().found(members, vec![cluster]).await.map_err(|error| match error {
-            stratum_meta::AdminError::AlreadyFounded(_) => AdminError::Invalid(error.to_string()),
-            _ => unavailable(error),
-        })?;
-        self.until_joined(nodes).await?;
+        self.found_with(vec![cluster], nodes).await?;
         let indexes = 0..self.map().first_dataset_shard() + shards;
         let purposes = Vec::from_iter(indexes.map(Purpose::Databases));
         self.ensure_shards(&purposes).await.map(drop).map_err(unavailable)
+    }
+
+    /// Founds the MetaStore with these registers, and waits for so many nodes.
+    pub(crate) async fn found_with(
+        &self,
+        registers: Vec<(String, Bytes)>,
+        nodes: usize,
+    ) -> Result<(), AdminError> {
+        let members = self.settings().seeds.keys().copied().take(MEMBERS_MAX).collect();
+        self.meta().found(members, registers).await.map_err(|error| match error {
+            stratum_meta::AdminError::AlreadyFounded(_) => AdminError::Invalid(error.to_string()),
+            _ => unavailable(error),
+        })?;
+        self.until_joined(nodes).await
     }
 
     async fn until_joined(&self, nodes: usize) -> Result<(), AdminError> {

@@ -93,7 +93,7 @@ impl Node {
         self.order(node, Order(shard, Task::Settle { is_replica, since })).await.map(drop)
     }
 
-    pub(super) async fn until_settled(
+    pub(crate) async fn until_settled(
         &self,
         shard: LogId,
         nodes: &[NodeId],

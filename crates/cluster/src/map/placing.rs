@@ -149,7 +149,7 @@ impl Map {
     }
 
     /// The first loglets of so many new shards, or none if no node can take them.
-    pub(super) fn first_loglets(&self, shards: usize) -> Vec<LogletConfig> {
+    pub(crate) fn first_loglets(&self, shards: usize) -> Vec<LogletConfig> {
         let mut layout = self.filled_layout();
         let place = |_| {
             let placement = layout.place(|node| self.roll.draining.contains(&node));
@@ -170,7 +170,7 @@ impl Map {
     }
 
     /// The record of a new shard whose log is on `servers`.
-    pub(super) fn first_record(&self, purpose: Purpose, servers: &[NodeId]) -> ShardRecord {
+    pub(crate) fn first_record(&self, purpose: Purpose, servers: &[NodeId]) -> ShardRecord {
         let record = ShardRecord::new(purpose, union(servers, &[]));
         let Some(wanted) = self.usual_replicas(&record.purpose) else { return record };
         let (layout, now) = (self.filled_layout(), record.placement());

@@ -1,5 +1,6 @@
 //! The stack that every shard runs, below its databases.
 
+use stratum_layers::backup::Backup;
 use stratum_layers::batching::Batching;
 use stratum_layers::checksum::Checksum;
 use stratum_layers::fencing::Fencing;
@@ -26,6 +27,7 @@ pub fn standard_layers(parts: Parts, settings: LayerSettings) -> Stack {
         .layer(Observe::new) // lowest, so that it sees every entry
         .layer(Snapshot::with(settings.snapshot))
         .layer(Trim::with(settings.trim))
+        .layer(Backup::new)
         .layer(Lease::with(settings.lease))
         .layer(Checksum::new) // below every layer whose writes it should cover
         .layer(Time::new) // below those that ask what time it is

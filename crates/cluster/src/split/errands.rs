@@ -48,7 +48,7 @@ impl Node {
         }
     }
 
-    async fn until_replica(&self, shard: LogId) -> Replica {
+    pub(crate) async fn until_replica(&self, shard: LogId) -> Replica {
         let mut changes = self.hosted().subscribe();
         loop {
             match self.replica(shard) {

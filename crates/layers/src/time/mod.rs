@@ -85,7 +85,7 @@ impl Time {
     }
 
     /// The time that this node would give an entry now.
-    fn stamp(&self) -> Option<WallTime> {
+    pub fn stamp(&self) -> Option<WallTime> {
         self.stamped.notify_one();
         self.state.lock().clock.read(self.context.host().now())
     }

@@ -125,31 +125,44 @@ impl Replica {
         while !txn.run_ends() && !entries.is_empty() && self.held_until(txn.position()).is_none() {
             let bytes = entries.pop_front().unwrap_or_default();
             run_bytes += bytes.len();
-            let mut entry = Entry::new(&bytes, &self.levels);
-            let ticket = entry.take()?;
-            let outcome = entry.apply(&mut txn)?;
-            if txn.has_asks() {
-                for level in self.levels.iter().rev() {
-                    txn.as_owner(level.tag, |txn| level.machine.serve_asks(txn))?;
-                }
-            }
+            let (ticket, outcome) = self.apply_entry(&mut txn, &bytes)?;
             txn.end_entry()?;
             if self.shared.inbox.issued(ticket) {
                 outcomes.push((ticket, outcome));
             }
         }
+        let view = self.store_run(&mut txn)?;
+        let tallies = self.levels.iter().zip(txn.tallies());
+        let commands = tallies.filter(|(level, _)| level.machine.is_database());
+        self.shared.counts.writes.fetch_add(commands.map(|(_, it)| it.applied).sum(), Relaxed);
+        self.shared.inbox.note_run(run_bytes, host.now() - began);
+        Ok(Run { view, outcomes, switched: txn.tallies()[0].applied > 0 })
+    }
+
+    pub(super) fn apply_entry(
+        &self,
+        txn: &mut Txn,
+        bytes: &[u8],
+    ) -> Result<(Ticket, Outcome), Fault> {
+        let mut entry = Entry::new(bytes, &self.levels);
+        let ticket = entry.take()?;
+        let outcome = entry.apply(txn)?;
+        if txn.has_asks() {
+            for level in self.levels.iter().rev() {
+                txn.as_owner(level.tag, |txn| level.machine.serve_asks(txn))?;
+            }
+        }
+        Ok((ticket, outcome))
+    }
+
+    pub(super) fn store_run(&self, txn: &mut Txn) -> Result<View, Fault> {
         for level in self.levels.iter() {
             txn.as_owner(level.tag, |txn| level.machine.save(txn));
         }
         let cursor = txn.position();
         txn.put(CURSOR, wire::encode(&cursor));
         self.shared.store.write(&mut txn.changes())?;
-        let view = txn.view_of(self.shared.store.snapshot());
-        let tallies = self.levels.iter().zip(txn.tallies());
-        let commands = tallies.filter(|(level, _)| level.machine.is_database());
-        self.shared.counts.writes.fetch_add(commands.map(|(_, it)| it.applied).sum(), Relaxed);
-        self.shared.inbox.note_run(run_bytes, host.now() - began);
-        Ok(Run { view, outcomes, switched: txn.tallies()[0].applied > 0 })
+        Ok(txn.view_of(self.shared.store.snapshot()))
     }
 
     fn show(&self, Run { view, outcomes, switched }: Run) -> Result<View, Fault> {

@@ -38,7 +38,11 @@ impl View {
 
     /// Every keyspace, in the store's own terms. Replicas at one position have the same.
     pub fn everything(&self) -> Rows<'_> {
-        self.snapshot.range(&[], &[0xff], Direction::Forward)
+        self.everything_from(&[])
+    }
+
+    pub fn everything_from(&self, key: &[u8]) -> Rows<'_> {
+        self.snapshot.range(key, &[0xff], Direction::Forward)
     }
 
     pub(crate) fn of(self, owner: Tag) -> Self {

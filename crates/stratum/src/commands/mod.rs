@@ -1,6 +1,7 @@
 //! One module for each command.
 
 pub mod access;
+pub mod backup;
 pub mod bench;
 pub mod certs;
 pub mod chaos;

@@ -30,6 +30,7 @@ pub(super) fn routes(node: Node) -> Router {
         .route("/v1/shards/{id}/move", post(move_shard))
         .route("/v1/shards/{id}/layers/{layer}", post(switch_layer))
         .merge(super::grants::routes())
+        .merge(super::backups::routes(&node))
         .with_state(node)
 }
 

@@ -1,5 +1,6 @@
 //! `stratum node`: one server.
 
+mod backups;
 pub mod config;
 mod doors;
 mod extension;
@@ -55,7 +56,8 @@ impl Args {
 }
 
 fn prepare_process() {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "info,openraft=off".into());
+    let filter = EnvFilter::try_from_default_env()
+        .unwrap_or_else(|_| "info,openraft=off,object_store=off".into());
     tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(false)
@@ -95,6 +97,8 @@ async fn serve(
     let operators = listen(&node, &config, Port::Http).await?;
     let http = format!("{}://{}", config.scheme(), config.address(Port::Http));
     tracing::info!("{} has started; its status is at {http}/v1/status", config.node);
+    let backups = backups::of(&node);
+    let _backing_up = host.spawn(async move { backups.run().await });
     tokio::select! {
         biased;
         stopped = leave_when_told(&node) => stopped,

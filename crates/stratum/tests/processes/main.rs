@@ -1,6 +1,7 @@
 //! Tests on real processes, sockets and disks: one module a subject, in one program, so that
 //! RocksDB is linked once.
 
+mod backup;
 mod bench;
 mod chaos;
 mod fencing;

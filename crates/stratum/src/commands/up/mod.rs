@@ -7,7 +7,8 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
+use stratum_cluster::backup::Restoration;
 use stratum_cluster::{Founding, Purpose};
 use stratum_types::NodeId;
 
@@ -48,9 +49,22 @@ pub struct Args {
     /// A line for the [tuning] section of a new cluster's configs, such as threads=2
     #[arg(long, value_name = "KEY=VALUE", env = "STRATUM_TUNE", value_delimiter = ',')]
     tune: Vec<String>,
+    #[arg(skip)]
+    restoration: Option<Restoration>,
 }
 
 impl Args {
+    pub fn node_count(&self) -> usize {
+        self.nodes as usize
+    }
+
+    /// Like `run`, but the cluster is founded on a backup.
+    pub fn restore(self, restoration: Restoration) -> anyhow::Result<()> {
+        let dir = self.dir.display();
+        ensure!(!self.dir.join(FOUNDED).exists(), "{dir} holds a cluster; pass another --dir");
+        Self { restoration: Some(restoration), ..self }.run()
+    }
+
     pub fn run(self) -> anyhow::Result<()> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let result = runtime.block_on(self.keep_cluster());
@@ -87,8 +101,9 @@ impl Args {
         let mut file =
             ClusterFile { nodes, certs: configs[0].tls.as_ref().map(|_| dir.join(plan::CERTS)) };
         let (founding, marker) = (founding(configs.len(), self.shards), dir.join(FOUNDED));
+        let restoration = self.restoration.clone();
         let readying = tokio::task::spawn_blocking(move || {
-            make_ready(&mut file, founding, &marker).map(|()| file)
+            make_ready(&mut file, founding, restoration, &marker).map(|()| file)
         });
         let file = tokio::select! {
             biased;
@@ -128,12 +143,20 @@ fn entry((config, process): (&Config, &Process)) -> NodeEntry {
 }
 
 /// Founds the cluster if it is new, waits for every node, and notes which serve the namespace.
-fn make_ready(file: &mut ClusterFile, founding: Founding, marker: &Path) -> anyhow::Result<()> {
+fn make_ready(
+    file: &mut ClusterFile,
+    founding: Founding,
+    restoration: Option<Restoration>,
+    marker: &Path,
+) -> anyhow::Result<()> {
     let dialer = file.dialer()?;
     let admin = |node: &NodeEntry| AdminClient::new(vec![node.http.clone()], &dialer);
     let first = admin(&file.nodes[0]);
     if !marker.exists() {
-        keep_trying("the founding", || first.post::<()>("/v1/init", &founding));
+        match restoration {
+            None => keep_trying("the founding", || first.post::<()>("/v1/init", &founding)),
+            Some(from) => keep_trying("the restore", || first.post::<()>("/v1/restore", &from)),
+        }
         File::create(marker)?.sync_all()?;
     }
     for node in &file.nodes {

@@ -1,0 +1,106 @@
+//! To which moments a backup can be restored. It needs no cluster, only the archive.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use stratum_layers::backup::{Archive, BackupError, Catalog, Recipe, Vault};
+use stratum_stack::WallTime;
+use stratum_types::LogId;
+
+use super::map_copies::{MapCopy, SavedMap};
+
+const SHARDS_AT_ONCE: usize = 4;
+
+type Span = RangeInclusive<WallTime>;
+
+pub struct Contents {
+    vault: Vault,
+    maps: Vec<(Span, SavedMap)>,
+    shards: BTreeMap<LogId, Catalog>,
+}
+
+/// All that it takes to restore one moment.
+pub struct RestorePoint {
+    pub(super) vault: Vault,
+    pub(super) map: SavedMap,
+    pub(super) recipes: BTreeMap<LogId, Recipe>,
+}
+
+impl Contents {
+    pub async fn read(archive: Arc<dyn Archive>) -> Result<Self, BackupError> {
+        let vault = Vault::find(archive).await?;
+        let maps = MapCopy::history(&vault).await?;
+        let ids = BTreeSet::from_iter(maps.iter().flat_map(|(_, map)| map.shards.keys().copied()));
+        let read = |id: LogId| {
+            let vault = vault.clone();
+            async move { Ok::<_, BackupError>((id, Catalog::read(&vault, id).await?)) }
+        };
+        let shards = stream::iter(ids).map(read).buffered(SHARDS_AT_ONCE).try_collect().await?;
+        Ok(Self { vault, maps, shards })
+    }
+
+    /// The moments for which the map and every shard in it are there, in order.
+    pub fn windows(&self) -> Vec<Span> {
+        let of_shards =
+            BTreeMap::from_iter(self.shards.iter().map(|(id, it)| (id, joined(it.windows()))));
+        let of_map = |(span, map): &(Span, SavedMap)| {
+            map.shards.keys().fold(vec![span.clone()], |spans, id| common(&spans, &of_shards[id]))
+        };
+        joined(self.maps.iter().flat_map(of_map).collect())
+    }
+
+    /// The last moment that can be restored. It fails, and does not settle for an earlier one, if
+    /// something that was shipped has gone.
+    pub fn latest(&self) -> Result<WallTime, BackupError> {
+        self.shards.values().try_for_each(Catalog::check_end)?;
+        let none = || BackupError::Incomplete("a moment with the map and all of its shards".into());
+        self.windows().pop().map(|window| *window.end()).ok_or_else(none)
+    }
+
+    pub fn at(&self, time: WallTime) -> Result<RestorePoint, BackupError> {
+        let (_, map) =
+            self.maps.iter().find(|(span, _)| span.contains(&time)).ok_or_else(|| {
+                BackupError::Refused("the map of shards and tables was not saved for then".into())
+            })?;
+        let recipes = map.shards.keys().map(|&id| Ok((id, self.shards[&id].recipe(time)?)));
+        let recipes = recipes.collect::<Result<_, BackupError>>()?;
+        // No ID may be given out twice, and no right that was taken away may come back.
+        let newest = self.maps.last().map_or(map, |(_, newest)| newest);
+        let (last_dataset_id, grants) = (newest.last_dataset_id, newest.grants.clone());
+        let map = SavedMap { last_dataset_id, grants, ..map.clone() };
+        Ok(RestorePoint { vault: self.vault.clone(), map, recipes })
+    }
+}
+
+impl RestorePoint {
+    /// Reads and checks every object that a restore would.
+    pub async fn verify(&self) -> Result<(), BackupError> {
+        let verifying = self.recipes.values().map(|recipe| recipe.verify(&self.vault));
+        stream::iter(verifying).buffer_unordered(SHARDS_AT_ONCE).try_collect().await
+    }
+
+    pub fn shard_count(&self) -> usize {
+        self.recipes.len()
+    }
+}
+
+/// In order, and with those that overlap made one.
+fn joined(mut spans: Vec<Span>) -> Vec<Span> {
+    spans.retain(|span| !span.is_empty());
+    spans.sort_by_key(|span| *span.start());
+    spans.dedup_by(|later, earlier| {
+        let overlaps = later.start() <= earlier.end();
+        if overlaps {
+            *earlier = *earlier.start()..=*earlier.end().max(later.end());
+        }
+        overlaps
+    });
+    spans
+}
+
+fn common(these: &[Span], those: &[Span]) -> Vec<Span> {
+    let pairs = these.iter().flat_map(|this| those.iter().map(move |that| (this, that)));
+    joined(pairs.map(|(a, b)| *a.start().max(b.start())..=*a.end().min(b.end())).collect())
+}

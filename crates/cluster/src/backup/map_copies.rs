@@ -1,0 +1,181 @@
+//! The map, as far as a restored cluster needs it, at each time that it changed.
+//!
+//! The leader of the home shard looks at it as often as logs are shipped. So each copy is known
+//! to have held for a span of time, and between two copies lies a time of doubt.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_access::Grant;
+use stratum_layers::backup::{BackupError, Schedule, Vault};
+use stratum_log::MetaStore;
+use stratum_stack::{Dataset, WallTime};
+use stratum_types::LogId;
+
+use super::{Backups, clock_of};
+use crate::Purpose;
+use crate::map::{ClusterRecord, Key, ShardRecord};
+use crate::split::Lineage;
+
+const FOLDER: &str = "map";
+/// Holds the newest copy's number, so that its loss shows.
+const HEAD: &str = "map-head";
+/// Shards' clocks may differ, so no moment this close to a split or a drop is restored.
+const MARGIN: Duration = Duration::from_millis(500);
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct SavedMap {
+    pub cluster: ClusterRecord,
+    /// Those that run a stack.
+    pub shards: BTreeMap<LogId, SavedShard>,
+    /// By database, then by name.
+    pub datasets: BTreeMap<String, BTreeMap<String, Dataset>>,
+    pub last_dataset_id: u32,
+    /// By client.
+    pub grants: BTreeMap<String, Vec<Grant>>,
+}
+
+/// Nothing of where it was, so that moves change nothing here.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct SavedShard {
+    pub purpose: Purpose,
+    pub lineage: Lineage,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct MapCopy {
+    /// It held from this time at the latest, and `until` that one at least.
+    pub from: WallTime,
+    pub until: WallTime,
+    pub map: SavedMap,
+}
+
+impl SavedShard {
+    /// There is none half-way through a split.
+    fn of(ShardRecord { purpose, lineage, .. }: &ShardRecord) -> Option<Self> {
+        lineage.split.is_none().then(|| Self { purpose: purpose.clone(), lineage: lineage.clone() })
+    }
+}
+
+impl SavedMap {
+    /// Whether all that happened to the data since `earlier` is that datasets were made.
+    fn only_adds_to(&self, earlier: &Self) -> bool {
+        let is_kept = |(database, datasets): (&String, &BTreeMap<String, Dataset>)| {
+            let now = |name| self.datasets.get(database)?.get(name);
+            datasets.iter().all(|(name, dataset)| now(name) == Some(dataset))
+        };
+        self.shards == earlier.shards && earlier.datasets.iter().all(is_kept)
+    }
+}
+
+impl MapCopy {
+    pub async fn latest(vault: &Vault) -> Result<Option<Self>, BackupError> {
+        match vault.list(FOLDER).await?.pop() {
+            Some([number]) => Self::read(vault, number).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// Each map, with the moments for which it may be restored, in order.
+    pub async fn history(
+        vault: &Vault,
+    ) -> Result<Vec<(RangeInclusive<WallTime>, SavedMap)>, BackupError> {
+        let mut history: Vec<(RangeInclusive<WallTime>, SavedMap)> = Vec::new();
+        let (head, mut next) = (vault.try_get::<u64>(HEAD).await?, None);
+        for [number] in vault.list(FOLDER).await? {
+            let Self { mut from, until, map } = Self::read(vault, number).await?;
+            let follows = next.replace(number + 1) == Some(number);
+            match history.last_mut() {
+                // A dataset that is made a moment later is still empty.
+                Some((span, earlier)) if follows && map.only_adds_to(earlier) => from = *span.end(),
+                Some((span, _)) => {
+                    let end = WallTime(span.end().0.saturating_sub(MARGIN.as_millis() as u64));
+                    (*span, from) = (*span.start()..=end, from + MARGIN);
+                }
+                None => {}
+            }
+            history.push((from..=until, map));
+        }
+        match head.filter(|&head| next <= Some(head)) {
+            Some(lost) => Err(BackupError::Incomplete(Vault::name(FOLDER, &[lost]))),
+            None => Ok(history),
+        }
+    }
+
+    /// In JSON, as in the MetaStore, so that records can gain fields.
+    async fn read(vault: &Vault, number: u64) -> Result<Self, BackupError> {
+        let name = Vault::name(FOLDER, &[number]);
+        serde_json::from_str(&vault.get::<String>(&name).await?).map_err(|why| {
+            BackupError::Refused(format!("cannot read {name} ({why}); use a newer release"))
+        })
+    }
+}
+
+impl Backups {
+    pub(super) async fn keep_copying_map(&self, vault: &Vault, schedule: Schedule) {
+        let mut complaint = None;
+        loop {
+            if let Err(why) = self.copy_map(vault, schedule).await
+                && complaint.replace(why.clone()).as_ref() != Some(&why)
+            {
+                tracing::warn!("the backup of the map is held up: {why}");
+            }
+            self.node.host().sleep(schedule.ship_every).await;
+        }
+    }
+
+    async fn copy_map(&self, vault: &Vault, schedule: Schedule) -> Result<(), BackupError> {
+        let home = self.node.find_shard(&Purpose::HOME).and_then(|home| self.node.replica(home));
+        let led = home.filter(|home| home.members().leader == self.node.id());
+        let Some(clock) = led.as_ref().and_then(clock_of) else { return Ok(()) };
+        vault.check().await?;
+        let mut numbers = vault.list(FOLDER).await?;
+        let latest = match numbers.pop() {
+            Some([number]) => Some((number, MapCopy::read(vault, number).await?)),
+            None => None,
+        };
+        let (Some(before), Some(map), Some(after)) = (clock(), self.look().await?, clock()) else {
+            return Ok(());
+        };
+        let (number, from) = match latest {
+            Some((number, latest)) if latest.map == map => (number, latest.from),
+            other => (other.map_or(0, |(number, _)| number + 1), after),
+        };
+        let copy = serde_json::to_string(&MapCopy { from, until: before, map });
+        vault.put(&Vault::name(FOLDER, &[number]), &copy.expect("keys are strings")).await?;
+        vault.put(HEAD, &number).await?;
+        if let Some(&[oldest]) = numbers.first()
+            && MapCopy::read(vault, oldest).await?.until + schedule.keep < before
+        {
+            vault.delete(&Vault::name(FOLDER, &[oldest])).await?;
+        }
+        Ok(())
+    }
+
+    /// The map as it is now, unless it is half-way through a change.
+    async fn look(&self) -> Result<Option<SavedMap>, BackupError> {
+        let unavailable = |why: stratum_log::MetaError| BackupError::Unavailable(why.to_string());
+        self.node.refresh_map().await.map_err(unavailable)?;
+        let saved = {
+            let map = self.node.map();
+            let stacked =
+                map.shards.iter().filter(|(_, it)| matches!(it.purpose, Purpose::Databases(_)));
+            let shards = stacked.map(|(&id, record)| Some((id, SavedShard::of(record)?))).collect();
+            let datasets = map.datasets.iter().map(|(database, datasets)| {
+                let datasets = datasets.iter().map(|(name, it)| (name.clone(), Dataset::clone(it)));
+                (database.clone(), datasets.collect())
+            });
+            map.cluster.clone().zip(shards).zip(Some(datasets.collect()))
+        };
+        let Some(((cluster, shards), datasets)) = saved else { return Ok(None) };
+        // Read last, so that it covers every dataset above.
+        let last = self.node.meta().read(&Key::LastDatasetId.to_string()).await;
+        let last_dataset_id =
+            serde_json::from_slice(&last.map_err(unavailable)?.value).unwrap_or(0);
+        let grants = self.node.grants().await;
+        let grants = grants.map_err(|why| BackupError::Unavailable(why.to_string()))?;
+        Ok(Some(SavedMap { cluster, shards, datasets, last_dataset_id, grants }))
+    }
+}

@@ -1,0 +1,133 @@
+//! Founds a cluster on a backup.
+//!
+//! Each shard gets a log that begins past all that is restored, so its replicas wait for a store.
+//! One builds that from the archive, and the others take it as they would any snapshot.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use stratum_layers::backup::{Catalog, Vault};
+use stratum_log::{Chain, MetaStore, Swap, Version};
+use stratum_net::{Handler, Message, Request};
+use stratum_stack::WallTime;
+use stratum_types::{LogId, NodeId, Position};
+
+use super::map_copies::SavedShard;
+use super::{Backups, Contents, Destination};
+use crate::AdminError;
+use crate::admin::unavailable;
+use crate::map::{Key, ShardRecord, to_json};
+
+/// Tells this founding from any other, so that only a repeat of it is let through.
+const RESTORED: &str = "backup/restored-from";
+/// Room for the entries that a backup which still runs may add between two attempts.
+const POSITIONS_SKIPPED: u64 = 1_000_000;
+/// A node that dies is given up on much sooner.
+const REBUILD_WAIT: Duration = Duration::from_secs(24 * 3600);
+const OPEN_WAIT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Restoration {
+    pub source: Destination,
+    pub time: WallTime,
+    /// How many nodes to wait for before shards are placed.
+    pub nodes: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Rebuild {
+    source: Destination,
+    time: WallTime,
+    shard: LogId,
+    start: Position,
+}
+
+impl Message for Rebuild {
+    const NAME: &'static str = "backup.rebuild";
+}
+
+impl Request for Rebuild {
+    type Reply = Result<(), AdminError>;
+}
+
+impl Backups {
+    /// In place of founding. Returns once every replica has its store durably.
+    pub async fn restore(&self, restoration: Restoration) -> Result<(), AdminError> {
+        let Restoration { source, time, nodes } = restoration;
+        let point = Contents::read(self.archive(&source)?).await?.at(time)?;
+        let map = &point.map;
+        let mut registers = vec![
+            (RESTORED.to_owned(), to_json(&(point.vault.id(), time))),
+            (Key::Cluster.to_string(), to_json(&map.cluster)),
+            (Key::LastDatasetId.to_string(), to_json(&map.last_dataset_id)),
+        ];
+        for (database, datasets) in &map.datasets {
+            let register = |(name, dataset): (&String, _)| {
+                (Key::Dataset { database, name }.to_string(), to_json(dataset))
+            };
+            registers.extend(datasets.iter().map(register));
+        }
+        self.node.found_with(registers, nodes).await?;
+
+        for (client, grants) in &map.grants {
+            self.node.change_grants(client, |held| held.clone_from(grants)).await?;
+        }
+
+        let mut rebuilds = Vec::new();
+        for (&shard, record) in &map.shards {
+            let start = point.recipes[&shard].end() + POSITIONS_SKIPPED;
+            let (start, replicas) = self.make_shard(shard, record, start).await?;
+            let rebuild = Rebuild { source: source.clone(), time, shard, start };
+            rebuilds.push(async move {
+                let builder = replicas[shard.0 as usize % replicas.len()];
+                let built = self.node.peers().call(builder, &rebuild, REBUILD_WAIT).await;
+                built.map_err(unavailable)??;
+                self.node.until_settled(shard, &replicas).await
+            });
+        }
+        join_all(rebuilds).await.into_iter().collect()
+    }
+
+    /// Returns where its log begins, and its replicas, which an earlier attempt may have chosen.
+    async fn make_shard(
+        &self,
+        shard: LogId,
+        saved: &SavedShard,
+        start: Position,
+    ) -> Result<(Position, Vec<NodeId>), AdminError> {
+        let loglet = self.node.map().first_loglets(1).pop();
+        let loglet = loglet.ok_or_else(|| unavailable("no node can take a shard"))?;
+        let (key, chain) = (Key::Chain(shard).to_string(), Chain::starting_at(start, loglet));
+        let swapping = self.node.meta().swap(&key, Version::ZERO, chain.encode());
+        let (Swap::Done(chain) | Swap::Lost(chain)) = swapping.await.map_err(unavailable)?;
+        self.node.absorb([(key, chain.clone())]);
+        let chain = Chain::decode(&chain.value).map_err(unavailable)?;
+        let (start, servers) = (chain.trimmed(), &chain.live().config.servers);
+        let record = self.node.map().first_record(saved.purpose.clone(), servers);
+        let record = ShardRecord { lineage: saved.lineage.clone(), ..record };
+        let record = |taken: Option<ShardRecord>| taken.is_none().then(|| record.clone());
+        self.node.update(Key::Shard(shard), record).await.map_err(unavailable)?;
+        Ok((start, self.node.replicas_of(shard).await?))
+    }
+
+    pub(super) fn serve_restores(&self) -> Handler {
+        let backups = self.clone();
+        self.node.peers().serve(move |_, rebuild: Rebuild, responder| {
+            let building = backups.clone();
+            let reply = async move { responder.reply(&building.rebuild(rebuild).await) };
+            backups.node.host().spawn(reply).detach();
+        })
+    }
+
+    async fn rebuild(&self, rebuild: Rebuild) -> Result<(), AdminError> {
+        let Rebuild { source, time, shard, start } = rebuild;
+        let opening = self.node.until_replica(shard);
+        let late = |_| unavailable(format!("{} has not opened {shard}", self.node.id()));
+        let replica = self.node.host().timeout(OPEN_WAIT, opening).await.map_err(late)?;
+        let vault = Vault::find(self.archive(&source)?).await?;
+        let recipe = Catalog::read(&vault, shard).await?.recipe(time)?;
+        Ok(recipe.restore(&vault, &replica, start).await?)
+    }
+}

@@ -1,0 +1,163 @@
+//! What a vault holds of one shard. Names say nearly all of it:
+//!
+//! ```text
+//! s1/rows/TIME-POSITION-PART     some of a base's rows
+//! s1/base/TIME-POSITION          how many parts it has; written last
+//! s1/log/FROM-UNTIL-TIME         those entries, and a Reach
+//! s1/head                        the latest Reach, which moves on while the shard is idle too
+//! ```
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use stratum_stack::{Position, WallTime};
+use stratum_types::LogId;
+
+use super::{BackupError, Recipe, Vault};
+
+/// Says that all that was committed before `time` lies before `until`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reach {
+    pub until: Position,
+    pub time: WallTime,
+}
+
+/// Every row at `position`. None of it is from after `time`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Base {
+    pub time: WallTime,
+    pub position: Position,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Segment {
+    pub from: Position,
+    pub reach: Reach,
+}
+
+impl Reach {
+    /// Up to where the shard can be restored, by the word of whoever shipped last.
+    pub async fn latest(vault: &Vault, shard: LogId) -> Result<Option<Self>, BackupError> {
+        vault.try_get(&Self::name(shard)).await
+    }
+
+    pub(super) fn name(shard: LogId) -> String {
+        format!("{shard}/head")
+    }
+}
+
+impl Base {
+    pub fn name(self, shard: LogId) -> String {
+        Vault::name(&format!("{shard}/base"), &[self.time.0, self.position.0])
+    }
+
+    pub fn part_name(self, shard: LogId, part: u64) -> String {
+        Vault::name(&format!("{shard}/rows"), &[self.time.0, self.position.0, part])
+    }
+}
+
+impl Segment {
+    pub fn name(self, shard: LogId) -> String {
+        let Self { from, reach: Reach { until, time } } = self;
+        Vault::name(&format!("{shard}/log"), &[from.0, until.0, time.0])
+    }
+}
+
+pub struct Catalog {
+    shard: LogId,
+    /// Oldest first.
+    pub(super) bases: Vec<Base>,
+    /// By their first positions. They overlap where two replicas shipped at once.
+    pub(super) segments: Vec<Segment>,
+    head: Option<Reach>,
+}
+
+impl Catalog {
+    /// It reads in the reverse of the order of writing, so that nothing seems to be missing.
+    pub async fn read(vault: &Vault, shard: LogId) -> Result<Self, BackupError> {
+        let head = Reach::latest(vault, shard).await?;
+        Ok(Self { head, ..Self::list(vault, shard).await? })
+    }
+
+    /// Leaves out the head, which a shipper is about to replace.
+    pub(super) async fn list(vault: &Vault, shard: LogId) -> Result<Self, BackupError> {
+        let base = |[time, at]: [u64; 2]| Base { time: WallTime(time), position: Position(at) };
+        let segment = |[from, until, time]: [u64; 3]| Segment {
+            from: Position(from),
+            reach: Reach { until: Position(until), time: WallTime(time) },
+        };
+        let bases = vault.list(&format!("{shard}/base")).await?.into_iter().map(base).collect();
+        let segments =
+            vault.list(&format!("{shard}/log")).await?.into_iter().map(segment).collect();
+        Ok(Self { shard, bases, segments, head: None })
+    }
+
+    /// The moments to which the shard can be restored: a span for each base, in order.
+    pub fn windows(&self) -> Vec<RangeInclusive<WallTime>> {
+        let window = |&base: &Base| {
+            let end = self.end_of_run(base);
+            let reached = self.reaches().filter(|reach| reach.until <= end);
+            Some(base.time..=reached.map(|reach| reach.time).max()?)
+        };
+        self.bases.iter().filter_map(window).filter(|window| !window.is_empty()).collect()
+    }
+
+    /// Fails if the latest that was shipped is no longer all there.
+    pub fn check_end(&self) -> Result<(), BackupError> {
+        let missing = match (self.head, self.bases.last().map(|&base| self.end_of_run(base))) {
+            (None, None) => return Ok(()),
+            (None, Some(_)) => Reach::name(self.shard),
+            (Some(_), None) => format!("every snapshot of {}", self.shard),
+            (Some(head), Some(end)) if end < head.until => self.hole(end),
+            (Some(_), Some(_)) => return Ok(()),
+        };
+        Err(BackupError::Incomplete(missing))
+    }
+
+    /// What it takes to restore the shard as it was at `time`.
+    pub fn recipe(&self, time: WallTime) -> Result<Recipe, BackupError> {
+        let lacks = |what| BackupError::Refused(format!("{} has no {what}", self.shard));
+        let base = self.bases.iter().rfind(|base| base.time <= time);
+        let base = *base.ok_or_else(|| lacks("snapshot from before then"))?;
+        let until = self.reaches().filter(|reach| reach.time >= time).map(|it| it.until).min();
+        let until = until.ok_or_else(|| lacks("log from as late as that"))?.max(base.position);
+        let mut recipe = Recipe { shard: self.shard, time, base, segments: Vec::new() };
+        for segment in self.run(base) {
+            // One more than is needed, for the entries that were on their way at that time.
+            if recipe.end() <= until {
+                recipe.segments.push(segment);
+            }
+        }
+        if recipe.end() < until {
+            return Err(BackupError::Incomplete(self.hole(recipe.end())));
+        }
+        Ok(recipe)
+    }
+
+    /// Where shipping can go on from a base with no hole, if the log begins at `trimmed`.
+    pub(super) fn resume_point(&self, trimmed: Position) -> Option<Position> {
+        self.bases.iter().map(|&base| self.end_of_run(base)).find(|&end| end >= trimmed)
+    }
+
+    /// The segments that follow on from a base, as far as there is no hole.
+    fn run(&self, base: Base) -> impl Iterator<Item = Segment> {
+        let mut end = base.position;
+        self.segments.iter().copied().filter(move |segment| {
+            let follows = (segment.from..segment.reach.until).contains(&end);
+            end = if follows { segment.reach.until } else { end };
+            follows
+        })
+    }
+
+    fn end_of_run(&self, base: Base) -> Position {
+        self.run(base).last().map_or(base.position, |segment| segment.reach.until)
+    }
+
+    fn reaches(&self) -> impl Iterator<Item = Reach> {
+        self.segments.iter().map(|segment| segment.reach).chain(self.head)
+    }
+
+    fn hole(&self, at: Position) -> String {
+        format!("the log of {} from position {at}", self.shard)
+    }
+}

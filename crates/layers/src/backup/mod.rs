@@ -1,0 +1,147 @@
+//! Keeps a copy of the shard outside the cluster, from which it can be rebuilt as of any moment.
+//!
+//! The leader ships the log as it grows (`shipper`), and now and then a *base*: all rows at one
+//! position (`bases`). The archive is the only record of progress, so a new leader goes on from
+//! what it finds there (`catalog`). Two leaders at once do no harm, since an object's name decides
+//! its contents. `restore` loads a base, and plays the log on top.
+
+mod archive;
+mod bases;
+mod catalog;
+mod restore;
+mod shipper;
+mod vault;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_net::Message;
+use stratum_stack::{Context, Layer, Position, WallTime};
+use stratum_types::LogId;
+use tokio::sync::watch;
+
+pub use self::archive::{Archive, MemoryArchive};
+pub use self::catalog::{Catalog, Reach};
+pub use self::restore::Recipe;
+pub use self::vault::{BackupError, BackupId, Vault};
+
+/// How soon a replica notices that it has come to lead, or has ceased to.
+const TICK: Duration = Duration::from_millis(250);
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Schedule {
+    /// How often the log is shipped, and so about how much is lost with the whole cluster.
+    pub ship_every: Duration,
+    /// A restore replays up to this much of the log.
+    pub snapshot_every: Duration,
+    /// Any moment this far back stays restorable.
+    pub keep: Duration,
+}
+
+/// The time that an entry would be given now, once that is known.
+pub type Clock = Arc<dyn Fn() -> Option<WallTime> + Send + Sync>;
+
+/// What to back up to. Every replica of the shard should be given the same.
+#[derive(Clone)]
+pub struct Job {
+    pub shard: LogId,
+    pub vault: Vault,
+    pub schedule: Schedule,
+    pub clock: Clock,
+}
+
+/// The archive needs nothing before this position.
+#[derive(Serialize, Deserialize)]
+struct Shipped(Position);
+
+impl Message for Shipped {
+    const NAME: &'static str = "backup.shipped";
+}
+
+pub struct Backup {
+    context: Context<Self>,
+    job: watch::Sender<Option<Job>>,
+}
+
+impl Backup {
+    pub fn new(context: Context<Self>) -> Self {
+        Self { context, job: watch::Sender::new(None) }
+    }
+
+    /// Replaces the job. Without one, the layer does nothing at all.
+    pub fn assign(&self, job: Option<Job>) {
+        let gist = |job: &Option<Job>| job.as_ref().map(|it| (it.vault.clone(), it.schedule));
+        self.job.send_if_modified(|known| gist(&std::mem::replace(known, job)) != gist(known));
+    }
+
+    /// Every replica pins what is not shipped yet, so that a failover leaves no hole. The pin is a
+    /// request: whoever trims gives up on one that does not move.
+    async fn keep_pinning(&self) {
+        let (told, shipped) = watch::channel(Position::ZERO);
+        let _hearing = self.context.peers().on(move |_, Shipped(at)| _ = told.send_replace(at));
+        loop {
+            let needed = self.context.log().trimmed().max(*shipped.borrow());
+            let _pin = self.context.view().is_ok().then(|| self.context.pin(needed));
+            self.context.host().sleep(TICK).await;
+        }
+    }
+
+    async fn ship_while_leading(&self, job: &Job) {
+        let (host, mut complaint) = (self.context.host(), None);
+        let failures =
+            self.context.metrics().counter("backup_failures", "Backup steps that failed");
+        loop {
+            self.until_leading(true).await;
+            let Err(why) = tokio::select! {
+                biased;
+                () = self.until_leading(false) => continue,
+                failed = self.ship(job) => failed,
+            };
+            failures.inc();
+            if complaint.replace(why.clone()).as_ref() != Some(&why) {
+                tracing::warn!("the backup of {} is held up: {why}", job.shard);
+            }
+            host.sleep(host.jitter(RETRY_PAUSE)).await;
+        }
+    }
+
+    async fn until_leading(&self, leads: bool) {
+        while (self.context.log().members().leader == self.context.me()) != leads {
+            self.context.host().sleep(TICK).await;
+        }
+    }
+
+    async fn now(&self, job: &Job) -> WallTime {
+        loop {
+            match (job.clock)() {
+                Some(now) => return now,
+                None => self.context.host().sleep(TICK).await,
+            }
+        }
+    }
+}
+
+impl Layer for Backup {
+    const NAME: &'static str = "backup";
+
+    /// It needs no entries, so nothing of where a backup goes is ever in the log.
+    type Header = ();
+
+    async fn run(self: Arc<Self>) {
+        let mut jobs = self.job.subscribe();
+        loop {
+            let job = jobs.borrow_and_update().clone();
+            let working = async {
+                let Some(job) = &job else { return std::future::pending().await };
+                futures::join!(self.keep_pinning(), self.ship_while_leading(job));
+            };
+            tokio::select! {
+                biased;
+                _ = jobs.changed() => {}
+                () = working => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,87 @@
+//! Brings a shard back from a vault.
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use serde::de::DeserializeOwned;
+use stratum_stack::{Position, Replica, WallTime};
+use stratum_types::LogId;
+
+use super::bases::Rows;
+use super::catalog::{Base, Segment};
+use super::{BackupError, Vault};
+
+const READS_AT_ONCE: usize = 8;
+
+/// A base, and the log from there to a chosen time.
+pub struct Recipe {
+    pub(super) shard: LogId,
+    pub(super) time: WallTime,
+    pub(super) base: Base,
+    /// With no hole.
+    pub(super) segments: Vec<Segment>,
+}
+
+impl Recipe {
+    /// Past every entry that may be restored.
+    pub fn end(&self) -> Position {
+        self.segments.last().map_or(self.base.position, |segment| segment.reach.until)
+    }
+
+    /// Reads and checks every object that a restore would.
+    pub async fn verify(&self, vault: &Vault) -> Result<(), BackupError> {
+        self.rows(vault).await?.try_for_each(async |_| Ok(())).await?;
+        self.entries(vault).try_for_each(async |_| Ok(())).await
+    }
+
+    /// Fills a replica whose log begins at `start`, past [`end`](Self::end), and which therefore
+    /// waits for a store. It does nothing to a replica that has one.
+    pub async fn restore(
+        &self,
+        vault: &Vault,
+        replica: &Replica,
+        start: Position,
+    ) -> Result<(), BackupError> {
+        if start <= self.end() {
+            return Err(BackupError::Refused(format!("{} has a history of its own", self.shard)));
+        }
+        let Some(mut rebuild) = replica.rebuild(start).await? else { return Ok(()) };
+        let mut parts = self.rows(vault).await?;
+        while let Some(rows) = parts.try_next().await? {
+            rebuild.put_rows(rows).await?;
+        }
+        let mut segments = self.entries(vault).zip(stream::iter(&self.segments));
+        while let Some((entries, segment)) = segments.next().await {
+            if !rebuild.replay(segment.from, entries?, self.time).await? {
+                break;
+            }
+        }
+        Ok(rebuild.finish().await?)
+    }
+
+    async fn rows(
+        &self,
+        vault: &Vault,
+    ) -> Result<impl Stream<Item = Result<Rows, BackupError>> + Unpin, BackupError> {
+        let parts: u64 = vault.get(&self.base.name(self.shard)).await?;
+        Ok(read_all(vault, (0..parts).map(|part| self.base.part_name(self.shard, part)).collect()))
+    }
+
+    fn entries(
+        &self,
+        vault: &Vault,
+    ) -> impl Stream<Item = Result<Vec<Bytes>, BackupError>> + Unpin {
+        read_all(vault, self.segments.iter().map(|segment| segment.name(self.shard)).collect())
+    }
+}
+
+fn read_all<T: DeserializeOwned + Send + 'static>(
+    vault: &Vault,
+    names: Vec<String>,
+) -> stream::BoxStream<'static, Result<T, BackupError>> {
+    let vault = vault.clone();
+    let read = move |name: String| {
+        let vault = vault.clone();
+        async move { vault.get(&name).await }
+    };
+    stream::iter(names).map(read).buffered(READS_AT_ONCE).boxed()
+}

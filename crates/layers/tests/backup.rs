@@ -1,0 +1,181 @@
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use stratum_host::sim::Sim;
+use stratum_layers::backup::{
+    Backup, BackupError, BackupId, Catalog, Job, MemoryArchive, Schedule, Vault,
+};
+use stratum_layers::snapshot::Snapshot;
+use stratum_layers::time::Time;
+use stratum_layers::trim::{self, Trim};
+use stratum_stack::testing::TestShard;
+use stratum_stack::{Parts, Position, Stack, Urgency, WallTime};
+use stratum_types::{LogId, NodeId};
+
+use self::common::{Bells, Command, assert_replicas_agree, rings, send};
+
+#[allow(dead_code)]
+mod common;
+
+const SECOND: Duration = Duration::from_secs(1);
+const CATCH_UP_MAX: Duration = Duration::from_secs(20);
+const SHARD: LogId = LogId(1);
+
+fn stack(parts: Parts) -> Stack {
+    let eager =
+        trim::Settings { flush_every: SECOND, absence_max: SECOND, catch_up_max: CATCH_UP_MAX };
+    Stack::over(parts)
+        .layer(Snapshot::with(Default::default()))
+        .layer(Trim::with(eager))
+        .layer(Backup::new)
+        .layer(Time::new)
+        .serve(Bells)
+}
+
+/// A shard of three that is backed up, and when each of its entries was applied.
+struct Rig {
+    sim: Sim,
+    shard: TestShard,
+    archive: Arc<MemoryArchive>,
+    vault: Vault,
+    schedule: Schedule,
+    rung: Vec<WallTime>,
+}
+
+impl Rig {
+    async fn start(sim: &Sim, snapshot_every: Duration, keep: Duration) -> Self {
+        let archive = Arc::<MemoryArchive>::default();
+        let vault = Vault::new(archive.clone(), BackupId(7));
+        vault.claim().await.unwrap();
+        let (shard, sim) = (TestShard::start(sim, 3, stack).await, sim.clone());
+        let schedule = Schedule { ship_every: SECOND, snapshot_every, keep };
+        let rig = Self { sim, shard, archive, vault, schedule, rung: Vec::new() };
+        (1..=3).for_each(|node| rig.assign(node));
+        rig.sim.sleep(2 * SECOND).await;
+        rig
+    }
+
+    fn assign(&self, node: u32) {
+        let replica = self.shard.replica(node);
+        let time = replica.layer::<Time>().unwrap();
+        let (vault, clock) = (self.vault.clone(), Arc::new(move || time.stamp()));
+        let job = Job { shard: SHARD, vault, schedule: self.schedule, clock };
+        replica.layer::<Backup>().unwrap().assign(Some(job));
+    }
+
+    async fn write_for(&mut self, node: u32, seconds: u64) {
+        for _ in 0..seconds * 10 {
+            self.rung.push(send(&self.shard, node, Command::Ring(0)).await);
+            self.sim.sleep(SECOND / 10).await;
+        }
+    }
+
+    async fn catalog(&self) -> Catalog {
+        Catalog::read(&self.vault, SHARD).await.unwrap()
+    }
+
+    /// Replaces the shard with one that is restored, and checks it to the millisecond.
+    async fn check_restore(&mut self, time: WallTime) {
+        let recipe = self.catalog().await.recipe(time).unwrap();
+        recipe.verify(&self.vault).await.unwrap();
+        (1..=3).for_each(|node| self.shard.machine(node).wipe());
+        self.shard = TestShard::start(&self.sim, 3, stack).await;
+        let (start, log) = (recipe.end() + 1, self.shard.log.at(NodeId(1)));
+        (0..start.0).for_each(|_| log.append(Bytes::new(), Urgency::Normal, Box::new(drop)));
+        self.shard.log.trim(start);
+        for _twice in 0..2 {
+            recipe.restore(&self.vault, self.shard.replica(2), start).await.unwrap();
+        }
+        assert_replicas_agree(&self.shard, 3).await;
+        let expected = Vec::from_iter(self.rung.iter().copied().filter(|&rung| rung <= time));
+        assert_eq!(rings(&self.shard, 3, 0), expected);
+    }
+}
+
+#[test]
+fn any_moment_is_restored_exactly_whatever_became_of_the_leaders() {
+    for seed in 0..10 {
+        let sim = Sim::new(seed);
+        sim.clone().run(async move {
+            let mut rig = Rig::start(&sim, 7 * SECOND, Duration::MAX).await;
+            for round in 0..6 {
+                let (old, new) = (round % 3 + 1, (round + 1) % 3 + 1);
+                rig.archive.is_down.store(sim.below(2) == 0, Relaxed);
+                rig.write_for(old, 1 + sim.below(4)).await;
+                rig.shard.machine(old).lose_power();
+                rig.shard.log.set_leader(NodeId(new));
+                rig.write_for(new, 3).await;
+                rig.archive.is_down.store(false, Relaxed);
+                rig.shard.restart(old).await;
+                rig.assign(old);
+                rig.write_for(new, 4).await;
+            }
+            sim.sleep(3 * SECOND).await;
+            assert!(rig.shard.log.trimmed() > Position::ZERO);
+            for _ in 0..8 {
+                let time = *sim.pick(&rig.rung);
+                rig.check_restore(WallTime(time.0 - sim.below(2))).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn an_archive_that_stays_down_holds_the_log_only_so_long_and_the_hole_is_refused() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        rig.archive.is_down.store(true, Relaxed);
+        for _ in 0..10 {
+            rig.write_for(1, 10).await;
+            let kept = rig.shard.log.tail() - rig.shard.log.trimmed();
+            assert!(kept < 10 * (2 * CATCH_UP_MAX.as_secs() + 5), "{kept} entries are kept");
+        }
+        rig.archive.is_down.store(false, Relaxed);
+        rig.write_for(1, 10).await;
+
+        let (before, within, after) = (rig.rung[20], rig.rung[500], rig.rung[1120]);
+        assert!(matches!(rig.catalog().await.recipe(within), Err(BackupError::Incomplete(_))));
+        assert!(!rig.catalog().await.windows().iter().any(|window| window.contains(&within)));
+        rig.check_restore(after).await;
+        rig.check_restore(before).await;
+    });
+}
+
+#[test]
+fn what_has_expired_is_deleted_and_nothing_else() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 5 * SECOND, 20 * SECOND).await;
+        rig.write_for(1, 100).await;
+        assert!(rig.archive.objects.lock().len() < 50);
+        assert!(rig.catalog().await.recipe(rig.rung[500]).is_err());
+        rig.check_restore(rig.rung[800]).await;
+    });
+}
+
+#[test]
+fn the_loss_of_any_object_that_the_latest_moment_needs_is_noticed() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        sim.sleep(2 * SECOND).await;
+        (1..=3).for_each(|node| rig.shard.machine(node).kill());
+        let (whole, last) = (rig.archive.objects.lock().clone(), rig.rung[49]);
+        let check = async || {
+            let catalog = Catalog::read(&rig.vault, SHARD).await?;
+            catalog.check_end()?;
+            catalog.recipe(last)?.verify(&rig.vault).await
+        };
+        check().await.unwrap();
+        for name in whole.keys().filter(|name| name.starts_with("s1/")) {
+            rig.archive.objects.lock().clone_from(&whole);
+            rig.archive.objects.lock().remove(name);
+            assert!(matches!(check().await, Err(BackupError::Incomplete(_))), "{name}");
+        }
+    });
+}

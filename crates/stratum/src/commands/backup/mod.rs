@@ -1,0 +1,134 @@
+//! `stratum backup` and `stratum restore`.
+
+mod place;
+pub mod restore;
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use humantime_serde::re::humantime::{format_duration, parse_duration};
+use stratum_cluster::backup::{BackupStatus, Plan};
+use stratum_layers::backup::Schedule;
+use stratum_stack::WallTime;
+
+use self::place::{Moment, Place, shown};
+use crate::admin_client::AdminClient;
+use crate::cluster_file::Target;
+
+/// Clocks are a little apart, and the moments just after a split cannot be restored.
+const CLOCK_ALLOWANCE: Duration = Duration::from_millis(600);
+const POLL_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    target: Target,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Back up from now on, or change where to and how
+    Start {
+        #[command(flatten)]
+        place: Place,
+        /// How often the log is shipped, and so about how much is lost with the whole cluster
+        #[arg(long, default_value = "10s", value_parser = parse_duration)]
+        ship_every: Duration,
+        /// A restore replays up to this much of the log
+        #[arg(long, default_value = "6h", value_parser = parse_duration)]
+        snapshot_every: Duration,
+        /// Any moment this far back stays restorable
+        #[arg(long, default_value = "7d", value_parser = parse_duration)]
+        keep: Duration,
+    },
+    /// Ship no more. What was shipped stays
+    Stop,
+    /// Show how far the backup has come, by what is in it
+    Status,
+    /// Wait until the backup holds all that is written now, and print that moment
+    Wait {
+        #[arg(long, default_value = "1h", value_parser = parse_duration)]
+        timeout: Duration,
+    },
+    /// Show to which moments a backup can be restored. It needs no cluster
+    List(Place),
+    /// Read and check all that a restore would use. It needs no cluster
+    Verify(Moment),
+}
+
+impl Args {
+    pub fn run(self) -> anyhow::Result<()> {
+        let admin = || AdminClient::of(&self.target);
+        match self.command {
+            Command::Start { place, ship_every, snapshot_every, keep } => {
+                let schedule = Schedule { ship_every, snapshot_every, keep };
+                let plan = Plan { destination: place.destination()?, schedule };
+                admin()?.post::<()>("/v1/backup/start", &plan)?;
+                println!("Backing up to {}; see `stratum backup status`.", plan.destination.url);
+            }
+            Command::Stop => admin()?.post("/v1/backup/stop", &())?,
+            Command::Status => print_status(&status(&admin()?)?),
+            Command::Wait { timeout } => println!("{}", shown(wait(&admin()?, timeout)?)),
+            Command::List(place) => print!("{}", place::windows(&place.read()?)),
+            Command::Verify(moment) => _ = moment.verify()?,
+        }
+        Ok(())
+    }
+}
+
+fn status(admin: &AdminClient) -> anyhow::Result<BackupStatus> {
+    admin.post("/v1/backup/status", &())
+}
+
+/// The map and each shard, with how far it is saved.
+fn parts(status: &BackupStatus) -> impl Iterator<Item = (String, Option<WallTime>)> {
+    let shards = status.shards.iter().map(|(shard, &time)| (shard.to_string(), time));
+    [("the map".to_owned(), status.map)].into_iter().chain(shards)
+}
+
+fn print_status(status: &BackupStatus) {
+    let Some(Plan { destination, schedule }) = &status.plan else {
+        return println!("Backups are off.");
+    };
+    let [ship, snapshot, keep] =
+        [schedule.ship_every, schedule.snapshot_every, schedule.keep].map(format_duration);
+    println!(
+        "To {}: the log every {ship}, snapshots every {snapshot}, kept for {keep}.",
+        destination.url
+    );
+    for (part, time) in parts(status) {
+        let Some(time) = time else {
+            println!("  {part}: not saved yet");
+            continue;
+        };
+        let is_late = status.now - time > 3 * schedule.ship_every + Duration::from_secs(5);
+        let late = if is_late { "; it is BEHIND, and its leader's log says why" } else { "" };
+        println!("  {part}: saved up to {} ({:.1?} ago){late}", shown(time), status.now - time);
+    }
+}
+
+fn wait(admin: &AdminClient, timeout: Duration) -> anyhow::Result<WallTime> {
+    let began = Instant::now();
+    let catch_up = || {
+        let mut goal = None;
+        loop {
+            let awaited = match status(admin) {
+                Ok(status) => {
+                    status.plan.as_ref().context("backups are off; use `stratum backup start`")?;
+                    let goal = *goal.get_or_insert(status.now + CLOCK_ALLOWANCE);
+                    match parts(&status).find(|&(_, time)| time < Some(goal)) {
+                        Some((part, _)) => format!("{part} is not saved yet"),
+                        None => return Ok(goal),
+                    }
+                }
+                Err(why) => why.to_string(),
+            };
+            ensure!(began.elapsed() < timeout, "{awaited}");
+            std::thread::sleep(POLL_PAUSE);
+        }
+    };
+    // The first goal may be from before a shard's first snapshot. The second is after them all.
+    catch_up().and_then(|_| catch_up())
+}

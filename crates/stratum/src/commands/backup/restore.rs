@@ -1,0 +1,35 @@
+//! `stratum restore`.
+
+use stratum_cluster::backup::Restoration;
+
+use super::place::{Moment, shown};
+use crate::admin_client::AdminClient;
+use crate::cluster_file::Identity;
+use crate::commands::up;
+
+#[derive(clap::Args)]
+#[group(id = "restore")]
+pub struct Args {
+    #[command(flatten)]
+    moment: Moment,
+    /// The HTTP address of one of --nodes empty nodes that you have started, as for `stratum init`.
+    /// Without it, the cluster is made on this machine, as by `stratum up`
+    #[arg(long, value_name = "ADDRESS", requires = "nodes", conflicts_with = "dir")]
+    node: Option<String>,
+    #[command(flatten)]
+    local: up::Args,
+    #[command(flatten)]
+    identity: Identity,
+}
+
+impl Args {
+    pub fn run(self) -> anyhow::Result<()> {
+        let (source, time) = (self.moment.place.destination()?, self.moment.verify()?);
+        let restoration = Restoration { source, time, nodes: self.local.node_count() };
+        let Some(node) = self.node else { return self.local.restore(restoration) };
+        AdminClient::new(vec![node], &self.identity.dialer()?)
+            .post::<()>("/v1/restore", &restoration)?;
+        println!("Restored to {}.", shown(time));
+        Ok(())
+    }
+}

@@ -1,0 +1,40 @@
+//! The HTTP endpoints of backups.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::routing::post;
+use axum::{Json, Router};
+use stratum_cluster::Node;
+use stratum_cluster::backup::{BackupStatus, Backups, Plan, Restoration};
+
+use super::http::{Reply, reply};
+
+pub(super) fn of(node: &Node) -> Backups {
+    Backups::new(node.clone(), Arc::new(crate::archive::open))
+}
+
+pub(super) fn routes(node: &Node) -> Router<Node> {
+    Router::new()
+        .route("/v1/backup/start", post(start))
+        .route("/v1/backup/stop", post(stop))
+        .route("/v1/backup/status", post(status))
+        .route("/v1/restore", post(restore))
+        .with_state(of(node))
+}
+
+async fn start(State(backups): State<Backups>, Json(plan): Json<Plan>) -> Reply {
+    reply(backups.start(plan).await)
+}
+
+async fn stop(State(backups): State<Backups>) -> Reply {
+    reply(backups.stop().await)
+}
+
+async fn status(State(backups): State<Backups>) -> Reply<BackupStatus> {
+    reply(backups.status().await)
+}
+
+async fn restore(State(backups): State<Backups>, Json(restoration): Json<Restoration>) -> Reply {
+    reply(backups.restore(restoration).await)
+}

@@ -12,7 +12,7 @@ use crate::{Chain, Loglet, LogletId, Unavailable};
 /// All that a node needs in order to open a loglet. It never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogletConfig {
-    /// Such as `native` or `local`.
+    /// Such as `native`, `local` or `etcd://host:port`.
     pub kind: String,
     /// The nodes that store the records. None do, for a loglet on an outside engine.
     pub servers: Vec<NodeId>,
@@ -55,7 +55,7 @@ pub trait LogletProvider: Send + Sync {
     fn open(&self, id: LogletId, config: &LogletConfig) -> Result<Arc<dyn Loglet>, Unavailable>;
 
     /// Proposes a loglet that would work now in place of `current`. If it needs a new sequencer,
-    /// it tries not to pick `shunned`. Changes nothing.
+    /// it tries not to pick `shunned`. Changes nothing that any log can see.
     async fn plan(
         &self,
         log: LogId,

@@ -9,7 +9,7 @@ use stratum_types::{LogId, NodeId};
 
 use crate::copies::Copies;
 use crate::storage::Storage;
-use crate::{local, native};
+use crate::{etcd, local, native};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -31,16 +31,18 @@ impl Default for Settings {
 pub struct Loglets {
     copies: Arc<Copies>,
     native: Arc<native::Service>,
+    etcd: etcd::Engines,
     _handlers: Vec<Handler>,
 }
 
 impl Loglets {
     /// Call this once in a boot. The incarnation of `peers` must name the disk of `storage`.
     pub fn start(peers: Peers, storage: Storage, settings: Settings) -> Arc<Self> {
+        let etcd = etcd::Engines::new(peers.clone());
         let copies = Copies::new(peers, storage, settings.backfill_bytes_per_second);
         let native = native::Service::new(copies.clone(), settings.rollbacks_tolerated);
         let handlers = copies.serve().into_iter().chain(native.serve()).collect();
-        Arc::new(Self { copies, native, _handlers: handlers })
+        Arc::new(Self { copies, native, etcd, _handlers: handlers })
     }
 
     /// While `is_busy`, another node is made the sequencer of a new segment, if there is one.
@@ -56,6 +58,7 @@ impl LogletProvider for Loglets {
         match config.kind.as_str() {
             native::KIND => native::open(&self.native, id, config),
             local::KIND => local::open(&self.copies, id, config),
+            kind if kind.starts_with(etcd::SCHEME) => Ok(self.etcd.open(config)),
             other => Err(unknown_kind(other)),
         }
     }
@@ -73,11 +76,17 @@ impl LogletProvider for Loglets {
         match change.kind.as_deref().unwrap_or(usual) {
             native::KIND => native::plan(&self.copies.peers, log, current, change, shunned).await,
             local::KIND => local::plan(&self.copies.peers, change),
+            kind if kind.starts_with(etcd::SCHEME) => {
+                self.etcd.plan(log, kind, current, change).await
+            }
             other => Err(unknown_kind(other)),
         }
     }
 
     fn adopt(&self, log: LogId, chain: Arc<Chain>) {
+        if let Some(earlier) = self.copies.chain(log) {
+            self.etcd.erase_dropped(&earlier, &chain);
+        }
         self.copies.adopt(log, chain);
     }
 
@@ -88,5 +97,5 @@ impl LogletProvider for Loglets {
 }
 
 fn unknown_kind(kind: &str) -> Unavailable {
-    Unavailable(format!("this node knows no loglet of the kind {kind:?}; try native or local"))
+    Unavailable(format!("there is no loglet {kind:?} here; try native, local or etcd://HOST:PORT"))
 }

@@ -7,5 +7,6 @@ mod contract;
 mod copies;
 mod disks;
 mod distant;
+mod etcd;
 mod failover;
 mod seals;

@@ -1,0 +1,103 @@
+//! Calls to one etcd cluster, through one of its members at a time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{Stream, StreamExt, stream};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use stratum_host::Host;
+use stratum_log::Unavailable;
+use tonic::client::Grpc;
+use tonic::codegen::http::uri::PathAndQuery;
+use tonic::transport::{Channel, Endpoint};
+use tonic::{Request, Status};
+use tonic_prost::ProstCodec;
+
+use super::messages::{Keys, Txn, TxnReply, Watch, WatchReply};
+
+const TXN: &str = "/etcdserverpb.KV/Txn";
+const WATCH: &str = "/etcdserverpb.Watch/Watch";
+/// Longer than an election, with etcd's default settings.
+const CALL_TIME_MAX: Duration = Duration::from_secs(5);
+
+pub(super) struct Client {
+    host: Host,
+    members: Vec<String>,
+    /// Made at the first call, and again after each failure.
+    link: Mutex<Option<Arc<Link>>>,
+    links_made: Mutex<usize>,
+}
+
+struct Link {
+    member: String,
+    grpc: Grpc<Channel>,
+}
+
+impl Client {
+    pub fn new(host: Host, members: Vec<String>) -> Self {
+        Self { host, members, link: Mutex::default(), links_made: Mutex::default() }
+    }
+
+    /// Tries each member once, so the transaction must be safe to repeat. After an error it may
+    /// have taken effect, or may yet.
+    pub async fn transact(&self, txn: Txn) -> Result<TxnReply, Unavailable> {
+        for _ in 1..self.members.len() {
+            if let Ok(reply) = self.transact_once(txn.clone()).await {
+                return Ok(reply);
+            }
+        }
+        self.transact_once(txn).await
+    }
+
+    /// Some of the values that a key is given from now on. It may end, or fall silent, at any time.
+    pub async fn watch(&self, key: Bytes) -> Option<impl Stream<Item = Bytes> + use<>> {
+        let mut grpc = self.link().grpc.clone();
+        let requests =
+            stream::iter([Watch { keys: Some(Keys::only(key)) }]).chain(stream::pending());
+        let (path, codec) =
+            (PathAndQuery::from_static(WATCH), ProstCodec::<_, WatchReply>::default());
+        grpc.ready().await.ok()?;
+        let replies = grpc.streaming(Request::new(requests), path, codec).await.ok()?.into_inner();
+        Some(replies.filter_map(async |reply| reply.ok()?.into_value()))
+    }
+
+    pub async fn transact_once(&self, txn: Txn) -> Result<TxnReply, Unavailable> {
+        let link = self.link();
+        let calling = async {
+            let (mut grpc, path) = (link.grpc.clone(), PathAndQuery::from_static(TXN));
+            grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
+            grpc.unary(Request::new(txn), path, ProstCodec::default()).await
+        };
+        let why = match self.host.timeout(CALL_TIME_MAX, calling).await {
+            Ok(Ok(reply)) => return Ok(reply.into_inner()),
+            Ok(Err(status)) => root_cause(&status),
+            Err(_) => "it does not answer".into(),
+        };
+        self.link.lock().take_if(|current| Arc::ptr_eq(current, &link));
+        Err(Unavailable(format!("etcd at {}: {why}", link.member)))
+    }
+
+    fn link(&self) -> Arc<Link> {
+        self.link.lock().get_or_insert_with(|| Arc::new(self.link_to_next_member())).clone()
+    }
+
+    fn link_to_next_member(&self) -> Link {
+        let mut made = self.links_made.lock();
+        let member = self.members[*made % self.members.len()].clone();
+        *made += 1;
+        let (host, address) = (self.host.clone(), member.clone());
+        let dial = tower::service_fn(move |_| {
+            let (host, address) = (host.clone(), address.clone());
+            async move { host.network().connect(&address).await.map(TokioIo::new) }
+        });
+        let channel = Endpoint::from_static("http://etcd").connect_with_connector_lazy(dial);
+        Link { member, grpc: Grpc::new(channel).max_decoding_message_size(usize::MAX) }
+    }
+}
+
+fn root_cause(status: &Status) -> String {
+    let causes = std::iter::successors(std::error::Error::source(status), |it| it.source());
+    causes.last().map_or_else(|| status.message().into(), ToString::to_string)
+}

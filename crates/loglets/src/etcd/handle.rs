@@ -1,0 +1,230 @@
+//! One node's handle on a segment in etcd: a task that appends, and one that follows.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use stratum_host::{Host, Task};
+use stratum_log::{Condition, Loglet, Offset, Record, Unavailable};
+use stratum_net::Peers;
+use tokio::sync::{Notify, watch};
+
+use super::segment::{BATCH_BYTES, BATCH_RECORDS_MAX, Head, Segment};
+
+/// A watch brings commits sooner. This finds seals and outages, and covers for a silent watch.
+const POLL_PAUSE: Duration = Duration::from_millis(200);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+/// How long etcd may fail before callers are refused instead of delayed.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// About how long whoever sealed it is given to finish the job.
+const SEAL_GRACE: Duration = Duration::from_secs(1);
+const LOST: &str = "etcd has lost the segment, or part of it";
+
+struct Handle {
+    shared: Arc<Shared>,
+    _tasks: [Task; 2],
+}
+
+struct Shared {
+    host: Host,
+    segment: Segment,
+    waiting: Mutex<VecDeque<Record>>,
+    appended: Notify,
+    committed: watch::Sender<Offset>,
+    condition: watch::Sender<Condition>,
+}
+
+pub(super) fn open(peers: &Peers, segment: Segment) -> Arc<dyn Loglet> {
+    let (host, (waiting, appended, committed, condition)) = (peers.host(), Default::default());
+    let shared =
+        Arc::new(Shared { host: host.clone(), segment, waiting, appended, committed, condition });
+    let tasks = [host.spawn(shared.clone().keep_appending()), host.spawn(shared.clone().follow())];
+    Arc::new(Handle { shared, _tasks: tasks })
+}
+
+impl Shared {
+    async fn keep_appending(self: Arc<Self>) {
+        let writer = self.host.random();
+        while !self.is_halted() {
+            match self.take_batch() {
+                batch if batch.is_empty() => self.appended.notified().await,
+                batch => self.get_in(writer, &batch).await,
+            }
+        }
+    }
+
+    fn take_batch(&self) -> Vec<Record> {
+        let mut waiting = self.waiting.lock();
+        let count = count_within(waiting.iter().take(BATCH_RECORDS_MAX), BATCH_BYTES);
+        waiting.drain(..count).collect()
+    }
+
+    /// Returns once the batch has entered, or never will.
+    async fn get_in(&self, writer: u64, batch: &[Record]) {
+        let mut at = *self.committed.borrow();
+        while !self.is_halted() {
+            let began = self.host.now();
+            let Ok(attempt) = self.segment.append(writer, at, batch).await else {
+                self.host.sleep(self.host.jitter(RETRY_PAUSE)).await;
+                continue;
+            };
+            self.learn(at, attempt.head);
+            if attempt.has_entered {
+                if attempt.was_knocked {
+                    // A winner hears first, and so would win every time.
+                    self.host.sleep(self.host.jitter(2 * (self.host.now() - began))).await;
+                }
+                return;
+            }
+            at = *self.committed.borrow();
+        }
+    }
+
+    /// Ends with the segment.
+    async fn follow(self: Arc<Self>) {
+        let mut answered = self.host.now();
+        while !self.is_halted() {
+            let polling = async {
+                loop {
+                    let known = *self.committed.borrow();
+                    self.learn(known, self.segment.head().await?);
+                    answered = self.host.now();
+                    if self.is_halted() {
+                        return Ok(());
+                    }
+                    self.host.sleep(POLL_PAUSE).await;
+                }
+            };
+            let polled = tokio::select! {
+                biased;
+                polled = polling => polled,
+                never = self.keep_watching() => match never {},
+            };
+            if let Err(why) = polled {
+                if self.host.now() - answered > PATIENCE {
+                    self.report(Condition::OutOfReach(why));
+                }
+                self.host.sleep(POLL_PAUSE).await;
+            }
+        }
+    }
+
+    async fn keep_watching(&self) -> std::convert::Infallible {
+        loop {
+            if let Some(tails) = self.segment.watch_tail().await {
+                let mut tails = pin!(tails);
+                while let Some(tail) = tails.next().await {
+                    self.learn_tail(tail);
+                }
+            }
+            self.host.sleep(POLL_PAUSE).await;
+        }
+    }
+
+    /// `known` was committed before etcd was asked. If it has less, it has gone back to an older
+    /// copy, and is not believed. Returns the tail.
+    fn learn(&self, known: Offset, Head { is_open, tail }: Head) -> Option<Offset> {
+        let tail = tail.filter(|tail| *tail >= known);
+        self.learn_tail(tail.unwrap_or_default());
+        let halted =
+            |why: &str| Condition::Halted { why: why.into(), turn: self.host.jitter(SEAL_GRACE) };
+        self.report(match tail {
+            None => halted(LOST),
+            Some(_) if is_open => Condition::Sound,
+            Some(_) => halted("a seal is unfinished"),
+        });
+        tail
+    }
+
+    fn learn_tail(&self, tail: Offset) {
+        self.committed.send_if_modified(|known| std::mem::replace(known, tail.max(*known)) < tail);
+    }
+
+    /// A halt is for good: any other word after it is a late one.
+    fn report(&self, found: Condition) {
+        self.condition.send_if_modified(|known| {
+            !matches!(known, Condition::Halted { .. }) && std::mem::replace(known, found) != *known
+        });
+    }
+
+    fn is_halted(&self) -> bool {
+        matches!(*self.condition.borrow(), Condition::Halted { .. })
+    }
+
+    /// The tail that `looking` finds, and whether the segment is open.
+    async fn look(
+        &self,
+        looking: impl Future<Output = Result<Head, Unavailable>>,
+    ) -> Result<(Offset, bool), Unavailable> {
+        let known = *self.committed.borrow();
+        let head = looking.await?;
+        Ok((self.learn(known, head).ok_or(Unavailable(LOST.into()))?, head.is_open))
+    }
+}
+
+/// How many of the records it takes to reach so many bytes.
+fn count_within<'a>(records: impl Iterator<Item = &'a Record>, bytes_max: usize) -> usize {
+    let mut bytes = 0;
+    let begins_within = |record: &&Record| {
+        bytes += record.weight();
+        bytes - record.weight() < bytes_max
+    };
+    records.take_while(begins_within).count()
+}
+
+#[async_trait]
+impl Loglet for Handle {
+    fn append(&self, records: Vec<Record>) {
+        if !self.shared.is_halted() {
+            self.shared.waiting.lock().extend(records);
+            self.shared.appended.notify_one();
+        }
+    }
+
+    fn committed(&self) -> watch::Receiver<Offset> {
+        self.shared.committed.subscribe()
+    }
+
+    async fn read(
+        &self,
+        range: Range<Offset>,
+        bytes_max: usize,
+    ) -> Result<Vec<Record>, Unavailable> {
+        let mut records = self.shared.segment.read(range).await?;
+        records.truncate(count_within(records.iter(), bytes_max).max(1));
+        Ok(records)
+    }
+
+    async fn check_tail(&self) -> Result<Offset, Unavailable> {
+        let (tail, is_open) = self.shared.look(self.shared.segment.head()).await?;
+        is_open.then_some(tail).ok_or(Unavailable("the segment is sealed".into()))
+    }
+
+    /// If this fails, the next trim covers for it.
+    fn trim(&self, before: Offset) {
+        let shared = self.shared.clone();
+        let trimming = async move { drop(shared.segment.trim(before).await) };
+        self.shared.host.spawn(trimming).detach();
+    }
+
+    async fn check_sealable(&self) -> Result<(), Unavailable> {
+        self.shared.look(self.shared.segment.head()).await.map(drop)
+    }
+
+    async fn seal(&self) -> Result<Offset, Unavailable> {
+        Ok(self.shared.look(self.shared.segment.seal()).await?.0)
+    }
+
+    async fn seal_accepting_loss(&self) -> Result<Offset, Unavailable> {
+        Ok(self.seal().await.unwrap_or(*self.shared.committed.borrow()))
+    }
+
+    fn condition(&self) -> watch::Receiver<Condition> {
+        self.shared.condition.subscribe()
+    }
+}

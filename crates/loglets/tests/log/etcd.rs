@@ -1,0 +1,244 @@
+//! The loglet on a real etcd: a world for the contract, and what only this kind has to get right.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use parking_lot::Mutex;
+use stratum_host::Host;
+use stratum_host::real::{self, unused_address};
+use stratum_log::{
+    Chain, Change, Condition, Loglet, LogletConfig, LogletProvider, MemoryMetaStore, MetaStore,
+    Offset, PAYLOAD_BYTES_MAX, Record, Unavailable, Version, VirtualLog, chain_key,
+};
+use stratum_loglets::etcd::testing::ScratchEtcd;
+use stratum_loglets::storage::Storage;
+use stratum_loglets::{Loglets, local};
+use stratum_net::{Identity, Peers};
+use stratum_types::{BootId, Incarnation, NodeId, Position};
+use tempfile::TempDir;
+use tokio::sync::watch;
+
+use crate::cluster::{LOG, ms, records, segment};
+use crate::contract::{Subject, World, assert_prefixes, read};
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+pub struct Real {
+    host: Host,
+    loglets: Arc<Loglets>,
+    config: LogletConfig,
+    etcd: Mutex<ScratchEtcd>,
+    folder: TempDir,
+}
+
+pub fn on_real_etcd(clause: impl AsyncFnOnce(&Subject<Real>)) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async {
+        let world = Real::start().await;
+        let handles = [(); 2].map(|()| world.handle());
+        clause(&Subject { world, handles }).await;
+    });
+}
+
+impl Real {
+    async fn start() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let etcd = ScratchEtcd::start(folder.path()).unwrap();
+        let host = real::host(&folder.path().join("node"), None).unwrap();
+        let storage = Storage::open(host.clone(), Default::default()).await.unwrap();
+        let incarnation = Incarnation { disk: storage.disk_id(), boot: BootId(1) };
+        let (node, address) = (NodeId(1), unused_address());
+        let identity =
+            Identity { cluster: "test".into(), node, incarnation, address: address.clone() };
+        let peers = Peers::start(host.clone(), identity, &address).await.unwrap();
+        let loglets = Loglets::start(peers, storage, Default::default());
+        let kind = etcd.kind();
+        let config = patiently(|| plan(&loglets, &kind)).await.unwrap();
+        Self { host, loglets, config, etcd: etcd.into(), folder }
+    }
+
+    fn handle(&self) -> Arc<dyn Loglet> {
+        Arc::new(Patient(self.loglets.open(segment(0), &self.config).unwrap()))
+    }
+}
+
+async fn plan(loglets: &Loglets, kind: &str) -> Result<LogletConfig, Unavailable> {
+    let change = Change { kind: Some(kind.into()), ..Change::default() };
+    loglets.plan(LOG, &local::founding(NodeId(1)), &change, None).await
+}
+
+impl World for Real {
+    fn host(&self) -> Host {
+        self.host.clone()
+    }
+
+    fn between(&self, Range { start, end }: Range<Duration>) -> Duration {
+        start + self.host.jitter(end - start)
+    }
+
+    async fn soon<T>(&self, work: impl Future<Output = T>) -> T {
+        self.host.timeout(PATIENCE, work).await.expect("it should not take this long")
+    }
+
+    /// As near as a test can get.
+    async fn lose_power(&self) -> Arc<dyn Loglet> {
+        self.etcd.lock().restart().unwrap();
+        self.handle()
+    }
+}
+
+/// Tries again while etcd gives no answer, since it may be starting, or the machine busy.
+async fn patiently<T, F: Future<Output = Result<T, Unavailable>>>(
+    call: impl Fn() -> F,
+) -> Result<T, Unavailable> {
+    let began = std::time::Instant::now();
+    loop {
+        match call().await {
+            Err(why) if why.0.starts_with("etcd at") => {
+                assert!(began.elapsed() < PATIENCE, "{why}")
+            }
+            answer => return answer,
+        }
+        tokio::time::sleep(ms(20)).await;
+    }
+}
+
+struct Patient(Arc<dyn Loglet>);
+
+#[async_trait]
+impl Loglet for Patient {
+    fn append(&self, records: Vec<Record>) {
+        self.0.append(records);
+    }
+    fn committed(&self) -> watch::Receiver<Offset> {
+        self.0.committed()
+    }
+    async fn read(&self, range: Range<Offset>, bytes: usize) -> Result<Vec<Record>, Unavailable> {
+        patiently(|| self.0.read(range.clone(), bytes)).await
+    }
+    async fn check_tail(&self) -> Result<Offset, Unavailable> {
+        patiently(|| self.0.check_tail()).await
+    }
+    fn trim(&self, before: Offset) {
+        self.0.trim(before);
+    }
+    async fn check_sealable(&self) -> Result<(), Unavailable> {
+        patiently(|| self.0.check_sealable()).await
+    }
+    async fn seal(&self) -> Result<Offset, Unavailable> {
+        patiently(|| self.0.seal()).await
+    }
+    fn condition(&self) -> watch::Receiver<Condition> {
+        self.0.condition()
+    }
+}
+
+#[test]
+fn appends_that_are_in_flight_when_etcd_dies_enter_once() {
+    on_real_etcd(async |subject| {
+        for round in 0..6 {
+            for (handle, writer) in subject.handles.iter().zip(0..) {
+                handle.append(records(writer, round * 2000..(round + 1) * 2000));
+            }
+            subject.until_committed(round * 4000 + 1).await;
+            subject.world.etcd.lock().restart().unwrap();
+        }
+        subject.until_committed(24_000).await;
+        assert_eq!(subject.handles[0].seal().await, Ok(Offset(24_000)));
+        assert_prefixes(&read_in_bulk(&*subject.handles[1], Offset(24_000)).await);
+    });
+}
+
+async fn read_in_bulk(loglet: &dyn Loglet, end: Offset) -> Vec<Record> {
+    let mut all = Vec::new();
+    while let next = Offset(all.len() as u64)
+        && next < end
+    {
+        all.extend(loglet.read(next..end, 1 << 20).await.unwrap());
+    }
+    all
+}
+
+#[test]
+fn a_writer_that_never_rests_does_not_shut_out_another() {
+    on_real_etcd(async |subject| {
+        let [busy, other] = &subject.handles;
+        busy.append(records(0, 0..1_000_000));
+        subject.until_committed(1).await;
+        other.append(records(1, 0..1));
+        // Each batch of the busy one has an even number of records.
+        let mut committed = other.committed();
+        let end = *subject.world.soon(committed.wait_for(|it| it.0 % 2 == 1)).await.unwrap();
+        assert!(end < Offset(1_000_000));
+    });
+}
+
+#[test]
+fn the_largest_record_fits_and_an_etcd_that_would_refuse_it_is_not_used() {
+    on_real_etcd(async |subject| {
+        let mut large = records(0, 0..2);
+        large[0].payload = vec![1; 250 << 10].into();
+        large[1].payload = vec![2; PAYLOAD_BYTES_MAX].into();
+        subject.handles[0].append(large.clone());
+        subject.until_committed(2).await;
+        assert!(read(&*subject.handles[1], 0, Offset(2)).await == large);
+
+        let folder = tempfile::tempdir_in(subject.world.folder.path()).unwrap();
+        let usual = ScratchEtcd::with_options(folder.path(), &[]).unwrap();
+        let refusal = async {
+            while let Err(why) = plan(&subject.world.loglets, &usual.kind()).await {
+                if why.0.contains("--max-request-bytes") {
+                    return;
+                }
+                tokio::time::sleep(ms(20)).await;
+            }
+            panic!("it was taken");
+        };
+        subject.world.soon(refusal).await;
+    });
+}
+
+#[test]
+fn an_etcd_that_comes_back_empty_does_not_pass_for_an_empty_segment() {
+    on_real_etcd(async |Subject { world, handles }| {
+        handles[0].append(records(0, 0..3));
+        world.soon(handles[0].committed().wait_for(|it| *it == Offset(3))).await.unwrap();
+        world.etcd.lock().wipe().unwrap();
+        let newcomer = world.lose_power().await;
+        newcomer.append(records(1, 0..1));
+        assert!(newcomer.check_tail().await.is_err() && newcomer.seal().await.is_err());
+        assert_eq!(*newcomer.committed().borrow(), Offset::ZERO);
+    });
+}
+
+#[test]
+fn what_is_trimmed_away_is_deleted_from_etcd() {
+    on_real_etcd(async |Subject { world, handles }| {
+        let meta = Arc::new(MemoryMetaStore::default());
+        let chain = Chain::new(world.config.clone()).encode();
+        meta.swap(&chain_key(LOG), Version::ZERO, chain).await.unwrap();
+        let loglets = world.loglets.clone();
+        let log = VirtualLog::open(world.host(), LOG, meta, loglets, Default::default()).await;
+        handles[0].append(records(0, 0..1));
+        world.soon(log.read(Position::ZERO, 1)).await.unwrap();
+        handles[0].append(records(0, 1..2));
+        world.soon(log.read(Position(1), 1)).await.unwrap();
+
+        let until_gone = async |offset| {
+            while handles[0].read(Offset(offset)..Offset(2), 1).await.is_ok() {
+                handles[0].trim(Offset(1));
+                tokio::time::sleep(ms(50)).await;
+            }
+        };
+        world.soon(until_gone(0)).await;
+        assert_eq!(read(&*handles[0], 1, Offset(2)).await, records(0, 1..2));
+
+        let change = Change { kind: Some(local::KIND.into()), ..Change::default() };
+        patiently(|| log.reconfigure(change.clone())).await.unwrap();
+        log.trim(Position(2)).await.unwrap();
+        world.soon(until_gone(1)).await;
+        assert!(handles[0].check_tail().await.is_err(), "an erased segment is not open again");
+    });
+}

@@ -167,7 +167,10 @@ fn a_writer_that_never_rests_does_not_shut_out_another() {
         let [busy, other] = &subject.handles;
         busy.append(records(0, 0..1_000_000));
         subject.until_committed(1).await;
-        other.append(records(1, 0..1));
+        // It takes longer to send, so it is late for every tail that it hears of.
+        let mut slow = records(1, 0..1);
+        slow[0].payload = vec![1; 1 << 20].into();
+        other.append(slow);
         // Each batch of the busy one has an even number of records.
         let mut committed = other.committed();
         let end = *subject.world.soon(committed.wait_for(|it| it.0 % 2 == 1)).await.unwrap();

@@ -5,7 +5,8 @@
 //! and the system must get back to full health. The [`runner`] does that for many seeds.
 //!
 //! Faults know nothing of what they hit, so a new simulation brings only its system, its load and
-//! its checkers. There are [`meta`], [`log`] and the whole [`stack`].
+//! its checkers. There are [`meta`], [`log`] and the whole [`stack`]. A new database brings less
+//! still: see the [`kit`].
 
 mod cluster;
 pub mod faults;
@@ -18,6 +19,7 @@ pub mod stack;
 use std::time::Duration;
 
 pub use cluster::{Cluster, System};
+pub use stack::kit;
 
 const fn ms(count: u64) -> Duration {
     Duration::from_millis(count)

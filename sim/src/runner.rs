@@ -24,7 +24,7 @@ pub struct Report {
 
 /// Tells `on_outcome` of each seed as soon as it ends.
 pub fn run(
-    simulation: Simulation,
+    simulation: impl Fn(&Sim) -> Result<(), String> + Sync,
     seeds: Range<u64>,
     threads: usize,
     on_outcome: impl Fn(u64, &Result<(), String>) + Sync,

@@ -1,33 +1,24 @@
 //! Clients that stand in for a door: each call runs on a task of the node that it is sent to, and
 //! so is paused or killed with it. They pipeline, and retry through other nodes.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use futures::future::join_all;
 use parking_lot::Mutex;
 use stratum_host::{Task, yield_now};
-use stratum_layers::sessions::{SessionId, WriteId};
+use stratum_layers::sessions::WriteId;
 use stratum_stack::{
     Database, Dataset, Directory, Failure, FailureKind, Fault, Handle, Place, Stack, View,
 };
 use stratum_types::{LogId, NodeId, wire};
-use tokio::sync::oneshot;
 
+use super::calling::{BARRIER_READ, Ending, LEASE_READ, PATIENCE_MAX, Session};
 use super::history::{Call, CallId, Event, History, KEYS, Key, Seen, Write};
 use super::workload::{Stage, Workload};
 use crate::ms;
 
-/// Marked just as a node takes a read of either kind.
-pub const LEASE_READ: &str = "client.lease_read";
-pub const BARRIER_READ: &str = "client.barrier_read";
-
 const WRITERS: usize = 2;
-const ATTEMPTS_MAX: usize = 8;
-/// Longer than any pause, since it is the late answers that are stale.
-const PATIENCE_MAX: Duration = ms(10_000);
 const WRITES: [Write; 5] =
     [Write::PUT, Write::PUT, Write::PUT, Write::CREATE, Write { deletes: true, needs: None }];
 
@@ -59,12 +50,6 @@ pub struct DirectClients<D: Database> {
     history: History,
     database: Option<fn() -> D>,
     layout: Arc<Layout<D>>,
-}
-
-struct Session {
-    id: SessionId,
-    /// Calls number their own requests, so these have gaps.
-    unsettled: Mutex<BTreeSet<CallId>>,
 }
 
 impl<D: Registers> DirectClients<D> {
@@ -105,32 +90,24 @@ impl<D: Registers> DirectClients<D> {
     }
 
     async fn keep_writing(self: Arc<Self>) {
-        let (sim, mut session) = (&self.stage.sim, self.open_session());
+        let (sim, mut session) = (&self.stage.sim, Session::open(&self.stage.sim));
         while self.stage.is_under_load() {
             if sim.chance(0.03) {
-                session = self.open_session();
+                session = Session::open(sim);
             }
             for _ in 0..=sim.below(3) {
                 let (key, write) = (sim.below(KEYS), *sim.pick(&WRITES));
                 let id = self.history.begin(Call::of(key, Some(write)));
                 let session = sim.chance(0.85).then(|| session.clone());
-                session.iter().for_each(|session| _ = session.unsettled.lock().insert(id));
+                session.iter().for_each(|session| session.begin(id));
                 sim.host().spawn(self.clone().write(session, id, key, write)).detach();
             }
             sim.sleep(self.stage.gap() * 2).await;
         }
     }
 
-    fn open_session(&self) -> Arc<Session> {
-        let id = SessionId::issue(&self.stage.sim.host(), b"secret");
-        Arc::new(Session { id, unsettled: Mutex::default() })
-    }
-
-    /// Often whoever some replica takes to lead, which may be a paused or deposed leaseholder.
     fn choose_node(&self) -> NodeId {
-        let (sim, any) = (&self.stage.sim, *self.stage.sim.pick(&self.stage.ids));
-        let asked = self.stage.replica(any, self.shard()).filter(|_| sim.chance(0.6));
-        asked.map_or(any, |replica| replica.members().leader)
+        self.stage.choose_node(self.shard())
     }
 
     fn start_read(self: &Arc<Self>, node: NodeId, key: Key) {
@@ -155,7 +132,6 @@ impl<D: Registers> DirectClients<D> {
         Ok(())
     }
 
-    /// With a session it may be sent again and again: two ways at once, and after its answer too.
     async fn write(
         self: Arc<Self>,
         session: Option<Arc<Session>>,
@@ -163,32 +139,13 @@ impl<D: Registers> DirectClients<D> {
         key: Key,
         write: Write,
     ) {
-        let (sim, mut is_refused) = (&self.stage.sim, true);
-        for _ in 0..if session.is_some() { ATTEMPTS_MAX } else { 1 } {
-            let once = session.as_ref().map(|session| session.write_id(id));
-            let ways = if once.is_some() && sim.chance(0.15) { 2 } else { 1 };
-            let attempt = |_| self.attempt(self.choose_node(), once, id, key, write);
-            let failures: Vec<_> =
-                join_all((0..ways).map(attempt)).await.into_iter().map(Result::err).collect();
-            let changed_nothing = |it: &Option<Failure>| {
-                it.as_ref().is_some_and(|it| it.kind != FailureKind::OutcomeUnknown)
-            };
-            is_refused &= failures.iter().all(changed_nothing);
-            if failures.contains(&None) && sim.chance(0.9) {
-                // A stale read is likeliest on the heels of a write.
-                self.start_read(self.choose_node(), key);
-                break;
-            }
-            sim.sleep(sim.between(ms(0)..ms(400))).await;
-            if !self.stage.is_under_load() {
-                break;
-            }
+        let attempt = |once| self.attempt(self.choose_node(), once, id, key, write);
+        match self.stage.persist(session.as_deref(), id, attempt).await {
+            // A stale read is likeliest on the heels of a write.
+            Ending::Answered => self.start_read(self.choose_node(), key),
+            Ending::Refused => self.history.record(id, Event::Refused),
+            Ending::Unknown => {}
         }
-        if is_refused {
-            sim.host().mark("client.write_refused");
-            self.history.record(id, Event::Refused);
-        }
-        session.iter().for_each(|session| _ = session.unsettled.lock().remove(&id));
     }
 
     async fn attempt(
@@ -222,7 +179,7 @@ impl<D: Registers> DirectClients<D> {
         Ok(())
     }
 
-    /// Runs `work` on the node, and again at each heir that it is sent to. It goes on there if the client gives up.
+    /// Runs `work` on the node, and again at each heir that it is sent to.
     async fn call<T: Send + 'static, F: Future<Output = Result<T, Failure>> + Send + 'static>(
         &self,
         node: NodeId,
@@ -235,8 +192,7 @@ impl<D: Registers> DirectClients<D> {
             .and_then(|node| Some((node.replica(self.route())?.database()?, node)));
         let (mut handle, node): (Handle<D>, _) =
             found.ok_or_else(|| FailureKind::Unavailable.because("it has no replica"))?;
-        let ((answer, answered), host) = (oneshot::channel(), handle.host().clone());
-        let place = self.layout.place;
+        let (host, place) = (handle.host().clone(), self.layout.place);
         let working = async move {
             loop {
                 let shard = handle.replica().shard();
@@ -249,11 +205,7 @@ impl<D: Registers> DirectClients<D> {
                 }
             }
         };
-        host.spawn(async move { drop(answer.send(working.await)) }).detach();
-        match self.stage.sim.host().timeout(patience, answered).await {
-            Ok(Ok(result)) => result,
-            _ => Err(FailureKind::OutcomeUnknown.because("it gave no answer")),
-        }
+        self.stage.run_on(&host, patience, working).await
     }
 }
 
@@ -261,13 +213,6 @@ impl<D: Database> Layout<D> {
     fn check_owner(&self, view: &View) -> Result<(), Failure> {
         let is_owner = self.place.is_none_or(|(_, place)| view.ownership().owns(place));
         if is_owner { Ok(()) } else { Err(FailureKind::Moved.because("it has split")) }
-    }
-}
-
-impl Session {
-    fn write_id(&self, id: CallId) -> WriteId {
-        let lowest = self.unsettled.lock().first().copied().unwrap_or(id);
-        WriteId { session: self.id, request: id as u64, settled_below: lowest as u64 }
     }
 }
 

@@ -6,16 +6,20 @@
 //! operator   seals, moves, layer switches and audits
 //! workload   what a database brings: its clients, and the checks of its promises
 //! history    what clients were told of some registers, and the checkers of that
+//! calling    how clients without a door reach a node, and retry
+//! kit        clients and checkers for any database at all, in runs of their own
 //! direct     clients for any database that can play registers, such as the `table`
 //! namespace  ZooKeeper clients, with watches and a lock
 //! splits     an operator who splits shards, in runs of their own
 //! ending     what must hold once the faults stop
 //! ```
 
+mod calling;
 mod direct;
 mod ending;
 mod history;
 mod inspector;
+pub mod kit;
 mod namespace;
 mod node;
 mod operator;
@@ -36,7 +40,8 @@ use stratum_stack::Layer;
 use stratum_table::Table;
 use stratum_types::{LogId, NodeId};
 
-use self::direct::{BARRIER_READ, DirectClients, LEASE_READ};
+use self::calling::{BARRIER_READ, LEASE_READ};
+use self::direct::DirectClients;
 use self::inspector::Digests;
 use self::namespace::ZooKeeperClients;
 use self::node::Process;
@@ -83,7 +88,7 @@ pub fn simulate_splits(sim: &Sim) -> Result<(), String> {
     })
 }
 
-fn run(sim: &Sim, draw: fn(&Sim) -> StackSystem) -> Result<(), String> {
+fn run(sim: &Sim, draw: impl Fn(&Sim) -> StackSystem) -> Result<(), String> {
     sim.try_run(async {
         let system = Arc::new(draw(sim));
         let cluster = Cluster::start(sim, &system.site.nodes, system.clone());

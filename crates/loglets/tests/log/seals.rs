@@ -154,6 +154,6 @@ fn a_move_does_not_seal_the_few_old_servers_that_it_can_reach() {
         let change = Change { servers: Some(nodes(&[6])), ..Change::because("a move") };
         assert!(cluster.log(6).reconfigure(change).await.is_err());
         assert_eq!(cluster.log(1).status().segment.0, 0);
-        assert_eq!(durably(cluster, |sealed, _| sealed), []);
+        assert_eq!(durably(cluster, |sealed, _| sealed), [0; 0]);
     });
 }

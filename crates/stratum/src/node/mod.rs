@@ -14,7 +14,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use stratum_cluster::{Location, Node, NodeRecord, Settings, standard_layers};
+pub use stratum_cluster::Node;
+use stratum_cluster::{Location, NodeRecord, Settings, standard_layers};
 use stratum_door::serve_http;
 use stratum_host::Host;
 use stratum_host::real::{self, Tcp};
@@ -24,7 +25,7 @@ use tracing_subscriber::EnvFilter;
 
 use self::config::{Config, Port};
 pub use self::doors::listen;
-pub use self::extension::Extension;
+pub use self::extension::{Extension, serve_http_door};
 use self::stores::RocksStores;
 
 #[derive(clap::Args)]

@@ -50,7 +50,8 @@ impl<D: Database> Clients<D> {
         let (sim, session) = (&self.stage.sim, Session::open(&self.stage.sim));
         while self.stage.is_under_load() {
             for _ in 0..=sim.below(3) {
-                let (id, session) = (self.ledger.begin(), sim.chance(0.85).then(|| session.clone()));
+                let (id, session) =
+                    (self.ledger.begin(), sim.chance(0.85).then(|| session.clone()));
                 session.iter().for_each(|session| session.begin(id));
                 sim.host().spawn(self.clone().write(session, id, self.next_command())).detach();
             }
@@ -143,7 +144,9 @@ impl<D: Database> Workload for Clients<D> {
 
     fn serve(&self, layers: Stack) -> Stack {
         let (database, ledger) = (Self::TAG, self.ledger.clone());
-        layers.layer(|context| Witness { node: context.me(), database, ledger }).serve((self.database)())
+        layers
+            .layer(|context| Witness { node: context.me(), database, ledger })
+            .serve((self.database)())
     }
 
     fn start_clients(self: Arc<Self>) -> Vec<Task> {

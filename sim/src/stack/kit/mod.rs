@@ -24,6 +24,7 @@ mod ledger;
 mod witness;
 
 use std::ops::Range;
+use std::sync::Arc;
 
 pub use stratum_host::sim::Sim;
 use stratum_stack::Database;
@@ -45,7 +46,9 @@ pub fn check<D: Database>(database: fn() -> D, generate: Generator<D>, seeds: Ra
     let report = run(database, generate, seeds);
     if let Some((seed, why)) = report.failures.first_key_value() {
         let (failed, next) = (report.failures.len(), seed + 1);
-        panic!("{failed} seeds failed. To watch the first, run {seed}..{next} with RUST_LOG=info: {why}");
+        panic!(
+            "{failed} seeds failed. To watch the first, run {seed}..{next} with RUST_LOG=info: {why}"
+        );
     }
     assert!(report.marks.contains_key(ACCEPTED), "the database rejected every command");
 }
@@ -54,7 +57,7 @@ pub fn check<D: Database>(database: fn() -> D, generate: Generator<D>, seeds: Ra
 pub fn run<D: Database>(database: fn() -> D, generate: Generator<D>, seeds: Range<u64>) -> Report {
     let draw = |sim: &Sim| {
         let system = StackSystem::draw(sim);
-        let clients: std::sync::Arc<dyn Workload> = Clients::new(database, generate, &system.stage);
+        let clients: Arc<dyn Workload> = Clients::new(database, generate, &system.stage);
         StackSystem { workloads: vec![clients], ..system }
     };
     runner::run(|sim: &Sim| super::run(sim, draw), seeds, THREADS, |_, _| {})

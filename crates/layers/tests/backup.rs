@@ -146,6 +146,26 @@ fn an_archive_that_stays_down_holds_the_log_only_so_long_and_the_hole_is_refused
 }
 
 #[test]
+fn a_damaged_head_and_a_snapshot_that_is_removed_cost_no_moment() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 5 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 20).await;
+        (1..=3).for_each(|node| rig.shard.machine(node).kill());
+        let first = rig.catalog().await.windows()[0].clone();
+        let mut is_first = true;
+        let is_kept = |name: &String, _: &mut Bytes| {
+            !name.starts_with("s1/base/") || std::mem::take(&mut is_first)
+        };
+        rig.archive.objects.lock().retain(is_kept);
+        rig.archive.objects.lock().insert("s1/head".into(), "rubbish".into());
+        assert_eq!(rig.catalog().await.windows(), [first]);
+        assert!(matches!(rig.catalog().await.check_end(), Err(BackupError::Damaged(_))));
+        rig.check_restore(rig.rung[180]).await;
+    });
+}
+
+#[test]
 fn what_has_expired_is_deleted_and_nothing_else() {
     let sim = Sim::new(1);
     sim.clone().run(async move {

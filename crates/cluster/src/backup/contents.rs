@@ -9,7 +9,7 @@ use stratum_layers::backup::{Archive, BackupError, Catalog, Recipe, Vault};
 use stratum_stack::WallTime;
 use stratum_types::LogId;
 
-use super::map_copies::{MapCopy, SavedMap};
+use super::map_copies::{MapCopy, MapHistory, SavedMap};
 
 const SHARDS_AT_ONCE: usize = 4;
 
@@ -18,6 +18,7 @@ type Span = RangeInclusive<WallTime>;
 pub struct Contents {
     vault: Vault,
     maps: Vec<(Span, SavedMap)>,
+    newest_map_loss: Option<BackupError>,
     shards: BTreeMap<LogId, Catalog>,
 }
 
@@ -31,14 +32,14 @@ pub struct RestorePoint {
 impl Contents {
     pub async fn read(archive: Arc<dyn Archive>) -> Result<Self, BackupError> {
         let vault = Vault::find(archive).await?;
-        let maps = MapCopy::history(&vault).await?;
+        let MapHistory { maps, loss: newest_map_loss } = MapCopy::history(&vault).await?;
         let ids = BTreeSet::from_iter(maps.iter().flat_map(|(_, map)| map.shards.keys().copied()));
         let read = |id: LogId| {
             let vault = vault.clone();
             async move { Ok::<_, BackupError>((id, Catalog::read(&vault, id).await?)) }
         };
         let shards = stream::iter(ids).map(read).buffered(SHARDS_AT_ONCE).try_collect().await?;
-        Ok(Self { vault, maps, shards })
+        Ok(Self { vault, maps, newest_map_loss, shards })
     }
 
     /// The moments for which the map and every shard in it are there, in order.
@@ -54,6 +55,7 @@ impl Contents {
     /// The last moment that can be restored. It fails, and does not settle for an earlier one, if
     /// something that was shipped has gone.
     pub fn latest(&self) -> Result<WallTime, BackupError> {
+        self.newest_map_loss.clone().map_or(Ok(()), Err)?;
         self.shards.values().try_for_each(Catalog::check_end)?;
         let none = || BackupError::Incomplete("a moment with the map and all of its shards".into());
         self.windows().pop().map(|window| *window.end()).ok_or_else(none)
@@ -68,7 +70,8 @@ impl Contents {
         let recipes = recipes.collect::<Result<_, BackupError>>()?;
         // No ID may be given out twice, and no right that was taken away may come back.
         let newest = self.maps.last().map_or(map, |(_, newest)| newest);
-        let (last_dataset_id, grants) = (newest.last_dataset_id, newest.grants.clone());
+        let grants = self.newest_map_loss.is_none().then(|| newest.grants.clone());
+        let (last_dataset_id, grants) = (newest.last_dataset_id, grants.unwrap_or_default());
         let map = SavedMap { last_dataset_id, grants, ..map.clone() };
         Ok(RestorePoint { vault: self.vault.clone(), map, recipes })
     }

@@ -52,6 +52,13 @@ pub(super) struct MapCopy {
     pub map: SavedMap,
 }
 
+pub(super) struct MapHistory {
+    /// Each with the moments for which it may be restored, in order.
+    pub maps: Vec<(RangeInclusive<WallTime>, SavedMap)>,
+    /// What became of the newest copy, if it is not among them.
+    pub loss: Option<BackupError>,
+}
+
 impl SavedShard {
     /// There is none half-way through a split.
     fn of(ShardRecord { purpose, lineage, .. }: &ShardRecord) -> Option<Self> {
@@ -78,14 +85,14 @@ impl MapCopy {
         }
     }
 
-    /// Each map, with the moments for which it may be restored, in order.
-    pub async fn history(
-        vault: &Vault,
-    ) -> Result<Vec<(RangeInclusive<WallTime>, SavedMap)>, BackupError> {
+    /// A damaged copy costs only its own moments.
+    pub async fn history(vault: &Vault) -> Result<MapHistory, BackupError> {
         let mut history: Vec<(RangeInclusive<WallTime>, SavedMap)> = Vec::new();
-        let (head, mut next) = (vault.try_get::<u64>(HEAD).await?, None);
-        for [number] in vault.list(FOLDER).await? {
-            let Self { mut from, until, map } = Self::read(vault, number).await?;
+        let head = unless_damaged(vault.try_get::<u64>(HEAD).await)?.flatten();
+        let (numbers, mut next) = (vault.list(FOLDER).await?, None);
+        for &[number] in &numbers {
+            let copy = unless_damaged(Self::read(vault, number).await)?;
+            let Some(Self { mut from, until, map }) = copy else { continue };
             let follows = next.replace(number + 1) == Some(number);
             match history.last_mut() {
                 // A dataset that is made a moment later is still empty.
@@ -98,10 +105,16 @@ impl MapCopy {
             }
             history.push((from..=until, map));
         }
-        match head.filter(|&head| next <= Some(head)) {
-            Some(lost) => Err(BackupError::Incomplete(Vault::name(FOLDER, &[lost]))),
-            None => Ok(history),
-        }
+        let listed = numbers.last().map(|&[number]| number);
+        let loss = head.max(listed).filter(|&newest| next <= Some(newest)).map(|newest| {
+            let name = Vault::name(FOLDER, &[newest]);
+            if listed == Some(newest) {
+                BackupError::Damaged(name)
+            } else {
+                BackupError::Incomplete(name)
+            }
+        });
+        Ok(MapHistory { maps: history, loss })
     }
 
     /// In JSON, as in the MetaStore, so that records can gain fields.
@@ -133,21 +146,22 @@ impl Backups {
         vault.check().await?;
         let mut numbers = vault.list(FOLDER).await?;
         let latest = match numbers.pop() {
-            Some([number]) => Some((number, MapCopy::read(vault, number).await?)),
+            Some([number]) => Some((number, unless_damaged(MapCopy::read(vault, number).await)?)),
             None => None,
         };
         let (Some(before), Some(map), Some(after)) = (clock(), self.look().await?, clock()) else {
             return Ok(());
         };
         let (number, from) = match latest {
-            Some((number, latest)) if latest.map == map => (number, latest.from),
+            Some((number, Some(latest))) if latest.map == map => (number, latest.from),
             other => (other.map_or(0, |(number, _)| number + 1), after),
         };
         let copy = serde_json::to_string(&MapCopy { from, until: before, map });
         vault.put(&Vault::name(FOLDER, &[number]), &copy.expect("keys are strings")).await?;
         vault.put(HEAD, &number).await?;
         if let Some(&[oldest]) = numbers.first()
-            && MapCopy::read(vault, oldest).await?.until + schedule.keep < before
+            && unless_damaged(MapCopy::read(vault, oldest).await)?
+                .is_none_or(|copy| copy.until + schedule.keep < before)
         {
             vault.delete(&Vault::name(FOLDER, &[oldest])).await?;
         }
@@ -177,5 +191,12 @@ impl Backups {
         let grants = self.node.grants().await;
         let grants = grants.map_err(|why| BackupError::Unavailable(why.to_string()))?;
         Ok(Some(SavedMap { cluster, shards, datasets, last_dataset_id, grants }))
+    }
+}
+
+fn unless_damaged<T>(read: Result<T, BackupError>) -> Result<Option<T>, BackupError> {
+    match read {
+        Err(BackupError::Damaged(_)) => Ok(None),
+        other => other.map(Some),
     }
 }

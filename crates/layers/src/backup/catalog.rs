@@ -69,13 +69,17 @@ pub struct Catalog {
     pub(super) bases: Vec<Base>,
     /// By their first positions. They overlap where two replicas shipped at once.
     pub(super) segments: Vec<Segment>,
-    head: Option<Reach>,
+    /// Or why there is none, which matters only to a restore of the latest moment.
+    head: Result<Reach, BackupError>,
 }
 
 impl Catalog {
     /// It reads in the reverse of the order of writing, so that nothing seems to be missing.
     pub async fn read(vault: &Vault, shard: LogId) -> Result<Self, BackupError> {
-        let head = Reach::latest(vault, shard).await?;
+        let head = vault.get(&Reach::name(shard)).await;
+        if let Err(error @ BackupError::Unavailable(_)) = head {
+            return Err(error);
+        }
         Ok(Self { head, ..Self::list(vault, shard).await? })
     }
 
@@ -89,7 +93,7 @@ impl Catalog {
         let bases = vault.list(&format!("{shard}/base")).await?.into_iter().map(base).collect();
         let segments =
             vault.list(&format!("{shard}/log")).await?.into_iter().map(segment).collect();
-        Ok(Self { shard, bases, segments, head: None })
+        Ok(Self { shard, bases, segments, head: Err(BackupError::Incomplete(Reach::name(shard))) })
     }
 
     /// The moments to which the shard can be restored: a span for each base, in order.
@@ -104,12 +108,12 @@ impl Catalog {
 
     /// Fails if the latest that was shipped is no longer all there.
     pub fn check_end(&self) -> Result<(), BackupError> {
-        let missing = match (self.head, self.bases.last().map(|&base| self.end_of_run(base))) {
-            (None, None) => return Ok(()),
-            (None, Some(_)) => Reach::name(self.shard),
-            (Some(_), None) => format!("every snapshot of {}", self.shard),
-            (Some(head), Some(end)) if end < head.until => self.hole(end),
-            (Some(_), Some(_)) => return Ok(()),
+        let missing = match (&self.head, self.bases.last().map(|&base| self.end_of_run(base))) {
+            (Err(BackupError::Incomplete(_)), None) => return Ok(()),
+            (Err(why), _) => return Err(why.clone()),
+            (Ok(_), None) => format!("every snapshot of {}", self.shard),
+            (Ok(head), Some(end)) if end < head.until => self.hole(end),
+            (Ok(_), Some(_)) => return Ok(()),
         };
         Err(BackupError::Incomplete(missing))
     }
@@ -154,7 +158,7 @@ impl Catalog {
     }
 
     fn reaches(&self) -> impl Iterator<Item = Reach> {
-        self.segments.iter().map(|segment| segment.reach).chain(self.head)
+        self.segments.iter().map(|segment| segment.reach).chain(self.head.clone())
     }
 
     fn hole(&self, at: Position) -> String {

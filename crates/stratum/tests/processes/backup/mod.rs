@@ -1,5 +1,6 @@
 //! `stratum backup` and `stratum restore`.
 
+mod elsewhere;
 mod s3;
 
 use std::collections::BTreeMap;
@@ -17,7 +18,7 @@ use stratum_client::{Client, Row, Scan, Table};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-use self::s3::{CREDENTIALS, KEY, S3, SECRET};
+use self::s3::{ENVIRONMENT, KEY, S3, SECRET};
 use crate::{PROGRAM, complaint, printed, start, stratum};
 
 const PARTITIONS: i64 = 8;
@@ -30,7 +31,7 @@ fn words(line: &str) -> Vec<&str> {
 /// A cluster that `stratum up` or `stratum restore` makes, with the credentials.
 fn launch(line: &str, nodes: u32) -> ScratchCluster {
     let mut command = Command::new(PROGRAM);
-    command.args(words(line)).args(["--tune", "flush_every='1s'"]).envs(CREDENTIALS);
+    command.args(words(line)).args(["--tune", "flush_every='1s'"]).envs(ENVIRONMENT);
     ScratchCluster::launch(command, nodes).unwrap()
 }
 
@@ -135,7 +136,7 @@ fn a_cluster_that_was_backed_up_to_s3_through_a_kill_and_a_split_comes_back_as_i
     let leader = cluster.status().unwrap().shards[0].status.sequencer.unwrap();
     cluster.kill(leader);
     runtime.block_on(write(&cluster, 1));
-    cluster.restart_with(leader, &CREDENTIALS.map(|(name, it)| (name, OsStr::new(it)))).unwrap();
+    cluster.restart_with(leader, &ENVIRONMENT.map(|(name, it)| (name, OsStr::new(it)))).unwrap();
     cluster.await_healthy().unwrap();
     printed(&cluster, &words("access grant billing read table hosts"));
     let before_split = moment(&cluster, 2);
@@ -152,7 +153,7 @@ fn a_cluster_that_was_backed_up_to_s3_through_a_kill_and_a_split_comes_back_as_i
     }
     let mut stranger = stratum(&cluster, &words(&format!("backup list {place}")));
     let refused =
-        stranger.envs(CREDENTIALS).env("AWS_SECRET_ACCESS_KEY", "wrong").output().unwrap();
+        stranger.envs(ENVIRONMENT).env("AWS_SECRET_ACCESS_KEY", "wrong").output().unwrap();
     assert!(String::from_utf8_lossy(&refused.stderr).contains("SignatureDoesNotMatch"));
     drop(cluster);
 
@@ -204,7 +205,13 @@ fn a_damaged_or_incomplete_backup_is_refused_before_anything_is_written() {
     refuses(&format!("{restoring} --at 2001-01-01T00:00:00Z"), "Restorable from");
     let files = files_in(&folder);
     for kind in ["s1/rows", "s1/base", "s1/log", "s1/head", "map"] {
-        let (path, bytes) = files.iter().find(|(it, _)| it.starts_with(folder.join(kind))).unwrap();
+        // The newest of its kind, other than a draft; of the log, the part with the row.
+        let is_needed = |(path, bytes): &(&PathBuf, &Vec<u8>)| {
+            path.starts_with(folder.join(kind))
+                && !path.to_string_lossy().contains('#')
+                && (kind != "s1/log" || memchr::memmem::find(bytes, b"web-1").is_some())
+        };
+        let (path, bytes) = files.iter().rfind(is_needed).unwrap();
         fs::write(path, [&bytes[..bytes.len() - 1], &[!bytes[bytes.len() - 1]]].concat()).unwrap();
         refuses(&restoring, "damaged");
         fs::remove_file(path).unwrap();

@@ -10,8 +10,9 @@ use tokio::runtime::Runtime;
 
 pub const KEY: &str = "AKIAOFTHETESTS";
 pub const SECRET: &str = "a-secret-that-must-not-be-found";
-pub const CREDENTIALS: [(&str, &str); 2] =
-    [("AWS_ACCESS_KEY_ID", KEY), ("AWS_SECRET_ACCESS_KEY", SECRET)];
+/// What a process needs in order to use it.
+pub const ENVIRONMENT: [(&str, &str); 3] =
+    [("AWS_ACCESS_KEY_ID", KEY), ("AWS_SECRET_ACCESS_KEY", SECRET), ("NO_PROXY", "127.0.0.1")];
 
 pub struct S3 {
     pub endpoint: String,

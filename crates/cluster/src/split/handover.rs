@@ -21,6 +21,7 @@ impl Node {
             match self.hand_over(replica, &fork, position).await {
                 true => {
                     layer.go_on(position);
+                    tracing::info!("{} has half of {} on this node", fork.heir, replica.shard());
                     self.host().mark("split.handed_over");
                 }
                 false => self.host().sleep(RETRY_PAUSE).await,

@@ -38,6 +38,7 @@ impl Node {
         if !self.update(Key::Shard(shard), begin).await.map_err(unavailable)? {
             return Err(unavailable(format!("{shard} was changed meanwhile; try again")));
         }
+        tracing::info!("{shard} is to split, and {heir} to have half of it");
         self.host().mark("split.planned");
         Ok(plan)
     }

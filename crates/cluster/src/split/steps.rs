@@ -41,7 +41,7 @@ impl Node {
             };
             self.update(Key::Shard(shard), finish).await.map_err(unavailable)?;
         }
-        tracing::info!("{parent} has split, and {} has half of it", fork.heir);
+        tracing::info!("{} has half of {parent}, and the split is finished", fork.heir);
         Ok(())
     }
 

@@ -5,6 +5,7 @@ mod backup;
 mod bench;
 mod chaos;
 mod fencing;
+mod import;
 mod java;
 mod log;
 mod node;

@@ -1,6 +1,7 @@
 //! `stratum table`.
 
 mod admin;
+mod import;
 mod notation;
 mod reading;
 
@@ -74,6 +75,8 @@ enum Command {
     },
     /// Read a row; fails if there is none
     Get(Place),
+    /// Write the rows of a file, one JSON object a line
+    Import(import::Import),
     /// Delete a row, if there is one
     Delete {
         #[command(flatten)]
@@ -142,6 +145,12 @@ impl Args {
             }
             Command::Reading(command) => self.read(&client, command).await,
             Command::Admin(command) => self.administer(&client, command).await,
+            Command::Import(import) => {
+                // An import waits out overload, and is never refused for it.
+                let patient = Settings { deadline, backing_off_max: usize::MAX, ..Settings::default() };
+                let rows = import.run(&self.target.client(patient)?).await?;
+                self.print(json!({ "rows": rows }), format!("imported {rows} rows"))
+            }
             Command::Get(place) => self.get(&client, place).await,
             Command::Delete { place, condition } => {
                 let delete = Mutation::delete(self.key(&place.sort)?);

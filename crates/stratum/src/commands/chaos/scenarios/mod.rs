@@ -14,6 +14,7 @@ mod review;
 mod rolling_restart;
 mod seals_under_fire;
 mod snapshots;
+mod splits;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -56,6 +57,8 @@ enum Scenario {
     ClockSteps,
     /// Each node in turn is stopped with SIGTERM and started again
     RollingRestart,
+    /// Shards split, while the driver, two replicas and then all nodes are killed half-way
+    Splits,
 }
 
 #[derive(clap::Args)]
@@ -126,6 +129,7 @@ impl Scenario {
             Self::FullDisk => disks::full,
             Self::ClockSteps => clocks::plan,
             Self::RollingRestart => rolling_restart::plan,
+            Self::Splits => splits::plan,
         };
         plan(is_small)
     }

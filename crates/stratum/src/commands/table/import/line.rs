@@ -1,0 +1,134 @@
+//! One line of the input. All that the server would refuse is refused here, where its number is
+//! known and the lines before it can still be written.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use bytes::Bytes;
+use serde::Deserialize;
+use serde_json::Value as Json;
+use stratum_client::{Key, Mutation, Value};
+use stratum_table_api::limits::{KEY_BYTES_MAX, ROW_BYTES_MAX};
+
+/// The most that a column's encoding adds to its name and its value.
+const COLUMN_OVERHEAD_MAX: usize = 24;
+
+pub struct Line {
+    pub number: u64,
+    pub key: Key,
+    pub put: Mutation,
+    /// No less than it takes in a write.
+    pub bytes: usize,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Written {
+    partition: Json,
+    #[serde(default)]
+    sort: Option<Json>,
+    columns: BTreeMap<String, Json>,
+    expires_at_ms: Option<u64>,
+    /// An export has it. The table gives the row a new one.
+    #[serde(rename = "version")]
+    _version: Option<u64>,
+}
+
+/// `None` for a blank line.
+pub fn parse(text: &[u8], number: u64) -> Result<Option<Line>, String> {
+    if text.trim_ascii().is_empty() {
+        return Ok(None);
+    }
+    let row: Written = serde_json::from_slice(text.trim_ascii_end())
+        .map_err(|why| why.to_string().replace(" at line 1 column ", ", at byte "))?;
+    let partition = key("partition", row.partition)?;
+    let sort = row.sort.map_or(Ok(Bytes::new()), |sort| key("sort", sort))?;
+    if partition.is_empty() {
+        return Err("the partition key is empty".into());
+    }
+    let (mut columns, mut bytes) = (Vec::with_capacity(row.columns.len()), 0);
+    for (name, json) in row.columns {
+        let value = value(json).map_err(|why| format!("column {name:?} {why}"))?;
+        if name.is_empty() {
+            return Err("a column's name is empty".into());
+        }
+        bytes += COLUMN_OVERHEAD_MAX + name.len() + size(&value);
+        columns.push((name, value));
+    }
+    if bytes > ROW_BYTES_MAX {
+        return Err(format!("the row has about {bytes} bytes, and may have {ROW_BYTES_MAX}"));
+    }
+    let put = Mutation::put(sort.clone(), columns).ttl(row.expires_at_ms.map(time_left));
+    let bytes = bytes + COLUMN_OVERHEAD_MAX + partition.len() + sort.len();
+    Ok(Some(Line { number, key: Key { partition, sort }, put, bytes }))
+}
+
+fn key(which: &str, json: Json) -> Result<Bytes, String> {
+    let key: Bytes = match value(json) {
+        Ok(Value::Text(text)) => text.into(),
+        Ok(Value::Blob(blob)) => blob,
+        _ => return Err(format!(r#"the {which} key must be text, or {{"hex": "c0ffee"}}"#)),
+    };
+    match key.len() {
+        ..=KEY_BYTES_MAX => Ok(key),
+        bytes => Err(format!("the {which} key has {bytes} bytes, and may have {KEY_BYTES_MAX}")),
+    }
+}
+
+/// The reverse of [`row_as_json`](super::super::notation::row_as_json).
+fn value(json: Json) -> Result<Value, &'static str> {
+    const KINDS: &str = r#"must be text, a number, true, false, {"hex": "…"} or {"real": "…"}"#;
+    match json {
+        Json::String(text) => Ok(Value::Text(text)),
+        Json::Bool(flag) => Ok(Value::Flag(flag)),
+        Json::Number(number) if number.is_f64() => number.as_f64().map(Value::Real).ok_or(KINDS),
+        Json::Number(number) => number.as_i64().map(Value::Integer).ok_or("is too large"),
+        Json::Object(one) if one.len() == 1 => match (one.get("hex"), one.get("real")) {
+            (Some(Json::String(digits)), _) => {
+                hex::decode(digits).map(Value::from).map_err(|_| "is not hexadecimal")
+            }
+            (_, Some(Json::String(real))) => real.parse().map(Value::Real).map_err(|_| KINDS),
+            _ => Err(KINDS),
+        },
+        _ => Err(KINDS),
+    }
+}
+
+fn size(value: &Value) -> usize {
+    match value {
+        Value::Text(text) => text.len(),
+        Value::Blob(blob) => blob.len(),
+        _ => 0,
+    }
+}
+
+/// A row whose time is up still replaces the one before it.
+fn time_left(expires_at_ms: u64) -> Duration {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+    Duration::from_millis(expires_at_ms).saturating_sub(now).max(Duration::from_millis(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bad_line_is_refused_with_the_reason() {
+        let long = "k".repeat(KEY_BYTES_MAX + 1);
+        let lines = [
+            (r#"{"partition": "a", "columns": {"#, "EOF while parsing an object, at byte 31"),
+            (r#"{"partition": "a"}"#, "missing field `columns`"),
+            (r#"{"partition": "a", "srot": "", "columns": {}}"#, "unknown field `srot`"),
+            (r#"{"partition": "", "columns": {}}"#, "partition key is empty"),
+            (r#"{"partition": 7, "columns": {}}"#, "partition key must be text"),
+            (&format!(r#"{{"partition": "a", "sort": "{long}", "columns": {{}}}}"#), "2049 bytes"),
+            (r#"{"partition": "a", "columns": {"c": null}}"#, r#"column "c" must be"#),
+            (r#"{"partition": "a", "columns": {"c": {"hex": "f"}}}"#, "not hexadecimal"),
+            (r#"{"partition": "a", "columns": {"c": 9223372036854775808}}"#, "too large"),
+        ];
+        for (line, reason) in lines {
+            let why = parse(line.as_bytes(), 1).err().unwrap_or_default();
+            assert!(why.contains(reason), "{line}: {why}");
+        }
+    }
+}

@@ -80,7 +80,7 @@ impl<D: Database> Directory<D> for Node {
         let leads = |node: NodeId| Some(node) == map.sequencer(shard);
         replicas.sort_by_cached_key(|&node| (is_down(node), !leads(node)));
         let readers = match replicas.first() {
-            Some(&leader) if has_leases && leads(leader) => 1,
+            Some(&leader) if has_leases && leads(leader) && !map.hot.contains(&shard) => 1,
             _ => replicas.iter().filter(|&&node| !is_down(node)).count(),
         };
         let doors = |nodes: &[NodeId]| {

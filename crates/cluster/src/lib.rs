@@ -35,4 +35,4 @@ pub use controller::ControllerSettings;
 pub use map::{Move, NodeRecord, Purpose, Reason};
 pub use node::{Node, Settings};
 pub use placement::{Location, Placement};
-pub use shard::{LayerSettings, Stores, standard_layers};
+pub use shard::{LayerSettings, ShardLoad, Stores, standard_layers};

@@ -37,6 +37,8 @@ pub struct Settings {
     pub meta: stratum_meta::Settings,
     pub controller: ControllerSettings,
     pub stores: Arc<dyn Stores>,
+    /// With more reads a second than this, a shard that this node leads has them spread.
+    pub spread_reads_above: u64,
     /// The layers and databases that every shard runs.
     pub stack: Arc<dyn Fn(Parts) -> Stack + Send + Sync>,
 }
@@ -102,6 +104,7 @@ impl Node {
             self.follow_map(),
             self.follow_grants(),
             self.register(),
+            self.measure_loads(),
             self.host_shards(),
             self.discard_old_stores(),
             self.control_while_leading()

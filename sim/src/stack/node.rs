@@ -105,6 +105,7 @@ impl StackSystem {
             meta: self.site.settings.clone(),
             controller: Default::default(),
             stores: Arc::new(MemoryStores::new(host)),
+            spread_reads_above: u64::MAX,
             stack: Arc::new(move |parts| system.stack(parts)),
         }
     }

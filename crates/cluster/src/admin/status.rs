@@ -11,7 +11,7 @@ use super::recovery::GAP;
 use super::{AdminError, unavailable};
 use crate::fleet::{Census, Report};
 use crate::map::{Map, ShardRecord};
-use crate::{Move, Node, Purpose};
+use crate::{Move, Node, Purpose, ShardLoad};
 
 const REPORT_WAIT: Duration = Duration::from_millis(150);
 
@@ -37,6 +37,11 @@ pub struct ShardStatus {
     pub committed: Position,
     pub leaseholders: Vec<NodeId>,
     pub layers_off: Vec<String>,
+    pub load: ShardLoad,
+    /// The shard that it was split from.
+    pub parent: Option<LogId>,
+    /// The new shard of an unfinished split that it has a part in.
+    pub splitting: Option<LogId>,
     /// Those that answered and are playing.
     pub replicas: Vec<ReplicaStatus>,
     pub moving: Option<Move>,
@@ -133,6 +138,9 @@ fn describe(
         committed: heard().map(|(_, report)| report.committed).fold(chain.live().start, Ord::max),
         leaseholders: foremost.and_then(|playing| playing.leaseholder).into_iter().collect(),
         layers_off: foremost.map_or(Vec::new(), |playing| playing.layers_off.clone()),
+        load: ShardLoad::of_all(playing().map(|(_, playing)| playing.load)),
+        parent: record.lineage.parent,
+        splitting: record.lineage.split.as_ref().map(|plan| plan.fork.heir),
         replicas: playing().map(|(node, it)| ReplicaStatus { node, applied: it.applied }).collect(),
         problems: silent
             .map(|&node| (node, "it does not answer".into()))

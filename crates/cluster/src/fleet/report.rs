@@ -9,7 +9,7 @@ use stratum_stack::Replica;
 use stratum_types::{LogId, NodeId, Position};
 
 use crate::Node;
-use crate::shard::Hosted;
+use crate::shard::{Hosted, ShardLoad};
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct AskReports;
@@ -38,6 +38,7 @@ pub(crate) struct Report {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Playing {
     pub applied: Position,
+    pub load: ShardLoad,
     pub leaseholder: Option<NodeId>,
     pub layers_off: Vec<String>,
 }
@@ -54,19 +55,21 @@ impl Node {
     }
 }
 
-fn report(Hosted { log, replica }: Hosted) -> Report {
+fn report(Hosted { log, replica, load }: Hosted) -> Report {
     let status = log.status();
-    let playing = replica.and_then(|replica| replica.as_ref().map(playing).transpose());
+    let playing =
+        replica.and_then(|replica| replica.as_ref().map(|it| playing(it, load)).transpose());
     let problem = status.awaiting.or(playing.as_ref().err().cloned());
     let outage = log.outage().map(|why| why.0);
     Report { committed: status.committed, problem, outage, playing: playing.ok().flatten() }
 }
 
-fn playing(replica: &Replica) -> Result<Playing, String> {
+fn playing(replica: &Replica, load: ShardLoad) -> Result<Playing, String> {
     let applied = replica.condition().borrow().view().map_err(|why| why.message)?.position();
     let off = replica.switches().into_iter().filter(|(_, on)| !on);
     Ok(Playing {
         applied,
+        load,
         leaseholder: replica.layer::<Lease>().and_then(|lease| lease.holder()),
         layers_off: off.map(|(name, _)| name.to_owned()).collect(),
     })

@@ -5,7 +5,7 @@ mod edit;
 mod placing;
 mod records;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stratum_log::{Chain, Version, Versioned};
@@ -25,6 +25,8 @@ pub(crate) struct Map {
     pub roll: Roll,
     pub shards: BTreeMap<LogId, ShardRecord>,
     pub chains: BTreeMap<LogId, Chain>,
+    /// The shards whose reads are too many for one replica.
+    pub hot: BTreeSet<LogId>,
     /// By database, then by name.
     pub datasets: BTreeMap<String, BTreeMap<String, Arc<Dataset>>>,
     versions: BTreeMap<String, Version>,
@@ -50,6 +52,8 @@ impl Map {
             Some(Key::Node(id)) => _ = self.nodes.insert(id, serde_json::from_slice(value)?),
             Some(Key::Shard(id)) => _ = self.shards.insert(id, serde_json::from_slice(value)?),
             Some(Key::Chain(id)) => _ = self.chains.insert(id, Chain::decode(value)?),
+            Some(Key::Hot(id)) if serde_json::from_slice(value)? => _ = self.hot.insert(id),
+            Some(Key::Hot(id)) => _ = self.hot.remove(&id),
             Some(Key::Dataset { database, name }) => {
                 let datasets = self.datasets.entry(database.into()).or_default();
                 match serde_json::from_slice(value)? {

@@ -89,6 +89,7 @@ pub(crate) enum Key<'a> {
     Node(NodeId),
     Shard(LogId),
     Chain(LogId),
+    Hot(LogId),
     Dataset { database: &'a str, name: &'a str },
     LastDatasetId,
 }
@@ -103,6 +104,7 @@ impl<'a> Key<'a> {
             ["roll"] => Some(Self::Roll),
             ["node", id] => id.parse().ok().map(Self::Node),
             ["shard", id] => id.parse().ok().map(Self::Shard),
+            ["hot", id] => id.parse().ok().map(Self::Hot),
             ["dataset", database, name] => Some(Self::Dataset { database, name }),
             ["last-dataset-id"] => Some(Self::LastDatasetId),
             _ => None,
@@ -117,6 +119,7 @@ impl fmt::Display for Key<'_> {
             Self::Roll => write!(f, "{RECORDS}roll"),
             Self::Node(id) => write!(f, "{RECORDS}node/{id}"),
             Self::Shard(id) => write!(f, "{RECORDS}shard/{id}"),
+            Self::Hot(id) => write!(f, "{RECORDS}hot/{id}"),
             Self::Chain(id) => f.write_str(&chain_key(*id)),
             Self::Dataset { database, name } => write!(f, "{RECORDS}dataset/{database}/{name}"),
             Self::LastDatasetId => write!(f, "{RECORDS}last-dataset-id"),

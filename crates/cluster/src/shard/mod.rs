@@ -1,6 +1,7 @@
 //! Keeps open the logs and replicas that the map puts on this node, and no others.
 
 mod layers;
+mod load;
 mod log;
 mod stores;
 
@@ -15,6 +16,7 @@ use stratum_types::{LogId, NodeId};
 use tokio::sync::watch;
 
 pub use self::layers::{LayerSettings, standard_layers};
+pub use self::load::ShardLoad;
 use self::log::ShardLog;
 pub use self::stores::Stores;
 use crate::{Node, Purpose};
@@ -27,6 +29,8 @@ pub(crate) struct Hosted {
     pub log: VirtualLog,
     /// `Ok(None)` on a mere log server, and for a bare log.
     pub replica: Result<Option<Replica>, String>,
+    /// As of the last second.
+    pub load: ShardLoad,
 }
 
 impl Hosted {
@@ -117,7 +121,7 @@ impl Node {
         let log =
             VirtualLog::open(self.host().clone(), shard, meta, loglets, Default::default()).await;
         let show = |replica| {
-            let hosted = Hosted { log: log.clone(), replica };
+            let hosted = Hosted { log: log.clone(), replica, load: ShardLoad::default() };
             self.hosted().send_modify(|all| _ = all.insert(shard, hosted));
         };
         show(Ok(None));

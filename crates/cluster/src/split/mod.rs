@@ -39,7 +39,7 @@ pub(crate) struct Lineage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Plan {
     parent: LogId,
-    fork: Fork,
+    pub fork: Fork,
 }
 
 impl Node {

@@ -92,6 +92,9 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     pub absence_max: Duration,
     pub snapshot_mib_per_second: u64,
+    /// With more reads a second than this, a shard's are spread over its replicas. The default is
+    /// 50,000 for each of `threads` that has a core.
+    pub spread_reads_above: Option<u64>,
     /// How long the key-value store keeps past revisions. With "0s", only clients compact them.
     #[serde(with = "humantime_serde")]
     pub kv_history: Duration,
@@ -115,6 +118,7 @@ impl Default for Tuning {
             flush_every: trim.flush_every,
             absence_max: trim.absence_max,
             snapshot_mib_per_second: snapshot.bytes_per_second_max >> 20,
+            spread_reads_above: None,
             kv_history: Duration::from_secs(3600),
             replace_after,
             balance_after,
@@ -134,6 +138,11 @@ impl Tuning {
 
     pub fn controller(&self) -> ControllerSettings {
         ControllerSettings { replace_after: self.replace_after, balance_after: self.balance_after }
+    }
+
+    pub fn spread_reads_above(&self) -> u64 {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        self.spread_reads_above.unwrap_or(50_000 * self.threads.min(cores) as u64)
     }
 
     fn check(&self) -> anyhow::Result<()> {

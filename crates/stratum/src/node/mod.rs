@@ -126,6 +126,7 @@ fn settings(
         meta: stratum_meta::Settings { rollbacks_tolerated, ..Default::default() },
         controller: config.tuning.controller(),
         stores: Arc::new(RocksStores::new(host, config)?),
+        spread_reads_above: config.tuning.spread_reads_above(),
         stack: Arc::new(move |parts| {
             doors::databases(extension.stack(standard_layers(parts, layers)))
         }),

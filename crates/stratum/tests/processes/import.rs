@@ -4,7 +4,7 @@ use std::fs;
 use std::process::Stdio;
 
 use serde_json::{Value, json};
-use stratum::scratch_cluster::{ScratchCluster, eventually};
+use stratum::scratch_cluster::{ScratchCluster, comes_true, eventually};
 
 use crate::{complaint, printed, start, stratum};
 
@@ -82,8 +82,8 @@ fn an_import_that_is_killed_resumes_and_its_rows_keep_their_versions_through_spl
     let before = before.unwrap();
     assert_eq!(before.len(), ROWS);
     for _ in 0..2 {
-        let split = || Ok(stratum(&cluster, &["shard", "split", "s1"]).output()?.status.success());
-        eventually(|| split().and_then(|done: bool| Ok(anyhow::ensure!(done, "no split")))).unwrap();
+        let mut split = stratum(&cluster, &["shard", "split", "s1"]);
+        assert!(comes_true(|| split.output().unwrap().status.success()));
     }
     assert!(rows(&cluster, "t") == before);
 }

@@ -5,6 +5,7 @@ mod backup;
 mod bench;
 mod chaos;
 mod fencing;
+mod hot_key;
 mod import;
 mod java;
 mod log;

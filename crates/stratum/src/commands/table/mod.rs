@@ -147,7 +147,8 @@ impl Args {
             Command::Admin(command) => self.administer(&client, command).await,
             Command::Import(import) => {
                 // An import waits out overload, and is never refused for it.
-                let patient = Settings { deadline, backing_off_max: usize::MAX, ..Settings::default() };
+                let patient =
+                    Settings { deadline, backing_off_max: usize::MAX, ..Settings::default() };
                 let rows = import.run(&self.target.client(patient)?).await?;
                 self.print(json!({ "rows": rows }), format!("imported {rows} rows"))
             }

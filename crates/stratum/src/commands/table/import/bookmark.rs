@@ -34,7 +34,12 @@ impl Bookmark {
     }
 
     /// Leaves `input` where the import is to go on.
-    pub fn open(path: PathBuf, table: &str, input: &mut File, restart: bool) -> anyhow::Result<Self> {
+    pub fn open(
+        path: PathBuf,
+        table: &str,
+        input: &mut File,
+        restart: bool,
+    ) -> anyhow::Result<Self> {
         let place = match fs::read(&path) {
             Ok(saved) if !restart => resume(&saved, table, input).with_context(|| {
                 format!("{} does not fit this import; use --restart", path.display())

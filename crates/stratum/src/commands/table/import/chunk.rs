@@ -82,7 +82,8 @@ fn gather(lines: Vec<Line>) -> Vec<Write> {
     for line in lines.into_iter().filter(|line| last[&line.key] == line.number) {
         let partition = line.key.partition;
         let (index, bytes) = filling.entry(partition.clone()).or_insert((writes.len(), 0));
-        let is_full = |write: &Write| *bytes >= WRITE_BYTES || write.mutations.len() == MUTATIONS_MAX;
+        let is_full =
+            |write: &Write| *bytes >= WRITE_BYTES || write.mutations.len() == MUTATIONS_MAX;
         if writes.get(*index).is_none_or(is_full) {
             (*index, *bytes) = (writes.len(), 0);
             writes.push(Write { partition, mutations: Vec::new(), first_line: line.number });

@@ -79,8 +79,9 @@ impl<D: Database> Directory<D> for Node {
         let is_down = |node: NodeId| self.peers().health_if_watched(node).is_down();
         let leads = |node: NodeId| Some(node) == map.sequencer(shard);
         replicas.sort_by_cached_key(|&node| (is_down(node), !leads(node)));
+        let holds = |first| map.sequencer(shard).is_none_or(|sequencer| sequencer == first);
         let readers = match replicas.first() {
-            Some(&leader) if has_leases && leads(leader) && !map.hot.contains(&shard) => 1,
+            Some(&leader) if has_leases && holds(leader) && !map.hot.contains(&shard) => 1,
             _ => replicas.iter().filter(|&&node| !is_down(node)).count(),
         };
         let doors = |nodes: &[NodeId]| {

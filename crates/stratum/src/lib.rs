@@ -44,7 +44,7 @@ enum Command {
     Status(commands::status::Args),
     /// Create a table, and put, get, scan or delete its rows
     Table(commands::table::Args),
-    /// Append to, follow, trim or seal a log, and show its chain
+    /// Append to, follow, trim, seal or switch a log, and show its chain
     Log(commands::log::Args),
     /// Offer load at a fixed rate, check every answer, and report latency and CPU
     Bench(commands::bench::Args),

@@ -8,6 +8,7 @@ mod moves;
 mod orders;
 mod recovery;
 mod status;
+mod switching;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

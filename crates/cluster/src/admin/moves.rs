@@ -64,7 +64,7 @@ impl Node {
         Ok(())
     }
 
-    async fn amend_shard(
+    pub(super) async fn amend_shard(
         &self,
         shard: LogId,
         amend: impl Fn(&Map, ShardRecord) -> Result<ShardRecord, AdminError>,

@@ -21,7 +21,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use stratum_host::{Instant, Task};
 use stratum_log::MetaStore;
-use stratum_loglets::native;
 use stratum_types::{LogId, NodeId};
 
 use self::absences::Absences;
@@ -185,7 +184,7 @@ impl Controller {
             weight: Weight::IDLE,
             // Moving the namespace would make its clients reconnect.
             is_anchored: record.is_pinned || record.purpose == Purpose::HOME,
-            is_busy: record.lineage.split.is_some(),
+            is_busy: record.lineage.split.is_some() || is_confined(&map, record),
             has_strayed: has_strayed(&map, id, record),
         };
         let layout =
@@ -232,10 +231,16 @@ impl Controller {
     }
 }
 
+/// An operator has pinned it on one node, so it gets no more copies unless that node is to go.
+fn is_confined(map: &Map, record: &ShardRecord) -> bool {
+    record.is_pinned
+        && matches!(record.placement().nodes()[..], [only] if !map.roll.is_leaving(only))
+}
+
 /// A deposed controller's last order may arrive after its move was replaced by another.
 fn has_strayed(map: &Map, shard: LogId, record: &ShardRecord) -> bool {
     let live = map.chains.get(&shard).map(|chain| &chain.live().config);
     live.is_some_and(|it| {
-        it.kind == native::KIND && union(&it.servers, &[]) != record.placement().servers
+        !it.servers.is_empty() && union(&it.servers, &[]) != record.placement().servers
     })
 }

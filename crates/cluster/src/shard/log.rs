@@ -3,13 +3,17 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use stratum_log::{AppendError, Unavailable, VirtualLog};
+use stratum_net::Peers;
 use stratum_stack::{Failure, FailureKind, Log, Members, Trimmed, Urgency};
 use stratum_types::{NodeId, Position};
 use tokio::sync::watch;
 
+use crate::placement::{COPIES, majority};
+
 pub(super) struct ShardLog {
     pub log: VirtualLog,
     pub replicas: watch::Receiver<Vec<NodeId>>,
+    pub peers: Peers,
 }
 
 #[async_trait]
@@ -54,8 +58,15 @@ impl Log for ShardLog {
         let (chain, replicas) = (self.log.chain(), self.replicas.borrow().clone());
         let live = &chain.live().config;
         let sequencer = live.sequencer.filter(|sequencer| replicas.contains(sequencer));
-        let leader = sequencer.or(replicas.first().copied()).unwrap_or(NodeId(0));
-        Members { leader, quorum: live.servers.len() / 2 + 1, replicas }
+        // A sequencer that dies is replaced. With none, leading falls to the first who answers.
+        let first_up = || replicas.iter().copied().find(|&node| !self.peers.health(node).is_down());
+        let leader = sequencer.or_else(first_up).unwrap_or(NodeId(0));
+        // An outside engine is trusted to be as safe as our own servers would be.
+        let copies = match live.servers.len() {
+            0 => replicas.len().min(COPIES),
+            servers => servers,
+        };
+        Members { leader, quorum: majority(copies), replicas }
     }
 }
 

@@ -127,7 +127,11 @@ impl Node {
         show(Ok(None));
         while replicas.wait_for(|replicas| replicas.contains(&self.id())).await.is_ok() {
             let store = self.open_store(shard, |why| show(Err(why))).await;
-            let log = Arc::new(ShardLog { log: log.clone(), replicas: replicas.clone() });
+            let log = Arc::new(ShardLog {
+                log: log.clone(),
+                replicas: replicas.clone(),
+                peers: self.peers().clone(),
+            });
             let parts = Parts { shard, log, store, peers: self.peers().clone() };
             let (replica, _running) = (self.settings().stack)(parts).start();
             show(Ok(Some(replica.clone())));

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use super::listed;
 use crate::admin_client::AdminClient;
 use crate::cluster_file::Target;
-use crate::node::http::{Seal, Status};
+use crate::node::http::{LogSwitch, Seal, Status};
 
 /// How many lines are read ahead, and how many may await their outcomes.
 const LINES_AHEAD_MAX: usize = 4096;
@@ -60,6 +60,16 @@ enum Command {
         #[arg(long)]
         sequencer: Option<NodeId>,
     },
+    /// Go on in another kind of loglet, while the log serves. Here --node is an HTTP address
+    Switch {
+        /// A log's name, or any shard's ID
+        log: String,
+        /// native, local or etcd://HOST:PORT,HOST:PORT
+        loglet: String,
+        /// For local: keep only this node's copy. All is lost if its disk is
+        #[arg(long, value_name = "NODE")]
+        only_on: Option<NodeId>,
+    },
     /// Show a log's segments, and why each was opened. Here --node is an HTTP address
     Chain {
         /// A log's name, or any shard's ID
@@ -98,6 +108,7 @@ impl Args {
                 let (admin, shard) = self.find_shard(log)?;
                 admin.post::<()>(&format!("/v1/shards/{shard}/seal"), &Seal { sequencer })?;
             }
+            Command::Switch { log, loglet, only_on } => self.switch(log, loglet, *only_on)?,
             Command::Chain { log } => {
                 let (admin, shard) = self.find_shard(log)?;
                 self.print_chain(&admin.get(&format!("/v1/shards/{shard}/chain"))?);
@@ -109,6 +120,14 @@ impl Args {
     fn open(&self, name: &str) -> anyhow::Result<Log> {
         Ok(Log::new(name, self.target.addresses(|node| Some(node.table))?)
             .with_dialer(self.target.dialer()?))
+    }
+
+    fn switch(&self, log: &str, loglet: &str, only_on: Option<NodeId>) -> anyhow::Result<()> {
+        let ((admin, shard), to) = (self.find_shard(log)?, loglet.into());
+        admin.post::<()>(&format!("/v1/shards/{shard}/switch"), &LogSwitch { to, only_on })?;
+        println!("{shard} is on {loglet}. Its earlier loglets are needed until they are trimmed");
+        println!("away, which `stratum log chain {shard}` shows.");
+        Ok(())
     }
 
     fn find_shard(&self, name_or_id: &str) -> anyhow::Result<(AdminClient, LogId)> {

@@ -27,6 +27,7 @@ pub(super) fn routes(node: Node) -> Router {
         .route("/v1/shards/{id}/chain", get(chain))
         .route("/v1/shards/{id}/seal", post(seal))
         .route("/v1/shards/{id}/split", post(split_shard))
+        .route("/v1/shards/{id}/switch", post(switch_log))
         .route("/v1/shards/{id}/move", post(move_shard))
         .route("/v1/shards/{id}/layers/{layer}", post(switch_layer))
         .merge(super::grants::routes())
@@ -69,6 +70,14 @@ pub struct Seal {
 #[serde(deny_unknown_fields)]
 pub struct Move {
     pub nodes: Vec<NodeId>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LogSwitch {
+    /// A kind of loglet.
+    pub to: String,
+    pub only_on: Option<NodeId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -170,6 +179,14 @@ async fn move_shard(
     Json(to): Json<Move>,
 ) -> Reply {
     reply(node.move_shard(shard, to.nodes).await)
+}
+
+async fn switch_log(
+    State(node): State<Node>,
+    Path(shard): Path<LogId>,
+    Json(LogSwitch { to, only_on }): Json<LogSwitch>,
+) -> Reply {
+    reply(node.switch_log(shard, to, only_on).await)
 }
 
 async fn switch_layer(

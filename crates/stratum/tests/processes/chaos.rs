@@ -24,7 +24,7 @@ macro_rules! scenarios {
     )+};
 }
 
-scenarios!(paused_leaseholder, seals_under_fire, catch_up, random);
+scenarios!(paused_leaseholder, seals_under_fire, catch_up, random, switches);
 scenarios!(two_of_five, meta_store_down, majority_loss);
 scenarios!(splits);
 scenarios!(rolling_restart);

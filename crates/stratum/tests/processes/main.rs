@@ -13,6 +13,7 @@ mod node;
 mod ns;
 mod readme;
 mod recover;
+mod switch;
 mod table;
 
 use std::process::{Command, Output};

@@ -15,6 +15,7 @@ mod rolling_restart;
 mod seals_under_fire;
 mod snapshots;
 mod splits;
+mod switches;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -55,6 +56,8 @@ enum Scenario {
     FullDisk,
     /// The sequencer's wall clock steps by years, each way
     ClockSteps,
+    /// Layers go off and on, and the log goes between native, local and etcd, which it needs
+    Switches,
     /// Each node in turn is stopped with SIGTERM and started again
     RollingRestart,
     /// Shards split, while the driver, two replicas and then all nodes are killed half-way
@@ -128,6 +131,7 @@ impl Scenario {
             Self::FlippedBits => disks::flipped,
             Self::FullDisk => disks::full,
             Self::ClockSteps => clocks::plan,
+            Self::Switches => switches::plan,
             Self::RollingRestart => rolling_restart::plan,
             Self::Splits => splits::plan,
         };

@@ -9,6 +9,7 @@ pub(super) fn on(port: Port) -> Needs {
     match port {
         Port::Http => http,
         Port::Table => table,
+        Port::Etcd => stratum_kv::door::needs,
         _ => |_| None,
     }
 }

@@ -8,6 +8,7 @@ use axum::response::Response;
 use futures::{StreamExt, future, stream};
 use http_body_util::BodyExt;
 use prost::Message;
+use stratum_access::Permit;
 use stratum_door::ended_if_unread;
 use stratum_stack::Replica;
 use tonic::server::Grpc;
@@ -16,6 +17,7 @@ use tonic::{Code, Status};
 use tonic_prost::ProstCodec;
 
 use super::checks::REQUEST_BYTES_MAX;
+use super::rights::Guarded;
 use super::{Door, Streaming, overloaded};
 use crate::pb;
 
@@ -28,11 +30,12 @@ impl Door {
     }
 }
 
-async fn dispatch(State(door): State<Arc<Door>>, request: Request) -> Response {
+async fn dispatch(State(door): State<Arc<Door>>, mut request: Request) -> Response {
     door.calls.inc();
     let (uri, door) = (request.uri().clone(), &door);
     let wants_leader = request.headers().get("hasleader").is_some_and(|it| it == "true");
-    let call = Call { door, request };
+    let permit: &Permit = &request.extensions_mut().remove().expect("`serve_grpc` gives one");
+    let call = Call { door, permit, request };
     match uri.path() {
         "/etcdserverpb.KV/Range" => call.read(|it| door.range(it)).await,
         "/etcdserverpb.KV/Put" => call.unary(|it| door.put(it)).await,
@@ -40,15 +43,20 @@ async fn dispatch(State(door): State<Arc<Door>>, request: Request) -> Response {
         "/etcdserverpb.KV/Txn" => call.unary(|it| door.txn(it)).await,
         "/etcdserverpb.KV/Compact" => call.unary(|it| door.compact(it)).await,
         "/etcdserverpb.Watch/Watch" => {
-            call.stream(|it| async move { Ok(door.clone().watch(it, wants_leader)) }).await
+            call.stream(|it| async move {
+                Ok(door.clone().watch_within(permit.clone(), it, wants_leader))
+            })
+            .await
         }
         "/etcdserverpb.Lease/LeaseGrant" => call.unary(|it| door.grant(it)).await,
-        "/etcdserverpb.Lease/LeaseRevoke" => call.unary(|it| door.revoke(it)).await,
+        "/etcdserverpb.Lease/LeaseRevoke" => call.unary(|it| door.revoke_within(permit, it)).await,
         "/etcdserverpb.Lease/LeaseKeepAlive" => {
             call.stream(|it| async move { Ok(door.clone().keep_alive(it)) }).await
         }
-        "/etcdserverpb.Lease/LeaseTimeToLive" => call.read(|it| door.time_to_live(it)).await,
-        "/etcdserverpb.Lease/LeaseLeases" => call.read(|it| door.leases(it)).await,
+        "/etcdserverpb.Lease/LeaseTimeToLive" => {
+            call.read(|it| door.time_to_live_within(permit, it)).await
+        }
+        "/etcdserverpb.Lease/LeaseLeases" => call.read(|it| door.leases_within(permit, it)).await,
         "/v3lockpb.Lock/Lock" => call.unary(|it| door.lock(it)).await,
         "/v3lockpb.Lock/Unlock" => call.unary(|it| door.unlock(it)).await,
         "/v3electionpb.Election/Campaign" => call.unary(|it| door.campaign(it)).await,
@@ -73,6 +81,7 @@ async fn dispatch(State(door): State<Arc<Door>>, request: Request) -> Response {
 
 struct Call<'a> {
     door: &'a Door,
+    permit: &'a Permit,
     request: Request,
 }
 
@@ -82,7 +91,10 @@ impl<M: Message + Default + 'static> Payload for M {}
 
 impl Call<'_> {
     /// For a call that changes nothing, and so may be refused for the size of its answer.
-    async fn read<In: Payload, Out: Payload, F>(self, method: impl Fn(In) -> F) -> Response
+    async fn read<In: Payload + Guarded, Out: Payload, F>(
+        self,
+        method: impl Fn(In) -> F,
+    ) -> Response
     where
         F: Future<Output = Result<Out, Status>>,
     {
@@ -96,13 +108,17 @@ impl Call<'_> {
     }
 
     /// An answer counts against the node's budget until it has been sent.
-    async fn unary<In: Payload, Out: Payload, F>(self, method: impl Fn(In) -> F) -> Response
+    async fn unary<In: Payload + Guarded, Out: Payload, F>(
+        self,
+        method: impl Fn(In) -> F,
+    ) -> Response
     where
         F: Future<Output = Result<Out, Status>>,
     {
         let service = tower::service_fn(|request: tonic::Request<In>| {
-            let answering = method(request.into_inner());
-            async { answering.await.map(tonic::Response::new) }
+            let answering =
+                request.get_ref().check(self.permit).map(|()| method(request.into_inner()));
+            async { answering?.await.map(tonic::Response::new) }
         });
         let mut share = self.door.budget.share();
         let response = server::<In, Out>().unary(service, self.request).await;
@@ -121,7 +137,7 @@ impl Call<'_> {
         }
     }
 
-    async fn stream<In: Payload, Out: Payload, F>(
+    async fn stream<In: Payload + Guarded, Out: Payload, F>(
         self,
         method: impl Fn(Streaming<In>) -> F + Sync,
     ) -> Response
@@ -130,7 +146,10 @@ impl Call<'_> {
     {
         let (host, replica) = (&self.door.host, self.door.handle.replica());
         let service = tower::service_fn(|request: tonic::Request<tonic::Streaming<In>>| {
-            let opening = method(request.into_inner().boxed());
+            let permit = self.permit.clone();
+            let checked =
+                move |it: Result<In, Status>| it.and_then(|it| it.check(&permit).map(|()| it));
+            let opening = method(request.into_inner().map(checked).boxed());
             async {
                 Ok(tonic::Response::new(ended_if_unread(
                     host,

@@ -1,6 +1,6 @@
 //! Serves the etcd v3 API from one replica.
 //!
-//! `grpc` turns each call into a method of [`Door`]: those of `keys` (after their `checks`),
+//! `grpc` checks each call's `rights`, and turns it into a method of [`Door`]: those of `keys` (after their `checks`),
 //! `watch`, `leases`, `locks`, `elections` and `cluster`. `upkeep` is what it does unasked.
 
 mod checks;
@@ -10,6 +10,7 @@ mod grpc;
 mod keys;
 mod leases;
 mod locks;
+mod rights;
 mod upkeep;
 mod watch;
 
@@ -25,6 +26,7 @@ use stratum_types::NodeId;
 use tokio::sync::Semaphore;
 use tonic::Status;
 
+pub use self::rights::needs;
 use self::watch::Hub;
 use crate::Refusal::TooMuchWork;
 use crate::history::{Meter, Revision, Totals};

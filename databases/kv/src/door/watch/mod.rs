@@ -14,6 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use stratum_access::Permit;
 use stratum_door::Share;
 use stratum_host::Instant;
 use stratum_stack::Abort;
@@ -47,6 +48,7 @@ struct Watcher {
 
 struct Stream {
     door: Arc<Door>,
+    permit: Permit,
     requests: Streaming<pb::WatchRequest>,
     mailbox: Arc<Mailbox>,
     watchers: BTreeMap<WatchId, Watcher>,
@@ -71,6 +73,15 @@ impl Door {
         requests: Streaming<pb::WatchRequest>,
         wants_leader: bool,
     ) -> Streaming<pb::WatchResponse> {
+        self.watch_within(Permit::UNLIMITED, requests, wants_leader)
+    }
+
+    pub(super) fn watch_within(
+        self: Arc<Self>,
+        permit: Permit,
+        requests: Streaming<pb::WatchRequest>,
+        wants_leader: bool,
+    ) -> Streaming<pb::WatchResponse> {
         let mut cut_off = self.cut_off.subscribe();
         let stream = Stream {
             // A client that has no more to ask may still listen.
@@ -88,6 +99,7 @@ impl Door {
             owes_progress: false,
             progress_due: self.host.now() + PROGRESS_PAUSE,
             door: self,
+            permit,
         };
         let responses =
             stream::try_unfold(stream, |mut it| async { Ok(Some((it.respond().await?, it))) });

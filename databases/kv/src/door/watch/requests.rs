@@ -2,9 +2,11 @@
 
 use bytes::Bytes;
 use prost::Message;
+use stratum_access::Right;
 use tonic::Status;
 
 use super::{NO_WATCH, Stream, WatchId, Watcher};
+use crate::door::rights;
 use crate::history::{Span, Totals, weight};
 use crate::pb::{self, watch_request::Request};
 
@@ -59,7 +61,9 @@ impl Stream {
     }
 
     fn objection(&self, request: &pb::WatchCreate, span: &Span) -> Option<&'static str> {
-        if request.start_revision < 0 {
+        if rights::span(&self.permit, Right::Read, &request.key, &request.range_end).is_err() {
+            Some(rights::DENIED)
+        } else if request.start_revision < 0 {
             Some("etcdserver: mvcc: required revision has been compacted")
         } else if span.is_empty() {
             Some("mvcc: watcher range is empty")

@@ -7,7 +7,7 @@ mod extension;
 pub mod grants;
 pub mod http;
 mod needs;
-pub(crate) mod network;
+pub mod network;
 mod stores;
 
 use std::path::PathBuf;

@@ -62,7 +62,8 @@ pub(super) async fn keep_reloading(host: Host, credentials: Credentials) {
     }
 }
 
-pub(crate) fn over(tcp: Tcp, credentials: Option<Credentials>) -> Box<dyn Network> {
+/// With credentials, it speaks only TLS.
+pub fn over(tcp: Tcp, credentials: Option<Credentials>) -> Box<dyn Network> {
     match credentials {
         Some(credentials) => Box::new(Tls { plain: tcp, credentials }),
         None => Box::new(tcp),

@@ -14,6 +14,7 @@ mod ns;
 mod readme;
 mod recover;
 mod switch;
+mod security;
 mod table;
 
 use std::process::{Command, Output};

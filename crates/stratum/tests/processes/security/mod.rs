@@ -1,0 +1,67 @@
+//! A cluster with TLS, and those who should not get into it.
+
+mod certificates;
+mod rights;
+mod secrets;
+
+use std::path::PathBuf;
+use std::process::{Command, Output};
+
+use stratum::node::config::{Config, Port};
+use stratum::scratch_cluster::{ScratchCluster, comes_true};
+use stratum_tls::{Dialer, Files};
+use stratum_types::NodeId;
+
+use crate::{printed, stratum};
+
+const N1: NodeId = NodeId(1);
+
+fn certs(cluster: &ScratchCluster) -> PathBuf {
+    cluster.folder().join("certs")
+}
+
+fn config(cluster: &ScratchCluster, node: NodeId) -> Config {
+    Config::read(&cluster.folder().join(format!("{node}.toml"))).unwrap()
+}
+
+fn dialer(cluster: &ScratchCluster, name: &str) -> Dialer {
+    Dialer::with_tls(Files::in_folder(&certs(cluster), name)).unwrap()
+}
+
+/// Runs `stratum certs` on the cluster's own authority.
+fn run_certs(cluster: &ScratchCluster, words: &str) {
+    run(cluster, &format!("certs {words} --certs {}", certs(cluster).display()));
+}
+
+fn run(cluster: &ScratchCluster, words: &str) -> String {
+    printed(cluster, &Vec::from_iter(words.split(' ')))
+}
+
+/// What a command prints, or else what it complains of.
+fn attempt(cluster: &ScratchCluster, client: &str, words: &str) -> Result<String, String> {
+    let mut command = match words.strip_prefix("etcdctl ") {
+        Some(words) => etcdctl(cluster, client, words),
+        None => stratum(cluster, &Vec::from_iter(words.split(' '))),
+    };
+    let Output { status, stdout, stderr } = command.env("STRATUM_AS", client).output().unwrap();
+    let text = |bytes: Vec<u8>| String::from_utf8_lossy(&bytes).into_owned();
+    if status.success() { Ok(text(stdout)) } else { Err(text(stdout) + &text(stderr)) }
+}
+
+fn etcdctl(cluster: &ScratchCluster, client: &str, words: &str) -> Command {
+    let Files { ca, cert, key, .. } = Files::in_folder(&certs(cluster), client);
+    let mut command = Command::new("etcdctl");
+    command.arg("--cacert").arg(ca).arg("--cert").arg(cert).arg("--key").arg(key);
+    command.arg(format!("--endpoints=https://{}", config(cluster, N1).address(Port::Etcd)));
+    command.args(["--dial-timeout=60s", "--command-timeout=60s"]).args(words.split(' '));
+    command
+}
+
+fn await_in_log(cluster: &ScratchCluster, node: NodeId, words: &str) {
+    let log = || std::fs::read_to_string(cluster.log_path(node)).unwrap();
+    assert!(comes_true(|| log().contains(words)), "{words:?} is not in:\n{}", log());
+}
+
+fn block_on<T>(work: impl Future<Output = T>) -> T {
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(work)
+}

@@ -1,5 +1,6 @@
 //! Positions, IDs and the encoding that every other crate shares.
 
+pub mod decoders;
 mod ids;
 mod position;
 mod principal;

@@ -73,6 +73,7 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
 
 /// Decodes the value that `bytes` begins with, and returns what follows it.
 pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
+    crate::decoders::note::<T>(bytes);
     postcard::take_from_bytes(bytes)
         .map_err(|cause| Malformed { expected: std::any::type_name::<T>(), cause })
 }

@@ -7,6 +7,7 @@ mod chaos;
 mod fencing;
 mod hot_key;
 mod import;
+mod fuzz;
 mod java;
 mod log;
 mod node;

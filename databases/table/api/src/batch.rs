@@ -40,6 +40,12 @@ impl Batch {
     }
 }
 
+impl From<Bytes> for Batch {
+    fn from(encoded: Bytes) -> Self {
+        Self(encoded)
+    }
+}
+
 /// It ends after an error.
 impl Iterator for Batch {
     type Item = Result<Bytes, DecodeError>;

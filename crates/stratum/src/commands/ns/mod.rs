@@ -149,7 +149,7 @@ fn at(path: &str) -> impl Fn(Error) -> anyhow::Error {
         Error::NoNode => anyhow!("there is no {path}"),
         Error::NotEmpty => anyhow!("{path} has children; add --recursive to delete them too"),
         Error::BadVersion => anyhow!("{path} has another version; see `stratum ns get --stat`"),
-        Error::NoAuth => anyhow!("an ACL forbids that at {path}"),
+        Error::NoAuth => anyhow!("an ACL forbids that at {path}, or this client lacks the right"),
         lost if is_connection_loss(&lost) => {
             anyhow!("the connection was lost; read {path} to learn whether it was changed")
         }

@@ -40,7 +40,7 @@ fn denied(cluster: &ScratchCluster, client: &str, words: &str) {
 }
 
 fn is_denial(why: &str) -> bool {
-    ["lacks the right", "permission denied", "not authorized"].iter().any(|it| why.contains(it))
+    ["lacks the right", "permission denied"].iter().any(|it| why.contains(it))
 }
 
 #[test]

@@ -32,11 +32,13 @@ impl Tag {
 pub struct Entry<'a> {
     bytes: &'a [u8],
     levels: &'a Levels,
+    /// A bit for each level that has taken a header, and is applying the rest.
+    passed: u128,
 }
 
 impl<'a> Entry<'a> {
     pub(crate) fn new(bytes: &'a [u8], levels: &'a Levels) -> Self {
-        Self { bytes, levels }
+        Self { bytes, levels, passed: 0 }
     }
 
     /// Hands the entry to whoever its next tag names. Nothing left gives an empty answer.
@@ -45,6 +47,12 @@ impl<'a> Entry<'a> {
             return Ok(Ok(Bytes::new()));
         }
         let (index, level) = self.levels.find(self.take()?)?;
+        // No stack writes such an entry. The layer would wait for its own lock, and stop the node.
+        let bit = 1u128.unbounded_shl(index as u32);
+        if self.passed & bit != 0 {
+            return Err(unreadable("it passes through one layer twice"));
+        }
+        self.passed |= bit;
         txn.as_level(index, level.tag, |txn| level.machine.apply(txn, self))
     }
 
@@ -52,7 +60,7 @@ impl<'a> Entry<'a> {
     pub fn split_to(&mut self, length: usize) -> Result<Self, Fault> {
         let first = self.bytes.split_off(..length);
         let first = first.ok_or_else(|| unreadable("it is shorter than its header says"))?;
-        Ok(Self::new(first, self.levels))
+        Ok(Self { bytes: first, ..*self })
     }
 
     /// A command that a layer kept for later, as an entry to apply now.

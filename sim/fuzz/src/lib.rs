@@ -19,7 +19,7 @@ pub struct Target {
     pub samples: fn() -> Vec<Vec<u8>>,
     /// Panics if the input shows a fault.
     pub run: fn(&[u8]),
-    /// How many inputs take a second or two.
+    /// How many inputs one seed gets. They take under a second.
     pub rounds: u32,
 }
 

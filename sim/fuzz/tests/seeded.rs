@@ -8,12 +8,7 @@ fn no_decoder_is_fooled_or_brought_down() {
     std::thread::scope(|scope| {
         for target in &TARGETS {
             let thread = std::thread::Builder::new().name(target.name.into());
-            let run = move || {
-                let t = std::time::Instant::now();
-                target.run_from(seed);
-                eprintln!("{} {:?}", target.name, t.elapsed())
-            };
-            thread.stack_size(8 << 20).spawn_scoped(scope, run).unwrap();
+            thread.stack_size(8 << 20).spawn_scoped(scope, move || target.run_from(seed)).unwrap();
         }
     });
 }

@@ -9,6 +9,7 @@ mod fuzz;
 mod hot_key;
 mod import;
 mod java;
+mod kv;
 mod log;
 mod node;
 mod ns;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use tokio::sync::oneshot;
-use tonic::Status;
+use tonic::{Code, Status};
 
 use super::{Door, Streaming, timed_out};
 use crate::history::Revision;
@@ -77,7 +77,10 @@ impl Door {
         let key = under(&name, &format!("/{sign}{:x}", lease.unsigned_abs()));
         let put =
             pb::PutRequest { key: key.clone(), value, lease, prev_kv: true, ..Default::default() };
-        let put = self.put(put).await?;
+        let put = self.put(put).await.map_err(|status| match status.code() {
+            Code::NotFound => Status::unknown(status.message()), // as etcd's own service has it
+            _ => status,
+        })?;
         let joined = put.header.unwrap_or_default().revision;
         let rev = put.prev_kv.map_or(joined, |before| before.create_revision);
         Ok((pb::LeaderKey { name, key, rev, lease }, joined))

@@ -121,6 +121,14 @@ impl Change {
         rows.map(|row| Ok(wire::decode(&row?.1)?))
     }
 
+    /// The key as of the revision before this one, even if this revision changed it twice.
+    pub fn previous(&self, state: &impl Read) -> Result<Option<Version>, Fault> {
+        match self.before.filter(|it| it.modified.revision == self.stamp.revision) {
+            Some(put) => Ok(state.get_value::<Self>(&put.modified.after(&[CHANGE]))?.and_then(|it| it.before)),
+            None => Ok(self.before),
+        }
+    }
+
     pub fn record(&self, txn: &mut Txn, totals: &mut Totals, value: Bytes) {
         txn.put_value(&self.stamp.after(&[CHANGE]), self);
         if let Some(before) = &self.before {

@@ -32,7 +32,8 @@ impl Page {
     ) -> Checked<Self> {
         let (mut page, mut passed, mut last) = (Self::default(), 0, 0);
         for change in changes {
-            let (Change { stamp, key, before, after }, value) = change?;
+            let (change, value) = change?;
+let Change { stamp, key, after, .. } = change.clone();
             if stamp.revision != last && page.bytes + passed >= PAGE_BYTES {
                 return Ok(Self { rest: Some(stamp.revision), ..page });
             }
@@ -42,7 +43,7 @@ impl Page {
                 passed += weight(key.len());
                 continue;
             }
-            let prev_kv = match before.filter(|_| watcher.request.prev_kv) {
+            let prev_kv = match watcher.request.prev_kv.then(|| change.previous(view)).transpose()?.flatten() {
                 Some(old) => old.value_if_kept(view)?.map(|it| old.to_message(key.clone(), it)),
                 None => None,
             };

@@ -38,6 +38,8 @@ enum Subject {
     Stack,
     /// The same, while shards split.
     Splits,
+    /// The same, with etcd clients too.
+    Kv,
     /// The virtual log, its loglets and the MetaStore.
     Log,
     /// The MetaStore alone.
@@ -49,6 +51,7 @@ impl Subject {
         match self {
             Subject::Stack => stratum_sim::stack::simulate,
             Subject::Splits => stratum_sim::stack::simulate_splits,
+            Subject::Kv => stratum_sim::stack::simulate_kv,
             Subject::Log => stratum_sim::log::simulate,
             Subject::Meta => stratum_sim::meta::simulate,
         }

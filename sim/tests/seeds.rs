@@ -65,6 +65,14 @@ fn splits_keep_every_promise() {
 }
 
 #[test]
+fn the_key_value_store_keeps_its_promises() {
+    let report = run(stratum_sim::stack::simulate_kv, 32);
+    assert_reached(&report, "operator", "sealed");
+    assert_reached(&report, "kv", "cut_off");
+    assert_reached(&report, "client", "lease_renewed watch_progressed");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     use stratum_sim::{log, meta, stack};
     for simulation in [log::simulate, meta::simulate, stack::simulate, stack::simulate_splits] {

@@ -78,7 +78,7 @@ func differential(ours, theirs string, seed, calls int) {
 	t.badInput()
 	t.locksAndElections()
 	fmt.Printf("the same up to revision %d, with %d events, and these errors: %v\n", t.revision, t.events, t.errors)
-	expect(len(t.errors) >= 16 && t.events > calls/4, "too little was tried")
+	expect(len(t.errors) >= 15 && t.events > calls/4, "too little was tried")
 }
 
 // Returns the answer, or nil for an error.

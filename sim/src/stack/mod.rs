@@ -10,6 +10,7 @@
 //! kit        clients and checkers for any database at all, in runs of their own
 //! direct     clients for any database that can play registers, such as the `table`
 //! namespace  ZooKeeper clients, with watches and a lock
+//! kv         etcd clients, with watches and leases, in runs of their own
 //! splits     an operator who splits shards, in runs of their own
 //! ending     what must hold once the faults stop
 //! ```
@@ -20,6 +21,7 @@ mod ending;
 mod history;
 mod inspector;
 pub mod kit;
+mod kv;
 mod namespace;
 mod node;
 mod operator;
@@ -43,6 +45,7 @@ use stratum_types::{LogId, NodeId};
 use self::calling::{BARRIER_READ, LEASE_READ};
 use self::direct::DirectClients;
 use self::inspector::Digests;
+use self::kv::EtcdClients;
 use self::namespace::ZooKeeperClients;
 use self::node::Process;
 use self::splits::Splits;
@@ -85,6 +88,15 @@ pub fn simulate_splits(sim: &Sim) -> Result<(), String> {
         let mut workloads = Splits::workloads(&system.stage);
         workloads.push(ZooKeeperClients::new(&system.stage));
         StackSystem { workloads, has_splits: true, ..system }
+    })
+}
+
+/// As [`simulate`], with the key-value store on the same log as the others.
+pub fn simulate_kv(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| {
+        let mut system = StackSystem::draw(sim);
+        system.workloads.push(EtcdClients::new(&system.stage));
+        system
     })
 }
 

@@ -5,6 +5,7 @@ use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::LazyLock;
 
 use anyhow::ensure;
+use stratum::node::http::Seal;
 use stratum::scratch_cluster::{ScratchCluster, eventually};
 use stratum_host::real::unused_address;
 
@@ -96,7 +97,7 @@ fn histories_watches_and_leases_hold_under_kills_pauses_and_seals() {
             "kill" => cluster.kill(victim),
             "wipe" => cluster.wipe(victim).unwrap(),
             "pause" => cluster.pause(victim),
-            _ => drop(eventually(|| cluster.admin().post::<serde_json::Value>(&seal, &())).unwrap()),
+            _ => eventually(|| cluster.admin().post(&seal, &Seal::default())).unwrap(),
         }
         load.converse();
         match fault {
@@ -116,7 +117,9 @@ fn etcdctl_works() {
     let etcdctl = |line: &str| {
         let mut command = Command::new("etcdctl");
         command.args(["--endpoints", &endpoints(&cluster)]).env("ETCDCTL_API", "3");
-        Running::start(command.args(["--dial-timeout=99s", "--command-timeout=99s"]).args(line.split(' ')))
+        Running::start(
+            command.args(["--dial-timeout=99s", "--command-timeout=99s"]).args(line.split(' ')),
+        )
     };
     let run = |line: &str| etcdctl(line).finish().unwrap();
     assert_eq!(run("put app/a 1"), "OK");

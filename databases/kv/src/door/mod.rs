@@ -61,8 +61,8 @@ pub struct Door {
     hub: Hub,
     budget: Budget,
     long_reads: Arc<Semaphore>,
-    /// Changes whenever the node is found unfit to serve watches.
-    cut_off: tokio::sync::watch::Sender<()>,
+    /// Changes whenever the node is found unfit to serve watches, and closes with the door.
+    cut_off: tokio::sync::watch::Receiver<()>,
     calls: Counter,
 }
 
@@ -72,18 +72,19 @@ impl Door {
     /// # Panics
     /// If the stack has no liveness layer.
     pub fn open(host: Host, handle: Handle<Kv>, settings: Settings) -> (Arc<Self>, Task) {
+        let (cutting_off, cut_off) = tokio::sync::watch::channel(());
         let door = Arc::new(Self {
             liveness: handle.layer().expect("the key-value store needs the liveness layer"),
             hub: Hub::new(handle.clone()),
             budget: Budget::default(),
             long_reads: Arc::new(Semaphore::new(LONG_READS_MAX)),
-            cut_off: Default::default(),
+            cut_off,
             calls: host.metrics().counter("kv_calls", "Calls to the etcd API"),
             host,
             handle,
             settings,
         });
-        (door.clone(), door.host.spawn(door.clone().keep_up()))
+        (door.clone(), door.host.spawn(door.clone().keep_up(cutting_off)))
     }
 
     fn header(&self, revision: Revision) -> Option<pb::Header> {

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::watch;
+
 use super::Door;
 use crate::history::Totals;
 use crate::machine::Command;
@@ -12,22 +14,27 @@ const PATROL_PAUSE: Duration = Duration::from_millis(500);
 const STALE_FOR_MAX: Duration = Duration::from_secs(3);
 
 impl Door {
-    pub(super) async fn keep_up(self: Arc<Self>) {
-        futures::join!(self.hub.keep_dealing(), self.keep_patrolling(), self.keep_compacting());
+    pub(super) async fn keep_up(self: Arc<Self>, cut_off: watch::Sender<()>) {
+        futures::join!(
+            self.hub.keep_dealing(),
+            self.keep_patrolling(cut_off),
+            self.keep_compacting()
+        );
     }
 
     /// To a watcher, a node that is cut off looks like a quiet one. So it is sent to another.
-    async fn keep_patrolling(&self) {
+    async fn keep_patrolling(&self, cut_off: watch::Sender<()>) {
+        let has_watchers = || cut_off.receiver_count() > 1; // one is the door's own
         loop {
             self.host.sleep(PATROL_PAUSE).await;
             let refreshing = async {
-                while self.cut_off.receiver_count() > 0 && self.handle.read().await.is_err() {
+                while has_watchers() && self.handle.read().await.is_err() {
                     self.host.sleep(PATROL_PAUSE).await;
                 }
             };
             if self.host.timeout(STALE_FOR_MAX, refreshing).await.is_err() {
                 self.host.mark("kv.cut_off");
-                self.cut_off.send_replace(());
+                cut_off.send_replace(());
             }
         }
     }

@@ -124,7 +124,9 @@ impl Change {
     /// The key as of the revision before this one, even if this revision changed it twice.
     pub fn previous(&self, state: &impl Read) -> Result<Option<Version>, Fault> {
         match self.before.filter(|it| it.modified.revision == self.stamp.revision) {
-            Some(put) => Ok(state.get_value::<Self>(&put.modified.after(&[CHANGE]))?.and_then(|it| it.before)),
+            Some(put) => Ok(state
+                .get_value::<Self>(&put.modified.after(&[CHANGE]))?
+                .and_then(|it| it.before)),
             None => Ok(self.before),
         }
     }

@@ -82,7 +82,8 @@ impl Door {
         requests: Streaming<pb::WatchRequest>,
         wants_leader: bool,
     ) -> Streaming<pb::WatchResponse> {
-        let mut cut_off = self.cut_off.subscribe();
+        let mut cut_off = self.cut_off.clone();
+        cut_off.mark_unchanged();
         let stream = Stream {
             // A client that has no more to ask may still listen.
             requests: requests.chain(stream::pending()).boxed(),

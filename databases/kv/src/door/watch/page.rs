@@ -33,7 +33,7 @@ impl Page {
         let (mut page, mut passed, mut last) = (Self::default(), 0, 0);
         for change in changes {
             let (change, value) = change?;
-let Change { stamp, key, after, .. } = change.clone();
+            let Change { stamp, key, after, .. } = change.clone();
             if stamp.revision != last && page.bytes + passed >= PAGE_BYTES {
                 return Ok(Self { rest: Some(stamp.revision), ..page });
             }
@@ -43,10 +43,12 @@ let Change { stamp, key, after, .. } = change.clone();
                 passed += weight(key.len());
                 continue;
             }
-            let prev_kv = match watcher.request.prev_kv.then(|| change.previous(view)).transpose()?.flatten() {
-                Some(old) => old.value_if_kept(view)?.map(|it| old.to_message(key.clone(), it)),
-                None => None,
-            };
+            let prev_kv =
+                match watcher.request.prev_kv.then(|| change.previous(view)).transpose()?.flatten()
+                {
+                    Some(old) => old.value_if_kept(view)?.map(|it| old.to_message(key.clone(), it)),
+                    None => None,
+                };
             let kv = match after {
                 Some(new) => new.to_message(key, value.map_or_else(|| new.value(view), Ok)?),
                 None => pb::KeyValue { key, mod_revision: last, ..Default::default() },

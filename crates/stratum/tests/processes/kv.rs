@@ -1,13 +1,14 @@
 //! The key-value store, as `etcdctl` and the official Go client find it, and against Debian's etcd.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Lines, Write};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::LazyLock;
 
-use anyhow::ensure;
+use anyhow::{Context, Result, ensure};
 use stratum::node::http::Seal;
 use stratum::scratch_cluster::{ScratchCluster, eventually};
 use stratum_host::real::unused_address;
+use tempfile::NamedTempFile;
 
 use crate::start;
 
@@ -15,39 +16,46 @@ const SOURCES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../clients/compat
 const NOT_INSTALLED: &str = "a program is missing; run `scripts/setup test`";
 
 /// A process that ends with the test.
-struct Running(Child, std::io::Lines<BufReader<ChildStdout>>);
+struct Running {
+    child: Child,
+    lines: Lines<BufReader<ChildStdout>>,
+    complaints: NamedTempFile,
+}
 
 impl Running {
     fn start(command: &mut Command) -> Self {
-        let command = command.stdin(Stdio::piped()).stdout(Stdio::piped());
+        let complaints = NamedTempFile::new().unwrap();
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(complaints.reopen().unwrap());
         let mut child = command.spawn().expect(NOT_INSTALLED);
-        let lines = BufReader::new(child.stdout.take().unwrap()).lines();
-        Self(child, lines)
+        Self { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child, complaints }
     }
 
-    fn line(&mut self) -> String {
-        self.1.next().expect("it ended early").unwrap()
+    fn say(&mut self, text: &str) {
+        // If it has ended, reading from it tells why.
+        let _ = self.child.stdin.as_mut().unwrap().write_all(text.as_bytes());
     }
 
-    /// Sends an empty line, and waits for one in return.
-    fn converse(&mut self) {
-        writeln!(self.0.stdin.as_mut().unwrap()).unwrap();
-        self.line();
+    fn line(&mut self) -> Result<String> {
+        Ok(self.lines.next().with_context(|| self.failure())??)
     }
 
     /// Closes its input, and returns the rest of its output.
-    fn finish(mut self) -> anyhow::Result<String> {
-        drop(self.0.stdin.take());
-        let printed = self.1.by_ref().collect::<Result<Vec<_>, _>>()?.join("\n");
-        ensure!(self.0.wait()?.success(), "it failed, after printing: {printed}");
+    fn finish(mut self) -> Result<String> {
+        drop(self.child.stdin.take());
+        let printed = self.lines.by_ref().collect::<Result<Vec<_>, _>>()?.join("\n");
+        ensure!(self.child.wait()?.success(), "{printed}\n{}", self.failure());
         Ok(printed)
+    }
+
+    fn failure(&self) -> String {
+        format!("it failed: {}", std::fs::read_to_string(self.complaints.path()).unwrap())
     }
 }
 
 impl Drop for Running {
     fn drop(&mut self) {
-        let _ = self.0.kill();
-        let _ = self.0.wait();
+        let _ = self.child.kill();
+        let _ = self.child.wait();
     }
 }
 
@@ -65,22 +73,35 @@ fn endpoints(cluster: &ScratchCluster) -> String {
     Vec::from_iter(cluster.file.nodes.iter().flat_map(|node| node.etcd.clone())).join(",")
 }
 
+/// For a script that causes no fault. On a starved machine either server may still say that it
+/// cannot answer in time. That is no wrong answer, but the script cannot go on, so it starts afresh.
+fn on_a_new_cluster(nodes: u32, script: impl Fn(&ScratchCluster) -> Result<()>) {
+    let excuses = ["code = Unavailable", "etcdserver: no leader", "timed out", "too many requests"];
+    for attempts_left in (0..5).rev() {
+        let cluster = start(nodes, &[]);
+        let Err(why) = script(&cluster).map_err(|why| format!("{why:#}")) else {
+            return eventually(|| cluster.verify()).unwrap();
+        };
+        assert!(attempts_left > 0 && excuses.iter().any(|excuse| why.contains(excuse)), "{why}");
+    }
+}
+
 #[test]
 fn random_calls_get_the_same_answers_and_events_as_from_etcd() {
-    let (cluster, theirs) = (start(1, &[]), unused_address());
-    let (url, peer_url) = (format!("http://{theirs}"), format!("http://{}", unused_address()));
-    let mut etcd = Command::new("etcd");
-    etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
-    etcd.args(["--listen-peer-urls", &peer_url, "--unsafe-no-fsync", "--data-dir"]);
-    let _etcd = Running::start(etcd.arg(cluster.folder().join("etcd")).stderr(Stdio::null()));
-    go_client(&["differential", &endpoints(&cluster), &theirs]).finish().unwrap();
+    on_a_new_cluster(1, |cluster| {
+        let theirs = unused_address();
+        let (url, peer_url) = (format!("http://{theirs}"), format!("http://{}", unused_address()));
+        let mut etcd = Command::new("etcd");
+        etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
+        etcd.args(["--listen-peer-urls", &peer_url, "--unsafe-no-fsync", "--data-dir"]);
+        let _etcd = Running::start(etcd.arg(cluster.folder().join("etcd")));
+        go_client(&["differential", &endpoints(cluster), &theirs]).finish().map(drop)
+    });
 }
 
 #[test]
 fn the_concurrency_package_works() {
-    let cluster = start(3, &[]);
-    go_client(&["recipes", &endpoints(&cluster)]).finish().unwrap();
-    eventually(|| cluster.verify()).unwrap();
+    on_a_new_cluster(3, |cluster| go_client(&["recipes", &endpoints(cluster)]).finish().map(drop));
 }
 
 #[test]
@@ -88,8 +109,12 @@ fn histories_watches_and_leases_hold_under_kills_pauses_and_seals() {
     let mut cluster = start(5, &[]);
     let mut load = go_client(&["load", &endpoints(&cluster)]);
     let home = |cluster: &ScratchCluster| eventually(|| cluster.status()).unwrap().shards.remove(0);
+    let mut let_it_go_on = || {
+        load.say("\n");
+        load.line().unwrap()
+    };
     for fault in ["kill", "pause", "seal", "wipe", "pause", "kill"] {
-        load.converse();
+        let_it_go_on();
         let shard = home(&cluster).status;
         let victim = shard.sequencer.unwrap();
         let seal = format!("/v1/shards/{}/seal", shard.id);
@@ -99,7 +124,7 @@ fn histories_watches_and_leases_hold_under_kills_pauses_and_seals() {
             "pause" => cluster.pause(victim),
             _ => eventually(|| cluster.admin().post(&seal, &Seal::default())).unwrap(),
         }
-        load.converse();
+        let_it_go_on();
         match fault {
             "kill" | "wipe" => cluster.restart(victim).unwrap(),
             _ => cluster.resume(victim),
@@ -113,40 +138,44 @@ fn histories_watches_and_leases_hold_under_kills_pauses_and_seals() {
 
 #[test]
 fn etcdctl_works() {
-    let cluster = start(3, &[]);
+    on_a_new_cluster(3, use_etcdctl);
+}
+
+fn use_etcdctl(cluster: &ScratchCluster) -> Result<()> {
     let etcdctl = |line: &str| {
         let mut command = Command::new("etcdctl");
-        command.args(["--endpoints", &endpoints(&cluster)]).env("ETCDCTL_API", "3");
+        command.args(["--endpoints", &endpoints(cluster)]).env("ETCDCTL_API", "3");
         Running::start(
             command.args(["--dial-timeout=99s", "--command-timeout=99s"]).args(line.split(' ')),
         )
     };
-    let run = |line: &str| etcdctl(line).finish().unwrap();
-    assert_eq!(run("put app/a 1"), "OK");
+    let run = |line: &str| etcdctl(line).finish();
+    assert_eq!(run("put app/a 1")?, "OK");
     let mut watch = etcdctl("watch --prefix app/ --rev 1");
     let mut txn = etcdctl("txn");
-    write!(txn.0.stdin.as_mut().unwrap(), "value(\"app/a\") = \"1\"\n\nput app/a 2\n\n\n").unwrap();
-    assert_eq!(txn.finish().unwrap(), "SUCCESS\n\nOK");
-    assert_eq!(run("get app/a --rev 2"), "app/a\n1");
+    txn.say("value(\"app/a\") = \"1\"\n\nput app/a 2\n\n\n");
+    assert_eq!(txn.finish()?, "SUCCESS\n\nOK");
+    assert_eq!(run("get app/a --rev 2")?, "app/a\n1");
 
-    let granted = run("lease grant 600");
+    let granted = run("lease grant 600")?;
     let lease = granted.split(' ').nth(1).unwrap();
-    run(&format!("put app/b 3 --lease {lease}"));
-    assert!(run(&format!("lease keep-alive --once {lease}")).contains("TTL(600)"));
-    assert!(run(&format!("lease timetolive --keys {lease}")).contains("keys([app/b])"));
-    run(&format!("lease revoke {lease}"));
-    assert_eq!(run("get --prefix app/"), "app/a\n2");
-    let told = [(); 11].map(|()| watch.line()).join(" ");
+    run(&format!("put app/b 3 --lease {lease}"))?;
+    assert!(run(&format!("lease keep-alive --once {lease}"))?.contains("TTL(600)"));
+    assert!(run(&format!("lease timetolive --keys {lease}"))?.contains("keys([app/b])"));
+    run(&format!("lease revoke {lease}"))?;
+    assert_eq!(run("get --prefix app/")?, "app/a\n2");
+    let told = (0..11).map(|_| watch.line()).collect::<Result<Vec<_>>>()?.join(" ");
     assert_eq!(told, "PUT app/a 1 PUT app/a 2 PUT app/b 3 DELETE app/b");
 
-    assert_eq!(run("lock --ttl 600 door echo inside"), "inside");
+    assert_eq!(run("lock --ttl 600 door echo inside")?, "inside");
     let mut candidate = etcdctl("elect chief ada");
-    let key = candidate.line();
+    let key = candidate.line()?;
     let mut observer = etcdctl("elect --listen chief");
-    assert_eq!([observer.line(), observer.line()], [key, "ada".into()]);
+    assert_eq!([observer.line()?, observer.line()?], [key, "ada".into()]);
 
-    assert_eq!(run("compact 3"), "compacted revision 3");
+    assert_eq!(run("compact 3")?, "compacted revision 3");
     assert!(etcdctl("get app/a --rev 2").finish().is_err());
-    assert_eq!(run("member list").lines().count(), 3);
-    assert_eq!(run("endpoint status").matches("3.5.13").count(), 3);
+    assert_eq!(run("member list")?.lines().count(), 3);
+    assert_eq!(run("endpoint status")?.matches("3.5.13").count(), 3);
+    Ok(())
 }

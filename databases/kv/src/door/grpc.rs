@@ -18,7 +18,7 @@ use tonic_prost::ProstCodec;
 
 use super::checks::REQUEST_BYTES_MAX;
 use super::rights::Guarded;
-use super::{Door, Streaming, overloaded};
+use super::{Door, Streaming};
 use crate::pb;
 
 /// As in etcd, a request that is only a little too large gets as far as being told so.
@@ -37,7 +37,7 @@ async fn dispatch(State(door): State<Arc<Door>>, mut request: Request) -> Respon
     let permit: &Permit = &request.extensions_mut().remove().expect("`serve_grpc` gives one");
     let call = Call { door, permit, request };
     match uri.path() {
-        "/etcdserverpb.KV/Range" => call.read(|it| door.range(it)).await,
+        "/etcdserverpb.KV/Range" => call.unary(|it| door.range(it)).await,
         "/etcdserverpb.KV/Put" => call.unary(|it| door.put(it)).await,
         "/etcdserverpb.KV/DeleteRange" => call.unary(|it| door.delete(it)).await,
         "/etcdserverpb.KV/Txn" => call.unary(|it| door.txn(it)).await,
@@ -54,25 +54,25 @@ async fn dispatch(State(door): State<Arc<Door>>, mut request: Request) -> Respon
             call.stream(|it| async move { Ok(door.clone().keep_alive(it)) }).await
         }
         "/etcdserverpb.Lease/LeaseTimeToLive" => {
-            call.read(|it| door.time_to_live_within(permit, it)).await
+            call.unary(|it| door.time_to_live_within(permit, it)).await
         }
-        "/etcdserverpb.Lease/LeaseLeases" => call.read(|it| door.leases_within(permit, it)).await,
+        "/etcdserverpb.Lease/LeaseLeases" => call.unary(|it| door.leases_within(permit, it)).await,
         "/v3lockpb.Lock/Lock" => call.unary(|it| door.lock(it)).await,
         "/v3lockpb.Lock/Unlock" => call.unary(|it| door.unlock(it)).await,
         "/v3electionpb.Election/Campaign" => call.unary(|it| door.campaign(it)).await,
         "/v3electionpb.Election/Proclaim" => call.unary(|it| door.proclaim(it)).await,
         "/v3electionpb.Election/Resign" => call.unary(|it| door.resign(it)).await,
-        "/v3electionpb.Election/Leader" => call.read(|it| door.leader(it)).await,
+        "/v3electionpb.Election/Leader" => call.unary(|it| door.leader(it)).await,
         "/v3electionpb.Election/Observe" => {
             let observe = |mut it: Streaming<pb::LeaderRequest>| async move {
                 door.clone().observe(it.next().await.transpose()?.unwrap_or_default()).await
             };
             call.stream(observe).await
         }
-        "/etcdserverpb.Cluster/MemberList" => call.read(|it| door.members(it)).await,
-        "/etcdserverpb.Maintenance/Status" => call.read(|it| door.status(it)).await,
-        "/etcdserverpb.Maintenance/Alarm" => call.read(|it| door.alarm(it)).await,
-        "/etcdserverpb.Maintenance/Defragment" => call.read(|it| door.defragment(it)).await,
+        "/etcdserverpb.Cluster/MemberList" => call.unary(|it| door.members(it)).await,
+        "/etcdserverpb.Maintenance/Status" => call.unary(|it| door.status(it)).await,
+        "/etcdserverpb.Maintenance/Alarm" => call.unary(|it| door.alarm(it)).await,
+        "/etcdserverpb.Maintenance/Defragment" => call.unary(|it| door.defragment(it)).await,
         path => {
             Status::unimplemented(format!("{path} is not served here; see docs/kv.md")).into_http()
         }
@@ -90,23 +90,6 @@ trait Payload: Message + Default + 'static {}
 impl<M: Message + Default + 'static> Payload for M {}
 
 impl Call<'_> {
-    /// For a call that changes nothing, and so may be refused for the size of its answer.
-    async fn read<In: Payload + Guarded, Out: Payload, F>(
-        self,
-        method: impl Fn(In) -> F,
-    ) -> Response
-    where
-        F: Future<Output = Result<Out, Status>>,
-    {
-        let share = self.door.budget.share();
-        let within_budget = |request| async {
-            Some(method(request).await?)
-                .filter(|it| share.allows(it.encoded_len()))
-                .ok_or_else(overloaded)
-        };
-        self.unary(within_budget).await
-    }
-
     /// An answer counts against the node's budget until it has been sent.
     async fn unary<In: Payload + Guarded, Out: Payload, F>(
         self,

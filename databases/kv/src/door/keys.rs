@@ -1,9 +1,11 @@
 //! The KV service.
 
+use stratum_stack::View;
 use tonic::Status;
 
 use super::Door;
 use super::checks::{check, check_range, operations, writes};
+use crate::history::{Revision, Totals};
 use crate::machine::{self, Command, Proto};
 use crate::pb;
 use crate::pb::request_op::Request;
@@ -12,8 +14,7 @@ use crate::pb::response_op::Response;
 impl Door {
     pub async fn range(&self, request: pb::RangeRequest) -> Result<pb::RangeResponse, Status> {
         check_range(&request)?;
-        let view =
-            if request.serializable { self.stale_view()? } else { self.fresh_view().await? };
+        let view = self.view_for(stale_from(&request)).await?;
         let reading = self
             .query(view, move |view, totals, meter| machine::range(view, totals, &request, meter));
         let (revision, found) = reading.await?;
@@ -42,10 +43,12 @@ impl Door {
             };
         }
         check(&Request::Txn(request.clone()))?;
-        let asks_for_stale = |op: &Request| matches!(op, Request::Range(it) if it.serializable);
-        let may_be_stale =
-            operations(&request).next().is_some() && operations(&request).all(asks_for_stale);
-        let view = if may_be_stale { self.stale_view()? } else { self.fresh_view().await? };
+        let needs = operations(&request).map(|op| match op {
+            Request::Range(range) => stale_from(range),
+            _ => Revision::MAX,
+        });
+        let needed = needs.max().unwrap_or(Revision::MAX);
+        let view = self.view_for(needed).await?;
         let reading = self.query(view, move |view, totals, meter| {
             machine::read_only(view, totals, &request, meter)
         });
@@ -58,6 +61,14 @@ impl Door {
         Ok(pb::Done { header: self.header(reply.revision) })
     }
 
+    /// What this replica has, if that reaches the `needed` revision, and otherwise a fresh view.
+    async fn view_for(&self, needed: Revision) -> Result<View, Status> {
+        let stale = self.stale_view()?;
+        let will_do =
+            needed < Revision::MAX && self.sound(Totals::load(&stale))?.revision >= needed;
+        if will_do { Ok(stale) } else { self.fresh_view().await }
+    }
+
     async fn write(
         &self,
         request: Request,
@@ -67,6 +78,11 @@ impl Door {
         let reply = self.propose(Command::Write(Proto(op))).await?;
         Ok((self.header(reply.revision), reply.op.0.response))
     }
+}
+
+/// A client may have seen a revision at another node, and must not be told that it is in the future.
+fn stale_from(request: &pb::RangeRequest) -> Revision {
+    if request.serializable { request.revision } else { Revision::MAX }
 }
 
 fn mismatch() -> Status {

@@ -50,15 +50,15 @@ impl Door {
                 first = door.until_first(&leader) => first,
                 () = answer.closed() => Err(timed_out()),
             };
+            let (key, has_failed, leader) = (leader.key.clone(), first.is_err(), Some(leader));
+            let _ = answer.send(first.map(|header| pb::CampaignResponse { header, leader }));
             // Not if the client has asked again since, here or at another node, and may hold it.
-            if first.is_err() {
-                let delete = pb::DeleteRequest { key: leader.key.clone(), ..Default::default() };
+            if has_failed {
+                let delete = pb::DeleteRequest { key: key.clone(), ..Default::default() };
                 let untouched = (Target::Mod, Operand::ModRevision(joined));
                 let _or_with_its_lease =
-                    door.only_if(&leader.key, untouched, Request::Delete(delete)).await;
+                    door.only_if(&key, untouched, Request::Delete(delete)).await;
             }
-            let leader = Some(leader);
-            let _ = answer.send(first.map(|header| pb::CampaignResponse { header, leader }));
         };
         self.host.spawn(contending).detach();
         answered.await.map_err(|_| timed_out())?

@@ -29,7 +29,7 @@ use tonic::Status;
 pub use self::rights::needs;
 use self::watch::Hub;
 use crate::Refusal::TooMuchWork;
-use crate::history::{Meter, Revision, Totals};
+use crate::history::{ANSWER_BYTES_MAX, Meter, Revision, Totals};
 use crate::machine::{Command, Reply};
 use crate::refusal::Checked;
 use crate::{Kv, pb};
@@ -123,7 +123,8 @@ impl Door {
         let mut found = read(&view, &totals, &mut { Meter::QUICK_READ });
         if let Err(Abort::Rejected(TooMuchWork)) = found {
             let turn = self.host.timeout(PATIENCE, self.long_reads.clone().acquire_owned()).await;
-            let turn = turn.map_err(|_| overloaded())?;
+            let has_room = self.budget.share().allows(ANSWER_BYTES_MAX);
+            let turn = turn.ok().filter(|_| has_room).ok_or_else(overloaded)?;
             let read = move || (read(&view, &totals, &mut { Meter::LONG_READ }), drop(turn)).0;
             found = self.host.unblock(read).await;
         }

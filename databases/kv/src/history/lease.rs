@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{Fault, Read, Txn};
 
-use super::{KEPT_BYTES_MAX, weight};
+use super::meter::{COMMAND_BYTES_MAX, weight};
 use crate::Refusal::{LeaseFull, LeaseNotFound};
 use crate::refusal::Checked;
 
@@ -54,7 +54,7 @@ impl Lease {
         if from != to && to != 0 {
             let mut lease = Self::load(txn, to)?.ok_or(LeaseNotFound)?;
             lease.keys_weight += weight(key.len());
-            if lease.keys_weight > KEPT_BYTES_MAX {
+            if lease.keys_weight > COMMAND_BYTES_MAX {
                 return Err(LeaseFull.into());
             }
             lease.save(txn, to);

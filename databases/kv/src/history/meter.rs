@@ -3,8 +3,10 @@
 use crate::Refusal::TooMuchWork;
 use crate::refusal::Checked;
 
-/// For an answer, and for the keys that one command deletes.
-pub const KEPT_BYTES_MAX: usize = 128 << 20;
+/// For a read's answer, and for one revision's events.
+pub const ANSWER_BYTES_MAX: usize = 128 << 20;
+/// For the keys that one command deletes, with its answer. A node serves nothing else meanwhile.
+pub const COMMAND_BYTES_MAX: usize = 32 << 20;
 
 /// What a row counts for, given the bytes in it.
 pub fn weight(bytes: usize) -> usize {
@@ -19,10 +21,10 @@ pub struct Meter {
 
 impl Meter {
     /// Every replica pays for a command, and other commands wait. This decides what is applied.
-    pub const COMMAND: Self = Self { to_visit: 2 * KEPT_BYTES_MAX, to_keep: KEPT_BYTES_MAX };
+    pub const COMMAND: Self = Self { to_visit: 4 * COMMAND_BYTES_MAX, to_keep: COMMAND_BYTES_MAX };
     /// For a read on a thread that others need.
     pub const QUICK_READ: Self = Self { to_visit: 256 << 10, to_keep: 256 << 10 };
-    pub const LONG_READ: Self = Self { to_visit: usize::MAX, to_keep: KEPT_BYTES_MAX };
+    pub const LONG_READ: Self = Self { to_visit: usize::MAX, to_keep: ANSWER_BYTES_MAX };
 
     pub fn visit(&mut self, bytes: usize) -> Checked {
         self.to_visit = self.to_visit.checked_sub(weight(bytes)).ok_or(TooMuchWork)?;

@@ -98,7 +98,9 @@ impl EtcdClients {
 
     async fn read_the_past(&self, key: Key) {
         let revision = (self.shown.load(Relaxed) - self.stage.sim.below(20) as i64).max(1);
-        let request = pb::RangeRequest { key: name(key), revision, ..Default::default() };
+        let serializable = self.stage.sim.chance(0.5);
+        let request =
+            pb::RangeRequest { key: name(key), revision, serializable, ..Default::default() };
         match self
             .ask(self.any_node(), PATIENCE, |door| async move { door.range(request).await })
             .await

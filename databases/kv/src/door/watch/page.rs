@@ -8,7 +8,7 @@ use stratum_stack::{Fault, View};
 use super::Watcher;
 use crate::Refusal::TooMuchWork;
 use crate::door::grpc::MESSAGE_BYTES_MAX;
-use crate::history::{Change, KEPT_BYTES_MAX, Revision, weight};
+use crate::history::{ANSWER_BYTES_MAX, Change, Revision, weight};
 use crate::pb::{self, event::Kind};
 use crate::refusal::Checked;
 
@@ -56,7 +56,7 @@ impl Page {
             let event = pb::Event { kind, kv: Some(kv), prev_kv };
             page.bytes += event.encoded_len();
             page.events.push(event);
-            if page.bytes > KEPT_BYTES_MAX + 2 * PAGE_BYTES {
+            if page.bytes > ANSWER_BYTES_MAX {
                 return Err(TooMuchWork.into());
             }
         }

@@ -1,0 +1,59 @@
+//! What a comparison with etcd cannot show: limits, compaction's work, and slow watchers. The rest
+//! is in `crates/stratum/tests/processes/kv.rs` and `sim/src/stack/kv`.
+
+mod compaction;
+mod limits;
+mod watches;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use stratum_host::Task;
+use stratum_host::sim::Sim;
+use stratum_kv::door::{Door, Settings};
+use stratum_kv::{Kv, pb};
+use stratum_layers::batching::Batching;
+use stratum_layers::liveness::Liveness;
+use stratum_layers::time::Time;
+use stratum_stack::Stack;
+use stratum_stack::testing::TestShard;
+
+const HISTORY: Duration = Duration::from_secs(600);
+
+struct Rig {
+    sim: Sim,
+    shard: TestShard,
+    door: Arc<Door>,
+    open: Task,
+}
+
+/// Runs a test against the door of one of three replicas.
+fn simulate(test: impl AsyncFnOnce(Rig)) {
+    let sim = Sim::new(0);
+    sim.set_time_limit(10 * HISTORY);
+    sim.clone().run(async move {
+        let stack = |parts| {
+            Stack::over(parts).layer(Time::new).layer(Liveness::new).layer(Batching::new).serve(Kv)
+        };
+        let shard = TestShard::start(&sim, 3, stack).await;
+        let kv = shard.database::<Kv>(2);
+        let settings = Settings { cluster_id: 1, history: HISTORY, url_of: Box::new(|_| None) };
+        let (door, open) = Door::open(kv.host().clone(), kv, settings);
+        test(Rig { sim, shard, door, open }).await;
+    });
+}
+
+fn put(key: impl Into<Bytes>, value: impl Into<Bytes>) -> pb::PutRequest {
+    pb::PutRequest { key: key.into(), value: value.into(), ..Default::default() }
+}
+
+const ZERO: Bytes = Bytes::from_static(&[0]);
+
+fn everything() -> pb::RangeRequest {
+    pb::RangeRequest { key: ZERO, range_end: ZERO, ..Default::default() }
+}
+
+fn delete_everything() -> pb::DeleteRequest {
+    pb::DeleteRequest { key: ZERO, range_end: ZERO, prev_kv: false }
+}

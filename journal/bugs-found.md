@@ -119,3 +119,9 @@ Recovery on the same stream is held by `a_queue_that_stands_is_shed_and_every_ca
 ## Found by CI
 - **Tests raced for ports.** They asked for a free port, let go of it and listened again, and once another
   test was given the same in between. Each now draws a loopback address of its own.
+
+## In the key-value store
+- **A revision that a client had seen was called "future"** (the Go client's STM, on three nodes). It reads at one
+  node, and then serializably at that revision at the next, which had not applied it yet. Such a read now waits.
+  With that read added, 16 of 32 seeds of the `kv` simulation fail without the fix.
+- **Watches went silent when their replica moved away** ([the key-value store](the-key-value-store.md)).

@@ -1,7 +1,8 @@
 //! Serves the etcd v3 API from one replica.
 //!
-//! `grpc` checks each call's `rights`, and turns it into a method of [`Door`]: those of `keys` (after their `checks`),
-//! `watch`, `leases`, `locks`, `elections` and `cluster`. `upkeep` is what it does unasked.
+//! `grpc` checks each call's `rights`, and turns it into a method of [`Door`]: those of `keys`
+//! (after their `checks`), `watch`, `leases`, `locks`, `elections` and `cluster`. `upkeep` is what
+//! it does unasked.
 
 mod checks;
 mod cluster;

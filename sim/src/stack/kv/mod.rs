@@ -31,10 +31,12 @@ use crate::ms;
 /// Longer than any pause, since it is the late answers that are stale.
 const PATIENCE: Duration = ms(10_000);
 
+/// Each is owned by a task of its own process.
+type Doors = BTreeMap<NodeId, (Host, Weak<Door>)>;
+
 pub struct EtcdClients {
     stage: Stage,
-    /// Each is owned by a task of its own process.
-    doors: Arc<Mutex<BTreeMap<NodeId, (Host, Weak<Door>)>>>,
+    doors: Arc<Mutex<Doors>>,
     history: History,
     /// The newest revision that any answer or event has had.
     shown: AtomicI64,

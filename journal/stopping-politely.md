@@ -18,3 +18,12 @@ crosses that hang-up still gets a lost connection. The first trial under outside
 format: if each build wrote its own, replicas of different builds would differ, and the checksum layer would have
 some rebuild. Reading the decoder showed that bytes after a command were ignored, so a field added by a newer build
 would have been dropped silently by an older one. That now stops the replica.
+
+**Measured** at 6718ed7 on a quiet 32-core machine, three runs each, with five nodes restarted in turn:
+
+| load | longest stall | failed table requests | other |
+| --- | --- | --- | --- |
+| the referee's `kestrel-small.json`, 60 s at 10,000 ops/s | 58, 49 and 47 ms | 0 | no failure of any kind, no expired session |
+| `stratum chaos rolling-restart`, 20,000 ops/s | 19, 21 and 21 ms | 0 | 3, 0 and 1 namespace requests failed |
+
+The first trial, on a machine that many builds kept busy, stalled for 676 ms, and its read p99 was 252 ms.

@@ -40,6 +40,8 @@ enum Subject {
     Splits,
     /// The same, with etcd clients too.
     Kv,
+    /// Tables with feeds, indexes and rows that expire, while shards split.
+    Tables,
     /// The virtual log, its loglets and the MetaStore.
     Log,
     /// The MetaStore alone.
@@ -52,6 +54,7 @@ impl Subject {
             Subject::Stack => stratum_sim::stack::simulate,
             Subject::Splits => stratum_sim::stack::simulate_splits,
             Subject::Kv => stratum_sim::stack::simulate_kv,
+            Subject::Tables => stratum_sim::stack::simulate_tables,
             Subject::Log => stratum_sim::log::simulate,
             Subject::Meta => stratum_sim::meta::simulate,
         }

@@ -12,6 +12,7 @@
 //! namespace  ZooKeeper clients, with watches and a lock
 //! kv         etcd clients, with watches and leases, in runs of their own
 //! splits     an operator who splits shards, in runs of their own
+//! tables     a table with a feed, an index and rows that expire, in runs of their own
 //! ending     what must hold once the faults stop
 //! ```
 
@@ -28,6 +29,7 @@ mod operator;
 mod splits;
 mod stores;
 mod table;
+mod tables;
 mod workload;
 
 use std::sync::Arc;
@@ -49,6 +51,7 @@ use self::kv::EtcdClients;
 use self::namespace::ZooKeeperClients;
 use self::node::Process;
 use self::splits::Splits;
+use self::tables::Tables;
 use self::workload::{Stage, Workload};
 use crate::faults::{Fault, HarmedDisks, Nemesis};
 use crate::meta::site::Site;
@@ -97,6 +100,15 @@ pub fn simulate_kv(sim: &Sim) -> Result<(), String> {
         let mut system = StackSystem::draw(sim);
         system.workloads.push(EtcdClients::new(&system.stage));
         system
+    })
+}
+
+/// Feeds, indexes, expiry and drops, while shards split.
+pub fn simulate_tables(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| {
+        let system = StackSystem::draw(sim);
+        let workloads = vec![Splits::alone(&system.stage), Tables::new(&system.stage) as _];
+        StackSystem { workloads, has_splits: true, ..system }
     })
 }
 

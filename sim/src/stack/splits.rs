@@ -28,6 +28,11 @@ pub struct Splits {
 }
 
 impl Splits {
+    /// With no clients of its own.
+    pub fn alone(stage: &Stage) -> Arc<dyn Workload> {
+        Arc::new(Self { stage: stage.clone(), ballast: 4 })
+    }
+
     pub fn workloads(stage: &Stage) -> Vec<Arc<dyn Workload>> {
         let ballast = *stage.sim.pick(&[4, 4, 4, 4, 4, 4, 4, 80]);
         let mut workloads = vec![Arc::new(Self { stage: stage.clone(), ballast }) as _];

@@ -1,0 +1,131 @@
+//! The part of the table's door that needs no sockets, on every node. Work for a node runs on a task
+//! of that node, and so is paused or killed with it.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stratum_cluster::Node;
+use stratum_host::{Host, Task};
+use stratum_stack::{Dataset, Directory, Handle};
+use stratum_table::door::Across;
+use stratum_table::{Command, Mutation, Table, Written};
+use stratum_table_api::partition_hash;
+use stratum_table_api::pb::{Code, Failure};
+use stratum_types::{LogId, NodeId};
+use tokio::sync::oneshot;
+
+use crate::ms;
+use crate::stack::workload::Stage;
+
+pub const PATIENCE: Duration = ms(4000);
+
+pub struct Doors {
+    stage: Stage,
+    open: Mutex<BTreeMap<NodeId, Weak<Across>>>,
+}
+
+fn refused(why: impl ToString) -> Failure {
+    Code::Refused.because(why.to_string())
+}
+
+impl Doors {
+    pub fn new(stage: &Stage) -> Arc<Self> {
+        Arc::new(Self { stage: stage.clone(), open: Mutex::default() })
+    }
+
+    pub fn open(self: &Arc<Self>, node: &Node) -> Task {
+        let doors = self.clone();
+        let relay = Box::new(move |shard, work| Box::pin(doors.clone().relay(shard, work)) as _);
+        let door = Across::new(node.host().clone(), Arc::new(node.clone()), relay);
+        self.open.lock().insert(node.id(), Arc::downgrade(&door));
+        node.host().spawn(door.keep_settling())
+    }
+
+    async fn relay(self: Arc<Self>, shard: LogId, work: Bytes) -> Result<Bytes, Failure> {
+        let (node, door) = self.at(self.with_replica(shard)?)?;
+        node.host().mark("table.job_relayed");
+        self.run(node.host(), async move { door.serve(&work).await }).await
+    }
+
+    fn with_replica(&self, shard: LogId) -> Result<NodeId, Failure> {
+        let mut nodes = self.stage.ids.to_vec();
+        nodes.retain(|&node| self.stage.replica(node, shard).is_some());
+        if nodes.is_empty() { Err(refused("no replica")) } else { Ok(*self.stage.sim.pick(&nodes)) }
+    }
+
+    fn at(&self, node: NodeId) -> Result<(Node, Arc<Across>), Failure> {
+        let door = self.open.lock().get(&node).and_then(Weak::upgrade);
+        self.stage.node(node).zip(door).ok_or_else(|| refused("the node is down"))
+    }
+
+    pub fn any(&self) -> Result<(Node, Arc<Across>), Failure> {
+        self.at(*self.stage.sim.pick(&self.stage.ids))
+    }
+
+    /// The work goes on if the caller gives up.
+    fn run<T: Send + 'static, Work>(
+        &self,
+        host: &Host,
+        work: Work,
+    ) -> impl Future<Output = Result<T, Failure>> + use<T, Work>
+    where
+        Work: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
+        let ((answer, answered), client) = (oneshot::channel(), self.stage.sim.host());
+        host.spawn(async move { drop(answer.send(work.await)) }).detach();
+        async move {
+            let answer = client.timeout(PATIENCE, answered).await.ok().and_then(Result::ok);
+            answer.unwrap_or_else(|| Err(Code::OutcomeUnknown.because("it gave no answer")))
+        }
+    }
+
+    pub async fn call<T: Send + 'static, Work>(
+        &self,
+        work: impl FnOnce(Arc<Across>) -> Work,
+    ) -> Result<T, Failure>
+    where
+        Work: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
+        let running = self.any().map(|(node, door)| self.run(node.host(), work(door)))?;
+        running.await
+    }
+
+    pub async fn create(&self, name: &'static str) -> Result<Arc<Dataset>, Failure> {
+        let creating = self.any().map(|(node, _)| {
+            self.run(&node.host().clone(), async move {
+                Directory::<Table>::create(&node, name, 0).await.map_err(refused)?;
+                Directory::<Table>::find(&node, name).ok_or_else(|| refused("it was dropped"))
+            })
+        })?;
+        creating.await
+    }
+
+    /// As some node knows it.
+    pub fn find(&self, name: &str) -> Result<Arc<Dataset>, Failure> {
+        Directory::<Table>::find(&self.any()?.0, name).ok_or_else(|| refused("not on its map"))
+    }
+
+    /// One attempt, by the routes in `table`, however old they are.
+    pub async fn write(
+        &self,
+        table: &Dataset,
+        partition: Bytes,
+        mutations: Vec<Mutation>,
+    ) -> Result<Written, Failure> {
+        let shard = table.shard_of(partition_hash(&partition));
+        let command = Command::Write { table: table.id, partition, mutations };
+        let writing = {
+            let replica = self.stage.replica(self.with_replica(shard)?, shard);
+            let replica: Handle<Table> =
+                replica.and_then(|it| it.database()).expect("it was just seen");
+            self.run(&replica.host().clone(), async move {
+                let answer = replica.propose(&command).into_future().await.map_err(refused)?;
+                Ok(answer.expect("nothing in these writes can be rejected"))
+            })
+        };
+        writing.await
+    }
+}

@@ -7,6 +7,7 @@ use stratum_layers::fencing::Fencing;
 use stratum_layers::lease::{self, Lease};
 use stratum_layers::liveness::Liveness;
 use stratum_layers::observe::Observe;
+use stratum_layers::reclaim::Reclaim;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::snapshot::{self, Snapshot};
 use stratum_layers::split::Split;
@@ -32,6 +33,7 @@ pub fn standard_layers(parts: Parts, settings: LayerSettings) -> Stack {
         .layer(Checksum::new) // below every layer whose writes it should cover
         .layer(Time::new) // below those that ask what time it is
         .layer(Split::new)
+        .layer(Reclaim::new)
         .layer(Liveness::new)
         .layer(Batching::new)
         .layer(Sessions::new) // above batching, since a retry is of one command

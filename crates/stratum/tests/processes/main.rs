@@ -18,6 +18,7 @@ mod recover;
 mod security;
 mod switch;
 mod table;
+mod watched_table;
 
 use std::process::{Command, Output};
 

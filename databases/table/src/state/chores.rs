@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stratum_layers::reclaim::Freed;
 use stratum_layers::time::Timer;
 use stratum_stack::{Addressed, DatasetId, Direction, Fault, Read, Txn, WallTime};
 
@@ -26,6 +27,8 @@ pub(super) struct Chores {
     due: Option<WallTime>,
     /// Ranges of keys to delete.
     sweeps: VecDeque<(Bytes, Bytes)>,
+    /// What they have deleted since there last was none.
+    swept_bytes: u64,
     /// No row expires before this.
     expired_before: WallTime,
     /// The feed has nothing up to this version.
@@ -92,7 +95,13 @@ impl Chores {
         let Some((from, until)) = self.sweeps.pop_front() else { return Ok(()) };
         let Share { rows, next } = Share::of(txn, &from, &until)?;
         rows.iter().for_each(|(key, _)| txn.delete(key));
-        next.into_iter().for_each(|next| self.sweeps.push_front((next, until.clone())));
+        self.swept_bytes +=
+            rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>() as u64;
+        match next {
+            Some(next) => self.sweeps.push_front((next, until)),
+            None if self.sweeps.is_empty() => txn.ask(Freed(std::mem::take(&mut self.swept_bytes))),
+            None => {}
+        }
         Ok(())
     }
 }

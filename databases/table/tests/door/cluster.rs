@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use stratum_client::{Client, Settings};
 use stratum_host::{Host, Task};
 use stratum_layers::batching::Batching;
+use stratum_layers::reclaim::Reclaim;
 use stratum_layers::sessions::{self, Sessions};
 use stratum_layers::time::Time;
 use stratum_net::{Identity, Peers};
@@ -155,7 +156,8 @@ impl Cluster {
             for (shard, log) in SHARDS.into_iter().zip(&self.logs) {
                 let store = Arc::new(MemoryStore::open(host.disk(), shard.to_string()).unwrap());
                 let parts = Parts { shard, log: log.at(node), store, peers: peers.clone() };
-                let stack = Stack::over(parts).layer(Time::new).layer(Batching::new);
+                let stack =
+                    Stack::over(parts).layer(Time::new).layer(Reclaim::new).layer(Batching::new);
                 let (replica, player) = stack.layer(Sessions::with(sessions)).serve(Table).start();
                 replicas.insert(shard, replica.database().unwrap());
                 players.push(player);

@@ -11,6 +11,7 @@ use futures::future::join_all;
 use prost::Message;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
+use stratum_layers::reclaim::Reclaim;
 use stratum_layers::time::Time;
 use stratum_stack::testing::TestShard;
 use stratum_stack::{Answer, Direction, Stack, View};
@@ -55,7 +56,7 @@ fn compare_reads(sim: &Sim, model: &Model, view: &View) {
 
 async fn start(sim: &Sim) -> TestShard {
     TestShard::start(sim, 2, |parts| {
-        Stack::over(parts).layer(Time::new).layer(Batching::new).serve(Table)
+        Stack::over(parts).layer(Time::new).layer(Reclaim::new).layer(Batching::new).serve(Table)
     })
     .await
 }

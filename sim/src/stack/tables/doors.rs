@@ -105,7 +105,11 @@ impl Doors {
 
     /// As some node knows it.
     pub fn find(&self, name: &str) -> Result<Arc<Dataset>, Failure> {
-        Directory::<Table>::find(&self.any()?.0, name).ok_or_else(|| refused("not on its map"))
+        self.find_at(*self.stage.sim.pick(&self.stage.ids), name)
+    }
+
+    pub fn find_at(&self, node: NodeId, name: &str) -> Result<Arc<Dataset>, Failure> {
+        Directory::<Table>::find(&self.at(node)?.0, name).ok_or_else(|| refused("not on its map"))
     }
 
     /// One attempt, by the routes in `table`, however old they are.
@@ -116,11 +120,22 @@ impl Doors {
         mutations: Vec<Mutation>,
     ) -> Result<Written, Failure> {
         let shard = table.shard_of(partition_hash(&partition));
+        self.write_at(self.with_replica(shard)?, table, partition, mutations).await
+    }
+
+    pub async fn write_at(
+        &self,
+        node: NodeId,
+        table: &Dataset,
+        partition: Bytes,
+        mutations: Vec<Mutation>,
+    ) -> Result<Written, Failure> {
+        let shard = table.shard_of(partition_hash(&partition));
         let command = Command::Write { table: table.id, partition, mutations };
         let writing = {
-            let replica = self.stage.replica(self.with_replica(shard)?, shard);
+            let replica = self.stage.replica(node, shard);
             let replica: Handle<Table> =
-                replica.and_then(|it| it.database()).expect("it was just seen");
+                replica.and_then(|it| it.database()).ok_or_else(|| refused("it has no replica"))?;
             self.run(&replica.host().clone(), async move {
                 let answer = replica.propose(&command).into_future().await.map_err(refused)?;
                 Ok(answer.expect("nothing in these writes can be rejected"))

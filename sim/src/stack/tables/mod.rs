@@ -163,8 +163,8 @@ impl Workload for Tables {
         self.check_all().await
     }
 
-    async fn check_service(&self, _: NodeId) -> Result<(), String> {
-        self.write().await.map_err(|why| why.message)
+    async fn check_service(&self, node: NodeId) -> Result<(), String> {
+        self.write_to_all_on(node).await.map_err(|why| why.message)
     }
 
     async fn finish(&self, _: NodeId) -> Result<(), String> {

@@ -4,7 +4,9 @@
 use std::sync::Arc;
 
 use stratum_table::{Change, Columns, Mutation};
+use stratum_table_api::partition_hash;
 use stratum_table_api::pb::{Failure, Row, Value, value::Kind};
+use stratum_types::NodeId;
 
 use super::{NAME, Tables, key};
 
@@ -58,15 +60,32 @@ impl Tables {
         }
     }
 
-    pub(super) async fn write(&self) -> Result<(), Failure> {
-        let sim = &self.stage.sim;
-        let changes = (0..=sim.below(2)).map(|_| mutation(sim.below(4), self.random_change()));
-        let count = mutation(COUNT, Change::Add { column: COUNT.into(), amount: 1 });
-        let (mutations, partition) = (changes.chain([count]).collect(), sim.pick(&self.partitions));
-        let table = self.doors.find(NAME)?;
-        let written = self.doors.write(&table, partition.clone(), mutations).await?;
+    async fn write(&self) -> Result<(), Failure> {
+        let (table, partition) = (self.doors.find(NAME)?, self.stage.sim.pick(&self.partitions));
+        let written = self.doors.write(&table, partition.clone(), self.random_mutations()).await?;
         self.acknowledged.lock().push((partition.clone(), written.version));
         Ok(())
+    }
+
+    /// To every partition of which this node has a replica, through that replica.
+    pub(super) async fn write_to_all_on(&self, node: NodeId) -> Result<(), Failure> {
+        let table = self.doors.find_at(node, NAME)?;
+        for name in &self.partitions {
+            if self.stage.replica(node, table.shard_of(partition_hash(name))).is_some() {
+                let written = self
+                    .doors
+                    .write_at(node, &table, name.clone(), self.random_mutations())
+                    .await?;
+                self.acknowledged.lock().push((name.clone(), written.version));
+            }
+        }
+        Ok(())
+    }
+
+    fn random_mutations(&self) -> Vec<Mutation> {
+        let sim = &self.stage.sim;
+        let changes = (0..=sim.below(2)).map(|_| mutation(sim.below(4), self.random_change()));
+        changes.chain([mutation(COUNT, Change::Add { column: COUNT.into(), amount: 1 })]).collect()
     }
 
     fn random_change(&self) -> Change {

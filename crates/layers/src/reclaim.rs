@@ -1,0 +1,72 @@
+//! Gives disk space back after a database has deleted much. Left alone, a store does that only as
+//! new writes push the deletions down, and an idle one never does.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use stratum_stack::{Context, Fault, Layer, Txn};
+use tokio::sync::Notify;
+
+/// The whole store is rewritten, so that is done only for at least one part of it in this many.
+const WORTHWHILE: u64 = 8;
+/// For the last deletions to reach the store, and again for readers to let go of their views.
+const PAUSE: Duration = Duration::from_secs(1);
+
+/// What a database may [ask](Txn::ask): it has finished deleting about so many bytes.
+pub struct Freed(pub u64);
+
+/// It has no keys. A replica that restarts forgets what it was asked.
+pub struct Reclaim {
+    context: Context<Self>,
+    freed: AtomicU64,
+    asked: Notify,
+}
+
+impl Reclaim {
+    pub fn new(context: Context<Self>) -> Self {
+        Self { context, freed: AtomicU64::new(0), asked: Notify::new() }
+    }
+
+    /// What a view can see is kept. So the deletions are flushed first, and then an entry that does
+    /// nothing has the replica exchange its view for one from after the flush.
+    async fn reclaim(&self) -> Result<(), Fault> {
+        let host = self.context.host();
+        host.sleep(PAUSE).await;
+        let store = self.context.store();
+        host.unblock(move || store.flush()).await?;
+        while self.context.propose(&()).await.is_err() {
+            host.sleep(PAUSE).await;
+        }
+        host.sleep(PAUSE).await;
+        let store = self.context.store();
+        Ok(host.unblock(move || store.reclaim()).await?)
+    }
+}
+
+impl Layer for Reclaim {
+    const NAME: &'static str = "reclaim";
+    type Header = ();
+
+    fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
+        for (_, Freed(bytes)) in txn.take_asks() {
+            self.freed.fetch_add(bytes, Relaxed);
+            self.asked.notify_one();
+        }
+        Ok(())
+    }
+
+    async fn run(self: Arc<Self>) {
+        loop {
+            self.asked.notified().await;
+            let freed = self.freed.load(Relaxed);
+            if freed < self.context.store().size() / WORTHWHILE {
+                continue;
+            }
+            self.freed.fetch_sub(freed, Relaxed);
+            if let Err(fault) = self.reclaim().await {
+                self.context.report(fault);
+            }
+        }
+    }
+}

@@ -79,6 +79,8 @@ None broke a promise. See [catching up on separate machines](catching-up-on-sepa
 - **A snapshot was limited to one TCP connection**, which made a catch-up take 66 s.
 
 ## Found by reading
+- **A scan of a whole table stopped after its first shard**, for a few minutes after it was written
+  ([why](table-feed-and-indexes.md#wrong-guesses)). `any_node_scans_queries_and_watches` covers it.
 - **A flood of gRPC or HTTP connections could take every file that a node may open.** Only the
   ZooKeeper port had a limit. The node's next flush or log file then failed, which takes it out until
   it is restarted, and one flood could do that to every node. Client ports now leave a share of the

@@ -1,0 +1,62 @@
+# The table's change feed, indexes, expiry and drops
+
+The options were weighed before the code was written, and only the chosen ones were built.
+
+## The feed must not double every write
+Writes are the main number, and most tables will never be watched.
+
+| option | what a write costs | why not |
+| --- | --- | --- |
+| every table keeps its changes | two more keys, and the row twice | everybody pays for the few |
+| serve it from the log | nothing | the log is trimmed within tens of seconds, and it holds commands, not results: what an add, an update or a refused condition did is known only by running it. A split's child has a new log. And the database would have to know about logs |
+| keys only, and read the row when it is sent | two small keys | the row has moved on by then, so a watcher sees states that skip, and parts of two writes mixed. It still costs two keys |
+| memory only, as the namespace's watches | nothing stored | no cursor outlives a restart or a snapshot |
+| switched on by the first watcher | nothing until then | somebody who may only read would double the cost of another's writes |
+| **switched on for a table, with whole rows** | nothing if it is off | chosen |
+
+The switch is one byte in the record of the last version, which every write reads anyway. So a put to a plain
+table reads and writes the keys that it did before, and no more. A get does pay something for drops: one look
+at that record for each batch of reads of one table.
+
+A write's changes are stored under its partition, and a small second key lists them by version. With only the
+second, a service that watches one partition and was away for an hour would have to read an hour of the whole
+shard.
+
+## A cursor is versions, not log positions
+Versions already grow on each shard, and a split copies the counter along with the feed. So "these hashes, after
+this version" is true on whichever shard has them later, and no history of splits is needed. A shard answers for
+as much of a range as it owns, and the rest becomes a span of its own. Merging shards would break this.
+
+## Reading and then watching is one call
+A scan that returns a cursor would leave each user to work out which changes the later pages already showed,
+and holding one view for the whole scan would not survive a failover. Instead the cursor also says how far the
+copy has come. Changes are sent only for rows before that point, and more rows only when no change is waiting,
+both from one view. Nothing comes twice, and no replica keeps anything for a watcher.
+
+## Indexes are local
+An entry is on its row's shard, in the same transaction. An index spread by value would answer from one shard,
+but needs a transaction across shards or else lags, and either is distributed code in a database. The price is
+that a query asks every shard. An entry keeps 256 bytes of a value, and the query checks the rest in the row:
+refusing long values would let an old row make an online build fail.
+
+## Background work is timers
+Building, expiring, trimming and freeing are one command that does 500 rows of each and sets a timer for the
+next. It resumes after any fault because the timer is in the log's state. Reads never look at a clock: hiding a
+row that is due would have two replicas disagree about it.
+
+## A drop is a tombstone first
+Nodes route by maps that may be old, so the shards must refuse. "No such table" is said only when every shard
+has the tombstone and the name is gone from the map. Until then calls are refused, since otherwise one shard
+could say that the table is gone while another still served it. The intent is noted in the map before any of it,
+so that another node finishes a drop whose caller died; 90 of 200 simulated runs needed that, for a drop or
+another change.
+
+## Wrong guesses
+- **That a shard knows where its range ends.** It knows only what it gave away, so a shard that never split
+  claims every hash, and a scan of a whole table stopped after the first shard. Found by reading the splits'
+  simulation, minutes after it landed. A job's range is now cut by the map as well.
+- **That deleting the keys frees the disk.** RocksDB drops them only when it compacts, so a layer now asks for
+  that. It still left all 12 MB of the test's table: an idle replica's view kept the old rows alive. It now
+  flushes, plays one empty entry, and then compacts.
+- **The first simulation's last check wrote through any replica**, also the two that were held down, and ran out
+  of time on seed 67. It now writes every partition through the node that is being checked.

@@ -24,6 +24,12 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The namespace in the store](the-namespace-in-the-store.md), and its [ordering and watches](ordering-and-watches-in-the-namespace.md)
 - [The key-value store](the-key-value-store.md)
 
+**The platform**
+- [What a new database, layer and loglet had to change below the contract](flaws-in-the-platform.md)
+- [A test kit that needs no model](test-kit.md)
+- [Fencing](fencing.md)
+- [A loglet on etcd](etcd-loglet.md)
+
 **Speed**
 - [Measuring the bare log](measuring-the-bare-log.md)
 - [The buffered store and the row cache](buffered-store-and-row-cache.md)

@@ -1,13 +1,13 @@
 # The order of the layers
 
-Bottom up: observe, snapshot, trim, lease, checksum, time, liveness, batching, sessions, then the
+Bottom up: observe, snapshot, trim, lease, checksum, time, liveness, batching, sessions, fencing, then the
 databases (`crates/cluster/src/shard/layers.rs`). This was reasoned, not measured.
 
 Two rules fix nearly all of it.
 
-1. **Below batching a layer is paid for once an entry; above it, once a command.** Only sessions has
-   to see single commands, since a retry comes in another batch than its original. So it alone is
-   above. Time below batching means that a batch shares one timestamp, which no database minds.
+1. **Below batching a layer is paid for once an entry; above it, once a command.** Sessions has
+   to see single commands, since a retry comes in another batch than its original, and so has
+   [fencing](fencing.md). They alone are above. Time below batching means that a batch shares one timestamp, which no database minds.
 2. **A layer covers what is above it.** The checksum sits below time, liveness and sessions, so that
    their writes are compared too. Time sits below liveness and sessions, which read `txn.now()`.
 

@@ -3,7 +3,7 @@
 use stratum_types::NodeId;
 
 use crate::ns::Running;
-use crate::{PROGRAM, complaint, printed, start};
+use crate::{PROGRAM, complaint, printed, start, stratum};
 
 #[test]
 fn a_paused_holder_cannot_overwrite_its_successor() {
@@ -45,4 +45,35 @@ fn a_fenced_write_is_refused_while_the_layer_is_off() {
     printed(&cluster, &put);
     assert!(complaint(&cluster, &words("layer enable sealing")).contains("cannot switch"));
     assert!(complaint(&cluster, &words("layer enable lease --shard s9")).contains("no such shard"));
+}
+
+#[test]
+fn the_tutorials_commands_print_what_it_shows() {
+    let cluster = start(1, &[]);
+    let tutorial = include_str!("../../../../docs/write-a-layer.md");
+    let transcript = tutorial.split_once("```console\n").unwrap().1.split_once("```").unwrap().0;
+    for step in transcript.split("$ stratum ").skip(1) {
+        let (command, shown) = step.split_once('\n').unwrap();
+        let output = stratum(&cluster, &Vec::from_iter(command.split(' '))).output().unwrap();
+        assert_eq!(String::from_utf8([output.stdout, output.stderr].concat()).unwrap(), shown);
+    }
+}
+
+#[test]
+fn both_halves_of_a_split_remember_the_token() {
+    let cluster = start(1, &[]);
+    let put = |partition: u32, token: u32| {
+        format!(
+            "table --timeout 120 put jobs p{partition} state by:={token} --fence job --token {token}"
+        )
+    };
+    printed(&cluster, &["table", "--timeout", "120", "create", "jobs"]);
+    printed(&cluster, &Vec::from_iter(put(0, 2).split(' ')));
+    printed(&cluster, &["shard", "split", "s1"]);
+    for partition in 0..16 {
+        assert!(
+            complaint(&cluster, &Vec::from_iter(put(partition, 1).split(' '))).contains("token 2")
+        );
+        printed(&cluster, &Vec::from_iter(put(partition, 2).split(' ')));
+    }
 }

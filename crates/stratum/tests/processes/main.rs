@@ -4,6 +4,7 @@
 mod backup;
 mod bench;
 mod chaos;
+mod documents;
 mod fencing;
 mod fuzz;
 mod hot_key;

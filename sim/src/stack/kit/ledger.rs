@@ -50,7 +50,10 @@ impl Ledger {
     pub fn applied(&self, node: NodeId, turn: Turn, effect: Effect) {
         let Pages { calls, effects, .. } = &mut *self.0.lock();
         if let Some((other, theirs)) = effects.get(&turn) {
-            let why = "the database is not deterministic";
+            let why = match effect.call == theirs.call {
+                true => "the database is not deterministic",
+                false => "the layers passed on other commands",
+            };
             assert!(
                 effect == *theirs,
                 "ReplicasAgree: {why}: command {turn} did {theirs:?} on {other}, then {effect:?} on {node}"

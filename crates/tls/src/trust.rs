@@ -67,6 +67,8 @@ impl Trust {
             .with_client_cert_verifier(callers.clone())
             .with_single_cert(chain.clone(), key)
             .map_err(invalid)?;
+        // Our own ports do not ask for this, but an etcd that keeps a log does.
+        calling.alpn_protocols = vec![b"h2".into()];
         // A resumed session shows no certificate, so it would outlive expiry and revocation.
         calling.resumption = Resumption::disabled();
         answering.session_storage = Arc::new(NoServerSessionStorage {});

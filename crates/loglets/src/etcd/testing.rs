@@ -12,6 +12,7 @@ pub struct ScratchEtcd {
     folder: PathBuf,
     clients: String,
     peers: String,
+    scheme: &'static str,
     options: Vec<String>,
     process: Option<Child>,
 }
@@ -25,13 +26,31 @@ impl ScratchEtcd {
     pub fn with_options(folder: &Path, options: &[&str]) -> io::Result<Self> {
         let (clients, peers) = (unused_address(), unused_address());
         let options = options.iter().map(|&option| option.into()).collect();
-        let mut etcd = Self { folder: folder.into(), clients, peers, options, process: None };
+        let mut etcd =
+            Self { folder: folder.into(), clients, peers, scheme: "http", options, process: None };
         etcd.restart().map(|()| etcd)
     }
 
     /// The kind of a loglet on it.
     pub fn kind(&self) -> String {
         format!("{}{}", super::SCHEME, self.clients)
+    }
+
+    pub fn host(&self) -> &str {
+        self.clients.split(':').next().unwrap_or_default()
+    }
+
+    /// From now on it shows the certificate of this name, and admits only callers that have one.
+    pub fn restart_with_tls(&mut self, certs: &Path, name: &str) -> io::Result<()> {
+        let (certs, own) = (certs.display(), certs.join(name));
+        self.options.extend([
+            format!("--cert-file={}.pem", own.display()),
+            format!("--key-file={}.key", own.display()),
+            format!("--trusted-ca-file={certs}/ca.pem"),
+            "--client-cert-auth".into(),
+        ]);
+        self.scheme = "https";
+        self.restart()
     }
 
     /// As `kill -9`.
@@ -51,7 +70,7 @@ impl ScratchEtcd {
     pub fn restart(&mut self) -> io::Result<()> {
         self.kill();
         let (clients, peers) =
-            (format!("http://{}", self.clients), format!("http://{}", self.peers));
+            (format!("{}://{}", self.scheme, self.clients), format!("http://{}", self.peers));
         let output =
             File::options().create(true).append(true).open(self.folder.join("etcd.log"))?;
         let mut etcd = Command::new("etcd");

@@ -72,3 +72,17 @@ fn an_operator_can_go_on_from_the_stores_when_etcd_has_lost_everything() {
     assert!(table(&cluster, "get hosts rack web-1").contains("owner=ada"));
     table(&cluster, "put hosts rack web-1 owner=grace");
 }
+
+#[test]
+fn a_cluster_with_tls_uses_an_etcd_that_has_a_certificate_of_its_own() {
+    let cluster = start(1, &["--tls"]);
+    let (mut etcd, certs) =
+        (ScratchEtcd::start(cluster.folder()).unwrap(), cluster.folder().join("certs"));
+    complaint(&cluster, &["log", "switch", "s1", &etcd.kind()]);
+
+    printed(&cluster, &["certs", "node", "n999", etcd.host(), "--certs", certs.to_str().unwrap()]);
+    etcd.restart_with_tls(&certs, "n999").unwrap();
+    switch(&cluster, "s1", &etcd.kind());
+    table(&cluster, "create hosts");
+    table(&cluster, "put hosts rack web-1 owner=ada");
+}

@@ -39,3 +39,13 @@ kept. The door proposes it, not a timer in the log, so that the period is a node
 - The simulation, in 19 of its first 100 seeds: watches outlived a door whose replica had moved away. They went
   silent, and kept the store from being opened again.
 - The Go client's STM: see [bugs found](bugs-found.md#in-the-key-value-store).
+- Bugs planted by hand in the door, against 200 seeds: ignoring the feed's gaps failed 3, confirming renewals that
+  no judge had heard failed 2, and stale reads failed 191. The first was too rare, and now has a test of its own.
+  Taking out the two filters against repeated events failed none: the simulation's watchers never start ahead.
+
+## Figures
+Five nodes on one machine at load 55 to 80, so they show only what is not wrong. With 80,000 keys of 256 bytes and
+values of 1 KB: a watcher that had read nothing got them all in 0.3 s, one range had them in 0.4 s, a page of 500
+took 45 ms, deleting them took 1.6 s, and the sweep took 8 s, in which the slowest put took 154 ms.
+`etcdctl check perf` passes. With `--load m` it sends too little for either us or one etcd beside us to pass:
+830 and 812 writes a second.

@@ -15,6 +15,7 @@ use stratum_kv::door::{Door, Settings};
 use stratum_kv::{Kv, pb};
 use stratum_layers::batching::Batching;
 use stratum_layers::liveness::Liveness;
+use stratum_layers::snapshot::Snapshot;
 use stratum_layers::time::Time;
 use stratum_stack::Stack;
 use stratum_stack::testing::TestShard;
@@ -34,7 +35,12 @@ fn simulate(test: impl AsyncFnOnce(Rig)) {
     sim.set_time_limit(10 * HISTORY);
     sim.clone().run(async move {
         let stack = |parts| {
-            Stack::over(parts).layer(Time::new).layer(Liveness::new).layer(Batching::new).serve(Kv)
+            Stack::over(parts)
+                .layer(Snapshot::with(Default::default()))
+                .layer(Time::new)
+                .layer(Liveness::new)
+                .layer(Batching::new)
+                .serve(Kv)
         };
         let shard = TestShard::start(&sim, 3, stack).await;
         let kv = shard.database::<Kv>(2);

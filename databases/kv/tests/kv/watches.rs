@@ -1,5 +1,7 @@
 use futures::{StreamExt, stream};
+use stratum_kv::Kv;
 use stratum_kv::door::Streaming;
+use stratum_kv::machine::{Command, Proto};
 use stratum_kv::pb::{self, watch_request::Request};
 
 use crate::{Rig, ZERO, delete_everything, put, simulate};
@@ -67,6 +69,23 @@ fn a_watcher_that_compaction_overtakes_is_told_and_one_that_keeps_up_is_not() {
         rig.door.compact(pb::CompactRequest { revision: 50 }).await.unwrap();
         let told = next(&mut slow).await;
         assert_eq!((told.canceled, told.compact_revision), (true, 50));
+    });
+}
+
+#[test]
+fn a_watcher_misses_no_event_that_its_node_got_in_a_snapshot() {
+    simulate(async |rig| {
+        let mut responses = watch(&rig, false).await;
+        rig.shard.isolate(2);
+        let op = pb::RequestOp { request: Some(pb::request_op::Request::Put(put("key", ""))) };
+        rig.shard.database::<Kv>(1).propose(&Command::Write(Proto(op))).await.unwrap().unwrap();
+        rig.shard.contents(3).await;
+        rig.shard.log.trim(rig.shard.log.tail());
+        rig.shard.heal();
+        rig.shard.contents(2).await;
+        assert_eq!(rig.sim.marked("snapshot.installed"), 1);
+        rig.door.put(put("key", "")).await.unwrap();
+        assert_eq!(revisions(&next(&mut responses).await), [3, 4]);
     });
 }
 

@@ -24,6 +24,7 @@ mod fleet;
 mod map;
 mod node;
 mod placement;
+mod register;
 mod shard;
 mod split;
 

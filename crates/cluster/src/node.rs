@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::{RwLock, RwLockReadGuard};
 use stratum_access::Gate;
@@ -21,8 +20,6 @@ use crate::fleet::relays_for;
 use crate::map::{CHAINS, Key, Map, NodeRecord, RECORDS};
 use crate::shard::Hosted;
 use crate::{ControllerSettings, Stores};
-
-const REGISTER_RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 pub struct Settings {
     pub cluster: String,
@@ -56,6 +53,8 @@ struct Inner {
     loglets: Arc<Loglets>,
     /// Whether the node is about to stop.
     departure: watch::Sender<bool>,
+    /// Why the cluster will not have it, if it will not.
+    refusal: watch::Sender<Option<String>>,
     map: RwLock<Map>,
     /// The changes to records and to chains that have been heard, and are not yet on the map.
     unread: [PrefixWatch; 2],
@@ -89,6 +88,7 @@ impl Node {
             settings,
             peers,
             departure: watch::Sender::new(false),
+            refusal: watch::Sender::default(),
             gate: Gate::default(),
             storage,
             map: RwLock::default(),
@@ -140,20 +140,6 @@ impl Node {
         self.0.map_changes.send_replace(());
     }
 
-    /// Puts this node's addresses on the map, once there is one.
-    async fn register(&self) {
-        let mut changes = self.map_changes();
-        while self.map().cluster.is_none() {
-            let _ = changes.changed().await;
-        }
-        let record = &self.settings().record;
-        let correct =
-            |known: Option<NodeRecord>| (known.as_ref() != Some(record)).then(|| record.clone());
-        while self.update(Key::Node(self.id()), correct).await.is_err() {
-            self.host().sleep(self.host().jitter(REGISTER_RETRY_PAUSE)).await;
-        }
-    }
-
     pub fn id(&self) -> NodeId {
         self.peers().me()
     }
@@ -193,6 +179,15 @@ impl Node {
 
     pub(crate) fn map(&self) -> RwLockReadGuard<'_, Map> {
         self.0.map.read()
+    }
+
+    pub(crate) fn refusal(&self) -> &watch::Sender<Option<String>> {
+        &self.0.refusal
+    }
+
+    pub(crate) async fn until_map(&self, holds: impl Fn(&Map) -> bool) {
+        let mut changes = self.map_changes();
+        while !holds(&self.map()) && changes.changed().await.is_ok() {}
     }
 
     pub(crate) fn map_changes(&self) -> watch::Receiver<()> {

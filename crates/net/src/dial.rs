@@ -23,13 +23,22 @@ pub(crate) async fn dial(
     strand: Strand,
 ) -> io::Result<Box<dyn Connection>> {
     let address = peers.address(to).ok_or(ErrorKind::AddrNotAvailable)?;
+    dial_at(peers, to, &address, strand).await
+}
+
+pub(crate) async fn dial_at(
+    peers: &Peers,
+    to: NodeId,
+    address: &str,
+    strand: Strand,
+) -> io::Result<Box<dyn Connection>> {
     let hello = Hello { from: peers.identity().clone(), to, strand };
     let dialling = async {
-        let (mut stream, callee) = connect(peers.host(), &address).await?.await?;
+        let (mut stream, callee) = connect(peers.host(), address).await?.await?;
         if !callee.may_be(to) {
             return Err(garbage(format!("the certificate at {address} is that of {callee}")));
         }
-        handshake::greet(&mut stream, &hello).await?;
+        handshake::greet(&mut stream, &hello).await.inspect_err(|why| peers.note_refusal(why))?;
         Ok(stream)
     };
     let start = peers.host().now();

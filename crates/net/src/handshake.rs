@@ -12,6 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use crate::Peers;
 use crate::frame::{self, Reader, garbage};
 use crate::strand::Strand;
+use crate::twins::TWIN;
 
 const MAGIC: &[u8; 7] = b"stratum";
 /// The peer protocols that this build can live with. Two builds talk if their ranges meet, so a
@@ -113,11 +114,12 @@ fn check(hello: Hello, caller: &Principal, peers: &Peers) -> io::Result<Hello> {
             hello.from.node, hello.to, me.address, me.node
         )));
     }
+    if hello.from.incarnation == me.incarnation && hello.from.node == me.node {
+        return Err(garbage(format!("{} has called itself", me.node)));
+    }
     if peers.answers_elsewhere(&hello.from) {
-        return Err(garbage(format!(
-            "{} calls from {} but is running at another address; give each node an ID of its own",
-            hello.from.node, hello.from.address
-        )));
+        let Identity { node, address, .. } = &hello.from;
+        return Err(garbage(format!("{node} calls from {address} but {TWIN}")));
     }
     Ok(hello)
 }

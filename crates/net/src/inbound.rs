@@ -84,6 +84,7 @@ impl Peers {
         match self.host().timeout(HANDSHAKE_TIME_MAX, admitting).await {
             Ok(Ok((stream, Hello { from, strand, .. }))) => {
                 self.set_address(from.node, from.address);
+                self.note_caller(from.node);
                 let link = self.link(from.node);
                 let reader = self.host().spawn(self.clone().read(stream, from.node, strand));
                 let _replaced = link.readers.lock()[strand.index()].replace(reader);

@@ -14,6 +14,7 @@ mod link;
 mod message;
 mod peers;
 mod strand;
+mod twins;
 
 pub use calls::{CallError, Responder};
 pub use handshake::Identity;

@@ -18,6 +18,8 @@ use crate::link::Link;
 use crate::strand::Strand;
 use crate::{CallError, Handler, Identity, Message, Request, Responder};
 
+const RECENT_CALLERS_MAX: usize = 4;
+
 /// A node's way to the others, and to itself. Clones share it, and it lasts as long as the node.
 #[derive(Clone)]
 pub struct Peers {
@@ -37,6 +39,9 @@ struct Shared {
     calls: Calls,
     health_changes: watch::Sender<()>,
     last_complaint: Mutex<String>,
+    twin_refusals: watch::Sender<String>,
+    /// Newest first.
+    recent_callers: Mutex<Vec<NodeId>>,
     /// Wakes the watch on health when a quiet link is used.
     link_used: Notify,
 }
@@ -55,6 +60,8 @@ impl Peers {
             handlers: Handlers::default(),
             health_changes: watch::Sender::new(()),
             last_complaint: Mutex::default(),
+            twin_refusals: watch::Sender::default(),
+            recent_callers: Mutex::default(),
             link_used: Notify::new(),
         };
         let peers = Self { shared: Arc::new(shared), topic: 0 };
@@ -88,6 +95,22 @@ impl Peers {
 
     pub fn address(&self, node: NodeId) -> Option<String> {
         self.shared.addresses.read().get(&node).cloned()
+    }
+
+    /// The last few nodes that opened a connection to this one, newest first.
+    pub fn recent_callers(&self) -> Vec<NodeId> {
+        self.shared.recent_callers.lock().clone()
+    }
+
+    pub(crate) fn note_caller(&self, node: NodeId) {
+        let mut callers = self.shared.recent_callers.lock();
+        callers.retain(|&other| other != node);
+        callers.insert(0, node);
+        callers.truncate(RECENT_CALLERS_MAX);
+    }
+
+    pub(crate) fn twin_refusals(&self) -> &watch::Sender<String> {
+        &self.shared.twin_refusals
     }
 
     /// Queues a message. It never waits: `false` means that the queue was full.

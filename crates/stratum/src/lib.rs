@@ -32,8 +32,8 @@ pub fn main(extension: impl Extension) -> ExitCode {
 enum Command {
     /// Start a cluster on this machine, and keep it until interrupted
     Up(commands::up::Args),
-    /// Run one node
-    Node(node::Args),
+    /// Run one node; or join, drain or list nodes
+    Node(commands::node::Args),
     /// Found a cluster on nodes that you have started yourself
     Init(commands::init::Args),
     /// Make a certificate authority, and certificates for nodes and clients

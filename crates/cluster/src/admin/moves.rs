@@ -75,11 +75,6 @@ impl Node {
         self.amend(Key::Shard(shard), |map, record| amend(map, record.ok_or_else(gone)?)).await
     }
 
-    pub(super) async fn until_map(&self, holds: impl Fn(&Map) -> bool) {
-        let mut changes = self.map_changes();
-        while !holds(&self.map()) && changes.changed().await.is_ok() {}
-    }
-
     /// Succeeds if `node` knows of the segment `since`, holds all that it should of the log, and
     /// has a durable store that is up to date if it is to have one.
     pub(crate) async fn settle(

@@ -39,7 +39,7 @@ pub struct Placement {
 }
 
 impl Placement {
-    pub(crate) fn nodes(&self) -> Vec<NodeId> {
+    pub fn nodes(&self) -> Vec<NodeId> {
         union(&self.servers, &self.replicas)
     }
 

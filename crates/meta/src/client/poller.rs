@@ -66,7 +66,12 @@ impl Poller {
         let (client, host) = (&self.client, self.client.peers.host());
         let mut failed_rounds = 0;
         'rounds: loop {
-            let members = client.contacts(is_own_current.then(|| client.peers.me()));
+            let mut members = client.contacts(is_own_current.then(|| client.peers.me()));
+            // The seeds may all have been replaced. The cluster keeps calling on a node that it
+            // misses, and any caller can say who the members are.
+            let mut callers = if failed_rounds > 0 { client.peers.recent_callers() } else { Vec::new() };
+            callers.retain(|caller| !members.contains(caller));
+            members.extend(callers);
             let relayed = relays.iter().copied().map(Source::Relay);
             for (place, source) in
                 relayed.chain(members.into_iter().map(Source::Member)).enumerate()

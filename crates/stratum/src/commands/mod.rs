@@ -8,6 +8,7 @@ pub mod chaos;
 pub mod init;
 pub mod layer;
 pub mod log;
+pub mod node;
 pub mod ns;
 pub mod recover;
 pub mod shard;

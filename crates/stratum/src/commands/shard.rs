@@ -7,6 +7,7 @@ use super::listed;
 use crate::admin_client::AdminClient;
 use crate::cluster_file::Target;
 use crate::node::http::{Move, Seal, Verified};
+use crate::node::members::Replicas;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,11 +28,19 @@ enum Command {
     },
     /// Give half of a shard's rows to a new shard on the same nodes, while it serves
     Split { shard: LogId },
-    /// Move a shard's log and replicas to these nodes, while it serves
+    /// Move a shard to these nodes while it serves, and pin it there
     Move {
         shard: LogId,
         #[arg(id = "to", value_name = "NODE", required = true, value_delimiter = ',')]
         nodes: Vec<NodeId>,
+    },
+    /// Let a shard that was moved by hand be moved again, to even things out
+    Unpin { shard: LogId },
+    /// Give a shard more replicas than log servers, to spread sessions, or fewer, to save disks
+    Replicas {
+        shard: LogId,
+        /// [default: the usual number]
+        count: Option<usize>,
     },
     /// Have the replicas of every shard compare their states
     Verify,
@@ -51,6 +60,10 @@ impl Args {
             }
             Command::Move { shard, nodes } => {
                 admin.post(&format!("/v1/shards/{shard}/move"), &Move { nodes })
+            }
+            Command::Unpin { shard } => admin.post(&format!("/v1/shards/{shard}/unpin"), &()),
+            Command::Replicas { shard, count } => {
+                admin.post(&format!("/v1/shards/{shard}/replicas"), &Replicas { count })
             }
             Command::Verify => verify(&admin),
         }

@@ -56,6 +56,9 @@ fn print_shard(Shard { databases, tables, status }: Shard) {
             status.replicas.iter().map(|replica| format!("{}@{}", replica.node, replica.applied));
         println!("  replicas {}; lease {}", listed(applied), listed(&status.leaseholders));
     }
+    if let Some(moving) = &status.moving {
+        println!("  moving to {} ({})", listed(moving.to.nodes()), moving.reason);
+    }
     status.layers_off.iter().for_each(|layer| println!("  the {layer} layer is off"));
     status.problems.iter().for_each(|(node, problem)| println!("  ! {node}: {problem}"));
 }

@@ -1,7 +1,10 @@
 //! A node's config file. Nothing that it needs in order to start is in its data folder.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
 use std::net::IpAddr;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -171,9 +174,22 @@ impl Config {
         })
     }
 
-    pub fn checked(self) -> anyhow::Result<Self> {
+    /// Only its owner may read the file, since it holds the secret.
+    pub fn write(&self, path: &Path) -> anyhow::Result<()> {
+        let mut options = File::options();
+        let opened = options.write(true).create(true).truncate(true).mode(0o600).open(path);
+        let mut file = opened.with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(file.write_all(toml::to_string(self)?.as_bytes())?)
+    }
+
+    pub(crate) fn check_port(&self) -> anyhow::Result<()> {
         let last_port = u16::MAX - PORTS_PER_NODE;
         ensure!((1..=last_port).contains(&self.port), "`port` must be from 1 to {last_port}");
+        Ok(())
+    }
+
+    pub fn checked(self) -> anyhow::Result<Self> {
+        self.check_port()?;
         ensure!(!self.seeds.is_empty(), "`seeds` must name a node, if only this one");
         ensure!(self.secret.0.len() >= 16, "`secret` must be 16 or more random characters");
         self.tuning.check().map(|()| self)

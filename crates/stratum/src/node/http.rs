@@ -12,10 +12,12 @@ use stratum_cluster::{
 use stratum_log::{Chain, Change};
 use stratum_types::{LogId, NodeId};
 
+use super::config::Config;
+
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// All but those that `needs.rs` lists are for the cluster's administrators.
-pub(super) fn routes(node: Node) -> Router {
+pub(super) fn routes(node: Node, config: &Config) -> Router {
     Router::new()
         .route("/healthz", get(health))
         .route("/metrics", get(metrics))
@@ -32,6 +34,7 @@ pub(super) fn routes(node: Node) -> Router {
         .route("/v1/shards/{id}/layers/{layer}", post(switch_layer))
         .merge(super::grants::routes())
         .merge(super::backups::routes(&node))
+        .merge(super::members::routes(config))
         .with_state(node)
 }
 

@@ -6,6 +6,7 @@ mod doors;
 mod extension;
 pub mod grants;
 pub mod http;
+pub mod members;
 mod needs;
 pub mod network;
 mod stores;
@@ -13,6 +14,7 @@ mod stores;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 pub use stratum_cluster::Node;
 use stratum_cluster::{Location, NodeRecord, Settings, standard_layers};
@@ -32,10 +34,10 @@ use self::stores::RocksStores;
 pub struct Args {
     /// The node's config file; `stratum up` writes examples
     #[arg(long)]
-    config: PathBuf,
+    pub(crate) config: PathBuf,
     /// Listen beyond loopback without TLS, so that whoever reaches a port may do anything
     #[arg(long)]
-    insecure: bool,
+    pub(crate) insecure: bool,
 }
 
 impl Args {
@@ -103,7 +105,8 @@ async fn serve(
     tokio::select! {
         biased;
         stopped = leave_when_told(&node) => stopped,
-        never = serve_http(host.clone(), operators, http::routes(node.clone())) => match never {},
+        why = node.until_refused() => anyhow::bail!(why),
+        never = serve_http(host.clone(), operators, http::routes(node.clone(), &config)) => match never {},
         failed = doors::serve(&node, &config) => failed,
         Err(failure) = extension.serve(&node, &config) => Err(failure),
     }
@@ -131,6 +134,16 @@ fn settings(
             doors::databases(extension.stack(standard_layers(parts, layers)))
         }),
     })
+}
+
+/// Fails as starting the node would, for want of a certificate or of its address.
+pub(crate) fn check_can_listen(config: &Config, insecure: bool) -> anyhow::Result<()> {
+    config.check_port()?;
+    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(network::credentials(config, insecure))?;
+    let address = config.listen_address(Port::Peer);
+    std::net::TcpListener::bind(&address).with_context(|| format!("cannot listen on {address}"))?;
+    Ok(())
 }
 
 /// What the map is to say of a node.

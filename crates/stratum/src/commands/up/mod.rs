@@ -37,6 +37,9 @@ pub struct Args {
     /// How many shards a table gets by default [default: one for every five nodes]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     shards: Option<u32>,
+    /// Deal the nodes out to this many failure domains
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    zones: Option<u32>,
     /// Each node takes ten ports, from this one upward
     #[arg(long, default_value_t = 7000, value_parser = clap::value_parser!(u16).range(256..))]
     base_port: u16,

@@ -1,9 +1,6 @@
 //! The config files of a local cluster: made once, and then only read.
 
-use std::fs;
-use std::io::Write;
 use std::net::Ipv4Addr;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -58,7 +55,7 @@ pub(super) fn create(args: &Args, dir: &Path) -> anyhow::Result<Vec<Config>> {
             host: host.to_string(),
             bind: None,
             port,
-            zone: String::new(),
+            zone: args.zones.map_or(String::new(), |zones| format!("z{}", index % zones + 1)),
             rack: String::new(),
             seeds: Default::default(),
             tls: authority.as_ref().map(issue).transpose()?,
@@ -69,14 +66,7 @@ pub(super) fn create(args: &Args, dir: &Path) -> anyhow::Result<Vec<Config>> {
         configs.iter().take(MEMBERS_MAX).map(|it| (it.node, it.address(Port::Peer))).collect();
     let finish = |config: Config| {
         let config = Config { seeds: seeds.iter().cloned().collect(), ..config }.checked()?;
-        let mut options = fs::File::options();
-        let mut file = options
-            .write(true)
-            .create(true)
-            .truncate(true)
-            .mode(0o600)
-            .open(config_path(dir, config.node))?;
-        file.write_all(toml::to_string(&config)?.as_bytes())?;
+        config.write(&config_path(dir, config.node))?;
         Ok(config)
     };
     configs.into_iter().map(finish).collect()

@@ -1,0 +1,42 @@
+//! Finding out that another process runs under this node's ID.
+
+use std::io;
+use std::time::Duration;
+
+use crate::Peers;
+use crate::dial::dial_at;
+use crate::strand::Strand;
+
+/// Ends the refusal that a second process with a node's ID is given.
+pub(crate) const TWIN: &str = "is running at another address; give each node an ID of its own";
+
+/// A peer may take a moment to notice that the first process has died.
+const DOUBT: Duration = Duration::from_secs(3);
+
+impl Peers {
+    /// Whether a process with this node's ID, other than this one, answers at `address`.
+    pub async fn has_twin_at(&self, address: &str) -> bool {
+        let dialled = dial_at(self, self.me(), address, Strand::first_of(crate::Lane::Control)).await;
+        dialled.is_err_and(|error| is_about_twin(&error))
+    }
+
+    /// Returns the reason, once others keep turning this node away as a second one of its ID.
+    pub async fn until_refused_as_twin(&self) -> String {
+        let mut refusals = self.twin_refusals().subscribe();
+        let _ = refusals.changed().await;
+        self.host().sleep(DOUBT).await;
+        refusals.mark_unchanged();
+        let _ = refusals.changed().await;
+        refusals.borrow().clone()
+    }
+
+    pub(crate) fn note_refusal(&self, error: &io::Error) {
+        if is_about_twin(error) {
+            self.twin_refusals().send_replace(error.to_string());
+        }
+    }
+}
+
+fn is_about_twin(error: &io::Error) -> bool {
+    error.to_string().ends_with(TWIN)
+}

@@ -1,0 +1,101 @@
+//! `stratum node join`.
+
+use std::net::IpAddr;
+use std::path::{PathBuf, absolute};
+
+use anyhow::{Context, ensure};
+use stratum_client::Dialer;
+use stratum_cluster::Applicant;
+use stratum_tls::Files;
+use stratum_types::NodeId;
+
+use crate::Extension;
+use crate::admin_client::AdminClient;
+use crate::node::config::{Config, Secret};
+use crate::node::members::Welcome;
+use crate::node::{self, record};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The HTTP address of any node of the cluster, as host:port
+    seed: String,
+    /// The name or address by which peers and clients reach this machine
+    #[arg(long)]
+    host: String,
+    /// The first of this node's ten ports
+    #[arg(long, default_value_t = 7000)]
+    port: u16,
+    /// The address to listen on, if not --host
+    #[arg(long)]
+    bind: Option<IpAddr>,
+    /// Where its data goes
+    #[arg(long, value_name = "FOLDER")]
+    data: PathBuf,
+    /// Where its config goes [default: beside --data]. If that exists, the node just starts
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// No zone is given a majority of a log, where that can be avoided
+    #[arg(long)]
+    zone: Option<String>,
+    /// Nor is any rack
+    #[arg(long)]
+    rack: Option<String>,
+    /// Its ID [default: the one that this address had, or else a new one]
+    #[arg(long, value_name = "NODE")]
+    id: Option<NodeId>,
+    /// Take over --id from a machine that is gone for good
+    #[arg(long, requires = "id")]
+    replace: bool,
+    /// For a cluster with TLS: a folder with ca.pem, and the certificate and key of --id
+    #[arg(long, requires = "id", value_name = "FOLDER")]
+    certs: Option<PathBuf>,
+    /// Listen beyond loopback without TLS, so that whoever reaches a port may do anything
+    #[arg(long)]
+    insecure: bool,
+}
+
+impl Args {
+    pub fn run(self, extension: impl Extension) -> anyhow::Result<()> {
+        let data = absolute(&self.data)?;
+        let path = self.config.clone().unwrap_or_else(|| data.with_added_extension("toml"));
+        if !path.exists() {
+            ensure!(
+                !absolute(&path)?.starts_with(&data),
+                "keep the config outside --data, so that the node can start on an empty disk"
+            );
+            let config = self.apply(data)?;
+            config.write(&path)?;
+            println!("Joined {} as {}. Its config is {}.", config.cluster, config.node, path.display());
+        }
+        node::Args { config: path, insecure: self.insecure }.run(extension)
+    }
+
+    fn apply(&self, data: PathBuf) -> anyhow::Result<Config> {
+        let certs = self.certs.as_ref().map(absolute).transpose()?;
+        let tls = certs.zip(self.id).map(|(folder, id)| Files::in_folder(&folder, &id.to_string()));
+        let own = Config {
+            cluster: String::new(),
+            secret: Secret(String::new()),
+            node: self.id.unwrap_or(NodeId(0)),
+            data,
+            host: self.host.clone(),
+            bind: self.bind,
+            port: self.port,
+            zone: self.zone.clone().unwrap_or_default(),
+            rack: self.rack.clone().unwrap_or_default(),
+            seeds: Default::default(),
+            tls: tls.clone(),
+            tuning: Default::default(),
+        };
+        // A node that cannot start should not be on the map.
+        node::check_can_listen(&own, self.insecure)?;
+
+        let dialer = tls.map(Dialer::with_tls).transpose()?.unwrap_or_default();
+        let applicant = Applicant { node: self.id, replaces: self.replace, record: record(&own) };
+        let Welcome { admission, secret, tuning } = AdminClient::new(vec![self.seed.clone()], &dialer)
+            .post("/v1/nodes", &applicant)
+            .context("cannot join")?;
+        let (cluster, node, seeds) = (admission.cluster, admission.node, admission.seeds);
+        Config { cluster, node, seeds, secret, tuning, ..own }.checked()
+    }
+}

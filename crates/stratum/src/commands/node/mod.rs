@@ -1,0 +1,82 @@
+//! `stratum node`: running one, and the cluster's list of them.
+
+mod join;
+
+use stratum_cluster::Member;
+use stratum_types::NodeId;
+
+use super::listed;
+use crate::Extension;
+use crate::admin_client::AdminClient;
+use crate::cluster_file::Target;
+use crate::node::members::Drain;
+
+#[derive(clap::Args)]
+#[group(id = "node_command")]
+#[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+pub struct Args {
+    #[command(flatten)]
+    serve: Option<crate::node::Args>,
+    #[command(subcommand)]
+    command: Option<Command>,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Add this machine to a running cluster: write its config file, and run it
+    Join(join::Args),
+    /// Move everything off a node, and return once it may be switched off
+    Drain {
+        #[arg(value_name = "NODE")]
+        id: NodeId,
+        /// Return as soon as the drain has begun
+        #[arg(long)]
+        no_wait: bool,
+        /// Let the node have work again
+        #[arg(long, conflicts_with = "no_wait")]
+        cancel: bool,
+        #[command(flatten)]
+        target: Target,
+    },
+    /// Show every node, where it is and what it holds
+    List {
+        #[command(flatten)]
+        target: Target,
+    },
+}
+
+impl Args {
+    pub fn run(self, extension: impl Extension) -> anyhow::Result<()> {
+        match self.command {
+            None => self.serve.expect("clap requires it").run(extension),
+            Some(Command::Join(args)) => args.run(extension),
+            Some(Command::Drain { id, no_wait, cancel, target }) => {
+                let (how, outcome) = match (cancel, no_wait) {
+                    (true, _) => (Drain::Cancel, "may be given work again"),
+                    (_, true) => (Drain::Begin, "is draining; follow it with `stratum node list`"),
+                    _ => (Drain::Wait, "holds nothing now, and may be switched off"),
+                };
+                AdminClient::of(&target)?.post::<()>(&format!("/v1/nodes/{id}/drain"), &how)?;
+                println!("{id} {outcome}");
+                Ok(())
+            }
+            Some(Command::List { target }) => {
+                print_members(AdminClient::of(&target)?.get("/v1/nodes")?);
+                Ok(())
+            }
+        }
+    }
+}
+
+fn print_members(members: Vec<Member>) {
+    let row = |[id, state, zone, rack, address, holds]: [&str; 6]| {
+        println!("{id:<6} {state:<9} {zone:<10} {rack:<10} {address:<24} {holds}");
+    };
+    row(["node", "state", "zone", "rack", "peer address", "holds"]);
+    for Member { id, address, location, state, is_meta_member, shards } in members {
+        let meta_store = is_meta_member.then(|| "MetaStore".to_owned());
+        let holds = listed(meta_store.into_iter().chain(shards.iter().map(ToString::to_string)));
+        let [zone, rack] = [&location.zone, &location.rack].map(|it| if it.is_empty() { "-" } else { it });
+        row([&id.to_string(), &format!("{state:?}").to_lowercase(), zone, rack, &address, &holds]);
+    }
+}

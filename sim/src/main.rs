@@ -42,6 +42,8 @@ enum Subject {
     Kv,
     /// Tables with feeds, indexes and rows that expire, while shards split.
     Tables,
+    /// The same, while the controller repairs, drains and balances.
+    Upkeep,
     /// The virtual log, its loglets and the MetaStore.
     Log,
     /// The MetaStore alone.
@@ -55,6 +57,7 @@ impl Subject {
             Subject::Splits => stratum_sim::stack::simulate_splits,
             Subject::Kv => stratum_sim::stack::simulate_kv,
             Subject::Tables => stratum_sim::stack::simulate_tables,
+            Subject::Upkeep => stratum_sim::stack::simulate_upkeep,
             Subject::Log => stratum_sim::log::simulate,
             Subject::Meta => stratum_sim::meta::simulate,
         }

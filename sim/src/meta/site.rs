@@ -48,6 +48,13 @@ impl Site {
         }
     }
 
+    /// With this many nodes, of which only the first five are seeds.
+    pub fn grown_to(self, nodes: u32) -> Self {
+        let nodes = Vec::from_iter((1..=nodes).map(NodeId));
+        let settings = Settings { seeds: nodes[..GROUP].into(), ..self.settings };
+        Self { nodes, settings, ..self }
+    }
+
     /// Starts one node's network and MetaStore.
     pub async fn join(
         &self,

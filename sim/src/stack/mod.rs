@@ -13,6 +13,7 @@
 //! kv         etcd clients, with watches and leases, in runs of their own
 //! splits     an operator who splits shards, in runs of their own
 //! tables     a table with a feed, an index and rows that expire, in runs of their own
+//! upkeep     repairs, drains and a controller that is struck at each step, in runs of their own
 //! ending     what must hold once the faults stop
 //! ```
 
@@ -30,6 +31,7 @@ mod splits;
 mod stores;
 mod table;
 mod tables;
+mod upkeep;
 mod workload;
 
 use std::sync::Arc;
@@ -52,6 +54,7 @@ use self::namespace::ZooKeeperClients;
 use self::node::Process;
 use self::splits::Splits;
 use self::tables::Tables;
+use self::upkeep::Upkeep;
 use self::workload::{Stage, Workload};
 use crate::faults::{Fault, HarmedDisks, Nemesis};
 use crate::meta::site::Site;
@@ -67,6 +70,7 @@ struct StackSystem {
     digests: Digests,
     hazard: Hazard,
     has_splits: bool,
+    upkeep: Option<Upkeep>,
 }
 
 /// The design rides out each of these, but not two at once.
@@ -86,11 +90,17 @@ pub fn simulate(sim: &Sim) -> Result<(), String> {
 
 /// As [`simulate`], while the table's shards split.
 pub fn simulate_splits(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| StackSystem::draw(sim).with_splits())
+}
+
+/// As [`simulate`], on more nodes, while the controller repairs, drains and balances them.
+pub fn simulate_upkeep(sim: &Sim) -> Result<(), String> {
     run(sim, |sim| {
-        let system = StackSystem::draw(sim);
-        let mut workloads = Splits::workloads(&system.stage);
-        workloads.push(ZooKeeperClients::new(&system.stage));
-        StackSystem { workloads, has_splits: true, ..system }
+        let site = Site::draw(sim).grown_to(upkeep::NODES);
+        let upkeep = Some(Upkeep::draw(sim));
+        tracing::info!(?upkeep);
+        let system = StackSystem { upkeep, hazard: Hazard::Amnesia, ..StackSystem::draw_on(site) };
+        if sim.chance(0.4) { system.with_splits() } else { system }
     })
 }
 
@@ -124,6 +134,9 @@ fn run(sim: &Sim, draw: impl Fn(&Sim) -> StackSystem) -> Result<(), String> {
         system.site.call_operators();
         system.inflict_faults(&nemesis).await;
         system.site.dismiss_operators();
+        if system.upkeep.is_some() {
+            system.check_upkeep(&cluster).await;
+        }
         system.stage.stop_load();
         system.check_ending(&cluster, &nemesis).await;
     })
@@ -160,8 +173,18 @@ impl System for StackSystem {
 
 impl StackSystem {
     fn draw(sim: &Sim) -> Self {
+        Self::draw_on(Site::draw(sim))
+    }
+
+    fn with_splits(self) -> Self {
+        let mut workloads = Splits::workloads(&self.stage);
+        workloads.push(ZooKeeperClients::new(&self.stage));
+        Self { workloads, has_splits: true, ..self }
+    }
+
+    fn draw_on(site: Site) -> Self {
         use Hazard::*;
-        let site = Site::draw(sim);
+        let sim = &site.sim.clone();
         let stage = Stage::draw(sim, &site.nodes);
         let table =
             |&shard: &LogId| DirectClients::new(|| Table, &stage, shard) as Arc<dyn Workload>;
@@ -178,6 +201,7 @@ impl StackSystem {
             digests: Digests::default(),
             hazard,
             has_splits: false,
+            upkeep: None,
         }
     }
 
@@ -205,6 +229,7 @@ impl StackSystem {
         };
         faults.push(Fault::LongIsolation);
         let _operator = self.site.sim.host().spawn(self.clone().operate());
+        let _drainer = self.upkeep.map(|_| self.site.sim.host().spawn(self.clone().keep_draining()));
         nemesis.run_beside(self.lie_in_wait(nemesis), &faults, FAULT_TIME).await;
     }
 
@@ -223,6 +248,10 @@ impl StackSystem {
             timed_faults.extend(steps.map(|step| crash_at(step, "fault.split_driver_died")));
             timed_faults.push(crash_at("split.handed_over", "fault.died_at_fork"));
             timed_faults.push(host.spawn(nemesis.clone().black_out_after("split.handed_over")));
+        }
+        if self.upkeep.is_some() {
+            timed_faults.extend(upkeep::STEPS.map(|step| crash_at(step, "fault.controller_died")));
+            timed_faults.extend(upkeep::STEPS.map(|step| pause_at(step, "fault.controller_paused")));
         }
         timed_faults.retain(|_| sim.chance(0.5));
         timed_faults

@@ -12,6 +12,7 @@ mod import;
 mod java;
 mod kv;
 mod log;
+mod members;
 mod node;
 mod ns;
 mod readme;

@@ -1,0 +1,141 @@
+//! Nodes that join, die and are drained. The scenario `self-repair` does the like under load.
+
+use std::fs::{self, File};
+use std::process::{Child, Command};
+
+use anyhow::ensure;
+use stratum::node::config::Config;
+use stratum::scratch_cluster::{ScratchCluster, comes_true, eventually};
+use stratum_cluster::{Member, MemberState};
+use stratum_types::NodeId;
+
+use super::{complaint, printed, start, stratum};
+
+struct Joined(Child);
+
+impl Drop for Joined {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn first_config(cluster: &ScratchCluster) -> Config {
+    Config::read(&cluster.folder().join("n1.toml")).unwrap()
+}
+
+/// The cluster's addresses end in the nodes' numbers, and the rest of that subnet is its own too.
+fn spare_host(cluster: &ScratchCluster, machine: u8) -> String {
+    let host = first_config(cluster).host;
+    format!("{}.{}", host.rsplit_once('.').unwrap().0, 100 + machine)
+}
+
+fn join_command(cluster: &ScratchCluster, machine: u8, options: &[&str]) -> Command {
+    let seed = &cluster.node(NodeId(1)).http;
+    let mut command = stratum(cluster, &["node", "join", seed, "--host", &spare_host(cluster, machine)]);
+    command.args(["--port", &first_config(cluster).port.to_string()]).args(options);
+    command.arg("--data").arg(cluster.folder().join(format!("m{machine}")));
+    command
+}
+
+fn join(cluster: &ScratchCluster, machine: u8, options: &[&str]) -> Joined {
+    let log = File::create(cluster.folder().join(format!("m{machine}.log"))).unwrap();
+    let mut command = join_command(cluster, machine, options);
+    Joined(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap())
+}
+
+fn members(cluster: &ScratchCluster) -> anyhow::Result<Vec<Member>> {
+    cluster.admin().get("/v1/nodes")
+}
+
+/// Waits until the MetaStore and every shard have this many members, all of them well.
+fn await_copies(cluster: &ScratchCluster, servers: usize, replicas: usize) {
+    eventually(|| {
+        let status = cluster.status()?;
+        ensure!(status.meta_store.members.len() == servers, "{status:?}");
+        for shard in status.shards.into_iter().map(|shard| shard.status) {
+            ensure!(shard.moving.is_none() && shard.problems.is_empty(), "{shard:?}");
+            ensure!((shard.log_servers.len(), shard.replicas.len()) == (servers, replicas), "{shard:?}");
+        }
+        Ok(())
+    })
+    .unwrap();
+}
+
+#[test]
+fn one_node_grows_to_five_copies_and_can_then_leave() {
+    let mut cluster = start(1, &["--shards", "2", "--tune", "flush_every='200ms'"]);
+    printed(&cluster, &["table", "create", "t"]);
+    (0..8).for_each(|n| _ = printed(&cluster, &["table", "put", "t", &format!("p{n}"), "s", "n=7"]));
+    let mut joined = Vec::from_iter((2..=5).map(|machine| join(&cluster, machine, &[])));
+    await_copies(&cluster, 5, 5);
+    assert!(complaint(&cluster, &["node", "drain", "n1"]).contains("needs 5 nodes"));
+    assert!(complaint(&cluster, &["node", "drain", "n9"]).contains("there is no n9"));
+
+    joined.push(join(&cluster, 6, &["--zone", "east"]));
+    assert!(comes_true(|| members(&cluster).is_ok_and(|members| members.len() == 6)));
+    printed(&cluster, &["node", "drain", "n1"]);
+    assert_eq!(members(&cluster).unwrap()[0].state, MemberState::Drained);
+    assert!(printed(&cluster, &["node", "list"]).contains("east"));
+    assert!(complaint(&cluster, &["shard", "move", "s1", "n1,n2,n3,n4,n5"]).contains("n1 is drained"));
+    let stores = cluster.node(NodeId(1)).data.join("stores");
+    assert!(comes_true(|| fs::read_dir(&stores).unwrap().count() == 0));
+
+    cluster.kill(NodeId(1));
+    let door = format!("{}:{}", spare_host(&cluster, 6), first_config(&cluster).port + 1);
+    for n in 0..8 {
+        let row = printed(&cluster, &["table", "--node", &door, "get", "t", &format!("p{n}"), "s"]);
+        assert!(row.contains('7'), "{row}");
+    }
+}
+
+#[test]
+fn a_second_node_of_one_id_is_refused_and_a_replacement_is_not() {
+    let mut cluster = start(5, &[]);
+    let refusal = |cluster: &ScratchCluster| {
+        let output = join_command(cluster, 1, &["--id", "n5"]).output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(refusal(&cluster).contains("n5"));
+
+    let (data, path) = (cluster.folder().join("twin"), cluster.folder().join("twin.toml"));
+    let twin = Config { node: NodeId(5), host: spare_host(&cluster, 2), data, ..first_config(&cluster) };
+    twin.write(&path).unwrap();
+    let refused = complaint(&cluster, &["node", "--config", path.to_str().unwrap()]);
+    assert!(refused.contains("give each node an ID of its own"), "{refused}");
+    assert!(members(&cluster).unwrap()[4].address.starts_with(&cluster.node(NodeId(5)).host));
+    cluster.await_healthy().unwrap();
+
+    cluster.kill(NodeId(5));
+    assert!(refusal(&cluster).contains("pass --replace"));
+    let _replacement = join(&cluster, 1, &["--id", "n5", "--replace"]);
+    await_copies(&cluster, 5, 5);
+    eventually(|| cluster.verify()).unwrap();
+}
+
+#[test]
+fn a_node_joins_a_cluster_with_tls_by_its_own_certificate() {
+    let cluster = start(1, &["--tls"]);
+    let certs = cluster.folder().join("certs").display().to_string();
+    printed(&cluster, &["certs", "node", "n2", "--host", &spare_host(&cluster, 2), "--certs", &certs]);
+    let _joined = join(&cluster, 2, &["--id", "n2", "--certs", &certs]);
+    await_copies(&cluster, 2, 2);
+}
+
+#[test]
+fn a_shard_has_more_or_fewer_replicas_and_no_placement_that_cannot_be_met() {
+    let cluster = start(9, &["--shards", "1", "--zones", "3"]);
+    assert!(complaint(&cluster, &["shard", "replicas", "s1", "10"]).contains("only 9 nodes"));
+    assert!(complaint(&cluster, &["shard", "replicas", "s1", "2"]).contains("needs 3 or more"));
+    assert!(complaint(&cluster, &["shard", "move", "s1", "n1,n4,n7,n2,n3"]).contains("one zone"));
+
+    printed(&cluster, &["shard", "replicas", "s1", "9"]);
+    await_copies(&cluster, 5, 9);
+    let door = format!("{}:{}", cluster.node(NodeId(9)).host, first_config(&cluster).port + 2);
+    printed(&cluster, &["ns", "--node", &door, "set", "/far", "out"]);
+
+    printed(&cluster, &["shard", "replicas", "s1", "3"]);
+    await_copies(&cluster, 5, 3);
+    assert_eq!(printed(&cluster, &["ns", "get", "/far"]).trim(), "out");
+    eventually(|| cluster.verify()).unwrap();
+}

@@ -81,6 +81,17 @@ fn feeds_and_indexes_agree_with_the_rows() {
 }
 
 #[test]
+fn the_cluster_looks_after_itself() {
+    let report = run(stratum_sim::stack::simulate_upkeep, 24);
+    assert_reached(&report, "fault", "controller_died controller_paused");
+    assert_reached(&report, "controller", "node_lost meta_store_moved");
+    assert_reached(&report, "move", "repair balance finished");
+    assert_reached(&report, "operator", "drained resized");
+    assert_reached(&report, "cluster", "store_discarded");
+    assert_reached(&report, "upkeep", "seeds_replaced");
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     use stratum_sim::{log, meta, stack};
     for simulation in [log::simulate, meta::simulate, stack::simulate, stack::simulate_splits] {

@@ -16,7 +16,8 @@ const DOUBT: Duration = Duration::from_secs(3);
 impl Peers {
     /// Whether a process with this node's ID, other than this one, answers at `address`.
     pub async fn has_twin_at(&self, address: &str) -> bool {
-        let dialled = dial_at(self, self.me(), address, Strand::first_of(crate::Lane::Control)).await;
+        let dialled =
+            dial_at(self, self.me(), address, Strand::first_of(crate::Lane::Control)).await;
         dialled.is_err_and(|error| is_about_twin(&error))
     }
 

@@ -31,6 +31,11 @@ pub trait Log: Send + Sync {
     fn trimmed(&self) -> Position;
 
     fn members(&self) -> Members;
+
+    /// Whether the cluster has stopped waiting for a node to come back. It is a hint.
+    fn is_given_up(&self, _node: NodeId) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -229,7 +229,8 @@ impl StackSystem {
         };
         faults.push(Fault::LongIsolation);
         let _operator = self.site.sim.host().spawn(self.clone().operate());
-        let _drainer = self.upkeep.map(|_| self.site.sim.host().spawn(self.clone().keep_draining()));
+        let _drainer =
+            self.upkeep.map(|_| self.site.sim.host().spawn(self.clone().keep_draining()));
         nemesis.run_beside(self.lie_in_wait(nemesis), &faults, FAULT_TIME).await;
     }
 
@@ -251,7 +252,8 @@ impl StackSystem {
         }
         if self.upkeep.is_some() {
             timed_faults.extend(upkeep::STEPS.map(|step| crash_at(step, "fault.controller_died")));
-            timed_faults.extend(upkeep::STEPS.map(|step| pause_at(step, "fault.controller_paused")));
+            timed_faults
+                .extend(upkeep::STEPS.map(|step| pause_at(step, "fault.controller_paused")));
         }
         timed_faults.retain(|_| sim.chance(0.5));
         timed_faults

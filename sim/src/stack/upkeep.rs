@@ -86,12 +86,18 @@ impl StackSystem {
     /// Leaves every node running and in use, as it found them.
     pub(super) async fn check_upkeep(&self, cluster: &Cluster) {
         let (sim, mut alive) = (&self.site.sim, self.site.nodes.clone());
+        // New shards would not have the number of replicas that is expected below.
+        if self.has_splits {
+            self.stage.stop_load();
+        }
         cluster.expect_health("after the faults").await;
         cluster.expect_success("drains end", async || self.check_whole(&alive, None).await).await;
         let replicas = *sim.pick(&[3, GROUP, GROUP]);
         cluster.expect_success("an operator is obeyed", async || self.reset(replicas).await).await;
         let expect_whole = async |goal, alive: &[NodeId]| {
-            cluster.expect_success(goal, async || self.check_whole(alive, Some(replicas)).await).await
+            cluster
+                .expect_success(goal, async || self.check_whole(alive, Some(replicas)).await)
+                .await
         };
         expect_whole("all is in place", &alive).await;
 
@@ -133,10 +139,11 @@ impl StackSystem {
         let process = |&id: &NodeId| self.stage.nodes.get(id).ok_or(format!("{id} is down"));
         let node = process(self.site.sim.pick(alive))?.node.clone();
         let (overview, members) = (node.overview().await, node.members());
-        let is_active = |id: &NodeId| members.iter().any(|it| it.id == *id && it.state == MemberState::Active);
-        let usable = Vec::from_iter(alive.iter().copied().filter(is_active));
+        let is_active =
+            |id: &NodeId| members.iter().any(|it| it.id == *id && it.state == MemberState::Active);
+        let usable = Vec::from_iter(self.site.nodes.iter().copied().filter(is_active));
         if replicas.is_some() && usable != alive {
-            return Err(format!("only {usable:?} are in use"));
+            return Err(format!("the nodes are {members:?}"));
         }
         self.check_group("the MetaStore", &overview.meta_store.members, &usable)?;
         for shard in &overview.shards {

@@ -118,7 +118,7 @@ fn check_move(
     record: &ShardRecord,
     servers: Vec<NodeId>,
 ) -> Result<Placement, AdminError> {
-    let (layout, now) = (map.filled_layout(), record.placement());
+    let (layout, now) = (map.filled_layout(|_| false), record.placement());
     let copies = now.servers.len();
     let why = if let Some(node) = servers.iter().find(|node| !map.nodes.contains_key(node)) {
         format!("{node} has not joined the cluster")

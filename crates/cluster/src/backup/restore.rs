@@ -97,7 +97,7 @@ impl Backups {
         saved: &SavedShard,
         start: Position,
     ) -> Result<(Position, Vec<NodeId>), AdminError> {
-        let loglet = self.node.map().first_loglets(1).pop();
+        let loglet = self.node.map().first_loglets(1, |_| false).pop();
         let loglet = loglet.ok_or_else(|| unavailable("no node can take a shard"))?;
         let (key, chain) = (Key::Chain(shard).to_string(), Chain::starting_at(start, loglet));
         let swapping = self.node.meta().swap(&key, Version::ZERO, chain.encode());

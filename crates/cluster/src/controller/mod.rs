@@ -6,11 +6,14 @@
 //! ```text
 //! tally     who answers, and how large and busy each shard is
 //! absences  who has been away long enough to be replaced
+//! growth    what a shard weighs, and when it should split
 //! plan      which moves to begin, and how many at a time
 //! mover     carries one out
 //! ```
 
 mod absences;
+mod growth;
+mod job;
 mod mover;
 mod plan;
 mod tally;
@@ -24,10 +27,11 @@ use stratum_log::MetaStore;
 use stratum_types::{LogId, NodeId};
 
 use self::absences::Absences;
+use self::job::Job;
 use self::plan::{Planner, Shard, Step};
 use self::tally::Tally;
 use crate::map::{Key, Map, Roll, ShardRecord};
-use crate::placement::{Layout, Weight, union};
+use crate::placement::{Layout, union};
 use crate::{Node, Purpose};
 
 const TICK: Duration = Duration::from_secs(1);
@@ -38,17 +42,29 @@ const NEWCOMER_SILENCE_MAX: Duration = Duration::from_secs(10);
 /// Time to copy some hundreds of gigabytes. Newcomers that need longer are passed over as long.
 const MOVE_TIME_MAX: Duration = Duration::from_secs(3600);
 
+/// A store shrinks only once it has compacted. So a shard that has split is not judged again for
+/// this many times `balance_after`.
+const SPLIT_REST: u32 = 10;
+
 #[derive(Clone, Copy, Debug)]
 pub struct ControllerSettings {
     /// How long a node may be down before others take its place.
     pub replace_after: Duration,
     /// How long no node must have joined or left, before shards move to even things out.
     pub balance_after: Duration,
+    pub split_above_bytes: u64,
+    /// In reads a second, where a write counts as five.
+    pub split_above_load: u64,
 }
 
 impl Default for ControllerSettings {
     fn default() -> Self {
-        Self { replace_after: Duration::from_secs(60), balance_after: Duration::from_secs(30) }
+        Self {
+            replace_after: Duration::from_secs(60),
+            balance_after: Duration::from_secs(30),
+            split_above_bytes: 32 << 30,
+            split_above_load: 200_000,
+        }
     }
 }
 
@@ -63,8 +79,8 @@ struct Controller {
     movers: BTreeMap<LogId, Mover>,
     /// Nodes that answer and yet could not take a shard, and when that was found.
     shunned: BTreeMap<NodeId, Instant>,
-    /// Ends when the MetaStore has its new members, or has been waited for long enough.
-    regrouping: Option<(Task, tokio::sync::oneshot::Receiver<()>)>,
+    regrouping: Job,
+    splitting: Job,
 }
 
 struct Mover {
@@ -101,8 +117,8 @@ impl Node {
 impl Controller {
     fn new(node: Node) -> Self {
         let (settings, calm) = (node.settings().controller, (0, node.host().now()));
-        let (tally, absences, movers, shunned) = Default::default();
-        Self { node, settings, tally, absences, calm, movers, shunned, regrouping: None }
+        let (tally, absences, movers, shunned, regrouping, splitting) = Default::default();
+        Self { node, settings, tally, absences, calm, movers, shunned, regrouping, splitting }
     }
 
     async fn run_round(&mut self) {
@@ -124,6 +140,9 @@ impl Controller {
             planner.improve();
         }
         self.regroup(planner.layout(), is_calm);
+        if is_calm {
+            self.split(planner.layout(), now);
+        }
         let begin = |step: Step| {
             let seen = shards.iter().find(|shard| shard.id == step.shard).expect("it was planned");
             self.begin(seen, step)
@@ -181,9 +200,11 @@ impl Controller {
             placement: record.placement(),
             moving: record.moving.clone(),
             replicas_wanted: map.replicas_wanted(record),
-            weight: Weight::IDLE,
+            weight: self.tally.bulks.get(&id).copied().unwrap_or_default().weight(),
             // Moving the namespace would make its clients reconnect.
-            is_anchored: record.is_pinned || record.purpose == Purpose::HOME,
+            is_anchored: record.is_pinned
+                || record.purpose == Purpose::HOME
+                || self.tally.is_sweeping(id),
             is_busy: record.lineage.split.is_some() || is_confined(&map, record),
             has_strayed: has_strayed(&map, id, record),
         };
@@ -209,8 +230,7 @@ impl Controller {
     }
 
     fn regroup(&mut self, layout: &Layout, is_calm: bool) {
-        use tokio::sync::oneshot::{channel, error::TryRecvError::Empty};
-        if self.regrouping.as_mut().is_some_and(|(_, ended)| ended.try_recv() == Err(Empty)) {
+        if self.regrouping.is_running() {
             return;
         }
         let now = self.node.meta().status().members;
@@ -218,16 +238,51 @@ impl Controller {
         else {
             return;
         };
-        let (node, (running, ended)) = (self.node.clone(), channel());
+        let node = self.node.clone();
         let regrouping = async move {
-            let _running = running;
             tracing::info!("the MetaStore is to move to {members:?}");
             node.host().mark("controller.meta_store_moved");
             if let Err(why) = node.meta().set_members(members).await {
                 tracing::warn!("the MetaStore has not moved yet: {why}");
             }
         };
-        self.regrouping = Some((self.node.host().spawn(regrouping), ended));
+        self.regrouping = Job::start(self.node.host(), regrouping);
+    }
+
+    /// Splits the heaviest shard that is too large or too busy. Balancing then parts the halves.
+    fn split(&mut self, layout: &Layout, now: Instant) {
+        if self.splitting.is_running() {
+            return;
+        }
+        let Some(shard) = self.shard_to_split(layout, now) else { return };
+        self.tally.note_split(shard, now);
+        let node = self.node.clone();
+        let splitting = async move {
+            match node.split_shard(shard).await {
+                Ok(_) => node.host().mark("controller.split"),
+                Err(why) => tracing::warn!("{shard} should split, but has not: {why}"),
+            }
+        };
+        self.splitting = Job::start(self.node.host(), splitting);
+    }
+
+    fn shard_to_split(&self, layout: &Layout, now: Instant) -> Option<LogId> {
+        let (map, bulks) = (self.node.map(), &self.tally.bulks);
+        let is_due = |&(&id, record): &(&LogId, &ShardRecord)| {
+            let (placement, lineage) = (record.placement(), &record.lineage);
+            let sibling = lineage.children.last().or(lineage.parent.as_ref());
+            let rest = self.settings.balance_after * if sibling.is_some() { SPLIT_REST } else { 1 };
+            let sibling = sibling.map(|it| bulks.get(it).copied().unwrap_or_default());
+            bulks
+                .get(&id)
+                .is_some_and(|it| it.should_split(sibling, (layout, &placement), &self.settings))
+                && record.moving.is_none()
+                && lineage.split.is_none()
+                && self.tally.clean_for(id, now) > rest
+                && placement.servers.iter().all(|&node| layout.is_open(node))
+                && map.has_dataset_on(id)
+        };
+        map.shards.iter().filter(is_due).map(|(&id, _)| id).max_by_key(|id| bulks[id].weight())
     }
 }
 

@@ -81,25 +81,26 @@ impl<'a> Planner<'a> {
         self.steps
     }
 
-    /// Turns moves away from newcomers that have `failed` them, or are leaving.
+    /// Turns moves away from newcomers that have `failed` them, and from any node that is leaving.
     pub fn redirect(&mut self, failed: &BTreeSet<NodeId>) {
         for shard in self.shards {
             let Some(Move { from, to, reason, .. }) = &shard.moving else { continue };
-            let mut unfit = to.newcomers(from);
-            unfit.retain(|&node| failed.contains(&node) || self.layout.presence(node).is_leaving);
-            if unfit.is_empty() {
+            let (layout, newcomers) = (&self.layout, to.newcomers(from));
+            let must_go = |node| {
+                layout.presence(node).is_leaving
+                    || (newcomers.contains(&node) && failed.contains(&node))
+            };
+            if !to.nodes().into_iter().any(must_go) {
                 continue;
             }
-            let other = self.layout.mend(to, shard.replicas_wanted, &|node| unfit.contains(&node));
-            let has_other = !other.newcomers(from).iter().any(|node| unfit.contains(node));
-            let can_undo = self.layout.has_majority_up(&from.servers);
-            let (to, reason) = match reason {
-                Reason::Repair if has_other => (other, Reason::Repair),
-                _ if can_undo => (from.clone(), Reason::Undo),
-                _ if has_other => (other, Reason::Repair),
-                _ => continue,
-            };
-            self.commit(shard, to, reason);
+            let other = layout.mend(to, shard.replicas_wanted, &must_go);
+            let is_doomed = |to: &Placement| to.newcomers(from).into_iter().any(must_go);
+            let should_undo = is_doomed(&other) || (is_doomed(to) && *reason != Reason::Repair);
+            if should_undo && layout.has_majority_up(&from.servers) {
+                self.commit(shard, from.clone(), Reason::Undo);
+            } else if other != *to {
+                self.commit(shard, other, Reason::Repair);
+            }
         }
     }
 

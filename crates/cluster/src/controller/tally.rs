@@ -1,14 +1,15 @@
 //! What the controller makes of the census. It is only ever a hint.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use stratum_host::Instant;
-use stratum_types::NodeId;
+use stratum_types::{LogId, NodeId};
 
 use super::TICK;
-use crate::Node;
+use super::growth::Bulk;
 use crate::fleet::Census;
+use crate::{Node, ShardLoad};
 
 const ANSWER_WAIT: Duration = Duration::from_millis(400);
 
@@ -16,6 +17,10 @@ const ANSWER_WAIT: Duration = Duration::from_millis(400);
 pub(super) struct Tally {
     /// The nodes that are not known to be up.
     pub down: BTreeSet<NodeId>,
+    pub bulks: BTreeMap<LogId, Bulk>,
+    /// When each shard was last seen to hold rows that a split gave away, or first seen at all.
+    swept: BTreeMap<LogId, Instant>,
+    sweeping: BTreeSet<LogId>,
     census: Census,
     taken: Option<Instant>,
     /// Those that the last census did not hear.
@@ -39,5 +44,35 @@ impl Tally {
         let is_up = |it: &NodeId| self.unheard.contains(it) && peers.health(*it).is_up();
         self.down = unheard.iter().copied().filter(|it| !is_up(it)).collect();
         self.unheard = unheard;
+        self.weigh(now);
+    }
+
+    fn weigh(&mut self, now: Instant) {
+        self.sweeping.clear();
+        for (shard, reports) in self.census.reports() {
+            let load = ShardLoad::of_all(
+                reports.values().filter_map(|it| Some(it.playing.as_ref()?.load)),
+            );
+            self.bulks.insert(shard, Bulk::measured(load, self.bulks.get(&shard).copied()));
+            let swept = self.swept.entry(shard).or_insert(now);
+            if load.is_sweeping {
+                *swept = now;
+                self.sweeping.insert(shard);
+            }
+        }
+    }
+
+    pub fn is_sweeping(&self, shard: LogId) -> bool {
+        self.sweeping.contains(&shard)
+    }
+
+    /// How long a shard is known to have had only its own rows.
+    pub fn clean_for(&self, shard: LogId, now: Instant) -> Duration {
+        self.swept.get(&shard).map_or(Duration::ZERO, |&swept| now - swept)
+    }
+
+    /// For a split that may be over before any census sees it.
+    pub fn note_split(&mut self, shard: LogId, now: Instant) {
+        self.swept.insert(shard, now);
     }
 }

@@ -5,6 +5,7 @@ use futures::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_log::{Chain, MetaError, MetaStore, Swap, Version};
+use stratum_net::Health;
 use stratum_stack::{Dataset, DatasetId};
 use stratum_types::LogId;
 
@@ -111,7 +112,11 @@ impl Node {
             let map = self.map();
             let unseen =
                 (1..).map(LogId).filter(|id| !map.shards.contains_key(id) && !claimed.contains(id));
-            unseen.zip(map.first_loglets(count.min(CHAINS_AT_ONCE))).collect()
+            // While a cluster is founded, nodes that have just registered may still seem down.
+            let is_down = |node| {
+                !map.shards.is_empty() && self.peers().health_if_watched(node) == Health::Gone
+            };
+            unseen.zip(map.first_loglets(count.min(CHAINS_AT_ONCE), is_down)).collect()
         };
         if loglets.is_empty() {
             return Err(MetaError("no node has joined the cluster yet".into()));

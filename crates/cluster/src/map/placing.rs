@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use stratum_log::LogletConfig;
 use stratum_loglets::{local, native};
-use stratum_types::NodeId;
+use stratum_types::{LogId, NodeId};
 
 use super::{Map, Purpose, ShardRecord};
 use crate::placement::{COPIES, Layout, Placement, Presence, Weight, majority, union};
@@ -118,9 +118,9 @@ impl Map {
         }))
     }
 
-    /// The nodes with their shards, as one that watches nobody sees them.
-    pub fn filled_layout(&self) -> Layout {
-        let mut layout = self.layout(|node| self.roll.lost.contains(&node));
+    /// The nodes with their shards, each of which counts the same.
+    pub fn filled_layout(&self, is_down: impl Fn(NodeId) -> bool) -> Layout {
+        let mut layout = self.layout(|node| self.roll.lost.contains(&node) || is_down(node));
         self.shards.values().for_each(|record| layout.add(&record.destination(), Weight::IDLE));
         layout
     }
@@ -128,6 +128,11 @@ impl Map {
     /// Lost nodes count, so that an outage changes nothing that depends on the cluster's size.
     fn size(&self) -> usize {
         self.nodes.len().saturating_sub(self.roll.draining.len())
+    }
+
+    pub fn has_dataset_on(&self, shard: LogId) -> bool {
+        let mut datasets = self.datasets.values().flat_map(|by_name| by_name.values());
+        datasets.any(|dataset| dataset.ranges.iter().any(|range| range.shard == shard))
     }
 
     /// The index of the first shard that a new dataset gets.
@@ -149,8 +154,12 @@ impl Map {
     }
 
     /// The first loglets of so many new shards, or none if no node can take them.
-    pub(crate) fn first_loglets(&self, shards: usize) -> Vec<LogletConfig> {
-        let mut layout = self.filled_layout();
+    pub(crate) fn first_loglets(
+        &self,
+        shards: usize,
+        is_down: impl Fn(NodeId) -> bool,
+    ) -> Vec<LogletConfig> {
+        let mut layout = self.filled_layout(is_down);
         let place = |_| {
             let placement = layout.place(|node| self.roll.draining.contains(&node));
             layout.add(&placement, Weight::IDLE);
@@ -160,7 +169,7 @@ impl Map {
             let lowest = *servers.first()?;
             let turn = (layout.burden(lowest).0 / Weight::IDLE.0) as usize;
             let in_turn = servers.iter().cycle().skip(turn).take(servers.len());
-            let sequencer = in_turn.copied().find(|node| !self.roll.lost.contains(node));
+            let sequencer = in_turn.copied().find(|&node| layout.is_open(node));
             Some(match servers[..] {
                 [only] => local::founding(only),
                 _ => native::founding(servers, sequencer.unwrap_or(lowest)),
@@ -173,7 +182,7 @@ impl Map {
     pub(crate) fn first_record(&self, purpose: Purpose, servers: &[NodeId]) -> ShardRecord {
         let record = ShardRecord::new(purpose, union(servers, &[]));
         let Some(wanted) = self.usual_replicas(&record.purpose) else { return record };
-        let (layout, now) = (self.filled_layout(), record.placement());
+        let (layout, now) = (self.filled_layout(|_| false), record.placement());
         let Placement { replicas, .. } =
             layout.with_replicas(now.servers.clone(), &now, Some(wanted), &|_| false);
         ShardRecord { replicas, ..record }

@@ -8,9 +8,11 @@ use stratum_stack::{Failure, FailureKind, Log, Members, Trimmed, Urgency};
 use stratum_types::{NodeId, Position};
 use tokio::sync::watch;
 
+use crate::Node;
 use crate::placement::{COPIES, majority};
 
 pub(super) struct ShardLog {
+    pub node: Node,
     pub log: VirtualLog,
     pub replicas: watch::Receiver<Vec<NodeId>>,
     pub peers: Peers,
@@ -52,6 +54,10 @@ impl Log for ShardLog {
 
     fn trimmed(&self) -> Position {
         self.log.trimmed()
+    }
+
+    fn is_given_up(&self, node: NodeId) -> bool {
+        self.node.map().roll.lost.contains(&node)
     }
 
     fn members(&self) -> Members {

@@ -128,6 +128,7 @@ impl Node {
         while replicas.wait_for(|replicas| replicas.contains(&self.id())).await.is_ok() {
             let store = self.open_store(shard, |why| show(Err(why))).await;
             let log = Arc::new(ShardLog {
+                node: self.clone(),
                 log: log.clone(),
                 replicas: replicas.clone(),
                 peers: self.peers().clone(),

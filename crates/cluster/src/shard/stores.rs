@@ -1,5 +1,6 @@
 //! Where a node keeps its shards' stores, and deleting those of shards that have left it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,30 +28,33 @@ pub trait Stores: Send + Sync {
 
 impl Node {
     pub(crate) async fn discard_old_stores(&self) {
-        let (mut changes, stores) = (self.map_changes(), &self.settings().stores);
-        let listing = stores.clone();
-        let mut held = self.host().unblock(move || listing.list()).await.unwrap_or_default();
+        let (mut map, mut hosted) = (self.map_changes(), self.hosted().subscribe());
         loop {
-            changes.mark_unchanged();
-            held.extend(self.hosted().borrow().keys());
-            held.sort();
-            held.dedup();
-            let mut is_pending = false;
-            for shard in held.clone() {
-                if self.record_if_gone(shard).is_none() {
-                    continue;
+            let mut held = BTreeSet::from_iter(self.list_stores().await.unwrap_or_default());
+            loop {
+                let open = Vec::from_iter(hosted.borrow_and_update().keys().copied());
+                held.extend(open.into_iter().filter(|&shard| self.record_if_gone(shard).is_none()));
+                if held.iter().any(|&shard| self.record_if_gone(shard).is_some()) {
+                    break;
                 }
-                match self.discard(shard).await {
-                    Some(()) => held.retain(|&other| other != shard),
-                    None => is_pending = true,
+                tokio::select! {
+                    biased;
+                    _ = hosted.changed() => {}
+                    _ = map.changed() => {}
                 }
             }
-            // Many changes to the map are then looked at as one.
             self.host().sleep(self.host().jitter(RETRY_PAUSE)).await;
-            if !is_pending {
-                let _ = changes.changed().await;
+            for shard in self.list_stores().await.unwrap_or_default() {
+                if self.record_if_gone(shard).is_some() {
+                    self.discard(shard).await;
+                }
             }
         }
+    }
+
+    async fn list_stores(&self) -> Result<Vec<LogId>, StoreError> {
+        let stores = self.settings().stores.clone();
+        self.host().unblock(move || stores.list()).await
     }
 
     /// The record of a shard that is at rest, with no replica here.
@@ -63,11 +67,6 @@ impl Node {
     /// This store may be one of the few copies of what was trimmed, so it goes only once every
     /// replica has said, just now, that it has a durable store that is up to date.
     async fn discard(&self, shard: LogId) -> Option<()> {
-        let stores = self.settings().stores.clone();
-        let listing = stores.clone();
-        if !self.host().unblock(move || listing.list()).await.ok()?.contains(&shard) {
-            return Some(());
-        }
         self.read_shard(shard).await.ok()?;
         let record = self.record_if_gone(shard)?;
         if record.replicas.iter().any(|&node| self.peers().health(node).is_down()) {
@@ -78,6 +77,7 @@ impl Node {
         if answers.iter().any(Result::is_err) || self.record_if_gone(shard)? != record {
             return None;
         }
+        let stores = self.settings().stores.clone();
         self.host().unblock(move || stores.remove(shard)).await.ok()?;
         tracing::info!("deleted this node's store of {shard}, which has moved away");
         self.host().mark("cluster.store_discarded");

@@ -89,6 +89,9 @@ pub(super) async fn seek_second_opinion(
 ) -> Result<(), String> {
     let mine = ask(context, context.me(), question, PATIENCE).await.ok_or("it gave no digest")?;
     let others = context.log().members().replicas.into_iter().filter(|&node| node != context.me());
+    // They have been waited for already, and the last copy is in danger until it is passed on.
+    let is_dead = |node| context.log().is_given_up(node) && context.peers().health(node).is_down();
+    let others = others.filter(|&node| !is_dead(node));
     let mut digests: FuturesUnordered<_> =
         others.map(|node| ask(context, node, question, LONE_PATIENCE)).collect();
     let mut is_disputed = false;

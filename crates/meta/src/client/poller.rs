@@ -69,7 +69,8 @@ impl Poller {
             let mut members = client.contacts(is_own_current.then(|| client.peers.me()));
             // The seeds may all have been replaced. The cluster keeps calling on a node that it
             // misses, and any caller can say who the members are.
-            let mut callers = if failed_rounds > 0 { client.peers.recent_callers() } else { Vec::new() };
+            let mut callers =
+                if failed_rounds > 0 { client.peers.recent_callers() } else { Vec::new() };
             callers.retain(|caller| !members.contains(caller));
             members.extend(callers);
             let relayed = relays.iter().copied().map(Source::Relay);

@@ -107,12 +107,21 @@ pub struct Tuning {
     /// How long no node must have joined or left, before shards move to even things out.
     #[serde(with = "humantime_serde")]
     pub balance_after: Duration,
+    /// A shard of tables that grows past this is split.
+    pub split_above_mib: u64,
+    /// So is one with more reads a second than this, if there are idle nodes. A write counts as five.
+    pub split_above_load: u64,
 }
 
 impl Default for Tuning {
     fn default() -> Self {
         let LayerSettings { snapshot, trim, lease } = LayerSettings::default();
-        let ControllerSettings { replace_after, balance_after, .. } = Default::default();
+        let ControllerSettings {
+            replace_after,
+            balance_after,
+            split_above_bytes,
+            split_above_load,
+        } = Default::default();
         Self {
             threads: 4,
             store_memory_mib: 2048,
@@ -125,6 +134,8 @@ impl Default for Tuning {
             kv_history: Duration::from_secs(3600),
             replace_after,
             balance_after,
+            split_above_mib: split_above_bytes >> 20,
+            split_above_load,
         }
     }
 }
@@ -140,7 +151,12 @@ impl Tuning {
     }
 
     pub fn controller(&self) -> ControllerSettings {
-        ControllerSettings { replace_after: self.replace_after, balance_after: self.balance_after }
+        ControllerSettings {
+            replace_after: self.replace_after,
+            balance_after: self.balance_after,
+            split_above_bytes: self.split_above_mib.saturating_mul(1 << 20),
+            split_above_load: self.split_above_load,
+        }
     }
 
     pub fn spread_reads_above(&self) -> u64 {
@@ -155,6 +171,7 @@ impl Tuning {
         ensure!(self.lease_term >= brief, "`lease_term` must be {brief:?} or more");
         ensure!(self.flush_every >= brief, "`flush_every` must be {brief:?} or more");
         ensure!(self.replace_after.as_secs() >= 1, "`replace_after` must be 1s or more");
+        ensure!(self.split_above_mib > 0, "`split_above_mib` must be 1 or more");
         ensure!(self.snapshot_mib_per_second > 0, "`snapshot_mib_per_second` must be 1 or more");
         Ok(())
     }

@@ -31,7 +31,8 @@ fn spare_host(cluster: &ScratchCluster, machine: u8) -> String {
 
 fn join_command(cluster: &ScratchCluster, machine: u8, options: &[&str]) -> Command {
     let seed = &cluster.node(NodeId(1)).http;
-    let mut command = stratum(cluster, &["node", "join", seed, "--host", &spare_host(cluster, machine)]);
+    let mut command =
+        stratum(cluster, &["node", "join", seed, "--host", &spare_host(cluster, machine)]);
     command.args(["--port", &first_config(cluster).port.to_string()]).args(options);
     command.arg("--data").arg(cluster.folder().join(format!("m{machine}")));
     command
@@ -54,7 +55,10 @@ fn await_copies(cluster: &ScratchCluster, servers: usize, replicas: usize) {
         ensure!(status.meta_store.members.len() == servers, "{status:?}");
         for shard in status.shards.into_iter().map(|shard| shard.status) {
             ensure!(shard.moving.is_none() && shard.problems.is_empty(), "{shard:?}");
-            ensure!((shard.log_servers.len(), shard.replicas.len()) == (servers, replicas), "{shard:?}");
+            ensure!(
+                (shard.log_servers.len(), shard.replicas.len()) == (servers, replicas),
+                "{shard:?}"
+            );
         }
         Ok(())
     })
@@ -65,7 +69,8 @@ fn await_copies(cluster: &ScratchCluster, servers: usize, replicas: usize) {
 fn one_node_grows_to_five_copies_and_can_then_leave() {
     let mut cluster = start(1, &["--shards", "2", "--tune", "flush_every='200ms'"]);
     printed(&cluster, &["table", "create", "t"]);
-    (0..8).for_each(|n| _ = printed(&cluster, &["table", "put", "t", &format!("p{n}"), "s", "n=7"]));
+    (0..8)
+        .for_each(|n| _ = printed(&cluster, &["table", "put", "t", &format!("p{n}"), "s", "n=7"]));
     let mut joined = Vec::from_iter((2..=5).map(|machine| join(&cluster, machine, &[])));
     await_copies(&cluster, 5, 5);
     assert!(complaint(&cluster, &["node", "drain", "n1"]).contains("needs 5 nodes"));
@@ -76,7 +81,9 @@ fn one_node_grows_to_five_copies_and_can_then_leave() {
     printed(&cluster, &["node", "drain", "n1"]);
     assert_eq!(members(&cluster).unwrap()[0].state, MemberState::Drained);
     assert!(printed(&cluster, &["node", "list"]).contains("east"));
-    assert!(complaint(&cluster, &["shard", "move", "s1", "n1,n2,n3,n4,n5"]).contains("n1 is drained"));
+    assert!(
+        complaint(&cluster, &["shard", "move", "s1", "n1,n2,n3,n4,n5"]).contains("n1 is drained")
+    );
     let stores = cluster.node(NodeId(1)).data.join("stores");
     assert!(comes_true(|| fs::read_dir(&stores).unwrap().count() == 0));
 
@@ -99,7 +106,8 @@ fn a_second_node_of_one_id_is_refused_and_a_replacement_is_not() {
     assert!(refusal(&cluster).contains("n5"));
 
     let (data, path) = (cluster.folder().join("twin"), cluster.folder().join("twin.toml"));
-    let twin = Config { node: NodeId(5), host: spare_host(&cluster, 2), data, ..first_config(&cluster) };
+    let twin =
+        Config { node: NodeId(5), host: spare_host(&cluster, 2), data, ..first_config(&cluster) };
     twin.write(&path).unwrap();
     let refused = complaint(&cluster, &["node", "--config", path.to_str().unwrap()]);
     assert!(refused.contains("give each node an ID of its own"), "{refused}");
@@ -117,7 +125,7 @@ fn a_second_node_of_one_id_is_refused_and_a_replacement_is_not() {
 fn a_node_joins_a_cluster_with_tls_by_its_own_certificate() {
     let cluster = start(1, &["--tls"]);
     let certs = cluster.folder().join("certs").display().to_string();
-    printed(&cluster, &["certs", "node", "n2", "--host", &spare_host(&cluster, 2), "--certs", &certs]);
+    printed(&cluster, &["certs", "node", "n2", &spare_host(&cluster, 2), "--certs", &certs]);
     let _joined = join(&cluster, 2, &["--id", "n2", "--certs", &certs]);
     await_copies(&cluster, 2, 2);
 }
@@ -138,4 +146,30 @@ fn a_shard_has_more_or_fewer_replicas_and_no_placement_that_cannot_be_met() {
     await_copies(&cluster, 5, 3);
     assert_eq!(printed(&cluster, &["ns", "get", "/far"]).trim(), "out");
     eventually(|| cluster.verify()).unwrap();
+}
+
+#[test]
+fn a_shard_that_outgrows_its_limit_is_split_and_the_halves_part() {
+    let tuning = "split_above_mib=1,balance_after='1s',flush_every='200ms'";
+    let cluster = start(10, &["--shards", "1", "--tune", tuning]);
+    let noise = || String::from_iter((0..64).map(|_| format!("{:016x}", rand::random::<u64>())));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(async {
+        printed(&cluster, &["table", "create", "t"]);
+        let table = stratum_client::Client::new([cluster.node(NodeId(1)).table.clone()])
+            .unwrap()
+            .table("t");
+        let put = async |n: u32| {
+            while table.put((format!("p{n}"), "s"), [("v", noise())]).await.is_err() {}
+        };
+        futures::future::join_all((0..2500).map(put)).await;
+    });
+    eventually(|| {
+        let (shards, members) = (cluster.status()?.shards, members(&cluster)?);
+        ensure!(shards.len() >= 2, "it has not split: {shards:?}");
+        ensure!(members.iter().all(|member| !member.shards.is_empty()), "{members:?}");
+        Ok(())
+    })
+    .unwrap();
+    assert!(printed(&cluster, &["table", "get", "t", "p7", "s"]).contains("v"));
 }

@@ -128,3 +128,13 @@ fn a_repair_finds_another_newcomer_and_an_operators_move_is_undone() {
         assert_eq!(plan(&layout, &shards, &[6])[0].to, to);
     }
 }
+
+#[test]
+fn a_move_does_not_wait_for_members_that_were_lost_on_the_way() {
+    let mut shards = shards([on(1..=5)]);
+    let to = on([1, 2, 3, 4, 6]);
+    shards[0].moving = Some(Move { id: 0, from: on(1..=5), to, reason: Reason::Balance });
+    let Step { to, reason, .. } = plan(&losing(9, |n| n <= 2), &shards, &[]).remove(0);
+    assert!(to.servers.len() == 5 && to.servers.iter().all(|node| node.0 > 2), "{to:?}");
+    assert_eq!(reason, Reason::Repair);
+}

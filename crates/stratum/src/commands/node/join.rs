@@ -65,7 +65,12 @@ impl Args {
             );
             let config = self.apply(data)?;
             config.write(&path)?;
-            println!("Joined {} as {}. Its config is {}.", config.cluster, config.node, path.display());
+            println!(
+                "Joined {} as {}. Its config is {}.",
+                config.cluster,
+                config.node,
+                path.display()
+            );
         }
         node::Args { config: path, insecure: self.insecure }.run(extension)
     }
@@ -92,9 +97,10 @@ impl Args {
 
         let dialer = tls.map(Dialer::with_tls).transpose()?.unwrap_or_default();
         let applicant = Applicant { node: self.id, replaces: self.replace, record: record(&own) };
-        let Welcome { admission, secret, tuning } = AdminClient::new(vec![self.seed.clone()], &dialer)
-            .post("/v1/nodes", &applicant)
-            .context("cannot join")?;
+        let Welcome { admission, secret, tuning } =
+            AdminClient::new(vec![self.seed.clone()], &dialer)
+                .post("/v1/nodes", &applicant)
+                .context("cannot join")?;
         let (cluster, node, seeds) = (admission.cluster, admission.node, admission.seeds);
         Config { cluster, node, seeds, secret, tuning, ..own }.checked()
     }

@@ -76,7 +76,8 @@ fn print_members(members: Vec<Member>) {
     for Member { id, address, location, state, is_meta_member, shards } in members {
         let meta_store = is_meta_member.then(|| "MetaStore".to_owned());
         let holds = listed(meta_store.into_iter().chain(shards.iter().map(ToString::to_string)));
-        let [zone, rack] = [&location.zone, &location.rack].map(|it| if it.is_empty() { "-" } else { it });
+        let [zone, rack] =
+            [&location.zone, &location.rack].map(|it| if it.is_empty() { "-" } else { it });
         row([&id.to_string(), &format!("{state:?}").to_lowercase(), zone, rack, &address, &holds]);
     }
 }

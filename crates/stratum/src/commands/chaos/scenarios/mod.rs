@@ -13,6 +13,7 @@ mod random;
 mod review;
 mod rolling_restart;
 mod seals_under_fire;
+mod self_repair;
 mod snapshots;
 mod splits;
 mod switches;
@@ -62,6 +63,8 @@ enum Scenario {
     RollingRestart,
     /// Shards split, while the driver, two replicas and then all nodes are killed half-way
     Splits,
+    /// Nodes are drained, the controller is killed, and every seed dies for good
+    SelfRepair,
 }
 
 #[derive(clap::Args)]
@@ -134,6 +137,7 @@ impl Scenario {
             Self::Switches => switches::plan,
             Self::RollingRestart => rolling_restart::plan,
             Self::Splits => splits::plan,
+            Self::SelfRepair => self_repair::plan,
         };
         plan(is_small)
     }

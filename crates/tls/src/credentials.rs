@@ -6,14 +6,14 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use arc_swap::ArcSwap;
-use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::pki_types::ServerName;
 use rustls::server::Acceptor;
 use stratum_types::Principal;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use crate::read_ahead::ReadAhead;
-use crate::trust::{Trust, sections};
+use crate::trust::Trust;
 use crate::{Files, Pems, Secured, Subject, invalid, unix_seconds};
 
 /// Clones share them.
@@ -22,6 +22,8 @@ pub struct Credentials(Arc<Shared>);
 
 struct Shared {
     files: Files,
+    /// Where a node is reached.
+    host: Option<ServerName<'static>>,
     trust: ArcSwap<Trust>,
     /// Counts the changes to `trust`, so that a stream sees cheaply that there was none.
     generation: AtomicU64,
@@ -30,10 +32,22 @@ struct Shared {
 }
 
 impl Credentials {
+    /// A client's. Whether its certificate is any good is left for nodes to say.
     pub fn load(files: Files) -> io::Result<Self> {
-        let trust = Trust::new(files.read()?).map_err(|why| unusable(&files, why))?;
+        Self::load_with(files, None)
+    }
+
+    /// Those of the node at `address`. It takes no certificate that its peers would refuse.
+    pub fn load_for_node(files: Files, address: &str) -> io::Result<Self> {
+        Self::load_with(files, Some(name_in(address)?))
+    }
+
+    fn load_with(files: Files, host: Option<ServerName<'static>>) -> io::Result<Self> {
+        let trust = Trust::new(files.read()?).and_then(|it| it.fit_for(host.as_ref()));
+        let trust = trust.map_err(|why| unusable(&files, why))?;
         Ok(Self(Arc::new(Shared {
             files,
+            host,
             trust: ArcSwap::from_pointee(trust),
             generation: AtomicU64::new(0),
             unix_seconds: AtomicI64::new(unix_seconds()),
@@ -43,13 +57,15 @@ impl Credentials {
     /// Reads the files again, and says whether they had changed. After an error, the old ones stay
     /// in use. Open streams whose other end is no longer trusted fail when next used.
     pub fn reload(&self) -> io::Result<bool> {
-        let Shared { files, trust, generation, .. } = &*self.0;
+        let Shared { files, host, trust, generation, .. } = &*self.0;
         self.0.unix_seconds.store(unix_seconds(), Relaxed);
         let pems = files.read()?;
         if pems == trust.load().pems {
             return Ok(false);
         }
-        let new = Trust::new(pems).map_err(|why| unusable(files, why))?;
+        let host = host.as_ref().filter(|_| pems.cert != trust.load().pems.cert);
+        let new =
+            Trust::new(pems).and_then(|it| it.fit_for(host)).map_err(|why| unusable(files, why))?;
         if new.own.principal != self.own().principal {
             return Err(unusable(files, invalid(format!("it is of {}", new.own.principal))));
         }
@@ -69,14 +85,6 @@ impl Credentials {
 
     pub fn own(&self) -> Subject {
         self.0.trust.load().own.clone()
-    }
-
-    /// Whether a party that trusts what this one does would accept it as the node at `address`.
-    pub fn check_own(&self, address: &str) -> io::Result<()> {
-        let trust = self.trust();
-        let chain = sections::<CertificateDer>(&trust.pems.cert, "the certificate's file")?;
-        let checked = trust.check(&chain, Some(&name_in(address)?)).and(trust.check(&chain, None));
-        checked.map_err(|why| unusable(self.files(), why))
     }
 
     /// Answers a caller. It has no time limit of its own.

@@ -89,6 +89,15 @@ impl Trust {
         })
     }
 
+    /// Fails if peers who trust the same would refuse this certificate from the node at `host`.
+    pub fn fit_for(self, host: Option<&ServerName>) -> io::Result<Self> {
+        if host.is_some() {
+            let chain = sections(&self.pems.cert, "the certificate's file")?;
+            self.check(&chain, None).and(self.check(&chain, host))?;
+        }
+        Ok(self)
+    }
+
     /// Whether a handshake would accept this chain now: from a caller, or from the `callee`.
     pub fn check(&self, chain: &[CertificateDer], callee: Option<&ServerName>) -> io::Result<()> {
         let (own, rest) = chain.split_first().ok_or_else(|| invalid("no certificate was shown"))?;

@@ -30,14 +30,13 @@ pub(super) async fn credentials(
         );
         return Ok(None);
     };
-    let credentials = Credentials::load(files.clone())?;
+    let credentials = Credentials::load_for_node(files.clone(), &config.address(Port::Peer))?;
     let (holder, file) = (credentials.own().principal, files.cert.display());
     ensure!(
         holder == Principal::Node(config.node),
         "{file} is the certificate of {holder}; make {}'s with `stratum certs node`",
         config.node
     );
-    credentials.check_own(&config.address(Port::Peer))?;
     Ok(Some(credentials))
 }
 

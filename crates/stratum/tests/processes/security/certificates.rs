@@ -151,8 +151,12 @@ fn a_node_will_not_start_exposed_or_with_the_wrong_certificate() {
     let told = complaint(&cluster, &["node", "--insecure", "--config", path.to_str().unwrap()]);
     assert!(!told.contains("--insecure"), "{told}");
 
-    let tls = Some(Files::in_folder(&certs(&cluster), "root"));
-    assert!(complaint_of(Config { tls, ..good.clone() }).contains("certificate of client"));
+    run_certs(&cluster, &format!("node n2 {}", good.host));
+    for (holder, why) in [("root", "cannot use the certificate"), ("n2", "certificate of node n2")]
+    {
+        let tls = Some(Files::in_folder(&certs(&cluster), holder));
+        assert!(complaint_of(Config { tls, ..good.clone() }).contains(why));
+    }
     let elsewhere = Config { host: "127.0.0.1".into(), ..good };
     assert!(complaint_of(elsewhere).contains("not valid for name"));
 }

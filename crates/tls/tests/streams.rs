@@ -1,0 +1,113 @@
+//! Streams between two parties, in memory.
+
+use std::io;
+use std::time::{Duration, SystemTime};
+
+use stratum_tls::{Authority, Credentials, Secured, Validity};
+use stratum_types::{NodeId, Principal};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
+
+const ADDRESS: &str = "n1.example:7000";
+
+type Stream = Secured<DuplexStream>;
+
+struct Parties {
+    authority: Authority,
+    node: Credentials,
+    _folder: TempDir,
+}
+
+impl Parties {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let authority = Authority::create(folder.path()).unwrap();
+        let files = authority.issue_node(NodeId(1), &["n1.example".into()], Authority::days(1));
+        let node = Credentials::load_for_node(files.unwrap(), ADDRESS).unwrap();
+        Self { authority, node, _folder: folder }
+    }
+
+    fn client(&self, valid: Validity) -> Credentials {
+        Credentials::load(self.authority.issue_client("ada", valid).unwrap()).unwrap()
+    }
+}
+
+/// The pipe is much smaller than a record, so that writers are forever held up in mid-record.
+async fn join(
+    caller: &Credentials,
+    callee: &Credentials,
+    at: &str,
+) -> io::Result<(Stream, Stream)> {
+    let (near, far) = duplex(3000);
+    tokio::try_join!(caller.connect(near, at), callee.accept(far))
+}
+
+#[tokio::test]
+async fn what_is_written_arrives_with_no_flush() {
+    let parties = Parties::new();
+    let client = parties.client(Authority::days(1));
+    let (mut near, mut far) = join(&client, &parties.node, ADDRESS).await.unwrap();
+    assert_eq!(near.principal(), &Principal::Node(NodeId(1)));
+    assert_eq!(far.principal(), &Principal::Client("ada".into()));
+    for length in [1, 2999, 16_384, 16_385, 70_000, 1 << 20] {
+        let sent = Vec::from_iter((0..length).map(|index: u32| (index % 251) as u8));
+        let mut received = vec![0; sent.len()];
+        tokio::try_join!(near.write_all(&sent), far.read_exact(&mut received)).unwrap();
+        assert!(sent == received);
+    }
+}
+
+#[tokio::test]
+async fn a_caller_takes_only_the_node_at_that_address() {
+    let parties = Parties::new();
+    let client = parties.client(Authority::days(1));
+    assert!(join(&client, &parties.node, "n2.example:7000").await.is_err());
+    assert!(join(&parties.node, &client, ADDRESS).await.is_err());
+    assert!(join(&client, &Parties::new().node, ADDRESS).await.is_err());
+}
+
+#[tokio::test]
+async fn an_open_stream_ends_when_its_certificate_is_revoked() {
+    let parties = Parties::new();
+    let client = parties.client(Authority::days(1));
+    let (mut near, mut far) = join(&client, &parties.node, ADDRESS).await.unwrap();
+    near.write_all(b"ab").await.unwrap();
+    far.read_u8().await.unwrap();
+    parties.authority.revoke(&client.files().cert).unwrap();
+    assert!(parties.node.reload().unwrap());
+    assert!(far.read_u8().await.is_err() && far.write_u8(0).await.is_err());
+}
+
+#[tokio::test]
+async fn an_open_stream_ends_when_its_certificate_expires() {
+    let (parties, mut life) = (Parties::new(), Duration::from_secs(1));
+    // A busy machine may miss so short a life altogether.
+    let (end, (mut near, mut far)) = loop {
+        life *= 2;
+        let end = SystemTime::now() + life;
+        match join(&parties.client(Authority::days(1).start..end), &parties.node, ADDRESS).await {
+            Ok(streams) => break (end, streams),
+            Err(why) => assert!(life < Duration::from_secs(100), "{why}"),
+        }
+    };
+    while SystemTime::now() < end + Duration::from_secs(1) {
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    assert!(!parties.node.reload().unwrap());
+    near.write_u8(0).await.unwrap();
+    assert!(far.read_u8().await.is_err());
+}
+
+#[tokio::test]
+async fn a_node_keeps_its_certificate_if_the_new_one_would_cut_it_off() {
+    let parties = Parties::new();
+    let renew = |host: &str| {
+        parties.authority.issue_node(NodeId(1), &[host.into()], Authority::days(9)).unwrap();
+        parties.node.reload()
+    };
+    let first = parties.node.own();
+    assert!(renew("mistyped.example").is_err());
+    assert_eq!(parties.node.own(), first);
+    assert!(renew("n1.example").unwrap());
+    assert!(parties.node.own().expires > first.expires);
+}

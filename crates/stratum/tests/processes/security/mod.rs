@@ -65,3 +65,15 @@ fn await_in_log(cluster: &ScratchCluster, node: NodeId, words: &str) {
 fn block_on<T>(work: impl Future<Output = T>) -> T {
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(work)
 }
+
+#[test]
+fn every_command_in_the_guide_runs() {
+    let cluster = crate::start(1, &["--tls"]);
+    std::os::unix::fs::symlink(cluster.folder(), cluster.folder().join(".stratum")).unwrap();
+    let guide = include_str!("../../../../../docs/security.md");
+    for words in guide.lines().filter_map(|line| line.strip_prefix("stratum ")) {
+        let mut command = stratum(&cluster, &Vec::from_iter(words.split(' ')));
+        let output = command.current_dir(cluster.folder()).output().unwrap();
+        assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+}

@@ -127,3 +127,8 @@ Recovery on the same stream is held by `a_queue_that_stands_is_shed_and_every_ca
   node, and then serializably at that revision at the next, which had not applied it yet. Such a read now waits.
   With that read added, 16 of 32 seeds of the `kv` simulation fail without the fix.
 - **Watches went silent when their replica moved away** ([the key-value store](the-key-value-store.md)).
+
+## Found by fuzzing
+- **An entry that named one layer twice hung the node.** The layer waited for its own lock, on the thread that runs
+  every protocol. No client and no honest node writes such an entry. It now halts only that replica. The `entries`
+  target of `no_decoder_is_fooled_or_brought_down` hung before the fix.

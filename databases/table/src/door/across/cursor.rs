@@ -11,9 +11,6 @@ use stratum_types::wire;
 
 use crate::state::feed::Progress;
 
-/// Each costs a job. It is more than a table has shards.
-const SPANS_MAX: usize = 1 << 14;
-
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Cursor {
     pub table: DatasetId,
@@ -62,6 +59,12 @@ impl Cursor {
         self.spans.values().all(|span| span.progress.after.is_some())
     }
 
+    /// Each span costs a job, so a made-up cursor must not have many. A true one has one for each
+    /// range, or two while that is being split.
+    pub fn fits(&self, table: &Dataset) -> bool {
+        self.table == table.id && self.spans.len() <= 2 * table.ranges.len()
+    }
+
     fn covers_its_hashes(&self) -> bool {
         let hash = self.partition.as_deref().map(partition_hash);
         let (first, last) = hash.map_or((0, u64::MAX), |hash| (hash, hash));
@@ -69,6 +72,6 @@ impl Cursor {
             let follows = next == first.into() && first <= span.last_hash;
             follows.then(|| u128::from(span.last_hash) + 1)
         });
-        self.spans.len() <= SPANS_MAX && end == Some(u128::from(last) + 1)
+        end == Some(u128::from(last) + 1)
     }
 }

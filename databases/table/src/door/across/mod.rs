@@ -56,7 +56,7 @@ struct Found {
 
 /// Why a call stopped early.
 enum Stop {
-    /// The table was dropped. Another may have its name.
+    /// The table is not as it was found: it was dropped, say, and another may have its name.
     Gone,
     Failed(Failure),
 }

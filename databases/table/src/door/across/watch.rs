@@ -71,9 +71,10 @@ impl Across {
         cursor: Cursor,
         limit: usize,
     ) -> Result<(pb::WatchResponse, Watch), Stop> {
-        if cursor.table != table.dataset.id {
+        if !cursor.fits(&table.dataset) {
             self.refresh().await?;
-            if self.known(&table.name).is_none_or(|now| now.dataset.id != table.dataset.id) {
+            // That may have been this node's map, and not the cursor.
+            if self.known(&table.name).is_none_or(|now| now.dataset != table.dataset) {
                 return Err(Stop::Gone);
             }
             let why = "the cursor is from another table, or an earlier one of this name";

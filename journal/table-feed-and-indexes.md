@@ -22,6 +22,20 @@ A write's changes are stored under its partition, and a small second key lists t
 second, a service that watches one partition and was away for an hour would have to read an hour of the whole
 shard.
 
+A node's user CPU for each call, in µs, in three runs each: one node, 600-byte rows, 20,000 puts or 60,000 gets a
+second. The machine was at a load of about 100, so only runs that were side by side compare.
+
+| | put | get |
+| --- | --- | --- |
+| the commit before these features | 11.8, 12.6, 14.8 | 2.7, 2.8, 2.8 |
+| the commit with them, a plain table | 12.2, 12.4, 15.1 | 2.5, 2.7, 3.0 |
+
+| a later commit | put |
+| --- | --- |
+| a plain table | 11.4, 11.6, 12.8 |
+| with a feed, before any of it is trimmed | 16.1, 16.5, 18.4 |
+| with an index on the 600-byte value, which every put changes | 20.9, 20.9, 23.1; two runs shed some puts |
+
 ## A cursor is versions, not log positions
 Versions already grow on each shard, and a split copies the counter along with the feed. So "these hashes, after
 this version" is true on whichever shard has them later, and no history of splits is needed. A shard answers for
@@ -50,6 +64,17 @@ has the tombstone and the name is gone from the map. Until then calls are refuse
 could say that the table is gone while another still served it. The intent is noted in the map before any of it,
 so that another node finishes a drop whose caller died; 90 of 200 simulated runs needed that, for a drop or
 another change.
+
+## Whether the simulation would notice
+Five bugs were planted by hand, one at a time, and 64 seeds of `stratum-sim tables` run on each.
+
+| the bug | seeds that failed |
+| --- | --- |
+| after a split, the upper half of a cursor takes the lower half's version | 26 |
+| a call for every shard misses a child that its map does not have | 6 |
+| a watcher is sent changes to rows that it has not been sent | 55 |
+| a cursor is never too old | 26 |
+| a dropped table takes writes | 56 |
 
 ## Wrong guesses
 - **That a shard knows where its range ends.** It knows only what it gave away, so a shard that never split

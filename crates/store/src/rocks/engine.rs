@@ -1,16 +1,27 @@
 //! What all of a node's stores share, and how each is tuned.
 
-use rocksdb::{BlockBasedOptions, Cache, DBCompressionType, LogLevel, Options};
+use std::sync::Arc;
+
+use rocksdb::{BlockBasedOptions, Cache, CompactionDecision, DBCompressionType, LogLevel, Options};
+
+use super::shredder::Shredder;
+use super::throttle::Throttle;
+
+/// How many unmerged files start a compaction.
+pub(super) const UNMERGED_FILES: u64 = 6;
 
 /// One cache of blocks and one set of background threads for every store on a node.
 #[derive(Clone)]
 pub struct RocksEngine {
     blocks: Cache,
+    pub(super) throttle: Arc<Throttle>,
+    pub(super) shredder: Shredder,
 }
 
 impl RocksEngine {
     pub fn new(cache_bytes_max: usize) -> Self {
-        Self { blocks: Cache::new_lru_cache(cache_bytes_max) }
+        let blocks = Cache::new_lru_cache(cache_bytes_max);
+        Self { blocks, throttle: Arc::default(), shredder: Shredder::default() }
     }
 
     pub(super) fn options(&self) -> Options {
@@ -22,11 +33,18 @@ impl RocksEngine {
         options.set_block_based_table_factory(&table);
         options.set_compression_type(DBCompressionType::None);
 
-        options.set_level_zero_file_num_compaction_trigger(6);
+        options.set_level_zero_file_num_compaction_trigger(UNMERGED_FILES as i32);
         options.set_max_bytes_for_level_base(1 << 30);
         options.set_max_background_jobs(4);
         // Small steady writes, so that the log's fsync never queues behind a whole file.
         options.set_bytes_per_sync(1 << 20);
+        let throttle = self.throttle.clone();
+        options.set_compaction_filter("throttle", move |_, key: &[u8], value: &[u8]| {
+            throttle.pass(key.len() + value.len());
+            CompactionDecision::Keep
+        });
+        // Else the last reader of a file deletes it, on a thread that serves requests.
+        options.set_avoid_unnecessary_blocking_io(true);
 
         // An idle store should cost no disk, thread or wake-up.
         options.set_manifest_preallocation_size(0);

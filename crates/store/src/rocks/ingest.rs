@@ -8,6 +8,7 @@ use std::time::Duration;
 use rocksdb::properties::{BACKGROUND_ERRORS, num_files_at_level};
 use rocksdb::{DB, IngestExternalFileOptions, Options, SstFileWriter};
 
+use super::engine::{RocksEngine, UNMERGED_FILES};
 use crate::{Change, StoreError};
 
 /// A read may have to look in each of these files, so beyond this many writes wait for compaction.
@@ -15,6 +16,7 @@ const UNMERGED_FILES_MAX: u64 = 24;
 const COMPACTION_CHECK: Duration = Duration::from_millis(20);
 
 pub(super) fn write(
+    engine: &RocksEngine,
     db: &DB,
     options: &Options,
     draft: &Path,
@@ -24,13 +26,14 @@ pub(super) fn write(
     if changes.peek().is_none() {
         return Ok(());
     }
-    wait_for_compaction(db)?;
+    wait_for_compaction(engine, db)?;
     let written = write_file(options, draft, changes).and_then(|()| {
         let mut moving = IngestExternalFileOptions::default();
         moving.set_move_files(true);
         Ok(db.ingest_external_file_opts(&moving, vec![draft])?)
     });
     let _ = fs::remove_file(draft);
+    engine.shredder.hold_files_in(db.path());
     written
 }
 
@@ -53,12 +56,14 @@ fn write_file<'a>(
     Ok(())
 }
 
-fn wait_for_compaction(db: &DB) -> Result<(), StoreError> {
-    while db.property_int_value(num_files_at_level(0))? >= Some(UNMERGED_FILES_MAX) {
-        if db.property_int_value(BACKGROUND_ERRORS)? > Some(0) {
-            break; // the ingestion says what went wrong
+fn wait_for_compaction(engine: &RocksEngine, db: &DB) -> Result<(), StoreError> {
+    loop {
+        let files = db.property_int_value(num_files_at_level(0))?.unwrap_or(0);
+        engine.throttle.note_backlog((files + 1).saturating_sub(UNMERGED_FILES));
+        // After an error, the ingestion says what went wrong.
+        if files < UNMERGED_FILES_MAX || db.property_int_value(BACKGROUND_ERRORS)? > Some(0) {
+            return Ok(());
         }
         std::thread::sleep(COMPACTION_CHECK);
     }
-    Ok(())
 }

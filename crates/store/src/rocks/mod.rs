@@ -7,6 +7,8 @@
 mod engine;
 mod generation;
 mod ingest;
+mod shredder;
+mod throttle;
 mod transfer;
 
 use std::fs::{self, File};
@@ -31,6 +33,7 @@ pub struct RocksStore(Arc<Inner>);
 
 struct Inner {
     root: PathBuf,
+    engine: RocksEngine,
     options: Options,
     current: RwLock<Arc<Generation>>,
     /// The last number given to a generation or a checkpoint.
@@ -57,7 +60,8 @@ impl RocksStore {
             Err(error) => return Err(error),
         };
         let (numbered, current) = (AtomicU64::new(generation.number), RwLock::new(generation));
-        Ok(Self(Arc::new(Inner { root: root.to_owned(), options, current, numbered })))
+        let (root, engine) = (root.to_owned(), engine.clone());
+        Ok(Self(Arc::new(Inner { root, engine, options, current, numbered })))
     }
 
     fn root(&self) -> &Path {
@@ -90,7 +94,7 @@ impl Store for RocksStore {
 
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
         let draft = self.root().join(format!("draft-{}.sst", self.next_number()));
-        ingest::write(self.current().db(), self.options(), &draft, changes)
+        ingest::write(&self.0.engine, self.current().db(), self.options(), &draft, changes)
     }
 
     fn is_congested(&self) -> bool {
@@ -115,6 +119,7 @@ impl Store for RocksStore {
     }
 
     fn reclaim(&self) -> Result<(), StoreError> {
+        self.0.engine.shredder.hold_files_in(self.current().db().path());
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
         self.current().db().compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);

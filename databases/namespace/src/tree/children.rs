@@ -9,6 +9,9 @@ use stratum_stack::{Direction, Fault, Read, Txn};
 use super::{Key, Node, damaged, key, text};
 use crate::model::path;
 
+/// Single rows come from the cache, and a range must open every file.
+const LOOKED_UP_MAX: u32 = 64;
+
 /// Both nodes must be saved afterwards.
 pub fn add(txn: &mut Txn, parent_path: &str, parent: &mut Node, name: &str, child: &mut Node) {
     child.slot = parent.children;
@@ -27,7 +30,7 @@ pub fn remove(
         parent.children.checked_sub(1).ok_or_else(|| damaged("a child is unlisted"))?;
     let last = slot_key(parent_path, parent.children);
     if child.slot != parent.children {
-        let name = txn.get(&last)?.ok_or_else(|| damaged("a child's slot is empty"))?;
+        let name = txn.get(&last)?.ok_or_else(empty_slot)?;
         let moved_path = path::join(parent_path, &text(name.clone())?);
         let mut moved = Node::load_known(txn, &moved_path)?;
         moved.slot = child.slot;
@@ -40,8 +43,9 @@ pub fn remove(
 
 /// In no useful order, as in ZooKeeper.
 pub fn names(store: &impl Read, path: &str, node: &Node) -> Result<Vec<Bytes>, Fault> {
-    if node.children == 0 {
-        return Ok(Vec::new());
+    if node.children <= LOOKED_UP_MAX {
+        let name = |slot| store.get(&slot_key(path, slot))?.ok_or_else(empty_slot);
+        return (0..node.children).map(name).collect();
     }
     let (first, end) = (slot_key(path, 0), slot_key(path, node.children));
     store.range(&first, Some(&end), Direction::Forward).map(|row| Ok(row?.1)).collect()
@@ -51,6 +55,10 @@ pub fn names(store: &impl Read, path: &str, node: &Node) -> Result<Vec<Bytes>, F
 pub fn count_descendants(store: &impl Read, path: &str, node: &Node) -> Result<u64, Fault> {
     let mut deeper = store.with_prefix(&key(&[b"c", path.as_bytes(), b"/"]));
     deeper.try_fold(node.children.into(), |count, row| row.map(|_| count + 1))
+}
+
+fn empty_slot() -> Fault {
+    damaged("a child's slot is empty")
 }
 
 fn slot_key(parent: &str, slot: u32) -> Key {

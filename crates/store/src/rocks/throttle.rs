@@ -1,0 +1,76 @@
+//! Spreads compaction out. At full speed it takes the whole disk for seconds, and the log's syncs
+//! wait behind it. RocksDB's own limiter cannot be told how far behind compaction is.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// While no store has more unmerged files than start a compaction. Each further one adds a half.
+const BYTES_PER_SECOND_MIN: f64 = 40e6;
+const GROWTH: f64 = 1.5;
+/// A store's count of files is heeded for this long, unless a worse one comes.
+const BACKLOG_LIFE: Duration = Duration::from_secs(15);
+const SLEEP_MIN: Duration = Duration::from_millis(5);
+
+/// One pace for all of a node's stores, since they share its disk and its compaction threads.
+pub(super) struct Throttle(Mutex<State>);
+
+struct State {
+    backlog: u64,
+    backlog_noted: Instant,
+    /// When the bytes so far will have been paid for.
+    paid_until: Instant,
+}
+
+impl Default for Throttle {
+    fn default() -> Self {
+        let now = Instant::now();
+        Self(Mutex::new(State { backlog: 0, backlog_noted: now, paid_until: now }))
+    }
+}
+
+impl Throttle {
+    /// Some store has this many files more than start a compaction.
+    pub fn note_backlog(&self, files: u64) {
+        let mut state = self.0.lock();
+        if files >= state.backlog || state.backlog_noted.elapsed() > BACKLOG_LIFE {
+            (state.backlog, state.backlog_noted) = (files, Instant::now());
+        }
+    }
+
+    /// Called by a compaction for each row. It sleeps if that is ahead of the pace.
+    pub fn pass(&self, bytes: usize) {
+        let ahead = self.0.lock().charge(bytes, Instant::now());
+        if ahead > SLEEP_MIN {
+            std::thread::sleep(ahead);
+        }
+    }
+}
+
+impl State {
+    fn charge(&mut self, bytes: usize, now: Instant) -> Duration {
+        let rate = BYTES_PER_SECOND_MIN * GROWTH.powi(self.backlog.min(32) as i32);
+        // A little credit is kept, so that the time between two rows counts.
+        let earliest = now.checked_sub(SLEEP_MIN).unwrap_or(now);
+        self.paid_until =
+            self.paid_until.max(earliest) + Duration::from_secs_f64(bytes as f64 / rate);
+        self.paid_until.saturating_duration_since(now)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_lifts_the_limit_and_a_better_count_does_not_hide_it() {
+        let wait_with = |backlogs: &[u64]| {
+            let throttle = Throttle::default();
+            backlogs.iter().for_each(|&files| throttle.note_backlog(files));
+            throttle.0.lock().charge(400_000_000, Instant::now())
+        };
+        assert!(wait_with(&[0]) > Duration::from_secs(9));
+        assert!(wait_with(&[12]) < Duration::from_millis(100));
+        assert!(wait_with(&[0, 12, 1]) < wait_with(&[1]));
+    }
+}

@@ -19,6 +19,7 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
     fn network(&self) -> &dyn Network;
     fn disk(&self) -> Arc<dyn Disk>;
+    fn note_crowd(&self) {}
     /// Says that a rare path ran, so that a test can insist that it did.
     fn mark(&self, _path: &'static str) {}
 }
@@ -119,6 +120,14 @@ impl Host {
     /// What this node shows at `/metrics`.
     pub fn metrics(&self) -> &Metrics {
         &self.metrics
+    }
+
+    /// Says that so many requests have just been served together. While that is a crowd, the machine
+    /// may keep messages waiting for a fraction of a millisecond, to serve more of them at once.
+    pub fn note_batch(&self, requests: usize) {
+        if requests >= crate::pace::CROWD {
+            self.machine.note_crowd();
+        }
     }
 
     /// Says that a rare path ran, so that a simulation can insist that it did.

@@ -1,6 +1,7 @@
 //! The host of a real process: tokio, TCP and a folder.
 
 mod disk;
+mod event_loop;
 mod network;
 mod threads;
 
@@ -14,6 +15,7 @@ use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
+pub use self::event_loop::event_loop;
 pub use self::network::{Tcp, unused_address};
 pub use self::threads::on_threads;
 use crate::{Disk, Host, Instant, Machine, Network, Task, WallTime};
@@ -65,6 +67,10 @@ impl Machine for RealMachine {
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         self.runtime.spawn_blocking(work);
+    }
+
+    fn note_crowd(&self) {
+        event_loop::note_crowd();
     }
 
     fn network(&self) -> &dyn Network {

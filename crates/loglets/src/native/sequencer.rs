@@ -25,6 +25,11 @@ const UNCOMMITTED_BYTES_MAX: usize = 64 << 20;
 /// A server that lags and has said nothing for this long is probed.
 const PROBE_PERIOD: Duration = Duration::from_millis(40);
 
+/// After an append this large from its own node, the sequencer expects the next so soon, and
+/// forwarded records wait to share its round.
+const BUSY_APPEND_BYTES: usize = 4 << 10;
+const BUSY_APPEND_GAP: Duration = Duration::from_millis(4);
+
 /// It is emptied at every turn, and each sender has a bound on what it has outstanding.
 pub(super) type Inbox = mpsc::UnboundedSender<Event>;
 
@@ -47,6 +52,9 @@ pub(super) struct Sequencer {
     /// Taken, and not yet given offsets.
     arrived: VecDeque<Record>,
     pace: Pace,
+    /// Whether some of those are from this node, and else until when that is worth waiting for.
+    has_own: bool,
+    expects_own_until: Instant,
     /// Covers `committed..tail`.
     uncommitted: VecDeque<Batch>,
     uncommitted_bytes: usize,
@@ -65,6 +73,8 @@ impl Sequencer {
             taken: BTreeMap::new(),
             arrived: VecDeque::new(),
             pace: Pace::default(),
+            has_own: false,
+            expects_own_until: Instant::default(),
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
             committed: Offset::ZERO,
@@ -110,7 +120,7 @@ impl Sequencer {
             if !self.commit() {
                 return;
             }
-            if round_timer.is_none() {
+            if round_timer.is_none() || self.has_own {
                 round_timer = self.sequence().map(|due| self.copies.host().sleep_until(due));
             }
             self.send();
@@ -122,7 +132,12 @@ impl Sequencer {
 
     fn handle(&mut self, event: Event) {
         match event {
-            Event::Append(records) => self.take(records),
+            Event::Append(records) => {
+                self.has_own = true;
+                if self.take(records) >= BUSY_APPEND_BYTES {
+                    self.expects_own_until = self.copies.host().now() + BUSY_APPEND_GAP;
+                }
+            }
             Event::Forward(forward, responder) => {
                 responder.reply(&Forwarded::Taken(self.take_forwarded(forward)));
             }
@@ -158,9 +173,12 @@ impl Sequencer {
         offered
     }
 
-    fn take(&mut self, records: Vec<Record>) {
-        self.uncommitted_bytes += records.iter().map(Record::weight).sum::<usize>();
+    /// Returns their weight.
+    fn take(&mut self, records: Vec<Record>) -> usize {
+        let bytes = records.iter().map(Record::weight).sum();
+        self.uncommitted_bytes += bytes;
         self.arrived.extend(records);
+        bytes
     }
 
     /// Gives offsets to the records that have arrived, or else says when it will.
@@ -169,9 +187,13 @@ impl Sequencer {
             return None;
         }
         let now = self.copies.host().now();
+        if !self.has_own && now < self.expects_own_until {
+            return Some(self.expects_own_until);
+        }
         if let Some(due) = self.pace.wait_until(now, !self.uncommitted.is_empty()) {
             return Some(due);
         }
+        self.has_own = false;
         self.pace.begin_round(now, self.arrived.len());
         while !self.arrived.is_empty() {
             let batch = Batch::cut_from(&mut self.arrived, self.tail);

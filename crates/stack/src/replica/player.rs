@@ -134,7 +134,9 @@ impl Replica {
         let view = self.store_run(&mut txn)?;
         let tallies = self.levels.iter().zip(txn.tallies());
         let commands = tallies.filter(|(level, _)| level.machine.is_database());
-        self.shared.counts.writes.fetch_add(commands.map(|(_, it)| it.applied).sum(), Relaxed);
+        let commands = commands.map(|(_, it)| it.applied).sum();
+        self.shared.counts.writes.fetch_add(commands, Relaxed);
+        host.note_batch(commands as usize);
         self.shared.inbox.note_run(run_bytes, host.now() - began);
         Ok(Run { view, outcomes, switched: txn.tallies()[0].applied > 0 })
     }

@@ -34,7 +34,8 @@ impl Shredder {
     /// Takes hold of a database's large files. If that fails, they are merely freed at once.
     pub fn hold_files_in(&self, folder: &Path) {
         let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-        for entry in entries.filter(|entry| entry.path().extension().is_some_and(|it| it == "sst")) {
+        for entry in entries.filter(|entry| entry.path().extension().is_some_and(|it| it == "sst"))
+        {
             if let Some(metadata) = entry.metadata().ok().filter(|it| it.len() > STEP_BYTES_MIN) {
                 let _ = self.hold(metadata.ino(), &entry.path());
             }
@@ -78,7 +79,11 @@ impl Shredder {
         held.take_if(|held| held.last_added.elapsed() > IDLE_AFTER);
         let is_deleted = |_: &u64, file: &mut File| file.metadata().is_ok_and(|it| it.nlink() == 0);
         let deleted = held.as_mut()?.by_inode.extract_if(.., is_deleted);
-        Some(deleted.filter_map(|(_, file)| file.metadata().ok().map(|it| (file, it.len()))).collect())
+        Some(
+            deleted
+                .filter_map(|(_, file)| file.metadata().ok().map(|it| (file, it.len())))
+                .collect(),
+        )
     }
 }
 

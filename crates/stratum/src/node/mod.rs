@@ -21,7 +21,6 @@ use stratum_cluster::{Location, NodeRecord, Settings, standard_layers};
 use stratum_door::serve_http;
 use stratum_host::Host;
 use stratum_host::real::{self, Tcp};
-use tokio::runtime;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -46,7 +45,7 @@ impl Args {
         prepare_process();
         // One thread runs every protocol, so that a round of messages is never handed from core
         // to core.
-        let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = real::event_loop()?;
         let served = runtime.block_on(serve(config, self.insecure, Arc::new(extension)));
         // Stopping is crashing: all that was acknowledged is already durable. No destructor runs,
         // since RocksDB's would race with its own threads.

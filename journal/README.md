@@ -34,6 +34,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Measuring the bare log](measuring-the-bare-log.md)
 - [The buffered store and the row cache](buffered-store-and-row-cache.md)
 - [Threads, pacing and follower reads](threads-and-pacing.md)
+- [Beats, fewer rounds and gentle compaction](beats-and-gentle-compaction.md)
 - [Leases against barriers](leases-against-barriers.md)
 - [Three replicas against five](three-replicas-against-five.md)
 - [Overload](overload.md)

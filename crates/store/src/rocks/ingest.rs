@@ -1,18 +1,21 @@
 //! Adds a batch of changes to a database as one sorted file.
 
 use std::fs::{self, File};
-use std::io;
+use std::num::NonZero;
 use std::path::Path;
 use std::time::Duration;
 
 use rocksdb::properties::{BACKGROUND_ERRORS, num_files_at_level};
 use rocksdb::{DB, IngestExternalFileOptions, Options, SstFileWriter};
+use rustix::fs::{Advice, fadvise};
 
 use super::engine::{RocksEngine, UNMERGED_FILES};
 use crate::{Change, StoreError};
 
 /// A read may have to look in each of these files, so beyond this many writes wait for compaction.
 const UNMERGED_FILES_MAX: u64 = 24;
+/// The most that the kernel reads ahead on one request, as it is usually set.
+const READ_AHEAD_BYTES: usize = 128 << 10;
 const COMPACTION_CHECK: Duration = Duration::from_millis(20);
 
 pub(super) fn write(
@@ -52,7 +55,10 @@ fn write_file<'a>(
     }
     file.finish()?;
     // The writer drops the file from the page cache, and a range would then wait for the disk.
-    io::copy(&mut io::BufReader::with_capacity(256 << 10, File::open(path)?), &mut io::sink())?;
+    let (written, step) = (File::open(path)?, NonZero::new(READ_AHEAD_BYTES as u64));
+    for offset in (0..written.metadata()?.len()).step_by(READ_AHEAD_BYTES) {
+        let _only_advice = fadvise(&written, offset, step, Advice::WillNeed);
+    }
     Ok(())
 }
 

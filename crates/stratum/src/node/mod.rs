@@ -138,7 +138,7 @@ fn settings(
 /// Fails as starting the node would, for want of a certificate or of its address.
 pub(crate) fn check_can_listen(config: &Config, insecure: bool) -> anyhow::Result<()> {
     config.check_port()?;
-    let runtime = runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = real::event_loop()?;
     runtime.block_on(network::credentials(config, insecure))?;
     let address = config.listen_address(Port::Peer);
     std::net::TcpListener::bind(&address).with_context(|| format!("cannot listen on {address}"))?;

@@ -10,7 +10,7 @@ fn every_stratum_command_in_the_readme_runs() {
         .filter_map(|line| line.strip_prefix("stratum "));
     let run = |command: &str| printed(&cluster, &command.split(' ').collect::<Vec<_>>());
     let output: String = commands.map(run).collect();
-    for expected in ["owner=ada", "blue", "mine", "table namespace; tables hosts"] {
+    for expected in ["owner=ada", "blue", "mine", "table namespace kv; tables hosts"] {
         assert!(output.contains(expected), "{expected:?} is not in:\n{output}");
     }
 }

@@ -10,6 +10,7 @@ use crate::{fields, pb};
 const ITEMS: u32 = 1;
 /// The tag's field in a `Call` and in a `Reply`.
 const TAG: u32 = 1;
+const USUAL_BYTES_MAX: usize = 64 << 10;
 
 /// A batch that is still encoded. Iterating gives each item's bytes, so that a huge batch can be
 /// worked through a little at a time, and an oversized call refused without being decoded.
@@ -57,16 +58,21 @@ impl Iterator for Batch {
 
 /// A batch in the making.
 #[derive(Default)]
-pub struct BatchWriter(Vec<u8>);
+pub struct BatchWriter {
+    items: Vec<u8>,
+    /// The size of the last batch. Starting with that much room saves copying as this one grows.
+    usual_bytes: usize,
+}
 
 impl BatchWriter {
     /// Begins an item, to which the caller adds `length` bytes of fields besides the tag.
     pub fn begin(&mut self, tag: u64, length: usize) -> &mut Vec<u8> {
         let length = fields::integer_size(tag) + length;
-        self.0.reserve(fields::size(length));
-        fields::begin(ITEMS, length, &mut self.0);
-        fields::put_integer(TAG, tag, &mut self.0);
-        &mut self.0
+        let expected = if self.items.is_empty() { self.usual_bytes * 5 / 4 } else { 0 };
+        self.items.reserve(fields::size(length).max(expected));
+        fields::begin(ITEMS, length, &mut self.items);
+        fields::put_integer(TAG, tag, &mut self.items);
+        &mut self.items
     }
 
     pub fn call(&mut self, tag: u64, request: &pb::call::Request) {
@@ -78,11 +84,13 @@ impl BatchWriter {
     }
 
     pub fn bytes(&self) -> usize {
-        self.0.len()
+        self.items.len()
     }
 
     /// Takes what was written, if anything was.
     pub fn take(&mut self) -> Option<Batch> {
-        (!self.0.is_empty()).then(|| Batch(std::mem::take(&mut self.0).into()))
+        let items = Some(std::mem::take(&mut self.items)).filter(|items| !items.is_empty())?;
+        self.usual_bytes = items.len().min(USUAL_BYTES_MAX);
+        Some(Batch(items.into()))
     }
 }

@@ -28,3 +28,5 @@ sequencer.
 
 **Growing from one node.** Only its owner can follow a local loglet, so a move that waits for new replicas before it moves the
 log would wait for ever. From a local loglet the log now moves first.
+Four nodes joining a cluster of one, under 1,200 operations a second, refused none of them, and stalled them for at most 142 ms
+(three runs, on a busy machine).

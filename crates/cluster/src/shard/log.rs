@@ -67,13 +67,13 @@ impl Log for ShardLog {
         // A sequencer that dies is replaced. With none, leading falls to the first who answers.
         let first_up = || replicas.iter().copied().find(|&node| !self.peers.health(node).is_down());
         let leader = sequencer.or_else(first_up).unwrap_or(NodeId(0));
-        // An outside engine is trusted to be as safe as our own servers would be.
-        let copies = match live.servers.len() {
-            0 => replicas.len().min(COPIES),
-            servers => servers,
-        };
-        Members { leader, quorum: majority(copies), replicas }
+        Members { leader, quorum: quorum(live.servers.len(), replicas.len()), replicas }
     }
+}
+
+/// An outside engine has no servers. It is trusted to be as safe as our own would be.
+fn quorum(servers: usize, replicas: usize) -> usize {
+    majority(if servers == 0 { replicas.min(COPIES) } else { servers })
 }
 
 fn append_failure(error: AppendError) -> Failure {
@@ -88,4 +88,12 @@ fn append_failure(error: AppendError) -> Failure {
 
 fn unavailable(why: Unavailable) -> Failure {
     append_failure(why.into())
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_log_on_an_outside_engine_is_not_trimmed_on_one_stores_word() {
+        assert_eq!([1, 3, 5, 40].map(|replicas| super::quorum(0, replicas)), [1, 2, 3, 3]);
+    }
 }

@@ -1,7 +1,8 @@
 //! Nodes that join, die and are drained. The scenario `self-repair` does the like under load.
 
 use std::fs::{self, File};
-use std::process::{Child, Command};
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
 
 use anyhow::ensure;
 use stratum::node::config::Config;
@@ -93,6 +94,23 @@ fn one_node_grows_to_five_copies_and_can_then_leave() {
         let row = printed(&cluster, &["table", "--node", &door, "get", "t", &format!("p{n}"), "s"]);
         assert!(row.contains('7'), "{row}");
     }
+}
+
+#[test]
+fn one_node_grows_under_load_and_its_clients_lose_nothing() {
+    let cluster = start(1, &[]);
+    let record = cluster.folder().join("record").display().to_string();
+    let options = "chaos load --run grow --seconds 10 --rate 1000 --namespace-rate 200 --keys 200";
+    let mut load = stratum(&cluster, &Vec::from_iter(options.split(' ')));
+    let mut load = load.args(["--record", &record]).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(load.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap() == "the load has started"));
+
+    let _joined = Vec::from_iter((2..=5).map(|machine| join(&cluster, machine, &[])));
+    await_copies(&cluster, 5, 5);
+    assert!(load.wait().unwrap().success());
+    println!("{}", printed(&cluster, &["chaos", "check", &record]));
+    eventually(|| cluster.verify()).unwrap();
 }
 
 #[test]

@@ -23,8 +23,8 @@ const FORK: &[u8] = b"fork";
 const SWEEP: &[u8] = b"sweep";
 
 const NOWHERE: u64 = u64::MAX;
-/// Leaves most of the player's time to clients, and still deletes some 50,000 rows a second.
-const SWEEP_PAUSE: Duration = Duration::from_millis(10);
+/// A sweep rests this many times as long as its last step took, so it gives way on a busy shard.
+const SWEEP_REST: u32 = 3;
 const LEADER_CHECK: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -148,11 +148,13 @@ impl Split {
     }
 
     async fn keep_sweeping(&self) {
-        let mut is_sweeping = self.is_sweeping.subscribe();
+        let (host, mut is_sweeping) = (self.context.host(), self.is_sweeping.subscribe());
         while is_sweeping.wait_for(|&is_sweeping| is_sweeping).await.is_ok() {
             let leads = self.context.log().members().leader == self.context.me();
+            let began = host.now();
             let has_swept = leads && self.context.propose(&Header::Sweep).await.is_ok();
-            self.context.host().sleep(if has_swept { SWEEP_PAUSE } else { LEADER_CHECK }).await;
+            let rest = (SWEEP_REST * (host.now() - began)).min(LEADER_CHECK);
+            host.sleep(if has_swept { rest } else { LEADER_CHECK }).await;
         }
     }
 

@@ -14,6 +14,8 @@ use super::messages::{Borrow, IsSound, Manifest, ReadChunk};
 const CHUNKS_IN_FLIGHT: usize = 12;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const FINDING_PAUSE: Duration = Duration::from_millis(20);
+/// Every replica of a split's new shard is stranded for a moment, which is no cause for alarm.
+const QUIET_WAIT: Duration = Duration::from_secs(2);
 /// A donor must flush before it can lend, which may wait for its compactions.
 const BORROW_WAIT: Duration = Duration::from_secs(60);
 
@@ -32,8 +34,9 @@ impl Snapshot {
 
     async fn rescue_at_last(&self) {
         let (host, mut complaint) = (self.context.host(), String::new());
+        let began = host.now();
         while let Err(why) = self.rescue().await {
-            if why != complaint {
+            if why != complaint && host.now() - began > QUIET_WAIT {
                 tracing::warn!("no snapshot yet: {why}");
                 complaint = why;
             }

@@ -4,10 +4,11 @@ use parking_lot::Mutex;
 use stratum_host::Instant;
 use stratum_host::sim::Sim;
 use stratum_layers::snapshot::{self, Snapshot};
+use stratum_layers::split::{Fork, Split};
 use stratum_layers::trim::{self, Trim};
 use stratum_stack::testing::{Add, Counters, TestShard};
-use stratum_stack::{Context, Fault, Layer, Parts, Position, Stack};
-use stratum_types::NodeId;
+use stratum_stack::{Context, DatasetId, Fault, Layer, Parts, Position, Slice, Stack};
+use stratum_types::{LogId, NodeId};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -66,6 +67,31 @@ fn nothing_is_trimmed_on_the_word_of_a_minority() {
         (3..=5).for_each(|node| shard.machine(node).kill());
         write_for(sim, &shard, 30).await;
         assert_eq!(shard.log.trimmed(), Position::ZERO);
+    });
+}
+
+#[test]
+fn a_fork_stops_each_replica_until_it_is_made_and_is_not_trimmed_away_before_its_release() {
+    let sim = Sim::new(0);
+    sim.clone().run(async move {
+        let mut shard = TestShard::start(&sim, 5, |parts| stack(parts).layer(Split::new)).await;
+        let split = |shard: &TestShard, node| shard.replica(node).layer::<Split>().unwrap();
+        let slices = vec![Slice { dataset: DatasetId(1), first_hash: 5, last_hash: 9 }];
+        let heir = LogId(2);
+        split(&shard, 1).fork(Fork { heir, start: Position(1 << 40), slices }).await.unwrap();
+        sim.host().sleep(5 * SECOND).await;
+        shard.restart(5).await;
+        for node in 1..=5 {
+            sim.host().sleep(SECOND).await;
+            let (_, position) = split(&shard, node).until_forking().await;
+            split(&shard, node).go_on(position);
+        }
+        write_for(&sim, &shard, 10).await;
+        assert_eq!(shard.log.trimmed(), Position::ZERO);
+
+        split(&shard, 1).release(heir).await.unwrap();
+        write_for(&sim, &shard, 10).await;
+        assert!(shard.log.trimmed() > Position(100));
     });
 }
 

@@ -1,6 +1,7 @@
 //! Four nodes in this process. Nodes 1 to 3 have a replica of both shards, and node 4 has none.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -11,11 +12,13 @@ use stratum_host::{Host, Task};
 use stratum_layers::batching::Batching;
 use stratum_layers::reclaim::Reclaim;
 use stratum_layers::sessions::{self, Sessions};
+use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
 use stratum_net::{Identity, Peers};
 use stratum_stack::testing::FakeLog;
 use stratum_stack::{
-    Dataset, DatasetId, Directory, Doors, Failure, FailureKind, Handle, Parts, Stack,
+    Dataset, DatasetId, Directory, Doors, Failure, FailureKind, Handle, Parts, Position, Replica,
+    Slice, Stack, Urgency,
 };
 use stratum_store::MemoryStore;
 use stratum_table::{Table, door};
@@ -42,6 +45,7 @@ pub struct Cluster {
 pub struct Node {
     pub relay: Relay,
     host: Host,
+    directory: Arc<StaleDirectory>,
     /// Dropping these stops its replicas, and leaves its door open.
     players: Vec<Task>,
     _door: Task,
@@ -62,7 +66,7 @@ pub struct Map {
 struct StaleDirectory {
     map: Arc<Map>,
     known: Tables,
-    replicas: BTreeMap<LogId, Handle<Table>>,
+    replicas: Mutex<BTreeMap<LogId, Handle<Table>>>,
     own_door: String,
 }
 
@@ -111,11 +115,11 @@ impl Directory<Table> for StaleDirectory {
     }
 
     async fn check_health(&self) -> Result<(), Failure> {
-        self.replicas.values().try_for_each(|replica| replica.read_stale().map(drop))
+        self.replicas.lock().values().try_for_each(|replica| replica.read_stale().map(drop))
     }
 
     fn replica(&self, shard: LogId) -> Option<Handle<Table>> {
-        self.replicas.get(&shard).cloned()
+        self.replicas.lock().get(&shard).cloned()
     }
 
     fn doors(&self, _: LogId) -> Doors {
@@ -154,24 +158,49 @@ impl Cluster {
             self.map.doors.lock().push(relay.address.clone());
             let peers = lone_peers(&host, node).await;
             for (shard, log) in SHARDS.into_iter().zip(&self.logs) {
-                let store = Arc::new(MemoryStore::open(host.disk(), shard.to_string()).unwrap());
-                let parts = Parts { shard, log: log.at(node), store, peers: peers.clone() };
-                let stack =
-                    Stack::over(parts).layer(Time::new).layer(Reclaim::new).layer(Batching::new);
-                let (replica, player) = stack.layer(Sessions::with(sessions)).serve(Table).start();
+                let (replica, player) = start_replica(&peers, shard, log, sessions);
                 replicas.insert(shard, replica.database().unwrap());
                 players.push(player);
             }
         }
         let (map, own_door) = (self.map.clone(), relay.address.clone());
-        let directory = StaleDirectory { map, known: Tables::default(), replicas, own_door };
-        let routes = door::routes(host.clone(), Arc::new(directory), b"secret".into()).await;
+        let (known, replicas) = (Tables::default(), replicas.into());
+        let directory = Arc::new(StaleDirectory { map, known, replicas, own_door });
+        let routes = door::routes(host.clone(), directory.clone(), b"secret".into()).await;
         let serving = host.spawn(stratum_door::serve_grpc(
             host.clone(),
             Box::<dyn stratum_host::Listener>::from(listener),
             routes,
         ));
-        Node { relay, host, players, _door: serving, _folder: folder }
+        Node { relay, host, directory, players, _door: serving, _folder: folder }
+    }
+
+    /// Gives these hashes of [`TABLE`] on the first shard to a new one, and leaves the map as it is.
+    pub async fn split(&mut self, hashes: RangeInclusive<u64>) {
+        let (log, start) = (FakeLog::new(3), Position(1000));
+        let writer = log.at(NodeId(1));
+        (0..start.0).for_each(|_| writer.append("".into(), Urgency::Urgent, Box::new(drop)));
+        writer.trim(start).await.unwrap();
+        let (dataset, (first_hash, last_hash)) =
+            (self.map.tables.lock()[TABLE].id, hashes.into_inner());
+        let slices = vec![Slice { dataset, first_hash, last_hash }];
+        let fork = Fork { heir: LogId(2), start, slices };
+        for (node, id) in self.nodes.iter_mut().zip(1..NO_REPLICA) {
+            let parent = node.directory.replica(SHARDS[0]).unwrap();
+            let layer = parent.layer::<Split>().unwrap();
+            if id == 1 {
+                layer.fork(fork.clone()).await.unwrap();
+            }
+            let peers = lone_peers(&node.host, NodeId(id)).await;
+            let (heir, player) = start_replica(&peers, fork.heir, &log, Default::default());
+            let (_, position) = layer.until_forking().await;
+            heir.until_stranded_or_at(start).await;
+            assert!(parent.replica().fork(position, &heir, start).await);
+            layer.go_on(position);
+            heir.condition().wait_for(|now| now.view().is_ok()).await.unwrap();
+            node.directory.replicas.lock().insert(fork.heir, heir.database().unwrap());
+            node.players.push(player);
+        }
     }
 
     pub fn node(&self, node: u32) -> &Node {
@@ -204,6 +233,18 @@ impl Node {
     pub fn count(&self, counter: &'static str) -> u64 {
         self.host.metrics().counter(counter, "").get()
     }
+}
+
+fn start_replica(
+    peers: &Peers,
+    shard: LogId,
+    log: &FakeLog,
+    sessions: sessions::Settings,
+) -> (Replica, Task) {
+    let store = Arc::new(MemoryStore::open(peers.host().disk(), shard.to_string()).unwrap());
+    let parts = Parts { shard, log: log.at(peers.me()), store, peers: peers.clone() };
+    let stack = Stack::over(parts).layer(Time::new).layer(Split::new).layer(Reclaim::new).layer(Batching::new);
+    stack.layer(Sessions::with(sessions)).serve(Table).start()
 }
 
 /// A partition that lives on `logs[shard]`.

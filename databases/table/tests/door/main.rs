@@ -8,4 +8,5 @@ mod faults;
 mod overload;
 mod raw;
 mod relay;
+mod splits;
 mod whole_tables;

@@ -5,7 +5,7 @@
 //! along without their knowing. Both halves then sweep out what is the other's.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -51,12 +51,13 @@ pub struct Split {
     held_at: AtomicU64,
     is_sweeping: watch::Sender<bool>,
     swept: Notify,
+    is_reclaiming: AtomicBool,
 }
 
 impl Split {
     pub fn new(context: Context<Self>) -> Self {
-        let (due, is_sweeping, swept) = Default::default();
-        Self { context, due, held_at: AtomicU64::new(NOWHERE), is_sweeping, swept }
+        let (due, is_sweeping, swept, is_reclaiming) = Default::default();
+        Self { context, due, held_at: AtomicU64::new(NOWHERE), is_sweeping, swept, is_reclaiming }
     }
 
     /// It happens once, however often it is asked for. Every replica must have one of the heir's
@@ -92,9 +93,9 @@ impl Split {
         self.context.nudge();
     }
 
-    /// Whether the store still has keys of the other half.
+    /// Whether the store still has keys of the other half, or their space.
     pub fn is_sweeping(&self) -> bool {
-        *self.is_sweeping.borrow()
+        *self.is_sweeping.borrow() || self.is_reclaiming.load(SeqCst)
     }
 
     fn stop_at(&self, due: Option<(Fork, Position)>) {
@@ -140,6 +141,7 @@ impl Split {
             Some(next) => txn.put_value(SWEEP, &next),
             None => {
                 txn.delete(SWEEP);
+                self.is_reclaiming.store(true, SeqCst);
                 self.is_sweeping.send_replace(false);
                 self.swept.notify_one();
             }
@@ -166,6 +168,7 @@ impl Split {
                 Ok(()) => self.context.host().mark("split.swept"),
                 Err(error) => self.context.report(error.into()),
             }
+            self.is_reclaiming.store(false, SeqCst);
         }
     }
 }

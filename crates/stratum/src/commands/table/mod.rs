@@ -11,7 +11,9 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use serde_json::json;
 use stratum_client::{Client, Mutation, Row, Settings, Value};
+use tokio::runtime::Builder;
 
+use self::import::LANES;
 use crate::cluster_file::Target;
 
 #[derive(clap::Args)]
@@ -114,7 +116,12 @@ struct Condition {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = match self.command {
+            Command::Import(_) => {
+                Builder::new_multi_thread().worker_threads(LANES).enable_all().build()?
+            }
+            _ => Builder::new_current_thread().enable_all().build()?,
+        };
         let is_closed_pipe = |error: &anyhow::Error| {
             error
                 .downcast_ref::<io::Error>()
@@ -146,10 +153,7 @@ impl Args {
             Command::Reading(command) => self.read(&client, command).await,
             Command::Admin(command) => self.administer(&client, command).await,
             Command::Import(import) => {
-                // An import waits out overload, and is never refused for it.
-                let patient =
-                    Settings { deadline, backing_off_max: usize::MAX, ..Settings::default() };
-                let rows = import.run(&self.target.client(patient)?).await?;
+                let rows = import.run(&self.target, *client.settings()).await?;
                 self.print(json!({ "rows": rows }), format!("imported {rows} rows"))
             }
             Command::Get(place) => self.get(&client, place).await,

@@ -16,14 +16,17 @@ use std::thread;
 use anyhow::{Context, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use stratum_client::{Client, Table};
-use tokio::task::spawn_blocking;
+use stratum_client::{Settings, Table};
+use tokio::task::{JoinSet, spawn_blocking};
 
 use self::bookmark::Bookmark;
 use self::chunk::{Chunk, Parsed, Write};
+use crate::cluster_file::Target;
 
-/// The client gathers these into one batch for each node, and each shard into few entries.
-const WRITES_IN_FLIGHT: usize = 8192;
+/// Each has a client and connections of its own, and so a thread here and one on each node.
+pub const LANES: usize = 4;
+/// In each lane. Its client gathers them into one batch for each node, and a shard into few entries.
+const WRITES_IN_FLIGHT: usize = 2048;
 const CHUNKS_AHEAD: usize = 3;
 
 #[derive(clap::Args)]
@@ -44,15 +47,18 @@ pub struct Import {
 
 impl Import {
     /// Returns how many rows there were, with those of earlier runs.
-    pub async fn run(&self, client: &Client) -> anyhow::Result<u64> {
-        let table = client.table(&self.table);
-        table.describe().await?;
+    pub async fn run(&self, target: &Target, settings: Settings) -> anyhow::Result<u64> {
+        // An import waits out overload, and is never refused for it.
+        let settings = Settings { backing_off_max: usize::MAX, ..settings };
+        let lanes = (0..LANES).map(|_| Ok(target.client(settings)?.table(&self.table)));
+        let lanes = lanes.collect::<anyhow::Result<Vec<_>>>()?;
+        lanes[0].describe().await?;
         let (input, size, mut bookmark) = self.open()?;
         let bar = progress_bar(size, bookmark.offset());
         let mut chunks = read_ahead(input, bookmark.lines() + 1);
         while let Some(parsed) = chunks.next().await {
             let Parsed { chunk, writes, rows, malformed } = parsed?;
-            write_all(&table, writes).await.with_context(|| bookmark.advice())?;
+            write_in_lanes(&lanes, writes).await.with_context(|| bookmark.advice())?;
             bookmark.pass(&chunk, rows)?;
             bar.set_position(bookmark.offset());
             bar.set_message(format!("{} rows", bookmark.rows()));
@@ -104,8 +110,18 @@ fn read_ahead(
     stream::unfold(parsing, next).boxed()
 }
 
-async fn write_all(table: &Table, writes: Vec<Write>) -> anyhow::Result<()> {
-    let write = async |Write { partition, mutations, first_line }| {
+async fn write_in_lanes(lanes: &[Table], mut writes: Vec<Write>) -> anyhow::Result<()> {
+    let (share, mut writing) = (writes.len().div_ceil(lanes.len()), JoinSet::new());
+    for table in lanes {
+        let own = writes.split_off(writes.len().saturating_sub(share));
+        writing.spawn(write_all(table.clone(), own));
+    }
+    writing.join_all().await.into_iter().collect()
+}
+
+async fn write_all(table: Table, writes: Vec<Write>) -> anyhow::Result<()> {
+    let table = &table;
+    let write = |Write { partition, mutations, first_line }| async move {
         let written = table.write(partition, mutations).await.map(drop);
         written.with_context(|| format!("cannot write the partition of line {first_line}"))
     };

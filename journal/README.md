@@ -17,6 +17,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The order of the layers](order-of-the-layers.md)
 - [Mixing leases with follower reads](leases-and-follower-reads.md)
 - [Sessions](sessions.md), [time](replicated-time.md), [liveness](liveness.md) and [checksums](checksums.md)
+- [Splitting a shard by forking its store](splitting-by-forking.md)
 
 **The databases**
 - [The table's keys and rows](table-keys-and-rows.md), and [its door](table-door.md)

@@ -14,6 +14,7 @@ use stratum_stack::{
     Condition, Context, Entry, Failure, FailureKind, Fault, Layer, Outcome, Ownership, Position,
     Read, Slice, Sweep, Txn, View,
 };
+use stratum_store::StoreError;
 use stratum_types::LogId;
 use tokio::sync::{Notify, watch};
 
@@ -109,7 +110,7 @@ impl Split {
             return Ok(());
         }
         let are_own = fork.slices.iter().all(|&slice| ownership.owns_all(slice));
-        if ownership.has_dependant || after >= fork.start || !are_own {
+        if after >= fork.start || !are_own {
             return Err(FailureKind::Invalid.because("the split does not fit the shard's state"));
         }
         ownership.cede(&fork.slices, fork.heir);
@@ -160,11 +161,19 @@ impl Split {
         }
     }
 
+    /// A store frees nothing that the replica's view can see, and an idle replica keeps its view.
+    async fn reclaim(&self) -> Result<(), StoreError> {
+        let (host, store) = (self.context.host(), self.context.store());
+        let flushing = store.clone();
+        host.unblock(move || flushing.flush()).await?;
+        let _ = host.timeout(LEADER_CHECK, self.context.propose(&Header::Sweep)).await;
+        host.unblock(move || store.reclaim()).await
+    }
+
     async fn keep_reclaiming(&self) {
         loop {
             self.swept.notified().await;
-            let store = self.context.store();
-            match self.context.host().unblock(move || store.reclaim()).await {
+            match self.reclaim().await {
                 Ok(()) => self.context.host().mark("split.swept"),
                 Err(error) => self.context.report(error.into()),
             }

@@ -18,13 +18,13 @@ impl Node {
     pub(super) async fn plan_split(&self, shard: LogId) -> Result<Plan, AdminError> {
         self.refresh_map().await.map_err(unavailable)?;
         let chain = self.chain(shard).await?;
-        let (record, slices) = {
-            let map = self.map();
-            (map.shards[&shard].clone(), upper_halves(&map, shard))
-        };
+        let record = self.map().shards[&shard].clone();
         if let Some(plan) = record.lineage.split {
             return Ok(plan);
         }
+        // The ranges must be no older than the record, which may have just come by itself.
+        self.refresh_map().await.map_err(unavailable)?;
+        let slices = upper_halves(&self.map(), shard);
         check(shard, &record, &slices)?;
 
         let start = Position((chain.live().start.0 + GENERATION / 2).next_multiple_of(GENERATION));

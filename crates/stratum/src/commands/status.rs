@@ -59,6 +59,13 @@ fn print_shard(Shard { databases, tables, status }: Shard) {
     if let Some(moving) = &status.moving {
         println!("  moving to {} ({})", listed(moving.to.nodes()), moving.reason);
     }
+    status
+        .splitting
+        .iter()
+        .for_each(|heir| println!("  the split that makes {heir} is unfinished"));
+    if status.load.is_sweeping {
+        println!("  it is deleting the rows that a split gave to another shard");
+    }
     status.layers_off.iter().for_each(|layer| println!("  the {layer} layer is off"));
     status.problems.iter().for_each(|(node, problem)| println!("  ! {node}: {problem}"));
 }

@@ -62,7 +62,8 @@ fn an_import_that_is_killed_resumes_and_its_rows_keep_their_versions_through_spl
     let [path, bookmark] = ["rows", "rows.t.bookmark"].map(|name| cluster.folder().join(name));
     fs::write(&path, String::from_iter((0..ROWS).map(|index| line(index, 1000)))).unwrap();
     let import = arguments(&["import", "t", path.to_str().unwrap()]);
-    assert!(complaint(&cluster, &["shard", "split", "s1"]).contains("holds no table"));
+    let is_refused = || complaint(&cluster, &["shard", "split", "s1"]).contains("holds no table");
+    assert!(comes_true(is_refused));
     printed(&cluster, &arguments(&["create", "t", "--shards", "1"]));
 
     let mut importer = stratum(&cluster, &import).stdout(Stdio::null()).spawn().unwrap();

@@ -243,7 +243,11 @@ fn start_replica(
 ) -> (Replica, Task) {
     let store = Arc::new(MemoryStore::open(peers.host().disk(), shard.to_string()).unwrap());
     let parts = Parts { shard, log: log.at(peers.me()), store, peers: peers.clone() };
-    let stack = Stack::over(parts).layer(Time::new).layer(Split::new).layer(Reclaim::new).layer(Batching::new);
+    let stack = Stack::over(parts)
+        .layer(Time::new)
+        .layer(Split::new)
+        .layer(Reclaim::new)
+        .layer(Batching::new);
     stack.layer(Sessions::with(sessions)).serve(Table).start()
 }
 

@@ -43,7 +43,7 @@ fn script(stage: &mut Stage) -> anyhow::Result<()> {
     stage.with_fault(Fault::Kill, &[follower, other], |stage| {
         stage.await_service()?;
         eventually(|| split(stage, outsider, SHARD))?;
-        let past = stage.shard_at(outsider)?.committed;
+        let past = eventually(|| stage.shard_at(outsider))?.committed;
         stage.await_shard("a trim", |shard| (shard.trimmed > past).then_some(()))
     })?;
     stage.await_recovery()?;

@@ -42,11 +42,14 @@ impl Args {
         match &self.instead {
             Some(Instead::Log(log)) => log::run(log, &self.options, &self.target),
             Some(Instead::Sessions(crowd)) => sessions::run(crowd, &self.options, &self.target),
-            None => driver::run(
-                &table::Tables::new(self.target.clone(), self.table)?,
-                &self.options,
-                &self.target,
-            ),
+            None => {
+                let part = self.table.fill;
+                let tables = table::Tables::new(self.target.clone(), self.table)?;
+                match part {
+                    Some(part) => driver::on_own_runtime(tables.fill(part)),
+                    None => driver::run(&tables, &self.options, &self.target),
+                }
+            }
         }
     }
 }

@@ -4,14 +4,13 @@
 //! version that any ended operation wrote or read, with a part of that value's checksum. An
 //! operation that begins later must not find anything older.
 
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
-
 use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 use stratum_client::{Row, Value};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::sightings::Sightings;
 use crate::commands::bench::tally::Miss;
 
 pub const COLUMN: &str = "v";
@@ -21,7 +20,7 @@ pub const VALUE_BYTES_MIN: u64 = 16;
 const CHECKSUM_BITS: u32 = 16;
 
 pub struct Checker {
-    newest: Vec<AtomicU64>,
+    newest: Sightings,
     value_bytes: usize,
 }
 
@@ -29,12 +28,12 @@ pub struct Checker {
 pub struct Began<'a> {
     key: u64,
     known: u64,
-    newest: &'a AtomicU64,
+    newest: &'a Sightings,
 }
 
 impl Checker {
     pub fn new(keys: u64, value_bytes: usize) -> Self {
-        Self { newest: (0..keys).map(|_| AtomicU64::new(0)).collect(), value_bytes }
+        Self { newest: Sightings::new(keys), value_bytes }
     }
 
     /// Random, so that compression flatters nothing.
@@ -47,8 +46,7 @@ impl Checker {
     }
 
     pub fn begin(&self, key: u64) -> Began<'_> {
-        let newest = &self.newest[key as usize];
-        Began { key, known: newest.load(SeqCst), newest }
+        Began { key, known: self.newest.get(key), newest: &self.newest }
     }
 }
 
@@ -83,7 +81,7 @@ impl Began<'_> {
         let sighting = version << CHECKSUM_BITS | checksum >> (u64::BITS - CHECKSUM_BITS);
         // Most reads find nothing new, and then leave a hot key's cache line alone.
         let other =
-            if sighting == self.known { sighting } else { self.newest.fetch_max(sighting, SeqCst) };
+            if sighting == self.known { sighting } else { self.newest.raise(self.key, sighting) };
         if [self.known, other].iter().any(|&it| it != sighting && it >> CHECKSUM_BITS == version) {
             return Err(self.wrong(format!("has had two values at version {version}")));
         }

@@ -1,6 +1,8 @@
 //! The table workload: gets and puts of single rows.
 
 mod checker;
+mod part;
+mod sightings;
 
 use anyhow::{Context, anyhow};
 use clap::value_parser;
@@ -10,6 +12,7 @@ use rand_distr::{Bernoulli, Zipf};
 use stratum_client::{Error, Key, Mutation, Row, Scan, Table};
 
 use self::checker::{COLUMN, Checker, VALUE_BYTES_MIN};
+use self::part::Part;
 use super::driver::Workload;
 use super::tally::Miss;
 use crate::cluster_file::Target;
@@ -44,6 +47,12 @@ pub struct Options {
     /// Neither write every row first, nor read every row afterwards
     #[arg(long)]
     no_load: bool,
+    /// Only write this part of the rows, such as 3/8, so that many machines can load one table
+    #[arg(long, value_name = "PART", conflicts_with = "no_load")]
+    pub fill: Option<Part>,
+    /// With --no-load: every row has been written, so one that is missing is a wrong answer
+    #[arg(long, requires = "no_load")]
+    filled: bool,
 }
 
 pub struct Tables {
@@ -85,7 +94,35 @@ impl Tables {
         if let Some(stranger) = row.as_ref().filter(|row| row.key != key) {
             return Err(Miss::Wrong(format!("a get of {key:?} returned {:?}", stranger.key)));
         }
+        if row.is_none() && self.options.filled {
+            return Err(Miss::Wrong(format!("row {number} is missing")));
+        }
         began.read(row.as_ref())
+    }
+
+    /// Remembers nothing of the rows, of which there may be billions.
+    pub async fn fill(&self, part: Part) -> anyhow::Result<()> {
+        let table = &self.connect()?;
+        self.create().await?;
+        let write = |partition: u64| async move {
+            let puts = self.numbers_in(partition).map(|number| {
+                Mutation::put(&number.to_be_bytes(), [(COLUMN, self.checker.new_value(number))])
+            });
+            loop {
+                match table.write(&partition.to_be_bytes(), puts.clone()).await {
+                    Err(Error::Overloaded) => {}
+                    written => return written.map(drop).context("cannot load rows"),
+                }
+            }
+        };
+        let filling = stream::iter(part.of(self.partitions)).map(Ok);
+        filling.try_for_each_concurrent(self.partitions_at_once(), write).await
+    }
+
+    async fn create(&self) -> anyhow::Result<()> {
+        let client = self.target.client(Default::default())?;
+        client.create_table(&self.options.table, self.options.shards).await?;
+        Ok(())
     }
 
     /// The rows must share a partition.
@@ -127,8 +164,8 @@ impl Workload for Tables {
     }
 
     async fn prepare(&self, table: &Table) -> anyhow::Result<()> {
-        let Options { table: name, shards, keys, value_bytes, no_load, .. } = &self.options;
-        self.target.client(Default::default())?.create_table(name, *shards).await?;
+        let Options { table: name, keys, value_bytes, no_load, .. } = &self.options;
+        self.create().await?;
         if *no_load {
             return Ok(());
         }

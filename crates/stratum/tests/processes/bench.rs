@@ -82,6 +82,17 @@ fn a_row_that_vanishes_fails_the_bench() {
 }
 
 #[test]
+fn a_table_is_filled_only_once_every_part_is() {
+    let cluster = start(1, &[]);
+    let reads = "--keys 200 --no-load --filled --zipf 0 --reads 100 --rate 200 --seconds 1";
+    for (part, is_last) in [("1/2", false), ("2/2", true)] {
+        printed(&cluster, &["bench", "--keys", "200", "--fill", part]);
+        let (succeeded, result) = Bench::start(&cluster, reads).finish();
+        assert_eq!(succeeded, is_last, "{result:#}");
+    }
+}
+
+#[test]
 fn a_crowd_of_sessions_hears_every_change_and_none_expires_when_a_third_reconnect() {
     let cluster = start(5, &[]);
     let options = "bench sessions --sessions 900 --watchers 450 --per-process 400 --changes 3 \

@@ -7,6 +7,7 @@
 pub(super) mod cpu;
 pub(super) mod driver;
 mod log;
+mod part;
 mod recorder;
 mod report;
 mod schedule;

@@ -2,7 +2,8 @@
 //!
 //! Each `member` of the crowd is one session, with an ephemeral node and a watch. A process may
 //! open only so many files, so the crowd is split into `crew`s, each a process of its own. This
-//! file gives them their orders, makes the changes, and watches the servers.
+//! file gives them their orders, makes the changes, and watches the servers. Several machines
+//! can each hold a part of one crowd: they keep in step through the namespace itself.
 
 mod crew;
 mod member;
@@ -13,9 +14,10 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, anyhow, ensure};
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
+use stratum_namespace::model::Code;
 use stratum_namespace::protocol::opcode::CLOSE_SESSION;
 use stratum_namespace::testing::calls::{self, Body, Call, PERSISTENT};
-use stratum_namespace::testing::client::{Client, Session, TIMEOUT};
+use stratum_namespace::testing::client::{Answer, Client, Session, TIMEOUT};
 use stratum_tls::{Dialer, Files};
 use tokio::time::sleep;
 
@@ -23,10 +25,14 @@ use self::crew::{Crews, Order};
 use self::report::{Change, Report};
 use super::cpu::CpuMeter;
 use super::driver;
+use super::part::Part;
 use crate::cluster_file::Target;
 
 /// A session that was lost has expired by this long after its timeout.
 const EXPIRY_LAG_MAX: Duration = Duration::from_secs(2);
+/// How long one part of a crowd waits for the others, and how often it looks.
+const MEETING_WAIT: Duration = Duration::from_secs(180);
+const MEETING_POLL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
 #[group(id = "crowd")]
@@ -46,7 +52,14 @@ pub struct Options {
     /// Sessions in each client process
     #[arg(long, default_value_t = 7_500, value_parser = value_parser!(u32).range(1..))]
     per_process: u32,
-    /// Be one of those processes
+    /// Names a crowd that several machines hold. No earlier run may have used it
+    #[arg(long, value_name = "NAME", requires = "part")]
+    run: Option<String>,
+    /// This machine's part of that crowd. The counts above are each part's. The parts take turns
+    /// to make a change, so the difference between their clocks counts in the others' times
+    #[arg(long, default_value = "1/1", requires = "run")]
+    part: Part,
+    /// Be one of the client processes
     #[arg(long, hide = true)]
     crew: bool,
 }
@@ -69,7 +82,11 @@ impl Plan {
     }
 
     fn members(&self) -> String {
-        format!("{}/members", self.root)
+        format!("{}/members-{}", self.root, self.options.part.index)
+    }
+
+    fn meetings(&self) -> String {
+        format!("{}/meetings", self.root)
     }
 
     fn timeout(&self) -> Duration {
@@ -87,11 +104,12 @@ pub fn run(options: &Options, common: &driver::Options, target: &Target) -> anyh
         ensure!(options.watchers <= options.sessions, "--watchers may not exceed --sessions");
         let doors = target.addresses(|node| node.zookeeper)?;
         ensure!(!doors.is_empty(), "no node serves the namespace");
-        let root = format!("/bench-{:x}", rand::random::<u64>());
+        let name = options.run.clone().unwrap_or_else(|| format!("{:x}", rand::random::<u64>()));
+        let root = format!("/bench-{name}");
         let dialer = target.dialer()?;
         let tls = dialer.credentials().map(|it| it.files().clone());
         let plan = Plan { options: options.clone(), doors, root, tls, dialer };
-        let mut run = Run { crews: Crews::start(&plan)?, plan, version: 0 };
+        let mut run = Run { crews: Crews::start(&plan)?, plan, version: 0, meetings: 0 };
         let idle = Duration::from_secs(common.seconds.into());
         run.measure(CpuMeter::of_servers(target), idle).await?.print(common.json);
         Ok(())
@@ -103,6 +121,7 @@ struct Run {
     crews: Crews,
     /// Of the node that changes.
     version: i32,
+    meetings: u32,
 }
 
 impl Run {
@@ -111,9 +130,13 @@ impl Run {
         mut servers: Option<CpuMeter>,
         idle: Duration,
     ) -> anyhow::Result<Report> {
-        let paths = [self.plan.root.clone(), self.plan.news(), self.plan.members()];
+        let plan = &self.plan;
+        let paths = [plan.root.clone(), plan.news(), plan.meetings(), plan.members()];
         for path in &paths {
-            self.ask(calls::create(path, PERSISTENT)).await?;
+            let made =
+                exchange(&mut self.connect().await?, calls::create(path, PERSISTENT)).await?;
+            let is_shared = *path != plan.members() && made == Err(Code::NodeExists as i32);
+            ensure!(made.is_ok() || is_shared, "cannot make {path} ({made:?}); give a new --run");
         }
         let Options { sessions, watchers, changes, .. } = self.plan.options;
         let mut report = Report { sessions, watchers, ..Report::default() };
@@ -129,19 +152,35 @@ impl Run {
             report.changes.push(self.change().await?);
         }
 
+        self.meet().await?;
         report.moving_ms = self.timed(Order::Move)?;
         sleep(self.plan.timeout() + EXPIRY_LAG_MAX).await;
         self.timed(Order::Check)?;
         self.expect_members(sessions).await?;
         report.change_after_moving = self.change().await?;
 
+        self.meet().await?;
         self.crews.tell(Order::Leave)?;
         report.dropped = self.crews.hear()?.dropped;
         self.expect_members(0).await?;
-        for path in paths.iter().rev() {
+        // Of a shared crowd, other parts may still need them.
+        for path in paths.iter().rev().filter(|_| self.plan.options.part.count == 1) {
             self.ask(calls::delete(path)).await?;
         }
         Ok(report)
+    }
+
+    /// Waits until every part has got this far. Each raises one node's version as it arrives.
+    async fn meet(&mut self) -> anyhow::Result<()> {
+        self.meetings += 1;
+        let (path, all) = (self.plan.meetings(), self.meetings * self.plan.options.part.count);
+        let (began, mut seen) = (Instant::now(), self.ask(calls::set(&path, "")).await?);
+        while seen.version() < all as i32 {
+            ensure!(began.elapsed() < MEETING_WAIT, "another part of the crowd has stopped");
+            sleep(MEETING_POLL).await;
+            seen = self.ask(calls::exists(&path)).await?;
+        }
+        Ok(())
     }
 
     /// Milliseconds until the last member has carried it out.
@@ -155,11 +194,16 @@ impl Run {
     async fn change(&mut self) -> anyhow::Result<Change> {
         self.version += 1;
         self.crews.tell(Order::Expect { version: self.version })?;
-        let mut client = self.connect().await?;
-        sleep(Duration::from_millis(200)).await;
-        let began = SystemTime::now();
-        finish_with(&mut client, calls::set(&self.plan.news(), "news")).await?;
+        self.meet().await?;
+        let Part { index, count } = self.plan.options.part;
+        if self.version as u32 % count == index {
+            let mut client = self.connect().await?;
+            sleep(MEETING_POLL * 3).await;
+            let now = serde_json::to_string(&SystemTime::now())?;
+            finish_with(&mut client, calls::set(&self.plan.news(), &now)).await?;
+        }
         let done = self.crews.hear()?;
+        let began = serde_json::from_str(&self.ask(calls::get(&self.plan.news())).await?.text())?;
         Ok(Change {
             told_ms: milliseconds(began, done.told),
             read_ms: milliseconds(began, done.finished),
@@ -178,19 +222,26 @@ impl Run {
     }
 
     async fn connect(&self) -> anyhow::Result<Client> {
-        let door = &self.plan.doors[0];
-        let connected = member::dial(&self.plan.dialer, door, Session::new(TIMEOUT)).await;
-        connected.map_err(|_| anyhow!("{door} gives no session; see `stratum status`"))
+        for door in &self.plan.doors {
+            if let Ok(client) = member::dial(&self.plan.dialer, door, Session::new(TIMEOUT)).await {
+                return Ok(client);
+            }
+        }
+        Err(anyhow!("no node gives a session; see `stratum status`"))
     }
 }
 
-/// Makes one call, and ends the session.
 async fn finish_with(client: &mut Client, call: Call) -> anyhow::Result<Body> {
+    exchange(client, call.clone()).await?.map_err(|code| anyhow!("{call:?} failed with {code}"))
+}
+
+/// Makes one call, and ends the session.
+async fn exchange(client: &mut Client, call: Call) -> anyhow::Result<Answer> {
     client.send([call.clone()]).await;
     let answer = client.reply().await.with_context(|| format!("no reply to {call:?}"))?;
     client.send([calls::call(CLOSE_SESSION, ())]).await;
     client.reply().await;
-    answer.map_err(|code| anyhow!("{call:?} failed with {code}"))
+    Ok(answer)
 }
 
 async fn cores_used_over(time: Duration, mut servers: Option<&mut CpuMeter>) -> Option<f64> {

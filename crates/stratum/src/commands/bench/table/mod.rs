@@ -1,7 +1,6 @@
 //! The table workload: gets and puts of single rows.
 
 mod checker;
-mod part;
 mod sightings;
 
 use anyhow::{Context, anyhow};
@@ -12,8 +11,8 @@ use rand_distr::{Bernoulli, Zipf};
 use stratum_client::{Error, Key, Mutation, Row, Scan, Table};
 
 use self::checker::{COLUMN, Checker, VALUE_BYTES_MIN};
-use self::part::Part;
 use super::driver::Workload;
+use super::part::Part;
 use super::tally::Miss;
 use crate::cluster_file::Target;
 

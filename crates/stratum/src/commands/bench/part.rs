@@ -1,14 +1,14 @@
-//! One machine's share of a table that many load together.
+//! One machine's share of work that many do together.
 
 use std::str::FromStr;
 
 use stratum_table_api::partition_hash;
 
-/// One of so many equal ranges of hashes.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, serde::Serialize, serde::Deserialize)]
 pub struct Part {
-    index: u32,
-    count: u32,
+    /// From zero.
+    pub index: u32,
+    pub count: u32,
 }
 
 impl FromStr for Part {
@@ -25,7 +25,8 @@ impl FromStr for Part {
 }
 
 impl Part {
-    /// Its share of `0..partitions`, in the order of the stores' keys, which spares them compaction.
+    /// Those of `0..partitions` in its range of hashes. They come in the order of the stores' keys,
+    /// which spares the stores compaction.
     pub fn of(self, partitions: u64) -> impl Iterator<Item = u64> {
         let hashed = (0..partitions).map(|it| (partition_hash(&it.to_be_bytes()), it));
         let index_of = |hash: u64| ((u128::from(hash) * u128::from(self.count)) >> 64) as u32;

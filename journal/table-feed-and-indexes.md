@@ -47,6 +47,10 @@ and holding one view for the whole scan would not survive a failover. Instead th
 copy has come. Changes are sent only for rows before that point, and more rows only when no change is waiting,
 both from one view. Nothing comes twice, and no replica keeps anything for a watcher.
 
+The price is that each watch asks its shard again every two seconds. In one run on five local nodes, with a
+throwaway program, 10,000 idle watches of a partition each left the cluster at 0.35 cores in all. Then each
+partition got one put, and from the put's call to its event took 2 ms at the median and 12 ms at the 99th percentile.
+
 ## Indexes are local
 An entry is on its row's shard, in the same transaction. An index spread by value would answer from one shard,
 but needs a transaction across shards or else lags, and either is distributed code in a database. The price is

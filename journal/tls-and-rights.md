@@ -27,6 +27,8 @@ flight may come back as "outcome unknown".
 - It reads 4 KiB at a time. `ReadAhead` reads 64 on the stack, and keeps only what is left over, since a node has
   18,000 idle connections.
 
+Altogether TLS and rights [cost about 4%](../docs/security.md#what-it-costs), against a budget of 15.
+
 **The provider** is aws-lc, because the ZooKeeper client that the commands use brings it anyway. Resumption is off: a
 resumed session shows no certificate.
 

@@ -31,6 +31,9 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Fencing](fencing.md)
 - [A loglet on etcd](etcd-loglet.md)
 
+**A cluster that looks after itself**
+- [A controller with nothing to remember](controller.md)
+
 **Speed**
 - [Measuring the bare log](measuring-the-bare-log.md)
 - [The buffered store and the row cache](buffered-store-and-row-cache.md)

@@ -88,7 +88,7 @@ fn the_cluster_looks_after_itself() {
     assert_reached(&report, "move", "repair balance finished");
     assert_reached(&report, "operator", "drained resized");
     assert_reached(&report, "cluster", "store_discarded");
-    assert_reached(&report, "upkeep", "seeds_replaced");
+    assert_reached(&report, "upkeep", "seeds_replaced bad_disk_replaced");
 }
 
 #[test]

@@ -116,6 +116,19 @@ impl StackSystem {
 
         cluster.release_all();
         expect_whole("the dead come back empty", &self.site.nodes).await;
+
+        // Only a write shows that a disk has failed.
+        let has_log = |&id: &NodeId| self.stage.replica(id, self.stage.shards[0]).is_some();
+        let victim = self.site.nodes.iter().copied().find(has_log);
+        if let Some(victim) = victim.filter(|_| self.stage.is_under_load()) {
+            cluster.machine(victim).set_sync_failing(true);
+            let others = Vec::from_iter(self.site.nodes.iter().copied().filter(|&it| it != victim));
+            expect_whole("a node that runs on with a failed disk is replaced", &others).await;
+            cluster.machine(victim).set_sync_failing(false);
+            cluster.machine(victim).kill();
+            expect_whole("it is used again once mended", &self.site.nodes).await;
+            sim.host().mark("upkeep.bad_disk_replaced");
+        }
     }
 
     async fn reset(&self, replicas: usize) -> Result<(), String> {

@@ -64,7 +64,8 @@ impl Message for AreYouThere {
 }
 
 impl Request for AreYouThere {
-    type Reply = ();
+    /// Whether it can write its log.
+    type Reply = bool;
 }
 
 impl Node {
@@ -176,8 +177,14 @@ impl Node {
         self.amend(Key::Roll, |map, roll: Option<Roll>| amend(map, roll.unwrap_or_default())).await
     }
 
+    /// Whether a node answers within `wait`, and can write its log.
+    pub(crate) async fn is_sound(&self, node: NodeId, wait: Duration) -> bool {
+        self.peers().call(node, &AreYouThere, wait).await == Ok(true)
+    }
+
     pub(super) fn serve_presence(&self) -> Handler {
-        self.peers().serve(|_, AreYouThere, responder| responder.reply(&()))
+        let failure = self.storage().failure();
+        self.peers().serve(move |_, AreYouThere, responder| responder.reply(&failure.borrow().is_none()))
     }
 }
 

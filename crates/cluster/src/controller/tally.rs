@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use futures::future::join_all;
 use stratum_host::Instant;
 use stratum_types::{LogId, NodeId};
 
@@ -15,7 +16,7 @@ const ANSWER_WAIT: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub(super) struct Tally {
-    /// The nodes that are not known to be up.
+    /// The nodes that are not known to be up, and able to write their logs.
     pub down: BTreeSet<NodeId>,
     pub bulks: BTreeMap<LogId, Bulk>,
     /// When each shard was last seen to hold rows that a split gave away, or first seen at all.
@@ -40,10 +41,18 @@ impl Tally {
         self.taken = Some(now);
         let unheard =
             BTreeSet::from_iter(nodes.into_iter().filter(|&it| !self.census.has_answered(it)));
-        // One that is missed twice is called directly, since it may only be cut off from its speaker.
+        // One that is missed twice is watched directly, since it may only be cut off from its speaker.
         let is_up = |it: &NodeId| self.unheard.contains(it) && peers.health(*it).is_up();
-        self.down = unheard.iter().copied().filter(|it| !is_up(it)).collect();
-        self.unheard = unheard;
+        let mut down = BTreeSet::from_iter(unheard.iter().copied().filter(|it| !is_up(it)));
+
+        // A node that has been emptied has no report in which to say that its disk is still bad.
+        let mut suspects = &self.down | &node.map().roll.lost;
+        let reports = self.census.reports().into_values().flatten();
+        suspects.extend(reports.filter(|(_, report)| report.has_disk_failed).map(|(it, _)| it));
+        let examine = async |&it: &NodeId| (!node.is_sound(it, ANSWER_WAIT).await).then_some(it);
+        let unsound = join_all(suspects.difference(&down).map(examine)).await;
+        down.extend(unsound.into_iter().flatten());
+        (self.down, self.unheard) = (down, unheard);
         self.weigh(now);
     }
 

@@ -33,6 +33,7 @@ pub(crate) struct Report {
     pub problem: Option<String>,
     pub outage: Option<String>,
     pub playing: Option<Playing>,
+    pub has_disk_failed: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -45,23 +46,23 @@ pub(crate) struct Playing {
 
 impl Node {
     pub(crate) fn serve_reports(&self) -> Handler {
-        let hosted = self.hosted().subscribe();
+        let (hosted, failure) = (self.hosted().subscribe(), self.storage().failure());
         self.peers().serve(move |_, AskReports, responder| {
-            let hosted = hosted.borrow().clone();
+            let (hosted, has_failed) = (hosted.borrow().clone(), failure.borrow().is_some());
             responder.reply(
-                &hosted.into_iter().map(|(shard, hosted)| (shard, report(hosted))).collect(),
+                &hosted.into_iter().map(|(shard, hosted)| (shard, report(hosted, has_failed))).collect(),
             );
         })
     }
 }
 
-fn report(Hosted { log, replica, load }: Hosted) -> Report {
+fn report(Hosted { log, replica, load }: Hosted, has_disk_failed: bool) -> Report {
     let status = log.status();
     let playing =
         replica.and_then(|replica| replica.as_ref().map(|it| playing(it, load)).transpose());
     let problem = status.awaiting.or(playing.as_ref().err().cloned());
     let outage = log.outage().map(|why| why.0);
-    Report { committed: status.committed, problem, outage, playing: playing.ok().flatten() }
+    Report { committed: status.committed, problem, outage, playing: playing.ok().flatten(), has_disk_failed }
 }
 
 fn playing(replica: &Replica, load: ShardLoad) -> Result<Playing, String> {

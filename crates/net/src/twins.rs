@@ -3,22 +3,28 @@
 use std::io;
 use std::time::Duration;
 
-use crate::Peers;
 use crate::dial::dial_at;
 use crate::strand::Strand;
+use crate::{Lane, Peers};
 
 /// Ends the refusal that a second process with a node's ID is given.
 pub(crate) const TWIN: &str = "is running at another address; give each node an ID of its own";
 
 /// A peer may take a moment to notice that the first process has died.
 const DOUBT: Duration = Duration::from_secs(3);
+/// Each takes a second. A process that is only starved or paused should not lose its place.
+const SILENT_DIALS: u32 = 15;
 
 impl Peers {
     /// Whether a process with this node's ID, other than this one, answers at `address`.
     pub async fn has_twin_at(&self, address: &str) -> bool {
-        let dialled =
-            dial_at(self, self.me(), address, Strand::first_of(crate::Lane::Control)).await;
-        dialled.is_err_and(|error| is_about_twin(&error))
+        for _ in 0..SILENT_DIALS {
+            match dial_at(self, self.me(), address, Strand::first_of(Lane::Control)).await {
+                Err(error) if error.kind() == io::ErrorKind::TimedOut => {}
+                dialled => return dialled.is_err_and(|error| is_about_twin(&error)),
+            }
+        }
+        false
     }
 
     /// Returns the reason, once others keep turning this node away as a second one of its ID.

@@ -184,7 +184,8 @@ impl Node {
 
     pub(super) fn serve_presence(&self) -> Handler {
         let failure = self.storage().failure();
-        self.peers().serve(move |_, AreYouThere, responder| responder.reply(&failure.borrow().is_none()))
+        self.peers()
+            .serve(move |_, AreYouThere, responder| responder.reply(&failure.borrow().is_none()))
     }
 }
 

@@ -50,7 +50,10 @@ impl Node {
         self.peers().serve(move |_, AskReports, responder| {
             let (hosted, has_failed) = (hosted.borrow().clone(), failure.borrow().is_some());
             responder.reply(
-                &hosted.into_iter().map(|(shard, hosted)| (shard, report(hosted, has_failed))).collect(),
+                &hosted
+                    .into_iter()
+                    .map(|(shard, hosted)| (shard, report(hosted, has_failed)))
+                    .collect(),
             );
         })
     }
@@ -62,7 +65,13 @@ fn report(Hosted { log, replica, load }: Hosted, has_disk_failed: bool) -> Repor
         replica.and_then(|replica| replica.as_ref().map(|it| playing(it, load)).transpose());
     let problem = status.awaiting.or(playing.as_ref().err().cloned());
     let outage = log.outage().map(|why| why.0);
-    Report { committed: status.committed, problem, outage, playing: playing.ok().flatten(), has_disk_failed }
+    Report {
+        committed: status.committed,
+        problem,
+        outage,
+        playing: playing.ok().flatten(),
+        has_disk_failed,
+    }
 }
 
 fn playing(replica: &Replica, load: ShardLoad) -> Result<Playing, String> {

@@ -8,9 +8,9 @@ use stratum_table_api::pb::call::Request;
 use stratum_table_api::{partition_hash, pb};
 use tokio::time::Instant;
 
-use crate::Client;
 use crate::nodes::{Node, first_usable};
 use crate::retry::{Effect, Retry};
+use crate::{Client, Error};
 
 /// Routes that are in use are fetched again at this age, or at the lesser one if calls are failing.
 const AGE_MAX: Duration = Duration::from_secs(1);
@@ -26,6 +26,8 @@ pub(crate) struct Routes {
 struct State {
     /// By hash.
     routes: Vec<Route>,
+    /// The same, as nodes put it.
+    known: Arc<[pb::Route]>,
     fetched: Option<Instant>,
     is_fetching: bool,
 }
@@ -64,23 +66,29 @@ impl Routes {
         hinted.unwrap_or_else(|| client.nodes().any(tried))
     }
 
-    async fn fetch(self: Arc<Self>, client: Client) {
+    /// Asks some node. Only the routes that differ from those known are sent.
+    pub async fn ask(&self, client: &Client) -> Result<Vec<pb::Route>, Error> {
+        let known = self.state.lock().known.clone();
+        let request = &pb::RoutesRequest::after(self.table.clone(), &known);
         let retry = Retry::within(FETCH_WAIT_MAX, Effect::Reads);
-        let answer = client.ask(retry, FETCH_WAIT_MAX / 4, |mut stub| {
-            let table = self.table.clone();
-            async move { stub.routes(pb::RoutesRequest { table }).await }
+        let answer = client.ask(retry, FETCH_WAIT_MAX / 4, |mut stub| async move {
+            stub.routes(request.clone()).await
         });
-        let answer = answer.await;
+        Ok(request.complete(answer.await?, &known))
+    }
+
+    async fn fetch(self: Arc<Self>, client: Client) {
+        let answer = self.ask(&client).await;
         let resolve = |doors: &[String]| doors.iter().map(|door| client.nodes().at(door)).collect();
         let mut state = self.state.lock();
         (state.fetched, state.is_fetching) = (Some(Instant::now()), false);
-        if let Ok(answer) = answer {
-            state.routes = Vec::from_iter(answer.routes.iter().map(|route| Route {
+        if let Some(routes) = answer.ok().filter(|routes| **routes != *state.known) {
+            state.routes = Vec::from_iter(routes.iter().map(|route| Route {
                 last_hash: route.last_hash,
                 readers: resolve(&route.readers),
                 writers: resolve(&route.writers),
             }));
-            state.routes.sort_by_key(|route| route.last_hash);
+            state.known = routes.into();
         }
     }
 }

@@ -181,6 +181,11 @@ impl Table {
         }
     }
 
+    /// Which nodes serve which hashes, as some node now sees it. Calls find their own way.
+    pub async fn routes(&self) -> Result<Vec<pb::Route>, Error> {
+        self.routes.ask(&self.client).await
+    }
+
     pub(crate) fn name(&self) -> String {
         self.routes.table.clone()
     }

@@ -48,6 +48,7 @@ struct AskProgress;
 
 impl Message for AskProgress {
     const NAME: &'static str = "trim.progress";
+    const IS_ROUTINE: bool = true;
 }
 
 impl Request for AskProgress {

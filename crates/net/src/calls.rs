@@ -1,6 +1,6 @@
 //! Requests that await their replies.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::marker::PhantomData;
 
 use bytes::BytesMut;
@@ -62,8 +62,9 @@ impl Calls {
         self.0.lock().calls.remove(&id);
     }
 
-    pub fn awaits(&self, node: NodeId) -> bool {
-        self.0.lock().calls.values().any(|(to, ..)| *to == node)
+    /// The nodes that owe a reply.
+    pub fn callees(&self) -> BTreeSet<NodeId> {
+        self.0.lock().calls.values().map(|&(to, ..)| to).collect()
     }
 
     /// Fails the calls that went out on a connection that is gone.

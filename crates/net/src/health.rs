@@ -1,8 +1,8 @@
 //! Who answers. It is only ever a hint: it decides when to act, never what is true.
 //!
-//! A node pings the peers that it is sending to often, those that it has lately asked about or sent
-//! routine messages rarely, and the rest never: their links are *dormant*, and cost a tick nothing.
-//! A pong proves both directions, so a one-way cut shows too.
+//! A node pings the peers that it is sending to often, those that it has lately asked about, sent
+//! routine messages or is waiting for rarely, and the rest never: their links are *dormant*, and
+//! cost a tick nothing. A pong proves both directions, so a one-way cut shows too.
 
 use std::mem::replace;
 use std::sync::Arc;
@@ -203,6 +203,8 @@ impl Peers {
     }
 
     fn age_watches(&self) {
+        // Only pings show that a reply was lost, or that the callee is.
+        self.calls().callees().into_iter().for_each(|node| self.note_routine_use(&self.link(node)));
         let mut is_notice_due = false;
         for link in self.active_links() {
             let mut vitals = link.vitals.lock();

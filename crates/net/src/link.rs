@@ -152,18 +152,17 @@ impl Link {
                 // If the node died, dialling again will say so at once.
                 self.ping();
             }
-            () = self.until_disused(peers, outbox) => {}
+            () = self.until_disused(peers.host(), outbox) => outbox.frames.lock().shrink_to_fit(),
         }
         Ok(())
     }
 
-    async fn until_disused(&self, peers: &Peers, outbox: &Outbox) {
+    async fn until_disused(&self, host: &Host, outbox: &Outbox) {
         loop {
-            peers.host().sleep(DISUSE).await;
+            host.sleep(DISUSE).await;
             let is_spent = !outbox.has_carried.swap(false, Relaxed)
                 && !outbox.is_writing.load(Relaxed)
-                && self.is_dormant()
-                && !peers.calls().awaits(self.node);
+                && self.is_dormant();
             if is_spent {
                 return;
             }

@@ -19,8 +19,8 @@ pub trait Message: Wire {
     /// Tells this type from every other on the wire, so it never changes: `"native.store"`.
     const NAME: &'static str;
     const LANE: Lane = Lane::Control;
-    /// Sent again and again while nothing is happening, so that neither it nor a reply to it makes
-    /// a link count as busy.
+    /// Sent every few seconds with no client waiting, so that neither it nor a reply to it makes a
+    /// link count as busy.
     const IS_ROUTINE: bool = false;
 }
 

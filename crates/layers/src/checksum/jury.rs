@@ -38,6 +38,7 @@ pub(super) enum Testimony {
 
 impl Message for Question {
     const NAME: &'static str = "checksum.question";
+    const IS_ROUTINE: bool = true;
 }
 
 impl Request for Question {

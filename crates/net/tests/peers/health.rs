@@ -1,8 +1,9 @@
 //! How soon a node finds out, in virtual time, and that it blames nobody else.
 
+use stratum_net::CallError;
 use stratum_net::Health::{Gone, Silent, Unknown, Up};
 
-use crate::node::{N1, N2, N3, Node, ms, pair};
+use crate::node::{Echo, N1, N2, N3, Node, ms, pair};
 
 #[test]
 fn a_killed_node_is_gone_at_once_and_returns_in_a_new_life() {
@@ -149,5 +150,19 @@ fn connections_that_go_unused_are_closed_and_dialled_again_when_needed() {
         assert!(sim.host().timeout(ms(5000), port.accept()).await.is_err());
         let _n2 = Node::boot(sim, N2).await;
         n1.echo(N2).await.unwrap();
+    });
+}
+
+#[test]
+fn a_long_call_fails_soon_after_its_callee_does_though_nobody_watches() {
+    pair(async |sim, n1, _n2| {
+        let n3 = Node::boot(sim, N3).await;
+        let _never_replying = n3.peers.serve(|_, Echo(_), responder| std::mem::forget(responder));
+        let call = n1.peers.call(N3, &Echo(0), ms(600_000));
+        sim.sleep(ms(30_000)).await;
+        sim.machine("n3").pause();
+        let paused = sim.elapsed();
+        assert_eq!(call.await, Err(CallError::Unreachable(N3)));
+        assert!(sim.elapsed() - paused < ms(2000));
     });
 }

@@ -6,6 +6,7 @@ mod doors;
 mod extension;
 pub mod grants;
 pub mod http;
+pub(crate) mod huge_pages;
 pub mod members;
 mod needs;
 pub mod network;
@@ -41,11 +42,13 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, extension: impl Extension) -> anyhow::Result<()> {
+        huge_pages::forgo();
         let config = Config::read(&self.config)?;
         prepare_process();
         // One thread runs every protocol, so that a round of messages is never handed from core
         // to core.
         let runtime = real::event_loop()?;
+        runtime.spawn(huge_pages::take_up_once_grown());
         let served = runtime.block_on(serve(config, self.insecure, Arc::new(extension)));
         // Stopping is crashing: all that was acknowledged is already durable. No destructor runs,
         // since RocksDB's would race with its own threads.

@@ -10,6 +10,7 @@ mod failure;
 pub mod fields;
 pub mod limits;
 mod link;
+mod routes;
 
 pub use batch::{Batch, BatchWriter};
 pub use connect::{Dial, Stub, stub};

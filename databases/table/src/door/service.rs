@@ -60,7 +60,7 @@ impl TableStore for Service {
             let Doors { readers, writers } = self.0.directory.doors(range.shard);
             pb::Route { first_hash: range.first_hash, last_hash: range.last_hash, readers, writers }
         });
-        Ok(Response::new(pb::RoutesResponse { routes: routes.collect() }))
+        Ok(Response::new(request.get_ref().answer(routes.collect())))
     }
 
     async fn get(&self, request: Request<pb::GetRequest>) -> Answer<pb::GetResponse> {

@@ -95,7 +95,7 @@ async fn an_unknown_table_is_not_found() {
         assert_eq!(status.code(), tonic::Code::NotFound);
         assert_eq!(code(&pipeline.call(request).await), Some(Code::NoSuchTable));
     }
-    let status = stub.routes(pb::RoutesRequest { table: table() }).await.unwrap_err();
+    let status = stub.routes(pb::RoutesRequest::after(table(), &[])).await.unwrap_err();
     assert_eq!(status.code(), tonic::Code::NotFound);
     let status = stub.create_table(pb::CreateTableRequest::default()).await.unwrap_err();
     assert_eq!(status.code(), tonic::Code::InvalidArgument);

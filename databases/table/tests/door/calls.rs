@@ -119,7 +119,8 @@ async fn pages_are_bounded_in_rows_and_in_bytes() {
 async fn routes_cover_every_hash_and_name_the_replicas() {
     let cluster = Cluster::start().await;
     let mut stub = cluster.stub(NO_REPLICA).await;
-    let routes = stub.routes(pb::RoutesRequest { table: TABLE.into() }).await.unwrap().into_inner();
+    let routes =
+        stub.routes(pb::RoutesRequest::after(TABLE.into(), &[])).await.unwrap().into_inner();
     let ranges = Vec::from_iter(routes.routes.iter().map(|it| (it.first_hash, it.last_hash)));
     assert_eq!(ranges, [(0, u64::MAX / 2), (u64::MAX / 2 + 1, u64::MAX)]);
     assert_eq!(

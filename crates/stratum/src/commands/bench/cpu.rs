@@ -39,16 +39,20 @@ impl CpuMeter {
 
     /// The most that any one of them has held since it started.
     pub fn peak_resident_mib(&self) -> Option<u64> {
-        self.processes.iter().filter_map(|&(pid, _)| Some(kib(pid, "VmHWM:")? >> 10)).max()
+        self.processes
+            .iter()
+            .filter_map(|&(pid, _)| Some(status_number(pid, "VmHWM:")? >> 10))
+            .max()
     }
 
     /// What all of them hold now.
     pub fn resident_kib(&self) -> u64 {
-        self.processes.iter().filter_map(|&(pid, _)| kib(pid, "VmRSS:")).sum()
+        self.processes.iter().filter_map(|&(pid, _)| status_number(pid, "VmRSS:")).sum()
     }
 }
 
-fn kib(pid: u32, field: &str) -> Option<u64> {
+/// A field of `/proc/PID/status`. Sizes are in KiB.
+pub fn status_number(pid: u32, field: &str) -> Option<u64> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     status.split_once(field)?.1.split_whitespace().next()?.parse().ok()
 }

@@ -62,7 +62,7 @@ pub trait Workload: Sync {
 pub struct Options {
     /// Operations a second to offer, whether or not they are answered
     #[arg(long, global = true, default_value_t = 20_000, value_parser = value_parser!(u64).range(1..=RATE_MAX))]
-    rate: u64,
+    pub rate: u64,
     /// How long to measure
     #[arg(long, global = true, default_value_t = 10, value_parser = value_parser!(u32).range(1..))]
     pub seconds: u32,

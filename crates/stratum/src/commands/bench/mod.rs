@@ -6,6 +6,7 @@
 
 pub(super) mod cpu;
 pub(super) mod driver;
+mod fleet;
 mod log;
 mod part;
 mod recorder;
@@ -36,6 +37,8 @@ enum Instead {
     Log(log::Options),
     /// Hold a crowd of namespace sessions: idle for --seconds, then notified, then reconnecting
     Sessions(sessions::Options),
+    /// Start a large cluster here, measure it idle, and kill many of its nodes under load
+    Fleet(fleet::Options),
 }
 
 impl Args {
@@ -43,6 +46,7 @@ impl Args {
         match &self.instead {
             Some(Instead::Log(log)) => log::run(log, &self.options, &self.target),
             Some(Instead::Sessions(crowd)) => sessions::run(crowd, &self.options, &self.target),
+            Some(Instead::Fleet(fleet)) => fleet::run(fleet, &self.options),
             None => {
                 let part = self.table.fill;
                 let tables = table::Tables::new(self.target.clone(), self.table)?;

@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow, ensure};
 use stratum_cluster::backup::Restoration;
 use stratum_cluster::{Founding, Purpose};
+use stratum_meta::MEMBERS_MAX;
 use stratum_types::NodeId;
+use tokio::task::{JoinHandle, spawn_blocking};
 
 use self::processes::Process;
 use super::init::founding;
@@ -18,7 +20,7 @@ use crate::admin_client::AdminClient;
 use crate::cluster_file::{ClusterFile, DEFAULT_PATH, NodeEntry};
 use crate::node::config::{Config, Port};
 use crate::node::http::Status;
-use crate::node::until_told_to_stop;
+use crate::node::{allow_all_open_files, huge_pages, until_told_to_stop};
 
 /// Made once the cluster is founded, and outside every data folder, so that a cluster whose disks
 /// are lost is never founded again by mistake.
@@ -69,6 +71,8 @@ impl Args {
     }
 
     pub fn run(self) -> anyhow::Result<()> {
+        allow_all_open_files(); // one for each node
+        huge_pages::forgo();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let result = runtime.block_on(self.keep_cluster());
         runtime.shutdown_background();
@@ -97,22 +101,26 @@ impl Args {
         configs: Vec<Config>,
         processes: &mut Vec<Process>,
     ) -> anyhow::Result<()> {
-        for config in &configs {
-            processes.push(Process::start(dir, config.node)?);
+        let certs = configs[0].tls.as_ref().map(|_| dir.join(plan::CERTS));
+        let mut file = ClusterFile { nodes: Vec::new(), certs };
+        let first = AdminClient::new(vec![configs[0].address(Port::Http)], &file.dialer()?);
+        let (seeds, others) = configs.split_at(configs.len().min(MEMBERS_MAX));
+        processes::start_all(dir, seeds, processes).await?;
+        let (marker, mut founded) = (dir.join(FOUNDED), None);
+        if !marker.exists() {
+            let (founder, founding) = (first.clone(), founding(configs.len(), self.shards));
+            let restoration = self.restoration.clone();
+            founded = Some(spawn_blocking(move || found(&founder, founding, restoration, &marker)));
+            // Or else all the others would go round and round the seeds, which have work to do.
+            unless_one_ends(processes, spawn_blocking(move || await_meta_store(&first))).await?;
         }
-        let nodes = configs.iter().zip(&*processes).map(entry).collect();
-        let mut file =
-            ClusterFile { nodes, certs: configs[0].tls.as_ref().map(|_| dir.join(plan::CERTS)) };
-        let (founding, marker) = (founding(configs.len(), self.shards), dir.join(FOUNDED));
-        let restoration = self.restoration.clone();
-        let readying = tokio::task::spawn_blocking(move || {
-            make_ready(&mut file, founding, restoration, &marker).map(|()| file)
-        });
-        let file = tokio::select! {
-            biased;
-            ended = processes::next_exit(processes) => return Err(ended),
-            ready = readying => ready??,
-        };
+        processes::start_all(dir, others, processes).await?;
+        if let Some(founded) = founded {
+            unless_one_ends(processes, founded).await??;
+        }
+        file.nodes = configs.iter().zip(&*processes).map(entry).collect();
+        let readying = spawn_blocking(move || make_ready(&mut file).map(|()| file));
+        let file = unless_one_ends(processes, readying).await??;
         file.write(&dir.join("cluster.json"))?;
         print_welcome(&file, &self.dir.join("cluster.json"));
         loop {
@@ -145,23 +153,44 @@ fn entry((config, process): (&Config, &Process)) -> NodeEntry {
     }
 }
 
-/// Founds the cluster if it is new, waits for every node, and notes which serve the namespace.
-fn make_ready(
-    file: &mut ClusterFile,
+async fn unless_one_ends<T>(
+    processes: &mut Vec<Process>,
+    work: JoinHandle<T>,
+) -> anyhow::Result<T> {
+    tokio::select! {
+        biased;
+        ended = processes::next_exit(processes) => Err(ended),
+        done = work => Ok(done?),
+    }
+}
+
+/// Returns once every node has joined, and the first shards are placed.
+fn found(
+    first: &AdminClient,
     founding: Founding,
     restoration: Option<Restoration>,
     marker: &Path,
 ) -> anyhow::Result<()> {
+    match restoration {
+        None => keep_trying("the founding", || first.post::<()>("/v1/init", &founding)),
+        Some(from) => keep_trying("the restore", || first.post::<()>("/v1/restore", &from)),
+    }
+    Ok(File::create(marker)?.sync_all()?)
+}
+
+fn await_meta_store(first: &AdminClient) {
+    keep_trying("the MetaStore", || {
+        let awaited = first.get::<Status>("/v1/status")?.meta_store.awaiting;
+        awaited.map_or(Ok(()), |awaited| Err(anyhow!("it awaits {awaited}")))
+    });
+}
+
+/// Waits for every node, and notes which serve the namespace.
+fn make_ready(file: &mut ClusterFile) -> anyhow::Result<()> {
     let dialer = file.dialer()?;
     let admin = |node: &NodeEntry| AdminClient::new(vec![node.http.clone()], &dialer);
     let first = admin(&file.nodes[0]);
-    if !marker.exists() {
-        match restoration {
-            None => keep_trying("the founding", || first.post::<()>("/v1/init", &founding)),
-            Some(from) => keep_trying("the restore", || first.post::<()>("/v1/restore", &from)),
-        }
-        File::create(marker)?.sync_all()?;
-    }
+
     for node in &file.nodes {
         keep_trying(&node.id.to_string(), || admin(node).get_text("/healthz"));
     }

@@ -12,6 +12,7 @@ use stratum_types::NodeId;
 use tokio::process::{Child, Command};
 
 use super::plan::config_path;
+use crate::node::config::Config;
 
 const STOP_WAIT: Duration = Duration::from_secs(3);
 
@@ -24,7 +25,7 @@ pub(super) struct Process {
 }
 
 impl Process {
-    pub fn start(dir: &Path, node: NodeId) -> anyhow::Result<Self> {
+    fn start(dir: &Path, node: NodeId) -> anyhow::Result<Self> {
         let (program, config) = (std::env::current_exe()?, config_path(dir, node));
         let argv = [
             program.display().to_string(),
@@ -50,6 +51,19 @@ impl Process {
             let _ = self.child.kill().await;
         }
     }
+}
+
+/// It may be interrupted between one and the next.
+pub(super) async fn start_all(
+    dir: &Path,
+    configs: &[Config],
+    processes: &mut Vec<Process>,
+) -> anyhow::Result<()> {
+    for config in configs {
+        processes.push(Process::start(dir, config.node)?);
+        tokio::task::yield_now().await;
+    }
+    Ok(())
 }
 
 /// Waits for one of the processes to end, removes it, and says how it ended.

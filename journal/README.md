@@ -10,6 +10,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Log storage](log-storage.md)
 - [The MetaStore](meta-store.md), and [its restart rule](meta-store-restart-rule.md)
 - [The peer network](peer-network.md), and [TLS and rights](tls-and-rights.md)
+- [A thousand nodes](a-thousand-nodes.md)
 - [Going on after too many disks are lost](going-on-after-lost-disks.md)
 
 **The stack**

@@ -118,6 +118,9 @@ Recovery on the same stream is held by `a_queue_that_stands_is_shed_and_every_ca
 - **A recursive watch missed old deletions in silence.** It is now told that the parent's children changed.
 - **A server whose disk had just failed told a move that it held the log.** Found by reading; no test stages it.
 
+## At a thousand nodes
+- **A call to a node that nobody watched could wait out its whole limit** ([a thousand nodes](a-thousand-nodes.md)).
+
 ## Found by CI
 - **Tests raced for ports.** They asked for a free port, let go of it and listened again, and once another
   test was given the same in between. Each now draws a loopback address of its own.

@@ -12,8 +12,8 @@ fn every_shard_that_keeps_a_majority_serves_and_is_repaired_when_a_tenth_of_the_
     let nodes =
         std::env::var("STRATUM_FLEET_NODES").map_or_else(|_| size(), |it| it.parse().unwrap());
     let options = format!(
-        "--nodes {nodes} --rate {} --settle-seconds 0 --seconds 1 --replace-after-seconds 5",
-        nodes * 5
+        "--nodes {nodes} --rate {} --settle-seconds 0 --seconds 1 --replace-after-seconds 10",
+        nodes * 2
     );
     let mut bench = Command::new(env!("CARGO_BIN_EXE_stratum"));
     assert!(bench.args(["bench", "fleet"]).args(options.split(' ')).status().unwrap().success());

@@ -8,11 +8,10 @@
 //! It assumes that steady clocks differ in rate by under 2%, and that none stops.
 
 mod asking;
-mod demand;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -21,14 +20,17 @@ use stratum_host::{Counter, Instant};
 use stratum_net::{Handler, Lane, Message};
 use stratum_stack::{Context, Entry, Fault, Layer, Outcome, Position, Read, Txn, View};
 use stratum_types::NodeId;
+use tokio::sync::Notify;
 
 use self::asking::{Asker, HowFar};
-use self::demand::{Demand, TRIAL};
 
 const CLAIM: &[u8] = b"claim";
 /// Others wait a twentieth longer than the holder serves, which covers the drift with room over.
 const MARGIN_DIVISOR: u32 = 20;
 const RENEWALS_PER_TERM: u32 = 4;
+/// Fewer reads than this between two renewals are served as cheaply by barriers.
+const BUSY_READS: u32 = 3;
+const IDLE_AFTER: Duration = Duration::from_secs(1);
 /// How often a held replica notes what is committed, so that its waits overlap, not add up.
 const SIGHTING_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -84,7 +86,9 @@ pub struct Lease {
     serves_until: AtomicU64,
     /// Some replica has applied everything before this position.
     cleared: Arc<AtomicU64>,
-    demand: Demand,
+    /// Reads since the last look.
+    reads: AtomicU32,
+    first_read: Notify,
     waited_out: Counter,
     asker: Asker,
     _applied: Handler,
@@ -119,7 +123,8 @@ impl Lease {
                 local: Mutex::default(),
                 serves_until: AtomicU64::new(0),
                 cleared,
-                demand: Demand::default(),
+                reads: AtomicU32::new(0),
+                first_read: Notify::new(),
                 _applied: applied,
             }
         }
@@ -162,23 +167,19 @@ impl Lease {
         }
     }
 
-    /// Claims and renews for as long as this node leads and the reads are worth it.
+    /// Claims and renews for as long as this node leads and reads keep coming.
     async fn keep_claiming(&self) {
         let (host, term) = (self.context.host(), self.settings.term);
-        let (mut trial_began, mut renewals) = (self.now(), 0);
-        while self.leads() {
+        let mut last_read = self.now();
+        while self.leads() && self.now() - last_read < IDLE_AFTER {
             let (sent, tenant) = (self.now(), self.local.lock().tenant);
             let claim = Claim { node: self.context.me(), tenant, sent: sent.since_boot(), term };
             let from = self.context.view().ok().and_then(|view| Self::tenant_in(&view).ok()?);
             // A claim that fails only leaves reads to the barrier.
             let _ = self.context.propose(&Header::Claim { claim, from }).await;
             host.sleep_until(sent + term / RENEWALS_PER_TERM).await;
-            renewals += 1;
-            if self.now() - trial_began >= TRIAL {
-                if !self.demand.was_worth(std::mem::take(&mut renewals)) {
-                    break;
-                }
-                trial_began = self.now();
+            if self.reads.swap(0, SeqCst) > 0 {
+                last_read = self.now();
             }
         }
         let tenant = self.local.lock().tenant;
@@ -265,7 +266,9 @@ impl Layer for Lease {
     }
 
     fn is_current(&self) -> bool {
-        self.demand.note_read();
+        if self.reads.load(SeqCst) < BUSY_READS && self.reads.fetch_add(1, SeqCst) == 0 {
+            self.first_read.notify_one();
+        }
         let until = self.serves_until.load(SeqCst);
         until != 0 && self.now().since_boot() < Duration::from_nanos(until)
     }
@@ -282,12 +285,13 @@ impl Layer for Lease {
             let current = lease.context.view_if(|| lease.is_current());
             responder.reply(&current.map(|view| view.position()));
         });
-        let (host, period) = (self.context.host(), self.settings.term / RENEWALS_PER_TERM);
         loop {
-            self.demand.until_burst(host, period).await;
-            if self.leads() {
+            while self.reads.load(SeqCst) == 0 {
+                self.first_read.notified().await;
+            }
+            self.context.host().sleep(self.settings.term / RENEWALS_PER_TERM).await;
+            if self.reads.swap(0, SeqCst) >= BUSY_READS && self.leads() {
                 self.keep_claiming().await;
-                self.demand.sit_out_trickle(host, period).await;
             }
         }
     }

@@ -80,7 +80,7 @@ impl Value {
     }
 
     /// None for a kind that is newer than this client.
-    fn from_message(value: pb::Value) -> Option<Self> {
+    pub fn from_message(value: pb::Value) -> Option<Self> {
         Some(match value.kind? {
             Kind::Blob(blob) => Self::Blob(blob),
             Kind::Text(text) => Self::Text(text),
@@ -114,6 +114,15 @@ impl Row {
             version: row.version,
             expires_at: time(row.expires_at_ms),
         }
+    }
+}
+
+impl From<Row> for pb::Row {
+    fn from(Row { key: Key { partition, sort }, columns, version, expires_at }: Row) -> Self {
+        let columns = columns.into_iter().map(|(name, it)| (name, it.into_message())).collect();
+        let expiry = expires_at.and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+        let expires_at_ms = expiry.map_or(0, milliseconds);
+        Self { key: Some(pb::Key { partition, sort }), columns, version, expires_at_ms }
     }
 }
 

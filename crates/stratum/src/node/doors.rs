@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use stratum_access::Entrance;
 use stratum_cluster::{Node, Purpose};
-use stratum_host::{Spare, real};
+use stratum_host::{Host, Spare, real};
 use stratum_kv::Kv;
 use stratum_namespace::Namespace;
 use stratum_stack::{Database, Replica, Stack};
 use stratum_table::Table;
+use stratum_table::door::Services;
+use tonic::service::Routes;
 
 use super::config::{Config, Port};
 use super::needs;
@@ -25,23 +27,34 @@ pub(super) fn addresses(config: &Config) -> BTreeMap<String, String> {
     doors.map(|(database, port)| (database.to_owned(), config.address(port))).into()
 }
 
+/// The table store's gRPC services, on threads of their own.
+pub(super) struct Tables(Host, Routes);
+
+/// Also gives the paths of the same door on the HTTP port.
+pub(super) fn open_tables(node: &Node, config: &Config) -> (Tables, axum::Router) {
+    let host = real::on_threads(node.host(), "grpc", config.tuning.threads);
+    let secret = config.secret.0.clone().into();
+    let Services { grpc, json } =
+        stratum_table::door::open(host.clone(), Arc::new(node.clone()), secret);
+    (Tables(host, grpc), json)
+}
+
 /// Returns only if a door cannot be opened.
-pub(super) async fn serve(node: &Node, config: &Config) -> anyhow::Result<()> {
+pub(super) async fn serve(node: &Node, config: &Config, tables: Tables) -> anyhow::Result<()> {
     futures::try_join!(
-        serve_grpc(node, config),
+        serve_grpc(node, config, tables),
         serve_zookeeper(node, config),
         serve_etcd(node, config)
     )
     .map(drop)
 }
 
-async fn serve_grpc(node: &Node, config: &Config) -> anyhow::Result<()> {
-    use stratum_table::door;
-
-    let host = real::on_threads(node.host(), "grpc", config.tuning.threads);
+async fn serve_grpc(
+    node: &Node,
+    config: &Config,
+    Tables(host, routes): Tables,
+) -> anyhow::Result<()> {
     let listener = listen(node, config, Port::Table).await?;
-    let routes =
-        door::routes(host.clone(), Arc::new(node.clone()), config.secret.0.clone().into()).await;
     let routes = routes.add_service(stratum_log_service::door::service(node.clone(), Table::NAME));
     stratum_door::serve_grpc(host.clone(), listener, routes).await;
     Ok(())

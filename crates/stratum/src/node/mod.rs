@@ -104,12 +104,14 @@ async fn serve(
     tracing::info!("{} has started; its status is at {http}/v1/status", config.node);
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });
+    let (tables, tables_as_json) = doors::open_tables(&node, &config);
+    let paths = http::routes(node.clone(), &config).merge(tables_as_json);
     tokio::select! {
         biased;
         stopped = leave_when_told(&node) => stopped,
         why = node.until_refused() => anyhow::bail!(why),
-        never = serve_http(host.clone(), operators, http::routes(node.clone(), &config)) => match never {},
-        failed = doors::serve(&node, &config) => failed,
+        never = serve_http(host.clone(), operators, paths) => match never {},
+        failed = doors::serve(&node, &config, tables) => failed,
         Err(failure) = extension.serve(&node, &config) => Err(failure),
     }
 }

@@ -17,7 +17,7 @@ pub(super) fn on(port: Port) -> Needs {
 /// List only paths that change nothing, whatever the method, or that ask the permit themselves.
 fn http(path: &str) -> Option<Need> {
     match path.split('/').collect::<Vec<_>>()[1..] {
-        ["healthz"] => Some(Need::Certificate),
+        ["healthz"] | ["v1", "sessions"] | ["v1", "tables", ..] => Some(Need::Certificate),
         ["metrics"] | ["v1", "status"] | ["v1", "shards", _, "chain"] => {
             Some(Need::Cluster(Right::Read))
         }

@@ -10,6 +10,7 @@ mod fuzz;
 mod hot_key;
 mod import;
 mod java;
+mod json;
 mod kv;
 mod log;
 mod members;

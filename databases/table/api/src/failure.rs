@@ -23,6 +23,10 @@ impl Code {
     pub fn because(self, message: impl Into<String>) -> Failure {
         Failure { code: self.into(), message: message.into() }
     }
+
+    pub fn standing_for(status: tonic::Code) -> Option<Self> {
+        STATUSES.iter().find(|(_, it)| *it == status).map(|&(code, _)| code)
+    }
 }
 
 impl Failure {
@@ -46,11 +50,11 @@ impl From<Failure> for Status {
 
 impl From<Status> for Failure {
     fn from(status: Status) -> Self {
-        let code = match STATUSES.iter().find(|(_, it)| *it == status.code()) {
+        let code = match Code::standing_for(status.code()) {
             _ if causes(&status).any(<dyn Error>::is::<ConnectError>) => Code::Refused,
             // A transport that breaks says the same as a refusal, so that proves nothing.
-            Some((Code::Refused, _)) | None => Code::OutcomeUnknown,
-            Some(&(code, _)) => code,
+            Some(Code::Refused) | None => Code::OutcomeUnknown,
+            Some(code) => code,
         };
         code.because(root_cause(&status))
     }

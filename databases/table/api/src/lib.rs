@@ -8,6 +8,7 @@ mod codec;
 mod connect;
 mod failure;
 pub mod fields;
+pub mod json;
 pub mod limits;
 mod link;
 mod routes;

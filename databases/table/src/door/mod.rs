@@ -4,7 +4,7 @@
 //! shard. Then it joins that shard's `reads`, or the stream's `writes`, or is sent `forward` to a
 //! node with a replica. Its reply collects in the `outbox`. A `pipeline` feeds one exchange from a
 //! stream, `service` is the gRPC methods, and `server` gathers them. Calls that need more than
-//! one shard go `across` them.
+//! one shard go `across` them. `json` makes the same calls for HTTP.
 //!
 //! Calls wait in a stream's `backlog`, for a thread in the `run_queue`, and, if they are large,
 //! when they are `ready`. Each of those sheds when its wait stays long, and a [`Budget`] bounds
@@ -17,6 +17,7 @@ mod checks;
 mod exchange;
 mod forward;
 mod health;
+mod json;
 mod outbox;
 mod pipeline;
 mod reads;
@@ -33,7 +34,7 @@ use std::time::Duration;
 
 pub use across::{Across, Relay};
 pub use rights::needs;
-pub use server::routes;
+pub use server::{Services, open};
 use stratum_door::Budget;
 use stratum_host::{Counter, Host, Task};
 use stratum_stack::{Directory, Failure, FailureKind};

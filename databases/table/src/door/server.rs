@@ -1,4 +1,4 @@
-//! The door's port: its gRPC services.
+//! What the door serves: gRPC services, and the same as JSON.
 
 use std::sync::Arc;
 
@@ -17,9 +17,15 @@ use super::pipeline::explain_too_large;
 use super::service::Service;
 use crate::Table;
 
-/// The table store, with gRPC health and reflection. More services may be added to the result.
+/// More may be added to either.
+pub struct Services {
+    /// With health and reflection.
+    pub grpc: Routes,
+    pub json: axum::Router,
+}
+
 /// `secret` signs sessions, so it is the same on every node.
-pub async fn routes(host: Host, directory: Arc<dyn Directory<Table>>, secret: Vec<u8>) -> Routes {
+pub fn open(host: Host, directory: Arc<dyn Directory<Table>>, secret: Vec<u8>) -> Services {
     let door = Arc::new(Door::new(host, directory, secret));
     let tables =
         TableStoreServer::new(Service(door.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
@@ -32,10 +38,11 @@ pub async fn routes(host: Host, directory: Arc<dyn Directory<Table>>, secret: Ve
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
     let compiled_in = "the descriptors were checked at build time";
-    Routes::from(tables)
-        .add_service(HealthServer::new(Health(door)))
+    let grpc = Routes::from(tables)
+        .add_service(HealthServer::new(Health(door.clone())))
         .add_service(reflection().build_v1().expect(compiled_in))
-        .add_service(reflection().build_v1alpha().expect(compiled_in))
+        .add_service(reflection().build_v1alpha().expect(compiled_in));
+    Services { grpc, json: super::json::router(door) }
 }
 
 /// A unary call that is far too large never reaches its method.

@@ -166,7 +166,7 @@ impl Cluster {
         let (map, own_door) = (self.map.clone(), relay.address.clone());
         let (known, replicas) = (Tables::default(), replicas.into());
         let directory = Arc::new(StaleDirectory { map, known, replicas, own_door });
-        let routes = door::routes(host.clone(), directory.clone(), b"secret".into()).await;
+        let routes = door::open(host.clone(), directory.clone(), b"secret".into()).grpc;
         let serving = host.spawn(stratum_door::serve_grpc(
             host.clone(),
             Box::<dyn stratum_host::Listener>::from(listener),

@@ -2,7 +2,6 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use serde_json::json;
 use stratum_client::{Row, Value};
 
 pub fn parse_column(text: &str) -> Result<(String, Value), String> {
@@ -81,35 +80,14 @@ fn word(text: &str) -> String {
     if !text.is_empty() && text.chars().all(is_plain) { text.into() } else { format!("{text:?}") }
 }
 
-/// What JSON has no form for is an object: `{"hex": "c0ffee"}`, or `{"real": "NaN"}`.
 pub fn row_as_json(row: &Row) -> serde_json::Value {
-    let bytes = |bytes: &[u8]| json!({ "hex": hex::encode(bytes) });
-    let key = |key| str::from_utf8(key).map_or_else(|_| bytes(key), Into::into);
-    let columns = row.columns.iter().map(|(name, value)| {
-        let value = match value {
-            Value::Text(text) => json!(text),
-            Value::Blob(blob) => bytes(blob),
-            Value::Integer(integer) => json!(integer),
-            Value::Real(real) if real.is_finite() => json!(real),
-            Value::Real(real) => json!({ "real": real.to_string() }),
-            Value::Flag(flag) => json!(flag),
-        };
-        (name.clone(), value)
-    });
-    let mut json = json!({
-        "partition": key(&row.key.partition),
-        "sort": key(&row.key.sort),
-        "version": row.version,
-        "columns": serde_json::Map::from_iter(columns),
-    });
-    if let Some(at) = row.expires_at {
-        json["expires_at_ms"] = milliseconds(at).into();
-    }
-    json
+    stratum_table_api::json::row(row.clone().into())
 }
 
 #[cfg(test)]
 mod tests {
+    use serde_json::json;
+
     use super::*;
 
     #[test]

@@ -9,6 +9,7 @@ use stratum_table_api::pb::{GetRequest, Key};
 use stratum_table_api::stub;
 
 use super::{N1, attempt, block_on, dialer, run_certs};
+use crate::json::Curl;
 use crate::{start, stratum};
 
 /// Makes a client, and waits until every node knows of its rights.
@@ -187,4 +188,51 @@ fn rights_outlive_a_restart_and_a_stream_does_not_outlive_its_right() {
     assert!(comes_true(|| follower.try_wait().unwrap().is_some()), "it is still following");
     let complaint = String::from_utf8(follower.wait_with_output().unwrap().stderr).unwrap();
     assert!(is_denial(&complaint), "{complaint}");
+}
+
+/// JSON is made into gRPC's calls, so this is a test of both.
+#[test]
+fn every_table_call_is_refused_to_whoever_has_only_the_right_below_it() {
+    let cluster = &start(1, &["--tls"]);
+    let root = Curl::new(cluster, "root");
+    for path in ["t", "hidden", "t/indexes/c", "t/feed?retention_ms=3600000", "t/rows/eu/s {}"] {
+        root.ok(&format!("PUT tables/{path}"));
+    }
+    let grants = ["admin table other", "read table t --prefix eu", "read table t", "write table t"];
+    let mut clients = Vec::new();
+    for (level, grant) in grants.iter().chain(&["admin table t"]).enumerate() {
+        enrol(cluster, &format!("level-{level}"), &[grant]);
+        clients.push(Curl::new(cluster, &format!("level-{level}")));
+    }
+    assert_eq!(clients[0].ok("GET tables")["tables"].to_string(), "[]");
+    assert_eq!(clients[1].ok("GET tables")["tables"].to_string(), r#"["t"]"#);
+    for (level, request) in [
+        (1, "GET tables/t"),
+        (1, "GET tables/t/routes"),
+        (1, "GET tables/t/rows/eu/s"),
+        (1, "GET tables/t/watch?once&partition=eu"),
+        (1, r#"POST tables/t/get [{"partition": "eu"}]"#),
+        (2, r#"POST tables/t/get [{"partition": "eu"}, {"partition": "us"}]"#),
+        (2, "GET tables/t/rows/us"),
+        (2, "GET tables/t/rows"),
+        (2, "GET tables/t/indexes/c/rows"),
+        (2, "GET tables/t/watch?once&partition=us"),
+        (2, "GET tables/t/watch?once"),
+        (3, "PATCH tables/t/rows/eu/s {}"),
+        (3, r#"POST tables/t/rows/eu [{"add": {"n": 1}}]"#),
+        (3, "DELETE tables/t/rows/eu/s"),
+        (4, "PUT tables/t"),
+        (4, "PUT tables/t/indexes/d"),
+        (4, "DELETE tables/t/indexes/c"),
+        (4, "DELETE tables/t/feed"),
+        (4, "DELETE tables/t"),
+    ] {
+        clients[..level].iter().for_each(|client| client.fails(request, 403, "lacks the right"));
+        clients[level].ok(request);
+    }
+    // A cursor carries no right with it.
+    root.ok("PUT tables/t");
+    root.ok("PUT tables/t/feed?retention_ms=3600000");
+    let cursor = root.token("GET tables/t/watch?once", "cursor");
+    clients[1].fails(&format!("GET tables/t/watch?partition=eu&cursor={cursor}"), 400, "not from");
 }

@@ -6,12 +6,15 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use serde::Deserialize;
-use serde_json::Value as Json;
+use serde_json::value::RawValue;
 use stratum_client::{Key, Mutation, Value};
+use stratum_table_api::json::{parse_key, parse_value};
 use stratum_table_api::limits::{KEY_BYTES_MAX, ROW_BYTES_MAX};
 
 /// The most that a column's encoding adds to its name and its value.
 const COLUMN_OVERHEAD_MAX: usize = 24;
+
+type Json = Box<RawValue>;
 
 pub struct Line {
     pub number: u64,
@@ -41,14 +44,14 @@ pub fn parse(text: &[u8], number: u64) -> Result<Option<Line>, String> {
     }
     let row: Written = serde_json::from_slice(text.trim_ascii_end())
         .map_err(|why| why.to_string().replace(" at line 1 column ", ", at byte "))?;
-    let partition = key("partition", row.partition)?;
-    let sort = row.sort.map_or(Ok(Bytes::new()), |sort| key("sort", sort))?;
+    let partition = key("partition", &row.partition)?;
+    let sort = row.sort.map_or(Ok(Bytes::new()), |sort| key("sort", &sort))?;
     if partition.is_empty() {
         return Err("the partition key is empty".into());
     }
     let (mut columns, mut bytes) = (Vec::with_capacity(row.columns.len()), 0);
     for (name, json) in row.columns {
-        let value = value(json).map_err(|why| format!("column {name:?} {why}"))?;
+        let value = value(&json).map_err(|why| format!("column {name:?} {why}"))?;
         if name.is_empty() {
             return Err("a column's name is empty".into());
         }
@@ -63,35 +66,16 @@ pub fn parse(text: &[u8], number: u64) -> Result<Option<Line>, String> {
     Ok(Some(Line { number, key: Key { partition, sort }, put, bytes }))
 }
 
-fn key(which: &str, json: Json) -> Result<Bytes, String> {
-    let key: Bytes = match value(json) {
-        Ok(Value::Text(text)) => text.into(),
-        Ok(Value::Blob(blob)) => blob,
-        _ => return Err(format!(r#"the {which} key must be text, or {{"hex": "c0ffee"}}"#)),
-    };
+fn key(which: &str, json: &RawValue) -> Result<Bytes, String> {
+    let key = parse_key(json.get()).map_err(|why| format!("the {which} key {why}"))?;
     match key.len() {
         ..=KEY_BYTES_MAX => Ok(key),
         bytes => Err(format!("the {which} key has {bytes} bytes, and may have {KEY_BYTES_MAX}")),
     }
 }
 
-/// The reverse of [`row_as_json`](super::super::notation::row_as_json).
-fn value(json: Json) -> Result<Value, &'static str> {
-    const KINDS: &str = r#"must be text, a number, true, false, {"hex": "…"} or {"real": "…"}"#;
-    match json {
-        Json::String(text) => Ok(Value::Text(text)),
-        Json::Bool(flag) => Ok(Value::Flag(flag)),
-        Json::Number(number) if number.is_f64() => number.as_f64().map(Value::Real).ok_or(KINDS),
-        Json::Number(number) => number.as_i64().map(Value::Integer).ok_or("is too large"),
-        Json::Object(one) if one.len() == 1 => match (one.get("hex"), one.get("real")) {
-            (Some(Json::String(digits)), _) => {
-                hex::decode(digits).map(Value::from).map_err(|_| "is not hexadecimal")
-            }
-            (_, Some(Json::String(real))) => real.parse().map(Value::Real).map_err(|_| KINDS),
-            _ => Err(KINDS),
-        },
-        _ => Err(KINDS),
-    }
+fn value(json: &RawValue) -> Result<Value, &'static str> {
+    Value::from_message(parse_value(json.get())?).ok_or("has no value")
 }
 
 fn size(value: &Value) -> usize {

@@ -1,0 +1,51 @@
+//! A failure, as an HTTP status and `{"code": …, "error": …}`.
+
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use serde_json::{Value as Json, json};
+use stratum_table_api::pb::Code;
+use tonic::Status;
+
+pub(super) struct Failed {
+    pub status: StatusCode,
+    pub code: &'static str,
+    pub message: String,
+}
+
+pub(super) fn invalid(message: impl Into<String>) -> Failed {
+    Status::from(Code::Invalid.because(message)).into()
+}
+
+impl Failed {
+    pub fn stopping() -> Self {
+        Status::from(Code::OutcomeUnknown.because("the node is stopping; ask another")).into()
+    }
+
+    pub fn to_json(&self) -> Json {
+        json!({ "code": self.code, "error": self.message })
+    }
+}
+
+/// No transport lies between the service and here, so its UNAVAILABLE is a true refusal.
+impl From<Status> for Failed {
+    fn from(failure: Status) -> Self {
+        let (status, code) = match Code::standing_for(failure.code()) {
+            Some(Code::Invalid) => (StatusCode::BAD_REQUEST, "invalid"),
+            Some(Code::Denied) => (StatusCode::FORBIDDEN, "denied"),
+            Some(Code::NoSuchTable) => (StatusCode::NOT_FOUND, "no_such_table"),
+            Some(Code::Fenced) => (StatusCode::CONFLICT, "fenced"),
+            Some(Code::SessionExpired) => (StatusCode::GONE, "session_expired"),
+            Some(Code::CursorTooOld) => (StatusCode::GONE, "cursor_too_old"),
+            Some(Code::Overloaded) => (StatusCode::TOO_MANY_REQUESTS, "overloaded"),
+            Some(Code::Refused) => (StatusCode::SERVICE_UNAVAILABLE, "refused"),
+            Some(Code::OutcomeUnknown) | None => (StatusCode::GATEWAY_TIMEOUT, "outcome_unknown"),
+        };
+        Self { status, code, message: failure.message().into() }
+    }
+}
+
+impl IntoResponse for Failed {
+    fn into_response(self) -> Response {
+        (self.status, super::reply(self.to_json())).into_response()
+    }
+}

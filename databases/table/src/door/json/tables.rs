@@ -1,0 +1,68 @@
+//! Making, describing, changing and dropping tables.
+
+use serde_json::json;
+use stratum_table_api::pb::{self, table_store_server::TableStore};
+
+use super::{Answer, Call, invalid, reply};
+
+pub(super) async fn list(call: Call) -> Answer {
+    let listed = call.service.list_tables(call.request(pb::ListTablesRequest {})?).await?;
+    reply(json!({ "tables": listed.get_ref().tables }))
+}
+
+pub(super) async fn create(mut call: Call) -> Answer {
+    let shards = call.number("shards")?.unwrap_or(0);
+    let request = call.request(pb::CreateTableRequest { table: call.table.clone(), shards })?;
+    reply(json!({ "created": call.service.create_table(request).await?.get_ref().created }))
+}
+
+pub(super) async fn describe(call: Call) -> Answer {
+    let request = call.request(pb::DescribeTableRequest { table: call.table.clone() })?;
+    let table = call.service.describe_table(request).await?.into_inner();
+    let indexes = table.indexes.iter().map(|it| json!({ "column": it.column, "ready": it.ready }));
+    reply(json!({
+        "id": table.id,
+        "shards": table.shards,
+        "indexes": Vec::from_iter(indexes),
+        "feed_retention_ms": table.feed_retention_ms,
+    }))
+}
+
+pub(super) async fn drop(mut call: Call) -> Answer {
+    let if_id = call.number("if_id")?;
+    let request = call.request(pb::DropTableRequest { table: call.table.clone(), if_id })?;
+    reply(json!({ "dropped": call.service.drop_table(request).await?.get_ref().dropped }))
+}
+
+/// Hashes are in hexadecimal, since many readers of JSON would round them.
+pub(super) async fn routes(call: Call) -> Answer {
+    let request =
+        call.request(pb::RoutesRequest { table: call.table.clone(), ..Default::default() })?;
+    let routes = call.service.routes(request).await?.into_inner().routes.into_iter().map(|it| {
+        let [first, last] = [it.first_hash, it.last_hash].map(|hash| format!("{hash:016x}"));
+        json!({ "first_hash": first, "last_hash": last, "readers": it.readers, "writers": it.writers })
+    });
+    reply(json!({ "routes": Vec::from_iter(routes) }))
+}
+
+pub(super) async fn create_index(call: Call, column: String) -> Answer {
+    let request = call.request(pb::CreateIndexRequest { table: call.table.clone(), column })?;
+    reply(json!({ "created": call.service.create_index(request).await?.get_ref().created }))
+}
+
+pub(super) async fn drop_index(call: Call, column: String) -> Answer {
+    let request = call.request(pb::DropIndexRequest { table: call.table.clone(), column })?;
+    reply(json!({ "dropped": call.service.drop_index(request).await?.get_ref().dropped }))
+}
+
+pub(super) async fn keep_feed(mut call: Call) -> Answer {
+    let missing = || invalid("say how long changes are kept, as in ?retention_ms=3600000");
+    let retention_ms = call.number("retention_ms")?.ok_or_else(missing)?;
+    configure_feed(call, retention_ms).await
+}
+
+pub(super) async fn configure_feed(call: Call, retention_ms: u64) -> Answer {
+    let feed = pb::ConfigureFeedRequest { table: call.table.clone(), retention_ms };
+    call.service.configure_feed(call.request(feed)?).await?;
+    reply(json!({ "feed_retention_ms": retention_ms }))
+}

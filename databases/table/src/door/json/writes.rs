@@ -1,0 +1,136 @@
+//! Writes, and the sessions that make them safe to repeat.
+
+use std::collections::BTreeMap;
+
+use axum::http::StatusCode;
+use bytes::Bytes;
+use serde::Deserialize;
+use serde_json::json;
+use serde_json::value::RawValue;
+use stratum_table_api::json::{parse_value, row};
+use stratum_table_api::pb::mutation::{Add, Change, Delete, Put, Update};
+use stratum_table_api::pb::{self, Key, Value, table_store_server::TableStore};
+
+use super::reads::key_part;
+use super::{Answer, Call, Failed, invalid, reply};
+
+const COLUMNS_EXAMPLE: &str = r#"{"owner": "ada", "cores": 8}"#;
+
+type Columns = BTreeMap<String, Box<RawValue>>;
+
+/// With no change, it is only a condition.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Written {
+    sort: Option<Box<RawValue>>,
+    if_version: Option<u64>,
+    ttl_ms: Option<u64>,
+    put: Option<Columns>,
+    update: Option<Columns>,
+    add: Option<BTreeMap<String, i64>>,
+    #[serde(default)]
+    delete: bool,
+}
+
+pub(super) async fn open_session(call: Call) -> Answer {
+    let opened = call.service.open_session(call.request(pb::OpenSessionRequest {})?).await?;
+    reply(json!({ "session": hex::encode(&opened.get_ref().session) }))
+}
+
+pub(super) async fn put(mut call: Call, key: Key) -> Answer {
+    let change = putting(call.body(COLUMNS_EXAMPLE)?, call.number("ttl_ms")?)?;
+    one(call, key, change).await
+}
+
+pub(super) async fn update(mut call: Call, key: Key) -> Answer {
+    let change = updating(call.body(COLUMNS_EXAMPLE)?, call.number("ttl_ms")?)?;
+    one(call, key, change).await
+}
+
+pub(super) async fn delete(call: Call, key: Key) -> Answer {
+    one(call, key, Change::Delete(Delete {})).await
+}
+
+async fn one(mut call: Call, key: Key, change: Change) -> Answer {
+    let if_version = call.number("if_version")?;
+    write(call, vec![pb::Mutation { key: Some(key), if_version, change: Some(change) }]).await
+}
+
+pub(super) async fn several(mut call: Call, partition: Bytes) -> Answer {
+    let written: Vec<Written> = call.body(r#"[{"sort": "web-1", "put": {"cores": 8}}]"#)?;
+    let mutations = written.into_iter().map(|it| it.into_mutation(partition.clone()));
+    write(call, mutations.collect::<Result<_, _>>()?).await
+}
+
+impl Written {
+    fn into_mutation(self, partition: Bytes) -> Result<pb::Mutation, Failed> {
+        let key = Key { partition, sort: key_part("sort", self.sort.as_deref())? };
+        let change = match (self.put, self.update, self.add, self.delete, self.ttl_ms) {
+            (Some(columns), None, None, false, ttl_ms) => Some(putting(columns, ttl_ms)?),
+            (None, Some(columns), None, false, ttl_ms) => Some(updating(columns, ttl_ms)?),
+            (None, None, Some(mut add), false, None) if add.len() == 1 => {
+                add.pop_first().map(|(column, amount)| Change::Add(Add { column, amount }))
+            }
+            (None, None, None, true, None) => Some(Change::Delete(Delete {})),
+            (None, None, None, false, None) if self.if_version.is_some() => None,
+            _ => {
+                return Err(invalid(
+                    "give each mutation one of `put`, `update`, `add` (of one column) and \
+                     `delete`, or only `if_version`; `ttl_ms` goes with the first two",
+                ));
+            }
+        };
+        Ok(pb::Mutation { key: Some(key), if_version: self.if_version, change })
+    }
+}
+
+fn putting(columns: Columns, ttl_ms: Option<u64>) -> Result<Change, Failed> {
+    Ok(Change::Put(Put { columns: values(columns)?, ttl_ms: ttl_ms.unwrap_or(0) }))
+}
+
+/// A column that is null is removed.
+fn updating(columns: Columns, ttl_ms: Option<u64>) -> Result<Change, Failed> {
+    let (remove, set): (Columns, _) = columns.into_iter().partition(|(_, it)| it.get() == "null");
+    let remove = remove.into_keys().collect();
+    Ok(Change::Update(Update { columns: values(set)?, remove, ttl_ms }))
+}
+
+fn values(columns: Columns) -> Result<BTreeMap<String, Value>, Failed> {
+    let parse = |(name, json): (String, Box<RawValue>)| match parse_value(json.get()) {
+        Ok(value) => Ok((name, value)),
+        Err(why) => Err(invalid(format!("column {name:.64} {why}"))),
+    };
+    columns.into_iter().map(parse).collect()
+}
+
+async fn write(mut call: Call, mutations: Vec<pb::Mutation>) -> Answer {
+    let id = match (call.token("session")?, call.number("request")?, call.number("settled_below")?)
+    {
+        (Some(session), Some(request), settled_below) => {
+            Some(pb::WriteId { session, request, settled_below: settled_below.unwrap_or(0) })
+        }
+        (None, None, None) => None,
+        _ => return Err(invalid("give both `session`, from POST /v1/sessions, and `request`")),
+    };
+    let fence = match (call.text("lock")?, call.number("token")?) {
+        (Some(lock), Some(token)) => Some(pb::Fence { lock, token }),
+        (None, None) => None,
+        _ => return Err(invalid("give both `lock` and `token`, or neither")),
+    };
+    let request =
+        call.request(pb::WriteRequest { table: call.table.clone(), id, mutations, fence })?;
+    let pb::WriteResponse { applied, version, rows } =
+        call.service.write(request).await?.into_inner();
+    if !applied {
+        return Err(Failed {
+            status: StatusCode::PRECONDITION_FAILED,
+            code: "version_differs",
+            message: "a row is not at its `if_version`, so nothing changed; read it again".into(),
+        });
+    }
+    let mut answer = json!({ "version": version });
+    if !rows.is_empty() {
+        answer["rows"] = rows.into_iter().map(row).collect();
+    }
+    reply(answer)
+}

@@ -1,6 +1,9 @@
 # Everything is built with the release profile, so that RocksDB is compiled once.
 .PHONY: build up test
 
+# Where scripts/setup puts Go, if this machine's is too old.
+export PATH := $(CURDIR)/target/tools/go/bin:$(PATH)
+
 build:
 	@scripts/setup build
 	cargo build --release --locked

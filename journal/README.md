@@ -51,5 +51,3 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Chaos on real processes](chaos-on-real-processes.md)
 - [The independent audit](independent-audit.md)
 - [The second review, and the audit repeated](second-review.md)
-- [Backup as rows and log](backup.md)
-- [Stopping politely, and formats that can change](stopping-politely.md)

@@ -16,8 +16,7 @@ use stratum_types::LogId;
 
 use super::{Backups, clock_of};
 use crate::Purpose;
-use crate::map::{ClusterRecord, Key, ShardRecord};
-use crate::split::Lineage;
+use crate::map::{ClusterRecord, Key, Lineage, ShardRecord};
 
 const FOLDER: &str = "map";
 /// Holds the newest copy's number, so that its loss shows.

@@ -7,6 +7,7 @@
 //! tally     who answers, and how large and busy each shard is
 //! absences  who has been away long enough to be replaced
 //! growth    what a shard weighs, and when it should split
+//! splitting has the heaviest such shard split
 //! plan      which moves to begin, and how many at a time
 //! mover     carries one out
 //! ```
@@ -16,6 +17,7 @@ mod growth;
 mod job;
 mod mover;
 mod plan;
+mod splitting;
 mod tally;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,10 +43,6 @@ const ROUND_GAP_MIN: Duration = Duration::from_millis(50);
 const NEWCOMER_SILENCE_MAX: Duration = Duration::from_secs(10);
 /// Time to copy some hundreds of gigabytes. Newcomers that need longer are passed over as long.
 const MOVE_TIME_MAX: Duration = Duration::from_secs(3600);
-
-/// A store shrinks only once it has compacted. So a shard that has split is not judged again for
-/// this many times `balance_after`.
-const SPLIT_REST: u32 = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ControllerSettings {
@@ -247,42 +245,6 @@ impl Controller {
             }
         };
         self.regrouping = Job::start(self.node.host(), regrouping);
-    }
-
-    /// Splits the heaviest shard that is too large or too busy. Balancing then parts the halves.
-    fn split(&mut self, layout: &Layout, now: Instant) {
-        if self.splitting.is_running() {
-            return;
-        }
-        let Some(shard) = self.shard_to_split(layout, now) else { return };
-        self.tally.note_split(shard, now);
-        let node = self.node.clone();
-        let splitting = async move {
-            match node.split_shard(shard).await {
-                Ok(_) => node.host().mark("controller.split"),
-                Err(why) => tracing::warn!("{shard} should split, but has not: {why}"),
-            }
-        };
-        self.splitting = Job::start(self.node.host(), splitting);
-    }
-
-    fn shard_to_split(&self, layout: &Layout, now: Instant) -> Option<LogId> {
-        let (map, bulks) = (self.node.map(), &self.tally.bulks);
-        let is_due = |&(&id, record): &(&LogId, &ShardRecord)| {
-            let (placement, lineage) = (record.placement(), &record.lineage);
-            let sibling = lineage.children.last().or(lineage.parent.as_ref());
-            let rest = self.settings.balance_after * if sibling.is_some() { SPLIT_REST } else { 1 };
-            let sibling = sibling.map(|it| bulks.get(it).copied().unwrap_or_default());
-            bulks
-                .get(&id)
-                .is_some_and(|it| it.should_split(sibling, (layout, &placement), &self.settings))
-                && record.moving.is_none()
-                && lineage.split.is_none()
-                && self.tally.clean_for(id, now) > rest
-                && placement.servers.iter().all(|&node| layout.is_open(node))
-                && map.has_dataset_on(id)
-        };
-        map.shards.iter().filter(is_due).map(|(&id, _)| id).max_by_key(|id| bulks[id].weight())
     }
 }
 

@@ -2,6 +2,7 @@
 //! it can gain fields. A node's copy may lag, and that may cost a hop but never an answer.
 
 mod edit;
+mod lineage;
 mod placing;
 mod records;
 
@@ -13,6 +14,7 @@ use stratum_stack::Dataset;
 use stratum_types::{LogId, NodeId};
 
 pub(crate) use self::edit::to_json;
+pub(crate) use self::lineage::{Lineage, SplitPlan};
 pub(crate) use self::placing::Roll;
 pub use self::placing::{Move, Reason};
 pub(crate) use self::records::{CHAINS, ClusterRecord, Key, RECORDS, ShardRecord};

@@ -7,9 +7,8 @@ use serde::{Deserialize, Serialize};
 use stratum_log::chain_key;
 use stratum_types::{LogId, NodeId};
 
-use super::Move;
+use super::{Lineage, Move};
 use crate::Location;
-use crate::split::Lineage;
 
 /// What the keys of the map's own records begin with, and those of the logs' chains.
 pub(crate) const RECORDS: &str = "map/";

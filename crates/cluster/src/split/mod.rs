@@ -15,8 +15,6 @@ mod steps;
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-use stratum_layers::split::Fork;
 use stratum_types::LogId;
 
 pub(crate) use self::errands::Errand;
@@ -24,23 +22,6 @@ use crate::{AdminError, Node};
 
 /// How long the shard's nodes leave a split to whoever began it, and then wait between tries.
 const TAKEOVER_PAUSE: Duration = Duration::from_secs(2);
-
-/// What splits have made of a shard.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default)]
-pub(crate) struct Lineage {
-    pub parent: Option<LogId>,
-    pub children: Vec<LogId>,
-    /// In the records of both halves until it is finished. Meanwhile their replicas must not
-    /// change, since each of the child's gets its state from the parent's beside it.
-    pub split: Option<Plan>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Plan {
-    parent: LogId,
-    pub fork: Fork,
-}
 
 impl Node {
     /// Gives the upper half of each of a shard's ranges to a new shard, and returns that. If a

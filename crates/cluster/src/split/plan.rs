@@ -5,9 +5,8 @@ use stratum_log::{Chain, MetaError, MetaStore, Swap, Version};
 use stratum_stack::Slice;
 use stratum_types::{LogId, Position};
 
-use super::Plan;
 use crate::admin::unavailable;
-use crate::map::{Key, Map, ShardRecord};
+use crate::map::{Key, Map, ShardRecord, SplitPlan};
 use crate::{AdminError, Node, Purpose};
 
 /// A child's log begins at a multiple of this, at least half of it past its parent's. That leaves
@@ -15,7 +14,7 @@ use crate::{AdminError, Node, Purpose};
 const GENERATION: u64 = 10_000_000_000_000;
 
 impl Node {
-    pub(super) async fn plan_split(&self, shard: LogId) -> Result<Plan, AdminError> {
+    pub(super) async fn plan_split(&self, shard: LogId) -> Result<SplitPlan, AdminError> {
         self.refresh_map().await.map_err(unavailable)?;
         let chain = self.chain(shard).await?;
         let record = self.map().shards[&shard].clone();
@@ -29,7 +28,7 @@ impl Node {
 
         let start = Position((chain.live().start.0 + GENERATION / 2).next_multiple_of(GENERATION));
         let heir = self.claim_log(Chain::starting_at(start, record.heir_loglet(&chain))).await?;
-        let plan = Plan { parent: shard, fork: Fork { heir, start, slices } };
+        let plan = SplitPlan { parent: shard, fork: Fork { heir, start, slices } };
         let mut planned = record.clone();
         planned.lineage.children.push(heir);
         planned.lineage.split = Some(plan.clone());

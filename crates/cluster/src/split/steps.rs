@@ -9,9 +9,9 @@ use stratum_log::MetaError;
 use stratum_stack::Dataset;
 use stratum_types::LogId;
 
-use super::{Errand, Lineage, Plan};
+use super::Errand;
 use crate::admin::{Order, Task, unavailable};
-use crate::map::{Key, ShardRecord};
+use crate::map::{Key, Lineage, ShardRecord, SplitPlan};
 use crate::{AdminError, Node, Purpose};
 
 /// Children's indexes begin here, so that no new dataset is spread over them.
@@ -21,7 +21,7 @@ const ERRAND_WAIT: Duration = Duration::from_secs(30);
 const STRAGGLER_WAIT: Duration = Duration::from_secs(1);
 
 impl Node {
-    pub(super) async fn carry_out(&self, plan: &Plan) -> Result<(), AdminError> {
+    pub(super) async fn carry_out(&self, plan: &SplitPlan) -> Result<(), AdminError> {
         let (parent, fork) = (plan.parent, &plan.fork);
         if let Some(record) = self.record_heir(plan).await.map_err(unavailable)? {
             self.on_quorum(parent, &record, Errand::Prepare(fork.heir), STRAGGLER_WAIT).await?;
@@ -46,7 +46,7 @@ impl Node {
     }
 
     /// Puts the child on the map. Returns its record, unless it has been released.
-    async fn record_heir(&self, plan: &Plan) -> Result<Option<ShardRecord>, MetaError> {
+    async fn record_heir(&self, plan: &SplitPlan) -> Result<Option<ShardRecord>, MetaError> {
         self.refresh_map().await?;
         let parent = self.map().shards.get(&plan.parent).cloned();
         let Some(parent) = parent.filter(|it| it.lineage.split.as_ref() == Some(plan)) else {
@@ -64,7 +64,7 @@ impl Node {
     }
 
     /// Datasets are matched by ID, so one that was dropped or made meanwhile is left alone.
-    async fn reroute(&self, Plan { parent, fork }: &Plan) -> Result<(), MetaError> {
+    async fn reroute(&self, SplitPlan { parent, fork }: &SplitPlan) -> Result<(), MetaError> {
         let mut names = Vec::new();
         for (database, datasets) in &self.map().datasets {
             let is_split = |it: &Dataset| fork.slices.iter().any(|slice| slice.dataset == it.id);

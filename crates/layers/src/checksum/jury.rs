@@ -8,10 +8,10 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use stratum_net::{Message, Request};
-use stratum_stack::{Condition, Context, Fault, Position};
+use stratum_stack::{Context, Position};
 use stratum_types::NodeId;
 
-use super::{Checksum, Witness};
+use super::Checksum;
 
 /// How long a replica is waited for that is silent or behind. One at work is waited for.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -43,42 +43,6 @@ impl Message for Question {
 
 impl Request for Question {
     type Reply = Testimony;
-}
-
-impl Witness {
-    pub(super) fn testify(&self, question: Question) -> Testimony {
-        let applied = match &*self.context.condition().borrow() {
-            Condition::Playing(view) => view.position(),
-            Condition::Loading => Position::ZERO,
-            // It will not pass through that position, so nobody need wait for it.
-            Condition::Stranded(_) | Condition::Halted(_) => Position(u64::MAX),
-        };
-        let state = self.state.lock();
-        let (position, known) = match question {
-            Question::Whole(position) => (position, state.audits.get(&position).copied()),
-            Question::Rolling(position) => {
-                let index = state.history.binary_search_by_key(&position, |&(at, _)| at).ok();
-                (position, index.map(|index| Testimony::Digest(state.history[index].1.into())))
-            }
-        };
-        known.unwrap_or(if applied <= position { Testimony::Behind } else { Testimony::Unknown })
-    }
-
-    /// Stops this replica if a majority agrees on another digest. `false` means that no majority
-    /// agreed on any.
-    pub(super) async fn stand_trial(&self, store: u64, question: Question, mine: u128) -> bool {
-        let digests = gather(&self.context, question).await;
-        let votes = |digest| digests.values().filter(|&&other| other == Some(digest)).count();
-        let agreed = digests.values().flatten().find(|&&digest| votes(digest) > digests.len() / 2);
-        if agreed.is_some_and(|&agreed| agreed != mine) {
-            self.context.host().mark("checksum.diverged");
-            let why = format!("its digest for {question:?} is not the majority's");
-            self.report(store, Fault::Damaged(why));
-        } else if agreed.is_none() && digests.values().flatten().any(|&other| other != mine) {
-            tracing::error!("replicas differ on {question:?}, with no majority: {digests:x?}");
-        }
-        agreed.is_some()
-    }
 }
 
 /// Succeeds once any other replica has this one's digest: damage is not copied unless this has

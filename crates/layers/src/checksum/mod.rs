@@ -2,11 +2,12 @@
 //!
 //! A rolling digest of what each entry wrote is cheap, and catches a wrong `apply` within seconds.
 //! A digest of the whole state is dear, and also catches damage to what nobody has read. Either
-//! way a replica judges only itself, and only against a majority (`jury.rs`).
+//! way a replica judges only itself (`witness.rs`), and only against a majority (`jury.rs`).
 
 mod jury;
+mod witness;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,17 +17,16 @@ use stratum_host::Task;
 use stratum_net::Handler;
 use stratum_stack::{Context, Entry, Fault, Layer, Outcome, Position, Proposal, Read, Txn, View};
 use stratum_types::{NodeId, wire};
-use tokio::sync::{Notify, mpsc};
-use xxhash_rust::xxh3::{Xxh3Default, xxh3_64, xxh3_64_with_seed};
+use tokio::sync::Notify;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::jury::{Question, Testimony};
+use self::witness::{AUDITS_MAX, State, Witness};
 
 const ROLLING: &[u8] = b"rolling";
 
 /// Rolling digests are kept for this many entries, for replicas that are a little behind.
 const HISTORY_MAX: usize = 4096;
-/// Whole digests are kept, or waiting to be made, for this many positions.
-const AUDITS_MAX: usize = 8;
 const PROPOSAL_WAIT_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
@@ -72,26 +72,6 @@ pub struct Checksum {
     // These two work while the layer is switched off, too.
     _testifying: Handler,
     _auditing: Task,
-}
-
-/// What this replica can tell of its own state.
-struct Witness {
-    context: Context<Checksum>,
-    state: Mutex<State>,
-    audit_waits: Notify,
-}
-
-#[derive(Default)]
-struct State {
-    /// Counts the stores that this replica has played from. A finding about an earlier one is void.
-    store: u64,
-    /// The rolling digest after each of the latest entries, and whether the last is in the store.
-    history: VecDeque<(Position, u64)>,
-    is_saved: bool,
-    /// The position that the run being applied ends at, if it is to be audited.
-    audit_at: Option<Position>,
-    audits: BTreeMap<Position, Testimony>,
-    unaudited: VecDeque<View>,
 }
 
 impl Checksum {
@@ -180,59 +160,6 @@ impl Checksum {
             }
         }
     }
-}
-
-impl Witness {
-    /// A trial waits for other replicas' digests, so no digest may wait for a trial: two replicas
-    /// that meet audits in different orders, as after a rebuild, would wait for each other for ever.
-    async fn keep_auditing(self: Arc<Self>) {
-        let (digested, mut untried) = mpsc::channel(AUDITS_MAX);
-        let trying = async {
-            while let Some((store, position, digest)) = untried.recv().await {
-                self.stand_trial(store, Question::Whole(position), digest).await;
-            }
-        };
-        futures::join!(self.keep_digesting(digested), trying);
-    }
-
-    async fn keep_digesting(&self, digested: mpsc::Sender<(u64, Position, u128)>) {
-        loop {
-            let (store, view) = {
-                let mut state = self.state.lock();
-                (state.store, state.unaudited.pop_front())
-            };
-            let Some(view) = view else {
-                self.audit_waits.notified().await;
-                continue;
-            };
-            let position = view.position();
-            let digest = self.context.host().unblock(move || digest_everything(&view)).await;
-            let testimony = digest.clone().map_or(Testimony::Unknown, Testimony::Digest);
-            self.state.lock().audits.entry(position).and_modify(|audit| *audit = testimony);
-            match digest {
-                Ok(digest) => _ = digested.try_send((store, position, digest)),
-                Err(fault) => self.report(store, fault),
-            }
-        }
-    }
-
-    fn report(&self, store: u64, fault: Fault) {
-        if self.state.lock().store == store {
-            self.context.report(fault);
-        }
-    }
-}
-
-fn digest_everything(view: &View) -> Result<u128, Fault> {
-    let mut hasher = Xxh3Default::new();
-    for row in view.everything() {
-        let (key, value) = row?;
-        for part in [key, value] {
-            hasher.update(&(part.len() as u64).to_le_bytes());
-            hasher.update(&part);
-        }
-    }
-    Ok(hasher.digest128())
 }
 
 impl Layer for Checksum {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stratum_host::{Host, Task};
 use stratum_types::{LogId, Position};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 
 use self::appender::Appender;
 use self::barrier::Barriers;
@@ -149,10 +149,6 @@ impl VirtualLog {
     /// The newest chain that this node knows.
     pub fn chain(&self) -> Arc<Chain> {
         self.shared.chain.borrow().clone()
-    }
-
-    pub fn watch_chain(&self) -> watch::Receiver<Arc<Chain>> {
-        self.shared.chain.subscribe()
     }
 
     pub fn status(&self) -> Status {

@@ -1,5 +1,6 @@
 //! What the documents say of the code is true.
 
+use std::ffi::OsStr;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -18,14 +19,23 @@ fn read(path: impl AsRef<Path>) -> String {
     fs::read_to_string(repository().join(path)).unwrap()
 }
 
-/// Rust files that are not for tests, by their paths in the repository.
-fn sources(path: PathBuf) -> Vec<PathBuf> {
-    let name = path.file_stem().unwrap().to_string_lossy();
+/// By their paths in the repository, less what is built or hidden.
+fn files(path: PathBuf, extension: &str) -> Vec<PathBuf> {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let beneath = |entry: fs::DirEntry| files(path.join(entry.file_name()), extension);
     match fs::read_dir(repository().join(&path)) {
-        _ if ["tests", "testing", "target", "benches"].contains(&&*name) => Vec::new(),
-        Ok(entries) => entries.flat_map(|it| sources(path.join(it.unwrap().file_name()))).collect(),
-        Err(_) => Vec::from_iter(path.extension().is_some_and(|it| it == "rs").then_some(path)),
+        _ if name == "target" || name.starts_with('.') => Vec::new(),
+        Ok(entries) => entries.flatten().flat_map(beneath).collect(),
+        Err(_) => Vec::from_iter((path.extension() == Some(extension.as_ref())).then_some(path)),
     }
+}
+
+/// Rust files that are not for tests.
+fn sources(folder: PathBuf) -> Vec<PathBuf> {
+    let is_for_tests = |part: &OsStr| ["tests", "testing", "benches"].iter().any(|it| part == *it);
+    let mut sources = files(folder, "rs");
+    sources.retain(|path| !path.with_extension("").iter().any(is_for_tests));
+    sources
 }
 
 /// Of state machine, of wire protocol, and of replication or recovery. Comments, blank lines and
@@ -80,5 +90,44 @@ fn the_tutorials_quote_code_that_is_built_and_tested() {
             );
         }
         assert_eq!(tutorial.matches("```rust").count(), tutorial.matches("```rust\n// ").count());
+    }
+}
+
+#[test]
+fn every_link_leads_to_a_file_and_a_heading() {
+    let anchor = |heading: &str| {
+        let is_kept = |it: &char| it.is_alphanumeric() || " -_".contains(*it);
+        let words = heading.trim_start_matches('#').trim().to_lowercase();
+        String::from_iter(words.chars().filter(is_kept)).replace(' ', "-")
+    };
+    for document in files(PathBuf::new(), "md") {
+        for link in read(&document).split("](").skip(1).flat_map(|it| it.split(')').next()) {
+            let (file, heading) = link.split_once('#').unwrap_or((link, ""));
+            let to = if file.is_empty() { document.clone() } else { document.with_file_name(file) };
+            let has_heading =
+                || read(&to).lines().any(|it| it.starts_with('#') && anchor(it) == heading);
+            let is_there = repository().join(&to).exists() && (heading.is_empty() || has_heading());
+            assert!(is_there || link.contains("://"), "{document:?} has a dead link to {link}");
+        }
+    }
+}
+
+#[test]
+fn the_journals_index_lists_every_entry() {
+    let index = read("journal/README.md");
+    for entry in files("journal".into(), "md") {
+        let name = entry.file_name().unwrap().to_string_lossy();
+        assert!(name == "README.md" || index.contains(&format!("({name}")), "it lacks {name}");
+    }
+}
+
+/// Tests are named in sentences, so a quoted name of five words or more is taken for one.
+#[test]
+fn every_test_that_the_guarantees_name_exists() {
+    let code = ["rs", "go", "py"].into_iter().flat_map(|kind| files(PathBuf::new(), kind));
+    let code = String::from_iter(code.map(read));
+    for name in read("docs/guarantees.md").split('`').skip(1).step_by(2) {
+        let is_test = name.matches('_').count() >= 4 && !name.contains([' ', ':', '/']);
+        assert!(!is_test || code.contains(&format!(" {name}(")), "there is no test {name}");
     }
 }

@@ -8,6 +8,7 @@ use stratum_cluster::backup::{Contents, Destination};
 use stratum_stack::WallTime;
 
 use crate::archive;
+use crate::commands::runtime;
 
 #[derive(clap::Args)]
 pub struct Place {
@@ -43,7 +44,9 @@ impl Place {
 
     pub fn read(&self) -> anyhow::Result<Contents> {
         let archive = archive::open(&self.destination()?).map_err(|why| anyhow!(why))?;
-        block_on(Contents::read(archive))?.with_context(|| format!("cannot use {}", self.url))
+        runtime()?
+            .block_on(Contents::read(archive))
+            .with_context(|| format!("cannot use {}", self.url))
     }
 }
 
@@ -54,7 +57,7 @@ impl Moment {
         let refusal = |why| anyhow!("{why}.\n{}", windows(&contents).trim_end());
         let time = self.at.map_or_else(|| contents.latest(), Ok).map_err(refusal)?;
         let point = contents.at(time).map_err(refusal)?;
-        block_on(point.verify())??;
+        runtime()?.block_on(point.verify())?;
         println!("The backup is sound for {}: {} shards.", shown(time), point.shard_count());
         Ok(time)
     }
@@ -74,8 +77,4 @@ pub fn shown(time: WallTime) -> String {
 
 fn parse_time(text: &str) -> anyhow::Result<WallTime> {
     Ok(WallTime(0) + parse_rfc3339_weak(text)?.duration_since(SystemTime::UNIX_EPOCH)?)
-}
-
-fn block_on<T>(work: impl Future<Output = T>) -> std::io::Result<T> {
-    Ok(tokio::runtime::Builder::new_current_thread().build()?.block_on(work))
 }

@@ -18,6 +18,7 @@ use super::report::{Report, print_progress};
 use super::schedule::{Alarm, Phase, RATE_MAX, Schedule};
 use super::tally::{Miss, Tally};
 use crate::cluster_file::Target;
+use crate::commands::runtime;
 
 /// For each thread. Beyond it operations wait their turn, and that counts in their latency.
 const IN_FLIGHT_MAX: usize = 65_536;
@@ -100,9 +101,8 @@ pub fn run<W: Workload>(workload: &W, options: &Options, target: &Target) -> any
 }
 
 pub fn on_own_runtime<T>(work: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     // One task holds all of a thread's operations, and tokio's budget would stop it after a few.
-    runtime.block_on(tokio::task::unconstrained(work))
+    runtime()?.block_on(tokio::task::unconstrained(work))
 }
 
 struct Run<'a, W> {

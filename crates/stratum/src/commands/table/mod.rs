@@ -15,6 +15,7 @@ use tokio::runtime::Builder;
 
 use self::import::LANES;
 use crate::cluster_file::Target;
+use crate::commands::{is_broken_pipe, runtime};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -120,15 +121,10 @@ impl Args {
             Command::Import(_) => {
                 Builder::new_multi_thread().worker_threads(LANES).enable_all().build()?
             }
-            _ => Builder::new_current_thread().enable_all().build()?,
-        };
-        let is_closed_pipe = |error: &anyhow::Error| {
-            error
-                .downcast_ref::<io::Error>()
-                .is_some_and(|it| it.kind() == io::ErrorKind::BrokenPipe)
+            _ => runtime()?,
         };
         match runtime.block_on(self.dispatch()) {
-            Err(error) if is_closed_pipe(&error) => Ok(()),
+            Err(error) if is_broken_pipe(&error) => Ok(()),
             ended => ended,
         }
     }

@@ -18,6 +18,7 @@ use self::processes::Process;
 use super::init::founding;
 use crate::admin_client::AdminClient;
 use crate::cluster_file::{ClusterFile, DEFAULT_PATH, NodeEntry};
+use crate::commands::runtime;
 use crate::node::config::{Config, Port};
 use crate::node::http::Status;
 use crate::node::{allow_all_open_files, huge_pages, until_told_to_stop};
@@ -73,7 +74,7 @@ impl Args {
     pub fn run(self) -> anyhow::Result<()> {
         allow_all_open_files(); // one for each node
         huge_pages::forgo();
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = runtime()?;
         let result = runtime.block_on(self.keep_cluster());
         runtime.shutdown_background();
         result

@@ -27,6 +27,7 @@ use super::cpu::CpuMeter;
 use super::driver;
 use super::part::Part;
 use crate::cluster_file::Target;
+use crate::commands::runtime;
 
 /// A session that was lost has expired by this long after its timeout.
 const EXPIRY_LAG_MAX: Duration = Duration::from_secs(2);
@@ -96,8 +97,7 @@ impl Plan {
 
 /// Prints the result, and fails if a session expired or was told anything wrong.
 pub fn run(options: &Options, common: &driver::Options, target: &Target) -> anyhow::Result<()> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(async {
+    runtime()?.block_on(async {
         if options.crew {
             return crew::obey().await;
         }

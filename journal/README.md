@@ -9,9 +9,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The restart rule for log servers](restart-rule.md)
 - [Log storage](log-storage.md)
 - [The MetaStore](meta-store.md), and [its restart rule](meta-store-restart-rule.md)
-- [The peer network](peer-network.md), and [TLS and rights](tls-and-rights.md)
-- [A thousand nodes](a-thousand-nodes.md)
-- [Going on after too many disks are lost](going-on-after-lost-disks.md)
+- [The peer network](peer-network.md)
 
 **The stack**
 - [The `Layer` and `Database` contracts](layer-contract.md)
@@ -32,8 +30,13 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Fencing](fencing.md)
 - [A loglet on etcd](etcd-loglet.md)
 
-**A cluster that looks after itself**
+**Running a cluster**
 - [A controller with nothing to remember](controller.md)
+- [A thousand nodes](a-thousand-nodes.md)
+- [TLS and rights](tls-and-rights.md)
+- [Backup as rows and log](backup.md)
+- [Stopping politely, and formats that can change](stopping-politely.md)
+- [Going on after too many disks are lost](going-on-after-lost-disks.md)
 
 **Speed**
 - [Measuring the bare log](measuring-the-bare-log.md)
@@ -43,11 +46,13 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Leases against barriers](leases-against-barriers.md)
 - [Three replicas against five](three-replicas-against-five.md)
 - [Overload](overload.md)
+- [Catching up on separate machines](catching-up-on-separate-machines.md)
 
 **Testing**
 - [Protocol models](protocol-models.md)
 - [A simulator of our own](simulator.md), simulating [the log](simulating-the-log.md) and [the whole stack](whole-stack-simulation.md)
 - [Showing that the checks can fail](planted-traps.md)
+- [Tools for the tests on a fresh machine](a-fresh-machine.md)
 - [Chaos on real processes](chaos-on-real-processes.md)
 - [The independent audit](independent-audit.md)
 - [The second review, and the audit repeated](second-review.md)

@@ -34,7 +34,7 @@ struct Arguments {
 
 #[derive(Clone, Copy, ValueEnum)]
 enum Subject {
-    /// Whole nodes, with every layer and both databases.
+    /// Whole nodes, with every layer, the table and the namespace.
     Stack,
     /// The same, while shards split.
     Splits,

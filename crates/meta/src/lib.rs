@@ -15,6 +15,7 @@
 //! elections follow its news, and an idle store sends almost nothing.
 
 mod client;
+mod errors;
 mod inquest;
 mod member;
 mod meta;
@@ -22,12 +23,15 @@ mod protocol;
 mod raft;
 mod reach;
 mod registers;
+mod settings;
 mod status;
 mod storage;
 mod view;
 
 pub use client::PrefixWatch;
+pub use errors::AdminError;
 pub use inquest::Inquest;
-pub use meta::{AdminError, MEMBERS_MAX, Meta, Settings};
+pub use meta::Meta;
 pub use registers::REGISTER_BYTES_MAX;
+pub use settings::{MEMBERS_MAX, Settings};
 pub use status::Status;

@@ -24,51 +24,11 @@ use crate::registers::{Keys, REGISTER_BYTES_MAX, Roster, Write};
 use crate::status::{self, Status};
 use crate::storage::Founding;
 use crate::view::Directory;
-
-pub const MEMBERS_MAX: usize = 5;
+use crate::{AdminError, MEMBERS_MAX, Settings};
 
 const ENQUIRY_TIME_MAX: Duration = Duration::from_secs(2);
 const SETTLE_TIME_MAX: Duration = Duration::from_secs(15);
 const SETTLE_CHECK: Duration = Duration::from_millis(10);
-
-#[derive(Clone, Debug)]
-pub struct Settings {
-    /// Whom to ask until the members are known. Any node that knows them will do, as long as
-    /// [`Peers`] has its address.
-    pub seeds: Vec<NodeId>,
-    /// How many members' disks may silently go back to older copies at once. With 1, any four of
-    /// five recover from a total loss of power. With 2, a restarted member waits for all five.
-    pub rollbacks_tolerated: usize,
-    /// How long the log grows before it is compacted.
-    pub entries_per_snapshot: u64,
-}
-
-impl Default for Settings {
-    fn default() -> Self {
-        Self { seeds: Vec::new(), rollbacks_tolerated: 1, entries_per_snapshot: 4096 }
-    }
-}
-
-/// Why an operator's command failed. Each command is safe to give again.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum AdminError {
-    #[error("name from 1 to {MEMBERS_MAX} different nodes, not {0}")]
-    MemberCount(usize),
-    #[error("the address of {0} is not known; add that node to the cluster first")]
-    UnknownNode(NodeId),
-    #[error("{0}; every named member must be running")]
-    Absent(#[from] CallError),
-    #[error("{0} already holds a MetaStore, and a cluster is founded only on empty nodes")]
-    AlreadyFounded(NodeId),
-    #[error("not all the members have joined yet; the change goes on once they can")]
-    Unfinished,
-    #[error("{0} did not take over; it must be a voting member that the leader can reach")]
-    NotHandedOver(NodeId),
-    #[error("the MetaStore cannot be rebuilt: {0}")]
-    NotRebuilt(String),
-    #[error(transparent)]
-    Unavailable(#[from] MetaError),
-}
 
 /// One node's MetaStore: always a client, and a member if it has been made one. Dropping it stops
 /// both.

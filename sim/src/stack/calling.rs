@@ -58,7 +58,7 @@ impl Session {
 impl Stage {
     /// Often whoever some replica takes to lead, which may be a paused or deposed leaseholder.
     pub fn choose_node(&self, shard: LogId) -> NodeId {
-        let any = *self.sim.pick(&self.ids);
+        let any = self.any_node();
         let asked = self.replica(any, shard).filter(|_| self.sim.chance(0.6));
         asked.map_or(any, |replica| replica.members().leader)
     }
@@ -97,18 +97,25 @@ impl Stage {
         ending
     }
 
-    /// Runs `work` on a node, to be paused or killed with it. It goes on if the client gives up.
+    /// Starts `work` on a node, to be paused or killed with it. It goes on if the client gives up.
+    pub fn start_on<T: Send + 'static, Work: Future<Output = T> + Send + 'static>(
+        &self,
+        node: &Host,
+        patience: Duration,
+        work: Work,
+    ) -> impl Future<Output = Option<T>> + use<T, Work> {
+        let ((answer, answered), client) = (oneshot::channel(), self.sim.host());
+        node.spawn(async move { drop(answer.send(work.await)) }).detach();
+        async move { client.timeout(patience, answered).await.ok()?.ok() }
+    }
+
     pub async fn run_on<T: Send + 'static>(
         &self,
         node: &Host,
         patience: Duration,
         work: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> Result<T, Failure> {
-        let (answer, answered) = oneshot::channel();
-        node.spawn(async move { drop(answer.send(work.await)) }).detach();
-        match self.sim.host().timeout(patience, answered).await {
-            Ok(Ok(result)) => result,
-            _ => Err(FailureKind::OutcomeUnknown.because("it gave no answer")),
-        }
+        let answer = self.start_on(node, patience, work).await;
+        answer.unwrap_or_else(|| Err(FailureKind::OutcomeUnknown.because("it gave no answer")))
     }
 }

@@ -57,7 +57,7 @@ impl Splits {
             if !self.stage.is_under_load() || shards.len() >= self.stage.shards.len() + SPLITS_MAX {
                 return under_way.into_iter().for_each(Task::detach);
             }
-            let Some(node) = self.stage.node(*sim.pick(&self.stage.ids)) else { continue };
+            let Some(node) = self.stage.node(self.stage.any_node()) else { continue };
             let (shard, host) = (*sim.pick(&shards), node.host().clone());
             let new_table = sim.chance(0.2).then(|| format!("t{}", sim.below(100)));
             let width = self.stage.shards.len() as u32 + 1;
@@ -76,7 +76,7 @@ impl Splits {
     }
 
     fn any_node(&self) -> Result<Node, String> {
-        self.stage.node(*self.stage.sim.pick(&self.stage.ids)).ok_or("a node is down".into())
+        self.stage.node(self.stage.any_node()).ok_or("a node is down".into())
     }
 
     fn replicas(&self, shard: LogId) -> impl Iterator<Item = Replica> {

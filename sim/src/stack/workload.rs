@@ -82,6 +82,10 @@ impl Stage {
         self.shards.iter().copied().chain(later).collect()
     }
 
+    pub fn any_node(&self) -> NodeId {
+        *self.sim.pick(&self.ids)
+    }
+
     pub fn node(&self, id: NodeId) -> Option<Node> {
         Some(self.nodes.get(id)?.node.clone())
     }

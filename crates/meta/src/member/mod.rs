@@ -1,6 +1,6 @@
 //! A member: one Raft node, and the policy around it.
 //!
-//! - [`seat`]: how a node becomes a member, and stops being one.
+//! - [`seat`]: how a node becomes a member, and stops being one. [`seating`] has its messages.
 //! - [`restart`]: what a member must learn before its disk, which may be an old copy, counts again.
 //!   It polls a [`large_quorum`].
 //! - [`gate`]: Raft's requests pass here, and are refused until then.
@@ -18,6 +18,7 @@ mod report;
 mod restart;
 mod roster;
 mod seat;
+mod seating;
 mod serve;
 mod supervisor;
 
@@ -32,7 +33,8 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::errors::Fatal;
 use openraft::metrics::RaftServerMetrics;
 use parking_lot::Mutex;
-pub use seat::{Enquire, Found, Occupancy, Reseat, Seat};
+pub use seat::Seat;
+pub use seating::{Enquire, Found, Occupancy, Reseat};
 use stratum_host::Host;
 use stratum_net::{Handler, Peers, Request};
 use stratum_types::NodeId;

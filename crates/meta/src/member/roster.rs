@@ -12,7 +12,7 @@ use openraft::async_runtime::WatchReceiver;
 use stratum_types::NodeId;
 
 use super::Member;
-use super::seat::Enlist;
+use super::seating::Enlist;
 use crate::raft::{Address, MemberId, Membership};
 use crate::reach::{Reach, backoff};
 use crate::registers::{Command, Roster};

@@ -1,62 +1,26 @@
 //! The place for a member that every node has. It is taken in three ways only: by what the disk
 //! holds at start, by an operator's founding or rebuilding, or by a leader's enlisting.
 
-use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
-use bytes::Bytes;
-use openraft::EntryPayload;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use stratum_host::Task;
 use stratum_net::{Handler, Peers, Responder};
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::gate::{Admission, Gate};
+use super::seating::{Enlist, Enquire, Found, Occupancy, Reseat, first_log};
 use super::{Feed, Member, Shared, Standing};
 use crate::Settings;
-use crate::protocol::{Ask, Reply, request};
-use crate::raft::{Entry, LogId, MemberId, Vote};
-use crate::registers::{Command, Roster};
-use crate::storage::{self, Change, Contents, Founding, Loaded, Storage};
+use crate::protocol::{Ask, Reply};
+use crate::raft::MemberId;
+use crate::storage::{self, Contents, Founding, Loaded, Storage};
 use crate::view::Directory;
 
 /// Clients' operations in progress on one member. More are turned away.
 const OPERATIONS_MAX: usize = 4096;
-
-#[derive(Serialize, Deserialize)]
-pub struct Enquire;
-request!(Enquire, "meta.enquire", Occupancy);
-
-#[derive(Serialize, Deserialize)]
-pub enum Occupancy {
-    /// The member that the node would become.
-    Empty(MemberId),
-    Taken(Founding, MemberId),
-}
-
-/// Makes an empty node the only member of a new store. It then enlists the rest of the roster.
-#[derive(Serialize, Deserialize)]
-pub struct Found {
-    /// From the node's answer to [`Enquire`], so that this cannot act on a later, wiped node.
-    pub founder: MemberId,
-    pub founding: Founding,
-    pub roster: Roster,
-    pub initial: Vec<(String, Bytes)>,
-}
-request!(Found, "meta.found", Founding);
-
-/// Asks which member of this store a node is. An empty node becomes a new one.
-#[derive(Serialize, Deserialize)]
-pub struct Enlist(pub Founding);
-request!(Enlist, "meta.enlist", MemberId);
-
-/// Has a member forget its past, and start again from a rebuilt store.
-#[derive(Serialize, Deserialize)]
-pub struct Reseat(pub Contents);
-request!(Reseat, "meta.reseat", (), stratum_net::Lane::Data);
 
 type Reseating = (Contents, Responder<Reseat>);
 
@@ -274,20 +238,4 @@ async fn load(peers: &Peers) -> io::Result<Option<Contents>> {
             Ok((!contents.is_blank()).then_some(*contents))
         }
     }
-}
-
-/// The log of a store whose only member has been told to gather the roster.
-fn first_log(Found { founder, founding, roster, initial }: Found) -> Contents {
-    let vote = Vote::new(0, founder);
-    let address = roster.get(&founder.node).cloned().unwrap_or_default();
-    let alone = BTreeMap::from([(founder, address)]);
-    let payloads = [
-        EntryPayload::Membership(alone.into()),
-        EntryPayload::Normal(Command::Found { roster, initial }),
-    ];
-    let entry = |(index, payload)| Entry { log_id: LogId::new(vote.leader_id, index), payload };
-    let mut contents = Contents::blank(founding, founder);
-    contents.apply(Change::Vote(Vote::new_committed(0, founder)));
-    contents.apply(Change::Append((0..).zip(payloads).map(entry).collect()));
-    contents
 }

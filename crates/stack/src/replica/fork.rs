@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use stratum_types::{Position, wire};
 
-use super::player::{CURSOR, PLAYER};
 use super::{Condition, Replica};
+use crate::state::{CURSOR, PLAYER};
 use crate::{Fault, Txn};
 
 impl Replica {

@@ -28,7 +28,6 @@ use tokio::sync::watch;
 pub(crate) use self::levels::Levels;
 use self::levels::Served;
 pub use self::load::Load;
-pub(crate) use self::player::{OWNERSHIP, PLAYER};
 pub use self::rebuild::Rebuild;
 pub use self::shared::Condition;
 pub(crate) use self::shared::Shared;

@@ -13,12 +13,8 @@ use super::Replica;
 use super::inbox::Ticket;
 use super::lag::Lag;
 use super::switches::Switches;
-use crate::{Entry, Fault, Outcome, Read, Tag, Trimmed, Txn, View};
-
-/// The player's own keyspace, and in it the first position that is not applied.
-pub(crate) const PLAYER: Tag = Tag::of("player");
-pub(super) const CURSOR: &[u8] = b"cursor";
-pub(crate) const OWNERSHIP: &[u8] = b"ownership";
+use crate::state::{CURSOR, OWNERSHIP, PLAYER};
+use crate::{Entry, Fault, Outcome, Read, Trimmed, Txn, View};
 
 const RUN_BYTES_MAX: usize = 1 << 20;
 /// A longer run is worth a hand-off to another thread, and would hold up this one's messages.

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use stratum_types::{Position, wire};
 use tokio::sync::MutexGuard;
 
-use super::player::{CURSOR, PLAYER};
 use super::{Condition, Replica};
+use crate::state::{CURSOR, PLAYER};
 use crate::{Fault, Txn, View, WallTime};
 
 /// Databases' events gather until layers reload, and nobody is to hear these.

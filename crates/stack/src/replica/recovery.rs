@@ -7,8 +7,9 @@ use bytes::Bytes;
 use stratum_store::Store;
 use stratum_types::Position;
 
-use super::player::{PLAYER, Stop};
+use super::player::Stop;
 use super::{Condition, Replica};
+use crate::state::PLAYER;
 use crate::{Fault, Read, View};
 
 /// In the player's keyspace: why this store must not be used, even after a restart.

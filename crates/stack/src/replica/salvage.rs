@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use stratum_types::{Position, wire};
 
-use super::player::{CURSOR, PLAYER};
 use super::{Condition, Replica};
 use crate::Fault;
+use crate::state::{CURSOR, PLAYER};
 
 /// An entry that no server supplies in this time is taken to be lost.
 const ENTRY_WAIT: Duration = Duration::from_secs(3);

@@ -7,3 +7,11 @@ mod view;
 pub use read::Read;
 pub use txn::{Mark, Tally, Txn};
 pub use view::View;
+
+use crate::Tag;
+
+/// The stack's own keyspace. It holds the first position that is not applied, and which hashes the
+/// shard owns.
+pub(crate) const PLAYER: Tag = Tag::of("player");
+pub(crate) const CURSOR: &[u8] = b"cursor";
+pub(crate) const OWNERSHIP: &[u8] = b"ownership";

@@ -12,7 +12,7 @@ use stratum_store::{Change, Direction, Snapshot, merge};
 use stratum_types::{Position, wire};
 
 use super::read::{StoreKey, store_key, store_range, untag};
-use crate::replica::{OWNERSHIP, PLAYER};
+use super::{OWNERSHIP, PLAYER};
 use crate::{Fault, Ownership, Read, Tag, View};
 
 /// Reads see the writes made so far. All of them reach the store together, or none does.

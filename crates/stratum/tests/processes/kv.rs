@@ -142,13 +142,8 @@ fn etcdctl_works() {
 }
 
 fn use_etcdctl(cluster: &ScratchCluster) -> Result<()> {
-    let etcdctl = |line: &str| {
-        let mut command = Command::new("etcdctl");
-        command.args(["--endpoints", &endpoints(cluster)]).env("ETCDCTL_API", "3");
-        Running::start(
-            command.args(["--dial-timeout=99s", "--command-timeout=99s"]).args(line.split(' ')),
-        )
-    };
+    let etcdctl =
+        |line: &str| Running::start(crate::etcdctl(&endpoints(cluster)).args(line.split(' ')));
     let run = |line: &str| etcdctl(line).finish();
     assert_eq!(run("put app/a 1")?, "OK");
     let mut watch = etcdctl("watch --prefix app/ --rev 1");

@@ -25,7 +25,9 @@ mod watched_table;
 
 use std::process::{Command, Output};
 
-use stratum::scratch_cluster::ScratchCluster;
+use stratum::node::config::Config;
+use stratum::scratch_cluster::{ScratchCluster, comes_true};
+use stratum_types::NodeId;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_stratum");
 
@@ -52,4 +54,21 @@ fn complaint(cluster: &ScratchCluster, arguments: &[&str]) -> String {
     let Output { status, stderr, .. } = stratum(cluster, arguments).output().unwrap();
     assert!(!status.success(), "{arguments:?} succeeded");
     String::from_utf8(stderr).unwrap()
+}
+
+/// With all the patience that a busy machine calls for.
+fn etcdctl(endpoints: &str) -> Command {
+    let mut command = Command::new("etcdctl");
+    command.env("ETCDCTL_API", "3").args(["--endpoints", endpoints]);
+    command.args(["--dial-timeout=2m", "--command-timeout=2m", "--keepalive-timeout=2m"]);
+    command
+}
+
+fn config(cluster: &ScratchCluster, node: NodeId) -> Config {
+    Config::read(&cluster.folder().join(format!("{node}.toml"))).unwrap()
+}
+
+fn await_in_log(cluster: &ScratchCluster, node: NodeId, words: &str) {
+    let log = || std::fs::read_to_string(cluster.log_path(node)).unwrap();
+    assert!(comes_true(|| log().contains(words)), "{words:?} is not in:\n{}", log());
 }

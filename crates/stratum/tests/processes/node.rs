@@ -7,26 +7,16 @@ use std::net::TcpStream;
 use anyhow::ensure;
 use stratum::node::config::{Config, Port};
 use stratum::node::http::Seal;
-use stratum::scratch_cluster::{ScratchCluster, comes_true, eventually};
+use stratum::scratch_cluster::{ScratchCluster, eventually};
 use stratum_client::Client;
 use stratum_types::NodeId;
 
-use crate::{complaint, printed, start, stratum};
+use crate::{await_in_log, complaint, config, printed, start, stratum};
 
 const N1: NodeId = NodeId(1);
 
 fn config_path(cluster: &ScratchCluster, node: NodeId) -> String {
     cluster.node(node).argv[3].clone()
-}
-
-fn config(cluster: &ScratchCluster, node: NodeId) -> Config {
-    Config::read(config_path(cluster, node).as_ref()).unwrap()
-}
-
-fn await_in_log(cluster: &ScratchCluster, node: NodeId, words: &str) {
-    let log = cluster.folder().join(format!("{node}.log"));
-    let is_said = || fs::read_to_string(&log).unwrap().contains(words);
-    assert!(comes_true(is_said), "{node} never said {words:?}");
 }
 
 #[test]

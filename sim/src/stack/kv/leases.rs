@@ -55,12 +55,12 @@ impl EtcdClients {
             let key = format!("{FOLDER}/{lease}").into();
             door.put(pb::PutRequest { key, lease, ..Default::default() }).await.map(|_| lease)
         };
-        let id = self.ask(self.any_node(), term, grant).await?;
+        let id = self.ask(self.stage.any_node(), term, grant).await?;
         self.leases.lock().promise(id, sent + term);
         while self.stage.is_under_load() && sim.chance(0.95) {
             let sent = sim.elapsed();
             let renew = |door: Arc<Door>| async move { door.renew(pb::LeaseId { id }).await };
-            match self.ask(self.any_node(), term / 3, renew).await {
+            match self.ask(self.stage.any_node(), term / 3, renew).await {
                 Ok(renewed) if renewed.ttl == 0 => {
                     self.leases.lock().end(id, sim.elapsed());
                     break;

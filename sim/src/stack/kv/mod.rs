@@ -20,16 +20,13 @@ use stratum_kv::door::{Door, Settings};
 use stratum_kv::{Kv, pb};
 use stratum_stack::{Replica, Stack};
 use stratum_types::{LogId, NodeId};
-use tokio::sync::oneshot;
 
 use self::leases::Leases;
 use self::watches::Told;
+use super::calling::PATIENCE_MAX as PATIENCE;
 use super::history::{Call, History, KEYS, Write};
 use super::workload::{Stage, Workload};
 use crate::ms;
-
-/// Longer than any pause, since it is the late answers that are stale.
-const PATIENCE: Duration = ms(10_000);
 
 /// Each is owned by a task of its own process.
 type Doors = BTreeMap<NodeId, (Host, Weak<Door>)>;
@@ -53,10 +50,6 @@ impl EtcdClients {
         Arc::new(Self { stage: stage.clone(), doors, history, shown, compacting, told, leases })
     }
 
-    fn any_node(&self) -> NodeId {
-        *self.stage.sim.pick(&self.stage.ids)
-    }
-
     fn door(&self, node: NodeId) -> Result<(Host, Arc<Door>), String> {
         let (host, door) = self.doors.lock().get(&node).cloned().ok_or("it never had a door")?;
         Ok((host, door.upgrade().ok_or("its door is closed")?))
@@ -72,12 +65,11 @@ impl EtcdClients {
     where
         F: Future<Output = Result<T, E>> + Send + 'static,
     {
-        let ((host, door), (answer, answered)) = (self.door(node)?, oneshot::channel());
+        let (host, door) = self.door(node)?;
         let calling = call(door);
-        let answering = async { drop(answer.send(calling.await.map_err(|why| why.to_string()))) };
-        host.spawn(answering).detach();
-        let answer = self.stage.sim.host().timeout(patience, answered).await;
-        answer.ok().and_then(Result::ok).unwrap_or_else(|| Err(format!("{node} gave no answer")))
+        let calling = async { calling.await.map_err(|why| why.to_string()) };
+        let answer = self.stage.start_on(&host, patience, calling).await;
+        answer.unwrap_or_else(|| Err(format!("{node} gave no answer")))
     }
 
     async fn list(&self, node: NodeId, prefix: &str) -> Result<pb::RangeResponse, String> {
@@ -98,7 +90,7 @@ impl EtcdClients {
             let compact = |door: Arc<Door>| async move {
                 door.compact(pb::CompactRequest { revision }).await
             };
-            let _ = self.ask(self.any_node(), PATIENCE, compact).await;
+            let _ = self.ask(self.stage.any_node(), PATIENCE, compact).await;
         }
     }
 }
@@ -142,7 +134,7 @@ impl Workload for EtcdClients {
     }
 
     async fn check_settled(&self) -> Result<(), String> {
-        let node = self.any_node();
+        let node = self.stage.any_node();
         let list = |door: Arc<Door>| async move { door.leases(pb::Empty {}).await };
         let (leases, keys) =
             (self.ask(node, PATIENCE, list).await?, self.list(node, leases::FOLDER).await?);

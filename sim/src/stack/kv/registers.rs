@@ -57,8 +57,10 @@ impl EtcdClients {
             let write = *sim.pick(&[Write::PUT, Write::PUT, Write::CREATE, DELETE]);
             // The read is on the heels of the write, when a stale answer is likeliest.
             calls.push(sim.host().spawn(async move {
-                let _ = clients.use_register(clients.any_node(), Call::of(key, Some(write))).await;
-                let _ = clients.use_register(clients.any_node(), Call::of(key, None)).await;
+                let _ = clients
+                    .use_register(clients.stage.any_node(), Call::of(key, Some(write)))
+                    .await;
+                let _ = clients.use_register(clients.stage.any_node(), Call::of(key, None)).await;
                 clients.read_the_past(key).await;
             }));
             sim.sleep(self.stage.gap()).await;
@@ -102,7 +104,7 @@ impl EtcdClients {
         let request =
             pb::RangeRequest { key: name(key), revision, serializable, ..Default::default() };
         match self
-            .ask(self.any_node(), PATIENCE, |door| async move { door.range(request).await })
+            .ask(self.stage.any_node(), PATIENCE, |door| async move { door.range(request).await })
             .await
         {
             Ok(found) => self.told.lock().check_past(&name(key), revision, found.kvs.first()),

@@ -88,7 +88,7 @@ impl EtcdClients {
     }
 
     async fn watch_at_one_node(&self, watcher: usize) -> Option<()> {
-        let (sim, (host, door)) = (&self.stage.sim, self.door(self.any_node()).ok()?);
+        let (sim, (host, door)) = (&self.stage.sim, self.door(self.stage.any_node()).ok()?);
         let (key, range_end) = match watcher {
             NARROW => (registers::name(0), Bytes::new()),
             _ => (Bytes::from_static(&[0]), Bytes::from_static(&[0])),

@@ -61,7 +61,7 @@ impl ZooKeeperClients {
     }
 
     fn some_replica(&self) -> Result<NodeId, String> {
-        let node = *self.stage.sim.pick(&self.stage.ids);
+        let node = self.stage.any_node();
         self.stage.replica(node, self.shard()).map(|_| node).ok_or("it has no replica".into())
     }
 

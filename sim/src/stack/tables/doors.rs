@@ -15,7 +15,6 @@ use stratum_table::{Command, Mutation, Table, Written};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::{Code, Failure};
 use stratum_types::{LogId, NodeId};
-use tokio::sync::oneshot;
 
 use crate::ms;
 use crate::stack::workload::Stage;
@@ -62,7 +61,7 @@ impl Doors {
     }
 
     pub fn any(&self) -> Result<(Node, Arc<Across>), Failure> {
-        self.at(*self.stage.sim.pick(&self.stage.ids))
+        self.at(self.stage.any_node())
     }
 
     /// The work goes on if the caller gives up.
@@ -74,11 +73,9 @@ impl Doors {
     where
         Work: Future<Output = Result<T, Failure>> + Send + 'static,
     {
-        let ((answer, answered), client) = (oneshot::channel(), self.stage.sim.host());
-        host.spawn(async move { drop(answer.send(work.await)) }).detach();
+        let answer = self.stage.start_on(host, PATIENCE, work);
         async move {
-            let answer = client.timeout(PATIENCE, answered).await.ok().and_then(Result::ok);
-            answer.unwrap_or_else(|| Err(Code::OutcomeUnknown.because("it gave no answer")))
+            answer.await.unwrap_or_else(|| Err(Code::OutcomeUnknown.because("it gave no answer")))
         }
     }
 
@@ -105,7 +102,7 @@ impl Doors {
 
     /// As some node knows it.
     pub fn find(&self, name: &str) -> Result<Arc<Dataset>, Failure> {
-        self.find_at(*self.stage.sim.pick(&self.stage.ids), name)
+        self.find_at(self.stage.any_node(), name)
     }
 
     pub fn find_at(&self, node: NodeId, name: &str) -> Result<Arc<Dataset>, Failure> {

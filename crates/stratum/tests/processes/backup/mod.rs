@@ -47,9 +47,8 @@ fn table(cluster: &ScratchCluster, name: &str) -> Table {
 fn etcdctl(cluster: &ScratchCluster, arguments: &[&str]) -> serde_json::Value {
     let running = cluster.file.nodes.iter().filter(|node| node.is_running());
     let endpoints = Vec::from_iter(running.filter_map(|node| node.etcd.clone())).join(",");
-    let mut command = Command::new("etcdctl");
-    command.env("ETCDCTL_API", "3").args(["--endpoints", &endpoints]).args(arguments);
-    command.args(words("--command-timeout 2m --dial-timeout 2m --keepalive-timeout 2m"));
+    let mut command = crate::etcdctl(&endpoints);
+    command.args(arguments);
     let output = eventually(|| {
         let output = command.output().expect("etcdctl is missing; run `scripts/setup test`");
         anyhow::ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

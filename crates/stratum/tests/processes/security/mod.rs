@@ -7,21 +7,17 @@ mod secrets;
 use std::path::PathBuf;
 use std::process::{Command, Output};
 
-use stratum::node::config::{Config, Port};
-use stratum::scratch_cluster::{ScratchCluster, comes_true};
+use stratum::node::config::Port;
+use stratum::scratch_cluster::ScratchCluster;
 use stratum_tls::{Dialer, Files};
 use stratum_types::NodeId;
 
-use crate::{printed, stratum};
+use crate::{await_in_log, config, printed, stratum};
 
 const N1: NodeId = NodeId(1);
 
 fn certs(cluster: &ScratchCluster) -> PathBuf {
     cluster.folder().join("certs")
-}
-
-fn config(cluster: &ScratchCluster, node: NodeId) -> Config {
-    Config::read(&cluster.folder().join(format!("{node}.toml"))).unwrap()
 }
 
 fn dialer(cluster: &ScratchCluster, name: &str) -> Dialer {
@@ -50,16 +46,11 @@ fn attempt(cluster: &ScratchCluster, client: &str, words: &str) -> Result<String
 
 fn etcdctl(cluster: &ScratchCluster, client: &str, words: &str) -> Command {
     let Files { ca, cert, key, .. } = Files::in_folder(&certs(cluster), client);
-    let mut command = Command::new("etcdctl");
+    let endpoint = format!("https://{}", config(cluster, N1).address(Port::Etcd));
+    let mut command = crate::etcdctl(&endpoint);
     command.arg("--cacert").arg(ca).arg("--cert").arg(cert).arg("--key").arg(key);
-    command.arg(format!("--endpoints=https://{}", config(cluster, N1).address(Port::Etcd)));
-    command.args(["--dial-timeout=60s", "--command-timeout=60s"]).args(words.split(' '));
+    command.args(words.split(' '));
     command
-}
-
-fn await_in_log(cluster: &ScratchCluster, node: NodeId, words: &str) {
-    let log = || std::fs::read_to_string(cluster.log_path(node)).unwrap();
-    assert!(comes_true(|| log().contains(words)), "{words:?} is not in:\n{}", log());
 }
 
 fn block_on<T>(work: impl Future<Output = T>) -> T {

@@ -1,0 +1,23 @@
+//! What a node is told about its MetaStore.
+
+use stratum_types::NodeId;
+
+pub const MEMBERS_MAX: usize = 5;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Whom to ask until the members are known. Any node that knows them will do, as long as
+    /// [`Peers`] has its address.
+    pub seeds: Vec<NodeId>,
+    /// How many members' disks may silently go back to older copies at once. With 1, any four of
+    /// five recover from a total loss of power. With 2, a restarted member waits for all five.
+    pub rollbacks_tolerated: usize,
+    /// How long the log grows before it is compacted.
+    pub entries_per_snapshot: u64,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { seeds: Vec::new(), rollbacks_tolerated: 1, entries_per_snapshot: 4096 }
+    }
+}

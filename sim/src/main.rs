@@ -44,8 +44,12 @@ enum Subject {
     Tables,
     /// The same, while the controller repairs, drains and balances.
     Upkeep,
+    /// As `stack`, while log servers relay records as they do in a flood.
+    StackRelayed,
     /// The virtual log, its loglets and the MetaStore.
     Log,
+    /// The same, while log servers relay records as they do in a flood.
+    LogRelayed,
     /// The MetaStore alone.
     Meta,
 }
@@ -59,6 +63,8 @@ impl Subject {
             Subject::Tables => stratum_sim::stack::simulate_tables,
             Subject::Upkeep => stratum_sim::stack::simulate_upkeep,
             Subject::Log => stratum_sim::log::simulate,
+            Subject::StackRelayed => stratum_sim::stack::simulate_relayed,
+            Subject::LogRelayed => stratum_sim::log::simulate_relayed,
             Subject::Meta => stratum_sim::meta::simulate,
         }
     }

@@ -32,6 +32,14 @@ fn the_log_keeps_its_promises() {
 }
 
 #[test]
+fn relays_cost_only_time() {
+    for simulation in [stratum_sim::log::simulate_relayed, stratum_sim::stack::simulate_relayed] {
+        let report = run(simulation, 24);
+        assert_reached(&report, "native", "store_relayed store_awaited_its_turn relay_disgraced");
+    }
+}
+
+#[test]
 fn the_meta_store_keeps_its_promises() {
     let report = run(stratum_sim::meta::simulate, 48);
     assert_reached(&report, "fault", FAULTS);

@@ -19,11 +19,14 @@ pub struct Settings {
     pub rollbacks_tolerated: usize,
     /// How fast this node fetches the copies that it lacks, for all its logs together.
     pub backfill_bytes_per_second: u64,
+    /// While a log grows faster than this, its servers pass its records on to each other. That
+    /// spares the sequencer three copies of four, and costs a hop.
+    pub relay_above_bytes_per_second: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { rollbacks_tolerated: 1, backfill_bytes_per_second: 128 << 20 }
+        Self { rollbacks_tolerated: 1, backfill_bytes_per_second: 128 << 20, relay_above_bytes_per_second: 40 << 20 }
     }
 }
 
@@ -40,7 +43,7 @@ impl Loglets {
     pub fn start(peers: Peers, storage: Storage, settings: Settings) -> Arc<Self> {
         let etcd = etcd::Engines::new(peers.clone());
         let copies = Copies::new(peers, storage, settings.backfill_bytes_per_second);
-        let native = native::Service::new(copies.clone(), settings.rollbacks_tolerated);
+        let native = native::Service::new(copies.clone(), &settings);
         let handlers = copies.serve().into_iter().chain(native.serve()).collect();
         Arc::new(Self { copies, native, etcd, _handlers: handlers })
     }

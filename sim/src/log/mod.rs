@@ -42,6 +42,7 @@ struct LogSystem {
     /// Whether operators also move logs to three servers, to one, and to a local loglet.
     small_groups: bool,
     storage: storage::Settings,
+    loglets: stratum_loglets::Settings,
 }
 
 /// Every node uses every log, whether it is one of that log's servers or not.
@@ -53,9 +54,24 @@ struct Node {
 }
 
 pub fn simulate(sim: &Sim) -> Result<(), String> {
+    run(sim, Default::default())
+}
+
+/// As [`simulate`], while log servers relay records.
+pub fn simulate_relayed(sim: &Sim) -> Result<(), String> {
+    run(sim, draw_relaying(sim))
+}
+
+/// Settings by which even a simulated load is a flood: always, or on and off.
+pub(crate) fn draw_relaying(sim: &Sim) -> stratum_loglets::Settings {
+    let relay_above_bytes_per_second = *sim.pick(&[0, 0, 4000, 20_000]);
+    stratum_loglets::Settings { relay_above_bytes_per_second, ..Default::default() }
+}
+
+fn run(sim: &Sim, loglets: stratum_loglets::Settings) -> Result<(), String> {
     sim.try_run(async {
         let harmed_disks = HarmedDisks::default();
-        let system = Arc::new(LogSystem::draw(sim, &harmed_disks));
+        let system = Arc::new(LogSystem::draw(sim, &harmed_disks, loglets));
         let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
         system.site.found(&system.nodes.started(NodeId(1)).await.meta, system.first_chains()).await;
         cluster.expect_health("after founding").await;
@@ -104,7 +120,7 @@ impl System for LogSystem {
 }
 
 impl LogSystem {
-    fn draw(sim: &Sim, harmed_disks: &HarmedDisks) -> Self {
+    fn draw(sim: &Sim, harmed_disks: &HarmedDisks, loglets: stratum_loglets::Settings) -> Self {
         let site = Site::draw(sim);
         let small_groups = sim.chance(0.15);
         let majority = if small_groups { 1 } else { GROUP / 2 + 1 };
@@ -121,6 +137,7 @@ impl LogSystem {
             load: Load::draw(sim),
             operator_beat: *sim.pick(&[ms(400), ms(2000), ms(6000), ms(1_000_000)]),
             storage: storage::Settings { cache_bytes_max, ..storage::Settings::tiny() },
+            loglets,
             small_groups,
             site,
         }
@@ -142,7 +159,7 @@ impl LogSystem {
     async fn start_node(self: Arc<Self>, node: NodeId, host: Host) -> io::Result<Node> {
         let storage = Storage::open(host.clone(), self.storage.clone()).await?;
         let (peers, meta) = self.site.join(node, &host, storage.disk_id()).await?;
-        let loglets = Loglets::start(peers, storage, Default::default());
+        let loglets = Loglets::start(peers, storage, self.loglets.clone());
         let clients = Arc::<Mutex<BTreeMap<_, _>>>::default();
         let mut load = vec![host.spawn(self.site.clone().operate(meta.clone()))];
         for (&log, history) in &self.histories {

@@ -67,6 +67,7 @@ struct StackSystem {
     stage: Stage,
     workloads: Vec<Arc<dyn Workload>>,
     layers: LayerSettings,
+    loglets: stratum_loglets::Settings,
     digests: Digests,
     hazard: Hazard,
     has_splits: bool,
@@ -91,6 +92,11 @@ pub fn simulate(sim: &Sim) -> Result<(), String> {
 /// As [`simulate`], while the table's shards split.
 pub fn simulate_splits(sim: &Sim) -> Result<(), String> {
     run(sim, |sim| StackSystem::draw(sim).with_splits())
+}
+
+/// As [`simulate`], while log servers relay records.
+pub fn simulate_relayed(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| StackSystem { loglets: crate::log::draw_relaying(sim), ..StackSystem::draw(sim) })
 }
 
 /// As [`simulate`], on more nodes, while the controller repairs, drains and balances them.
@@ -198,6 +204,7 @@ impl StackSystem {
             stage,
             workloads,
             layers,
+            loglets: Default::default(),
             digests: Digests::default(),
             hazard,
             has_splits: false,

@@ -101,7 +101,7 @@ impl StackSystem {
             listen: address(id),
             seeds: self.site.settings.seeds.iter().map(|&node| (node, address(node))).collect(),
             storage: storage::Settings::tiny(),
-            loglets: Default::default(),
+            loglets: self.loglets.clone(),
             meta: self.site.settings.clone(),
             controller: self.upkeep.map(|it| it.controller).unwrap_or_default(),
             stores: Arc::new(MemoryStores::new(host)),

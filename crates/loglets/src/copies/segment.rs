@@ -93,7 +93,22 @@ impl SegmentCopy {
     pub async fn until_uncommitted(&self) {
         loop {
             let grew = self.grew.notified();
-            if *self.received.lock() > self.committed() {
+            if self.received() > self.committed() {
+                return;
+            }
+            grew.await;
+        }
+    }
+
+    pub fn received(&self) -> Offset {
+        *self.received.lock()
+    }
+
+    /// Waits until it has, or has passed over, all the records below `tail`.
+    pub async fn until_received(&self, tail: Offset) {
+        loop {
+            let grew = self.grew.notified();
+            if self.received() >= tail {
                 return;
             }
             grew.await;
@@ -239,6 +254,7 @@ impl SegmentCopy {
         }
         if committed > *received {
             *received = committed;
+            self.grew.notify_waiters();
             self.keeper.note_hole();
         }
     }

@@ -24,6 +24,7 @@ macro_rules! message {
 
 message!(Forward, "native.forward", Data, replied with Forwarded);
 message!(Store, "native.store", Data);
+message!(Relayed, "native.relayed", Data);
 message!(Ack, "native.ack", Control);
 message!(AwaitCommit, "native.await_commit", Control, replied with Offset);
 message!(CheckTail, "native.check_tail", Control, replied with (Incarnation, Option<Progress>));
@@ -64,6 +65,26 @@ pub(super) struct Store {
     pub records: Arc<Vec<Record>>,
     /// Asks for an answer now, which says whether anything before `first` was lost.
     pub probe: Option<Pass>,
+}
+
+/// A [`Store`] for each of some servers, to be passed on by whoever gets it.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Relayed {
+    pub sequencer: NodeId,
+    pub to: Vec<Addressee>,
+    pub loglet: LogletId,
+    pub first: Offset,
+    pub committed: Offset,
+    #[serde(deserialize_with = "super::packed::deserialize")]
+    pub records: Arc<Vec<Record>>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Addressee {
+    pub server: NodeId,
+    pub life: Incarnation,
+    /// The records below this are on their way by other routes, and are worth waiting for.
+    pub after: Offset,
 }
 
 /// Counts the times that a stream has gone back, so that it goes back once for each loss, however

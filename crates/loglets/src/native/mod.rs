@@ -7,10 +7,13 @@
 //!    |                 |-- Store{committed} ------->| readers wake
 //! ```
 //!
+//! When the log grows fast, the servers take turns as [relays] for the stores.
+//!
 //! Nothing here recovers from a failure. When one matters, the [monitor] says so, and the virtual
 //! log [seals](seal) the loglet and opens one that [plan] proposes. Begin with [roster], which says
 //! whose word counts, then [sequencer] and [server].
 
+mod fanout;
 mod follow;
 mod forwarder;
 mod handle;
@@ -18,6 +21,7 @@ mod messages;
 mod monitor;
 mod packed;
 mod plan;
+mod relays;
 mod roster;
 mod seal;
 mod sequencer;

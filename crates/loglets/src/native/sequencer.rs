@@ -14,10 +14,11 @@ use stratum_net::Responder;
 use stratum_types::NodeId;
 use tokio::sync::mpsc;
 
+use super::fanout::Fanout;
 use super::messages::{Forward, Forwarded, Verdict};
 use super::roster::Roster;
-use super::server;
-use super::stream::{Batch, Stream};
+use super::server::Service;
+use super::stream::Batch;
 use crate::copies::{Copies, Phase, SegmentCopy};
 
 /// With this much uncommitted, forwarded records are left with their senders.
@@ -45,8 +46,7 @@ pub(super) struct Sequencer {
     /// This node's own.
     copy: Arc<SegmentCopy>,
     majority: usize,
-    /// To the servers that may yet take records.
-    streams: Vec<Stream>,
+    fanout: Fanout,
     /// How many records were taken from each handle that forwards.
     taken: BTreeMap<u64, u64>,
     /// Taken, and not yet given offsets.
@@ -64,12 +64,13 @@ pub(super) struct Sequencer {
 
 impl Sequencer {
     /// It runs until this node's copy is sealed, or a later sequencer takes its place.
-    pub fn start(copies: &Arc<Copies>, id: LogletId, roster: &Roster) -> Inbox {
+    pub fn start(service: &Service, id: LogletId, roster: &Roster) -> Inbox {
+        let copies = &service.copies;
         let sequencer = Self {
             copies: copies.clone(),
             copy: copies.of(id),
             majority: roster.majority(),
-            streams: roster.members().map(|(server, life)| Stream::new(id, server, life)).collect(),
+            fanout: Fanout::new(service, id, roster),
             taken: BTreeMap::new(),
             arrived: VecDeque::new(),
             pace: Pace::default(),
@@ -103,10 +104,10 @@ impl Sequencer {
         loop {
             tokio::select! {
                 biased;
-                Ok(()) = health.changed() => self.note_health(),
+                Ok(()) = health.changed() => self.fanout.note_health(),
                 Some(()) = OptionFuture::from(probe_timer.as_mut()) => {
                     probe_timer = None;
-                    self.probe();
+                    self.fanout.probe(self.tail, self.committed);
                 }
                 Some(()) = OptionFuture::from(round_timer.as_mut()) => round_timer = None,
                 event = inbox.recv() => {
@@ -123,8 +124,8 @@ impl Sequencer {
             if round_timer.is_none() || self.has_own {
                 round_timer = self.sequence().map(|due| self.copies.host().sleep_until(due));
             }
-            self.send();
-            if probe_timer.is_none() && self.streams.iter().any(|it| it.lags(self.tail)) {
+            self.fanout.send(&self.uncommitted, self.committed);
+            if probe_timer.is_none() && self.fanout.lags(self.tail) {
                 probe_timer = Some(self.copies.host().sleep(PROBE_PERIOD));
             }
         }
@@ -141,19 +142,7 @@ impl Sequencer {
             Event::Forward(forward, responder) => {
                 responder.reply(&Forwarded::Taken(self.take_forwarded(forward)));
             }
-            Event::Ack(server, verdict) => {
-                let Some(at) = self.streams.iter().position(|it| it.server == server) else {
-                    return;
-                };
-                match verdict {
-                    Verdict::Stored(progress) => self.streams[at].note(progress),
-                    Verdict::Lost(from, pass) => {
-                        self.copies.host().mark("native.stores_sent_again");
-                        self.streams[at].rewind(from, pass);
-                    }
-                    Verdict::Closed => drop(self.streams.remove(at)),
-                }
-            }
+            Event::Ack(server, verdict) => self.fanout.hear(server, verdict, self.committed),
         }
     }
 
@@ -198,6 +187,7 @@ impl Sequencer {
         while !self.arrived.is_empty() {
             let batch = Batch::cut_from(&mut self.arrived, self.tail);
             self.tail = batch.end();
+            self.fanout.note_growth(batch.bytes, now);
             self.uncommitted.push_back(batch);
         }
         None
@@ -205,7 +195,7 @@ impl Sequencer {
 
     /// Commits what a majority has stored. Returns false if it is too late for that.
     fn commit(&mut self) -> bool {
-        let stored = || self.streams.iter().map(Stream::stored);
+        let stored = || self.fanout.stored();
         let has_majority =
             |tail: &Offset| stored().filter(|it| it >= tail).count() >= self.majority;
         let Some(point) = stored().filter(has_majority).max().filter(|it| *it > self.committed)
@@ -221,35 +211,5 @@ impl Sequencer {
             self.uncommitted_bytes -= batch.bytes;
         }
         true
-    }
-
-    fn send(&mut self) {
-        let Self { copies, copy, .. } = self;
-        for stream in &mut self.streams {
-            if stream.skip_to(self.committed) {
-                copies.host().mark("native.server_skipped");
-            }
-            while let Some(store) = stream.next_store(&self.uncommitted, self.committed) {
-                if stream.server == copies.peers.me() {
-                    server::store(copies, copy, stream.server, store);
-                } else {
-                    copies.peers.send(stream.server, &store);
-                }
-            }
-        }
-    }
-
-    fn probe(&mut self) {
-        for stream in &mut self.streams {
-            if let Some(probe) = stream.probe_if_quiet(self.tail, self.committed) {
-                self.copies.peers.send(stream.server, &probe);
-            }
-        }
-    }
-
-    fn note_health(&mut self) {
-        for stream in &mut self.streams {
-            stream.down = self.copies.peers.health(stream.server).is_down();
-        }
     }
 }

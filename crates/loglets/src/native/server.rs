@@ -15,37 +15,43 @@ use super::forwarder::FORWARD_TIME_MAX;
 use super::messages::*;
 use super::roster::Roster;
 use super::sequencer::{Event, Inbox, Sequencer};
+use crate::Settings;
 use crate::copies::{Copies, Phase, Refusal, SegmentCopy};
 
 /// With this much waiting for the disk, stores are dropped as if the network had lost them.
 const QUEUED_BYTES_MAX: usize = 128 << 20;
+/// How long a relayed store waits for those that it overtook. The sequencer resends much sooner.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(1);
 /// How long a node that awaits a commit is kept waiting.
 pub(super) const AWAIT_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub(crate) struct Service {
     pub(super) copies: Arc<Copies>,
     pub(super) rollbacks_tolerated: usize,
+    pub(super) relay_above_bytes_per_second: u64,
     pub is_busy: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     /// The latest sequencer of each log. It stays when it stops, so that it never starts again.
     sequencers: Mutex<BTreeMap<LogId, (SegmentNumber, Inbox)>>,
 }
 
 impl Service {
-    pub fn new(copies: Arc<Copies>, rollbacks_tolerated: usize) -> Arc<Self> {
+    pub fn new(copies: Arc<Copies>, settings: &Settings) -> Arc<Self> {
         Arc::new(Self {
             copies,
-            rollbacks_tolerated,
+            rollbacks_tolerated: settings.rollbacks_tolerated,
+            relay_above_bytes_per_second: settings.relay_above_bytes_per_second,
             is_busy: OnceLock::new(),
             sequencers: Mutex::default(),
         })
     }
 
-    pub fn serve(self: &Arc<Self>) -> [Handler; 8] {
-        let (storing, acking) = (self.copies.clone(), self.clone());
+    pub fn serve(self: &Arc<Self>) -> [Handler; 9] {
+        let (storing, relaying, acking) = (self.copies.clone(), self.copies.clone(), self.clone());
         [
             self.peers().on(move |sequencer, message: Store| {
                 store(&storing, &storing.of(message.loglet), sequencer, message);
             }),
+            self.peers().on(move |_, relayed| relay(&relaying, relayed)),
             self.peers().on(move |server, ack| acking.pass_on_ack(server, ack)),
             self.answer(Self::forward),
             self.answer(Self::await_commit),
@@ -90,7 +96,7 @@ impl Service {
         }
         let mut sequencers = self.sequencers.lock();
         if sequencers.get(&id.log).is_none_or(|(latest, _)| *latest < id.segment) {
-            sequencers.insert(id.log, (id.segment, Sequencer::start(&self.copies, id, roster)));
+            sequencers.insert(id.log, (id.segment, Sequencer::start(self, id, roster)));
         }
         let (latest, inbox) = &sequencers[&id.log];
         (*latest == id.segment && !inbox.is_closed()).then(|| inbox.clone())
@@ -156,6 +162,33 @@ impl Service {
         let durable = copy.copy_in(repair.first, repair.committed, repair.records);
         self.reply_later(responder, async { durable.await.then_some(()) });
     }
+}
+
+/// Passes the others' stores on at once, and handles this node's own when its turn has come.
+fn relay(copies: &Arc<Copies>, mut relayed: Relayed) {
+    let mut own = None;
+    for addressee in std::mem::take(&mut relayed.to) {
+        if addressee.server == copies.peers.me() {
+            own = Some(addressee);
+        } else {
+            copies.host().mark("native.store_relayed");
+            relayed.to = vec![addressee];
+            copies.peers.send(addressee.server, &relayed);
+        }
+    }
+    let Some(Addressee { life, after, .. }) = own else { return };
+    let Relayed { sequencer, loglet, first, committed, records, .. } = relayed;
+    let (copy, own) = (copies.of(loglet), Store { loglet, life, first, committed, records, probe: None });
+    if copy.received() >= after {
+        return store(copies, &copy, sequencer, own);
+    }
+    let (host, copies) = (copies.host(), copies.clone());
+    host.mark("native.store_awaited_its_turn");
+    let waiting = async move {
+        let _ = copies.host().timeout(TURN_WAIT_MAX, copy.until_received(after)).await;
+        store(&copies, &copy, sequencer, own);
+    };
+    host.spawn(waiting).detach();
 }
 
 /// Handles a store. The sequencer calls this for its own node's copy, which saves encoding it.

@@ -95,6 +95,9 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     pub absence_max: Duration,
     pub snapshot_mib_per_second: u64,
+    /// While a shard's log grows faster than this, its servers pass it on to each other, so that
+    /// the sequencer sends one copy and not four. That costs a hop, so raise it between regions.
+    pub relay_above_mib_per_second: u64,
     /// With more reads a second than this, a shard's are spread over its replicas. The default is
     /// 50,000 for each of `threads` that has a core.
     pub spread_reads_above: Option<u64>,
@@ -116,6 +119,7 @@ pub struct Tuning {
 impl Default for Tuning {
     fn default() -> Self {
         let LayerSettings { snapshot, trim, lease } = LayerSettings::default();
+        let loglets = stratum_loglets::Settings::default();
         let ControllerSettings {
             replace_after,
             balance_after,
@@ -130,6 +134,7 @@ impl Default for Tuning {
             flush_every: trim.flush_every,
             absence_max: trim.absence_max,
             snapshot_mib_per_second: snapshot.bytes_per_second_max >> 20,
+            relay_above_mib_per_second: loglets.relay_above_bytes_per_second >> 20,
             spread_reads_above: None,
             kv_history: Duration::from_secs(3600),
             replace_after,
@@ -148,6 +153,14 @@ impl Tuning {
         layers.trim.absence_max = self.absence_max;
         layers.snapshot.bytes_per_second_max = self.snapshot_mib_per_second << 20;
         layers
+    }
+
+    pub fn loglets(&self) -> stratum_loglets::Settings {
+        stratum_loglets::Settings {
+            rollbacks_tolerated: self.rollbacks_tolerated,
+            relay_above_bytes_per_second: self.relay_above_mib_per_second.saturating_mul(1 << 20),
+            ..Default::default()
+        }
     }
 
     pub fn controller(&self) -> ControllerSettings {

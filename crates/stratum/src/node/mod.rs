@@ -129,7 +129,7 @@ fn settings(
         listen: config.listen_address(Port::Peer),
         seeds: config.seeds.clone(),
         storage: Default::default(),
-        loglets: stratum_loglets::Settings { rollbacks_tolerated, ..Default::default() },
+        loglets: config.tuning.loglets(),
         meta: stratum_meta::Settings { rollbacks_tolerated, ..Default::default() },
         controller: config.tuning.controller(),
         stores: Arc::new(RocksStores::new(host, config)?),

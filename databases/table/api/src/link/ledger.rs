@@ -3,17 +3,23 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::Lost;
+use crate::pb::Code;
 use crate::pb::call::Request;
 use crate::pb::reply::Response;
 use crate::{Batch, BatchWriter};
 
 const BATCH_BYTES_MAX: usize = 256 << 10;
 const UNSENT_BYTES_MAX: usize = 64 << 20;
+/// While so much waits, and what leaves has waited so long, new calls are refused as overload. They
+/// would otherwise time out in the queue, and be sent all the same, and again to another node.
+const BACKLOG_BYTES_MIN: usize = 4 << 20;
+const BACKLOG_WAIT_MIN: Duration = Duration::from_millis(100);
 const CALLS_MAX: usize = 1 << 18;
 /// A call that asks for nothing, which a door refuses at once. No real call has its tag.
 const PING: u64 = 0;
@@ -24,12 +30,20 @@ pub(super) struct Ledger {
     last_tag: u64,
     /// Calls with later tags have not been given to the transport.
     last_sent: u64,
-    /// Each with the last tag in it. The newest may still grow.
-    unsent: VecDeque<(BatchWriter, u64)>,
+    /// The newest may still grow.
+    unsent: VecDeque<Unsent>,
     unsent_bytes: usize,
+    /// How long the last batch to leave had waited. A node that stops reading does not raise this.
+    last_wait: Duration,
     /// How many streams have ended. An old one must not take calls from its successor.
     stream: u64,
     sender: Option<Waker>,
+}
+
+struct Unsent {
+    batch: BatchWriter,
+    last_tag: u64,
+    opened: Instant,
 }
 
 struct Call {
@@ -54,7 +68,10 @@ impl Ledger {
         is_hasty: bool,
     ) -> oneshot::Receiver<Result<Response, Lost>> {
         let (reply_to, reply) = oneshot::channel();
-        if self.calls.len() >= CALLS_MAX || self.unsent_bytes >= UNSENT_BYTES_MAX {
+        if self.unsent_bytes >= BACKLOG_BYTES_MIN && self.last_wait >= BACKLOG_WAIT_MIN {
+            let why = "calls are made faster than the connection to this node carries them";
+            let _ = reply_to.send(Ok(Response::Failure(Code::Overloaded.because(why))));
+        } else if self.calls.len() >= CALLS_MAX || self.unsent_bytes >= UNSENT_BYTES_MAX {
             let why = "too many calls are waiting for this node".into();
             let _ = reply_to.send(Err(Lost { may_have_arrived: false, why }));
         } else {
@@ -71,12 +88,13 @@ impl Ledger {
     }
 
     fn queue(&mut self, write: impl FnOnce(&mut BatchWriter)) {
-        let open = self.unsent.pop_back_if(|(batch, _)| batch.bytes() < BATCH_BYTES_MAX);
-        let (mut batch, _) = open.unwrap_or_default();
+        let open = self.unsent.pop_back_if(|it| it.batch.bytes() < BATCH_BYTES_MAX);
+        let (mut batch, opened) =
+            open.map_or_else(|| (BatchWriter::default(), Instant::now()), |it| (it.batch, it.opened));
         let before = batch.bytes();
         write(&mut batch);
         self.unsent_bytes += batch.bytes() - before;
-        self.unsent.push_back((batch, self.last_tag));
+        self.unsent.push_back(Unsent { batch, last_tag: self.last_tag, opened });
         self.wake_sender();
     }
 
@@ -85,12 +103,12 @@ impl Ledger {
         if stream != self.stream {
             return Poll::Ready(None);
         }
-        let Some((mut batch, last_tag)) = self.unsent.pop_front() else {
+        let Some(Unsent { mut batch, last_tag, opened }) = self.unsent.pop_front() else {
             self.sender = Some(context.waker().clone());
             return Poll::Pending;
         };
         self.unsent_bytes -= batch.bytes();
-        self.last_sent = last_tag;
+        (self.last_sent, self.last_wait) = (last_tag, opened.elapsed());
         Poll::Ready(batch.take())
     }
 
@@ -118,7 +136,7 @@ impl Ledger {
             let _ = call.reply_to.send(Err(lost));
         }
         self.unsent.clear();
-        self.unsent_bytes = 0;
+        (self.unsent_bytes, self.last_wait) = (0, Duration::ZERO);
         self.stream += 1;
         self.wake_sender();
     }
@@ -126,6 +144,44 @@ impl Ledger {
     fn wake_sender(&mut self) {
         if let Some(sender) = self.sender.take() {
             sender.wake();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pb;
+
+    /// Makes a call of 64 KB, and says whether it was refused as overload.
+    fn is_shed(ledger: &mut Ledger) -> bool {
+        let get = pb::GetRequest { table: "t".repeat(64 << 10), key: None };
+        let reply = ledger.add(&Request::Get(get), Instant::now(), false).try_recv();
+        matches!(reply, Ok(Ok(Response::Failure(failure))) if failure.code() == Code::Overloaded)
+    }
+
+    fn carry_batch(ledger: &mut Ledger) {
+        let _ = ledger.poll_batch(0, &Context::from_waker(Waker::noop()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn twice_what_the_connection_carries_is_halved_before_calls_time_out_in_the_queue() {
+        let (mut ledger, mut shed) = (Ledger::default(), 0);
+        for _ in 0..1000 {
+            shed += (0..8).filter(|_| is_shed(&mut ledger)).count();
+            carry_batch(&mut ledger);
+            assert!(ledger.last_wait < Duration::from_millis(300) && !ledger.unsent.is_empty());
+            tokio::time::advance(Duration::from_millis(3)).await;
+        }
+        assert!((3500..=4000).contains(&shed), "{shed}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_stops_reading_is_not_taken_for_overload() {
+        let mut ledger = Ledger::default();
+        for _ in 0..200 {
+            assert!(!is_shed(&mut ledger));
+            tokio::time::advance(Duration::from_millis(3)).await;
         }
     }
 }

@@ -53,6 +53,7 @@ pub fn simulate_seeds(seeds: u64, paths: &[&str], story: impl AsyncFn(&Cluster))
         let cluster = Cluster {
             sim: Sim::new(seed),
             meta: Arc::default(),
+            settings: Mutex::default(),
             running: Mutex::default(),
             acknowledged: Mutex::default(),
         };
@@ -65,6 +66,8 @@ pub fn simulate_seeds(seeds: u64, paths: &[&str], story: impl AsyncFn(&Cluster))
 pub struct Cluster {
     pub sim: Sim,
     pub meta: Arc<MemoryMetaStore>,
+    /// For the nodes that boot from now on.
+    pub settings: Mutex<stratum_loglets::Settings>,
     running: Mutex<BTreeMap<u32, Node>>,
     acknowledged: Mutex<BTreeMap<Position, Bytes>>,
 }
@@ -121,7 +124,8 @@ impl Cluster {
             let identity = Identity { cluster: "test".into(), node, incarnation, address };
             let peers = Peers::start(host, identity, &format!("{node}:7000")).await.unwrap();
             (1..=NODES_MAX).for_each(|it| peers.set_address(NodeId(it), format!("n{it}:7000")));
-            let loglets = Loglets::start(peers.clone(), storage.clone(), Default::default());
+            let settings = self.settings.lock().clone();
+            let loglets = Loglets::start(peers.clone(), storage.clone(), settings);
             self.running.lock().insert(number, Node { peers, storage, loglets, log: None });
         }
     }

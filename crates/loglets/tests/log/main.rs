@@ -9,4 +9,5 @@ mod disks;
 mod distant;
 mod etcd;
 mod failover;
+mod relays;
 mod seals;

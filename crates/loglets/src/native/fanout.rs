@@ -60,12 +60,13 @@ impl Fanout {
         let Some(at) = self.streams.iter().position(|it| it.server == server) else { return };
         let (host, stream) = (self.copies.host(), &mut self.streams[at]);
         match verdict {
-            Verdict::Stored(progress) => stream.note(progress),
+            Verdict::Stored(progress) => stream.note(progress, host.now()),
             Verdict::Lost(from, pass) if stream.has_lost(from, pass, host.now()) => {
                 host.mark("native.stores_sent_again");
                 // If the others got it, the fault is more likely this server's than the relay's.
                 if let Some(relay) = stream.relay_of(from).filter(|_| from >= committed) {
                     host.mark("native.relay_disgraced");
+                    tracing::info!("{}: {relay} did not relay to {server} in time", self.copy.id.log);
                     self.relays.disgrace(relay, host.now());
                 }
                 stream.rewind(from);

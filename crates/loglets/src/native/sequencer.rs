@@ -185,7 +185,7 @@ impl Sequencer {
         self.has_own = false;
         self.pace.begin_round(now, self.arrived.len());
         while !self.arrived.is_empty() {
-            let batch = Batch::cut_from(&mut self.arrived, self.tail);
+            let batch = Batch::cut_from(&mut self.arrived, self.tail, now);
             self.tail = batch.end();
             self.fanout.note_growth(batch.bytes, now);
             self.uncommitted.push_back(batch);

@@ -21,7 +21,7 @@ use crate::copies::{Copies, Phase, Refusal, SegmentCopy};
 /// With this much waiting for the disk, stores are dropped as if the network had lost them.
 const QUEUED_BYTES_MAX: usize = 128 << 20;
 /// How long a relayed store waits for those that it overtook. The sequencer resends much sooner.
-const TURN_WAIT_MAX: Duration = Duration::from_secs(1);
+const TURN_WAIT_MAX: Duration = Duration::from_secs(3);
 /// How long a node that awaits a commit is kept waiting.
 pub(super) const AWAIT_TIME_MAX: Duration = Duration::from_secs(5);
 

@@ -17,20 +17,23 @@ const BATCH_BYTES_MAX: usize = 512 << 10;
 pub(super) const WINDOW_BYTES_MAX: usize = 8 << 20;
 /// The same through relays, whose connections share it.
 pub(super) const RELAYED_WINDOW_BYTES_MAX: usize = 4 * WINDOW_BYTES_MAX;
-/// A probe overtakes what is relayed, so a batch is lost only if it is missed for this long.
-const RELAY_PATIENCE: Duration = Duration::from_millis(70);
+/// A probe overtakes what is relayed, so a batch is lost only if it is missed for this long, and
+/// for twice the usual time to an answer. Else full links would pass for failed relays.
+const RELAY_PATIENCE: Duration = Duration::from_millis(50);
+const ANSWER_TIME_MAX: Duration = Duration::from_millis(500);
 
 /// Records that travel together.
 pub(super) struct Batch {
     pub first: Offset,
     pub records: Arc<Vec<Record>>,
     pub bytes: usize,
+    cut: Instant,
 }
 
 impl Batch {
-    pub fn cut_from(waiting: &mut VecDeque<Record>, first: Offset) -> Self {
+    pub fn cut_from(waiting: &mut VecDeque<Record>, first: Offset, now: Instant) -> Self {
         let (count, bytes) = measure_batch(waiting.iter());
-        Self { first, records: Arc::new(waiting.drain(..count).collect()), bytes }
+        Self { first, records: Arc::new(waiting.drain(..count).collect()), bytes, cut: now }
     }
 
     pub fn end(&self) -> Offset {
@@ -56,6 +59,7 @@ struct Owed {
     after: Offset,
     end: Offset,
     bytes: usize,
+    cut: Instant,
     relay: Option<NodeId>,
 }
 
@@ -77,6 +81,8 @@ pub(super) struct Stream {
     /// The best that the server has reported.
     reported: Progress,
     heard_since_probe_time: bool,
+    /// From when a batch is cut until the server has stored it, on average.
+    answer_time: Duration,
     /// The record that the server last said it lacked, and when it first said so.
     missed: Option<(Offset, Instant)>,
 }
@@ -96,6 +102,7 @@ impl Stream {
             window_bytes: 0,
             reported: Progress { tail: Offset::ZERO, committed: Offset::ZERO },
             heard_since_probe_time: false,
+            answer_time: Duration::ZERO,
             missed: None,
         }
     }
@@ -110,12 +117,13 @@ impl Stream {
         !self.down && self.reported.committed < tail
     }
 
-    pub fn note(&mut self, progress: Progress) {
+    pub fn note(&mut self, progress: Progress, now: Instant) {
         self.heard_since_probe_time |= progress.tail > self.reported.tail;
         self.reported.tail = self.reported.tail.max(progress.tail);
         self.reported.committed = self.reported.committed.max(progress.committed);
         while let Some(owed) = self.window.pop_front_if(|it| it.end <= progress.tail) {
             self.window_bytes -= owed.bytes;
+            self.answer_time = (self.answer_time * 3 + ANSWER_TIME_MAX.min(now - owed.cut)) / 4;
         }
     }
 
@@ -136,7 +144,7 @@ impl Stream {
             return pass == self.pass;
         }
         self.missed.take_if(|(missed, _)| *missed != from);
-        now - self.missed.get_or_insert((from, now)).1 >= RELAY_PATIENCE
+        now - self.missed.get_or_insert((from, now)).1 >= RELAY_PATIENCE + 2 * self.answer_time
     }
 
     pub fn relay_of(&self, record: Offset) -> Option<NodeId> {
@@ -223,7 +231,7 @@ impl Stream {
 
     fn owe(&mut self, batch: &Batch, relay: Option<NodeId>) {
         let (after, end, bytes) = (self.covered, batch.end(), batch.bytes);
-        self.window.push_back(Owed { after, end, bytes, relay });
+        self.window.push_back(Owed { after, end, bytes, cut: batch.cut, relay });
         self.window_bytes += bytes;
         (self.sent, self.covered) = (end, end);
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use stratum_table_api::Patience;
 use stratum_table_api::pb::{Code, Failure};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep_until};
@@ -52,9 +53,16 @@ impl Retry {
         self.deadline.min(Instant::now() + patience.min(FOR_EVER))
     }
 
-    /// Whether to leave a quiet node early. Once is enough: the call may be what keeps it quiet.
-    pub fn is_hasty(&self) -> bool {
-        self.unanswered == 0
+    /// The same, for an attempt on a pipeline.
+    pub fn attempt_patience(&self, patience: Duration) -> Patience {
+        let deadline = self.attempt_deadline(patience);
+        Patience {
+            deadline,
+            // Another node can serve a read, but has the same log for a write.
+            deadline_in_overload: if self.effect == Effect::Reads { deadline } else { self.deadline },
+            // Once is enough: the call may be what keeps the node quiet.
+            is_hasty: self.unanswered == 0,
+        }
     }
 
     pub fn may_have_changed(&self) -> bool {

@@ -237,8 +237,8 @@ impl Table {
         retry: &Retry,
     ) -> Result<Response, (Arc<Node>, Failure)> {
         let node = self.routes.pick(&self.client, request, &retry.tried);
-        let deadline = retry.attempt_deadline(self.client.settings().patience);
-        let calling = node.link_for(request).call_or_leave(request, deadline, retry.is_hasty());
+        let patience = retry.attempt_patience(self.client.settings().patience);
+        let calling = node.link_for(request).call_with(request, patience);
         let failure = match calling.await {
             Ok(Response::Failure(failure)) => failure,
             Ok(response) => return Ok(response),

@@ -15,7 +15,7 @@ mod routes;
 
 pub use batch::{Batch, BatchWriter};
 pub use connect::{Dial, Stub, stub};
-pub use link::{Link, Lost};
+pub use link::{Link, Lost, Patience};
 
 #[allow(clippy::doc_lazy_continuation)]
 pub mod pb {

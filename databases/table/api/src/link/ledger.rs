@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use super::Lost;
+use super::{Lost, Patience};
 use crate::pb::Code;
 use crate::pb::call::Request;
 use crate::pb::reply::Response;
@@ -20,6 +20,7 @@ const UNSENT_BYTES_MAX: usize = 64 << 20;
 /// would otherwise time out in the queue, and be sent all the same, and again to another node.
 const BACKLOG_BYTES_MIN: usize = 4 << 20;
 const BACKLOG_WAIT_MIN: Duration = Duration::from_millis(100);
+const LATELY: Duration = Duration::from_secs(1);
 const CALLS_MAX: usize = 1 << 18;
 /// A call that asks for nothing, which a door refuses at once. No real call has its tag.
 const PING: u64 = 0;
@@ -35,9 +36,27 @@ pub(super) struct Ledger {
     unsent_bytes: usize,
     /// How long the last batch to leave had waited. A node that stops reading does not raise this.
     last_wait: Duration,
+    shed: Lately,
+    wrote: Lately,
     /// How many streams have ended. An old one must not take calls from its successor.
     stream: u64,
     sender: Option<Waker>,
+}
+
+/// Whether something has happened lately, found out without a look at the clock each time it does.
+#[derive(Default)]
+struct Lately {
+    has_happened: bool,
+    last_seen: Option<Instant>,
+}
+
+impl Lately {
+    fn holds(&mut self, now: Instant) -> bool {
+        if std::mem::take(&mut self.has_happened) {
+            self.last_seen = Some(now);
+        }
+        self.last_seen.is_some_and(|then| now - then < LATELY)
+    }
 }
 
 struct Unsent {
@@ -48,8 +67,7 @@ struct Unsent {
 
 struct Call {
     reply_to: oneshot::Sender<Result<Response, Lost>>,
-    deadline: Instant,
-    is_hasty: bool,
+    patience: Patience,
 }
 
 impl Ledger {
@@ -64,11 +82,11 @@ impl Ledger {
     pub fn add(
         &mut self,
         request: &Request,
-        deadline: Instant,
-        is_hasty: bool,
+        patience: Patience,
     ) -> oneshot::Receiver<Result<Response, Lost>> {
         let (reply_to, reply) = oneshot::channel();
         if self.unsent_bytes >= BACKLOG_BYTES_MIN && self.last_wait >= BACKLOG_WAIT_MIN {
+            self.shed.has_happened = true;
             let why = "calls are made faster than the connection to this node carries them";
             let _ = reply_to.send(Ok(Response::Failure(Code::Overloaded.because(why))));
         } else if self.calls.len() >= CALLS_MAX || self.unsent_bytes >= UNSENT_BYTES_MAX {
@@ -77,7 +95,7 @@ impl Ledger {
         } else {
             self.last_tag += 1;
             let tag = self.last_tag;
-            self.calls.insert(tag, Call { reply_to, deadline, is_hasty });
+            self.calls.insert(tag, Call { reply_to, patience });
             self.queue(|batch| batch.call(tag, request));
         }
         reply
@@ -113,6 +131,11 @@ impl Ledger {
     }
 
     pub fn answer(&mut self, tag: u64, response: Response) {
+        match &response {
+            Response::Write(_) => self.wrote.has_happened = true,
+            Response::Failure(it) if it.code() == Code::Overloaded => self.shed.has_happened = true,
+            _ => {}
+        }
         if let Some(call) = self.calls.remove(&tag) {
             let _ = call.reply_to.send(Ok(response));
         }
@@ -121,8 +144,11 @@ impl Ledger {
     /// Loses the overdue calls, and the hasty ones if the node is quiet. One that is still queued
     /// will be sent all the same.
     pub fn expire(&mut self, now: Instant, is_quiet: bool) {
-        let is_over =
-            |_: &u64, call: &mut Call| call.deadline <= now || (is_quiet && call.is_hasty);
+        let is_overloaded = self.shed.holds(now) & self.wrote.holds(now);
+        let is_over = |_: &u64, Call { patience, .. }: &mut Call| {
+            let deadline = if is_overloaded { patience.deadline_in_overload } else { patience.deadline };
+            deadline <= now || (is_quiet && patience.is_hasty)
+        };
         for (_, call) in self.calls.extract_if(.., is_over) {
             let lost = Lost { may_have_arrived: true, why: "no reply came in time".into() };
             let _ = call.reply_to.send(Err(lost));
@@ -156,7 +182,7 @@ mod tests {
     /// Makes a call of 64 KB, and says whether it was refused as overload.
     fn is_shed(ledger: &mut Ledger) -> bool {
         let get = pb::GetRequest { table: "t".repeat(64 << 10), key: None };
-        let reply = ledger.add(&Request::Get(get), Instant::now(), false).try_recv();
+        let reply = ledger.add(&Request::Get(get), Patience::until(Instant::now())).try_recv();
         matches!(reply, Ok(Ok(Response::Failure(failure))) if failure.code() == Code::Overloaded)
     }
 
@@ -182,6 +208,23 @@ mod tests {
         for _ in 0..200 {
             assert!(!is_shed(&mut ledger));
             tokio::time::advance(Duration::from_millis(3)).await;
+        }
+    }
+
+    #[test]
+    fn a_write_waits_on_only_while_the_node_both_writes_and_sheds() {
+        let (start, second) = (Instant::now(), Duration::from_secs(1));
+        let patience = Patience { deadline_in_overload: start + 9 * second, ..Patience::until(start) };
+        let wrote = Response::Write(Default::default());
+        let shed = Response::Failure(Code::Overloaded.because("busy"));
+        for replies in [vec![wrote.clone()], vec![shed.clone()], vec![wrote, shed]] {
+            let (mut ledger, does_both) = (Ledger::default(), replies.len() == 2);
+            let _reply = ledger.add(&Request::Write(Default::default()), patience);
+            replies.into_iter().for_each(|reply| ledger.answer(u64::MAX, reply));
+            ledger.expire(start + second, false);
+            assert_eq!(ledger.is_settled(), !does_both);
+            ledger.expire(start + 3 * second, false);
+            assert!(ledger.is_settled());
         }
     }
 }

@@ -44,6 +44,23 @@ pub struct Lost {
     pub why: Arc<str>,
 }
 
+/// How long a call waits for its reply.
+#[derive(Clone, Copy)]
+pub struct Patience {
+    pub deadline: Instant,
+    /// The deadline while the node takes some writes and sheds others. A write is then most likely
+    /// in a queue that moves, and a second copy would only make that longer.
+    pub deadline_in_overload: Instant,
+    /// Whether the call is lost as soon as the node becomes suspect, too.
+    pub is_hasty: bool,
+}
+
+impl Patience {
+    pub fn until(deadline: Instant) -> Self {
+        Self { deadline, deadline_in_overload: deadline, is_hasty: false }
+    }
+}
+
 impl Link {
     /// A node that owes replies, and for `silence_max` answers not even a ping, is given up on.
     /// It is suspect after a fifth of that.
@@ -66,21 +83,19 @@ impl Link {
         request: &Request,
         deadline: Instant,
     ) -> impl Future<Output = Result<Response, Lost>> + Send + use<> {
-        self.call_or_leave(request, deadline, false)
+        self.call_with(request, Patience::until(deadline))
     }
 
-    /// If it `is_hasty`, the call is lost as soon as the node becomes suspect, too.
-    pub fn call_or_leave(
+    pub fn call_with(
         &self,
         request: &Request,
-        deadline: Instant,
-        is_hasty: bool,
+        patience: Patience,
     ) -> impl Future<Output = Result<Response, Lost>> + Send + use<> {
         let mut ledger = self.shared.ledger.lock();
         if ledger.is_settled() {
             self.shared.needed.notify_one();
         }
-        let reply = ledger.add(request, deadline, is_hasty);
+        let reply = ledger.add(request, patience);
         async {
             let closed =
                 |_| Err(Lost { may_have_arrived: true, why: "the link was closed".into() });

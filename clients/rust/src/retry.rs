@@ -59,7 +59,11 @@ impl Retry {
         Patience {
             deadline,
             // Another node can serve a read, but has the same log for a write.
-            deadline_in_overload: if self.effect == Effect::Reads { deadline } else { self.deadline },
+            deadline_in_overload: if self.effect == Effect::Reads {
+                deadline
+            } else {
+                self.deadline
+            },
             // Once is enough: the call may be what keeps the node quiet.
             is_hasty: self.unanswered == 0,
         }

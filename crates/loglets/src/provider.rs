@@ -1,6 +1,7 @@
 //! A node's loglets, of every kind.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use stratum_log::{Chain, Change, Loglet, LogletConfig, LogletId, LogletProvider, Unavailable};
@@ -22,11 +23,18 @@ pub struct Settings {
     /// While a log grows faster than this, its servers pass its records on to each other. That
     /// spares the sequencer three copies of four, and costs a hop.
     pub relay_above_bytes_per_second: u64,
+    /// But only once half of them answer the sequencer this much later than its own disk does.
+    pub relay_above_lag: Duration,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { rollbacks_tolerated: 1, backfill_bytes_per_second: 128 << 20, relay_above_bytes_per_second: 40 << 20 }
+        Self {
+            rollbacks_tolerated: 1,
+            backfill_bytes_per_second: 128 << 20,
+            relay_above_bytes_per_second: 40 << 20,
+            relay_above_lag: Duration::from_millis(10),
+        }
     }
 }
 
@@ -43,7 +51,7 @@ impl Loglets {
     pub fn start(peers: Peers, storage: Storage, settings: Settings) -> Arc<Self> {
         let etcd = etcd::Engines::new(peers.clone());
         let copies = Copies::new(peers, storage, settings.backfill_bytes_per_second);
-        let native = native::Service::new(copies.clone(), &settings);
+        let native = native::Service::new(copies.clone(), settings);
         let handlers = copies.serve().into_iter().chain(native.serve()).collect();
         Arc::new(Self { copies, native, etcd, _handlers: handlers })
     }

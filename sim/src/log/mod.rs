@@ -65,7 +65,11 @@ pub fn simulate_relayed(sim: &Sim) -> Result<(), String> {
 /// Settings by which even a simulated load is a flood: always, or on and off.
 pub(crate) fn draw_relaying(sim: &Sim) -> stratum_loglets::Settings {
     let relay_above_bytes_per_second = *sim.pick(&[0, 0, 4000, 20_000]);
-    stratum_loglets::Settings { relay_above_bytes_per_second, ..Default::default() }
+    stratum_loglets::Settings {
+        relay_above_bytes_per_second,
+        relay_above_lag: Duration::ZERO,
+        ..Default::default()
+    }
 }
 
 fn run(sim: &Sim, loglets: stratum_loglets::Settings) -> Result<(), String> {

@@ -96,7 +96,10 @@ pub fn simulate_splits(sim: &Sim) -> Result<(), String> {
 
 /// As [`simulate`], while log servers relay records.
 pub fn simulate_relayed(sim: &Sim) -> Result<(), String> {
-    run(sim, |sim| StackSystem { loglets: crate::log::draw_relaying(sim), ..StackSystem::draw(sim) })
+    run(sim, |sim| StackSystem {
+        loglets: crate::log::draw_relaying(sim),
+        ..StackSystem::draw(sim)
+    })
 }
 
 /// As [`simulate`], on more nodes, while the controller repairs, drains and balances them.

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stratum_host::Instant;
 use stratum_log::{LogletId, Offset};
@@ -29,7 +30,7 @@ impl Fanout {
             copies: service.copies.clone(),
             copy: service.copies.of(id),
             streams: roster.members().map(|(server, life)| Stream::new(id, server, life)).collect(),
-            relays: Relays::above(service.relay_above_bytes_per_second),
+            relays: Relays::new(&service.settings),
         }
     }
 
@@ -43,7 +44,18 @@ impl Fanout {
     }
 
     pub fn note_growth(&mut self, bytes: usize, now: Instant) {
-        self.relays.note_growth(bytes, now);
+        self.relays.note_growth(bytes, self.lag(), now);
+    }
+
+    /// By how much half of the other servers, at least, answer later than this node's own disk.
+    fn lag(&self) -> Duration {
+        let me = self.copies.peers.me();
+        let own = self.streams.iter().find(|it| it.server == me).map(|it| it.answer_time);
+        let others = || self.streams.iter().filter(|it| it.server != me && !it.down);
+        let times = || others().map(|it| it.answer_time);
+        let is_common =
+            |time: &Duration| 2 * times().filter(|it| it >= time).count() >= times().count();
+        times().filter(is_common).max().unwrap_or_default().saturating_sub(own.unwrap_or_default())
     }
 
     pub fn note_health(&mut self) {
@@ -66,7 +78,10 @@ impl Fanout {
                 // If the others got it, the fault is more likely this server's than the relay's.
                 if let Some(relay) = stream.relay_of(from).filter(|_| from >= committed) {
                     host.mark("native.relay_disgraced");
-                    tracing::info!("{}: {relay} did not relay to {server} in time", self.copy.id.log);
+                    tracing::info!(
+                        "{}: {relay} did not relay to {server} in time",
+                        self.copy.id.log
+                    );
                     self.relays.disgrace(relay, host.now());
                 }
                 stream.rewind(from);
@@ -98,7 +113,8 @@ impl Fanout {
 
     fn send_through(&mut self, team: &[NodeId], batch: &Batch, committed: Offset) {
         let sequencer = self.copies.peers.me();
-        let wants = |it: &Stream| it.server != sequencer && it.wants(batch, RELAYED_WINDOW_BYTES_MAX);
+        let wants =
+            |it: &Stream| it.server != sequencer && it.wants(batch, RELAYED_WINDOW_BYTES_MAX);
         if !self.streams.iter().any(wants) {
             return;
         }
@@ -106,7 +122,9 @@ impl Fanout {
         let takers = self.streams.iter_mut().filter(|it| wants(it));
         let to = takers.map(|stream| stream.entrust(batch, committed, relay)).collect();
         let (loglet, first, records) = (self.copy.id, batch.first, batch.records.clone());
-        self.copies.peers.send(relay, &Relayed { sequencer, to, loglet, first, committed, records });
+        self.copies
+            .peers
+            .send(relay, &Relayed { sequencer, to, loglet, first, committed, records });
     }
 
     fn send_directly(&mut self, batches: &VecDeque<Batch>, committed: Offset, window_max: usize) {

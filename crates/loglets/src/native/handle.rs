@@ -51,7 +51,7 @@ pub(crate) fn open(
         copies: service.copies.clone(),
         copy: service.copies.of(id),
         roster: Roster::of(config).ok_or_else(bad)?,
-        rollbacks_tolerated: service.rollbacks_tolerated,
+        rollbacks_tolerated: service.settings.rollbacks_tolerated,
         symptoms: watch::Sender::default(),
         condition: watch::Sender::default(),
     });

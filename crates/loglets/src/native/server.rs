@@ -27,22 +27,15 @@ pub(super) const AWAIT_TIME_MAX: Duration = Duration::from_secs(5);
 
 pub(crate) struct Service {
     pub(super) copies: Arc<Copies>,
-    pub(super) rollbacks_tolerated: usize,
-    pub(super) relay_above_bytes_per_second: u64,
+    pub(super) settings: Settings,
     pub is_busy: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     /// The latest sequencer of each log. It stays when it stops, so that it never starts again.
     sequencers: Mutex<BTreeMap<LogId, (SegmentNumber, Inbox)>>,
 }
 
 impl Service {
-    pub fn new(copies: Arc<Copies>, settings: &Settings) -> Arc<Self> {
-        Arc::new(Self {
-            copies,
-            rollbacks_tolerated: settings.rollbacks_tolerated,
-            relay_above_bytes_per_second: settings.relay_above_bytes_per_second,
-            is_busy: OnceLock::new(),
-            sequencers: Mutex::default(),
-        })
+    pub fn new(copies: Arc<Copies>, settings: Settings) -> Arc<Self> {
+        Arc::new(Self { copies, settings, is_busy: OnceLock::new(), sequencers: Mutex::default() })
     }
 
     pub fn serve(self: &Arc<Self>) -> [Handler; 9] {
@@ -178,7 +171,8 @@ fn relay(copies: &Arc<Copies>, mut relayed: Relayed) {
     }
     let Some(Addressee { life, after, .. }) = own else { return };
     let Relayed { sequencer, loglet, first, committed, records, .. } = relayed;
-    let (copy, own) = (copies.of(loglet), Store { loglet, life, first, committed, records, probe: None });
+    let (copy, own) =
+        (copies.of(loglet), Store { loglet, life, first, committed, records, probe: None });
     if copy.received() >= after {
         return store(copies, &copy, sequencer, own);
     }

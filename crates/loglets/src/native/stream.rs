@@ -82,7 +82,7 @@ pub(super) struct Stream {
     reported: Progress,
     heard_since_probe_time: bool,
     /// From when a batch is cut until the server has stored it, on average.
-    answer_time: Duration,
+    pub answer_time: Duration,
     /// The record that the server last said it lacked, and when it first said so.
     missed: Option<(Offset, Instant)>,
 }

@@ -8,6 +8,7 @@ async fn flood(cluster: &Cluster, millis: usize) {
 }
 
 async fn found(cluster: &Cluster) {
+    cluster.settings.lock().relay_above_lag = ms(0);
     cluster.settings.lock().relay_above_bytes_per_second = 500_000;
     cluster.found_five().await;
 }
@@ -19,6 +20,20 @@ fn a_moderate_load_with_large_entries_is_not_relayed() {
         cluster.append_paced(1, 1000, 300, ms(1)).await;
         cluster.append_paced(1, 3, 40_000, ms(300)).await;
         assert_eq!(cluster.sim.marked("native.store_relayed"), 0);
+    });
+}
+
+#[test]
+fn a_flood_is_relayed_only_once_the_links_lag() {
+    simulate(&[], async |cluster| {
+        cluster.settings.lock().relay_above_bytes_per_second = 500_000;
+        cluster.found_five().await;
+        cluster.delay(&[1], 2, ms(30));
+        flood(cluster, 600).await;
+        assert_eq!(cluster.sim.marked("native.store_relayed"), 0);
+        [3, 4].into_iter().for_each(|to| cluster.delay(&[1], to, ms(30)));
+        flood(cluster, 600).await;
+        assert_ne!(cluster.sim.marked("native.store_relayed"), 0);
     });
 }
 

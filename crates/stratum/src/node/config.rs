@@ -95,8 +95,8 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     pub absence_max: Duration,
     pub snapshot_mib_per_second: u64,
-    /// While a shard's log grows faster than this, its servers pass it on to each other, so that
-    /// the sequencer sends one copy and not four. That costs a hop, so raise it between regions.
+    /// While a log grows faster than this and the sequencer's links lag by 10 ms, its servers pass it
+    /// on to each other, so that it sends one copy and not four. Raise it between regions.
     pub relay_above_mib_per_second: u64,
     /// With more reads a second than this, a shard's are spread over its replicas. The default is
     /// 50,000 for each of `threads` that has a core.

@@ -107,8 +107,8 @@ impl Ledger {
 
     fn queue(&mut self, write: impl FnOnce(&mut BatchWriter)) {
         let open = self.unsent.pop_back_if(|it| it.batch.bytes() < BATCH_BYTES_MAX);
-        let (mut batch, opened) =
-            open.map_or_else(|| (BatchWriter::default(), Instant::now()), |it| (it.batch, it.opened));
+        let (mut batch, opened) = open
+            .map_or_else(|| (BatchWriter::default(), Instant::now()), |it| (it.batch, it.opened));
         let before = batch.bytes();
         write(&mut batch);
         self.unsent_bytes += batch.bytes() - before;
@@ -146,7 +146,8 @@ impl Ledger {
     pub fn expire(&mut self, now: Instant, is_quiet: bool) {
         let is_overloaded = self.shed.holds(now) & self.wrote.holds(now);
         let is_over = |_: &u64, Call { patience, .. }: &mut Call| {
-            let deadline = if is_overloaded { patience.deadline_in_overload } else { patience.deadline };
+            let deadline =
+                if is_overloaded { patience.deadline_in_overload } else { patience.deadline };
             deadline <= now || (is_quiet && patience.is_hasty)
         };
         for (_, call) in self.calls.extract_if(.., is_over) {
@@ -214,7 +215,8 @@ mod tests {
     #[test]
     fn a_write_waits_on_only_while_the_node_both_writes_and_sheds() {
         let (start, second) = (Instant::now(), Duration::from_secs(1));
-        let patience = Patience { deadline_in_overload: start + 9 * second, ..Patience::until(start) };
+        let patience =
+            Patience { deadline_in_overload: start + 9 * second, ..Patience::until(start) };
         let wrote = Response::Write(Default::default());
         let shed = Response::Failure(Code::Overloaded.because("busy"));
         for replies in [vec![wrote.clone()], vec![shed.clone()], vec![wrote, shed]] {

@@ -19,7 +19,7 @@ func (s *step) before(other *step) {
 	other.waiting++
 }
 
-// checkOneOrder looks for one order of all ops on all counters, in both databases, that fits real
+// checkOneOrder looks for one order of all ops on all counters, in all databases, that fits real
 // time, each counter's values, and the order in which each ZooKeeper session sent its requests.
 // A watch event counts as having seen the change.
 func checkOneOrder(history History, report Report) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -61,7 +62,7 @@ func checkAtMostOnce(history History, report Report) {
 
 func checkSameAnswer(history History, report Report) {
 	first := map[string]*Op{}
-	for _, op := range history.done(Increment, WriteRows).where(func(op *Op) bool { return op.WriteID != "" }) {
+	for _, op := range history.done(Increment, WriteRows, Post).where(func(op *Op) bool { return op.WriteID != "" }) {
 		if other := first[op.WriteID]; other == nil {
 			first[op.WriteID] = op
 		} else if other.Applied != op.Applied || other.Version != op.Version || !reflect.DeepEqual(other.Counts, op.Counts) {
@@ -74,7 +75,7 @@ func (op *Op) isWithin(span *Op) bool { return op.Call > span.Call && op.Return 
 
 // checkMajority also wants a long outage to be met with refusals, if any node is up to give them.
 func checkMajority(history History, report Report) {
-	writes := slices.Concat(history.writes(Increment), history.writes(WriteRows), history.done(Enqueue, Healthy))
+	writes := slices.Concat(history.writes(Increment), history.writes(WriteRows), history.writes(Post), history.done(Enqueue, Healthy))
 	for _, outage := range history.done(Outage) {
 		outcomes := map[Outcome]int{}
 		for _, op := range writes.where(func(op *Op) bool { return op.isWithin(outage) }) {
@@ -88,15 +89,15 @@ func checkMajority(history History, report Report) {
 	}
 }
 
-// checkServes wants reads and writes in both databases to get through while a minority is faulty.
+// checkServes wants reads and writes in all three databases to get through while a minority is faulty.
 func checkServes(history History, report Report) {
 	ops := history.done(Increment, Observe)
 	for _, spell := range history.done(Bearable) {
 		served := map[string]bool{}
 		for _, op := range ops.where(func(op *Op) bool { return op.isWithin(spell) }) {
-			served[fmt.Sprint(op.Kind, op.Session == 0)] = true
+			served[fmt.Sprint(op.Kind, op.Session == 0, strings.HasPrefix(op.Key, "kv/"))] = true
 		}
-		if len(served) < 4 {
+		if len(served) < 6 {
 			report("a database did not serve, though it had a majority", spell)
 		}
 	}

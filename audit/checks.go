@@ -14,23 +14,34 @@ type Report func(what string, proof ...*Op)
 type Check struct {
 	name      string
 	check     func(History, Report)
+	forgedIn  string // a scenario
 	forgeries []func(History)
 }
 
 var checks = []Check{
-	{"saved", checkSaved, []func(History){loseLastWrite, repeatCount}},
-	{"one-order", checkOneOrder, []func(History){staleRead, earlyEvent, swapRequests}},
-	{"rows", checkRows, []func(History){reviveDeletedRow, reuseVersion}},
-	{"replicas-agree", checkReplicasAgree, []func(History){changeDigest}},
-	{"at-most-once", checkAtMostOnce, []func(History){applyTwice}},
-	{"same-answer", checkSameAnswer, []func(History){changeRetry}},
-	{"majority", checkMajority, []func(History){writeInOutage}},
-	{"serves", checkServes, []func(History){stall}},
-	{"session-order", checkSessionOrder, []func(History){swapCreates, loseCreate}},
-	{"watches", checkWatches, []func(History){loseEvent}},
-	{"sessions-live", checkSessionsLive, []func(History){loseEphemerals}},
-	{"ephemerals-go", checkEphemeralsGo, []func(History){keepEphemeral}},
-	{"no-anomaly", checkNoAnomaly, []func(History){crash}},
+	{"saved", checkSaved, "seals", []func(History){loseLastWrite, repeatCount}},
+	{"one-order", checkOneOrder, "seals", []func(History){staleRead, earlyEvent, swapRequests}},
+	{"rows", checkRows, "seals", []func(History){reviveDeletedRow, reuseVersion}},
+	{"replicas-agree", checkReplicasAgree, "seals", []func(History){changeDigest}},
+	{"at-most-once", checkAtMostOnce, "seals", []func(History){applyTwice}},
+	{"same-answer", checkSameAnswer, "seals", []func(History){changeRetry}},
+	{"majority", checkMajority, "seals", []func(History){writeInOutage}},
+	{"serves", checkServes, "seals", []func(History){stall}},
+	{"session-order", checkSessionOrder, "seals", []func(History){swapCreates, loseCreate}},
+	{"watches", checkWatches, "seals", []func(History){loseEvent}},
+	{"sessions-live", checkSessionsLive, "seals", []func(History){loseEphemerals}},
+	{"ephemerals-go", checkEphemeralsGo, "seals", []func(History){keepEphemeral}},
+	{"ledgers", checkLedgers, "splits", []func(History){postTwice, inventValue, ignoreCondition}},
+	{"queries", checkQueries, "splits", []func(History){hideIndexedRow, showOldRow, repeatScannedRow, misdateRange}},
+	{"feeds", checkFeeds, "splits", []func(History){skipChange("t"), skipChange("kv"), repeatResponse, endEarly, swapChanges}},
+	{"expiry", checkExpiry, "splits", []func(History){expireEarly, neverExpire}},
+	{"fencing", checkFencing, "splits", []func(History){lowerToken, fenceHighest}},
+	{"drops", checkDrops, "graceful", []func(History){exhume}},
+	{"leases", checkLeases, "graceful", []func(History){loseLeasedKey, keepLeasedKey, refuseRenewal}},
+	{"locks", checkLocks, "graceful", []func(History){holdTogether}},
+	{"restores", checkRestores, "backup", []func(History){restoreTooMuch, restoreTooLittle}},
+	{"rights", checkRights, "tls", []func(History){letIn}},
+	{"no-anomaly", checkNoAnomaly, "seals", []func(History){crash}},
 }
 
 func sortedKeys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }
@@ -52,7 +63,7 @@ func (c Check) violations(history History) (text string, count int) {
 func judge(history History) (text string) {
 	isWhole := len(history.done(Verify)) > 0
 	for _, c := range checks {
-		if !isWhole && (c.name == "saved" || c.name == "rows") {
+		if !isWhole && slices.Contains([]string{"saved", "rows", "queries", "feeds", "expiry"}, c.name) {
 			continue // these need the last reads
 		}
 		if found, count := c.violations(history); count > 0 {
@@ -63,8 +74,11 @@ func judge(history History) (text string) {
 }
 
 // missedForgeries names the forgeries of a good history that its checks let pass.
-func missedForgeries(history History) (missed []string, tried int) {
+func missedForgeries(history History, scenario string) (missed []string, tried int) {
 	for _, c := range checks {
+		if c.forgedIn != scenario {
+			continue
+		}
 		for i, forge := range c.forgeries {
 			forged := slices.Clone(history)
 			forge(forged)
@@ -81,6 +95,7 @@ func missedForgeries(history History) (missed []string, tried int) {
 func (history History) forge(op *Op) *Op {
 	own := *op
 	own.Counts, own.Names, own.Rows = slices.Clone(op.Counts), slices.Clone(op.Names), slices.Clone(op.Rows)
+	own.Changes = slices.Clone(op.Changes)
 	history[slices.Index(history, op)] = &own
 	return &own
 }

@@ -2,9 +2,11 @@ package main
 
 import (
 	"bytes"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -17,19 +19,25 @@ import (
 
 // Node is an entry of cluster.json.
 type Node struct {
-	ID, Host, Data, Table, ZooKeeper, HTTP string
-	Pid                                    int
-	Argv                                   []string
+	ID, Host, Data, Table, ZooKeeper, Etcd, HTTP string
+	Pid                                          int
+	Argv                                         []string
 
 	process *os.Process // nil while the auditor has it killed
+	tls     *tls.Config // root's, or nil
 }
 
 type Cluster struct {
 	*Recorder
-	Nodes []*Node
-	dir   string
-	port  int
-	up    *exec.Cmd
+	Nodes  []*Node // those that should be running between rounds
+	Certs  string
+	spares []*Node // those that have not joined yet
+	all    []*Node // with the spares, and those that are gone for good
+	binary string
+	dir    string
+	port   int
+	up     *exec.Cmd
+	etcd   *exec.Cmd // for a log to be switched to
 }
 
 type Shard struct {
@@ -37,6 +45,9 @@ type Shard struct {
 	Leaseholders, Tables []string
 	LogServers           []string `json:"log_servers"`
 	Segment, Trimmed     int
+	Loglet, Splitting    string
+	Replicas             []struct{ Node string }
+	Moving               any
 }
 
 // trouble means that the audit could not be done, which is not a verdict on the system.
@@ -67,25 +78,56 @@ func (c *Cluster) launch(logName string, argv ...string) *exec.Cmd {
 	return command
 }
 
-func (c *Cluster) start(binary string, scenario Scenario) {
+// start runs `stratum up` or `stratum restore`, and fails if that ends.
+func (c *Cluster) start(args ...string) error {
 	must(os.MkdirAll(c.dir, 0o755))
-	c.up = c.launch("up.log", binary, "up", "--nodes", strconv.Itoa(scenario.nodes), "--dir", c.dir,
-		"--shards", strconv.Itoa(scenario.shards), "--base-port", strconv.Itoa(c.port), "--own-addresses", "--tune", scenario.tune)
+	c.up = c.launch("up.log", slices.Concat([]string{c.binary}, args,
+		[]string{"--dir", c.dir, "--base-port", strconv.Itoa(c.port), "--own-addresses"})...)
+	up := &Node{Pid: c.up.Process.Pid}
 	if !eventually(time.Minute, func() bool {
 		text, _ := os.ReadFile(filepath.Join(c.dir, "cluster.json"))
-		return json.Unmarshal(text, c) == nil
-	}) {
-		must(fmt.Errorf("the cluster did not come up; see %s/up.log", c.dir))
+		return json.Unmarshal(text, c) == nil || up.isGone()
+	}) || up.isGone() {
+		said, _ := os.ReadFile(filepath.Join(c.dir, "up.log"))
+		return fmt.Errorf("the cluster in %s did not come up: %s", c.dir, said)
 	}
 	for _, node := range c.Nodes {
 		node.process, _ = os.FindProcess(node.Pid)
+		if c.Certs != "" {
+			node.tls = c.identity(c.Certs, "root")
+		}
 	}
+	c.all = slices.Clone(c.Nodes)
+	return nil
+}
+
+// command runs one of the program's commands against this cluster.
+func (c *Cluster) command(args ...string) (string, error) {
+	command := exec.Command(c.binary, args...)
+	command.Env = append(os.Environ(), "STRATUM_CLUSTER="+filepath.Join(c.dir, "cluster.json"))
+	if c.Certs != "" {
+		command.Env = append(command.Env, "STRATUM_CERTS="+c.Certs)
+	}
+	var complaint bytes.Buffer
+	command.Stderr = &complaint
+	output, err := command.Output()
+	if err != nil {
+		err = fmt.Errorf("stratum %v: %w: %s", args, err, &complaint)
+	}
+	return string(bytes.TrimSpace(output)), err
+}
+
+func (c *Cluster) mustCommand(args ...string) string {
+	output, err := c.command(args...)
+	must(err)
+	return output
 }
 
 func (c *Cluster) stop() {
-	for _, node := range c.Nodes {
+	for _, node := range c.all {
 		node.signal(syscall.SIGKILL)
 	}
+	c.killEtcd()
 	if c.up != nil {
 		c.up.Process.Signal(syscall.SIGTERM)
 		c.up.Wait()
@@ -109,13 +151,14 @@ func (node *Node) isGone() bool {
 // ask sends an HTTP request, and decodes the answer into `into` unless that is nil.
 func (node *Node) ask(method, path string, body, into any, patience time.Duration) error {
 	text, _ := json.Marshal(body)
-	request, _ := http.NewRequest(method, "http://"+node.HTTP+path, nil)
+	scheme := map[bool]string{false: "http://", true: "https://"}[node.tls != nil]
+	request, _ := http.NewRequest(method, scheme+node.HTTP+path, nil)
 	if body != nil {
 		request, _ = http.NewRequest(method, request.URL.String(), bytes.NewReader(text))
 		request.Header.Set("Content-Type", "application/json")
 	}
 	request.Close = true
-	response, err := (&http.Client{Timeout: patience, Transport: &http.Transport{}}).Do(request)
+	response, err := (&http.Client{Timeout: patience, Transport: &http.Transport{TLSClientConfig: node.tls.Clone()}}).Do(request)
 	if err != nil {
 		return err
 	}
@@ -129,12 +172,15 @@ func (node *Node) ask(method, path string, body, into any, patience time.Duratio
 	return json.Unmarshal(text, into)
 }
 
-// shard describes the first shard, as the first node that answers sees it.
-func (c *Cluster) shard() Shard {
+// shard is the home shard, which has all three databases.
+func (c *Cluster) shard() Shard { return c.shards()[0] }
+
+// shards describes them as the first node that answers sees them.
+func (c *Cluster) shards() []Shard {
 	for _, node := range slices.Concat(shuffled(c.Nodes), c.Nodes) {
 		var status struct{ Shards []Shard }
 		if node.ask("GET", "/v1/status", nil, &status, 1200*time.Millisecond) == nil && len(status.Shards) > 0 {
-			return status.Shards[0]
+			return status.Shards
 		}
 	}
 	panic(trouble{fmt.Errorf("no node answers /v1/status")})
@@ -176,10 +222,12 @@ func (c *Cluster) verify() {
 	op := &Op{Kind: Verify, Call: c.now()}
 	err := pick(c.Nodes).ask("POST", "/v1/verify", nil, &verdict, 30*time.Second)
 	op.Applied, op.Note = verdict.OK, fmt.Sprint(verdict, err)
-	for _, shard := range verdict.Shards[:min(1, len(verdict.Shards))] {
-		for _, digest := range shard.Digests {
-			op.Names = append(op.Names, digest)
-		}
+	for _, shard := range verdict.Shards {
+		own := *op
+		own.Names = slices.Collect(maps.Values(shard.Digests))
+		c.finish(&own, Done)
 	}
-	c.finish(op, Done)
+	if len(verdict.Shards) == 0 {
+		c.finish(op, Done)
+	}
 }

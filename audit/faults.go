@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -55,6 +56,21 @@ func (c *Cluster) kill(nodes ...*Node) {
 	}
 }
 
+// terminate asks a node to hand over and end.
+func (c *Cluster) terminate(node *Node) {
+	c.signalAll("terminate", syscall.SIGTERM, []*Node{node})
+	c.expect(node.ID+" did not end on SIGTERM", node.isGone)
+	node.process = nil
+}
+
+// expect waits for something that the cluster has promised to do unaided.
+func (c *Cluster) expect(otherwise string, holds func() bool) {
+	if !eventually(time.Minute, holds) {
+		c.note(Anomaly, "after a minute, "+otherwise)
+		must(errors.New(otherwise))
+	}
+}
+
 func (c *Cluster) restart(nodes ...*Node) {
 	c.note(Fault, fmt.Sprint("start ", ids(nodes)))
 	for _, node := range nodes {
@@ -89,11 +105,12 @@ func (c *Cluster) endure(kind Kind, milliseconds int) {
 }
 
 // order gives an operator's command to one node. Under faults it may well fail.
-func (c *Cluster) order(node *Node, path string, body any) {
+func (c *Cluster) order(node *Node, path string, body any) bool {
 	op := &Op{Kind: Fault, Call: c.now(), Node: node.ID}
-	err := node.ask("POST", "/v1/shards/s1/"+path, body, nil, 15*time.Second)
+	err := node.ask("POST", "/v1/"+path, body, nil, 15*time.Second)
 	op.Key, op.Applied, op.Note = path, err == nil, fmt.Sprint(path, " ", body, " ", err)
 	c.finish(op, Done)
+	return err == nil
 }
 
 func run(input string, argv ...string) error {

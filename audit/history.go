@@ -30,6 +30,20 @@ const (
 	Expired    Kind = "expired" // the client was told so
 	ListOwners Kind = "list-owners"
 
+	// Ledgers: a table with a feed and indexes, and a range of etcd keys. Each value is written once.
+	Post    Kind = "post"    // Changes: what it wrote
+	Query   Kind = "query"   // Changes: all that it found under Key
+	Watched Kind = "watched" // Changes: one response of the watch that is numbered Session
+
+	Lease      Kind = "lease" // a key was put under a new etcd lease; Call is when that was asked for
+	Renew      Kind = "renew" // Applied: the lease was alive
+	Revoke     Kind = "revoke"
+	ListLeased Kind = "list-leased"
+	Hold       Kind = "hold" // from Call to Return a client had the lock, and its lease
+
+	Exhume   Kind = "exhume"   // a read of a dropped table's row; Applied: it was found
+	Trespass Kind = "trespass" // a call without the right to it; Done: it was served
+
 	Fault    Kind = "fault"
 	Outage   Kind = "outage"   // from Call to Return the log had no majority
 	Bearable Kind = "bearable" // from Call to Return there were faults that a shard should ride out
@@ -63,6 +77,11 @@ type Op struct {
 	Version   uint64     `json:",omitzero"`
 	Rows      []Row      `json:",omitzero"`
 
+	Changes []Change      `json:",omitzero"`
+	Token   uint64        `json:",omitzero"` // for fencing
+	Colours []int64       `json:",omitzero"` // a query by index finds only these
+	Moment  time.Duration `json:",omitzero"` // it was read from a restore to this moment
+
 	// A ZooKeeper session's ops are recorded in the order in which its replies and events came.
 	Session    int64         `json:",omitzero"`
 	Connection int           `json:",omitzero"`
@@ -83,6 +102,15 @@ type Row struct {
 	Value, Version uint64
 }
 
+// Change is a state of one key of a ledger. Its value is 0 if the key is gone.
+type Change struct {
+	Key       string
+	Version   uint64
+	Value     int64
+	How       string  `json:",omitzero"` // "existing" or "expired"
+	IfVersion *uint64 `json:",omitzero"`
+}
+
 type Mutation struct {
 	Sort      int
 	Change    string // "put", "delete" or "check"
@@ -93,6 +121,7 @@ type Mutation struct {
 func (op *Op) String() string {
 	brief := *op
 	brief.Names = brief.Names[:min(len(brief.Names), 8)]
+	brief.Changes = brief.Changes[:min(len(brief.Changes), 8)]
 	text, _ := json.Marshal(brief)
 	return string(text)
 }

@@ -10,20 +10,32 @@ import (
 // Load is all of the clients of one cluster.
 type Load struct {
 	*Recorder
-	ctx     context.Context
-	nodes   []*Node
-	doors   []*Door
-	stopped atomic.Bool
-	clients sync.WaitGroup
+	ctx    context.Context
+	nodes  []*Node
+	doors  []*Door
+	etcd   []*Door
+	serial atomic.Int64 // numbers values, watches and leases
+
+	watchers sync.WaitGroup
+	isLast   atomic.Bool // the ledgers will not change again
+	stopped  atomic.Bool
+	clients  sync.WaitGroup
 }
 
 func (l *Load) isRunning() bool { return !l.stopped.Load() && l.ctx.Err() == nil }
 
-func startLoad(ctx context.Context, c *Cluster) *Load {
-	l := &Load{Recorder: c.Recorder, ctx: ctx, nodes: c.Nodes}
-	for _, node := range c.Nodes {
-		l.doors = append(l.doors, openDoor(ctx, c.Recorder, node))
+func connect(ctx context.Context, c *Cluster) *Load {
+	l := &Load{Recorder: c.Recorder, ctx: ctx, nodes: c.all}
+	for _, node := range c.all {
+		door := openDoor(ctx, c.Recorder, node, node.Table)
+		go door.keepPipeline(ctx)
+		l.doors, l.etcd = append(l.doors, door), append(l.etcd, openDoor(ctx, c.Recorder, node, node.Etcd))
 	}
+	return l
+}
+
+func startLoad(ctx context.Context, c *Cluster, scenario Scenario) *Load {
+	l := connect(ctx, c)
 	l.setUp("CreateTable", Message{}.text(1, table))
 	l.storeBallast(l.newWriter())
 	l.makeTree()
@@ -44,14 +56,25 @@ func startLoad(ctx context.Context, c *Cluster) *Load {
 	}
 	l.clients.Go(l.liveAndDie)
 	l.clients.Go(l.listOwners)
+	l.startEtcd()
+	l.startLedger()
+	if !scenario.isBackedUp { // moments around a change of tables cannot be restored
+		l.clients.Go(l.rebuildIndex)
+		l.clients.Go(l.dropTables)
+	}
+	if scenario.hasTLS {
+		l.startIntruders(c)
+	}
 	return l
 }
 
 // readBack lets every write end and every silent session expire, and then reads everything.
-func (l *Load) readBack() {
+func (l *Load) readBack(running []*Node) {
 	l.stopped.Store(true)
 	l.clients.Wait()
 	time.Sleep(mortalTimeout + 3*time.Second)
-	l.readTableBack()
+	l.readTableBack(running)
+	l.readEtcdBack(running)
+	l.readLedgerBack()
 	l.readTreeBack()
 }

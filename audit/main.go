@@ -86,12 +86,12 @@ func checkAgain(path string) (verdict int) {
 
 func audit(ctx context.Context, scenario Scenario, binary string, port int) (text string, verdict int) {
 	dir := filepath.Join(os.TempDir(), fmt.Sprint("stratum-audit-", os.Getpid(), "-", scenario.name))
-	c := &Cluster{Recorder: &Recorder{start: time.Now()}, dir: dir, port: port}
-	err := record(ctx, c, scenario, binary)
+	c := &Cluster{Recorder: &Recorder{start: time.Now()}, binary: binary, dir: dir, port: port}
+	err := record(ctx, c, scenario)
 	history := c.snapshot()
-	text = fmt.Sprintf("%-9s %s\n", scenario.name, summary(history))
+	text = fmt.Sprintf("%-10s %s\n", scenario.name, summary(history))
 	if err == nil {
-		err = checkCoverage(history)
+		err = checkCoverage(history, scenario)
 	}
 	if err != nil {
 		text, verdict = text+fmt.Sprintln("  INCOMPLETE:", err), couldNotTell
@@ -99,9 +99,11 @@ func audit(ctx context.Context, scenario Scenario, binary string, port int) (tex
 	if found := judge(history); found != "" {
 		text, verdict = text+found, broken
 	}
-	if verdict == held && scenario.name == "seals" {
-		missed, tried := missedForgeries(history)
-		text += fmt.Sprintf("  the checks caught %d of %d forgeries of this history\n", tried-len(missed), tried)
+	if verdict == held {
+		missed, tried := missedForgeries(history, scenario.name)
+		if tried > 0 {
+			text += fmt.Sprintf("  the checks caught %d of %d forgeries of this history\n", tried-len(missed), tried)
+		}
 		if len(missed) > 0 {
 			text, verdict = text+fmt.Sprintln("  INCOMPLETE: they missed", missed), couldNotTell
 		}
@@ -117,8 +119,8 @@ func audit(ctx context.Context, scenario Scenario, binary string, port int) (tex
 }
 
 // record runs the scenario to its end, or to the first trouble.
-func record(ctx context.Context, c *Cluster, scenario Scenario, binary string) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(*seconds)*time.Second+100*time.Second)
+func record(ctx context.Context, c *Cluster, scenario Scenario) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(*seconds)*time.Second+200*time.Second)
 	defer func() {
 		cancel()
 		c.stop()
@@ -131,8 +133,18 @@ func record(ctx context.Context, c *Cluster, scenario Scenario, binary string) (
 		}
 	}()
 	must(ctx.Err())
-	c.start(binary, scenario)
-	load := startLoad(ctx, c)
+	up := []string{"up", "--nodes", fmt.Sprint(scenario.nodes), "--shards", fmt.Sprint(scenario.shards), "--tune", scenario.tune}
+	if scenario.hasTLS {
+		up = append(up, "--tls")
+	}
+	must(c.start(up...))
+	c.planSpares(scenario.spares)
+	loading, cancelLoad := context.WithCancel(ctx)
+	defer cancelLoad()
+	load := startLoad(loading, c, scenario)
+	if scenario.isBackedUp {
+		c.startBackup()
+	}
 	for number, end := 0, c.now()+time.Duration(*seconds)*time.Second; c.now() < end; number++ {
 		must(ctx.Err())
 		sleep(700) // long enough for a lease to be taken
@@ -142,15 +154,26 @@ func record(ctx context.Context, c *Cluster, scenario Scenario, binary string) (
 		c.note(Fault, fmt.Sprintf("round %d ended with %+v", number, c.shard()))
 	}
 	c.switchLayer("checksum", true)
-	load.readBack()
+	load.readBack(c.Nodes)
 	c.settle(c.Nodes...)
+	c.awaitFullStrength()
 	c.verify()
+	if scenario.isBackedUp {
+		c.destroyAndRestore(ctx, cancelLoad)
+	}
 	return ctx.Err()
 }
 
 // checkCoverage keeps a cluster that answers nothing from passing.
-func checkCoverage(history History) error {
-	for _, kind := range []Kind{Increment, Observe, Notified, WriteRows, ReadRows, Enqueue, Own, ListOwners} {
+func checkCoverage(history History, scenario Scenario) error {
+	if scenario.isBackedUp && len(history.where(isRestored)) == 0 {
+		return fmt.Errorf("no moment was restored")
+	}
+	if scenario.hasTLS && len(history.where(isTrespass)) < 100 {
+		return fmt.Errorf("too few intruders called")
+	}
+	for _, kind := range []Kind{Increment, Observe, Notified, WriteRows, ReadRows, Enqueue, Own, ListOwners,
+		Post, Query, Watched, Lease, Renew, ListLeased, Hold} {
 		if count := len(history.done(kind)); count < 10 {
 			return fmt.Errorf("only %d ops of kind %s succeeded", count, kind)
 		}

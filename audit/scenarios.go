@@ -14,6 +14,10 @@ type Scenario struct {
 	shards int // of the table. The first is shared with the namespace
 	tune   string
 	round  func(c *Cluster, number int)
+
+	spares     int  // nodes that may join
+	hasTLS     bool // and intruders
+	isBackedUp bool // and restored at the end
 }
 
 const (
@@ -21,21 +25,32 @@ const (
 	// The log is trimmed past whoever is away for a second or two, a snapshot takes about one,
 	// and the state does not fit in the caches.
 	trimming = `store_memory_mib=32,flush_every="1s",absence_max="1s",snapshot_mib_per_second=16`
+	// The controller acts within a round.
+	eager = trimming + `,replace_after="3s",balance_after="2s"`
 )
 
 var scenarios = []Scenario{
-	{"majority", 5, 1, plain, loseMajority},
-	{"forgetful", 5, 1, plain, forgetfulMajority},
-	{"pauses", 5, 1, plain, pauseHolder},
-	{"cuts", 5, 1, plain, cutLinks},
-	{"seals", 5, 1, plain, sealAndSwitch},
-	{"disks", 5, 1, trimming, loseDisks},
-	{"rolling", 5, 1, `store_memory_mib=256,flush_every="4s"`, replaceDisks},
-	{"bits", 5, 1, trimming, flipBits},
-	{"moves", 8, 1, trimming, moveShard},
-	{"meta-down", 8, 1, trimming, loseMetaStore},
-	{"threads", 5, 3, trimming + ",threads=4", mixFaults},
-	{"switches", 5, 1, trimming + `,threads=2,lease_term="1s"`, switchLeases},
+	{name: "backup", nodes: 7, shards: 1, tune: trimming, round: disturbBackup, isBackedUp: true, hasTLS: true},
+	{name: "repair", nodes: 9, shards: 2, tune: eager, round: loseForGood, spares: 4},
+	{name: "drains", nodes: 7, shards: 2, tune: eager, round: drainAndJoin, spares: 8},
+	{name: "splits", nodes: 5, shards: 1, tune: trimming, round: splitUnderFaults},
+	{name: "split-move", nodes: 8, shards: 1, tune: trimming, round: splitAndMove},
+	{name: "loglets", nodes: 5, shards: 1, tune: trimming, round: switchLoglets},
+	{name: "growth", nodes: 1, shards: 1, tune: trimming, round: grow, spares: 4},
+	{name: "graceful", nodes: 5, shards: 2, tune: plain, round: restartInTurn},
+	{name: "tls", nodes: 5, shards: 2, tune: trimming, round: renewUnderFaults, hasTLS: true},
+	{name: "majority", nodes: 5, shards: 1, tune: plain, round: loseMajority},
+	{name: "forgetful", nodes: 5, shards: 1, tune: plain, round: forgetfulMajority},
+	{name: "pauses", nodes: 5, shards: 1, tune: plain, round: pauseHolder},
+	{name: "cuts", nodes: 5, shards: 1, tune: plain, round: cutLinks},
+	{name: "seals", nodes: 5, shards: 1, tune: plain, round: sealAndSwitch},
+	{name: "disks", nodes: 5, shards: 1, tune: trimming, round: loseDisks},
+	{name: "rolling", nodes: 5, shards: 1, tune: `store_memory_mib=256,flush_every="4s"`, round: replaceDisks},
+	{name: "bits", nodes: 5, shards: 1, tune: trimming, round: flipBits},
+	{name: "moves", nodes: 8, shards: 1, tune: trimming, round: moveShard},
+	{name: "meta-down", nodes: 8, shards: 1, tune: trimming, round: loseMetaStore},
+	{name: "threads", nodes: 5, shards: 3, tune: trimming + ",threads=4", round: mixFaults},
+	{name: "switches", nodes: 5, shards: 1, tune: trimming + `,threads=2,lease_term="1s"`, round: switchLeases},
 }
 
 // Each outage but the last outlasts the sessions' timeout.
@@ -162,11 +177,11 @@ func during(story func(), actions ...func()) {
 }
 
 func (c *Cluster) seal() {
-	c.order(pick(c.Nodes), "seal", map[string]string{"sequencer": pick(c.Nodes).ID})
+	c.order(pick(c.Nodes), "shards/s1/seal", map[string]string{"sequencer": pick(c.Nodes).ID})
 }
 
 func (c *Cluster) switchLayer(layer string, on bool) {
-	c.order(pick(c.Nodes), "layers/"+layer, map[string]bool{"on": on})
+	c.order(pick(c.Nodes), "shards/s1/layers/"+layer, map[string]bool{"on": on})
 }
 
 func (c *Cluster) flickLayer() {
@@ -266,7 +281,7 @@ func moveShard(c *Cluster, number int) {
 	n := c.cast()
 	var moving sync.WaitGroup
 	defer moving.Wait()
-	move := func() { c.order(n[7], "move", map[string]any{"nodes": ids(shuffled(c.Nodes)[:5])}) }
+	move := func() { c.order(n[7], "shards/s1/move", map[string]any{"nodes": ids(shuffled(c.Nodes)[:5])}) }
 	moving.Go(move)
 	sleep(rand.IntN(1500))
 	switch number % 4 {
@@ -285,7 +300,7 @@ func moveShard(c *Cluster, number int) {
 func loseMetaStore(c *Cluster, number int) {
 	n := c.Nodes
 	if !slices.Equal(c.shard().LogServers, ids(n[3:])) {
-		c.order(n[7], "move", map[string]any{"nodes": ids(n[3:])})
+		c.order(n[7], "shards/s1/move", map[string]any{"nodes": ids(n[3:])})
 	}
 	sleep(500)
 	pick([]func(...*Node){c.kill, c.pause})(n[:3]...)

@@ -2,13 +2,17 @@ package main
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -84,25 +88,62 @@ type Door struct {
 	queued chan Call
 }
 
-func openDoor(ctx context.Context, recorder *Recorder, node *Node) *Door {
+func openDoor(ctx context.Context, recorder *Recorder, node *Node, address string) *Door {
 	const pause = 10 * time.Millisecond // so that a returning node is asked at once
-	conn, err := grpc.NewClient(node.Table, grpc.WithTransportCredentials(insecure.NewCredentials()),
+	security := insecure.NewCredentials()
+	if node.tls != nil {
+		security = credentials.NewTLS(node.tls)
+	}
+	conn, err := grpc.NewClient(address, grpc.WithTransportCredentials(security),
 		grpc.WithNoProxy(), grpc.WithDisableRetry(),
 		grpc.WithDefaultCallOptions(grpc.ForceCodec(rawCodec{}), grpc.MaxCallRecvMsgSize(64<<20)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff: backoff.Config{BaseDelay: pause, MaxDelay: pause}, MinConnectTimeout: time.Minute}))
 	must(err)
-	door := &Door{recorder, node, conn, make(chan Call, 1024)}
-	go func() {
-		defer conn.Close()
-		for ; ctx.Err() == nil; time.Sleep(pause) {
-			door.runPipeline(ctx)
-		}
-	}()
-	return door
+	context.AfterFunc(ctx, func() { conn.Close() })
+	return &Door{recorder, node, conn, make(chan Call, 1024)}
 }
 
-func (d *Door) isUp() bool { return d.conn.GetState() == connectivity.Ready }
+func (d *Door) keepPipeline(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(10) {
+		d.runPipeline(ctx)
+	}
+}
+
+func (d *Door) isUp() bool {
+	d.conn.Connect()
+	return d.conn.GetState() == connectivity.Ready
+}
+
+// anyUp picks a door that is connected, if there is one. Its node may well be paused or cut off.
+func anyUp(doors []*Door) *Door {
+	doors = shuffled(doors)
+	return doors[max(0, slices.IndexFunc(doors, (*Door).isUp))]
+}
+
+func doorsOf(nodes []*Node, doors []*Door) []*Door {
+	return slices.DeleteFunc(slices.Clone(doors), func(door *Door) bool { return !slices.Contains(nodes, door.node) })
+}
+
+// A method is the table store's unless it has a path.
+func pathOf(method string) string {
+	if method[0] == '/' {
+		return method
+	}
+	return service + method
+}
+
+// stream sends the first requests of a call that has many responses.
+func (d *Door) stream(ctx context.Context, method string, request Message) (grpc.ClientStream, error) {
+	stream, err := d.conn.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, pathOf(method))
+	if err != nil {
+		return nil, err
+	}
+	if err = stream.SendMsg(request); method == "Watch" {
+		stream.CloseSend()
+	}
+	return stream, err
+}
 
 func (d *Door) end(call Call, outcome Outcome, response Message) {
 	if outcome == Done {
@@ -114,15 +155,18 @@ func (d *Door) end(call Call, outcome Outcome, response Message) {
 	}
 }
 
-// unary waits for the answer. No gRPC status proves that nothing changed.
+// unary waits for the answer. Only two of etcd's errors prove that nothing changed.
 func (d *Door) unary(ctx context.Context, call Call) {
 	var response Message
 	call.op.Node, call.op.Call = d.node.ID, d.now()
-	if err := d.conn.Invoke(ctx, service+call.method, call.request, &response); err != nil {
-		call.op.Note = err.Error()
-		d.end(call, Unknown, nil)
-	} else {
+	err := d.conn.Invoke(ctx, pathOf(call.method), call.request, &response)
+	switch call.op.Note = status.Convert(err).Message(); {
+	case err == nil || call.op.Token != 0 && status.Code(err) == codes.Aborted:
 		d.end(call, Done, response)
+	case call.op.Note == "etcdserver: no leader" || call.op.Note == "etcdserver: too many requests":
+		d.end(call, Refused, nil)
+	default:
+		d.end(call, Unknown, nil)
 	}
 }
 
@@ -189,7 +233,7 @@ func (d *Door) take(call Call, reply Message) {
 	failure := reply.at(5)
 	call.op.Note = string(failure.at(2))
 	switch {
-	case failure == nil:
+	case failure == nil || call.op.Token != 0 && failure.at(1).uint() == 15: // to be FENCED is an answer
 		d.end(call, Done, reply.at(pipelineField[call.method]))
 	case failure.at(1).uint() == 0:
 		d.end(call, Unknown, nil)

@@ -107,7 +107,7 @@ func (l *Load) attempt(door *Door, call Call) bool {
 	if !door.isUp() {
 		return false
 	}
-	if rand.IntN(2) == 0 {
+	if _, canBePiped := pipelineField[call.method]; !canBePiped || rand.IntN(2) == 0 {
 		go door.unary(l.ctx, call)
 		return true
 	}
@@ -119,7 +119,7 @@ func (l *Load) insist(call Call) *Op {
 	ended := make(chan *Op, 1024)
 	call.ended = func(op *Op) { ended <- op }
 	for l.ctx.Err() == nil {
-		l.attempt(pick(l.doors), call)
+		l.attempt(anyUp(l.doors), call)
 		if rand.IntN(10) == 0 {
 			l.attempt(pick(l.doors), call) // a retry that races its original
 		}
@@ -155,7 +155,7 @@ func (w *Writer) identify(call Call) Call {
 func (l *Load) setUp(method string, request Message) (response Message) {
 	var err error
 	eventually(20*time.Second, func() bool {
-		err = pick(l.doors).conn.Invoke(l.ctx, service+method, request, &response)
+		err = anyUp(l.doors).conn.Invoke(l.ctx, service+method, request, &response)
 		return err == nil
 	})
 	must(err)
@@ -224,8 +224,8 @@ func (l *Load) churnRows(writer *Writer, lane int) {
 }
 
 // readTableBack reads every counter through every node, and every row through some node.
-func (l *Load) readTableBack() {
-	for _, door := range l.doors {
+func (l *Load) readTableBack(running []*Node) {
+	for _, door := range doorsOf(running, l.doors) {
 		for _, partition := range counterPartitions {
 			eventually(10*time.Second, func() bool {
 				call := readCounters(partition, -1)

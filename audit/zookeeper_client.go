@@ -83,7 +83,7 @@ func (s *Session) connect() bool {
 		s.connection += int(nextNode.Add(1))
 	}
 	s.node = s.nodes[s.connection%len(s.nodes)]
-	conn, err := net.DialTimeout("tcp", s.node.ZooKeeper, s.patience)
+	conn, err := s.node.dial(s.node.ZooKeeper, s.patience)
 	if err != nil {
 		return false
 	}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"time"
+)
+
+// Forgeries for the checks of ledgers, leases, restores and rights.
+
+func hasChanges(count int) func(*Op) bool {
+	return func(op *Op) bool { return len(op.Changes) >= count }
+}
+
+func isApplied(op *Op) bool { return op.Applied }
+
+func isByIndex(op *Op) bool { return op.Colours != nil }
+
+func postTwice(h History)   { h.forge(h.last(Query, on("t"), hasChanges(1))).Changes[0].Version++ }
+func inventValue(h History) { h.forge(h.last(Query, hasChanges(1))).Changes[0].Value = -1 }
+
+func ignoreCondition(h History) {
+	h.forge(h.last(Post, on(etcdLedger), isApplied, hasChanges(1))).Changes[0].IfVersion = new(uint64(1))
+}
+
+func hideIndexedRow(h History) {
+	query := h.forge(h.last(Query, isByIndex, isFinal))
+	query.Changes = query.Changes[1:]
+}
+
+func showOldRow(h History) {
+	query := h.forge(h.last(Query, on("t"), isFinal))
+	query.Changes = h.done(Query).where(on("t")).where(hasChanges(10))[0].Changes
+}
+
+func repeatScannedRow(h History) {
+	query := h.forge(h.last(Query, on("t"), isFinal, func(op *Op) bool { return !isByIndex(op) }))
+	query.Changes = append(query.Changes, query.Changes[0])
+}
+
+func misdateRange(h History) { h.forge(h.last(Query, on(etcdLedger), isFinal)).Version /= 2 }
+
+// midstream is a response from the middle of a watch that has been told of every key.
+func midstream(h History, ledger string, matches func(*Op) bool) *Op {
+	ops := h.done(Watched).where(func(op *Op) bool { return strings.HasPrefix(op.Key, ledger) })
+	ops = ops.where(func(op *Op) bool { return op.Session == ops[0].Session && len(op.Changes) > 0 && matches(op) })
+	return ops[len(ops)/2]
+}
+
+func writesFirst(op *Op) bool { return op.Changes[0].Value != 0 }
+
+func skipChange(ledger string) func(History) {
+	return func(h History) {
+		response := h.forge(midstream(h, ledger, writesFirst))
+		response.Changes = response.Changes[1:]
+	}
+}
+
+func repeatResponse(h History) {
+	response := h.forge(midstream(h, "t", writesFirst))
+	response.Changes = append(response.Changes, response.Changes...)
+}
+
+// A watch says that it has caught up, and never gives its last changes.
+func endEarly(h History) {
+	last := h.last(Watched, on(etcdLedger), hasChanges(1), func(op *Op) bool { return op.Watch && op.Changes[0].Value != 0 })
+	h.forge(last).Changes = nil
+}
+
+func swapChanges(h History) {
+	spansWrites := func(op *Op) bool { return op.Changes[0].Version != op.Changes[len(op.Changes)-1].Version }
+	slices.Reverse(h.forge(midstream(h, "kv", spansWrites)).Changes)
+}
+
+func expireEarly(h History) {
+	changeLives(h, func(ttl time.Duration) time.Duration { return ttl * 10 })
+}
+func neverExpire(h History) {
+	changeLives(h, func(ttl time.Duration) time.Duration { return max(ttl, 1) })
+}
+
+func changeLives(h History, change func(time.Duration) time.Duration) {
+	for i, op := range h {
+		if own := *op; op.Kind == Post {
+			own.Timeout = change(op.Timeout)
+			h[i] = &own
+		}
+	}
+}
+
+// forgeFenced changes every attempt of the last write with a token that was applied.
+func forgeFenced(h History, change func(*Op)) {
+	id := h.last(Post, isApplied, func(op *Op) bool { return op.Token != 0 }).WriteID
+	for _, op := range h.where(func(op *Op) bool { return op.WriteID == id }) {
+		change(h.forge(op))
+	}
+}
+
+func lowerToken(h History)   { forgeFenced(h, func(op *Op) { op.Token = 1 }) }
+func fenceHighest(h History) { forgeFenced(h, func(op *Op) { op.Token, op.Applied = 1<<60, false }) }
+
+func exhume(h History)        { h.forge(h.last(Exhume)).Applied = true }
+func loseLeasedKey(h History) { h.forge(h.last(ListLeased)).Names = nil }
+func refuseRenewal(h History) { h.forge(h.last(Renew)).Applied = false }
+func holdTogether(h History)  { h.forge(h.last(Hold)).Call = h.done(Hold)[1].Call }
+
+func keepLeasedKey(h History) {
+	listing := h.forge(h.last(ListLeased))
+	listing.Names = append(listing.Names, h.last(Revoke).Key)
+}
+
+func restoreTooMuch(h History)   { h.forge(h.last(Observe, isRestored, on("plain"))).Moment = 1 }
+func restoreTooLittle(h History) { h.forge(h.done(Observe).where(isRestored)[0]).Counts[0].N-- }
+
+func letIn(h History) { h.forge(h.where(isTrespass)[0]).Outcome = Done }

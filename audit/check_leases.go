@@ -50,7 +50,7 @@ func checkLocks(history History, report Report) {
 			if later.Call >= min(op.Return, op.Timeout) {
 				break
 			}
-			if later.Call < later.Timeout {
+			if later.Key == op.Key && later.Call < later.Timeout {
 				report("a lock had two holders", op, later)
 			}
 		}

@@ -93,6 +93,8 @@ func (c *Cluster) start(args ...string) error {
 	}
 	for _, node := range c.Nodes {
 		node.process, _ = os.FindProcess(node.Pid)
+		// These two are open only while it has a replica of the home shard.
+		node.ZooKeeper, node.Etcd = fmt.Sprint(node.Host, ":", c.port+2), fmt.Sprint(node.Host, ":", c.port+3)
 		if c.Certs != "" {
 			node.tls = c.identity(c.Certs, "root")
 		}
@@ -184,6 +186,13 @@ func (c *Cluster) shards() []Shard {
 		}
 	}
 	panic(trouble{fmt.Errorf("no node answers /v1/status")})
+}
+
+func (c *Cluster) homeReplicas() []*Node {
+	replicas := c.shard().Replicas
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(node *Node) bool {
+		return !slices.Contains(replicas, struct{ Node string }{node.ID})
+	})
 }
 
 // cast returns the nodes with the leaseholder (or else the sequencer) first, and the rest shuffled.

@@ -74,18 +74,18 @@ func listLeased() Call {
 	}, nil}
 }
 
-// holdLock asks for the lock, through one node after another, and keeps it for a moment.
-func (l *Load) holdLock() {
-	safeUntil := l.now() + mortalTimeout
-	id := l.grant(mortalTimeout)
+// holdLock asks for the lock, through one node after another, and keeps it for a while.
+func (l *Load) holdLock(name string) {
+	safeUntil := l.now() + steadyTimeout
+	id := l.grant(steadyTimeout)
 	if id == 0 {
 		return
 	}
 	for l.now() < safeUntil-time.Second {
 		door := anyUp(l.etcd)
-		if _, err := l.invoke(door, "/v3lockpb.Lock/Lock", Message{}.text(1, "kv/lock").number(2, id)); err == nil {
-			op := &Op{Kind: Hold, Call: l.now(), Node: door.node.ID, Key: fmt.Sprintf("%x", id), Timeout: safeUntil}
-			sleep(rand.IntN(100))
+		if _, err := l.invoke(door, "/v3lockpb.Lock/Lock", Message{}.text(1, name).number(2, id)); err == nil {
+			op := &Op{Kind: Hold, Call: l.now(), Node: door.node.ID, Key: name, Note: fmt.Sprintf("lease %x", id), Timeout: safeUntil}
+			sleep(rand.IntN(pick([]int{50, 2000})))
 			l.finish(op, Done)
 			break
 		}

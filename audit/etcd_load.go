@@ -132,7 +132,9 @@ func (l *Load) startEtcd() {
 	}
 	for range 3 {
 		l.repeat(10, l.etcdBookkeeper())
-		l.repeat(20, l.holdLock)
+		for range 3 {
+			l.repeat(20, func() { l.holdLock(fmt.Sprint("kv/lock", rand.IntN(4))) })
+		}
 		go l.keepLease()
 	}
 	l.repeat(200, l.leaseAndLeave)

@@ -102,7 +102,7 @@ func fenceHighest(h History) { forgeFenced(h, func(op *Op) { op.Token, op.Applie
 func exhume(h History)        { h.forge(h.last(Exhume)).Applied = true }
 func loseLeasedKey(h History) { h.forge(h.last(ListLeased)).Names = nil }
 func refuseRenewal(h History) { h.forge(h.last(Renew)).Applied = false }
-func holdTogether(h History)  { h.forge(h.last(Hold)).Call = h.done(Hold)[1].Call }
+func holdTogether(h History)  { h.forge(h.last(Hold)).Call = 0 }
 
 func keepLeasedKey(h History) {
 	listing := h.forge(h.last(ListLeased))

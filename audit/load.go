@@ -69,12 +69,13 @@ func startLoad(ctx context.Context, c *Cluster, scenario Scenario) *Load {
 }
 
 // readBack lets every write end and every silent session expire, and then reads everything.
-func (l *Load) readBack(running []*Node) {
+func (l *Load) readBack(c *Cluster) {
 	l.stopped.Store(true)
 	l.clients.Wait()
 	time.Sleep(mortalTimeout + 3*time.Second)
-	l.readTableBack(running)
-	l.readEtcdBack(running)
+	l.readTableBack(c.Nodes)
+	c.awaitFullStrength()
+	l.readEtcdBack(c.homeReplicas())
 	l.readLedgerBack()
 	l.readTreeBack()
 }

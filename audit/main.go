@@ -154,7 +154,7 @@ func record(ctx context.Context, c *Cluster, scenario Scenario) (err error) {
 		c.note(Fault, fmt.Sprintf("round %d ended with %+v", number, c.shard()))
 	}
 	c.switchLayer("checksum", true)
-	load.readBack(c.Nodes)
+	load.readBack(c)
 	c.settle(c.Nodes...)
 	c.awaitFullStrength()
 	c.verify()

@@ -57,12 +57,12 @@ func checkLocks(history History, report Report) {
 	}
 }
 
-func isTrespass(op *Op) bool { return op.Kind == Trespass }
+func isTrespass(op *Op) bool { return op.Kind == Trespass && !op.Applied }
 
 func checkRights(history History, report Report) {
 	seen := map[string]bool{}
 	for _, op := range history.done(Trespass) {
-		if !seen[op.Key] {
+		if !op.Applied && !seen[op.Key] {
 			report("a call was served without the right to it", op)
 		}
 		seen[op.Key] = true

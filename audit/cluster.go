@@ -37,6 +37,7 @@ type Cluster struct {
 	dir    string
 	port   int
 	up     *exec.Cmd
+	load   *Load
 	etcd   *exec.Cmd // for a log to be switched to
 }
 

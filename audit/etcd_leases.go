@@ -92,3 +92,31 @@ func (l *Load) holdLock(name string) {
 	}
 	l.invoke(anyUp(l.etcd), etcdLease+"LeaseRevoke", Message{}.number(1, id))
 }
+
+// A client gives up on a node that is cut off, and gets the lock from another. Its first call
+// reaches the log after that, and must not take the lock from it.
+func deliverLockLate(c *Cluster, number int) {
+	l, n, name := c.load, c.cast(), fmt.Sprint("kv/late", number)
+	lock := func(node *Node, lease uint64) *Op {
+		if _, err := l.invoke(doorsOf([]*Node{node}, l.etcd)[0], "/v3lockpb.Lock/Lock", Message{}.text(1, name).number(2, lease)); err != nil {
+			return nil
+		}
+		return &Op{Kind: Hold, Call: l.now(), Node: node.ID, Key: name, Note: fmt.Sprintf("lease %x", lease)}
+	}
+	safeUntil := l.now() + time.Minute
+	first, second := l.grant(time.Minute), l.grant(time.Minute)
+	if first == 0 || second == 0 {
+		return
+	}
+	c.cut(n[1:2], n)
+	lock(n[1], first)
+	held := lock(n[0], first)
+	c.heal()
+	sleep(2000)
+	for _, op := range []*Op{lock(n[2], second), held} {
+		if op != nil {
+			op.Timeout = safeUntil
+			l.finish(op, Done)
+		}
+	}
+}

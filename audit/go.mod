@@ -3,6 +3,7 @@ module audit
 go 1.26.0
 
 require (
+	github.com/zeebo/xxh3 v1.2.1
 	google.golang.org/grpc v1.86.0
 	google.golang.org/protobuf v1.36.12
 )

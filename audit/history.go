@@ -42,7 +42,7 @@ const (
 	Hold       Kind = "hold" // from Call to Return a client had the lock, and its lease
 
 	Exhume   Kind = "exhume"   // a read of a dropped table's row; Applied: it was found
-	Trespass Kind = "trespass" // a call without the right to it; Done: it was served
+	Trespass Kind = "trespass" // a call without the right to it; Done: it was served. Applied: it had the right
 
 	Fault    Kind = "fault"
 	Outage   Kind = "outage"   // from Call to Return the log had no majority

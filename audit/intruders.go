@@ -4,13 +4,18 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
+
+	"github.com/zeebo/xxh3"
+	"google.golang.org/grpc/metadata"
 )
 
 // identity trusts this cluster's nodes, and shows a certificate whoever signed it.
@@ -40,15 +45,18 @@ type Intruder struct {
 	name        string
 	node        *Node // with the intruder's certificate
 	table, etcd *Door
+	cluster     string
+	peerPort    int
 }
 
 // The guest may write one partition's prefix and one prefix of keys, and read the cluster's status.
-// The client called n1 has no grant, the former one has lost its own, and the revoked one keeps them.
+// The stranger n99 has a node's name and no grant, the former client has lost its own, and the revoked
+// one keeps them. A true node n99 and root try every door too, which shows that the calls are sound.
 func (l *Load) startIntruders(c *Cluster) {
 	foreign := filepath.Join(c.dir, "foreign")
 	c.mustCommand("certs", "init", "--certs", foreign)
 	identities := map[string]*tls.Config{"plain text": nil, "nameless": c.identity("", ""), "foreign root": c.identity(foreign, "root")}
-	for _, name := range []string{"guest", "stranger", "former", "revoked"} {
+	for _, name := range []string{"guest", "n99", "former", "revoked"} {
 		c.mustCommand("certs", "client", name)
 		identities[name] = c.identity(c.Certs, name)
 	}
@@ -58,26 +66,45 @@ func (l *Load) startIntruders(c *Cluster) {
 	}
 	c.mustCommand("certs", "revoke", filepath.Join(c.Certs, "revoked.pem"))
 	sleep(2500) // nodes read their files every second
-	for name, config := range identities {
-		var intruders []*Intruder
-		for _, node := range c.Nodes {
-			own := &Node{ID: node.ID, Host: node.Host, HTTP: node.HTTP, Table: node.Table, ZooKeeper: node.ZooKeeper, Etcd: node.Etcd, tls: config}
-			intruders = append(intruders, &Intruder{Load: l, name: name, node: own})
-		}
-		if name == "guest" {
-			must(intruders[0].node.ask("GET", "/v1/status", nil, nil, 10*time.Second)) // its certificate is good
-			l.repeat(20, func() { pick(intruders).tryEveryDoor(c.port) })
-		} else {
-			l.repeat(1000, func() { pick(intruders).tryEveryDoor(c.port) })
-		}
+	config, err := os.ReadFile(filepath.Join(c.dir, "n1.toml"))
+	must(err)
+	as := func(name string, identity *tls.Config, node *Node) Intruder {
+		own := &Node{ID: node.ID, Host: node.Host, HTTP: node.HTTP, Table: node.Table, ZooKeeper: node.ZooKeeper, Etcd: node.Etcd, tls: identity}
+		return Intruder{Load: l, name: name, node: own, cluster: strings.Split(string(config), `"`)[1], peerPort: c.port + 4}
+	}
+	c.mustCommand("certs", "node", "n99", "127.0.0.1")
+	for _, node := range c.homeReplicas()[:3] {
+		as(entitled, c.identity(c.Certs, "n99"), node).tryPeerPort()
+		as(entitled, node.tls, node).tryEveryDoor()
+	}
+	nodes := c.Nodes
+	for name, identity := range identities {
+		l.repeat(map[bool]int{true: 200, false: 2000}[name == "guest"], func() { as(name, identity, pick(nodes)).tryEveryDoor() })
 	}
 }
 
-func (i Intruder) tryEveryDoor(port int) {
+const entitled = "entitled"
+
+// tryPeerPort says hello as n99 would, and is served if the verdict is that it may go on.
+func (i Intruder) tryPeerPort() {
+	text := func(it string) string { return string(rune(len(it))) + it }
+	to, _ := strconv.Atoi(i.node.ID[1:])
+	hello := []byte(text(i.cluster) + "\x63\x01\x01" + text("127.0.0.1:1") + string(rune(to)) + "\x00")
+	words := binary.LittleEndian.AppendUint32([]byte("stratum\x03\xff"), uint32(len(hello)))
+	words = append(binary.LittleEndian.AppendUint32(words, uint32(xxh3.Hash(hello))), hello...)
+	answer, err := i.say(fmt.Sprint(i.node.Host, ":", i.peerPort), words)
+	if err == nil && binary.LittleEndian.Uint32(answer) != 1 {
+		err = fmt.Errorf("it was turned away")
+	}
+	i.record("peer port", err)
+}
+
+func (i Intruder) tryEveryDoor() {
 	ctx, cancel := context.WithTimeout(i.ctx, 3*time.Second)
 	defer cancel()
 	i.table, i.etcd = openDoor(ctx, i.Recorder, i.node, i.node.Table), openDoor(ctx, i.Recorder, i.node, i.node.Etcd)
 	i.tryTables(ctx)
+	i.tryTables(metadata.AppendToOutgoingContext(ctx, "stratum-forwarded", "1"))
 	i.tryEtcd(ctx)
 	for _, it := range []struct {
 		method, path string
@@ -87,8 +114,9 @@ func (i Intruder) tryEveryDoor(port int) {
 		{"POST", "/v1/shards/s1/seal", nil}, {"POST", "/v1/shards/s1/chain/../seal", nil}, {"POST", "/v1/shards/s1/seal?/chain", nil},
 		{"POST", "/v1/shards/s1%2Fseal%3F/chain", nil}, {"POST", "/healthz/../v1/verify", nil}, {"POST", "/v1/shards/s1/unpin", nil},
 		{"POST", "/v1/nodes/n1/drain", "cancel"}, {"POST", "/v1/backup/status", nil}, {"POST", "/v1/losses", nil},
-		{"POST", "/v1/tables/ScanTable", map[string]string{"table": ledger}}, {"GET", "/v1/tables/ledger/rows", nil},
-		{"POST", "/v1/tables/Scan", map[string]string{"table": ledger, "partition": "t1"}},
+		{"POST", "/v1/tables/../verify", nil}, {"GET", "/v1/tables/ledger/rows", nil}, {"GET", "/v1/tables/ledger/rows/t1", nil},
+		{"GET", "/v1/tables/ledger/rows/guest/../t1", nil}, {"GET", "/v1/tables/ledger/indexes/colour/rows", nil},
+		{"DELETE", "/v1/tables/audit/rows/guest/x", nil}, {"DELETE", "/v1/tables/ledger/indexes/none", nil},
 	} {
 		i.record(it.method+" "+it.path, i.node.ask(it.method, it.path, it.body, nil, 300*time.Millisecond))
 	}
@@ -96,13 +124,15 @@ func (i Intruder) tryEveryDoor(port int) {
 		i.record("GET /metrics", i.node.ask("GET", "/metrics", nil, nil, 300*time.Millisecond))
 	}
 	hello := Packet{}.int(0).long(0).int(4000).long(0).text(string(make([]byte, 16)))
-	i.record("ZooKeeper", i.say(i.node.ZooKeeper, Packet{}.text(string(append(hello, 0)))))
-	i.record("four letters", i.say(i.node.ZooKeeper, []byte("srvr")))
-	i.record("peer port", i.say(fmt.Sprint(i.node.Host, ":", port+4), []byte("stratum")))
+	_, err := i.say(i.node.ZooKeeper, Packet{}.text(string(append(hello, 0))))
+	i.record("ZooKeeper", err)
+	_, err = i.say(i.node.ZooKeeper, []byte("srvr"))
+	i.record("four letters", err)
+	i.tryPeerPort()
 }
 
 func (i Intruder) record(what string, err error) {
-	op, outcome := &Op{Kind: Trespass, Call: i.now(), Node: i.node.ID, Key: i.name + ": " + what}, Done
+	op, outcome := &Op{Kind: Trespass, Call: i.now(), Node: i.node.ID, Key: i.name + ": " + what, Applied: i.name == entitled}, Done
 	if err != nil {
 		op.Note, outcome = err.Error(), Refused
 	}
@@ -110,16 +140,17 @@ func (i Intruder) record(what string, err error) {
 }
 
 // say fails unless the answer is longer than an alert of TLS.
-func (i Intruder) say(address string, words []byte) error {
+func (i Intruder) say(address string, words []byte) ([]byte, error) {
 	conn, err := i.node.dial(address, 300*time.Millisecond)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(100 * time.Millisecond))
+	conn.SetDeadline(time.Now().Add(300 * time.Millisecond))
 	conn.Write(words)
-	_, err = io.ReadFull(conn, make([]byte, 8))
-	return err
+	answer := make([]byte, 8)
+	_, err = io.ReadFull(conn, answer)
+	return answer, err
 }
 
 // send records a call as served if its first response is one that `gives` something away.

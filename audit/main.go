@@ -142,7 +142,7 @@ func record(ctx context.Context, c *Cluster, scenario Scenario) (err error) {
 	loading, cancelLoad := context.WithCancel(ctx)
 	defer cancelLoad()
 	load := startLoad(loading, c, scenario)
-	if scenario.isBackedUp {
+	if c.load = load; scenario.isBackedUp {
 		c.startBackup()
 	}
 	for number, end := 0, c.now()+time.Duration(*seconds)*time.Second; c.now() < end; number++ {
@@ -169,8 +169,8 @@ func checkCoverage(history History, scenario Scenario) error {
 	if scenario.isBackedUp && len(history.where(isRestored)) == 0 {
 		return fmt.Errorf("no moment was restored")
 	}
-	if scenario.hasTLS && len(history.where(isTrespass)) < 100 {
-		return fmt.Errorf("too few intruders called")
+	if scenario.hasTLS && (len(history.where(isTrespass)) < 100 || len(history.done(Trespass)) < 40) {
+		return fmt.Errorf("too few intruders called, or their calls fail even with the right to them")
 	}
 	for _, kind := range []Kind{Increment, Observe, Notified, WriteRows, ReadRows, Enqueue, Own, ListOwners,
 		Post, Query, Watched, Lease, Renew, ListLeased, Hold} {

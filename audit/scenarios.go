@@ -38,6 +38,7 @@ var scenarios = []Scenario{
 	{name: "loglets", nodes: 5, shards: 1, tune: trimming, round: switchLoglets},
 	{name: "growth", nodes: 1, shards: 1, tune: trimming, round: grow, spares: 4},
 	{name: "graceful", nodes: 5, shards: 2, tune: plain, round: restartInTurn},
+	{name: "late-locks", nodes: 5, shards: 1, tune: plain, round: deliverLockLate},
 	{name: "tls", nodes: 5, shards: 2, tune: trimming, round: renewUnderFaults, hasTLS: true},
 	{name: "majority", nodes: 5, shards: 1, tune: plain, round: loseMajority},
 	{name: "forgetful", nodes: 5, shards: 1, tune: plain, round: forgetfulMajority},

@@ -79,7 +79,7 @@ func judgeWatch(responses History, lines map[string]timeline, report Report) {
 			}
 		}
 	}
-	if !slices.ContainsFunc(responses, func(op *Op) bool { return op.Final && op.Applied }) {
+	if !slices.ContainsFunc(responses, func(op *Op) bool { return op.Final && op.Applied || op.Note == overtaken }) {
 		report("a watch did not reach the end", responses[len(responses)-1])
 	}
 }

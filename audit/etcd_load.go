@@ -159,7 +159,7 @@ func (l *Load) etcdBookkeeper() func() {
 		}
 		l.try(anyUp(l.etcd), etcdPost(changes))
 		if rand.IntN(5) == 0 && seen.Version > 0 {
-			l.try(anyUp(l.etcd), etcdQuery(1+rand.Uint64N(seen.Version)))
+			l.try(anyUp(l.etcd), etcdQuery(seen.Version-rand.Uint64N(min(seen.Version, 3000))))
 		} else if op := l.try(anyUp(l.etcd), etcdQuery(0)); op != nil {
 			seen = op
 		}

@@ -2,8 +2,12 @@ package main
 
 import (
 	"context"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -32,6 +36,19 @@ func (c *Cluster) identity(folder, name string) *tls.Config {
 	return config
 }
 
+// mint makes a client's certificate of a kind that `stratum certs` would not.
+func (c *Cluster) mint(name, signer string, life time.Duration) *tls.Config {
+	parent, err := tls.LoadX509KeyPair(filepath.Join(c.Certs, signer+".pem"), filepath.Join(c.Certs, signer+".key"))
+	must(err)
+	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	template := &x509.Certificate{Subject: pkix.Name{CommonName: name}, NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(life)}
+	signed, err := x509.CreateCertificate(rand.Reader, template, parent.Leaf, key.Public(), parent.PrivateKey)
+	must(err)
+	config, own := c.identity("", ""), tls.Certificate{Certificate: [][]byte{signed, parent.Leaf.Raw}, PrivateKey: key}
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &own, nil }
+	return config
+}
+
 func (node *Node) dial(address string, patience time.Duration) (net.Conn, error) {
 	if node.tls == nil {
 		return net.DialTimeout("tcp", address, patience)
@@ -56,31 +73,38 @@ func (l *Load) startIntruders(c *Cluster) {
 	foreign := filepath.Join(c.dir, "foreign")
 	c.mustCommand("certs", "init", "--certs", foreign)
 	identities := map[string]*tls.Config{"plain text": nil, "nameless": c.identity("", ""), "foreign root": c.identity(foreign, "root")}
-	for _, name := range []string{"guest", "n99", "former", "revoked"} {
+	for _, name := range []string{"guest", "former", "revoked"} {
 		c.mustCommand("certs", "client", name)
 		identities[name] = c.identity(c.Certs, name)
 	}
+	identities["n99"] = c.mint("n99", "ca", time.Hour)
+	identities["expired root"] = c.mint("root", "ca", -time.Minute)
+	identities["root, says the guest"] = c.mint("root", "guest", time.Hour)
 	for _, command := range []string{"grant guest write table ledger --prefix guest", "grant guest write kv --prefix guest/",
-		"grant guest read cluster", "grant former admin cluster", "grant revoked admin cluster", "remove former"} {
+		"grant guest read cluster", "grant former admin cluster", "grant revoked admin cluster"} {
 		c.mustCommand(append([]string{"access"}, strings.Fields(command)...)...)
 	}
+	c.copyDisk(c.Nodes[0])
+	c.mustCommand("access", "remove", "former")
 	c.mustCommand("certs", "revoke", filepath.Join(c.Certs, "revoked.pem"))
 	sleep(2500) // nodes read their files every second
-	config, err := os.ReadFile(filepath.Join(c.dir, "n1.toml"))
-	must(err)
-	as := func(name string, identity *tls.Config, node *Node) Intruder {
-		own := &Node{ID: node.ID, Host: node.Host, HTTP: node.HTTP, Table: node.Table, ZooKeeper: node.ZooKeeper, Etcd: node.Etcd, tls: identity}
-		return Intruder{Load: l, name: name, node: own, cluster: strings.Split(string(config), `"`)[1], peerPort: c.port + 4}
-	}
+	as := c.intruder
 	c.mustCommand("certs", "node", "n99", "127.0.0.1")
 	for _, node := range c.homeReplicas()[:3] {
 		as(entitled, c.identity(c.Certs, "n99"), node).tryPeerPort()
-		as(entitled, node.tls, node).tryEveryDoor()
+		as(entitled, c.mint("root", "ca", time.Hour), node).tryEveryDoor()
 	}
 	nodes := c.Nodes
 	for name, identity := range identities {
 		l.repeat(map[bool]int{true: 200, false: 2000}[name == "guest"], func() { as(name, identity, pick(nodes)).tryEveryDoor() })
 	}
+}
+
+func (c *Cluster) intruder(name string, identity *tls.Config, node *Node) Intruder {
+	config, err := os.ReadFile(filepath.Join(c.dir, "n1.toml"))
+	must(err)
+	own := &Node{ID: node.ID, Host: node.Host, HTTP: node.HTTP, Table: node.Table, ZooKeeper: node.ZooKeeper, Etcd: node.Etcd, tls: identity}
+	return Intruder{Load: c.load, name: name, node: own, cluster: strings.Split(string(config), `"`)[1], peerPort: c.port + 4}
 }
 
 const entitled = "entitled"

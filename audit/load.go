@@ -16,10 +16,11 @@ type Load struct {
 	etcd   []*Door
 	serial atomic.Int64 // numbers values, watches and leases
 
-	watchers sync.WaitGroup
-	isLast   atomic.Bool // the ledgers will not change again
-	stopped  atomic.Bool
-	clients  sync.WaitGroup
+	watchers  sync.WaitGroup
+	watchedTo atomic.Uint64 // the revision that the first watcher of etcd has reached
+	isLast    atomic.Bool   // the ledgers will not change again
+	stopped   atomic.Bool
+	clients   sync.WaitGroup
 }
 
 func (l *Load) isRunning() bool { return !l.stopped.Load() && l.ctx.Err() == nil }
@@ -36,6 +37,7 @@ func connect(ctx context.Context, c *Cluster) *Load {
 
 func startLoad(ctx context.Context, c *Cluster, scenario Scenario) *Load {
 	l := connect(ctx, c)
+	c.load = l
 	l.setUp("CreateTable", Message{}.text(1, table))
 	l.storeBallast(l.newWriter())
 	l.makeTree()

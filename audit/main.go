@@ -142,7 +142,7 @@ func record(ctx context.Context, c *Cluster, scenario Scenario) (err error) {
 	loading, cancelLoad := context.WithCancel(ctx)
 	defer cancelLoad()
 	load := startLoad(loading, c, scenario)
-	if c.load = load; scenario.isBackedUp {
+	if scenario.isBackedUp {
 		c.startBackup()
 	}
 	for number, end := 0, c.now()+time.Duration(*seconds)*time.Second; c.now() < end; number++ {

@@ -31,10 +31,12 @@ const (
 
 var scenarios = []Scenario{
 	{name: "backup", nodes: 7, shards: 1, tune: trimming, round: disturbBackup, isBackedUp: true, hasTLS: true},
+	{name: "everything", nodes: 8, shards: 1, tune: eager + `,split_above_mib=4,spread_reads_above=100`, round: mixEverything, isBackedUp: true, spares: 3},
 	{name: "repair", nodes: 9, shards: 2, tune: eager, round: loseForGood, spares: 4},
 	{name: "drains", nodes: 7, shards: 2, tune: eager, round: drainAndJoin, spares: 8},
 	{name: "splits", nodes: 5, shards: 1, tune: trimming, round: splitUnderFaults},
 	{name: "split-move", nodes: 8, shards: 1, tune: trimming, round: splitAndMove},
+	{name: "replicas", nodes: 8, shards: 1, tune: trimming, round: resizeAndWipe},
 	{name: "loglets", nodes: 5, shards: 1, tune: trimming, round: switchLoglets},
 	{name: "growth", nodes: 1, shards: 1, tune: trimming, round: grow, spares: 4},
 	{name: "graceful", nodes: 5, shards: 2, tune: plain, round: restartInTurn},

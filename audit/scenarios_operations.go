@@ -87,9 +87,6 @@ func (c *Cluster) moveAny(through *Node) func() {
 // Halves move away from each other, so that stale routes and cursors lead to other nodes.
 func splitAndMove(c *Cluster, number int) {
 	n := c.cast()
-	if number%3 == 2 {
-		c.order(n[1], "shards/s1/replicas", map[string]int{"count": 5 + rand.IntN(4)})
-	}
 	split := c.splitAny(n[1])
 	defer split()
 	if number%2 == 0 {
@@ -100,6 +97,52 @@ func splitAndMove(c *Cluster, number int) {
 	pick([]func(...*Node){c.kill, c.pause, func(one ...*Node) { c.cut(one, n) }})(n[number%3])
 	sleep(2000)
 	c.mend()
+}
+
+// A shard gets as few replicas as it will take, or more than log servers, and two lose their disks.
+func resizeAndWipe(c *Cluster, number int) {
+	resize := func(count any) bool {
+		return c.order(pick(c.Nodes), "shards/s1/replicas", map[string]any{"count": count})
+	}
+	resize([]int{3, 8, 2}[number%3])
+	split := c.splitAny(pick(c.Nodes))
+	sleep(3000)
+	split()
+	c.settle(c.Nodes...)
+	victims := shuffled(c.homeReplicas())[:2]
+	c.kill(victims...)
+	c.wipe(victims[0])
+	c.wipe(victims[1])
+	c.mend()
+	c.settle(c.Nodes...)
+	for _, shard := range c.shards() {
+		c.expect("a shard cannot be given its replicas back", func() bool {
+			return c.order(pick(c.Nodes), "shards/"+shard.ID+"/replicas", map[string]any{})
+		})
+	}
+}
+
+// The controller splits, repairs and balances by itself, and a backup follows it.
+func mixEverything(c *Cluster, number int) {
+	n := c.cast()
+	c.join(n[0])
+	c.settle(c.Nodes...)
+	switch number % 3 {
+	case 0:
+		c.pause(n[0]) // for long enough to be replaced
+		defer c.splitAny(n[1])()
+		sleep(5000)
+		c.mend()
+	case 1:
+		defer c.moveAny(n[1])()
+		mixFaults(c, number)
+	case 2:
+		c.copyDisk(n[0])
+		c.cut(n[:1], c.Nodes)
+		sleep(4000 + rand.IntN(1500))
+		c.kill(c.Nodes...)
+		c.rollBack(n[0])
+	}
 }
 
 // planSpares says where more nodes will be, so that clients know of them from the start.
@@ -212,6 +255,15 @@ func restartInTurn(c *Cluster, number int) {
 }
 
 func renewUnderFaults(c *Cluster, number int) {
+	if first := c.Nodes[:1]; number == 0 { // it returns alone, with a disk on which a lost right still stands
+		c.kill(first...)
+		c.rollBack(first[0])
+		c.cut(first, c.Nodes)
+		c.restart(first...)
+		sleep(500)
+		c.intruder("former", c.identity(c.Certs, "former"), first[0]).tryEveryDoor()
+		return
+	}
 	node := pick(c.Nodes)
 	c.mustCommand("certs", "node", node.ID, node.Host)
 	pick([]func(*Cluster, int){mixFaults, loseDisks, splitUnderFaults})(c, number)

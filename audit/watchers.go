@@ -20,6 +20,8 @@ type Watcher struct {
 	isDone   bool
 }
 
+const overtaken = "told that compaction had overtaken it"
+
 // Each ledger has one watcher from its start, and others that begin while nodes fail.
 func (l *Load) startWatchers() {
 	begin := func(scope string, isWhole bool) {
@@ -27,10 +29,16 @@ func (l *Load) startWatchers() {
 		l.watchers.Go(w.run)
 	}
 	begin(etcdLedger, true)
+	l.repeat(1000, func() { // slow watchers are overtaken, but never the first
+		if reached := l.watchedTo.Load(); reached > 1500 {
+			l.invoke(anyUp(l.etcd), etcdKV+"Compact", Message{}.number(1, reached-1500))
+		}
+	})
 	started := 0
 	l.repeat(2500, func() {
 		if started++; started <= 16 {
-			begin(pick([]string{"t", "t", fmt.Sprint("t", rand.IntN(ledgerPartitions), "/"), etcdLedger}), rand.IntN(3) > 0)
+			scope := pick([]string{"t", "t", fmt.Sprint("t", rand.IntN(ledgerPartitions), "/"), etcdLedger})
+			begin(scope, scope != etcdLedger && rand.IntN(3) > 0)
 		}
 	})
 	first := &Watcher{Load: l, template: Op{Kind: Watched, Key: "t", Watch: true, Session: l.serial.Add(1)}}
@@ -109,6 +117,10 @@ func (w *Watcher) followEtcd(ctx context.Context, base Op) {
 		}
 		isCreated := response.at(3).uint() == 1
 		switch {
+		case w.next != 0 && response.at(5).uint() > w.next && !base.Watch:
+			op.Note, w.isDone = overtaken, true
+			w.finish(&op, Done)
+			return
 		case response.at(4).uint() == 1:
 			w.note(Anomaly, fmt.Sprint(door.node.ID, " cancelled a watch: ", string(response.at(6))))
 			w.isDone = true
@@ -117,6 +129,9 @@ func (w *Watcher) followEtcd(ctx context.Context, base Op) {
 			w.next = op.Changes[len(op.Changes)-1].Version + 1
 		case !isCreated || w.next == 0:
 			w.next = max(w.next, revisionOf(response)+1)
+		}
+		if base.Watch {
+			w.watchedTo.Store(w.next)
 		}
 		op.Node, op.Applied = door.node.ID, w.next > revisionOf(latest)
 		w.finish(&op, Done)

@@ -20,8 +20,8 @@ import (
 var (
 	only     = flag.String("only", "", "run the scenarios whose names match this pattern")
 	seconds  = flag.Int("seconds", 35, "how long each scenario goes on starting rounds of faults")
-	parallel = flag.Int("parallel", 4, "how many clusters run at once; each wants three cores")
-	basePort = flag.Int("base-port", 15000, "each scenario takes ten ports, from this one upward")
+	parallel = flag.Int("parallel", 5, "how many clusters run at once; each wants three cores")
+	basePort = flag.Int("base-port", 15000, "each scenario takes ten ports from this one upward, and ten from 500 higher")
 	keep     = flag.Bool("keep", false, "keep the history and the nodes' logs of a scenario that passes, too")
 )
 
@@ -169,7 +169,8 @@ func checkCoverage(history History, scenario Scenario) error {
 	if scenario.isBackedUp && len(history.where(isRestored)) == 0 {
 		return fmt.Errorf("no moment was restored")
 	}
-	if scenario.hasTLS && (len(history.where(isTrespass)) < 100 || len(history.done(Trespass)) < 40) {
+	served := history.done(Trespass)
+	if scenario.hasTLS && (len(history.where(isTrespass)) < 100 || len(served) < 100 || len(served.where(on(entitled+": peer port"))) == 0) {
 		return fmt.Errorf("too few intruders called, or their calls fail even with the right to them")
 	}
 	for _, kind := range []Kind{Increment, Observe, Notified, WriteRows, ReadRows, Enqueue, Own, ListOwners,

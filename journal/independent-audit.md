@@ -63,3 +63,19 @@ first commit, so the earlier version could not be compared, and only the test as
 | the MetaStore grows, moves and shrinks | sound: only a race in the test's own last read went | |
 | a lowered floor | sound: the directed test insists on it, and the random one kept its other checks | |
 | a newcomer left behind | sound: every seed checks the outcome, and some seed must take the path | |
+
+## The second audit
+
+Another stranger to the code extended it at c6add37, for etcd's door, feeds, indexes, expiry, fencing, splits, repair,
+drains, switches, restores and TLS. Every scenario runs every client, so each feature meets each fault.
+
+- **One model serves feeds, indexes, scans, etcd's ranges and watches, and restores.** Each value is written once, so
+  all answers together give each key a line of versions, with a time before which each cannot have been, and one by
+  which it had been seen. A query must show a state from its window, and a watch must walk the line. A restore is a
+  query whose window is its moment, give or take 25 ms.
+- **It found two holders of one etcd lock**, both with live leases. A client gave up on a paused node and got the lock
+  from another. Its first call then put the key again, saw that its caller had gone, and deleted the key. With holds of
+  up to 100 ms four scenarios showed nothing. With holds of up to 2 s, `pauses` showed it four times.
+- **Two of its own mistakes.** It expected every node to serve etcd, where only the home shard's replicas do. And its
+  first call at the peer port was too short to get any answer, so it could never have got in. Now each intruder's call is
+  also made by someone with the right to it.

@@ -14,3 +14,8 @@ said that 1.21 would do, and installed Debian's all the same.
 
 **etcd.** Its package enables and starts a server on ports 2379 and 2380. Stopping that afterwards needs to know the
 init system. The program needs only libc, so the script takes it out of the package and installs nothing else.
+
+**How it was tried.** In a minimal Debian 12 from `debootstrap`, the script ran as root and as a user with sudo, and
+enabled no service. There `cargo check` built the program's C dependencies and RocksDB's bindings, but not RocksDB.
+Test programs that were built outside then passed there, 79 tests in all, with Go, Java, ZooKeeper, etcd, curl,
+nftables and libfaketime among their tools. Ubuntu was not tried.

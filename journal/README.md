@@ -36,6 +36,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [TLS and rights](tls-and-rights.md)
 - [Backup as rows and log](backup.md)
 - [Stopping politely, and formats that can change](stopping-politely.md)
+- [The console, and status in words](console.md)
 - [Going on after too many disks are lost](going-on-after-lost-disks.md)
 
 **Speed**

@@ -20,11 +20,12 @@ pub struct Entrance {
     listener: Box<dyn Listener>,
     gate: Option<(Host, Gate)>,
     pub needs: Needs,
+    pub has_tls: bool,
 }
 
 impl Entrance {
     pub fn new(host: Host, listener: Box<dyn Listener>, gate: Gate) -> Self {
-        Self { listener, gate: Some((host, gate)), needs: |_| None }
+        Self { listener, gate: Some((host, gate)), needs: |_| None, has_tls: false }
     }
 
     /// The next caller, and the address that it came from.
@@ -47,6 +48,6 @@ impl Entrance {
 /// For a port without TLS, as in tests. It has no gate, so it turns away whoever has a name.
 impl From<Box<dyn Listener>> for Entrance {
     fn from(listener: Box<dyn Listener>) -> Self {
-        Self { listener, gate: None, needs: |_| None }
+        Self { listener, gate: None, needs: |_| None, has_tls: false }
     }
 }

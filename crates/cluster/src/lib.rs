@@ -29,11 +29,12 @@ mod shard;
 mod split;
 
 pub use admin::{
-    AdminError, Admission, Applicant, Founding, Member, MemberState, Overview, Recovered,
-    ReplicaStatus, ShardStatus, Verification,
+    AdminError, Admission, Applicant, Founding, LevelFigures, Member, MemberState, NodeStatus,
+    Overview, Recovered, ReplicaFigures, ReplicaStatus, ShardStatus, Verification,
 };
 pub use controller::ControllerSettings;
-pub use map::{Move, NodeRecord, Purpose, Reason};
+pub use fleet::DiskHealth;
+pub use map::{Event, Move, NodeRecord, Purpose, Reason};
 pub use node::{Node, Settings};
 pub use placement::{Location, Placement};
 pub use shard::{LayerSettings, ShardLoad, Stores, standard_layers};

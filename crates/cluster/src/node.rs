@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use stratum_access::Gate;
 use stratum_host::{Host, Task};
 use stratum_log::Versioned;
@@ -48,6 +48,7 @@ struct Inner {
     settings: Settings,
     peers: Peers,
     storage: Storage,
+    disk_used_percent: Mutex<Option<u8>>,
     meta: Arc<Meta>,
     gate: Gate,
     loglets: Arc<Loglets>,
@@ -91,6 +92,7 @@ impl Node {
             refusal: watch::Sender::default(),
             gate: Gate::default(),
             storage,
+            disk_used_percent: Mutex::default(),
             map: RwLock::default(),
             map_changes: watch::Sender::new(()),
             hosted: watch::Sender::default(),
@@ -126,6 +128,7 @@ impl Node {
     /// Puts these on the map, and all that the watches have heard.
     pub(crate) fn absorb(&self, registers: impl IntoIterator<Item = (String, Versioned)>) {
         let mut map = self.0.map.write();
+        map.history.now = self.host().wall_time();
         let unread = self.0.unread.iter().flat_map(PrefixWatch::take);
         for (key, register) in unread.chain(registers) {
             map.absorb(&key, &register);
@@ -171,6 +174,10 @@ impl Node {
 
     pub(crate) fn storage(&self) -> &Storage {
         &self.0.storage
+    }
+
+    pub(crate) fn disk_used_percent(&self) -> &Mutex<Option<u8>> {
+        &self.0.disk_used_percent
     }
 
     pub(crate) fn loglets(&self) -> &Arc<Loglets> {

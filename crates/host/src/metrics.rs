@@ -48,10 +48,20 @@ impl Metrics {
         self.metric(name, help, || Histogram::new(exponential_buckets(1e-7, 4.0, 14)))
     }
 
-    /// Every metric, as Prometheus text.
+    /// Every metric, in version 0.0.4 of Prometheus's text format, which every scraper reads.
     pub fn render(&self) -> String {
-        let mut page = String::new();
-        text::encode(&mut page, &self.shared.lock().registry).expect("a String has room");
+        let mut open_metrics = String::new();
+        text::encode_registry(&mut open_metrics, &self.shared.lock().registry)
+            .expect("a String has room");
+        // The library writes OpenMetrics, which describes a counter by its name without `_total`.
+        let mut page = String::with_capacity(open_metrics.len());
+        for family in open_metrics.split("# HELP ").skip(1) {
+            let name = family.split(' ').next().unwrap_or_default();
+            let is_counter = family.lines().nth(1).is_some_and(|line| line.ends_with(" counter"));
+            let suffix = if is_counter { "_total" } else { "" };
+            page += "# HELP ";
+            page += &family.replacen(&format!("{name} "), &format!("{name}{suffix} "), 2);
+        }
         page
     }
 

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use stratum_host::{Counter, Gauge, Histogram, Instant, Metrics};
 use stratum_stack::{
     Context, Entry, Fault, Layer, Outcome, Position, Proposal, ReplyTo, Txn, View,
@@ -19,7 +20,7 @@ pub struct Observe {
     next_sample: Mutex<Instant>,
     /// In the order of [`Txn::tallies`].
     levels: OnceLock<Vec<Level>>,
-    answered: Histogram,
+    answered: Timer,
     failed: Counter,
     applied: Gauge,
     lag: Gauge,
@@ -27,17 +28,46 @@ pub struct Observe {
 
 /// One layer's or database's metrics.
 struct Level {
+    name: &'static str,
     count: Counter,
-    took: Histogram,
+    took: Timer,
+}
+
+/// A running total. Two readings give the mean between them.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Timings {
+    pub count: u64,
+    pub seconds: f64,
+}
+
+/// A histogram whose total can be read back.
+#[derive(Clone)]
+struct Timer(Arc<(Histogram, Mutex<Timings>)>);
+
+impl Timer {
+    fn new(histogram: Histogram) -> Self {
+        Self(Arc::new((histogram, Mutex::default())))
+    }
+
+    fn observe(&self, seconds: f64) {
+        self.0.0.observe(seconds);
+        let mut total = self.0.1.lock();
+        *total = Timings { count: total.count + 1, seconds: total.seconds + seconds };
+    }
+
+    fn total(&self) -> Timings {
+        *self.0.1.lock()
+    }
 }
 
 impl Level {
-    fn named(name: &str, metrics: &Metrics) -> Self {
+    fn named(name: &'static str, metrics: &Metrics) -> Self {
         let metrics = metrics.labelled("layer", name);
         let took = "Time to apply one entry or command, here and in all that is above; sampled";
         Self {
+            name,
             count: metrics.counter("layer_applied", "Entries or commands that a layer applied"),
-            took: metrics.seconds("layer_apply_seconds", took),
+            took: Timer::new(metrics.seconds("layer_apply_seconds", took)),
         }
     }
 }
@@ -48,12 +78,25 @@ impl Observe {
         Self {
             next_sample: Mutex::default(),
             levels: OnceLock::new(),
-            answered: metrics.seconds("entry_seconds", "From appending an entry to its answer"),
+            answered: Timer::new(
+                metrics.seconds("entry_seconds", "From appending an entry to its answer"),
+            ),
             failed: metrics.counter("entries_failed", "Entries that got no answer"),
             applied: metrics.gauge("replica_applied", "The first position that is not applied"),
             lag: metrics.gauge("replica_lag", "Entries that are committed and not applied"),
             context,
         }
+    }
+
+    /// How long the entries that this replica appended took to be answered.
+    pub fn answer_times(&self) -> Timings {
+        self.answered.total()
+    }
+
+    /// How many entries or commands a layer or a database has applied, and how long a sample took.
+    pub fn work_of(&self, name: &str) -> Option<(u64, Timings)> {
+        let level = self.levels.get()?.iter().find(|level| level.name == name)?;
+        Some((level.count.get(), level.took.total()))
     }
 
     fn time_until_answered(&self, proposal: &mut Proposal, sent: Instant) {

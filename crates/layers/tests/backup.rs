@@ -146,6 +146,27 @@ fn an_archive_that_stays_down_holds_the_log_only_so_long_and_the_hole_is_refused
 }
 
 #[test]
+fn only_the_leader_tells_of_a_delay_and_only_while_it_lasts() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        let is_late =
+            |node| rig.shard.replica(node).layer::<Backup>().unwrap().delay() > 5 * SECOND;
+        for (is_down, leader, expected) in [
+            (false, 1, [false, false]),
+            (true, 1, [true, false]),
+            (true, 2, [false, true]),
+            (false, 2, [false, false]),
+        ] {
+            rig.archive.is_down.store(is_down, Relaxed);
+            rig.shard.log.set_leader(NodeId(leader));
+            sim.sleep(10 * SECOND).await;
+            assert_eq!([1, 2].map(is_late), expected);
+        }
+    });
+}
+
+#[test]
 fn a_damaged_head_and_a_snapshot_that_is_removed_cost_no_moment() {
     let sim = Sim::new(1);
     sim.clone().run(async move {

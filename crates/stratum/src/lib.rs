@@ -12,9 +12,10 @@ mod commands;
 pub mod node;
 pub mod scratch_cluster;
 
+use std::io::Write;
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, Parser};
 
 pub use self::node::Extension;
 
@@ -40,7 +41,7 @@ enum Command {
     Certs(commands::certs::Args),
     /// Give clients rights, take them away, and list them
     Access(commands::access::Args),
-    /// Show every shard, and what is wrong with it
+    /// Say what is wrong with the cluster, and what to do about it
     Status(commands::status::Args),
     /// Create a table, and put, get, scan or delete its rows
     Table(commands::table::Args),
@@ -62,6 +63,8 @@ enum Command {
     Restore(commands::backup::restore::Args),
     /// Read, write and watch the namespace, and hold its locks
     Ns(commands::ns::Args),
+    /// Print the script that makes a shell complete these commands
+    Completions { shell: clap_complete::Shell },
 }
 
 impl Command {
@@ -72,7 +75,7 @@ impl Command {
             Self::Init(args) => args.run()?,
             Self::Certs(args) => args.run()?,
             Self::Access(args) => args.run()?,
-            Self::Status(args) => args.run()?,
+            Self::Status(args) => return args.run(),
             Self::Table(args) => args.run()?,
             Self::Log(args) => args.run()?,
             Self::Bench(args) => args.run()?,
@@ -83,6 +86,11 @@ impl Command {
             Self::Backup(args) => args.run()?,
             Self::Restore(args) => args.run()?,
             Self::Ns(args) => return args.run(),
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Self::command(), "stratum", &mut script);
+                std::io::stdout().write_all(&script)?;
+            }
         }
         Ok(ExitCode::SUCCESS)
     }

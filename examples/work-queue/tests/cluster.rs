@@ -99,6 +99,8 @@ fn every_job_is_finished_once_though_nodes_die_and_workers_give_up() {
 #[test]
 fn the_tutorials_commands_print_what_it_shows() {
     let cluster = ScratchCluster::start(PROGRAM, 5, &[]).unwrap();
+    let databases = || Some(cluster.status().ok()?.shards.pop()?.databases.join(" "));
+    assert!(comes_true(|| databases().is_some_and(|it| it == "table namespace kv work-queue")));
     let tutorial = include_str!("../../../docs/write-a-database.md");
     let (_, transcript) = tutorial.split_once("```console\n").unwrap();
     let mut transcript = transcript.split_once("```").unwrap().0.to_owned();

@@ -71,24 +71,8 @@ impl Request for AreYouThere {
 impl Node {
     /// Every node on the map.
     pub fn members(&self) -> Vec<Member> {
-        let (meta_members, map) = (self.meta().status().members, self.map());
-        let mut seats = BTreeMap::<_, Vec<_>>::new();
-        for (&shard, record) in &map.shards {
-            record.nodes().into_iter().for_each(|node| seats.entry(node).or_default().push(shard));
-        }
-        let describe = |(&id, record): (_, &NodeRecord)| {
-            let (shards, is_meta_member) =
-                (seats.remove(&id).unwrap_or_default(), meta_members.contains(&id));
-            let state = match map.roll.draining.contains(&id) {
-                true if shards.is_empty() && !is_meta_member => MemberState::Drained,
-                true => MemberState::Draining,
-                false if map.roll.lost.contains(&id) => MemberState::Lost,
-                false => MemberState::Active,
-            };
-            let (address, location) = (record.peer_address.clone(), record.location.clone());
-            Member { id, address, location, state, is_meta_member, shards }
-        };
-        map.nodes.iter().map(describe).collect()
+        let meta_members = self.meta().status().members;
+        members_of(&self.map(), &meta_members)
     }
 
     /// Puts a node on the map, under an ID that no running node has.
@@ -187,6 +171,26 @@ impl Node {
         self.peers()
             .serve(move |_, AreYouThere, responder| responder.reply(&failure.borrow().is_none()))
     }
+}
+
+pub(super) fn members_of(map: &Map, meta_members: &[NodeId]) -> Vec<Member> {
+    let mut seats = BTreeMap::<_, Vec<_>>::new();
+    for (&shard, record) in &map.shards {
+        record.nodes().into_iter().for_each(|node| seats.entry(node).or_default().push(shard));
+    }
+    let describe = |(&id, record): (_, &NodeRecord)| {
+        let (shards, is_meta_member) =
+            (seats.remove(&id).unwrap_or_default(), meta_members.contains(&id));
+        let state = match map.roll.draining.contains(&id) {
+            true if shards.is_empty() && !is_meta_member => MemberState::Drained,
+            true => MemberState::Draining,
+            false if map.roll.lost.contains(&id) => MemberState::Lost,
+            false => MemberState::Active,
+        };
+        let (address, location) = (record.peer_address.clone(), record.location.clone());
+        Member { id, address, location, state, is_meta_member, shards }
+    };
+    map.nodes.iter().map(describe).collect()
 }
 
 /// The applicant's ID, and what the map has under it.

@@ -1,7 +1,9 @@
 //! What an operator can ask of any node. It does the work itself, or has a node of the shard do it.
 
 mod founding;
+mod gauges;
 mod health;
+mod inspection;
 mod leaving;
 mod membership;
 mod moves;
@@ -15,11 +17,12 @@ use serde::{Deserialize, Serialize};
 use stratum_net::Handler;
 
 pub use self::founding::Founding;
+pub use self::inspection::{LevelFigures, ReplicaFigures};
 pub use self::membership::{Admission, Applicant, Member, MemberState};
 pub use self::orders::Verification;
 pub(crate) use self::orders::{Order, Task};
 pub use self::recovery::Recovered;
-pub use self::status::{Overview, ReplicaStatus, ShardStatus};
+pub use self::status::{NodeStatus, Overview, ReplicaStatus, ShardStatus};
 use crate::Node;
 use crate::map::{Key, Map};
 
@@ -46,6 +49,7 @@ impl Node {
             self.serve_reports(),
             self.speak_for_group(),
             self.serve_presence(),
+            self.serve_inspections(),
         ]
     }
 

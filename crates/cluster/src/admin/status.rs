@@ -7,11 +7,12 @@ use serde::{Deserialize, Serialize};
 use stratum_log::{Chain, SegmentNumber, Versioned};
 use stratum_types::{LogId, NodeId, Position};
 
+use super::membership::members_of;
 use super::recovery::GAP;
 use super::{AdminError, unavailable};
 use crate::fleet::{Census, Report};
 use crate::map::{Map, ShardRecord};
-use crate::{Move, Node, Purpose, ShardLoad};
+use crate::{DiskHealth, Member, Move, Node, Purpose, ShardLoad};
 
 const REPORT_WAIT: Duration = Duration::from_millis(150);
 
@@ -20,7 +21,16 @@ pub struct Overview {
     pub meta_store: stratum_meta::Status,
     /// Why the MetaStore is down for everyone, if it is.
     pub meta_store_down: Option<String>,
+    pub nodes: Vec<NodeStatus>,
     pub shards: Vec<ShardStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    #[serde(flatten)]
+    pub member: Member,
+    pub answers: bool,
+    pub disk: DiskHealth,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +39,9 @@ pub struct ShardStatus {
     pub purpose: Purpose,
     /// The datasets with a range here, by database.
     pub datasets: BTreeMap<String, Vec<String>>,
+    /// The databases that its replicas could serve, whether or not they keep anything here.
+    #[serde(skip)]
+    pub stack_top: Vec<String>,
     pub segment: SegmentNumber,
     pub loglet: String,
     pub sequencer: Option<NodeId>,
@@ -38,6 +51,8 @@ pub struct ShardStatus {
     pub leaseholders: Vec<NodeId>,
     pub layers_off: Vec<String>,
     pub load: ShardLoad,
+    /// How far its backup is behind its schedule.
+    pub backup_delay_seconds: u64,
     /// The shard that it was split from.
     pub parent: Option<LogId>,
     /// The new shard of an unfinished split that it has a part in.
@@ -55,6 +70,8 @@ pub struct ShardStatus {
 pub struct ReplicaStatus {
     pub node: NodeId,
     pub applied: Position,
+    /// How long committed entries wait for it.
+    pub lag_seconds: u64,
 }
 
 /// What each node that has one shard says of it.
@@ -89,7 +106,11 @@ impl Node {
             Some(ShardStatus { datasets, down, ..status })
         };
         let shards = map.shards.iter().filter_map(describe).collect();
-        Overview { meta_store, meta_store_down, shards }
+        let nodes = members_of(map, &meta_store.members).into_iter().map(|member| {
+            let disk = census.disk_of(member.id).cloned();
+            NodeStatus { member, answers: disk.is_some(), disk: disk.unwrap_or_default() }
+        });
+        Overview { nodes: nodes.collect(), meta_store, meta_store_down, shards }
     }
 
     /// A map of registers that may never have been committed. Only its addresses are taken in.
@@ -130,6 +151,7 @@ fn describe(
         id,
         purpose: record.purpose.clone(),
         datasets: BTreeMap::new(),
+        stack_top: foremost.map_or(Vec::new(), |playing| playing.databases.clone()),
         segment: chain.live().number,
         loglet: live.kind.clone(),
         sequencer: live.sequencer,
@@ -139,9 +161,16 @@ fn describe(
         leaseholders: foremost.and_then(|playing| playing.leaseholder).into_iter().collect(),
         layers_off: foremost.map_or(Vec::new(), |playing| playing.layers_off.clone()),
         load: ShardLoad::of_all(playing().map(|(_, playing)| playing.load)),
+        backup_delay_seconds: playing().map(|(_, it)| it.backup_delay_seconds).fold(0, Ord::max),
         parent: record.lineage.parent,
         splitting: record.lineage.split.as_ref().map(|plan| plan.fork.heir),
-        replicas: playing().map(|(node, it)| ReplicaStatus { node, applied: it.applied }).collect(),
+        replicas: playing()
+            .map(|(node, it)| ReplicaStatus {
+                node,
+                applied: it.applied,
+                lag_seconds: it.lag_seconds,
+            })
+            .collect(),
         problems: silent
             .map(|&node| (node, "it does not answer".into()))
             .chain(complaints)

@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use stratum_net::{Handler, Message, Peers, Request};
 use stratum_types::{LogId, NodeId};
 
-use super::Report;
 use super::groups::Group;
 use super::report::{AskReports, Reports};
+use super::{DiskHealth, Report};
 use crate::Node;
 
 /// What a speaker is given on top of the time that it may wait for its group.
@@ -87,14 +87,18 @@ impl Census {
 
     /// A node that did not may only be cut off from its group's speaker.
     pub fn has_answered(&self, node: NodeId) -> bool {
-        self.groups.get(&Group::of(node)).is_some_and(|heard| heard.answers.contains_key(&node))
+        self.disk_of(node).is_some()
+    }
+
+    pub fn disk_of(&self, node: NodeId) -> Option<&DiskHealth> {
+        Some(&self.groups.get(&Group::of(node))?.answers.get(&node)?.disk)
     }
 
     /// For each shard, the word of each node that has it.
     pub fn reports(&self) -> BTreeMap<LogId, BTreeMap<NodeId, &Report>> {
         let mut by_shard = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (&node, reports) in self.groups.values().flat_map(|heard| &heard.answers) {
-            for (&shard, report) in reports {
+            for (&shard, report) in &reports.shards {
                 by_shard.entry(shard).or_default().insert(node, report);
             }
         }

@@ -1,8 +1,9 @@
-//! What a node says of the shards that it has.
+//! What a node says of itself, and of the shards that it has.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use stratum_layers::backup::Backup;
 use stratum_layers::lease::Lease;
 use stratum_net::{Handler, Message, Request};
 use stratum_stack::Replica;
@@ -24,7 +25,19 @@ impl Request for AskReports {
 }
 
 /// One node's.
-pub(super) type Reports = BTreeMap<LogId, Report>;
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Reports {
+    pub disk: DiskHealth,
+    pub shards: BTreeMap<LogId, Report>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskHealth {
+    /// Of the file system that the data folder is on.
+    pub used_percent: Option<u8>,
+    /// Why the node can no longer write its log, if it cannot.
+    pub failure: Option<String>,
+}
 
 /// One node's word on one shard. It is passed on only when it changes, so an idle shard's must not.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -42,20 +55,33 @@ pub(crate) struct Playing {
     pub load: ShardLoad,
     pub leaseholder: Option<NodeId>,
     pub layers_off: Vec<String>,
+    pub databases: Vec<String>,
+    pub lag_seconds: u64,
+    pub backup_delay_seconds: u64,
 }
 
 impl Node {
     pub(crate) fn serve_reports(&self) -> Handler {
-        let (hosted, failure) = (self.hosted().subscribe(), self.storage().failure());
-        self.peers().serve(move |_, AskReports, responder| {
-            let (hosted, has_failed) = (hosted.borrow().clone(), failure.borrow().is_some());
-            responder.reply(
-                &hosted
-                    .into_iter()
-                    .map(|(shard, hosted)| (shard, report(hosted, has_failed)))
-                    .collect(),
-            );
-        })
+        let node = self.clone();
+        self.peers().serve(move |_, AskReports, responder| responder.reply(&node.reports()))
+    }
+
+    pub(crate) fn reports(&self) -> Reports {
+        let hosted = self.hosted().borrow().clone();
+        let failure = self.storage().failure().borrow().as_ref().map(ToString::to_string);
+        let has_failed = failure.is_some();
+        Reports {
+            disk: DiskHealth { used_percent: *self.disk_used_percent().lock(), failure },
+            shards: hosted
+                .into_iter()
+                .map(|(shard, hosted)| (shard, report(hosted, has_failed)))
+                .collect(),
+        }
+    }
+
+    /// For the program to call now and then, since only it knows what the disk is.
+    pub fn note_disk_use(&self, percent: u8) {
+        *self.disk_used_percent().lock() = Some(percent);
     }
 }
 
@@ -82,5 +108,8 @@ fn playing(replica: &Replica, load: ShardLoad) -> Result<Playing, String> {
         load,
         leaseholder: replica.layer::<Lease>().and_then(|lease| lease.holder()),
         layers_off: off.map(|(name, _)| name.to_owned()).collect(),
+        databases: replica.database_names().map(String::from).collect(),
+        lag_seconds: replica.lag().as_secs(),
+        backup_delay_seconds: replica.layer::<Backup>().map_or(0, |it| it.delay().as_secs()),
     })
 }

@@ -2,6 +2,7 @@
 //! it can gain fields. A node's copy may lag, and that may cost a hop but never an answer.
 
 mod edit;
+mod history;
 mod lineage;
 mod placing;
 mod records;
@@ -14,6 +15,8 @@ use stratum_stack::Dataset;
 use stratum_types::{LogId, NodeId};
 
 pub(crate) use self::edit::to_json;
+pub use self::history::Event;
+use self::history::History;
 pub(crate) use self::lineage::{Lineage, SplitPlan};
 pub(crate) use self::placing::Roll;
 pub use self::placing::{Move, Reason};
@@ -31,6 +34,7 @@ pub(crate) struct Map {
     pub hot: BTreeSet<LogId>,
     /// By database, then by name.
     pub datasets: BTreeMap<String, BTreeMap<String, Arc<Dataset>>>,
+    pub history: History,
     versions: BTreeMap<String, Version>,
 }
 
@@ -50,10 +54,21 @@ impl Map {
     fn decode(&mut self, key: &str, value: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
         match Key::parse(key) {
             Some(Key::Cluster) => self.cluster = Some(serde_json::from_slice(value)?),
-            Some(Key::Roll) => self.roll = serde_json::from_slice(value)?,
+            Some(Key::Roll) => {
+                let before = std::mem::replace(&mut self.roll, serde_json::from_slice(value)?);
+                self.history.note_roll(&before, &self.roll);
+            }
             Some(Key::Node(id)) => _ = self.nodes.insert(id, serde_json::from_slice(value)?),
-            Some(Key::Shard(id)) => _ = self.shards.insert(id, serde_json::from_slice(value)?),
-            Some(Key::Chain(id)) => _ = self.chains.insert(id, Chain::decode(value)?),
+            Some(Key::Shard(id)) => {
+                if let Some(before) = self.shards.insert(id, serde_json::from_slice(value)?) {
+                    self.history.note_shard(id, &before, &self.shards[&id]);
+                }
+            }
+            Some(Key::Chain(id)) => {
+                if let Some(before) = self.chains.insert(id, Chain::decode(value)?) {
+                    self.history.note_chain(id, &before, &self.chains[&id]);
+                }
+            }
             Some(Key::Hot(id)) if serde_json::from_slice(value)? => _ = self.hot.insert(id),
             Some(Key::Hot(id)) => _ = self.hot.remove(&id),
             Some(Key::Dataset { database, name }) => {

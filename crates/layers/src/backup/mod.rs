@@ -15,7 +15,9 @@ mod vault;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use stratum_host::Instant;
 use stratum_net::Message;
 use stratum_stack::{Context, Layer, Position, WallTime};
 use stratum_types::LogId;
@@ -63,11 +65,19 @@ impl Message for Shipped {
 pub struct Backup {
     context: Context<Self>,
     job: watch::Sender<Option<Job>>,
+    /// While this replica leads: when the archive should next be up to date.
+    due: Mutex<Option<Instant>>,
 }
 
 impl Backup {
     pub fn new(context: Context<Self>) -> Self {
-        Self { context, job: watch::Sender::new(None) }
+        Self { context, job: watch::Sender::new(None), due: Mutex::default() }
+    }
+
+    /// How far the archive is behind its schedule. Only the replica that ships knows.
+    pub fn delay(&self) -> Duration {
+        let now = self.context.host().now();
+        self.due.lock().map_or(Duration::ZERO, |due| now.max(due) - due)
     }
 
     /// Replaces the job. Without one, the layer does nothing at all.
@@ -93,7 +103,11 @@ impl Backup {
         let failures =
             self.context.metrics().counter("backup_failures", "Backup steps that failed");
         loop {
-            self.until_leading(true).await;
+            if self.context.log().members().leader != self.context.me() {
+                *self.due.lock() = None;
+                self.until_leading(true).await;
+            }
+            self.due.lock().get_or_insert(host.now() + job.schedule.ship_every);
             let Err(why) = tokio::select! {
                 biased;
                 () = self.until_leading(false) => continue,
@@ -133,6 +147,7 @@ impl Layer for Backup {
         let mut jobs = self.job.subscribe();
         loop {
             let job = jobs.borrow_and_update().clone();
+            *self.due.lock() = None;
             let working = async {
                 let Some(job) = &job else { return std::future::pending().await };
                 futures::join!(self.keep_pinning(), self.ship_while_leading(job));

@@ -61,6 +61,7 @@ impl Backup {
             if has_base.load(Relaxed) {
                 job.vault.put(&Reach::name(job.shard), &shipped).await?;
                 up_to_date.set((time.0 / 1000) as i64);
+                *self.due.lock() = Some(began + job.schedule.ship_every);
             }
             self.tell_replicas(shipped.until);
             host.sleep_until(began + job.schedule.ship_every).await;

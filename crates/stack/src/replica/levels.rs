@@ -28,6 +28,7 @@ pub(crate) struct Level {
     pub tag: Tag,
     pub optional: bool,
     pub starts_on: bool,
+    pub is_database: bool,
     pub machine: Arc<dyn Machine>,
     on: AtomicBool,
     switched: Notify,
@@ -42,12 +43,12 @@ impl Levels {
 
     pub fn add_layer<L: Layer>(&mut self, layer: L) {
         const { assert!(L::STARTS_ON || L::OPTIONAL, "a layer that starts off must be optional") };
-        self.add(L::NAME, L::OPTIONAL, L::STARTS_ON, Arc::new(layer));
+        self.add(L::NAME, L::OPTIONAL, L::STARTS_ON, false, Arc::new(layer));
     }
 
     pub fn add_database<D: Database>(&mut self, database: D) {
         let served = Served { database, events: Mutex::default(), feeds: Arc::new(Feeds::new()) };
-        self.add(D::NAME, false, true, Arc::new(served));
+        self.add(D::NAME, false, true, true, Arc::new(served));
     }
 
     fn add(
@@ -55,6 +56,7 @@ impl Levels {
         name: &'static str,
         optional: bool,
         starts_on: bool,
+        is_database: bool,
         machine: Arc<dyn Machine>,
     ) {
         let tag = Tag::of(name);
@@ -62,7 +64,7 @@ impl Levels {
             panic!("{name:?} and {:?} have the same tag; rename the newer one", other.name);
         }
         let (on, switched) = (AtomicBool::new(starts_on), Notify::new());
-        self.0.push(Level { name, tag, optional, starts_on, machine, on, switched });
+        self.0.push(Level { name, tag, optional, starts_on, is_database, machine, on, switched });
     }
 
     pub fn find(&self, tag: Tag) -> Result<(usize, &Level), Fault> {

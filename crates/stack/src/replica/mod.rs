@@ -77,6 +77,15 @@ impl Replica {
         self.levels.get()
     }
 
+    /// The names of its layers, bottom up, and whether each is on.
+    pub fn layer_names(&self) -> impl Iterator<Item = (&'static str, bool)> {
+        self.levels.iter().filter(|it| !it.is_database).map(|it| (it.name, it.is_on()))
+    }
+
+    pub fn database_names(&self) -> impl Iterator<Item = &'static str> {
+        self.levels.iter().filter(|it| it.is_database).map(|it| it.name)
+    }
+
     /// Waits until this replica has applied all that was committed before the call.
     pub async fn catch_up(&self) -> Result<Position, Failure> {
         Ok(self.shared.barrier().await?.position())

@@ -20,7 +20,7 @@ pub struct Args {
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
         let admin = AdminClient::of(&self.target)?;
-        let Overview { meta_store, meta_store_down, shards } = admin.post("/v1/losses", &())?;
+        let Overview { meta_store, meta_store_down, shards, .. } = admin.post("/v1/losses", &())?;
         if meta_store_down.is_none() && shards.is_empty() {
             ensure!(
                 !meta_store.members.is_empty(),

@@ -1,4 +1,5 @@
-//! A node's config file. Nothing that it needs in order to start is in its data folder.
+//! A node's config file, which `deploy/stratum.toml` shows in full.
+//! Nothing that it needs in order to start is in its data folder.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -114,6 +115,16 @@ pub struct Tuning {
     pub split_above_mib: u64,
     /// So is one with more reads a second than this, if there are idle nodes. A write counts as five.
     pub split_above_load: u64,
+    pub log_format: LogFormat,
+}
+
+/// Of what a node says on its standard error.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    Text,
+    /// One object a line.
+    Json,
 }
 
 impl Default for Tuning {
@@ -141,6 +152,7 @@ impl Default for Tuning {
             balance_after,
             split_above_mib: split_above_bytes >> 20,
             split_above_load,
+            log_format: LogFormat::Text,
         }
     }
 }

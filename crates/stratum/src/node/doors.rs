@@ -104,5 +104,6 @@ pub async fn listen(node: &Node, config: &Config, port: Port) -> std::io::Result
     let listener = host.network().listen_sparing(&config.listen_address(port), spare).await?;
     let mut entrance = Entrance::new(host.clone(), listener, node.gate().clone());
     entrance.needs = needs::on(port);
+    entrance.has_tls = config.tls.is_some();
     Ok(entrance)
 }

@@ -7,14 +7,16 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use stratum_cluster::{
-    AdminError, Founding, Node, Overview, Purpose, Recovered, ShardStatus, Verification,
+    AdminError, Event, Founding, Node, NodeStatus, Overview, Purpose, Recovered, ReplicaFigures,
+    ShardStatus, Verification,
 };
 use stratum_log::{Chain, Change};
 use stratum_types::{LogId, NodeId};
 
 use super::config::Config;
+use super::findings::{self, Finding};
 
-const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// All but those that `needs.rs` lists are for the cluster's administrators.
 pub(super) fn routes(node: Node, config: &Config) -> Router {
@@ -22,11 +24,13 @@ pub(super) fn routes(node: Node, config: &Config) -> Router {
         .route("/healthz", get(health))
         .route("/metrics", get(metrics))
         .route("/v1/status", get(status))
+        .route("/v1/history", get(history))
         .route("/v1/init", post(init))
         .route("/v1/recover", post(recover))
         .route("/v1/losses", post(assess_losses))
         .route("/v1/verify", post(verify))
         .route("/v1/shards/{id}/chain", get(chain))
+        .route("/v1/shards/{id}/figures", get(figures))
         .route("/v1/shards/{id}/seal", post(seal))
         .route("/v1/shards/{id}/split", post(split_shard))
         .route("/v1/shards/{id}/switch", post(switch_log))
@@ -35,6 +39,8 @@ pub(super) fn routes(node: Node, config: &Config) -> Router {
         .merge(super::grants::routes())
         .merge(super::backups::routes(&node))
         .merge(super::members::routes(config))
+        .merge(super::tree::routes())
+        .merge(super::console::routes())
         .with_state(node)
 }
 
@@ -42,9 +48,13 @@ pub(super) fn routes(node: Node, config: &Config) -> Router {
 pub struct Status {
     /// Whose view this is.
     pub node: NodeId,
+    pub cluster: String,
+    /// What is wrong or under way, worst first.
+    pub findings: Vec<Finding>,
     pub meta_store: stratum_meta::Status,
     /// Why the MetaStore is down for everyone, if it is.
     pub meta_store_down: Option<String>,
+    pub nodes: Vec<NodeStatus>,
     pub shards: Vec<Shard>,
 }
 
@@ -119,22 +129,41 @@ async fn health(State(node): State<Node>) -> Result<&'static str, Refusal> {
 }
 
 async fn metrics(State(node): State<Node>) -> impl IntoResponse {
-    ([(header::CONTENT_TYPE, OPEN_METRICS)], node.host().metrics().render())
+    node.set_gauges();
+    let metrics = node.host().metrics().clone();
+    ([(header::CONTENT_TYPE, PROMETHEUS_TEXT)], node.host().unblock(move || metrics.render()).await)
 }
 
 async fn status(State(node): State<Node>) -> Json<Status> {
+    let overview = node.overview().await;
+    let findings = findings::of(&overview);
+    let Overview { meta_store, meta_store_down, nodes, shards } = overview;
     let describe = |status: ShardStatus| {
-        let databases: &[&str] = match status.purpose {
-            Purpose::HOME => &["table", "namespace", "kv"],
-            Purpose::Databases(_) => &["table"],
-            Purpose::Bare(_) => &[],
-        };
         let tables = status.datasets.get("table").cloned().unwrap_or_default();
-        Shard { databases: databases.iter().map(|&name| name.into()).collect(), tables, status }
+        Shard { databases: databases_on(&status), tables, status }
     };
-    let Overview { meta_store, meta_store_down, shards } = node.overview().await;
     let shards = shards.into_iter().map(describe).collect();
-    Json(Status { node: node.id(), meta_store, meta_store_down, shards })
+    let (node, cluster) = (node.id(), node.peers().identity().cluster.clone());
+    Json(Status { node, cluster, findings, meta_store, meta_store_down, nodes, shards })
+}
+
+/// Ours are named even while no replica answers. An extension's are known only from its replicas.
+fn databases_on(shard: &ShardStatus) -> Vec<String> {
+    let (ours, others): (&[&str], Vec<_>) = match shard.purpose {
+        Purpose::HOME => (&["table", "namespace", "kv"], shard.stack_top.iter().collect()),
+        Purpose::Databases(_) => (&["table"], shard.datasets.keys().collect()),
+        Purpose::Bare(_) => (&[], Vec::new()),
+    };
+    let others = others.into_iter().map(String::as_str).filter(|name| !ours.contains(name));
+    ours.iter().copied().chain(others).map(String::from).collect()
+}
+
+async fn history(State(node): State<Node>) -> Json<Vec<Event>> {
+    Json(node.history())
+}
+
+async fn figures(State(node): State<Node>, Path(shard): Path<LogId>) -> Reply<Vec<ReplicaFigures>> {
+    reply(node.inspect(shard).await)
 }
 
 async fn assess_losses(State(node): State<Node>) -> Json<Overview> {

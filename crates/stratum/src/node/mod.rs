@@ -2,8 +2,11 @@
 
 mod backups;
 pub mod config;
+mod console;
+mod disk_use;
 mod doors;
 mod extension;
+pub mod findings;
 pub mod grants;
 pub mod http;
 pub(crate) mod huge_pages;
@@ -11,6 +14,7 @@ pub mod members;
 mod needs;
 pub mod network;
 mod stores;
+mod tree;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -25,7 +29,7 @@ use stratum_host::real::{self, Tcp};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use self::config::{Config, Port};
+use self::config::{Config, LogFormat, Port};
 pub use self::doors::listen;
 pub use self::extension::{Extension, serve_http_door};
 use self::stores::RocksStores;
@@ -44,7 +48,8 @@ impl Args {
     pub fn run(self, extension: impl Extension) -> anyhow::Result<()> {
         huge_pages::forgo();
         let config = Config::read(&self.config)?;
-        prepare_process();
+        let format = config.tuning.log_format;
+        prepare_process(format);
         // One thread runs every protocol, so that a round of messages is never handed from core
         // to core.
         let runtime = real::event_loop()?;
@@ -54,20 +59,26 @@ impl Args {
         // since RocksDB's would race with its own threads.
         std::mem::forget(runtime);
         if let Err(error) = &served {
-            eprintln!("stratum: {error:#}");
+            match format {
+                LogFormat::Text => eprintln!("stratum: {error:#}"),
+                LogFormat::Json => tracing::error!("{error:#}"),
+            }
         }
         signal_hook::low_level::exit(served.is_err().into())
     }
 }
 
-fn prepare_process() {
+fn prepare_process(format: LogFormat) {
     let filter = EnvFilter::try_from_default_env()
         .unwrap_or_else(|_| "info,openraft=off,object_store=off".into());
-    tracing_subscriber::fmt()
+    let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(false)
-        .with_writer(std::io::stderr)
-        .init();
+        .with_writer(std::io::stderr);
+    match format {
+        LogFormat::Text => logger.init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
 
     // A node that has lost a task may look alive and be wrong. Its peers cope with a dead one.
     let report = std::panic::take_hook();
@@ -101,11 +112,14 @@ async fn serve(
         Node::start(host.clone(), settings(&host, &config, extension.clone())?).await?;
     let operators = listen(&node, &config, Port::Http).await?;
     let http = format!("{}://{}", config.scheme(), config.address(Port::Http));
-    tracing::info!("{} has started; its status is at {http}/v1/status", config.node);
+    tracing::info!("{} has started; its console is at {http}/", config.node);
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });
+    let _measuring = host.spawn(disk_use::keep_measuring(node.clone(), config.data.clone()));
+    let _browsing = tree::serve_peers(&node);
     let (tables, tables_as_json) = doors::open_tables(&node, &config);
     let paths = http::routes(node.clone(), &config).merge(tables_as_json);
+    let paths = paths.layer(axum::middleware::map_response(console::confine));
     tokio::select! {
         biased;
         stopped = leave_when_told(&node) => stopped,

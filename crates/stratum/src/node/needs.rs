@@ -17,8 +17,9 @@ pub(super) fn on(port: Port) -> Needs {
 /// List only paths that change nothing, whatever the method, or that ask the permit themselves.
 fn http(path: &str) -> Option<Need> {
     match path.split('/').collect::<Vec<_>>()[1..] {
-        ["healthz"] | ["v1", "sessions"] | ["v1", "tables", ..] => Some(Need::Certificate),
-        ["metrics"] | ["v1", "status"] | ["v1", "shards", _, "chain"] => {
+        ["healthz"] | [""] | ["console", _] => Some(Need::Certificate),
+        ["v1", "sessions" | "tree"] | ["v1", "tables", ..] => Some(Need::Certificate),
+        ["metrics"] | ["v1", "status" | "history"] | ["v1", "shards", _, "chain" | "figures"] => {
             Some(Need::Cluster(Right::Read))
         }
         _ => None,

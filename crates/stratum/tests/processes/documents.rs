@@ -11,11 +11,11 @@ const WIRE_PARTS: [&str; 4] = ["door", "protocol", "api", "main.rs"];
 const DISTRIBUTED_WORDS: [&str; 5] =
     ["stratum_net", "stratum_log", "stratum_store", ".peers()", ".log()"];
 
-fn repository() -> &'static Path {
+pub fn repository() -> &'static Path {
     Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../.."))
 }
 
-fn read(path: impl AsRef<Path>) -> String {
+pub fn read(path: impl AsRef<Path>) -> String {
     fs::read_to_string(repository().join(path)).unwrap()
 }
 

@@ -16,6 +16,7 @@ mod log;
 mod members;
 mod node;
 mod ns;
+mod operations;
 mod readme;
 mod recover;
 mod security;

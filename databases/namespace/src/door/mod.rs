@@ -8,6 +8,7 @@
 
 mod accept;
 mod barriers;
+mod browse;
 mod budget;
 mod connection;
 mod greeting;
@@ -32,6 +33,7 @@ use stratum_stack::{Database, Handle};
 use tokio::sync::Semaphore;
 
 use self::barriers::Barriers;
+pub use self::browse::{Sight, browse};
 use self::budget::Budget;
 use self::hub::Hub;
 use self::traffic::Traffic;

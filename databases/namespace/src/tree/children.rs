@@ -3,6 +3,8 @@
 //! A parent of n children uses slots 0 to n − 1, and the last child moves into any slot that is
 //! freed. So a listing never steps over deleted keys, however many locks came and went before.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use stratum_stack::{Direction, Fault, Read, Txn};
 
@@ -47,7 +49,11 @@ pub fn names(store: &impl Read, path: &str, node: &Node) -> Result<Vec<Bytes>, F
         let name = |slot| store.get(&slot_key(path, slot))?.ok_or_else(empty_slot);
         return (0..node.children).map(name).collect();
     }
-    let (first, end) = (slot_key(path, 0), slot_key(path, node.children));
+    names_in(store, path, 0..node.children)
+}
+
+pub fn names_in(store: &impl Read, path: &str, slots: Range<u32>) -> Result<Vec<Bytes>, Fault> {
+    let (first, end) = (slot_key(path, slots.start), slot_key(path, slots.end));
     store.range(&first, Some(&end), Direction::Forward).map(|row| Ok(row?.1)).collect()
 }
 

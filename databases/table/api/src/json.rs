@@ -11,7 +11,6 @@ use crate::pb::{Row, Value};
 
 pub fn row(row: Row) -> Json {
     let key = row.key.unwrap_or_default();
-    let text_or_bytes = |key| str::from_utf8(key).map_or_else(|_| bytes(key), Into::into);
     let columns = row.columns.into_iter().map(|(name, it)| (name, value(it)));
     let mut json = json!({
         "partition": text_or_bytes(&key.partition),
@@ -35,6 +34,10 @@ fn value(value: Value) -> Json {
         Some(Kind::Flag(flag)) => flag.into(),
         None => Json::Null,
     }
+}
+
+pub fn text_or_bytes(either: &[u8]) -> Json {
+    str::from_utf8(either).map_or_else(|_| bytes(either), Into::into)
 }
 
 fn bytes(bytes: &[u8]) -> Json {

@@ -239,7 +239,7 @@ fn print_welcome(file: &ClusterFile, path: &Path) {
         println!("  key-value (etcd)       {address}");
     }
     let scheme = if file.certs.is_some() { "https" } else { "http" };
-    println!("  status                 {scheme}://{}/v1/status", first.http);
+    println!("  console                {scheme}://{}/", first.http);
     if let Some(certs) = &file.certs {
         println!("  certificates           {}", certs.display());
     }

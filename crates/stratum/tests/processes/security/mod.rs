@@ -1,6 +1,7 @@
 //! A cluster with TLS, and those who should not get into it.
 
 mod certificates;
+mod console;
 mod rights;
 mod secrets;
 

@@ -40,7 +40,7 @@ fn denied(cluster: &ScratchCluster, client: &str, words: &str) {
     assert!(comes_true(|| is_denial(&why())), "{client}: {words}: {}", why());
 }
 
-fn is_denial(why: &str) -> bool {
+pub(super) fn is_denial(why: &str) -> bool {
     ["lacks the right", "permission denied"].iter().any(|it| why.contains(it))
 }
 

@@ -1,0 +1,35 @@
+//! The metrics that say how a node is, and not what it has done. They are what alerts look at.
+
+use crate::Node;
+
+impl Node {
+    /// Call it before each scrape. It asks no other node.
+    pub fn set_gauges(&self) {
+        let set =
+            |name, help, value: u64| _ = self.host().metrics().gauge(name, help).set(value as i64);
+        let (own, meta) = (self.reports(), self.meta().status());
+        let shards = || own.shards.values();
+        let playing = || shards().filter_map(|it| it.playing.as_ref());
+        let down = shards().filter(|it| it.outage.is_some()).count();
+        let impaired = shards().filter(|it| it.problem.is_some()).count();
+        let lag = playing().map(|it| it.lag_seconds).fold(0, Ord::max);
+        let delay = playing().map(|it| it.backup_delay_seconds).fold(0, Ord::max);
+        let bytes = playing().map(|it| it.load.bytes).sum();
+        set("shards_hosted", "Shards that this node has a part in", shards().count() as u64);
+        set("shards_down", "Of those, the ones that it cannot use", down as u64);
+        set("shards_impaired", "Of those, the ones for which it awaits something", impaired as u64);
+        set("replica_lag_seconds", "How long entries wait for its slowest replica", lag);
+        set("backup_delay_seconds", "How far behind their schedule its backups are", delay);
+        set("store_bytes", "Size of its replicas' stores", bytes);
+        set("storage_failed", "1 if it cannot write its log", own.disk.failure.is_some().into());
+        set("meta_caught_up", "1 if it hears the MetaStore", meta.caught_up.into());
+        set("meta_term", "The MetaStore's term, which grows with each election", meta.term);
+
+        let map = self.map();
+        let moving = map.shards.values().filter(|it| it.moving.is_some()).count();
+        set("cluster_nodes", "Nodes on the map", map.nodes.len() as u64);
+        set("cluster_nodes_lost", "Nodes that are being replaced", map.roll.lost.len() as u64);
+        set("cluster_shards", "Shards on the map", map.shards.len() as u64);
+        set("cluster_shards_moving", "Shards on their way to other nodes", moving as u64);
+    }
+}

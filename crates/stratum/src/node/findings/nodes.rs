@@ -1,0 +1,99 @@
+//! Findings about nodes, and their disks.
+
+use std::collections::BTreeMap;
+
+use stratum_cluster::{MemberState, NodeStatus, Overview};
+
+use super::Finding;
+use super::Severity::{Note, Warning};
+
+const DISK_PERCENT_MAX: u8 = 85;
+
+pub(super) fn works(node: &NodeStatus) -> bool {
+    node.answers && node.disk.failure.is_none()
+}
+
+pub(super) fn of(Overview { nodes, .. }: &Overview) -> Vec<Finding> {
+    type Test = fn(&NodeStatus) -> bool;
+    let those = |test: Test| nodes.iter().filter(move |node| test(node));
+    let ids = |test| Vec::from_iter(those(test).map(|node| node.member.id));
+
+    let is_silent: Test = |it| !it.answers && !is_idle(it);
+    let advice = "Restart what has stopped, or mend the network. Where there are nodes to spare, others take \
+        over after `replace_after`. For a machine that is gone, see docs/runbook.md.";
+    let silent =
+        Warning.about("nodes", &ids(is_silent), ["does not answer", "do not answer"], advice);
+    let silent = silent.map(|it| it.with(silent_domains(nodes)));
+
+    let has_failed: Test = |it| it.disk.failure.is_some();
+    let why = those(has_failed)
+        .filter_map(|it| Some(format!("{}: {}", it.member.id, it.disk.failure.as_ref()?)));
+    let advice = "Make room on the disk, or replace it, and restart the node.";
+    let failed = Warning.about(
+        "nodes",
+        &ids(has_failed),
+        ["cannot write its log", "cannot write their logs"],
+        advice,
+    );
+
+    let is_filling: Test =
+        |it| it.disk.failure.is_none() && it.disk.used_percent >= Some(DISK_PERCENT_MAX);
+    let mut fullest = Vec::from_iter(
+        those(is_filling).filter_map(|it| Some((it.disk.used_percent?, it.member.id))),
+    );
+    fullest.sort_by_key(|&(used, _)| std::cmp::Reverse(used));
+    let advice = "Grow the disk, add nodes, or move shards off it with `stratum node drain`.";
+    let filling = Warning.about(
+        "nodes",
+        &ids(is_filling),
+        ["has a disk that is nearly full", "have disks that are nearly full"],
+        advice,
+    );
+
+    let is_replaced: Test = |it| it.member.state == MemberState::Lost && is_idle(it);
+    let is_draining: Test = |it| it.member.state == MemberState::Draining;
+    let findings = [
+        silent,
+        failed.map(|it| it.with(why)),
+        filling.map(|it| it.with(fullest.iter().map(|(used, node)| format!("{node}: {used}% used")))),
+        Note.about(
+            "nodes",
+            &ids(is_replaced),
+            ["is lost, and others have taken its place", "are lost, and others have taken their places"],
+            "One that returns is given work again. If it never will, say so with `stratum node drain`.",
+        ),
+        Note.about(
+            "nodes",
+            &ids(is_draining),
+            ["is draining", "are draining"],
+            "Leave it running until `stratum node list` says that it is drained.",
+        ),
+    ];
+    findings.into_iter().flatten().collect()
+}
+
+/// Nothing is expected of it.
+fn is_idle(NodeStatus { member, .. }: &NodeStatus) -> bool {
+    member.state != MemberState::Active && member.shards.is_empty() && !member.is_meta_member
+}
+
+/// Where a whole zone or rack is silent, that is where to look.
+fn silent_domains(nodes: &[NodeStatus]) -> Vec<String> {
+    let mut zones = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+    for NodeStatus { member, answers, .. } in nodes {
+        let racks = zones.entry(&member.location.zone).or_default();
+        racks.entry(&member.location.rack).or_default().push(*answers);
+    }
+    let is_out = |answers: &[bool]| answers.len() > 1 && !answers.contains(&true);
+    let mut out = Vec::new();
+    for (zone, racks) in zones {
+        if !zone.is_empty() && is_out(&Vec::from_iter(racks.values().flatten().copied())) {
+            out.push(format!("all of zone {zone} is silent"));
+            continue;
+        }
+        let place = if zone.is_empty() { String::new() } else { format!(" in zone {zone}") };
+        let racks = racks.iter().filter(|(rack, answers)| !rack.is_empty() && is_out(answers));
+        out.extend(racks.map(|(rack, _)| format!("all of rack {rack}{place} is silent")));
+    }
+    out
+}

@@ -1,0 +1,94 @@
+use serde_json::{from_value, json};
+use stratum_cluster::{MemberState, Overview};
+use stratum_types::NodeId;
+
+/// Racks of twenty in five zones, and a shard for every five nodes, with a copy in each zone.
+fn healthy(nodes: u32) -> Overview {
+    let (per_zone, name) = (nodes / 5, |node: u32| format!("n{}", node + 1));
+    let copies = |shard: u32| Vec::from_iter((0..5).map(|zone| name(zone * per_zone + shard)));
+    let node = |node| {
+        json!({
+            "id": name(node), "address": "", "zone": format!("z{}", node / per_zone + 1),
+            "rack": format!("r{}", node / 20 + 1), "state": "active",
+            "is_meta_member": node % per_zone == 0, "shards": [format!("s{}", node % per_zone + 1)],
+            "answers": true, "disk": {"used_percent": 40},
+        })
+    };
+    let shard = |shard| {
+        let replica = |node| json!({"node": node, "applied": 90_000, "lag_seconds": 0});
+        json!({
+            "id": format!("s{}", shard + 1), "purpose": {"databases": shard}, "datasets": {},
+            "segment": 0, "loglet": "native", "log_servers": copies(shard), "trimmed": 0,
+            "committed": 90_000, "leaseholders": [], "layers_off": [], "backup_delay_seconds": 0,
+            "load": {"bytes": 0, "reads_per_second": 0, "writes_per_second": 0, "is_sweeping": false},
+            "replicas": Vec::from_iter(copies(shard).into_iter().map(replica)), "problems": {},
+        })
+    };
+    let overview = json!({
+        "meta_store": {"members": copies(0), "term": 1, "voting": true, "caught_up": true},
+        "nodes": Vec::from_iter((0..nodes).map(node)),
+        "shards": Vec::from_iter((0..per_zone).map(shard)),
+    });
+    from_value(overview).unwrap()
+}
+
+fn said(overview: &Overview) -> Vec<String> {
+    let findings = super::of(overview).into_iter();
+    findings
+        .map(|it| format!("{:?}: {} {:?}", it.severity, it.what, it.details).replace('"', ""))
+        .collect()
+}
+
+#[test]
+fn a_sound_cluster_has_none() {
+    assert!(said(&healthy(1000)).is_empty());
+}
+
+#[test]
+fn a_lost_zone_and_a_lost_rack_of_a_thousand_nodes_take_a_few_lines() {
+    let mut cluster = healthy(1000);
+    (200..400).chain(420..440).for_each(|node| cluster.nodes[node].answers = false);
+    cluster.shards[0].problems.insert(NodeId(1), "n201 is silent".into());
+    let expected = [
+        "Warning: The MetaStore has 4 of its 5 members, without n201 []",
+        "Warning: 220 nodes do not answer: n201-n400, n421-n440 \
+         [all of zone z2 is silent, all of rack r22 in zone z3 is silent]",
+        "Warning: 200 shards have too few copies: s1-s200 [s1-s20, s41-s200: 4 of 5 log servers work, \
+         s21-s40: 3 of 5 log servers work, and it stops if one more fails]",
+    ];
+    assert_eq!(said(&cluster), expected);
+}
+
+#[test]
+fn each_trouble_is_named_and_the_worst_comes_first() {
+    let mut cluster = healthy(50);
+    cluster.nodes[1].disk.failure = Some("No space left on device".into());
+    cluster.nodes[2].disk.used_percent = Some(93);
+    cluster.nodes[3].member.state = MemberState::Draining;
+    cluster.shards[2].problems.insert(NodeId(3), "a snapshot from n13".into());
+    cluster.shards[3].replicas[1].applied.0 = 1000;
+    cluster.shards[4].backup_delay_seconds = 75;
+    let at = |nodes: [&str; 2]| json!({"servers": nodes, "replicas": nodes});
+    let repair =
+        json!({"id": 1, "from": at(["n2", "n6"]), "to": at(["n6", "n7"]), "reason": "repair"});
+    cluster.shards[5].moving = from_value(repair).unwrap();
+    cluster.shards[9].down = Some("it awaits n10".into());
+    let expected = [
+        "Down: s10 is down [it awaits n10]",
+        "Warning: n2 cannot write its log [n2: No space left on device]",
+        "Warning: n3 has a disk that is nearly full [n3: 93% used]",
+        "Warning: s2 has too few copies [4 of 5 log servers work]",
+        "Warning: s3 is waiting for something [n3 says: a snapshot from n13]",
+        "Warning: s4 has a replica that lags [n14 is 89000 entries and 0 s behind]",
+        "Warning: s5 is behind with its backup [75 s late]",
+        "Note: n4 is draining []",
+        "Note: s6 is being repaired [onto n7 (repair)]",
+    ];
+    assert_eq!(said(&cluster), expected);
+}
+
+#[test]
+fn a_long_list_is_cut_short() {
+    let odd = Vec::from_iter((1..100).step_by(2).map(NodeId));
+    assert_eq!(super::named(&odd), "n1, n3, n5, n7, n9, n11, n13, n15 and 42 more");
+}

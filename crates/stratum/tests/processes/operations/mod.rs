@@ -1,0 +1,5 @@
+//! What an operator works with: the console, status, metrics, logs, and the files in `deploy/`.
+
+mod browser;
+mod console;
+mod deploy;

@@ -1,0 +1,24 @@
+# For `promtool test rules`.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="stratum", cluster="k", instance="a"}', values: 1x20}
+      - {series: 'up{job="stratum", cluster="k", instance="b"}', values: 1 0 0 1x5 0x12}
+      - {series: 'up{job="stratum", cluster="k", instance="c"}', values: 1x8 0x12}
+      - {series: 'stratum_disk_free_bytes{instance="a"}', values: 50x9 10x10}
+      - {series: 'stratum_disk_size_bytes{instance="a"}', values: 100x20}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: StratumNodesDown} # a restart is no alert
+      - {eval_time: 9m, alertname: StratumDiskNearlyFull}
+      - {eval_time: 18m, alertname: StratumClusterUnreachable}
+      - eval_time: 18m
+        alertname: StratumNodesDown
+        exp_alerts:
+          - exp_labels: {cluster: k, severity: warning}
+            exp_annotations: {summary: 2 nodes do not answer, description: "See docs/runbook.md#a-lost-node."}
+      - eval_time: 18m
+        alertname: StratumDiskNearlyFull
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: a has 10% of its disk left, description: "See docs/runbook.md#a-full-disk."}

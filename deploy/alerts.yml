@@ -1,0 +1,105 @@
+# Alerts for Prometheus. What can befall many nodes at once is counted, so that a lost zone is one alert.
+groups:
+  - name: stratum
+    rules:
+      - alert: StratumShardDown
+        expr: count by (cluster) (stratum_shards_down > 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes have a shard that they cannot use"
+          description: "`stratum status` says whether it is down for all, and what is awaited. See docs/runbook.md#a-lost-majority."
+      - alert: StratumMetaStoreDown
+        expr: max by (cluster) (stratum_meta_caught_up) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node hears the MetaStore, so no shard can fail over"
+          description: "See docs/runbook.md#a-lost-majority."
+      - alert: StratumClusterUnreachable
+        expr: max by (cluster) (up{job="stratum"}) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node can be scraped"
+          description: "Either all are down, or Prometheus's certificate or rights are wrong."
+      - alert: StratumCannotWrite
+        expr: stratum_storage_failed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its log"
+          description: "See docs/runbook.md#a-full-disk."
+      - alert: StratumNodesDown
+        expr: count by (cluster) (up{job="stratum"} == 0)
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes do not answer"
+          description: "See docs/runbook.md#a-lost-node."
+      - alert: StratumShardsImpaired
+        expr: count by (cluster) (stratum_shards_impaired > 0)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} nodes have long awaited something for a shard"
+          description: "`stratum status` says what."
+      - alert: StratumDiskNearlyFull
+        expr: stratum_disk_free_bytes / stratum_disk_size_bytes < 0.15
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
+          description: "See docs/runbook.md#a-full-disk."
+      - alert: StratumDiskFillingFast
+        expr: predict_linear(stratum_disk_free_bytes[1h], 4 * 3600) < 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will fill its disk within four hours"
+          description: "See docs/runbook.md#a-full-disk."
+      - alert: StratumDiskSlow
+        expr: rate(stratum_storage_commit_seconds_sum[5m]) / rate(stratum_storage_commit_seconds_count[5m]) > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} takes {{ $value | humanizeDuration }} to sync its log"
+          description: "Look at its disk, or drain it."
+      - alert: StratumDiskDamaged
+        expr: increase(stratum_storage_damaged_chunks_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has found damage in its log files"
+          description: "It fetches those records again. Drain it, and replace the disk."
+      - alert: StratumReplicaLagging
+        expr: stratum_replica_lag_seconds >= 3
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica on {{ $labels.instance }} is {{ $value }} s behind"
+          description: "Look at its disk and CPU, or split the shard."
+      - alert: StratumBackupLate
+        expr: max by (cluster) (stratum_backup_delay_seconds) > 120
+        labels: {severity: warning}
+        annotations:
+          summary: "The backup is {{ $value }} s behind its schedule"
+          description: "The log is kept for it for five to ten minutes. Run `stratum backup status`."
+      - alert: StratumOverloaded
+        expr: sum by (cluster) (rate(stratum_table_shed_total[5m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanize }} calls a second are refused as overloaded"
+          description: "Add nodes, or split the busiest shard."
+      - alert: StratumMetaStoreUnstable
+        expr: max by (cluster) (changes(stratum_meta_term[30m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "The MetaStore keeps electing leaders"
+          description: "Unless you are restarting nodes, look at its members' network and disks."
+      - alert: StratumCertificateExpiring
+        expr: stratum_certificate_expiry_seconds - time() < 14 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}"
+          description: "Renew it with `stratum certs node`. No restart is needed."

@@ -130,6 +130,15 @@ Recovery on the same stream is held by `a_queue_that_stands_is_shed_and_every_ca
   node, and then serializably at that revision at the next, which had not applied it yet. Such a read now waits.
   With that read added, 16 of 32 seeds of the `kv` simulation fail without the fix.
 - **Watches went silent when their replica moved away** ([the key-value store](the-key-value-store.md)).
+- **A lock had two holders** (the audit, 6 times in 3 scenarios). A client gave up on a paused node, and got the lock
+  from another with the same lease. The first node cleaned up "unless the key was put since", but its own put had
+  landed last, so it deleted the holder's key. We had taken the order of the log for the order of the calls.
+  Deleting only a key that the call itself made is safe, but a client that gives up twice then stays in line, with
+  no fault at all, and blocks everybody. So a call that met a key may delete it too, if somebody is still ahead:
+  then nobody can have won with it. `a_call_that_was_given_up_never_takes_the_lock_from_its_retry` tries every
+  order of five steps, and failed before the fix. The same tests showed three more: a holder that asked again and
+  gave up lost its lock, a waiter was told that its live lease had expired, and a late put that won for a caller
+  who had gone kept the lock.
 
 ## Found by fuzzing
 - **An entry that named one layer twice hung the node.** The layer waited for its own lock, on the thread that runs

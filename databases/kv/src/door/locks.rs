@@ -9,8 +9,8 @@ use tokio::sync::oneshot;
 use tonic::{Code, Status};
 
 use super::{Door, Streaming, timed_out};
-use crate::history::Revision;
-use crate::pb::compare::{Operand, Target};
+use crate::history::{Lease, Revision};
+use crate::pb::compare::{Operand, Relation, Target};
 use crate::pb::range_request::SortTarget;
 use crate::pb::request_op::Request;
 use crate::pb::response_op::Response;
@@ -45,23 +45,50 @@ impl Door {
                 Ok(place) => place,
                 Err(status) => return drop(answer.send(Err(status))),
             };
+            let is_late = answer.is_closed();
             let first = tokio::select! {
                 biased;
-                first = door.until_first(&leader) => first,
                 () = answer.closed() => Err(timed_out()),
+                first = door.until_first(&leader) => first,
             };
-            let (key, has_failed, leader) = (leader.key.clone(), first.is_err(), Some(leader));
-            let _ = answer.send(first.map(|header| pb::CampaignResponse { header, leader }));
-            // Not if the client has asked again since, here or at another node, and may hold it.
-            if has_failed {
-                let delete = pb::DeleteRequest { key: key.clone(), ..Default::default() };
-                let untouched = (Target::Mod, Operand::ModRevision(joined));
-                let _or_with_its_lease =
-                    door.only_if(&key, untouched, Request::Delete(delete)).await;
+            let won =
+                first.map(|header| pb::CampaignResponse { header, leader: Some(leader.clone()) });
+            let (is_first, is_told) = (won.is_ok(), answer.send(won).is_ok());
+            // A late put that met a key has most likely met that of its own retry, which still waits.
+            let has_met_retry = is_late && leader.rev != joined;
+            if !(is_first && is_told || has_met_retry) {
+                let _or_with_its_lease = door.leave(leader, joined).await;
             }
         };
         self.host.spawn(contending).detach();
         answered.await.map_err(|_| timed_out())?
+    }
+
+    /// Deletes the key of a call that did not give its client the lock, unless another call may have.
+    ///
+    /// All calls with one lease share the key, and their puts land in any order. So the key must be
+    /// untouched since this call's put, and besides either no put came before that one, or somebody
+    /// is still ahead, and then always was. Both are decided in the log, however late it gets there.
+    async fn leave(&self, place: pb::LeaderKey, joined: Revision) -> Result<(), Status> {
+        let delete = pb::DeleteRequest { key: place.key.clone(), ..Default::default() };
+        let mut leaving = Request::Delete(delete);
+        if place.rev != joined {
+            let pb::RangeRequest { key, range_end, .. } = line(&place.name, SortOrder::Ascend);
+            let none_is_older = pb::Compare {
+                key,
+                range_end,
+                target: Target::Create.into(),
+                relation: Relation::Greater.into(),
+                operand: Some(Operand::CreateRevision(place.rev - 1)),
+            };
+            leaving = Request::Txn(pb::TxnRequest {
+                compare: vec![none_is_older],
+                success: Vec::new(),
+                failure: vec![pb::RequestOp { request: Some(leaving) }],
+            });
+        }
+        let untouched = (Target::Mod, Operand::ModRevision(joined));
+        self.only_if(&place.key, untouched, leaving).await.map(drop)
     }
 
     /// Returns the contender's place, which it keeps if it had one, and the revision of this put.
@@ -101,7 +128,13 @@ impl Door {
             let Some(Response::Range(found)) =
                 look.responses.into_iter().find_map(|op| op.response)
             else {
-                return Err(Status::unknown("mutex: session is expired"));
+                let lease = self.sound(Lease::load(&self.fresh_view().await?, place.lease))?;
+                return Err(match lease {
+                    Some(_) => {
+                        Status::aborted("mutex: the key was deleted while it waited; ask again")
+                    }
+                    None => Status::unknown("mutex: session is expired"),
+                });
             };
             let Some(ahead) = found.kvs.into_iter().next() else { return Ok(look.header) };
             let start_revision = look.header.unwrap_or_default().revision + 1;

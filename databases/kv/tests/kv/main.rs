@@ -1,8 +1,9 @@
-//! What a comparison with etcd cannot show: limits, compaction's work, and slow watchers. The rest
-//! is in `crates/stratum/tests/processes/kv.rs` and `sim/src/stack/kv`.
+//! What a comparison with etcd cannot show: limits, compaction's work, slow watchers and late
+//! calls. The rest is in `crates/stratum/tests/processes/kv.rs` and `sim/src/stack/kv`.
 
 mod compaction;
 mod limits;
+mod locks;
 mod watches;
 
 use std::sync::Arc;
@@ -43,11 +44,15 @@ fn simulate(test: impl AsyncFnOnce(Rig)) {
                 .serve(Kv)
         };
         let shard = TestShard::start(&sim, 3, stack).await;
-        let kv = shard.database::<Kv>(2);
-        let settings = Settings { cluster_id: 1, history: HISTORY, url_of: Box::new(|_| None) };
-        let (door, open) = Door::open(kv.host().clone(), kv, settings);
+        let (door, open) = open_door(&shard, 2);
         test(Rig { sim, shard, door, open }).await;
     });
+}
+
+fn open_door(shard: &TestShard, node: u32) -> (Arc<Door>, Task) {
+    let kv = shard.database::<Kv>(node);
+    let settings = Settings { cluster_id: 1, history: HISTORY, url_of: Box::new(|_| None) };
+    Door::open(kv.host().clone(), kv, settings)
 }
 
 fn put(key: impl Into<Bytes>, value: impl Into<Bytes>) -> pb::PutRequest {

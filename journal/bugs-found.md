@@ -144,3 +144,10 @@ Recovery on the same stream is held by `a_queue_that_stands_is_shed_and_every_ca
 - **An entry that named one layer twice hung the node.** The layer waited for its own lock, on the thread that runs
   every protocol. No client and no honest node writes such an entry. It now halts only that replica. The `entries`
   target of `no_decoder_is_fooled_or_brought_down` hung before the fix.
+
+## Doubts that the table store's author left
+Both are in [going back, and names used twice](going-back-and-names-used-twice.md).
+- **A watch skipped changes after a restore or an accepted loss**, without a word, because versions are given out
+  again. `a_watch_cannot_go_on_across_a_loss` and `indexes_expiry_and_the_feed_come_back_and_an_old_cursor_is_refused`.
+- **A retry took effect a second time** in a new table of the same name, if its partition was now on another shard.
+  `a_retry_does_not_land_in_a_new_table_of_the_same_name`.

@@ -3,6 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use axum::body::{Body, Bytes};
+use http_body_util::BodyExt;
+
 const NODE_BYTES_MAX: usize = 256 << 20;
 /// What a stream may hold even when the budget is spent, so that a few greedy clients do not shut
 /// out the modest ones.
@@ -16,25 +19,53 @@ pub struct Budget(Arc<AtomicUsize>);
 
 /// One holder's part. It is updated once a turn, so a thread may overshoot by a turn's worth.
 pub struct Share {
-    spent: Arc<AtomicUsize>,
+    budget: Budget,
     held: usize,
+}
+
+struct Unsent {
+    bytes: Bytes,
+    _share: Share,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
 }
 
 impl Budget {
     pub fn share(&self) -> Share {
-        Share { spent: self.0.clone(), held: 0 }
+        Share { budget: self.clone(), held: 0 }
+    }
+
+    pub fn allows(&self, bytes: usize) -> bool {
+        bytes < MODEST_BYTES || self.0.load(Relaxed) < NODE_BYTES_MAX
+    }
+
+    /// Counts each part of a response until the connection lets go of it: when it has been sent.
+    pub fn count_unsent(&self, body: Body) -> Body {
+        let budget = self.clone();
+        let count = move |bytes: Bytes| {
+            budget.0.fetch_add(bytes.len(), Relaxed);
+            Bytes::from_owner(Unsent {
+                _share: Share { budget: budget.clone(), held: bytes.len() },
+                bytes,
+            })
+        };
+        Body::new(body.map_frame(move |frame| frame.map_data(&count)))
     }
 }
 
 impl Share {
     pub fn allows(&self, bytes: usize) -> bool {
-        bytes < MODEST_BYTES || self.spent.load(Relaxed) < NODE_BYTES_MAX
+        self.budget.allows(bytes)
     }
 
     pub fn hold(&mut self, bytes: usize) {
         let bytes = bytes / STEP_BYTES * STEP_BYTES;
         if bytes != self.held {
-            self.spent.fetch_add(bytes.wrapping_sub(self.held), Relaxed);
+            self.budget.0.fetch_add(bytes.wrapping_sub(self.held), Relaxed);
             self.held = bytes;
         }
     }

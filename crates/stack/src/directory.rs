@@ -80,6 +80,9 @@ pub struct Dataset {
     pub id: DatasetId,
     /// In order, and covering every hash once.
     pub ranges: Vec<HashRange>,
+    /// An earlier one had this name. That was removed before this one's ID was given out.
+    #[serde(default)]
+    pub is_successor: bool,
     /// The database's own.
     #[serde(default)]
     pub notes: Vec<u8>,
@@ -112,7 +115,7 @@ impl Dataset {
             last_hash: (boundary(index + 1) - 1) as u64,
             shard,
         });
-        Self { id, ranges: ranges.collect(), notes: Vec::new() }
+        Self { id, ranges: ranges.collect(), is_successor: false, notes: Vec::new() }
     }
 
     /// With the hashes of `parent` from `first_hash` up given to `heir`, if it still has them.

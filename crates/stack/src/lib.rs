@@ -36,7 +36,7 @@ pub use ownership::{Ownership, Place, Slice};
 pub use proposal::{Proposal, ReplyTo};
 pub use replica::{Condition, Load, Rebuild, Replica, Sweep};
 pub use stack::{Parts, Stack};
-pub use state::{Mark, Read, Tally, Txn, View};
+pub use state::{Era, Mark, Read, Tally, Txn, View};
 pub use stratum_host::WallTime;
 pub use stratum_store::Direction;
 pub use stratum_types::Position;

@@ -23,6 +23,8 @@ use crate::map::{Key, ShardRecord, to_json};
 const RESTORED: &str = "backup/restored-from";
 /// Room for the entries that a backup which still runs may add between two attempts.
 const POSITIONS_SKIPPED: u64 = 1_000_000;
+/// Room for the datasets that were made too late for the backup, whose IDs clients may still hold.
+const DATASET_IDS_SKIPPED: u32 = 100_000;
 /// A node that dies is given up on much sooner.
 const REBUILD_WAIT: Duration = Duration::from_secs(24 * 3600);
 const OPEN_WAIT: Duration = Duration::from_secs(60);
@@ -61,7 +63,7 @@ impl Backups {
         let mut registers = vec![
             (RESTORED.to_owned(), to_json(&(point.vault.id(), time))),
             (Key::Cluster.to_string(), to_json(&map.cluster)),
-            (Key::LastDatasetId.to_string(), to_json(&map.last_dataset_id)),
+            (Key::LastDatasetId.to_string(), to_json(&(map.last_dataset_id + DATASET_IDS_SKIPPED))),
         ];
         for (database, datasets) in &map.datasets {
             let register = |(name, dataset): (&String, _)| {

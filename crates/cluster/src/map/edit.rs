@@ -138,16 +138,26 @@ impl Node {
         let first = self.map().first_dataset_shard();
         let purposes = Vec::from_iter((first..first + shard_count).map(Purpose::Databases));
         let shards = self.ensure_shards(&purposes).await?;
-        let mut id = 0;
-        self.update(Key::LastDatasetId, |last| {
-            id = last.unwrap_or(0) + 1;
-            Some(id)
-        })
-        .await?;
-        let dataset = Dataset::spread(DatasetId(id), &shards);
-        self.update(Key::Dataset { database, name }, |taken| {
-            taken.is_none().then(|| dataset.clone())
-        })
-        .await
+        let key = Key::Dataset { database, name }.to_string();
+        let mut register = self.meta().read(&key).await?;
+        let mut is_created = false;
+        // Each try takes a new ID, after it has seen the name free: see `Dataset::is_successor`.
+        while !is_created && (register.version == Version::ZERO || register.value == to_json(&())) {
+            let mut id = 0;
+            self.update(Key::LastDatasetId, |last| {
+                id = last.unwrap_or(0) + 1;
+                Some(id)
+            })
+            .await?;
+            let is_successor = register.version > Version::ZERO;
+            let dataset = Dataset { is_successor, ..Dataset::spread(DatasetId(id), &shards) };
+            (register, is_created) =
+                match self.meta().swap(&key, register.version, to_json(&dataset)).await? {
+                    Swap::Done(register) => (register, true),
+                    Swap::Lost(register) => (register, false),
+                };
+        }
+        self.absorb([(key, register)]);
+        Ok(is_created)
     }
 }

@@ -3,13 +3,14 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use siphasher::sip128::SipHasher24;
 use stratum_host::{Host, WallTime};
-use stratum_stack::{Failure, FailureKind};
+use stratum_stack::{Dataset, DatasetId, Failure, FailureKind};
 use xxhash_rust::xxh3::xxh3_128;
 
 /// Issuing one writes nothing, and it is good on every shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SessionId {
     pub(super) name: Name,
+    newest_dataset: DatasetId,
     signature: [u8; 16],
 }
 
@@ -23,17 +24,35 @@ pub(super) struct Name {
 impl SessionId {
     /// `secret` is the cluster's: random, and the same on every node.
     pub fn issue(host: &Host, secret: &[u8]) -> Self {
-        Self::signed(Name { issued: host.wall_time(), random: host.random() }, secret)
+        Self::issue_knowing(host, secret, DatasetId(0))
+    }
+
+    /// For a database whose datasets can be removed, with the highest ID that this node knows.
+    pub fn issue_knowing(host: &Host, secret: &[u8], newest_dataset: DatasetId) -> Self {
+        let name = Name { issued: host.wall_time(), random: host.random() };
+        Self::signed(name, newest_dataset, secret)
+    }
+
+    /// Refuses a session that may have written to an earlier dataset of the same name. The answers
+    /// are with that one's shards, so a retry would take effect again.
+    #[inline]
+    pub fn check_fit_for(&self, dataset: &Dataset) -> Result<(), Failure> {
+        if dataset.is_successor && self.newest_dataset < dataset.id {
+            let why = "the name was dropped and used again since the session began; open a new one";
+            return Err(FailureKind::Expired.because(why));
+        }
+        Ok(())
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        [self.name.to_bytes(), self.signature].concat()
+        [&self.name.to_bytes()[..], &self.signature, &self.newest_dataset.0.to_be_bytes()].concat()
     }
 
     /// Refuses whatever was not issued with this `secret`.
     pub fn parse(bytes: &[u8], secret: &[u8]) -> Result<Self, Failure> {
-        if let ([name, signature], []) = bytes.as_chunks() {
-            let id = Self::signed(Name::from_bytes(*name), secret);
+        if let ([name, signature], &[a, b, c, d]) = bytes.as_chunks() {
+            let newest_dataset = DatasetId(u32::from_be_bytes([a, b, c, d]));
+            let id = Self::signed(Name::from_bytes(*name), newest_dataset, secret);
             // As numbers, so that the time taken does not tell how much of a guess was right.
             if u128::from_ne_bytes(id.signature) == u128::from_ne_bytes(*signature) {
                 return Ok(id);
@@ -42,9 +61,12 @@ impl SessionId {
         Err(FailureKind::Invalid.because("this cluster did not issue that session; open a new one"))
     }
 
-    fn signed(name: Name, secret: &[u8]) -> Self {
-        let key = xxh3_128(secret).to_le_bytes();
-        Self { name, signature: SipHasher24::new_with_key(&key).hash(&name.to_bytes()).as_bytes() }
+    fn signed(name: Name, newest_dataset: DatasetId, secret: &[u8]) -> Self {
+        let (key, mut signed) = (xxh3_128(secret).to_le_bytes(), [0; 20]);
+        signed[..16].copy_from_slice(&name.to_bytes());
+        signed[16..].copy_from_slice(&newest_dataset.0.to_be_bytes());
+        let signature = SipHasher24::new_with_key(&key).hash(&signed).as_bytes();
+        Self { name, newest_dataset, signature }
     }
 }
 

@@ -1,11 +1,11 @@
 //! Filling a replica's store from outside the cluster: some rows, and then entries of another log.
 
 use bytes::Bytes;
-use stratum_types::{Position, wire};
+use stratum_types::Position;
 use tokio::sync::MutexGuard;
 
 use super::{Condition, Replica};
-use crate::state::{CURSOR, PLAYER};
+use crate::state::PLAYER;
 use crate::{Fault, Txn, View, WallTime};
 
 /// Databases' events gather until layers reload, and nobody is to hear these.
@@ -106,11 +106,10 @@ impl Rebuild<'_> {
 
     /// Makes the store durable, and has the replica play on from the start of its own log.
     pub async fn finish(self) -> Result<(), Fault> {
-        let (key, cursor) = ([&PLAYER.bytes(), CURSOR].concat(), wire::encode(&self.start));
+        let start = self.start;
         self.unblock(move |replica| {
             replica.reload()?;
-            replica.shared.store.write(&mut [(&key[..], Some(&cursor))].into_iter())?;
-            replica.shared.store.flush().map_err(Fault::from)
+            replica.begin_era_at(start).map_err(Fault::from)
         })
         .await?;
         self.replica.shared.condition.send_replace(Condition::Loading);

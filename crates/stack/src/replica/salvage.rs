@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
+use stratum_store::StoreError;
 use stratum_types::{Position, wire};
 
 use super::{Condition, Replica};
-use crate::Fault;
-use crate::state::{CURSOR, PLAYER};
+use crate::state::{CURSOR, ERA, PLAYER};
+use crate::{Era, Fault};
 
 /// An entry that no server supplies in this time is taken to be lost.
 const ENTRY_WAIT: Duration = Duration::from_secs(3);
@@ -33,11 +34,16 @@ impl Replica {
     /// between. Only one replica may: the others must copy its store.
     pub async fn skip_to(&self, position: Position) -> Result<(), Fault> {
         let _ = self.condition().wait_for(|now| matches!(now, Condition::Stranded(_))).await;
-        let store = self.shared.store.clone();
-        let (key, cursor) = ([&PLAYER.bytes(), CURSOR].concat(), wire::encode(&position));
-        let skip = move || {
-            store.write(&mut [(&key[..], Some(&cursor))].into_iter()).and_then(|()| store.flush())
-        };
-        self.shared.rescue(skip).await
+        let replica = self.clone();
+        self.shared.rescue(move || replica.begin_era_at(position)).await
+    }
+
+    /// Durably. It is drawn at random, since the disks that knew of earlier ones may be gone.
+    pub(super) fn begin_era_at(&self, position: Position) -> Result<(), StoreError> {
+        let (store, era) = (&self.shared.store, Era(self.shared.peers.host().random()));
+        let rows = [(CURSOR, wire::encode(&position)), (ERA, wire::encode(&era))];
+        let rows = rows.map(|(key, value)| ([&PLAYER.bytes(), key].concat(), value));
+        store.write(&mut rows.iter().map(|(key, value)| (&key[..], Some(value))))?;
+        store.flush()
     }
 }

@@ -3,12 +3,19 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use stratum_store::{Direction, Rows, Snapshot};
-use stratum_types::Position;
+use stratum_types::{Position, wire};
 
 use super::read::{store_key, store_range, untag};
+use super::{ERA, PLAYER};
 use crate::ownership::UNDIVIDED;
 use crate::{Fault, Ownership, Read, Tag};
+
+/// Names a history that has only ever grown. A restore or an accepted loss takes a shard back, and
+/// begins a new one, in which its database's counters repeat. A split's heir keeps its parent's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Era(pub(crate) u64);
 
 /// One keyspace as it was at one position. It never changes, and any thread may read it. Keeping
 /// it for long keeps old data on disk.
@@ -34,6 +41,11 @@ impl View {
     /// A read of a sharded database counts only if the view that it reads owns its place.
     pub fn ownership(&self) -> &Ownership {
         self.ownership.as_deref().unwrap_or(&UNDIVIDED)
+    }
+
+    pub fn era(&self) -> Result<Era, Fault> {
+        let stored = self.snapshot.get(&store_key(PLAYER, ERA))?;
+        Ok(stored.map(|era| wire::decode(&era)).transpose()?.unwrap_or_default())
     }
 
     /// Every keyspace, in the store's own terms. Replicas at one position have the same.

@@ -17,11 +17,13 @@ mod members;
 mod node;
 mod ns;
 mod operations;
+mod python;
 mod readme;
 mod recover;
 mod security;
 mod switch;
 mod table;
+mod unread_pages;
 mod watched_table;
 
 use std::process::{Command, Output};

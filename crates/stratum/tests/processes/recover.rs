@@ -8,6 +8,7 @@ use stratum::node::http::Status;
 use stratum::scratch_cluster::{ScratchCluster, eventually};
 use stratum_types::{NodeId, Position};
 
+use crate::json::Curl;
 use crate::{complaint, printed, start, stratum};
 
 const N: [NodeId; 6] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
@@ -164,4 +165,26 @@ fn stores_that_are_all_behind_the_trim_point_go_on_from_the_best() {
     stays_down(&cluster, &[N[1]], "replica");
     recover(&cluster);
     is_whole_with(&cluster, &["new", "old"]);
+}
+
+/// The versions that were lost are given out again, to writes that the cursor would skip.
+#[test]
+fn a_watch_cannot_go_on_across_a_loss() {
+    let mut cluster = start_with_a_row();
+    let curl = Curl::new(&cluster, "root");
+    table(&cluster, "feed t");
+    await_trim(&cluster);
+    N[4..].iter().for_each(|&node| cluster.kill(node));
+    put(&cluster, "lost");
+    let watched = table(&cluster, "watch t --once");
+    let cursor = watched.rsplit_once("cursor ").unwrap().1.trim();
+    N[1..=3].iter().for_each(|&node| cluster.wipe(node).unwrap());
+    restart(&mut cluster, &N[1..]);
+    stays_down(&cluster, &[N[1], N[5]], "the disks that n1, n2, n3 had");
+    recover(&cluster);
+    is_whole_with(&cluster, &["new", "old"]);
+    curl.fails(&format!("GET tables/t/watch?once&cursor={cursor}"), 410, "cursor_too_old");
+    let cursor = curl.token("GET tables/t/watch?once", "cursor");
+    cluster.restart_all().unwrap();
+    curl.ok(&format!("GET tables/t/watch?once&cursor={cursor}"));
 }

@@ -4,6 +4,7 @@ use serde_json::{Value, json};
 use stratum::scratch_cluster::ScratchCluster;
 use stratum_types::NodeId;
 
+use crate::json::Curl;
 use crate::{complaint, printed, start};
 
 /// With a minute to succeed, since the machine may be busy.
@@ -88,4 +89,27 @@ fn a_node_without_a_replica_answers_by_forwarding() {
     let metrics = cluster.admin_at(stranger).get_text("/metrics").unwrap();
     let forwarded = metrics.lines().find(|line| line.starts_with("stratum_table_forwarded_total"));
     assert!(!forwarded.unwrap().ends_with(" 0"));
+}
+
+#[test]
+fn a_retry_does_not_land_in_a_new_table_of_the_same_name() {
+    let cluster = start(1, &["--shards", "2"]);
+    let curl = Curl::new(&cluster, "root");
+    let add = |table: &str, partition: u32, session: &str| {
+        let once = format!("session={session}&request={partition}");
+        format!(r#"POST tables/{table}/rows/{partition}?{once} [{{"add": {{"n": 1}}}}]"#)
+    };
+    let session = curl.token("POST sessions", "session");
+    curl.ok("PUT tables/t?shards=1");
+    (1..=8).for_each(|partition| _ = curl.ok(&add("t", partition, &session)));
+    curl.ok("DELETE tables/t");
+    // Some partitions go to a shard that never saw the first tries.
+    curl.ok("PUT tables/t?shards=2");
+    let retries = Vec::from_iter((1..=8).map(|it| curl.send(&add("t", it, &session)).0));
+    assert_eq!(curl.ok("GET tables/t/rows")["rows"], json!([]));
+    assert_eq!(retries, [410; 8]);
+
+    curl.ok("PUT tables/other");
+    curl.ok(&add("other", 9, &session));
+    curl.ok(&add("t", 1, &curl.token("POST sessions", "session")));
 }

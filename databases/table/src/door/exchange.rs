@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use stratum_access::Permit;
-use stratum_stack::{Dataset, DatasetId, Handle, View};
+use stratum_stack::{Dataset, Handle, View};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::reply::Response;
@@ -173,7 +173,7 @@ impl Exchange {
             };
             let shard = table.shard_of(partition_hash(call.request.partition()));
             match destinations.entry(shard).or_insert_with(|| self.destination(shard)) {
-                Destination::Here(replica, reads) => self.serve(call, table.id, replica, reads),
+                Destination::Here(replica, reads) => self.serve(call, table, replica, reads),
                 Destination::Elsewhere(detour) => self.forward(call, detour),
                 Destination::Nowhere => {
                     let why =
@@ -205,17 +205,18 @@ impl Exchange {
     fn serve(
         &mut self,
         Call { owed, request }: Call,
-        table: DatasetId,
+        dataset: &Dataset,
         replica: &Handle<Table>,
         reads: &mut Vec<Read>,
     ) {
+        let table = dataset.id;
         match request {
             Request::Get(get) => {
                 reads.push(Read { owed, table, query: Query::Get(get.key.unwrap_or_default()) });
             }
             Request::Scan(scan) => reads.push(Read { owed, table, query: Query::Scan(scan) }),
             Request::Part(_) => self.outbox.fail(owed, checks::not_for_clients()),
-            Request::Write(write) => match Prepared::new(&self.door, table, write) {
+            Request::Write(write) => match Prepared::new(&self.door, dataset, write) {
                 Ok(write) => self.writes.propose(replica, owed, write, self.door.host.now()),
                 Err(failure) => self.outbox.fail(owed, failure),
             },

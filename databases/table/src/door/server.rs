@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use axum::extract::State;
+use axum::response::Response;
 use stratum_host::Host;
 use stratum_stack::Directory;
 use stratum_table_api::DESCRIPTORS;
@@ -14,7 +16,7 @@ use tonic_health::pb::health_server::HealthServer;
 use super::Door;
 use super::health::Health;
 use super::pipeline::explain_too_large;
-use super::service::Service;
+use super::service::{Counted, Service};
 use crate::Table;
 
 /// More may be added to either.
@@ -29,8 +31,8 @@ pub fn open(host: Host, directory: Arc<dyn Directory<Table>>, secret: Vec<u8>) -
     let door = Arc::new(Door::new(host, directory, secret));
     let tables =
         TableStoreServer::new(Service(door.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
-    let tables =
-        Routes::new(tables).into_axum_router().layer(axum::middleware::map_response(recode));
+    let finishing = axum::middleware::map_response_with_state(door.clone(), finish);
+    let tables = Routes::new(tables).into_axum_router().layer(finishing);
 
     let reflection = || {
         tonic_reflection::server::Builder::configure()
@@ -45,10 +47,13 @@ pub fn open(host: Host, directory: Arc<dyn Directory<Table>>, secret: Vec<u8>) -
     Services { grpc, json: super::json::router(door) }
 }
 
-/// A unary call that is far too large never reaches its method.
-async fn recode(response: axum::response::Response) -> axum::response::Response {
+async fn finish(State(door): State<Arc<Door>>, response: Response) -> Response {
     match Status::from_header_map(response.headers()) {
+        // A unary call that is far too large never reaches its method.
         Some(status) => explain_too_large(status).into_http(),
+        None if response.extensions().get::<Counted>().is_some() => {
+            response.map(|body| door.across.budget.count_unsent(body))
+        }
         None => response,
     }
 }

@@ -11,7 +11,7 @@ use prost::Message;
 use stratum_access::{Keys, Right};
 use stratum_door::permit_of;
 use stratum_layers::sessions::SessionId;
-use stratum_stack::{Dataset, Doors};
+use stratum_stack::{Dataset, DatasetId, Doors};
 use stratum_table_api::Batch;
 use stratum_table_api::pb::table_store_server::TableStore;
 use stratum_table_api::pb::{self, Code, call, reply};
@@ -49,7 +49,9 @@ impl TableStore for Service {
         &self,
         _: Request<pb::OpenSessionRequest>,
     ) -> Answer<pb::OpenSessionResponse> {
-        let session = SessionId::issue(&self.0.host, &self.0.secret);
+        let newest = self.0.directory.list().iter().map(|(_, table)| table.id).max();
+        let session =
+            SessionId::issue_knowing(&self.0.host, &self.0.secret, newest.unwrap_or(DatasetId(0)));
         Ok(Response::new(pb::OpenSessionResponse { session: session.to_bytes().into() }))
     }
 
@@ -160,12 +162,12 @@ impl TableStore for Service {
 
     async fn scan_table(&self, request: Request<pb::ScanTableRequest>) -> Answer<pb::RowsPage> {
         rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::All)?;
-        Ok(Response::new(self.across()?.scan_table(request.get_ref()).await?))
+        Ok(counted(self.across()?.scan_table(request.get_ref()).await?))
     }
 
     async fn query_index(&self, request: Request<pb::QueryIndexRequest>) -> Answer<pb::RowsPage> {
         rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::All)?;
-        Ok(Response::new(self.across()?.query_index(request.get_ref()).await?))
+        Ok(counted(self.across()?.query_index(request.get_ref()).await?))
     }
 
     type WatchStream = BoxStream<'static, Result<pb::WatchResponse, Status>>;
@@ -177,7 +179,7 @@ impl TableStore for Service {
         // Failures go in the stream, since OUT_OF_RANGE in a header is taken for tonic's own.
         let opened = self.across()?.watch(request.get_ref()).await;
         let responses = futures::stream::iter([opened]).try_flatten().err_into();
-        Ok(Response::new(ended_if_unread(&self.0.host, responses.boxed()).boxed()))
+        Ok(counted(ended_if_unread(&self.0.host, responses.boxed()).boxed()))
     }
 }
 
@@ -217,6 +219,16 @@ impl Service {
         let reply = replies.next().and_then(|reply| pb::Reply::decode(reply.ok()?).ok());
         reply.and_then(|reply| reply.response).ok_or_else(|| Status::internal("a garbled reply"))
     }
+}
+
+/// Marks a response that counts against the budget for pages until it is sent.
+#[derive(Clone)]
+pub(super) struct Counted;
+
+fn counted<T>(message: T) -> Response<T> {
+    let mut response = Response::new(message);
+    response.extensions_mut().insert(Counted);
+    response
 }
 
 fn failed(response: reply::Response) -> Status {

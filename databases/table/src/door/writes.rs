@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use stratum_host::Instant;
 use stratum_layers::fencing::Fence;
 use stratum_layers::sessions::{SessionId, WriteId};
-use stratum_stack::{Answer, Database, DatasetId, Failure, FailureKind, Handle, Place};
+use stratum_stack::{Answer, Database, Dataset, DatasetId, Failure, FailureKind, Handle, Place};
 use stratum_table_api::fields;
 use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::pb::reply::Response;
@@ -39,10 +39,11 @@ impl Prepared {
     /// The request must have passed [`checks::request`].
     pub fn new(
         door: &Door,
-        table: DatasetId,
+        dataset: &Dataset,
         write: pb::WriteRequest,
     ) -> Result<Self, pb::Failure> {
-        let id = write.id.map(|id| write_id(door, &id)).transpose()?;
+        let table = dataset.id;
+        let id = write.id.map(|id| write_id(door, dataset, &id)).transpose()?;
         let fence = write.fence.map(|it| fence(table, &it));
         let first_key = write.mutations.first().and_then(|first| first.key.as_ref());
         let partition = first_key.map(|key| key.partition.clone()).unwrap_or_default();
@@ -59,8 +60,9 @@ pub(super) struct Misrouted {
     pub write: Prepared,
 }
 
-fn write_id(door: &Door, id: &pb::WriteId) -> Result<WriteId, pb::Failure> {
+fn write_id(door: &Door, table: &Dataset, id: &pb::WriteId) -> Result<WriteId, pb::Failure> {
     let session = SessionId::parse(&id.session, &door.secret).map_err(translate)?;
+    session.check_fit_for(table).map_err(translate)?;
     Ok(WriteId { session, request: id.request, settled_below: id.settled_below })
 }
 

@@ -2,6 +2,7 @@
 
 mod elsewhere;
 mod s3;
+mod tables;
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;

@@ -90,6 +90,16 @@ impl Across {
     }
 }
 
+impl Done {
+    pub(super) fn bytes(&self) -> usize {
+        match self {
+            Self::Configured | Self::ReadyIndexes(_) => 0,
+            Self::Rows(listing) => listing.bytes(),
+            Self::Changes(stretch) => stretch.changes.len(),
+        }
+    }
+}
+
 impl Outcome {
     fn is_idle(&self, hashes: &Hashes) -> bool {
         let Self::Done { last_hash, done: Done::Changes(stretch) } = self else { return false };
@@ -142,8 +152,7 @@ impl Work {
                 .because("the table has no change feed; give it one with `stratum table feed`")),
             Job::Changes { partition, progress, room, .. } => {
                 let reading = Reading { table, hashes, partition: partition.as_deref() };
-                let why =
-                    "the feed no longer has every change after the cursor; read the rows again";
+                let why = "the cursor is older than the feed, or than a restore or a recovery; read the rows again";
                 let stretch = reading.read(view, features, progress, *room)?;
                 stretch.map(Done::Changes).ok_or_else(|| Code::CursorTooOld.because(why))
             }

@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
+use stratum_door::Budget;
 use stratum_host::Host;
 use stratum_stack::{Dataset, DatasetId, Directory, HashRange};
 use stratum_table_api::limits::PAGE_BYTES_MAX;
@@ -45,6 +46,9 @@ pub struct Across {
     refreshes: Refreshes,
     relay: Relay,
     waiters: Waiters,
+    /// For pages and changes. It is not that of gets and writes, since a client that never reads can
+    /// keep its part for as long as its connection lasts.
+    pub(super) budget: Budget,
 }
 
 /// A table, as this node knew it when a call began.
@@ -70,7 +74,14 @@ impl From<Failure> for Stop {
 impl Across {
     pub fn new(host: Host, directory: Arc<dyn Directory<Table>>, relay: Relay) -> Arc<Self> {
         let refreshes = Refreshes::start(host.clone(), directory.clone());
-        Arc::new(Self { host, directory, refreshes, relay, waiters: Waiters::default() })
+        Arc::new(Self {
+            host,
+            directory,
+            refreshes,
+            relay,
+            waiters: Waiters::default(),
+            budget: Budget::default(),
+        })
     }
 
     /// The other end of a [`Relay`].
@@ -79,6 +90,11 @@ impl Across {
         let unfit = || Code::Refused.because("a node's replica is down or behind; retry shortly");
         let replica = self.directory.replica(work.shard).filter(is_fit).ok_or_else(unfit)?;
         Ok(wire::encode(&self.perform(&replica, &work).await?))
+    }
+
+    pub(super) fn check_room_for(&self, bytes: usize) -> Result<(), Failure> {
+        let why = "the node holds too many unread pages; back off, or ask for fewer rows at once";
+        self.budget.allows(bytes).then_some(()).ok_or_else(|| Code::Overloaded.because(why))
     }
 
     async fn refresh(&self) -> Result<(), Failure> {
@@ -133,7 +149,10 @@ impl Across {
                 }
             };
             match outcome {
-                Outcome::Done { last_hash, done } => return Ok((last_hash, done)),
+                Outcome::Done { last_hash, done } => {
+                    self.check_room_for(done.bytes())?;
+                    return Ok((last_hash, done));
+                }
                 Outcome::NotHere if self.host.now() >= deadline => {
                     let why = "the table is being split or dropped; retry shortly";
                     return Err(Code::Refused.because(why).into());
@@ -156,7 +175,10 @@ impl Across {
             let mut all = Vec::new();
             loop {
                 let (reached, done) = self.ask(table, first..=last, job.clone()).await?;
-                all.push(done);
+                // It may have to wait for a slow shard's.
+                let mut share = self.budget.share();
+                share.hold(done.bytes());
+                all.push((done, share));
                 if reached >= last {
                     return Ok::<_, Stop>(all);
                 }
@@ -166,7 +188,7 @@ impl Across {
         let ranges = table.dataset.ranges.iter();
         let asking =
             Vec::from_iter(ranges.map(|range| of_range(range.first_hash, range.last_hash)));
-        Ok(try_join_all(asking).await?.into_iter().flatten().collect())
+        Ok(try_join_all(asking).await?.into_iter().flatten().map(|(done, _)| done).collect())
     }
 }
 

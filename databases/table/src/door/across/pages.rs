@@ -57,7 +57,9 @@ impl Across {
             self.ask_all(&table, &Job::Query { column, bounds, from, room }).await
         };
         let shares = self.with_table(&query.table, ask).await?.into_iter().map(listing);
-        page(merge(shares.collect::<Result<_, _>>()?, Room { rows, bytes: PAGE_BYTES_MAX }))
+        let merged = merge(shares.collect::<Result<_, _>>()?, Room { rows, bytes: PAGE_BYTES_MAX });
+        self.check_room_for(merged.bytes())?;
+        page(merged)
     }
 }
 

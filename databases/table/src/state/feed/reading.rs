@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use prost::Message;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{DatasetId, Direction, Fault, Read, View};
+use stratum_stack::{DatasetId, Direction, Era, Fault, Read, View};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::row_change::Kind;
 use stratum_table_api::pb::{Row, RowChange, WatchResponse};
@@ -21,8 +21,8 @@ use crate::state::listing::{self, Room};
 /// How far a reader has come with some hashes. It is in the cursors that clients keep.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    /// It has the changes up to this version. With none, it starts at the last.
-    pub after: Option<u64>,
+    /// It has the changes up to this version, as that era had them. With none, it starts at the last.
+    pub after: Option<(Era, u64)>,
     /// It still wants the rows from this address on.
     pub copy_from: Option<Bytes>,
 }
@@ -51,9 +51,10 @@ impl Reading<'_> {
         progress: &Progress,
         mut room: Room,
     ) -> Result<Option<Stretch>, Fault> {
-        let last = Head::read(view, self.table)?.last_version;
-        let (after, mut copy_from) = (progress.after.unwrap_or(last), progress.copy_from.clone());
-        if !(features.feed_floor..=last).contains(&after) {
+        let (era, last) = (view.era()?, Head::read(view, self.table)?.last_version);
+        let (known_era, after) = progress.after.unwrap_or((era, last));
+        let mut copy_from = progress.copy_from.clone();
+        if known_era != era || !(features.feed_floor..=last).contains(&after) {
             return Ok(None);
         }
         let mut changes = Vec::new();
@@ -67,7 +68,7 @@ impl Reading<'_> {
             copy_from = rows.next;
         }
         let is_all = stopped.is_none() && copy_from.is_none();
-        let progress = Progress { after: Some(stopped.unwrap_or(last)), copy_from };
+        let progress = Progress { after: Some((era, stopped.unwrap_or(last))), copy_from };
         Ok(Some(Stretch { changes: changes.into(), progress, is_all }))
     }
 

@@ -1,0 +1,50 @@
+"""A client for Stratum's table store. Start with `Client`."""
+
+from ._client import Client
+from ._errors import (
+    CursorTooOld,
+    Denied,
+    Error,
+    Fenced,
+    Invalid,
+    NoSuchTable,
+    OutcomeUnknown,
+    Unavailable,
+    VersionDiffers,
+)
+from ._mutations import Add, Check, Delete, Mutation, Put, Update, Written
+from ._nodes import Tls
+from ._rows import Duration, Key, Row, Value
+from ._table import Description, Table
+from ._watch import Batch, Change, Kind, Watch
+
+__all__ = [
+    "Add",
+    "Batch",
+    "Change",
+    "Check",
+    "Client",
+    "CursorTooOld",
+    "Delete",
+    "Denied",
+    "Description",
+    "Duration",
+    "Error",
+    "Fenced",
+    "Invalid",
+    "Key",
+    "Kind",
+    "Mutation",
+    "NoSuchTable",
+    "OutcomeUnknown",
+    "Put",
+    "Row",
+    "Table",
+    "Tls",
+    "Unavailable",
+    "Update",
+    "Value",
+    "VersionDiffers",
+    "Watch",
+    "Written",
+]

@@ -1,0 +1,64 @@
+"""A cluster, as a client holds it."""
+
+from collections.abc import Iterable
+
+from . import table_pb2 as pb
+from ._errors import NoSuchTable
+from ._nodes import Nodes, Tls
+from ._retry import Retry
+from ._routes import Routes
+from ._rows import Duration, to_seconds
+from ._session import Writer
+from ._table import CHANGE_PATIENCE, Table
+
+
+class Client:
+    """Threads may share one, and should. After a fork, make a new one."""
+
+    def __init__(
+        self, nodes: str | Iterable[str], *, tls: Tls | None = None, timeout: Duration = 10
+    ) -> None:
+        """Takes the `host:port` of some nodes, and finds the others by itself.
+
+        `timeout` is how long a call may take, with all of its retries.
+        """
+        self._nodes = Nodes(nodes.split(",") if isinstance(nodes, str) else nodes, tls)
+        self._timeout = to_seconds(timeout)
+        self._writer = Writer(self._nodes)
+        self._routes: dict[str, Routes] = {}
+
+    def table(self, name: str) -> Table:
+        """Whether it exists shows when it is used."""
+        routes = self._routes.setdefault(name, Routes(self._nodes, name))
+        return Table(name, self._nodes, self._writer, routes, self._timeout)
+
+    def create_table(self, name: str, *, shards: int | None = None) -> Table:
+        """Does nothing if it is there already."""
+        request = pb.CreateTableRequest(table=name, shards=shards)
+        self._change().call(self._nodes, "CreateTable", request, pb.CreateTableResponse)
+        return self.table(name)
+
+    def list_tables(self) -> list[str]:
+        """Those that this client may read, in order."""
+        request, retry = pb.ListTablesRequest(), Retry(self._timeout)
+        return list(retry.call(self._nodes, "ListTables", request, pb.ListTablesResponse).tables)
+
+    def drop_table(self, name: str) -> None:
+        """Does nothing if there is none. A retry spares a newer table of the same name."""
+        try:
+            request = pb.DropTableRequest(table=name, if_id=self.table(name).describe().id)
+        except NoSuchTable:
+            return
+        self._change().call(self._nodes, "DropTable", request, pb.DropTableResponse)
+
+    def close(self) -> None:
+        self._nodes.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _change(self) -> Retry:
+        return Retry(self._timeout, changes=True, patience=CHANGE_PATIENCE)

@@ -1,0 +1,102 @@
+"""The nodes that a client knows, and the choice of one."""
+
+import random
+import threading
+import time
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass
+from os import PathLike
+from pathlib import Path
+
+import grpc
+
+from ._errors import Invalid
+
+SERVICE = "/stratum.table.v1.TableStore/"
+_AVOID_SECONDS = 5.0
+_OPTIONS = [
+    ("grpc.max_receive_message_length", 32 << 20),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.enable_retries", 0),
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 1000),
+    # Finds a connection whose other end has vanished.
+    ("grpc.keepalive_time_ms", 10_000),
+    ("grpc.http2.max_pings_without_data", 0),
+    # A node allows a connection only so many streams, so clients do not share one.
+    ("grpc.use_local_subchannel_pool", 1),
+]
+
+
+@dataclass(frozen=True)
+class Tls:
+    """The paths of PEM files. They are read whenever a node is first called."""
+
+    ca: str | PathLike[str]
+    cert: str | PathLike[str]
+    key: str | PathLike[str]
+
+    @staticmethod
+    def in_folder(folder: str | PathLike[str], name: str) -> "Tls":
+        """As `stratum certs client NAME` leaves them."""
+        return Tls(*(Path(folder, file) for file in ["ca.pem", f"{name}.pem", f"{name}.key"]))
+
+
+class Node:
+    def __init__(self, address: str, tls: Tls | None) -> None:
+        self.address = address
+        self._avoided_until = 0.0
+        if tls is None:
+            self.channel = grpc.insecure_channel(address, _OPTIONS)
+        else:
+            pems = (Path(file).read_bytes() for file in [tls.ca, tls.key, tls.cert])
+            credentials = grpc.ssl_channel_credentials(*pems)
+            self.channel = grpc.secure_channel(address, credentials, _OPTIONS)
+
+    def avoid(self) -> None:
+        self._avoided_until = time.monotonic() + _AVOID_SECONDS
+
+    def is_avoided(self) -> bool:
+        return time.monotonic() < self._avoided_until
+
+
+class Nodes:
+    """Those that the client was given, and those that routes have named."""
+
+    def __init__(self, seeds: Iterable[str], tls: Tls | None) -> None:
+        self._seeds = list(seeds)
+        if not self._seeds or not all(it.rpartition(":")[2].isdigit() for it in self._seeds):
+            raise Invalid(f"give one or more nodes, each as host:port, instead of {self._seeds}")
+        self._tls = tls
+        self._lock = threading.Lock()
+        self._is_closed = False
+        self._known: dict[str, Node | None] = {it: Node(it, tls) for it in self._seeds}
+
+    def learn(self, addresses: Iterable[str]) -> None:
+        with self._lock:
+            self._known = dict.fromkeys(addresses) | self._known
+
+    def pick(self, tried: Collection[str], hinted: Iterable[str] = ()) -> Node:
+        """The first good one of `hinted`, or else any, since any node serves any call."""
+        with self._lock:
+            if self._is_closed:
+                raise Invalid("the client is closed; make a new one")
+
+            def is_good(address: str) -> bool:
+                node = self._known.get(address)
+                return address not in tried and not (node and node.is_avoided())
+
+            address = next(filter(is_good, hinted), None) or random.choice(
+                list(filter(is_good, self._seeds))
+                or list(filter(is_good, self._known))
+                or [it for it in self._known if it not in tried]
+                or self._seeds
+            )
+            node = self._known[address] = self._known.get(address) or Node(address, self._tls)
+            return node
+
+    def close(self) -> None:
+        with self._lock:
+            self._is_closed = True
+        for node in filter(None, self._known.values()):
+            node.channel.close()

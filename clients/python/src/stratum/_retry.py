@@ -1,0 +1,104 @@
+"""One call's attempts: whether to try again, when, and what is known of the outcome."""
+
+import random
+import time
+from collections import deque
+from collections.abc import Callable, Iterable
+from typing import TypeVar
+
+import grpc
+from google.protobuf.message import Message
+from grpc import StatusCode
+
+from . import _errors as errors
+from ._nodes import SERVICE, Node, Nodes
+
+Reply = TypeVar("Reply", bound=Message)
+
+_PAUSE_MIN = 0.004
+_OVERLOADED_PAUSE_MIN = 0.064
+_PAUSE_MAX = 0.5
+# So many failed nodes are passed by. After that, the first is worth another try.
+_TRIED_MAX = 4
+
+_FINAL: dict[StatusCode, type[errors.Error]] = {
+    StatusCode.INVALID_ARGUMENT: errors.Invalid,
+    StatusCode.UNIMPLEMENTED: errors.Invalid,
+    StatusCode.NOT_FOUND: errors.NoSuchTable,
+    StatusCode.PERMISSION_DENIED: errors.Denied,
+    StatusCode.ABORTED: errors.Fenced,
+    StatusCode.OUT_OF_RANGE: errors.CursorTooOld,
+}
+
+
+class SessionExpired(Exception):
+    """This attempt changed nothing, and the session can no longer say what earlier ones did."""
+
+
+class Retry:
+    def __init__(self, timeout: float, *, changes: bool = False, patience: float = 1.0) -> None:
+        self.deadline = time.monotonic() + timeout
+        self.tried: deque[str] = deque(maxlen=_TRIED_MAX)
+        self.is_in_doubt = False
+        self._changes = changes
+        self._patience = patience
+        self._failures = 0
+        self._timeouts = 0
+
+    def left(self) -> float:
+        return self.deadline - time.monotonic()
+
+    def attempt_timeout(self) -> float:
+        """Each gets longer than the last, so that a call that is merely slow does get done."""
+        return min(self.left(), self._patience * (self._timeouts + 1))
+
+    def call(
+        self,
+        nodes: Nodes,
+        method: str,
+        request: Message,
+        reply: type[Reply],
+        hinted: Callable[[], Iterable[str]] = tuple,
+    ) -> Reply:
+        """Asks one node after another."""
+        encoded = request.SerializeToString()
+        while True:
+            node = nodes.pick(self.tried, hinted())
+            send: grpc.UnaryUnaryMultiCallable[bytes, bytes]
+            send = node.channel.unary_unary(SERVICE + method)
+            try:
+                return reply.FromString(send(encoded, timeout=self.attempt_timeout()))
+            except grpc.RpcError as failure:
+                code, why = failure.code(), failure.details() or ""
+            # A cluster that was restored from a backup does not know the old one's sessions.
+            is_foreign = code == StatusCode.INVALID_ARGUMENT and "issue that session" in why
+            if code == StatusCode.FAILED_PRECONDITION or is_foreign:
+                raise SessionExpired(why)
+            self.after(node, code, why)
+
+    def after(self, node: Node, code: StatusCode, why: str) -> None:
+        """Waits until it is time for another attempt, or raises why there will be none."""
+        if code in _FINAL:
+            # An earlier attempt may have gone through before the right or the lock was lost.
+            if self.is_in_doubt and code in (StatusCode.PERMISSION_DENIED, StatusCode.ABORTED):
+                raise errors.OutcomeUnknown(why)
+            raise _FINAL[code](why)
+        is_overloaded = code == StatusCode.RESOURCE_EXHAUSTED
+        if not is_overloaded:
+            # A transport that breaks says the same as a refusal, so that proves nothing.
+            self.is_in_doubt = self._changes
+            self._timeouts += code == StatusCode.DEADLINE_EXCEEDED
+            node.avoid()
+        # Another node would only add a write to the same log's queue.
+        if not (is_overloaded and self._changes):
+            self.tried.append(node.address)
+        self.pause(f"{node.address}: {why}", is_overloaded=is_overloaded)
+
+    def pause(self, why: str, *, is_overloaded: bool = False) -> None:
+        first = _OVERLOADED_PAUSE_MIN if is_overloaded else _PAUSE_MIN
+        pause = min(_PAUSE_MAX, first * 2 ** min(self._failures, 10)) * random.uniform(0.5, 1)
+        self._failures += 1
+        if pause >= self.left():
+            error = errors.OutcomeUnknown if self.is_in_doubt else errors.Unavailable
+            raise error(f"the time is up, and the last attempt failed: {why}")
+        time.sleep(pause)

@@ -1,0 +1,54 @@
+"""Which nodes serve which part of a table. It is only a hint, so no call waits for it."""
+
+import bisect
+import random
+import threading
+import time
+
+import grpc
+import xxhash
+
+from . import table_pb2 as pb
+from ._nodes import SERVICE, Nodes
+
+# Routes that are in use are fetched again at this age.
+_AGE_MAX = 3.0
+_FETCH_TIMEOUT = 5.0
+
+
+class Routes:
+    def __init__(self, nodes: Nodes, table: str) -> None:
+        self._nodes = nodes
+        self._request = pb.RoutesRequest(table=table).SerializeToString()
+        self._lock = threading.Lock()
+        self._routes: list[pb.Route] = []
+        self._fetch: grpc.Future[bytes] | None = None
+        self._fresh_until = 0.0
+
+    def writers(self, partition: bytes) -> list[str]:
+        return list(self._route(partition).writers)
+
+    def readers(self, partition: bytes) -> list[str]:
+        route = self._route(partition)
+        return [*random.sample(list(route.readers), len(route.readers)), *route.writers]
+
+    def _route(self, partition: bytes) -> pb.Route:
+        with self._lock:
+            self._refresh()
+            routes = self._routes
+        place = xxhash.xxh3_64_intdigest(partition)
+        at = bisect.bisect_left(routes, place, key=lambda route: route.last_hash)
+        return routes[at] if at < len(routes) else pb.Route()
+
+    def _refresh(self) -> None:
+        if self._fetch is None and time.monotonic() >= self._fresh_until:
+            send: grpc.UnaryUnaryMultiCallable[bytes, bytes]
+            send = self._nodes.pick(()).channel.unary_unary(SERVICE + "Routes")
+            self._fetch = send.future(self._request, timeout=_FETCH_TIMEOUT)
+        elif self._fetch is not None and self._fetch.done():
+            fetch, self._fetch = self._fetch, None
+            self._fresh_until = time.monotonic() + _AGE_MAX
+            if not fetch.cancelled() and fetch.exception() is None:
+                routes = pb.RoutesResponse.FromString(fetch.result()).routes
+                self._routes = sorted(routes, key=lambda route: route.last_hash)
+                self._nodes.learn(address for route in routes for address in route.writers)

@@ -1,0 +1,195 @@
+"""The calls on one table."""
+
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass, field, replace
+from datetime import timedelta
+from functools import partial
+from typing import Literal
+
+from google.protobuf.message import Message
+
+from . import table_pb2 as pb
+from ._errors import Invalid, VersionDiffers
+from ._mutations import Add, Delete, Mutation, Put, Update, Written
+from ._nodes import Nodes
+from ._retry import Reply, Retry
+from ._routes import Routes
+from ._rows import (
+    Duration, Key, Row, Value, from_row, to_bytes, to_key, to_ms, to_seconds, to_value,
+)  # fmt: skip
+from ._session import Writer
+from ._watch import Watch
+
+# A change to a table reaches every shard, and may start new ones.
+CHANGE_PATIENCE = 5.0
+_KEYS_MAX = 1000
+_INDEX_POLL = 0.1
+
+
+@dataclass(frozen=True)
+class Description:
+    id: int
+    """Differs from that of any earlier table of this name."""
+    shards: int
+    indexes: dict[str, bool]
+    """Each indexed column, and whether its index is ready."""
+    feed_retention: timedelta | None
+
+
+@dataclass(frozen=True)
+class Table:
+    """Every read is linearizable, and every write takes effect at most once, however it is retried.
+
+    A write with an `if_version` raises `VersionDiffers` unless the row is at it; 0 means no row.
+    """
+
+    name: str
+    _nodes: Nodes = field(repr=False)
+    _writer: Writer = field(repr=False)
+    _routes: Routes = field(repr=False)
+    _timeout: float = field(repr=False)
+    _fence: pb.Fence | None = field(default=None, repr=False)
+
+    def within(self, timeout: Duration) -> "Table":
+        """The same table, with this long for each call or page."""
+        return replace(self, _timeout=to_seconds(timeout))
+
+    def fenced(self, lock: str, token: int) -> "Table":
+        """The same table, whose writes raise `Fenced` once their shard has seen a higher token."""
+        return replace(self, _fence=pb.Fence(lock=lock, token=token))
+
+    def get(self, partition: Key, sort: Key = "") -> Row | None:
+        key = to_key(partition, sort)
+        request = pb.GetRequest(table=self.name, key=key)
+        return _found(self._read("Get", request, pb.GetResponse, key.partition))
+
+    def get_many(self, keys: Iterable[tuple[Key, Key]]) -> list[Row | None]:
+        """In the order of the keys. The rows are not all from one instant."""
+        wanted = [to_key(*key) for key in keys]
+        rows: list[Row | None] = []
+        while some := wanted[len(rows) : len(rows) + _KEYS_MAX]:
+            request = pb.BatchGetRequest(table=self.name, keys=some)
+            rows += map(_found, self._read("BatchGet", request, pb.BatchGetResponse).results)
+        return rows
+
+    def scan(
+        self, partition: Key, *, start: Key = "", stop: Key = "", backward: bool = False,
+        page_size: int | None = None,
+    ) -> Iterator[Row]:  # fmt: skip
+        """A partition's rows from `start` to before `stop`. Each page is from one instant."""
+        request = pb.ScanRequest(table=self.name, limit=page_size, backward=backward)
+        request.partition, request.to = to_bytes(partition), to_bytes(stop)
+        setattr(request, "from", to_bytes(start))
+        while True:
+            page = self._read("Scan", request, pb.ScanResponse, request.partition)
+            yield from map(from_row, page.rows)
+            if not page.HasField("next"):
+                return
+            setattr(request, "to" if backward else "from", page.next)
+
+    def scan_all(self, *, page_size: int | None = None) -> Iterator[Row]:
+        """In no useful order. A row that is there throughout comes exactly once."""
+        return self._pages("ScanTable", pb.ScanTableRequest(table=self.name, limit=page_size))
+
+    def query(
+        self, column: str, equals: Value | None = None, *, start: Value | None = None,
+        stop: Value | None = None, page_size: int | None = None,
+    ) -> Iterator[Row]:  # fmt: skip
+        """By an indexed column: one value, or from `start` to before `stop`. It asks every shard."""
+        request = pb.QueryIndexRequest(table=self.name, column=column, limit=page_size)
+        for name, bound in {"equals": equals, "from": start, "to": stop}.items():
+            if bound is not None:
+                getattr(request, name).CopyFrom(to_value(bound))
+        return self._pages("QueryIndex", request)
+
+    def put(
+        self, partition: Key, sort: Key, columns: Mapping[str, Value], *,
+        ttl: Duration | None = None, if_version: int | None = None,
+    ) -> int:  # fmt: skip
+        """Replaces a row, and returns its version."""
+        return self.write(partition, Put(sort, columns, ttl, if_version=if_version)).version
+
+    def update(
+        self, partition: Key, sort: Key, columns: Mapping[str, Value | None], *,
+        ttl: Duration | None | Literal["keep"] = "keep", if_version: int | None = None,
+    ) -> int:  # fmt: skip
+        """Sets some columns, removes those that are None, and returns the row's version."""
+        return self.write(partition, Update(sort, columns, ttl, if_version=if_version)).version
+
+    def add(self, partition: Key, sort: Key, column: str, amount: int = 1) -> int:
+        """Adds to an integer column, and returns the sum. A missing row or column counts as 0."""
+        return int(self.write(partition, Add(sort, column, amount)).rows[0][column])
+
+    def delete(self, partition: Key, sort: Key = "", *, if_version: int | None = None) -> None:
+        self.write(partition, Delete(sort, if_version=if_version))
+
+    def write(self, partition: Key, *mutations: Mutation) -> Written:
+        """All of the mutations, or none."""
+        messages = [mutation._message(partition) for mutation in mutations]
+        request = pb.WriteRequest(table=self.name, mutations=messages, fence=self._fence)
+        writers = partial(self._routes.writers, to_bytes(partition))
+        written = self._writer.write(request, self._timeout, writers)
+        if not written.applied:
+            raise VersionDiffers("a row is not at its if_version, so nothing changed; read it again")
+        return Written(written.version, [from_row(row) for row in written.rows])
+
+    def watch(
+        self, partition: Key | None = None, *, with_rows: bool = False, cursor: bytes | None = None
+    ) -> Watch:
+        """The changes to a partition, or to the table, from now or from after a batch's `cursor`.
+
+        `with_rows` begins with the rows that there are. The table needs a feed.
+        """
+        if partition is not None and not partition:
+            raise Invalid("the partition key is empty; pass None to watch the whole table")
+        request = pb.WatchRequest(table=self.name, cursor=cursor, with_rows=with_rows)
+        request.partition = to_bytes(partition or "")
+        return Watch(self._nodes, request, self._timeout)
+
+    def describe(self) -> Description:
+        request = pb.DescribeTableRequest(table=self.name)
+        it = self._read("DescribeTable", request, pb.DescribeTableResponse)
+        retention = timedelta(milliseconds=min(it.feed_retention_ms, 2**55))
+        indexes = {index.column: index.ready for index in it.indexes}
+        return Description(it.id, it.shards, indexes, retention or None)
+
+    def create_index(self, column: str, *, wait: bool = True) -> None:
+        """Unless it is told not to, it waits for as long as the index takes to build."""
+        request = pb.CreateIndexRequest(table=self.name, column=column)
+        self._change("CreateIndex", request, pb.CreateIndexResponse)
+        while wait and self.describe().indexes.get(column) is False:
+            time.sleep(_INDEX_POLL)
+
+    def drop_index(self, column: str) -> None:
+        request = pb.DropIndexRequest(table=self.name, column=column)
+        self._change("DropIndex", request, pb.DropIndexResponse)
+
+    def configure_feed(self, keep: Duration | None) -> None:
+        """Keeps each change for this long, so that the table can be watched. None stops that."""
+        request = pb.ConfigureFeedRequest(table=self.name, retention_ms=to_ms(keep))
+        self._change("ConfigureFeed", request, pb.ConfigureFeedResponse)
+
+    def _read(
+        self, method: str, request: Message, reply: type[Reply], partition: bytes = b""
+    ) -> Reply:
+        readers = partial(self._routes.readers, partition) if partition else tuple
+        return Retry(self._timeout).call(self._nodes, method, request, reply, readers)
+
+    def _change(self, method: str, request: Message, reply: type[Message]) -> None:
+        retry = Retry(self._timeout, changes=True, patience=CHANGE_PATIENCE)
+        retry.call(self._nodes, method, request, reply)
+
+    def _pages(
+        self, method: str, request: pb.ScanTableRequest | pb.QueryIndexRequest
+    ) -> Iterator[Row]:
+        while True:
+            page = self._read(method, request, pb.RowsPage)
+            yield from map(from_row, page.rows)
+            if not page.HasField("next"):
+                return
+            request.page = page.next
+
+
+def _found(result: pb.GetResponse) -> Row | None:
+    return from_row(result.row) if result.HasField("row") else None

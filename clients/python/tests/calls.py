@@ -1,0 +1,105 @@
+"""Every call, over TLS."""
+
+import contextlib
+import math
+import threading
+import unittest
+from datetime import timedelta
+
+import stratum
+from cluster import NODES, connect
+from stratum import Add, Check, Delete, Kind, Put, Update
+
+
+class Calls(unittest.TestCase):
+    def setUp(self) -> None:
+        self.client = connect()
+        self.addCleanup(self.client.close)
+        self.table = self.client.create_table(self.id(), shards=2)
+
+    def test_values_keep_their_types(self) -> None:
+        columns: dict[str, stratum.Value] = {
+            "blob": b"\0\xff", "empty": "", "flag": False, "least": -(2**63), "real": math.inf,
+            "whole": 2.0, "zero": 0,
+        }  # fmt: skip
+        version = self.table.put(b"\xff", "é", columns)
+        expected = stratum.Row(b"\xff", "é".encode(), columns, version)
+        self.assertEqual(repr(self.table.get(b"\xff", "é")), repr(expected))
+        self.assertIsNone(self.table.get("nobody"))
+
+    def test_a_write_is_all_or_nothing(self) -> None:
+        version = self.table.put("p", "a", {"n": 1, "old": True}, ttl=3600, if_version=0)
+        changes = [Update("a", {"old": None}), Put("b", {}), Add("c", "n", 5), Delete("d")]
+        with self.assertRaises(stratum.VersionDiffers):
+            self.table.write("p", *changes, Check("a", if_version=0))
+        self.assertEqual(len(list(self.table.scan("p"))), 1)
+        written = self.table.write("p", *changes, Check("a", if_version=version))
+        self.assertEqual([row["n"] for row in written.rows], [5])
+        [kept, _, _] = self.table.scan("p")
+        self.assertTrue(kept.columns == {"n": 1} and kept.expires_at)
+        self.table.update("p", "a", {}, ttl=None)
+        self.assertIsNone(next(self.table.scan("p")).expires_at)
+
+    def test_pages_follow_one_another(self) -> None:
+        self.table.write("p", *(Put(f"{n:04}", {"n": n}) for n in range(1500)))
+        self.table.create_index("n")
+        for rows, expected in [
+            (self.table.scan("p"), range(1500)),
+            (self.table.scan("p", start="0002", stop="0007", page_size=2), range(2, 7)),
+            (self.table.scan("p", stop="0005", backward=True, page_size=2), range(4, -1, -1)),
+            (self.table.scan_all(page_size=400), range(1500)),
+            (self.table.query("n", start=0, stop=5, page_size=2), range(5)),
+            (self.table.query("n", 0), range(1)),
+        ]:
+            self.assertEqual([row["n"] for row in rows], list(expected))
+        found = self.table.get_many(("p", f"{n:04}") for n in range(1501))
+        self.assertEqual([row and row["n"] for row in found], [*range(1500), None])
+
+    def test_tables_are_described_and_dropped(self) -> None:
+        self.table.create_index("n")
+        self.table.configure_feed(60)
+        it = self.table.describe()
+        self.assertEqual(it, stratum.Description(it.id, 2, {"n": True}, timedelta(minutes=1)))
+        self.table.drop_index("n")
+        self.table.configure_feed(None)
+        self.assertEqual(self.table.describe(), stratum.Description(it.id, 2, {}, None))
+        self.table.add("p", "s", "n")
+        self.client.drop_table(self.table.name)
+        self.assertNotIn(self.table.name, self.client.list_tables())
+        self.assertRaises(stratum.NoSuchTable, self.table.get, "p")
+        # The new table refuses the old session, which is replaced unless an attempt timed out.
+        self.client.create_table(self.table.name)
+        with contextlib.suppress(stratum.OutcomeUnknown):
+            self.table.put("p", "s", {})
+        self.assertEqual(self.table.add("p", "s", "n"), 1)
+
+    def test_a_watch_resumes_from_a_cursor_and_ends_when_it_is_closed(self) -> None:
+        self.table.configure_feed(3600)
+        with self.table.watch("p") as watch:
+            cursor = next(watch).cursor
+        self.table.put("p", "s", {}, ttl=0.001)
+        watch = self.table.watch("p", cursor=cursor)
+        kinds = (change.kind for batch in watch for change in batch.changes)
+        self.assertEqual([next(kinds), next(kinds)], [Kind.WRITTEN, Kind.EXPIRED])
+        threading.Timer(0.05, watch.close).start()
+        self.assertEqual(list(kinds), [])
+        self.client.drop_table(self.table.name)
+        self.client.create_table(self.table.name).configure_feed(3600)
+        self.assertRaises(stratum.CursorTooOld, self.table.watch, "p", cursor=cursor)
+
+    def test_failures_have_their_own_types(self) -> None:
+        self.assertRaises(stratum.Invalid, self.table.put, "", "s", {})
+        self.table.fenced("lock", 2).put("p", "s", {})
+        with self.assertRaises(stratum.Fenced):
+            while True:
+                # That is what it must say if its first attempt timed out.
+                with contextlib.suppress(stratum.OutcomeUnknown):
+                    self.table.fenced("lock", 1).put("p", "s", {})
+                    break
+        with connect("stranger") as stranger:
+            self.assertRaises(stratum.Denied, stranger.table(self.table.name).get, "p")
+        with stratum.Client(NODES, timeout=0.3) as without_tls:
+            self.assertRaises(stratum.Unavailable, without_tls.list_tables)
+
+
+unittest.main()

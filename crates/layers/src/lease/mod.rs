@@ -30,6 +30,11 @@ const MARGIN_DIVISOR: u32 = 20;
 const RENEWALS_PER_TERM: u32 = 4;
 /// Fewer reads than this between two renewals are served as cheaply by barriers.
 const BUSY_READS: u32 = 3;
+/// A renewal costs every log server a sync. If it serves fewer reads than this in a term, the next
+/// is for longer and is renewed later, which makes a quarter as many and a slower failover.
+const WORTHY_READS: u32 = 48;
+const QUIET_TERM_FACTOR: f32 = 2.25;
+const QUIET_RENEWALS_PER_TERM: u32 = 2;
 const IDLE_AFTER: Duration = Duration::from_secs(1);
 /// How often a held replica notes what is committed, so that its waits overlap, not add up.
 const SIGHTING_INTERVAL: Duration = Duration::from_millis(20);
@@ -37,7 +42,8 @@ const SIGHTING_INTERVAL: Duration = Duration::from_millis(20);
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     /// How long a claim lasts. Every failover of the holder stalls the shard this long, and a
-    /// term shorter than a few round trips is never in force.
+    /// term shorter than a few round trips is never in force. A shard with under some 250 reads a
+    /// second takes terms of over twice this.
     pub term: Duration,
 }
 
@@ -169,17 +175,23 @@ impl Lease {
 
     /// Claims and renews for as long as this node leads and reads keep coming.
     async fn keep_claiming(&self) {
-        let (host, term) = (self.context.host(), self.settings.term);
-        let mut last_read = self.now();
+        let (host, usual) = (self.context.host(), self.settings.term);
+        let (mut last_read, mut is_quiet) = (self.now(), false);
         while self.leads() && self.now() - last_read < IDLE_AFTER {
+            let (term, renewals) = match is_quiet {
+                false => (usual, RENEWALS_PER_TERM),
+                true => (usual.mul_f32(QUIET_TERM_FACTOR), QUIET_RENEWALS_PER_TERM),
+            };
             let (sent, tenant) = (self.now(), self.local.lock().tenant);
             let claim = Claim { node: self.context.me(), tenant, sent: sent.since_boot(), term };
             let from = self.context.view().ok().and_then(|view| Self::tenant_in(&view).ok()?);
             // A claim that fails only leaves reads to the barrier.
             let _ = self.context.propose(&Header::Claim { claim, from }).await;
-            host.sleep_until(sent + term / RENEWALS_PER_TERM).await;
-            if self.reads.swap(0, SeqCst) > 0 {
-                last_read = self.now();
+            host.sleep_until(sent + term / renewals).await;
+            let (reads, now) = (self.reads.swap(0, SeqCst), self.now());
+            is_quiet = reads < WORTHY_READS && usual * reads < (now - sent) * WORTHY_READS;
+            if reads > 0 {
+                last_read = now;
             }
         }
         let tenant = self.local.lock().tenant;
@@ -266,7 +278,7 @@ impl Layer for Lease {
     }
 
     fn is_current(&self) -> bool {
-        if self.reads.load(SeqCst) < BUSY_READS && self.reads.fetch_add(1, SeqCst) == 0 {
+        if self.reads.load(SeqCst) < WORTHY_READS && self.reads.fetch_add(1, SeqCst) == 0 {
             self.first_read.notify_one();
         }
         let until = self.serves_until.load(SeqCst);

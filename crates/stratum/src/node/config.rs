@@ -186,7 +186,7 @@ impl Tuning {
 
     pub fn spread_reads_above(&self) -> u64 {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        self.spread_reads_above.unwrap_or(50_000 * self.threads.min(cores) as u64)
+        self.spread_reads_above.unwrap_or(100_000 * self.threads.min(cores) as u64 - 50_000)
     }
 
     fn check(&self) -> anyhow::Result<()> {

@@ -28,5 +28,13 @@ median node had 200 open files, up from 45.
   a sync on five nodes. Keeping a lease only above 66 reads a second gave 21.6 cores with five replicas of
   the home shard, and 24.6 with forty, so we took that out again. The one disk saw 76,000 writes and 1,500
   flushes a second, and a node's wake-up cost about 100 µs. We have not found what makes so many writes.
+- **A second try.** At 200 nodes, three quarters of the wake-ups did belong to renewals. Dropping the lease had
+  gained nothing because barriers cost as much. So a shard with under 250 reads a second now keeps its lease,
+  for 405 ms, and renews it 5 times a second. Its failover takes that much longer.
+  `kestrel-small.json` on 1,000 nodes had a read p99 of 281 ms before (one run), and 20 and 332 ms after (the
+  second with fewer probes of quiet logs too, which we did not keep);
+  the host stole 25 CPU-seconds or more in both slow runs. At 3,000 ops/s it met its limits, on 13 cores. A
+  thousand processes that each wake 170 times a second, at 85 µs a time, and share one disk, are too much for
+  that machine.
 - **The MetaStore's members keep 10 to 20 MB more than the others** after a thousand nodes have joined
   through them. Their connections are closed by then. We have not found what holds it.

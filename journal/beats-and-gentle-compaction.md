@@ -39,6 +39,10 @@ spoilt by the host, which stole over 100 CPU-seconds in each. The switches were 
 Together, for 55 s at 150,000 ops/s: 5.5 cores and a p99 of 7.3 and 21.5 ms before (the host stole 37
 CPU-seconds), and 4.3 cores, 4.8 and 13.7 ms after. We did not measure the two changes to the store apart.
 
+- **A busy shard puts its flush off** until it has 256 MB of log, or for 30 s. A compaction rewrites a
+  gigabyte for every six files, however small they are, so this makes a third as many. We chose it after a
+  `seek` whose last eight steps all fell in one compaction, and did not measure it alone.
+
 ## What failed
 - **Link-time optimisation** saved 5 to 10% of the time in user space, and took the build from 3 to 8 minutes.
 - **Giving RocksDB our allocator** saved page faults, and a node then died at its start under `libfaketime`.

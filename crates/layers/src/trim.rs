@@ -22,9 +22,16 @@ const REPORT_WAIT: Duration = Duration::from_millis(500);
 /// have the log fill the healthy replicas' disks.
 const TRANSFER_ALLOWANCE: u32 = 12;
 
+/// Each flush makes a file, and every few files make the store rewrite a gigabyte. So a shard that is
+/// being written to puts its flush off, a few times at most, until it has this much for it.
+const FLUSH_BYTES_WANTED: u64 = 256 << 20;
+const BUSY_BYTES: u64 = 4 << 20;
+const DELAYS_MAX: u32 = 3;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
-    /// How often a store that has changed is flushed. A restart replays about this much.
+    /// How often a store that has changed is flushed; a busy one may take four times as long. A
+    /// restart replays what came since.
     pub flush_every: Duration,
     /// How long the log is kept for a replica that does not answer.
     pub absence_max: Duration,
@@ -122,10 +129,18 @@ impl Trim {
 
     async fn keep_flushing(&self) {
         let host = self.context.host();
+        let (mut played_at_flush, mut played_at_look, mut delays) = (0, 0, 0);
         loop {
             // Replicas flush at different moments, so that they are never all slow at once.
             host.sleep(self.settings.flush_every / 2 + host.jitter(self.settings.flush_every / 2))
                 .await;
+            let played = self.context.bytes_played();
+            let is_busy = played - std::mem::replace(&mut played_at_look, played) >= BUSY_BYTES;
+            if is_busy && played - played_at_flush < FLUSH_BYTES_WANTED && delays < DELAYS_MAX {
+                delays += 1;
+                continue;
+            }
+            (played_at_flush, delays) = (played, 0);
             let before = *self.flushed.lock();
             let Ok(applied) = self.context.view().map(|view| view.position()) else { continue };
             if before.position == Some(applied) {

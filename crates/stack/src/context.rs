@@ -1,6 +1,7 @@
 //! What a layer may do outside `apply`.
 
 use std::marker::PhantomData;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use stratum_host::Host;
@@ -92,6 +93,11 @@ impl<L: Layer> Context<L> {
     /// The earliest position that a layer on this replica has pinned.
     pub fn pinned(&self) -> Option<Position> {
         self.shared.pins.lock().iter().min().copied()
+    }
+
+    /// How much of the log this replica has played since it started.
+    pub fn bytes_played(&self) -> u64 {
+        self.shared.counts.bytes_played.load(Relaxed)
     }
 
     pub fn host(&self) -> &Host {

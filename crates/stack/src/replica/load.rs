@@ -21,12 +21,13 @@ pub struct Load {
 pub(crate) struct Counts {
     pub reads: AtomicU64,
     pub writes: AtomicU64,
+    pub bytes_played: AtomicU64,
 }
 
 impl Replica {
     /// Cheap.
     pub fn load(&self) -> Load {
-        let Counts { reads, writes } = &self.shared.counts;
+        let Counts { reads, writes, .. } = &self.shared.counts;
         let bytes = self.shared.store.size();
         Load { bytes, reads: reads.load(Relaxed), writes: writes.load(Relaxed) }
     }

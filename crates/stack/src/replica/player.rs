@@ -132,6 +132,7 @@ impl Replica {
         let commands = tallies.filter(|(level, _)| level.machine.is_database());
         let commands = commands.map(|(_, it)| it.applied).sum();
         self.shared.counts.writes.fetch_add(commands, Relaxed);
+        self.shared.counts.bytes_played.fetch_add(run_bytes as u64, Relaxed);
         host.note_batch(commands as usize);
         self.shared.inbox.note_run(run_bytes, host.now() - began);
         Ok(Run { view, outcomes, switched: txn.tallies()[0].applied > 0 })

@@ -89,7 +89,7 @@ pub struct Tuning {
     /// A holder that dies stalls its shard this long. Under two commits' time, leases have gaps.
     #[serde(with = "humantime_serde")]
     pub lease_term: Duration,
-    /// How often stores are flushed, after which the log is trimmed.
+    /// How often stores are flushed, after which the log is trimmed. A busy one may wait four times that.
     #[serde(with = "humantime_serde")]
     pub flush_every: Duration,
     /// How long the log is kept for a replica that does not answer.
@@ -100,7 +100,7 @@ pub struct Tuning {
     /// on to each other, so that it sends one copy and not four. Raise it between regions.
     pub relay_above_mib_per_second: u64,
     /// With more reads a second than this, a shard's are spread over its replicas. The default is
-    /// 50,000 for each of `threads` that has a core.
+    /// 50,000, and 100,000 more for each further one of `threads` that has a core.
     pub spread_reads_above: Option<u64>,
     /// How long the key-value store keeps past revisions. With "0s", only clients compact them.
     #[serde(with = "humantime_serde")]

@@ -44,7 +44,13 @@ pub fn needs(path: &str) -> Option<Need> {
 pub(super) fn call(permit: &Permit, request: &Request) -> Result<(), Failure> {
     let right = match request {
         Request::Get(_) | Request::Scan(_) => Right::Read,
-        Request::Write(_) => Right::Write,
+        Request::Write(write) => {
+            // A high token shuts out all who use the lock, so its name counts as a key.
+            if let Some(fence) = &write.fence {
+                table(permit, Right::Write, &write.table, Keys::One(fence.lock.as_bytes()))?;
+            }
+            Right::Write
+        }
         Request::Part(_) => return Err(super::checks::not_for_clients()),
     };
     table(permit, right, request.table(), Keys::One(request.partition()))

@@ -152,6 +152,8 @@ fn a_prefix_holds_at_every_node_whether_it_serves_or_forwards() {
         }
     }
     allowed(cluster, "eu", "table put t eu-1 s n:=1");
+    allowed(cluster, "eu", "table put t eu-1 s n:=1 --fence eu-job --token 1");
+    denied(cluster, "eu", "table put t eu-1 s n:=1 --fence us-job --token 999999");
     for words in ["table put t eu s n:=1", "table scan t us", "table put u eu-1 s n:=1"] {
         denied(cluster, "eu", words);
     }

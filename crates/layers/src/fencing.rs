@@ -37,7 +37,7 @@ impl Layer for Fencing {
 
     fn apply(&self, txn: &mut Txn, fence: Fence, rest: Entry) -> Result<Outcome, Fault> {
         let highest = txn.get_value(&fence.lock)?.unwrap_or(0);
-        if fence.token < highest {
+        if fence.token < highest && !rest.has_moved(txn)? {
             let why = format!("the lock has passed to token {highest}; stop, or take it again");
             return Ok(Err(FailureKind::Superseded.because(why)));
         }

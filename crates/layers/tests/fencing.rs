@@ -5,10 +5,14 @@ use std::time::Duration;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::fencing::{Fence, Fencing};
+use stratum_layers::reclaim::Reclaim;
 use stratum_layers::sessions::{SessionId, Sessions, WriteId};
+use stratum_layers::split::{Fork, Split};
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
-use stratum_stack::{FailureKind, Parts, Stack};
-use stratum_types::NodeId;
+use stratum_stack::{
+    Abort, Database, DatasetId, FailureKind, Parts, Place, Position, Slice, Stack, Txn,
+};
+use stratum_types::{LogId, NodeId};
 
 const ONE: Add = Add { counter: 7, amount: 1 };
 
@@ -91,5 +95,45 @@ fn tokens_outlast_a_restart_and_a_time_switched_off() {
         shard.restart(1).await;
         shard.contents(1).await;
         assert_eq!(add(&shard, 1, token(5)).await, Err(FailureKind::Superseded));
+    });
+}
+
+/// A command is just the hash that it is for.
+struct Sharded;
+
+impl Database for Sharded {
+    const NAME: &'static str = "sharded";
+    const IS_SHARDED: bool = true;
+    type Command = u64;
+    type Reply = ();
+    type Rejection = ();
+    type Event = ();
+
+    fn apply(&self, _: &mut Txn, _: u64, _: &mut Vec<()>) -> Result<(), Abort<()>> {
+        Ok(())
+    }
+
+    fn place_of(&hash: &u64) -> Option<Place> {
+        Some(Place { dataset: DatasetId(1), hash })
+    }
+}
+
+/// The new shard has not seen the later token, and may have applied this very write.
+#[test]
+fn a_shard_does_not_refuse_a_write_that_a_split_has_made_anothers() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let stack = |parts| stack(parts).layer(Split::new).layer(Reclaim::new).serve(Sharded);
+        let shard = TestShard::start(&sim, 1, stack).await;
+        let split = shard.replica(1).layer::<Split>().unwrap();
+        let slices = vec![Slice { dataset: DatasetId(1), first_hash: 5, last_hash: u64::MAX }];
+        split.fork(Fork { heir: LogId(2), start: Position(1 << 40), slices }).await.unwrap();
+        split.go_on(split.until_forking().await.1);
+        let sharded = shard.database::<Sharded>(1);
+        let write =
+            async |hash, fence| sharded.propose(&hash).with(fence).await.map_err(|it| it.kind);
+        assert_eq!(write(4, token(6)).await, Ok(Ok(())));
+        assert_eq!(write(4, token(5)).await, Err(FailureKind::Superseded));
+        assert_eq!(write(5, token(5)).await, Err(FailureKind::Moved));
     });
 }

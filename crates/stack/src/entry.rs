@@ -56,6 +56,14 @@ impl<'a> Entry<'a> {
         txn.as_level(index, level.tag, |txn| level.machine.apply(txn, self))
     }
 
+    /// Whether this is a command that a split has made another shard's. A layer must then not answer
+    /// in its place: that shard may have applied it, or may yet.
+    pub fn has_moved(&self, txn: &Txn) -> Result<bool, Fault> {
+        let mut entry = Self { ..*self };
+        let (_, level) = self.levels.find(entry.take()?)?;
+        Ok(!level.machine.admits(txn.ownership(), entry)?)
+    }
+
     /// Takes the first `length` bytes as an entry of their own, without copying.
     pub fn split_to(&mut self, length: usize) -> Result<Self, Fault> {
         let first = self.bytes.split_off(..length);

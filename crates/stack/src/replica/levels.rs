@@ -140,6 +140,9 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn is_database(&self) -> bool {
         false
     }
+    fn admits(&self, ownership: &Ownership, entry: Entry) -> Result<bool, Fault> {
+        Ok(true)
+    }
     fn judge_key(&self, ownership: &Ownership, key: &[u8]) -> Finding {
         Finding::Own
     }
@@ -240,6 +243,10 @@ impl<D: Database> Machine for Served<D> {
 
     fn is_database(&self) -> bool {
         true
+    }
+
+    fn admits(&self, ownership: &Ownership, entry: Entry) -> Result<bool, Fault> {
+        Ok(ownership.admits::<D>(&entry.take_last()?))
     }
 
     fn judge_key(&self, ownership: &Ownership, key: &[u8]) -> Finding {

@@ -23,6 +23,11 @@ pub trait Layer: Send + Sync + Sized + 'static {
 
     type Header: Wire;
 
+    /// Like [`Database::is_heavy`](crate::Database::is_heavy), for the layer's own entries.
+    fn is_heavy(header: &Self::Header) -> bool {
+        false
+    }
+
     /// Down: sees all that is waiting, in order, and may wrap, merge or answer any of it.
     fn wrap(&self, proposals: &mut Vec<Proposal>) {}
 

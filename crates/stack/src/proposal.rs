@@ -18,6 +18,7 @@ pub struct Proposal {
     start: usize,
     attachments: SmallVec<[Box<dyn Any + Send>; 1]>,
     reply_to: ReplyTo,
+    pub(crate) is_heavy: bool,
 }
 
 /// Whoever waits for a proposal's outcome. They are told exactly once, even if this is dropped.
@@ -52,14 +53,19 @@ impl Proposal {
             Vec::with_capacity(HEADROOM + parts.clone().map(<[u8]>::len).sum::<usize>());
         buffer.resize(HEADROOM, 0);
         parts.for_each(|part| buffer.extend_from_slice(part));
-        Self { buffer, start: HEADROOM, attachments: SmallVec::new(), reply_to: ReplyTo(None) }
+        Self::after_headroom(buffer)
     }
 
     pub(crate) fn of(tag: Tag, body: &impl Serialize) -> Self {
         let mut buffer = Vec::with_capacity(HEADROOM + wire::size(&(tag, body)));
         buffer.resize(HEADROOM, 0);
         wire::encode_into(&(tag, body), &mut buffer);
-        Self { buffer, start: HEADROOM, attachments: SmallVec::new(), reply_to: ReplyTo(None) }
+        Self::after_headroom(buffer)
+    }
+
+    fn after_headroom(buffer: Vec<u8>) -> Self {
+        let (attachments, reply_to) = (SmallVec::new(), ReplyTo(None));
+        Self { buffer, start: HEADROOM, attachments, reply_to, is_heavy: false }
     }
 
     /// Puts `L`'s header in front.

@@ -70,10 +70,10 @@ impl Replica {
                 ready = self.until_playable(view.position(), &mut entries) => ready?,
             }
             self.note_lag(view.position());
-            let is_light = entries.iter().map(Bytes::len).sum::<usize>() <= INLINE_BYTES_MAX;
-            let run = if is_light && !self.shared.store.is_congested() {
+            let run = if are_light(&entries) && !self.shared.store.is_congested() {
                 self.apply(view, &mut entries)?
             } else {
+                self.shared.peers.host().mark("stack.applied_aside");
                 let replica = self.clone();
                 let applying = move || replica.apply(view, &mut entries).map(|run| (run, entries));
                 let (run, rest) = self.shared.peers.host().unblock(applying).await?;
@@ -187,4 +187,9 @@ impl Replica {
         self.levels.flip_only(&Switches::flipped(&view.clone().of(Switches::TAG))?);
         Ok(())
     }
+}
+
+fn are_light(entries: &VecDeque<Bytes>) -> bool {
+    entries.iter().map(Bytes::len).sum::<usize>() <= INLINE_BYTES_MAX
+        && !entries.iter().any(|entry| Ticket::marks_as_heavy(entry))
 }

@@ -5,7 +5,7 @@ use crate::refusal::Checked;
 
 /// For a read's answer, and for one revision's events.
 pub const ANSWER_BYTES_MAX: usize = 128 << 20;
-/// For the keys that one command deletes, with its answer. A node serves nothing else meanwhile.
+/// For the keys that one command deletes, with its answer. The shard applies no other meanwhile.
 pub const COMMAND_BYTES_MAX: usize = 32 << 20;
 
 /// What a row counts for, given the bytes in it.

@@ -151,3 +151,18 @@ Both are in [going back, and names used twice](going-back-and-names-used-twice.m
   again. `a_watch_cannot_go_on_across_a_loss` and `indexes_expiry_and_the_feed_come_back_and_an_old_cursor_is_refused`.
 - **A retry took effect a second time** in a new table of the same name, if its partition was now on another shard.
   `a_retry_does_not_land_in_a_new_table_of_the_same_name`.
+
+## Where two features met, found by reading
+- **`stratum recover` could empty half of a table.** The child of an unfinished split has no store, so it counted as
+  down, and was recovered from its best store: an empty one. The split then sent it half of the routes, and the parent
+  swept the only copies away. No disk had to be lost. A child is now recovered after its parent, which forks into it first.
+- **A parent that went back to the middle of a finished split never trimmed again**, since the entry that releases its
+  child was lost and nobody would send another. A replica that loads such a store now does.
+  `a_split_that_is_caught_half_way_loses_no_rows_and_holds_no_log` covers both.
+- **A write that took effect could be reported as fenced.** If its retry went to the parent of a split, which had seen a
+  later token for another partition, the fencing layer refused it before the stack could say that it had moved.
+  `a_shard_does_not_refuse_a_write_that_a_split_has_made_anothers` fails without the fix.
+- **A writer under one key prefix could shut out all of a table's fenced writers**, with one high token. A lock's name
+  now takes the same right as a key.
+- **A small command that did much work silenced its whole node**, because the player chose its thread by the size of
+  entries alone. Databases and layers now say which commands are heavy, and the entry's ticket carries that to every replica.

@@ -2,7 +2,7 @@
 //! new writes push the deletions down, and an idle one never does.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use stratum_stack::{Context, Fault, Layer, Txn};
@@ -13,7 +13,7 @@ const WORTHWHILE: u64 = 8;
 /// For the last deletions to reach the store, and again for readers to let go of their views.
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// What a database may [ask](Txn::ask): it has finished deleting about so many bytes.
+/// What a database or a layer may [ask](Txn::ask): it has finished deleting about so many bytes.
 pub struct Freed(pub u64);
 
 /// It has no keys. A replica that restarts forgets what it was asked.
@@ -21,11 +21,17 @@ pub struct Reclaim {
     context: Context<Self>,
     freed: AtomicU64,
     asked: Notify,
+    is_at_work: AtomicBool,
 }
 
 impl Reclaim {
     pub fn new(context: Context<Self>) -> Self {
-        Self { context, freed: AtomicU64::new(0), asked: Notify::new() }
+        Self { context, freed: AtomicU64::new(0), asked: Notify::new(), is_at_work: false.into() }
+    }
+
+    /// Whether the store is about to shrink.
+    pub fn is_at_work(&self) -> bool {
+        self.is_at_work.load(Relaxed)
     }
 
     /// What a view can see is kept. So the deletions are flushed first, and then an entry that does
@@ -64,9 +70,11 @@ impl Layer for Reclaim {
                 continue;
             }
             self.freed.fetch_sub(freed, Relaxed);
+            self.is_at_work.store(true, Relaxed);
             if let Err(fault) = self.reclaim().await {
                 self.context.report(fault);
             }
+            self.is_at_work.store(false, Relaxed);
         }
     }
 }

@@ -2,10 +2,11 @@
 //!
 //! After that entry the shard refuses those ranges, and each replica forks its store into the new
 //! shard's replica on the same node. So all that the layers keep, such as sessions' answers, goes
-//! along without their knowing. Both halves then sweep out what is the other's.
+//! along without their knowing. Both halves then sweep out what is the other's, and ask the reclaim
+//! layer for the space.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -14,9 +15,10 @@ use stratum_stack::{
     Condition, Context, Entry, Failure, FailureKind, Fault, Layer, Outcome, Ownership, Position,
     Read, Slice, Sweep, Txn, View,
 };
-use stratum_store::StoreError;
 use stratum_types::LogId;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
+
+use crate::reclaim::Freed;
 
 /// The last fork, and the position of the state that it copies.
 const FORK: &[u8] = b"fork";
@@ -51,14 +53,14 @@ pub struct Split {
     /// That position again, for the player to check without a lock.
     held_at: AtomicU64,
     is_sweeping: watch::Sender<bool>,
-    swept: Notify,
-    is_reclaiming: AtomicBool,
+    /// The heir that the store had not released when it was loaded.
+    unreleased: watch::Sender<Option<LogId>>,
 }
 
 impl Split {
     pub fn new(context: Context<Self>) -> Self {
-        let (due, is_sweeping, swept, is_reclaiming) = Default::default();
-        Self { context, due, held_at: AtomicU64::new(NOWHERE), is_sweeping, swept, is_reclaiming }
+        let (due, is_sweeping, unreleased) = Default::default();
+        Self { context, due, held_at: AtomicU64::new(NOWHERE), is_sweeping, unreleased }
     }
 
     /// It happens once, however often it is asked for. Every replica must have one of the heir's
@@ -70,6 +72,12 @@ impl Split {
     /// Lets the log be trimmed again, once a quorum of the heir's stores is durable.
     pub async fn release(&self, heir: LogId) -> Result<(), Failure> {
         self.context.propose(&Header::Release(heir)).await.map(drop)
+    }
+
+    /// Names the heir whenever a store is loaded that has yet to release one. The entry that does
+    /// so may have been lost with the end of the log, in a recovery or a restore.
+    pub fn unreleased(&self) -> watch::Receiver<Option<LogId>> {
+        self.unreleased.subscribe()
     }
 
     /// Waits until this replica stands at a fork. It stays there until it is told to
@@ -94,9 +102,9 @@ impl Split {
         self.context.nudge();
     }
 
-    /// Whether the store still has keys of the other half, or their space.
+    /// Whether the store still has keys of the other half.
     pub fn is_sweeping(&self) -> bool {
-        *self.is_sweeping.borrow() || self.is_reclaiming.load(SeqCst)
+        *self.is_sweeping.borrow()
     }
 
     fn stop_at(&self, due: Option<(Fork, Position)>) {
@@ -142,9 +150,9 @@ impl Split {
             Some(next) => txn.put_value(SWEEP, &next),
             None => {
                 txn.delete(SWEEP);
-                self.is_reclaiming.store(true, SeqCst);
+                txn.ask(Freed(self.context.store().size() / 2));
                 self.is_sweeping.send_replace(false);
-                self.swept.notify_one();
+                self.context.host().mark("split.swept");
             }
         }
         Ok(())
@@ -158,26 +166,6 @@ impl Split {
             let has_swept = leads && self.context.propose(&Header::Sweep).await.is_ok();
             let rest = (SWEEP_REST * (host.now() - began)).min(LEADER_CHECK);
             host.sleep(if has_swept { rest } else { LEADER_CHECK }).await;
-        }
-    }
-
-    /// A store frees nothing that the replica's view can see, and an idle replica keeps its view.
-    async fn reclaim(&self) -> Result<(), StoreError> {
-        let (host, store) = (self.context.host(), self.context.store());
-        let flushing = store.clone();
-        host.unblock(move || flushing.flush()).await?;
-        let _ = host.timeout(LEADER_CHECK, self.context.propose(&Header::Sweep)).await;
-        host.unblock(move || store.reclaim()).await
-    }
-
-    async fn keep_reclaiming(&self) {
-        loop {
-            self.swept.notified().await;
-            match self.reclaim().await {
-                Ok(()) => self.context.host().mark("split.swept"),
-                Err(error) => self.context.report(error.into()),
-            }
-            self.is_reclaiming.store(false, SeqCst);
         }
     }
 }
@@ -199,6 +187,7 @@ impl Layer for Split {
 
     fn load(&self, view: &View) -> Result<(), Fault> {
         let last = view.get_value::<(Fork, Position)>(FORK)?;
+        self.unreleased.send_replace(last.as_ref().map(|(fork, _)| fork.heir));
         self.stop_at(last.filter(|(_, position)| *position == view.position()));
         self.is_sweeping.send_replace(view.get(SWEEP)?.is_some());
         Ok(())
@@ -217,6 +206,6 @@ impl Layer for Split {
     }
 
     async fn run(self: Arc<Self>) {
-        futures::join!(self.keep_sweeping(), self.keep_reclaiming());
+        self.keep_sweeping().await;
     }
 }

@@ -3,6 +3,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stratum_host::Instant;
 use stratum_host::sim::Sim;
+use stratum_layers::reclaim::Reclaim;
 use stratum_layers::snapshot::{self, Snapshot};
 use stratum_layers::split::{Fork, Split};
 use stratum_layers::trim::{self, Trim};
@@ -74,7 +75,9 @@ fn nothing_is_trimmed_on_the_word_of_a_minority() {
 fn a_fork_stops_each_replica_until_it_is_made_and_is_not_trimmed_away_before_its_release() {
     let sim = Sim::new(0);
     sim.clone().run(async move {
-        let mut shard = TestShard::start(&sim, 5, |parts| stack(parts).layer(Split::new)).await;
+        let mut shard =
+            TestShard::start(&sim, 5, |parts| stack(parts).layer(Split::new).layer(Reclaim::new))
+                .await;
         let split = |shard: &TestShard, node| shard.replica(node).layer::<Split>().unwrap();
         let slices = vec![Slice { dataset: DatasetId(1), first_hash: 5, last_hash: 9 }];
         let heir = LogId(2);

@@ -8,6 +8,9 @@
 //! 4. Every other store is now behind the trim point, even one that returns next year, and is
 //!    replaced by a snapshot.
 //!
+//! The child of an unfinished split may have no store yet. So it comes after its parent, which
+//! forks into it before step 2.
+//!
 //! If this is cut short the shard is still down, and the same command starts it over.
 
 use std::collections::BTreeMap;
@@ -20,7 +23,8 @@ use stratum_types::{LogId, NodeId, Position};
 
 use super::orders::{Done, Order, Task};
 use super::{AdminError, Overview, unavailable};
-use crate::map::Key;
+use crate::map::{Key, Roll, SplitPlan};
+use crate::split::Errand;
 use crate::{Node, Purpose};
 
 /// More entries than lost disks can have held and the others not.
@@ -67,11 +71,17 @@ impl Node {
         if meta_store_down.is_some() {
             self.rebuild_meta_store(&gaps).await?;
         }
-        let recoveries = gaps.iter().map(async |(&shard, &gap)| {
-            let recovered = self.recover_shard(shard, gap).await;
-            Ok((shard, recovered.map_err(|why| unavailable(format!("{shard}: {why}")))?))
-        });
-        let shards = join_all(recoveries).await.into_iter().collect::<Result<_, AdminError>>()?;
+        let (children, others): (Vec<_>, Vec<_>) =
+            gaps.into_iter().partition(|&(shard, _)| self.map().split_making(shard).is_some());
+        let mut shards = BTreeMap::new();
+        for generation in [others, children] {
+            let recoveries = generation.into_iter().map(async |(shard, gap)| {
+                let recovered = self.recover_shard(shard, gap).await;
+                Ok((shard, recovered.map_err(|why| unavailable(format!("{shard}: {why}")))?))
+            });
+            let recovered = join_all(recoveries).await.into_iter();
+            shards.extend(recovered.collect::<Result<Vec<_>, AdminError>>()?);
+        }
         Ok(Recovered { meta_store: meta_store_down.is_some(), shards })
     }
 
@@ -108,8 +118,14 @@ impl Node {
         if !self.runs_stack(shard) {
             return Ok(None);
         }
-        let mut replicas = self.replicas_of(shard).await?;
-        replicas.retain(|&node| !self.peers().health(node).is_down());
+        let replicas = self.replicas_of(shard).await?.into_iter();
+        let (absent, replicas): (Vec<_>, Vec<_>) =
+            replicas.partition(|&node| self.peers().health(node).is_down());
+        self.give_up_on(&absent).await?;
+        let unfinished = self.map().split_making(shard);
+        if let Some(plan) = unfinished {
+            self.retry_for(START_WAIT, || self.fork_everywhere(&plan, &replicas)).await?;
+        }
         let reached = try_join_all(replicas.iter().map(|&node| self.play_out(shard, node))).await?;
         let best = reached.into_iter().flatten().max_by_key(|&(_, position)| position);
         let (node, position) = best.ok_or_else(|| unavailable("no replica can use its store"))?;
@@ -117,6 +133,26 @@ impl Node {
         self.order(node, Order(shard, Task::SkipGap)).await?;
         self.until_settled(shard, &replicas).await?;
         Ok(best)
+    }
+
+    /// Has them replaced, and no longer waited for, until they answer again.
+    async fn give_up_on(&self, nodes: &[NodeId]) -> Result<(), AdminError> {
+        let lose = |roll: Option<Roll>| {
+            let mut roll = roll.unwrap_or_default();
+            roll.lost.extend(nodes);
+            (!nodes.is_empty()).then_some(roll)
+        };
+        self.update(Key::Roll, lose).await.map(drop).map_err(unavailable)
+    }
+
+    /// Returns once each of `nodes` has given the child whatever its replica of the parent can.
+    async fn fork_everywhere(&self, plan: &SplitPlan, nodes: &[NodeId]) -> Result<(), AdminError> {
+        let fork = || Order(plan.parent, Task::Split(Errand::Fork(plan.fork.clone())));
+        // A replica stands at the fork until it has made it, so only then can it answer a repeat.
+        for &node in nodes.iter().chain(nodes.first()) {
+            self.order(node, fork()).await?;
+        }
+        Ok(())
     }
 
     async fn doubt_chain(&self, shard: LogId, gap: u64) -> Result<(), AdminError> {

@@ -94,6 +94,11 @@ impl Map {
         self.chains.get(&shard)?.live().config.sequencer
     }
 
+    /// The unfinished split that this shard is the child of.
+    pub fn split_making(&self, heir: LogId) -> Option<SplitPlan> {
+        self.shards.get(&heir)?.lineage.split.clone().filter(|plan| plan.fork.heir == heir)
+    }
+
     /// The shard whose purpose this is.
     pub fn find_shard(&self, purpose: &Purpose) -> Option<LogId> {
         self.shards.iter().find(|(_, record)| record.purpose == *purpose).map(|(&id, _)| id)

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
+use stratum_layers::reclaim::Reclaim;
 use stratum_layers::split::Split;
 use stratum_stack::{Load, Replica};
 use stratum_types::LogId;
@@ -26,7 +27,7 @@ pub struct ShardLoad {
     /// One replica's own. A shard's are the sum of these.
     pub reads_per_second: u64,
     pub writes_per_second: u64,
-    /// `bytes` includes rows that a split has given to another shard.
+    /// `bytes` includes rows that a split has given to another shard, or that were dropped.
     pub is_sweeping: bool,
 }
 
@@ -57,7 +58,8 @@ impl Meter {
             bytes: self.counts.bytes,
             reads_per_second: rate(self.counts.reads, before.reads),
             writes_per_second: rate(self.counts.writes, before.writes),
-            is_sweeping: replica.layer::<Split>().is_some_and(|split| split.is_sweeping()),
+            is_sweeping: replica.layer::<Split>().is_some_and(|split| split.is_sweeping())
+                || replica.layer::<Reclaim>().is_some_and(|reclaim| reclaim.is_at_work()),
         }
     }
 }

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use stratum_layers::split::{Fork, Split};
 use stratum_stack::Replica;
-use stratum_types::Position;
+use stratum_types::{LogId, Position};
 
 use crate::Node;
+use crate::map::Map;
 
 /// How long one try waits for the heir's replica, which may leave this node meanwhile.
 const TRY_MAX: Duration = Duration::from_secs(1);
@@ -29,6 +30,22 @@ impl Node {
         }
     }
 
+    /// A store that went back to the middle of a finished split would keep its log for ever.
+    pub(super) async fn release_forgotten_heirs(&self, replica: &Replica) {
+        let Some(layer) = replica.layer::<Split>() else { return };
+        let mut unreleased = layer.unreleased();
+        loop {
+            let heir = *unreleased.borrow_and_update();
+            if let Some(heir) = heir {
+                self.until_map(|map| has_its_own_stores(map, heir)).await;
+                while layer.release(heir).await.is_err() {
+                    self.host().sleep(TRY_MAX).await;
+                }
+            }
+            let _ = unreleased.changed().await;
+        }
+    }
+
     /// Says whether the replica may go on. Until a split is finished, its store and log may be
     /// the only source of the heir's state, so it passes the heir by only after that.
     async fn hand_over(&self, replica: &Replica, fork: &Fork, position: Position) -> bool {
@@ -39,9 +56,12 @@ impl Node {
         }
         let Some(heir) = self.replica(fork.heir) else { return false };
         if self.host().timeout(TRY_MAX, heir.until_stranded_or_at(fork.start)).await.is_err() {
-            let map = self.map();
-            return map.shards.get(&fork.heir).is_some_and(|it| it.lineage.split.is_none());
+            return has_its_own_stores(&self.map(), fork.heir);
         }
         replica.fork(position, &heir, fork.start).await
     }
+}
+
+fn has_its_own_stores(map: &Map, heir: LogId) -> bool {
+    map.shards.contains_key(&heir) && map.split_making(heir).is_none()
 }

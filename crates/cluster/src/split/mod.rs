@@ -42,7 +42,11 @@ impl Node {
 
     /// Runs beside each replica.
     pub(crate) async fn attend_splits(&self, replica: &stratum_stack::Replica) {
-        futures::join!(self.hand_over_at_forks(replica), self.finish_splits(replica.shard()));
+        futures::join!(
+            self.hand_over_at_forks(replica),
+            self.release_forgotten_heirs(replica),
+            self.finish_splits(replica.shard())
+        );
     }
 
     async fn finish_splits(&self, shard: LogId) {

@@ -126,7 +126,7 @@ fn print_shard(Shard { databases, tables, status }: &Shard) {
         .iter()
         .for_each(|heir| println!("  the split that makes {heir} is unfinished"));
     if status.load.is_sweeping {
-        println!("  it is deleting the rows that a split gave to another shard");
+        println!("  it is freeing the space of rows that were split off or dropped");
     }
     status.layers_off.iter().for_each(|layer| println!("  the {layer} layer is off"));
     status.problems.iter().for_each(|(node, problem)| println!("  ! {node}: {problem}"));

@@ -63,6 +63,7 @@ type Intruder struct {
 	node        *Node // with the intruder's certificate
 	table, etcd *Door
 	cluster     string
+	patience    time.Duration
 	peerPort    int
 }
 
@@ -104,7 +105,8 @@ func (c *Cluster) intruder(name string, identity *tls.Config, node *Node) Intrud
 	config, err := os.ReadFile(filepath.Join(c.dir, "n1.toml"))
 	must(err)
 	own := &Node{ID: node.ID, Host: node.Host, HTTP: node.HTTP, Table: node.Table, ZooKeeper: node.ZooKeeper, Etcd: node.Etcd, tls: identity}
-	return Intruder{Load: c.load, name: name, node: own, cluster: strings.Split(string(config), `"`)[1], peerPort: c.port + 4}
+	patience := map[bool]time.Duration{true: 5 * time.Second, false: time.Second}[name == entitled]
+	return Intruder{Load: c.load, patience: patience, name: name, node: own, cluster: strings.Split(string(config), `"`)[1], peerPort: c.port + 4}
 }
 
 const entitled = "entitled"
@@ -124,7 +126,7 @@ func (i Intruder) tryPeerPort() {
 }
 
 func (i Intruder) tryEveryDoor() {
-	ctx, cancel := context.WithTimeout(i.ctx, 3*time.Second)
+	ctx, cancel := context.WithTimeout(i.ctx, 10*i.patience)
 	defer cancel()
 	i.table, i.etcd = openDoor(ctx, i.Recorder, i.node, i.node.Table), openDoor(ctx, i.Recorder, i.node, i.node.Etcd)
 	i.tryTables(ctx)
@@ -142,10 +144,10 @@ func (i Intruder) tryEveryDoor() {
 		{"GET", "/v1/tables/ledger/rows/guest/../t1", nil}, {"GET", "/v1/tables/ledger/indexes/colour/rows", nil},
 		{"DELETE", "/v1/tables/audit/rows/guest/x", nil}, {"DELETE", "/v1/tables/ledger/indexes/none", nil},
 	} {
-		i.record(it.method+" "+it.path, i.node.ask(it.method, it.path, it.body, nil, 300*time.Millisecond))
+		i.record(it.method+" "+it.path, i.node.ask(it.method, it.path, it.body, nil, i.patience))
 	}
 	if i.name != "guest" {
-		i.record("GET /metrics", i.node.ask("GET", "/metrics", nil, nil, 300*time.Millisecond))
+		i.record("GET /metrics", i.node.ask("GET", "/metrics", nil, nil, i.patience))
 	}
 	hello := Packet{}.int(0).long(0).int(4000).long(0).text(string(make([]byte, 16)))
 	_, err := i.say(i.node.ZooKeeper, Packet{}.text(string(append(hello, 0))))
@@ -165,12 +167,12 @@ func (i Intruder) record(what string, err error) {
 
 // say fails unless the answer is longer than an alert of TLS.
 func (i Intruder) say(address string, words []byte) ([]byte, error) {
-	conn, err := i.node.dial(address, 300*time.Millisecond)
+	conn, err := i.node.dial(address, i.patience)
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	conn.SetDeadline(time.Now().Add(300 * time.Millisecond))
+	conn.SetDeadline(time.Now().Add(i.patience))
 	conn.Write(words)
 	answer := make([]byte, 8)
 	_, err = io.ReadFull(conn, answer)

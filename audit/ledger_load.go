@@ -10,8 +10,7 @@ import (
 
 const (
 	ledger           = "ledger"
-	ledgerPartitions = 24 // named t0 and so on. The last four are fenced
-	rowLife          = 700 * time.Millisecond
+	ledgerPartitions = 24 // named t0 and so on. The first four are fenced
 	colourless       = 4
 )
 
@@ -39,21 +38,22 @@ func (l *Load) startLedger() {
 	l.startWatchers()
 	for range 4 {
 		writer := l.newWriter()
-		l.repeat(10, func() { l.insist(writer.identify(l.post())) })
+		l.repeat(10, func() { l.insist(writer.identify(l.postAny())) })
 		l.repeat(40, func() { l.query(pick([]string{"", "colour", "colour", "shade"}), nil) })
 	}
 }
 
-// post puts, updates or deletes rows of one partition, at times with a time to live or a token.
-func (l *Load) post() Call {
-	number := rand.IntN(ledgerPartitions)
-	op, request := &Op{Kind: Post, Key: fmt.Sprint("t", number)}, Message{}.text(1, ledger)
-	if number >= ledgerPartitions-4 {
+func (l *Load) postAny() Call {
+	ttl := pick([]int{0, 0, 0, 0, 1 + rand.IntN(200), 1 + rand.IntN(4000)})
+	return l.post(rand.IntN(ledgerPartitions), time.Duration(ttl)*time.Millisecond)
+}
+
+// post puts, updates or deletes rows of one partition.
+func (l *Load) post(number int, ttl time.Duration) Call {
+	op, request := &Op{Kind: Post, Key: fmt.Sprint("t", number), Timeout: ttl}, Message{}.text(1, ledger)
+	if number < 4 {
 		op.Token = uint64(l.now()/time.Second) + 1 + rand.Uint64N(3)
 		request = request.bytes(15, Message{}.text(1, op.Key).number(2, op.Token))
-	}
-	if rand.IntN(3) == 0 {
-		op.Timeout = rand.N(rowLife).Truncate(time.Millisecond) + time.Millisecond
 	}
 	for _, sort := range rand.Perm(rowsPerGroup)[:1+rand.IntN(rowsPerGroup)] {
 		change, mutation := Change{Key: fmt.Sprint(op.Key, "/", sort)}, Message{}.bytes(1, key(op.Key, sort))

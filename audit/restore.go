@@ -37,8 +37,13 @@ func (c *Cluster) destroyAndRestore(ctx context.Context, stopLoad func()) {
 	history := c.snapshot()
 	first := history.last(Fault, func(op *Op) bool { return op.Note == "backed up" }).Return
 	last := history.last(Fault, func(op *Op) bool { return strings.HasPrefix(op.Note, "round") }).Return
+	restarts := history.done(Fault).where(func(op *Op) bool { return strings.HasPrefix(op.Note, "start [n") })
 	for tries, restored := 0, 0; tries < 30 && restored < 6; tries++ {
-		moment := c.Recorder.start.Add(first + rand.N(last-first)).Truncate(time.Millisecond)
+		at := first + rand.N(last-first)
+		if tries%2 == 0 && len(restarts) > 0 {
+			at = pick(restarts).Call - rand.N(time.Second)
+		}
+		moment := c.Recorder.start.Add(at).Truncate(time.Millisecond)
 		if _, err := c.command("backup", "verify", c.archive(), "--at", moment.UTC().Format(time.RFC3339Nano)); err != nil {
 			c.note(Fault, err.Error()) // some moments are refused
 		} else if restored++; c.restore(ctx, moment, 1) != nil {

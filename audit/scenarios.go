@@ -32,6 +32,7 @@ const (
 var scenarios = []Scenario{
 	{name: "backup", nodes: 7, shards: 1, tune: trimming, round: disturbBackup, isBackedUp: true, hasTLS: true},
 	{name: "everything", nodes: 8, shards: 1, tune: eager + `,split_above_mib=4,spread_reads_above=100`, round: mixEverything, isBackedUp: true, spares: 3},
+	{name: "blackouts", nodes: 5, shards: 1, tune: plain, round: blackOut, isBackedUp: true},
 	{name: "repair", nodes: 9, shards: 2, tune: eager, round: loseForGood, spares: 4},
 	{name: "drains", nodes: 7, shards: 2, tune: eager, round: drainAndJoin, spares: 8},
 	{name: "splits", nodes: 5, shards: 1, tune: trimming, round: splitUnderFaults},

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 )
 
 // The scenarios in which an operator, or the controller, changes the cluster while it is struck.
@@ -337,4 +338,17 @@ func disturbBackup(c *Cluster, number int) {
 	sleep(2000)
 	c.mend()
 	sleep(1000)
+}
+
+// The log's time stands still while all are down, and must not be put on the first writes after that.
+func blackOut(c *Cluster, number int) {
+	l, writer := c.load, c.load.newWriter()
+	c.kill(c.Nodes...)
+	sleep(4000)
+	for i := range 20 {
+		post := writer.identify(l.post(ledgerPartitions+20*number+i, 3*time.Second))
+		defer meanwhile(func() { l.insist(post) })()
+	}
+	c.mend()
+	sleep(3000)
 }

@@ -164,10 +164,11 @@ impl Map {
             let placement = layout.place(|node| self.roll.draining.contains(&node));
             layout.add(&placement, Weight::IDLE);
             // Shards on the same nodes take turns to lead. The lowest node comes last, since it is
-            // the MetaStore's first leader.
+            // the MetaStore's first leader. Each group begins elsewhere, or one zone would lead all.
             let servers = placement.servers;
             let lowest = *servers.first()?;
             let turn = (layout.burden(lowest).0 / Weight::IDLE.0) as usize;
+            let turn = turn + (lowest.0 as usize).saturating_sub(1) / COPIES;
             let in_turn = servers.iter().cycle().skip(turn).take(servers.len());
             let sequencer = in_turn.copied().find(|&node| layout.is_open(node));
             Some(match servers[..] {

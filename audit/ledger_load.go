@@ -37,8 +37,13 @@ func (l *Load) startLedger() {
 	l.setUp("CreateIndex", Message{}.text(1, ledger).text(2, "colour"))
 	l.startWatchers()
 	for range 4 {
-		writer := l.newWriter()
-		l.repeat(10, func() { l.insist(writer.identify(l.postAny())) })
+		writer, past := l.newWriter(), []Call{}
+		l.repeat(10, func() {
+			past = append(past, writer.identify(l.postAny()))
+			if l.insist(past[len(past)-1]); rand.IntN(4) == 0 {
+				l.attempt(anyUp(l.doors), pick(past)) // its answer must have followed it through splits
+			}
+		})
 		l.repeat(40, func() { l.query(pick([]string{"", "colour", "colour", "shade"}), nil) })
 	}
 }

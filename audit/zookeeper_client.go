@@ -50,6 +50,7 @@ type Session struct {
 	password         string
 	connection, sent int
 	expired          bool
+	isRestoring      bool             // it has sent its watches, and has no answer yet
 	watches          map[string]int64 // the version that each was set on
 
 	node   *Node
@@ -102,12 +103,16 @@ func (s *Session) connect() bool {
 		return false
 	}
 	s.timeout, s.id, s.password = timeout, welcome.takeLong(), welcome.takeText()
-	if len(s.watches) > 0 {
+	if s.isRestoring = len(s.watches) > 0; s.isRestoring {
 		restore := Packet{}.int(xidSetWatches).int(opSetWatches).long(s.lastZxid).int(len(s.watches))
 		for path := range s.watches {
 			restore = restore.text(path)
 		}
-		conn.Write(Packet{}.text(string(restore.int(0).int(0))))
+		conn.SetDeadline(time.Now().Add(s.patience)) // the wait for the welcome may have used it up
+		if _, err := conn.Write(Packet{}.text(string(restore.int(0).int(0)))); err != nil {
+			s.hangUp()
+			return false
+		}
 	}
 	return true
 }
@@ -153,8 +158,9 @@ func (s *Session) collect(requests []Request) bool {
 			s.takeEvent(reply)
 		case code == errSessionExpired:
 			s.expire()
-		case xid == xidSetWatches:
-		case xid != request.op.Sent || zxid < s.lastZxid || code != 0 && code != errNodeExists:
+		case xid == xidSetWatches && code == 0:
+			s.isRestoring = false
+		case s.isRestoring || xid != request.op.Sent || zxid < s.lastZxid || code != 0 && code != errNodeExists:
 			s.note(Anomaly, fmt.Sprintf("after zxid %d, %v got xid %d, zxid %d, error %d", s.lastZxid, request.op, xid, zxid, code))
 			s.hangUp()
 		default:

@@ -79,3 +79,13 @@ drains, switches, restores and TLS. Every scenario runs every client, so each fe
 - **Two of its own mistakes.** It expected every node to serve etcd, where only the home shard's replicas do. And its
   first call at the peer port was too short to get any answer, so it could never have got in. Now each intruder's call is
   also made by someone with the right to it.
+- **It found the log's time stale after an outage.** Until a restarted node had read the others' calendars, its entries
+  bore the time from before the outage. A restore to a moment in the outage had writes sent 238 ms after it, and rows
+  with three seconds to live were deleted 0.3 s after they were acknowledged. `blackouts` stages both.
+- **Six bugs were planted in one build, and each was caught** by its own check: a child that forgets answers, a fence
+  that is off by one, an index that misses one write in fifty, a watch that resumes a revision late, leases of a third
+  of their TTL, and no rights for nested transactions. The first was seen in only one of three scenarios that split, so
+  old writes to all 24 partitions are now sent again, and not only those to one.
+- **One alarm was most likely its own.** A moved ZooKeeper session got no event, once. Its welcome had come 1.08 s after
+  it dialled, so its deadline of 1 s had probably passed when it wrote its watches, and it ignored that error. It now
+  sees the error, and also insists on the answer to its watches before any other.

@@ -196,3 +196,25 @@ fn no_digest_waits_for_an_earlier_audits_trial() {
         assert!(verdicts.iter().all(|verdict| verdict.digests.values().flatten().count() == 4));
     });
 }
+
+#[test]
+fn a_large_state_is_digested_in_parts_that_leave_out_no_row() {
+    for odd_row in 0..6 {
+        let sim = Sim::new(odd_row.into());
+        let stack = |parts| Stack::over(parts).layer(Checksum::new).serve(Counters);
+        sim.run(async {
+            let shard = TestShard::start(&sim, 3, stack).await;
+            for (node, row) in (1..=3).flat_map(|node| (0..6).map(move |row| (node, row))) {
+                let value = Bytes::from(vec![u8::from((node, row) == (3, odd_row)); 1 << 20]);
+                shard
+                    .store(node)
+                    .write(&mut [(&[b'x', row][..], Some(&value))].into_iter())
+                    .unwrap();
+            }
+            let verdict = shard.replica(1).layer::<Checksum>().unwrap().verify().await;
+            let digests = Vec::from_iter(verdict.digests.into_values().flatten());
+            assert!(digests[0] == digests[1] && digests[1] != digests[2]);
+            assert_ne!(sim.marked("checksum.rested"), 0);
+        });
+    }
+}

@@ -81,6 +81,10 @@ pub trait Store: Any + Send + Sync {
     }
 }
 
+/// Above every key. A range that runs to here is taken for a sweep of the whole store, and is kept
+/// out of the caches.
+pub const END_OF_KEYS: &[u8] = &[0xff];
+
 /// The store at one instant.
 pub trait Snapshot: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError>;

@@ -5,6 +5,7 @@
 //! way a replica judges only itself (`witness.rs`), and only against a majority (`jury.rs`).
 
 mod jury;
+mod whole;
 mod witness;
 
 use std::collections::BTreeMap;

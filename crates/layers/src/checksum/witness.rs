@@ -6,10 +6,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use stratum_stack::{Condition, Context, Fault, Position, View};
 use tokio::sync::{Notify, mpsc};
-use xxhash_rust::xxh3::Xxh3Default;
 
-use super::Checksum;
 use super::jury::{Question, Testimony, gather};
+use super::{Checksum, whole};
 
 /// Whole digests are kept, or waiting to be made, for this many positions.
 pub(super) const AUDITS_MAX: usize = 8;
@@ -92,7 +91,7 @@ impl Witness {
                 continue;
             };
             let position = view.position();
-            let digest = self.context.host().unblock(move || digest_everything(&view)).await;
+            let digest = whole::digest(self.context.host(), view).await;
             let testimony = digest.clone().map_or(Testimony::Unknown, Testimony::Digest);
             self.state.lock().audits.entry(position).and_modify(|audit| *audit = testimony);
             match digest {
@@ -107,16 +106,4 @@ impl Witness {
             self.context.report(fault);
         }
     }
-}
-
-fn digest_everything(view: &View) -> Result<u128, Fault> {
-    let mut hasher = Xxh3Default::new();
-    for row in view.everything() {
-        let (key, value) = row?;
-        for part in [key, value] {
-            hasher.update(&(part.len() as u64).to_le_bytes());
-            hasher.update(&part);
-        }
-    }
-    Ok(hasher.digest128())
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_store::{Direction, Rows, Snapshot};
+use stratum_store::{Direction, END_OF_KEYS, Rows, Snapshot};
 use stratum_types::{Position, wire};
 
 use super::read::{store_key, store_range, untag};
@@ -54,7 +54,7 @@ impl View {
     }
 
     pub fn everything_from(&self, key: &[u8]) -> Rows<'_> {
-        self.snapshot.range(key, &[0xff], Direction::Forward)
+        self.snapshot.range(key, END_OF_KEYS, Direction::Forward)
     }
 
     pub(crate) fn of(self, owner: Tag) -> Self {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions};
 
-use crate::{Direction, Rows, Snapshot, StoreError};
+use crate::{Direction, END_OF_KEYS, Rows, Snapshot, StoreError};
 
 pub(super) struct Generation {
     pub number: u64,
@@ -90,6 +90,7 @@ impl Snapshot for Frozen {
         }
         let mut options = ReadOptions::default();
         options.set_iterate_range(from..until);
+        options.fill_cache(until != END_OF_KEYS);
         let start = match direction {
             Direction::Forward => IteratorMode::Start,
             Direction::Backward => IteratorMode::End,

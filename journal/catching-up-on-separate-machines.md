@@ -16,7 +16,7 @@ One shard took 66 MB/s of large rows and fell apart at 90, with most cores idle.
   connections. Our first test had used the one fast pair. Relaying would not have helped, and was not built.
 
 Dealing the log's own stream over several connections might reach 150 MB/s there, with nothing to spare.
-We did not try: it must stay in order.
+We did not try: it must stay in order. [Relays that take turns](relaying-a-flood.md) came later.
 
 ## What was changed
 
@@ -41,8 +41,6 @@ We did not try: it must stay in order.
 
 - A snapshot is up to twice the size of the rows, since it includes what compaction has yet to drop.
 - A transfer starts over when its donor dies, since no two stores have the same files.
-- Past the network's limit, large writes queue for seconds, and throughput falls to 40 MB/s. Followers that
-  are skipped fetch what they missed over the same links, which may be why.
 
 ## A mistake
 

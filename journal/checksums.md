@@ -37,7 +37,17 @@ The hash is xxh3: it guards against accidents, not against a replica that lies.
 
 ## Tests
 They found no bug in the layer. Letting one vote count as a majority makes three of them fail.
-We have not measured a whole digest of a large state.
+
+## What a whole digest costs
+About a core-second for a million rows of 600 B. It first ran flat out, through the block cache. Now it
+rests twice as long as it works, and caches nothing; the two changes were not measured apart. Five nodes with
+512 MiB each shared a machine at a load of over 100, and were offered 50,000 ops/s, 89% of them reads. Each run
+took 6 s, and in the second of each pair one digest followed another.
+
+| | one digest | ops/s while digesting | writes' p99 in ms, calm and digesting |
+| --- | --- | --- | --- |
+| flat out | 2.2 s | 49,905, **32,336, 40,861** | 24 and 99, 28 and 623, 51 and 1,044 |
+| paced | 5.7 s | 49,927, 49,959, 50,007 | 28 and 73, 42 and 37, 34 and 52 |
 
 ## Before a store is copied
 The stack simulation plants a stray row on one replica. Of 1,413 such seeds, snapshots had copied it to half

@@ -140,6 +140,14 @@ Recovery on the same stream is held by `a_queue_that_stands_is_shed_and_every_ca
   gave up lost its lock, a waiter was told that its live lease had expired, and a late put that won for a caller
   who had gone kept the lock.
 
+## Found by the audit of backups
+- **Writes bore the time from before an outage.** A restarted replica counted on from its log's last time until it
+  had read the calendars. So a restore held about 260 writes that were sent after its moment, and a TTL set then ran
+  out early by the whole outage. Commands now wait for the first reading, and are refused after 3 s without one.
+  Trusting the node's own calendar instead would let one wrong calendar fire every timer. The price: a replica that
+  starts while most of its shard's replicas are down takes no writes, even if the log's servers are up.
+  `no_command_gets_the_time_from_before_an_outage` failed before the fix.
+
 ## Found by fuzzing
 - **An entry that named one layer twice hung the node.** The layer waited for its own lock, on the thread that runs
   every protocol. No client and no honest node writes such an entry. It now halts only that replica. The `entries`

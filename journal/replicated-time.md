@@ -26,10 +26,10 @@ Restarting the count at every entry looks natural, and stops time on a busy shar
 milliseconds, and entries are closer together than that. A test holds us to this.
 
 ## What is left open
-- A new log has no time, and its first proposer may not have heard the others yet. Its own calendar
-  then counts, once. If that is far ahead, time stays ahead, though timers keep their lengths.
-- After a long outage of everything, entries that are stamped before the first poll returns get the
-  old time. A timer set in that moment fires early.
+- A new log has no time, and a layer may propose to it before its node has heard the others. That node's
+  own calendar then counts, once. If that is far ahead, time stays ahead, though timers keep their lengths.
+- After a long outage of everything, commands used to get the old time until the first poll returned. We
+  listed that here as a small thing, and [it was not](bugs-found.md#found-by-the-audit-of-backups). They now wait.
 - A lone replica has nobody to ask. It trusts its calendar at the start, and then follows a step by
   a second a poll.
 

@@ -8,8 +8,8 @@ use futures::future::join_all;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::time::Time;
-use stratum_stack::Stack;
 use stratum_stack::testing::TestShard;
+use stratum_stack::{FailureKind, Stack};
 use stratum_types::NodeId;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -160,5 +160,37 @@ fn timers_that_fell_due_while_all_were_down_fire_in_bounded_ticks() {
         assert!((0..1000).all(|bell| rings(&shard, 2, bell).len() == 1));
         assert!(shard.log.tail() >= tail + 4);
         assert_replicas_agree(&shard, 3).await;
+    });
+}
+
+#[test]
+fn no_command_gets_the_time_from_before_an_outage() {
+    with_replicas(3, async |sim, mut shard| {
+        send(&shard, 1, Cancel(0)).await;
+        if sim.chance(0.5) {
+            shard.store(1).flush().unwrap();
+        }
+        (1..=3).for_each(|node| shard.machine(node).kill());
+        sim.sleep(SECOND * 600).await;
+        shard.restart(1).await;
+        let (sent, setting) = (sim.host().wall_time(), send(&shard, 1, ring_after(1, SECOND * 60)));
+        sim.sleep(sim.between(Duration::ZERO..SECOND)).await;
+        shard.restart(2).await;
+        assert!(setting.await + SECOND / 10 >= sent);
+        sim.sleep(SECOND * 50).await;
+        assert!(rings(&shard, 2, 1).is_empty());
+    });
+}
+
+#[test]
+fn a_replica_that_cannot_learn_the_time_refuses_commands_until_it_can() {
+    with_replicas(3, async |sim, mut shard| {
+        (1..=3).for_each(|node| shard.machine(node).kill());
+        shard.restart(1).await;
+        let refusal = shard.database::<Bells>(1).propose(&Cancel(0)).await.unwrap_err();
+        assert_eq!(refusal.kind, FailureKind::Unavailable);
+        sim.sleep(SECOND * 60).await;
+        shard.restart(2).await;
+        assert!(error(sim, &shard, 1).await < SECOND / 2);
     });
 }

@@ -28,6 +28,12 @@ pub trait Layer: Send + Sync + Sized + 'static {
         false
     }
 
+    /// Keeps a replica that has just started from sending commands down, and says why. It is asked
+    /// while some wait, until every layer agrees. Layers' own entries go all the same.
+    fn check_ready(&self) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Down: sees all that is waiting, in order, and may wrap, merge or answer any of it.
     fn wrap(&self, proposals: &mut Vec<Proposal>) {}
 

@@ -5,13 +5,18 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use stratum_host::{Instant, WallTime};
 use stratum_net::{Message, Peers, Request};
 use stratum_types::NodeId;
 
 const POLL_WAIT: Duration = Duration::from_millis(200);
+/// Writes wait for the first poll, so it has to succeed on a busy machine too.
+const FIRST_POLL_WAIT: Duration = Duration::from_secs(1);
+/// Enough to outvote one wrong calendar, and no more than must be up for a log to work.
+const FIRST_READINGS: usize = 3;
 /// How far a calendar that has no other to check it can move a running clock, in one poll.
 const LONE_STEP_MAX: Duration = Duration::from_secs(1);
 
@@ -43,6 +48,10 @@ impl Clock {
         by_log.max(self.calendars.map(|(time, then)| time + (now - then)))
     }
 
+    pub fn is_set(&self) -> bool {
+        self.calendars.is_some()
+    }
+
     pub fn follow_log(&mut self, time: WallTime, now: Instant) {
         // Starting over at every entry would lose the fractions of a millisecond, which are all
         // that there is on a busy shard.
@@ -64,13 +73,27 @@ impl Clock {
     }
 }
 
-/// The calendars of a majority of `replicas` at least.
-pub(super) async fn poll(peers: &Peers, replicas: &[NodeId]) -> Option<Vec<Reading>> {
-    let read = |&node| async move {
-        let time = peers.call(node, &ReadCalendar, POLL_WAIT).await.ok()?;
-        Some((time, peers.host().now()))
+/// The calendars of a majority of `replicas` at least, or fewer of many for a clock that is not set.
+pub(super) async fn poll(peers: &Peers, replicas: &[NodeId], is_set: bool) -> Option<Vec<Reading>> {
+    let (host, majority) = (peers.host(), replicas.len() / 2 + 1);
+    let (wait, needed) = match is_set {
+        true => (POLL_WAIT, majority),
+        false => (FIRST_POLL_WAIT, majority.min(FIRST_READINGS)),
     };
-    let readings: Vec<_> =
-        join_all(replicas.iter().map(read)).await.into_iter().flatten().collect();
-    (readings.len() > replicas.len() / 2).then_some(readings)
+    let began = host.now();
+    let read = |&node| async move {
+        let time = peers.call(node, &ReadCalendar, wait).await.ok()?;
+        // An answer that lay unread while this node was paused would set the clock back.
+        Some((time, host.now())).filter(|&(_, then)| then - began <= wait)
+    };
+    let (mut answers, mut readings) =
+        (FuturesUnordered::from_iter(replicas.iter().map(read)), Vec::new());
+    loop {
+        // Once there are enough, a silent replica is not waited for beyond the usual time.
+        let left = if readings.len() < needed { wait } else { began + POLL_WAIT - host.now() };
+        match host.timeout(left, answers.next()).await {
+            Ok(Some(reading)) => readings.extend(reading),
+            _ => return (readings.len() >= needed).then_some(readings),
+        }
+    }
 }

@@ -27,6 +27,7 @@ const LEADER_DELAY: Duration = Duration::from_millis(10);
 /// How late any other replica does, in case the leader has not.
 const FALLBACK_DELAY: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const HASTY_PAUSE: Duration = Duration::from_millis(20);
 /// A timer may be set for any time at all, and a sleep may not.
 const SLEEP_MAX: Duration = Duration::from_secs(3600);
 /// How often a node reads the calendars while it proposes anything.
@@ -84,8 +85,13 @@ impl Time {
         }
     }
 
-    /// The time that this node would give an entry now.
+    /// The time that this node would give a command now. After a start it has none until it has
+    /// read the calendars, since the log's own time has missed any outage.
     pub fn stamp(&self) -> Option<WallTime> {
+        self.best_known().filter(|_| self.state.lock().clock.is_set())
+    }
+
+    fn best_known(&self) -> Option<WallTime> {
         self.stamped.notify_one();
         self.state.lock().clock.read(self.context.host().now())
     }
@@ -126,7 +132,7 @@ impl Time {
             match self.until_tick() {
                 None => self.rescheduled.notified().await,
                 Some(Duration::ZERO) => {
-                    let tick = Header::Tick(self.stamp().unwrap_or_default());
+                    let tick = Header::Tick(self.best_known().unwrap_or_default());
                     if self.context.propose(&tick).await.is_err() {
                         host.sleep(RETRY_PAUSE).await;
                     }
@@ -142,14 +148,21 @@ impl Time {
         let (host, mut pause) = (self.context.host(), RETRY_PAUSE);
         loop {
             let replicas = self.context.log().members().replicas;
-            if let Some(readings) = clock::poll(self.context.peers(), &replicas).await {
+            let is_set = self.state.lock().clock.is_set();
+            if let Some(readings) = clock::poll(self.context.peers(), &replicas, is_set).await {
                 self.state.lock().clock.follow_calendars(&readings, host.now());
                 self.rescheduled.notify_one();
                 pause = POLL_PAUSE;
                 host.sleep(pause).await;
                 self.stamped.notified().await;
             } else {
-                host.sleep(pause).await;
+                if is_set {
+                    host.sleep(pause).await;
+                } else {
+                    // Commands that wait for it cut the pause short.
+                    host.sleep(HASTY_PAUSE).await;
+                    let _ = host.timeout(pause, self.stamped.notified()).await;
+                }
                 pause = pause.max((pause * 2).min(FALLBACK_DELAY));
             }
         }
@@ -160,9 +173,14 @@ impl Layer for Time {
     const NAME: &'static str = "time";
     type Header = Header;
 
+    fn check_ready(&self) -> Result<(), String> {
+        let why = "this replica has just started, and too few others answer to tell it the time";
+        self.stamp().map(drop).ok_or_else(|| why.into())
+    }
+
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         let guess = || Header::Guess(self.context.host().wall_time());
-        let header = self.stamp().map_or_else(guess, Header::Stamp);
+        let header = self.best_known().map_or_else(guess, Header::Stamp);
         proposals.iter_mut().for_each(|proposal| proposal.wrap::<Self>(&header));
     }
 

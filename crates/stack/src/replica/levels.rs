@@ -128,6 +128,9 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn load(&self, view: &View) -> Result<(), Fault>;
     /// A run is in the store, and is about to be shown.
     fn announce(&self, view: &View) {}
+    fn check_ready(&self) -> Result<(), String> {
+        Ok(())
+    }
     fn wrap(&self, proposals: &mut Vec<Proposal>) {}
     fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
         Ok(())
@@ -169,6 +172,9 @@ impl<L: Layer> Machine for L {
     }
     fn load(&self, view: &View) -> Result<(), Fault> {
         Layer::load(self, view)
+    }
+    fn check_ready(&self) -> Result<(), String> {
+        Layer::check_ready(self)
     }
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         Layer::wrap(self, proposals);

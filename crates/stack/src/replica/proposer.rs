@@ -11,18 +11,17 @@ use crate::{Failure, FailureKind, Proposal, Urgency};
 
 /// How soon commands that wait for room in flight learn of an outage.
 const OUTAGE_CHECK: Duration = Duration::from_millis(50);
+/// How long commands wait for the layers of a replica that has just started, and how often they ask.
+const READY_WAIT_MAX: Duration = Duration::from_secs(3);
+const READY_CHECK: Duration = Duration::from_millis(5);
 
 impl Replica {
     pub(super) async fn keep_proposing(self) {
         let (inbox, host) = (&self.shared.inbox, self.shared.peers.host());
         let mut pace = Pace::default();
+        self.hold_commands_until_ready().await;
         loop {
-            for (depth, proposal) in inbox.take_urgent() {
-                self.send_down(vec![proposal], depth, Class::Urgent);
-            }
-            if let Err(why) = self.check_writable() {
-                inbox.refuse_commands(&why);
-            }
+            self.send_urgent_and_refuse_hopeless();
             if let Some(round) = inbox.take_bulky_round(host.now()) {
                 self.send_down(round, self.levels.len(), Class::Bulky);
                 // There may be room for another, after other tasks and the common commands.
@@ -48,6 +47,36 @@ impl Replica {
                 Some(then) => _ = host.timeout(then - now, inbox.stirred.notified()).await,
                 None => inbox.stirred.notified().await,
             }
+        }
+    }
+
+    async fn hold_commands_until_ready(&self) {
+        let (inbox, host) = (&self.shared.inbox, self.shared.peers.host());
+        let mut waiting_since = None;
+        loop {
+            self.send_urgent_and_refuse_hopeless();
+            if let Backlog::None = inbox.backlog() {
+                waiting_since = None;
+                inbox.stirred.notified().await;
+                continue;
+            }
+            let mut levels = self.levels.iter().filter(|level| level.is_on());
+            let Err(why) = levels.try_for_each(|level| level.machine.check_ready()) else { return };
+            let now = host.now();
+            if now - *waiting_since.get_or_insert(now) >= READY_WAIT_MAX {
+                inbox.refuse_commands(&FailureKind::Unavailable.because(why));
+                waiting_since = None;
+            }
+            let _ = host.timeout(READY_CHECK, inbox.stirred.notified()).await;
+        }
+    }
+
+    fn send_urgent_and_refuse_hopeless(&self) {
+        for (depth, proposal) in self.shared.inbox.take_urgent() {
+            self.send_down(vec![proposal], depth, Class::Urgent);
+        }
+        if let Err(why) = self.check_writable() {
+            self.shared.inbox.refuse_commands(&why);
         }
     }
 

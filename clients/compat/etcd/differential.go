@@ -37,7 +37,7 @@ type side struct {
 func differential(ours, theirs string, seed, calls int) {
 	t := &twins{dice: &dice{Rand: rand.New(rand.NewPCG(uint64(seed), 0)), revision: 1}, errors: map[string]int{}}
 	for i, address := range []string{ours, theirs} {
-		client := connect(address)
+		client := connect([]string{address}, againIfRefused)
 		retry(func(ctx context.Context) (any, error) { return client.Get(ctx, "ready") })
 		conn := client.ActiveConnection()
 		t.sides[i] = &side{conn, must(pb.NewWatchClient(conn).Watch(ctx)), map[int64][]proto.Message{}}

@@ -49,13 +49,13 @@ type run struct {
 
 // Answers each line of input once there has been more progress, so that faults can be paced by that.
 func load(endpoints []string) {
-	r, anywhere := &run{}, connect(endpoints...)
+	r, anywhere := &run{}, connect(endpoints)
 	var clients, watchers sync.WaitGroup
 	histories := make([][]*mvccpb.Event, len(endpoints)+1)
 	for i := range histories {
-		client := connect(endpoints...)
+		client := connect(endpoints)
 		if i < len(endpoints) {
-			client = connect(endpoints[i])
+			client = connect(endpoints[i : i+1])
 			for caller := range callersPerNode {
 				clients.Go(func() { r.useRegisters(client, fmt.Sprint(i, "/", caller)) })
 			}

@@ -14,8 +14,10 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	etcd "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 )
 
 var ctx = context.Background()
@@ -40,9 +42,22 @@ func main() {
 	}
 }
 
-func connect(endpoints ...string) *etcd.Client {
-	return must(etcd.New(etcd.Config{Endpoints: endpoints, Logger: zap.NewNop(), MaxCallSendMsgSize: 16 << 20}))
+func connect(endpoints []string, options ...grpc.DialOption) *etcd.Client {
+	return must(etcd.New(etcd.Config{Endpoints: endpoints, DialOptions: options, Logger: zap.NewNop(), MaxCallSendMsgSize: 16 << 20}))
 }
+
+// On a starved machine either server may refuse a call. These two refusals change nothing, so that
+// one call is sent again, and its answer is judged like any other.
+var againIfRefused = grpc.WithChainUnaryInterceptor(
+	func(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+		for ; ; time.Sleep(100 * time.Millisecond) {
+			err := invoke(ctx, method, request, reply, conn, options...)
+			if known := rpctypes.Error(err); known != rpctypes.ErrNoLeader && known != rpctypes.ErrTooManyRequests {
+				return err
+			}
+			fmt.Println(method, "was refused:", err)
+		}
+	})
 
 func must[T any](value T, err error) T {
 	expect(err == nil, "%v", err)

@@ -17,7 +17,7 @@ import (
 )
 
 func recipes(endpoints []string) {
-	client := connect(endpoints...)
+	client := connect(endpoints, againIfRefused)
 	expect(client.Sync(ctx) == nil && len(client.Endpoints()) == len(endpoints), "the members are %v", client.Endpoints())
 	for _, recipe := range []func(*etcd.Client){mutexes, abandonedLock, elections, transfers, expiry, fragments} {
 		recipe(client)

@@ -40,7 +40,7 @@ impl StackSystem {
                 for node in self.replicas_among(nodes, workload.shard())? {
                     workload.check_service(node).await.map_err(|why| format!("{node}: {why}"))?;
                 }
-                Ok(())
+                workload.check_every_part(nodes).await
             };
             cluster.expect_success("every replica serves", serve).await;
         }

@@ -54,7 +54,7 @@ impl Splits {
         loop {
             sim.sleep(sim.between(ms(0)..gap_max)).await;
             let shards = self.stage.known_shards();
-            if !self.stage.is_under_load() || shards.len() >= self.stage.shards.len() + SPLITS_MAX {
+            if !self.stage.may_split() || shards.len() >= self.stage.shards.len() + SPLITS_MAX {
                 return under_way.into_iter().for_each(Task::detach);
             }
             let Some(node) = self.stage.node(self.stage.any_node()) else { continue };

@@ -87,9 +87,7 @@ impl StackSystem {
     pub(super) async fn check_upkeep(&self, cluster: &Cluster) {
         let (sim, mut alive) = (&self.site.sim, self.site.nodes.clone());
         // New shards would not have the number of replicas that is expected below.
-        if self.has_splits {
-            self.stage.stop_load();
-        }
+        self.stage.stop_splits();
         cluster.expect_health("after the faults").await;
         cluster.expect_success("drains end", async || self.check_whole(&alive, None).await).await;
         let replicas = *sim.pick(&[3, GROUP, GROUP]);
@@ -120,7 +118,7 @@ impl StackSystem {
         // Only a write shows that a disk has failed.
         let has_log = |&id: &NodeId| self.stage.replica(id, self.stage.shards[0]).is_some();
         let victim = self.site.nodes.iter().copied().find(has_log);
-        if let Some(victim) = victim.filter(|_| self.stage.is_under_load()) {
+        if let Some(victim) = victim {
             cluster.machine(victim).set_sync_failing(true);
             let others = Vec::from_iter(self.site.nodes.iter().copied().filter(|&it| it != victim));
             expect_whole("a node that runs on with a failed disk is replaced", &others).await;

@@ -45,6 +45,11 @@ pub trait Workload: Send + Sync {
     /// Writes and reads through this node's replica.
     async fn check_service(&self, node: NodeId) -> Result<(), String>;
 
+    /// For a database on several shards: writes to every part of it, through these nodes alone.
+    async fn check_every_part(&self, _nodes: &[NodeId]) -> Result<(), String> {
+        Ok(())
+    }
+
     /// Reads what is left through this node's replica, and judges the whole run by that.
     async fn finish(&self, node: NodeId) -> Result<(), String>;
 }
@@ -60,6 +65,7 @@ pub struct Stage {
     /// From nearly idle, where no lease is taken, to always in flight.
     gap_max: Duration,
     is_under_load: Arc<AtomicBool>,
+    may_split: Arc<AtomicBool>,
 }
 
 impl Stage {
@@ -71,6 +77,7 @@ impl Stage {
             shards: (1..=*sim.pick(&[1, 1, 1, 1, 2])).map(LogId).collect(),
             gap_max: *sim.pick(&[ms(200), ms(600), ms(600), ms(600), ms(1500), ms(5000)]),
             is_under_load: Arc::new(AtomicBool::new(true)),
+            may_split: Arc::new(AtomicBool::new(true)),
         }
     }
 
@@ -103,7 +110,16 @@ impl Stage {
         self.is_under_load.load(Relaxed)
     }
 
+    pub fn may_split(&self) -> bool {
+        self.may_split.load(Relaxed)
+    }
+
+    pub fn stop_splits(&self) {
+        self.may_split.store(false, Relaxed);
+    }
+
     pub fn stop_load(&self) {
+        self.stop_splits();
         self.is_under_load.store(false, Relaxed);
     }
 }

@@ -8,8 +8,15 @@ use crate::node::{N1, N2, N3, Node, Parcel, ms, pair};
 #[test]
 fn garbage_and_silence_are_hung_up_on() {
     pair(async |sim, n1, _n2| {
-        let preamble =
-            *sim.pick(&[&b""[..], b"stratum\x01", b"stratum\x01\x08\0\0\0", b"stratum\x03\xff"]);
+        let preamble = *sim.pick(&[
+            &b""[..],
+            b"stratum\x01",
+            b"stratum\x01\x08\0\0\0",
+            // These get past the check of versions, and the last past that of the frame's length.
+            b"stratum\x03\xff",
+            b"stratum\x03\x03",
+            b"stratum\x03\x03\x08\0\0\0",
+        ]);
         let noise = (0..sim.below(40)).map(|_| sim.random() as u8);
         let words: Vec<u8> = preamble.iter().copied().chain(noise).collect();
         let mut stream = sim.host().network().connect("n2:7000").await.unwrap();

@@ -73,17 +73,27 @@ fn endpoints(cluster: &ScratchCluster) -> String {
     Vec::from_iter(cluster.file.nodes.iter().flat_map(|node| node.etcd.clone())).join(",")
 }
 
-/// For a script that causes no fault. On a starved machine either server may still say that it
-/// cannot answer in time. That is no wrong answer, but the script cannot go on, so it starts afresh.
-fn on_a_new_cluster(nodes: u32, script: impl Fn(&ScratchCluster) -> Result<()>) {
-    let excuses = ["code = Unavailable", "etcdserver: no leader", "timed out", "too many requests"];
-    for attempts_left in (0..5).rev() {
-        let cluster = start(nodes, &[]);
-        let Err(why) = script(&cluster).map_err(|why| format!("{why:#}")) else {
-            return eventually(|| cluster.verify()).unwrap();
-        };
-        assert!(attempts_left > 0 && excuses.iter().any(|excuse| why.contains(excuse)), "{why}");
+/// Runs a script that causes no fault, once.
+fn on_a_new_cluster(nodes: u32, script: impl FnOnce(&ScratchCluster) -> Result<()>) {
+    let cluster = start(nodes, &[]);
+    script(&cluster).unwrap();
+    eventually(|| cluster.verify()).unwrap();
+}
+
+/// On a starved machine a node may refuse a call. These two refusals change nothing, so that one
+/// command of `etcdctl` is given again, with the number of the attempt. Any other failure stands.
+fn again_if_refused<T>(command: impl Fn(u32) -> Result<T>) -> Result<T> {
+    let refusals = ["Error: etcdserver: no leader", "Error: etcdserver: too many requests"];
+    for attempt in 0..100 {
+        match command(attempt) {
+            Err(why) if refusals.iter().any(|it| why.to_string().trim_end().ends_with(it)) => {
+                println!("{why}");
+                std::thread::sleep(std::time::Duration::from_millis(500));
+            }
+            outcome => return outcome,
+        }
     }
+    command(100)
 }
 
 #[test]
@@ -95,7 +105,8 @@ fn random_calls_get_the_same_answers_and_events_as_from_etcd() {
         etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
         etcd.args(["--listen-peer-urls", &peer_url, "--unsafe-no-fsync", "--data-dir"]);
         let _etcd = Running::start(etcd.arg(cluster.folder().join("etcd")));
-        go_client(&["differential", &endpoints(cluster), &theirs]).finish().map(drop)
+        println!("{}", go_client(&["differential", &endpoints(cluster), &theirs]).finish()?);
+        Ok(())
     });
 }
 
@@ -144,12 +155,15 @@ fn etcdctl_works() {
 fn use_etcdctl(cluster: &ScratchCluster) -> Result<()> {
     let etcdctl =
         |line: &str| Running::start(crate::etcdctl(&endpoints(cluster)).args(line.split(' ')));
-    let run = |line: &str| etcdctl(line).finish();
+    let run = |line: &str| again_if_refused(|_| etcdctl(line).finish());
     assert_eq!(run("put app/a 1")?, "OK");
     let mut watch = etcdctl("watch --prefix app/ --rev 1");
-    let mut txn = etcdctl("txn");
-    txn.say("value(\"app/a\") = \"1\"\n\nput app/a 2\n\n\n");
-    assert_eq!(txn.finish()?, "SUCCESS\n\nOK");
+    let swapped = again_if_refused(|_| {
+        let mut txn = etcdctl("txn");
+        txn.say("value(\"app/a\") = \"1\"\n\nput app/a 2\n\n\n");
+        txn.finish()
+    });
+    assert_eq!(swapped?, "SUCCESS\n\nOK");
     assert_eq!(run("get app/a --rev 2")?, "app/a\n1");
 
     let granted = run("lease grant 600")?;
@@ -162,14 +176,19 @@ fn use_etcdctl(cluster: &ScratchCluster) -> Result<()> {
     let told = (0..11).map(|_| watch.line()).collect::<Result<Vec<_>>>()?.join(" ");
     assert_eq!(told, "PUT app/a 1 PUT app/a 2 PUT app/b 3 DELETE app/b");
 
-    assert_eq!(run("lock --ttl 600 door echo inside")?, "inside");
-    let mut candidate = etcdctl("elect chief ada");
-    let key = candidate.line()?;
-    let mut observer = etcdctl("elect --listen chief");
+    // These make several calls, so one that is refused halfway may leave a key under its name.
+    let lock = |attempt| etcdctl(&format!("lock --ttl 600 door{attempt} echo inside")).finish();
+    assert_eq!(again_if_refused(lock)?, "inside");
+    let (name, key, _candidate) = again_if_refused(|attempt| {
+        let name = format!("chief{attempt}-");
+        let mut candidate = etcdctl(&format!("elect {name} ada"));
+        Ok((name, candidate.line()?, candidate))
+    })?;
+    let mut observer = etcdctl(&format!("elect --listen {name}"));
     assert_eq!([observer.line()?, observer.line()?], [key, "ada".into()]);
 
     assert_eq!(run("compact 3")?, "compacted revision 3");
-    assert!(etcdctl("get app/a --rev 2").finish().is_err());
+    assert!(run("get app/a --rev 2").unwrap_err().to_string().contains("has been compacted"));
     assert_eq!(run("member list")?.lines().count(), 3);
     assert_eq!(run("endpoint status")?.matches("3.5.13").count(), 3);
     Ok(())

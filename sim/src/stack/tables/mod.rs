@@ -164,7 +164,24 @@ impl Workload for Tables {
     }
 
     async fn check_service(&self, node: NodeId) -> Result<(), String> {
-        self.write_to_all_on(node).await.map_err(|why| why.message)
+        for name in &self.partitions {
+            self.write_if_replica(node, name).await.map_err(|why| why.message)?;
+        }
+        Ok(())
+    }
+
+    async fn check_every_part(&self, nodes: &[NodeId]) -> Result<(), String> {
+        for name in &self.partitions {
+            let mut is_written = false;
+            for &node in nodes {
+                let writing = self.write_if_replica(node, name);
+                is_written |= writing.await.map_err(|why| format!("{node}: {}", why.message))?;
+            }
+            if !is_written {
+                return Err(format!("none of {nodes:?} has a replica of {name:?}"));
+            }
+        }
+        Ok(())
     }
 
     async fn finish(&self, _: NodeId) -> Result<(), String> {

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use stratum_table::{Change, Columns, Mutation};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::{Failure, Row, Value, value::Kind};
@@ -67,19 +68,20 @@ impl Tables {
         Ok(())
     }
 
-    /// To every partition of which this node has a replica, through that replica.
-    pub(super) async fn write_to_all_on(&self, node: NodeId) -> Result<(), Failure> {
+    /// Writes through this node's replica of the partition, and returns whether it has one.
+    pub(super) async fn write_if_replica(
+        &self,
+        node: NodeId,
+        name: &Bytes,
+    ) -> Result<bool, Failure> {
         let table = self.doors.find_at(node, NAME)?;
-        for name in &self.partitions {
-            if self.stage.replica(node, table.shard_of(partition_hash(name))).is_some() {
-                let written = self
-                    .doors
-                    .write_at(node, &table, name.clone(), self.random_mutations())
-                    .await?;
-                self.acknowledged.lock().push((name.clone(), written.version));
-            }
+        if self.stage.replica(node, table.shard_of(partition_hash(name))).is_none() {
+            return Ok(false);
         }
-        Ok(())
+        let written =
+            self.doors.write_at(node, &table, name.clone(), self.random_mutations()).await?;
+        self.acknowledged.lock().push((name.clone(), written.version));
+        Ok(true)
     }
 
     fn random_mutations(&self) -> Vec<Mutation> {

@@ -51,7 +51,12 @@ impl FakeLog {
 
     /// The log as one node sees it.
     pub fn at(&self, node: NodeId) -> Arc<dyn Log> {
-        Arc::new(Access { state: self.0.clone(), node })
+        Arc::new(Access { state: self.0.clone(), node, is_alone: false })
+    }
+
+    /// The same for a node that has no way to its peers. It takes itself for the only replica.
+    pub fn alone_at(&self, node: NodeId) -> Arc<dyn Log> {
+        Arc::new(Access { state: self.0.clone(), node, is_alone: true })
     }
 
     pub fn set_leader(&self, node: NodeId) {
@@ -112,6 +117,7 @@ impl FakeLog {
 struct Access {
     state: Arc<watch::Sender<State>>,
     node: NodeId,
+    is_alone: bool,
 }
 
 #[async_trait]
@@ -176,6 +182,7 @@ impl Log for Access {
     }
 
     fn members(&self) -> Members {
-        self.state.borrow().members.clone()
+        let members = self.state.borrow().members.clone();
+        if self.is_alone { Members { replicas: vec![self.node], ..members } } else { members }
     }
 }

@@ -242,7 +242,7 @@ fn start_replica(
     sessions: sessions::Settings,
 ) -> (Replica, Task) {
     let store = Arc::new(MemoryStore::open(peers.host().disk(), shard.to_string()).unwrap());
-    let parts = Parts { shard, log: log.at(peers.me()), store, peers: peers.clone() };
+    let parts = Parts { shard, log: log.alone_at(peers.me()), store, peers: peers.clone() };
     let stack = Stack::over(parts)
         .layer(Time::new)
         .layer(Split::new)
@@ -257,7 +257,7 @@ pub fn partition_on(shard: u64) -> String {
     names.find(|name| partition_hash(name.as_bytes()) >> 63 == shard).unwrap()
 }
 
-/// The layers used here send no messages.
+/// The layers used here send no messages to other nodes.
 async fn lone_peers(host: &Host, node: NodeId) -> Peers {
     let incarnation = Incarnation { disk: DiskId(0), boot: BootId(0) };
     let identity = Identity { cluster: "test".into(), node, incarnation, address: String::new() };

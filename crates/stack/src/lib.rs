@@ -38,5 +38,5 @@ pub use replica::{Condition, Load, Rebuild, Replica, Sweep};
 pub use stack::{Parts, Stack};
 pub use state::{Era, Mark, Read, Tally, Txn, View};
 pub use stratum_host::WallTime;
-pub use stratum_store::Direction;
+pub use stratum_store::{Direction, Lookup};
 pub use stratum_types::Position;

@@ -12,7 +12,9 @@ use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, Weighter};
 
-use crate::{Change, Checkpoint, Direction, Incoming, Key, Rows, Snapshot, Store, StoreError};
+use crate::{
+    Change, Checkpoint, Direction, Incoming, Key, Lookup, Rows, Snapshot, Store, StoreError,
+};
 
 /// What a row costs besides its key and value.
 const ROW_OVERHEAD: usize = 160;
@@ -102,6 +104,19 @@ impl Cached {
 }
 
 impl CachedSnapshot {
+    fn cached(&self, key: &[u8]) -> Option<Row> {
+        let Contents { cache, number, .. } = &*self.contents;
+        cache.rows.get(&Wanted(*number, key)).filter(|row| row.since <= self.writes)
+    }
+
+    /// Keeps what was read below, if this is still the newest snapshot.
+    fn remember(&self, key: &[u8], value: Option<&Bytes>) {
+        let begun = self.contents.writes.read();
+        if *begun == self.writes {
+            self.contents.keep((key, value), self.writes);
+        }
+    }
+
     fn first(cache: &RowCache, below: &dyn Store) -> Arc<Self> {
         let number = cache.numbered.fetch_add(1, Relaxed);
         let contents = Arc::new(Contents { cache: cache.clone(), number, writes: RwLock::new(0) });
@@ -169,18 +184,21 @@ impl Store for Cached {
 
 impl Snapshot for CachedSnapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        let Contents { cache, number, writes } = &*self.contents;
-        if let Some(row) =
-            cache.rows.get(&Wanted(*number, key)).filter(|row| row.since <= self.writes)
-        {
+        if let Some(row) = self.cached(key) {
             return Ok(row.value);
         }
-        let value = self.below.get(key)?;
-        let begun = writes.read();
-        if *begun == self.writes {
-            self.contents.keep((key, value.as_ref()), self.writes);
+        self.below.get(key).inspect(|value| self.remember(key, value.as_ref()))
+    }
+
+    fn get_at_once(&self, key: &[u8]) -> Result<Lookup<Bytes>, StoreError> {
+        if let Some(row) = self.cached(key) {
+            return Ok(Lookup::Known(row.value));
         }
-        Ok(value)
+        let found = self.below.get_at_once(key)?;
+        if let Lookup::Known(value) = &found {
+            self.remember(key, value.as_ref());
+        }
+        Ok(found)
     }
 
     fn range(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {

@@ -85,9 +85,22 @@ pub trait Store: Any + Send + Sync {
 /// out of the caches.
 pub const END_OF_KEYS: &[u8] = &[0xff];
 
+/// What a read finds without waiting.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Lookup<T> {
+    Known(Option<T>),
+    /// Only the disk can say.
+    Cold,
+}
+
 /// The store at one instant.
 pub trait Snapshot: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
+
+    /// A `get` for a thread that others wait for.
+    fn get_at_once(&self, key: &[u8]) -> Result<Lookup<Bytes>, StoreError> {
+        self.get(key).map(Lookup::Known)
+    }
 
     /// The rows with `from <= key < until`.
     fn range(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_>;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_store::{Direction, END_OF_KEYS, Rows, Snapshot};
+use stratum_store::{Direction, END_OF_KEYS, Lookup, Rows, Snapshot};
 use stratum_types::{Position, wire};
 
 use super::read::{store_key, store_range, untag};
@@ -46,6 +46,11 @@ impl View {
     pub fn era(&self) -> Result<Era, Fault> {
         let stored = self.snapshot.get(&store_key(PLAYER, ERA))?;
         Ok(stored.map(|era| wire::decode(&era)).transpose()?.unwrap_or_default())
+    }
+
+    /// A `get` that never waits for the disk.
+    pub fn get_at_once(&self, key: &[u8]) -> Result<Lookup<Bytes>, Fault> {
+        Ok(self.snapshot.get_at_once(&store_key(self.owner, key))?)
     }
 
     /// Every keyspace, in the store's own terms. Replicas at one position have the same.

@@ -8,7 +8,7 @@ use parking_lot::RwLock;
 use stratum_host::Host;
 
 use super::buffer::{Buffer, Serial};
-use crate::{Direction, Rows, Snapshot, StoreError, merge};
+use crate::{Direction, Lookup, Rows, Snapshot, StoreError, merge};
 
 /// How many changes a range copies each time it takes a buffer's lock, at first and at most.
 const STRIDE_MIN: usize = 32;
@@ -73,6 +73,10 @@ pub(super) struct Strata {
 }
 
 impl Strata {
+    fn changed(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        self.buffers().find_map(|shared| shared.buffer.read().get(self.serial, key))
+    }
+
     /// Newest first.
     pub fn buffers(&self) -> impl DoubleEndedIterator<Item = &Arc<SharedBuffer>> {
         std::iter::once(&self.filling).chain(&self.draining)
@@ -81,10 +85,11 @@ impl Strata {
 
 impl Snapshot for Strata {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        match self.buffers().find_map(|shared| shared.buffer.read().get(self.serial, key)) {
-            Some(changed) => Ok(changed),
-            None => self.below.get(key),
-        }
+        self.changed(key).map_or_else(|| self.below.get(key), Ok)
+    }
+
+    fn get_at_once(&self, key: &[u8]) -> Result<Lookup<Bytes>, StoreError> {
+        self.changed(key).map_or_else(|| self.below.get_at_once(key), |it| Ok(Lookup::Known(it)))
     }
 
     fn range(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions};
 
-use crate::{Direction, END_OF_KEYS, Rows, Snapshot, StoreError};
+use crate::{Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
 
 pub(super) struct Generation {
     pub number: u64,
@@ -82,6 +82,11 @@ self_cell::self_cell! {
 impl Snapshot for Frozen {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         Ok(self.borrow_dependent().get_pinned(key)?.map(|value| Bytes::copy_from_slice(&value)))
+    }
+
+    /// Its cache of blocks is not asked, since that costs nearly as much as the whole read.
+    fn get_at_once(&self, _: &[u8]) -> Result<Lookup<Bytes>, StoreError> {
+        Ok(Lookup::Cold)
     }
 
     fn range(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {

@@ -93,6 +93,19 @@ fn a_table_is_filled_only_once_every_part_is() {
 }
 
 #[test]
+fn rows_that_are_only_on_the_disk_are_read_rightly_while_others_change() {
+    let cluster = start(1, &["--tune", "store_memory_mib=16"]);
+    printed(&cluster, &["bench", "--keys", "60000", "--fill", "1/1"]);
+    let load = "--keys 60000 --no-load --filled --zipf 0.5 --reads 80 --rate 3000 --seconds 3";
+    let (succeeded, result) = Bench::start(&cluster, load).finish();
+    assert!(
+        succeeded && result["kinds"]["read"]["ops_per_second"].as_f64() > Some(0.0),
+        "{result:#}"
+    );
+    assert!(total(&cluster, "stratum_table_cold_gets_total") > 0);
+}
+
+#[test]
 fn a_crowd_of_sessions_hears_every_change_and_none_expires_when_a_third_reconnect() {
     let cluster = start(5, &[]);
     let options = "bench sessions --sessions 900 --watchers 450 --per-process 400 --changes 3 \
@@ -105,16 +118,20 @@ fn a_crowd_of_sessions_hears_every_change_and_none_expires_when_a_third_reconnec
 }
 
 /// By all the nodes, since they started.
-fn calls_shed(cluster: &ScratchCluster) -> u64 {
+fn total(cluster: &ScratchCluster, counter: &str) -> u64 {
     let pages = cluster
         .ids()
         .into_iter()
         .map(|node| eventually(|| cluster.admin_at(node).get_text("/metrics")).unwrap());
     let count = |page: String| -> u64 {
-        let line = page.lines().find(|line| line.starts_with("stratum_table_shed_total")).unwrap();
+        let line = page.lines().find(|line| line.starts_with(counter)).unwrap();
         line.rsplit(' ').next().unwrap().parse().unwrap()
     };
     pages.map(count).sum()
+}
+
+fn calls_shed(cluster: &ScratchCluster) -> u64 {
+    total(cluster, "stratum_table_shed_total")
 }
 
 #[test]

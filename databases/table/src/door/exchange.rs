@@ -23,6 +23,7 @@ use super::forward::{Caller, Detour};
 use super::outbox::{Outbox, Owed};
 use super::reads::{Query, Read};
 use super::ready::Ready;
+use super::warming::Warmed;
 use super::writes::{Misrouted, Prepared, Writes};
 use super::{Door, checks, no_such_table, patiently, rights, translate};
 use crate::Table;
@@ -53,6 +54,7 @@ struct Call {
 /// What a wait ended with.
 enum Resumed {
     Barrier(Handle<Table>, Vec<Read>, Result<View, Failure>),
+    Warmed(Warmed),
     Refresh(Vec<Call>, Result<(), Failure>),
     Forward(Owed, Response, Option<OwnedSemaphorePermit>),
     /// After a split, the replica that has taken a call's place over.
@@ -82,7 +84,8 @@ impl Exchange {
         }
     }
 
-    /// False while there are reads that only wait for the client to take more replies.
+    /// False while there are reads that only wait for the client to take more replies, or very
+    /// many that wait for the disk.
     pub fn wants_calls(&self) -> bool {
         self.ready.has_room()
     }
@@ -128,10 +131,22 @@ impl Exchange {
         self.writes.collect(&self.door, &mut self.outbox, context);
         self.ready.answer(&mut self.outbox, self.door.host.now());
         self.outbox.account();
-        if self.reroute() {
+        if self.reroute() | self.warm() {
             context.waker().wake_by_ref();
         }
         self.ready.is_empty() && !self.outbox.is_full()
+    }
+
+    /// Starts to read the rows that were not in memory, and says whether there were any.
+    fn warm(&mut self) -> bool {
+        let cold = std::mem::take(&mut self.ready.cold);
+        let is_any = !cold.is_empty();
+        for group in cold {
+            self.door.cold_gets.inc_by(group.reads.len() as u64);
+            let warming = self.door.warming.warm(&self.door.host, group);
+            self.wait(async move { Resumed::Warmed(warming.await) });
+        }
+        is_any
     }
 
     /// Sends on the calls that a split has overtaken, and says whether there were any.
@@ -260,6 +275,9 @@ impl Exchange {
             Resumed::Barrier(replica, reads, Ok(view)) => self.ready.add(replica, &view, reads),
             Resumed::Barrier(_, reads, Err(failure)) => {
                 reads.into_iter().for_each(|read| self.outbox.fail(read.owed, failure.clone()));
+            }
+            Resumed::Warmed(warmed) => {
+                self.ready.add_warmed(warmed, &mut self.outbox, self.door.host.now());
             }
             Resumed::Refresh(calls, Ok(())) => {
                 for Call { owed, request } in self.dispatch(calls) {

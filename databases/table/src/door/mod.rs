@@ -7,8 +7,8 @@
 //! one shard go `across` them. `json` makes the same calls for HTTP.
 //!
 //! Calls wait in a stream's `backlog`, for a thread in the `run_queue`, and, if they are large,
-//! when they are `ready`. Each of those sheds when its wait stays long, and a [`Budget`] bounds
-//! memory. A stream that goes unread is ended.
+//! when they are `ready`. Gets of rows on the disk wait for `warming`. Each of those sheds when its
+//! wait stays long, and a [`Budget`] bounds memory. A stream that goes unread is ended.
 
 mod across;
 mod backlog;
@@ -27,6 +27,7 @@ mod rights;
 mod run_queue;
 mod server;
 mod service;
+mod warming;
 mod writes;
 
 use std::sync::Arc;
@@ -43,6 +44,7 @@ use stratum_table_api::pb::{self, Code};
 use self::forward::Forwarder;
 use self::refreshes::Refreshes;
 use self::run_queue::RunQueue;
+use self::warming::Warming;
 use crate::Table;
 
 /// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
@@ -59,9 +61,11 @@ struct Door {
     _settling: Task,
     budget: Budget,
     run_queue: RunQueue,
+    warming: Warming,
     calls: Counter,
     failures: Counter,
     shed: Counter,
+    cold_gets: Counter,
 }
 
 impl Door {
@@ -75,9 +79,11 @@ impl Door {
             calls: metrics.counter("table_calls", "Gets, scans and writes let in"),
             failures: metrics.counter("table_failures", "Calls answered with a failure"),
             shed: metrics.counter("table_shed", "Calls refused as overloaded"),
+            cold_gets: metrics.counter("table_cold_gets", "Gets whose rows were not cached"),
             refreshes: Refreshes::start(host.clone(), directory.clone()),
             budget: Budget::default(),
             run_queue: RunQueue::default(),
+            warming: Warming::default(),
             forwarder: Forwarder::new(&host),
             host,
             directory,

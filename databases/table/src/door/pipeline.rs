@@ -80,13 +80,13 @@ impl Pipeline {
     fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
         let now = self.door.host.now();
         self.is_busy |= !self.backlog.fill(now, context);
-        if !self.exchange.wants_calls() {
-            self.is_busy = true;
-        } else if let Err(error) = self.take_calls(now) {
+        let wanted_calls = self.exchange.wants_calls();
+        if wanted_calls && let Err(error) = self.take_calls(now) {
             self.backlog.end_with(Failure::malformed(&error).into());
         }
         self.backlog.account();
         self.is_busy |= !self.exchange.advance(context);
+        self.is_busy |= !wanted_calls && self.exchange.wants_calls();
         let has_news = self.ended().is_some() || !self.exchange.outbox.is_empty();
         if self.is_busy || has_news { Poll::Ready(()) } else { Poll::Pending }
     }

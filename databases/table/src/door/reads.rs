@@ -1,6 +1,6 @@
 //! Answering gets and scans from a view, without decoding a row.
 
-use stratum_stack::{DatasetId, Direction, Handle, Place, View};
+use stratum_stack::{DatasetId, Direction, Handle, Lookup, Place, View};
 use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::{fields, partition_hash, pb};
 
@@ -25,6 +25,14 @@ pub(super) enum Query {
     Scan(pb::ScanRequest),
 }
 
+/// A read that would hold up the others.
+pub(super) enum Slow {
+    /// A scan, or a get of a large row.
+    Large(Read),
+    /// A get that must go to the disk.
+    Cold(Read),
+}
+
 impl Read {
     pub fn place(&self) -> Place {
         let partition = match &self.query {
@@ -34,17 +42,26 @@ impl Read {
         Place { dataset: self.table, hash: partition_hash(partition) }
     }
 
-    /// Gives the read back if it is a scan, or its row is large.
-    pub fn answer_if_small(
+    /// Brings a get's row into memory. Whatever goes wrong is met again when it is answered.
+    pub fn warm(&self, view: &View) {
+        if let Query::Get(key) = &self.query {
+            let _ = Partition::new(self.table, &key.partition).get(view, &key.sort);
+        }
+    }
+
+    pub fn answer_if_quick(
         self,
         replica: &Handle<Table>,
         view: &View,
         outbox: &mut Outbox,
-    ) -> Option<Self> {
-        let Query::Get(key) = &self.query else { return Some(self) };
-        match Partition::new(self.table, &key.partition).get(view, &key.sort) {
-            Ok(Some(row)) if row.bytes() > SMALL_BYTES_MAX => return Some(self),
-            Ok(row) => reply_to_get(self.owed, key, row, outbox),
+    ) -> Option<Slow> {
+        let Query::Get(key) = &self.query else { return Some(Slow::Large(self)) };
+        match Partition::new(self.table, &key.partition).get_at_once(view, &key.sort) {
+            Ok(Lookup::Cold) => return Some(Slow::Cold(self)),
+            Ok(Lookup::Known(Some(row))) if row.bytes() > SMALL_BYTES_MAX => {
+                return Some(Slow::Large(self));
+            }
+            Ok(Lookup::Known(row)) => reply_to_get(self.owed, key, row, outbox),
             Err(fault) => outbox.fail(self.owed, translate(replica.report(fault))),
         }
         None

@@ -1,4 +1,5 @@
-//! The reads of one stream that have passed their barriers. Small ones overtake large ones.
+//! The reads of one stream that have passed their barriers. Small ones overtake large ones, and
+//! those that wait for the disk.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -8,13 +9,14 @@ use stratum_stack::{Handle, Position, View};
 use stratum_types::LogId;
 
 use super::outbox::{BATCH_BYTES_MAX, Outbox};
-use super::reads::Read;
+use super::reads::{Read, Slow};
 use super::translate;
+use super::warming::{GETS_A_THREAD, Warmed};
 use crate::Table;
 use crate::state::head::{Head, Mode};
 
 /// With this many waiting, the stream takes no more calls.
-const LARGE_WAITING_MAX: usize = 2048;
+const SLOW_WAITING_MAX: usize = 2048;
 const LARGE_A_TURN_MAX: usize = 128;
 const LARGE_WAIT_TOLERATED: Duration = Duration::from_millis(50);
 
@@ -25,16 +27,20 @@ pub(super) struct Ready {
     large: VecDeque<(Group, Instant)>,
     large_waiting: usize,
     congestion: Congestion,
+    /// Gets whose rows are on the disk, for the exchange to have warmed.
+    pub cold: Vec<Group>,
+    /// Those, and the ones that it has not given back yet.
+    cold_waiting: usize,
     /// Reads whose shard has given their place away, for the exchange to send on.
     pub misrouted: Vec<(LogId, Read)>,
 }
 
 /// Reads of one shard. They keep a position and not a view, since a client may take for ever to
 /// read its replies, and a view keeps old data. Any later view does as well.
-struct Group {
-    replica: Handle<Table>,
-    position: Position,
-    reads: VecDeque<Read>,
+pub(super) struct Group {
+    pub replica: Handle<Table>,
+    pub position: Position,
+    pub reads: VecDeque<Read>,
 }
 
 impl Ready {
@@ -44,8 +50,20 @@ impl Ready {
         self.small.push_back(Group { replica, position: view.position(), reads: reads.into() });
     }
 
+    /// Takes back cold gets. They are answered as large ones are, so none is set aside twice.
+    pub fn add_warmed(&mut self, warmed: Warmed, outbox: &mut Outbox, now: Instant) {
+        let Warmed { group, is_shed } = warmed;
+        self.cold_waiting -= group.reads.len();
+        if is_shed {
+            group.reads.into_iter().for_each(|read| outbox.shed_owed(read.owed));
+        } else {
+            self.large_waiting += group.reads.len();
+            self.large.push_back((group, now));
+        }
+    }
+
     pub fn has_room(&self) -> bool {
-        self.small.is_empty() && self.large_waiting < LARGE_WAITING_MAX
+        self.small.is_empty() && self.large_waiting + self.cold_waiting < SLOW_WAITING_MAX
     }
 
     pub fn is_empty(&self) -> bool {
@@ -57,11 +75,14 @@ impl Ready {
         while !outbox.is_full()
             && let Some(group) = self.small.front_mut()
         {
-            let reads = group.answer_small(outbox, &mut self.misrouted);
-            if !reads.is_empty() {
-                self.large_waiting += reads.len();
-                let replica = group.replica.clone();
-                self.large.push_back((Group { replica, position: group.position, reads }, now));
+            let (large, mut cold) = group.answer_small(outbox, &mut self.misrouted);
+            if !large.is_empty() {
+                self.large_waiting += large.len();
+                self.large.push_back((group.with(large), now));
+            }
+            self.cold_waiting += cold.len();
+            while !cold.is_empty() {
+                self.cold.push(group.with(cold.drain(..cold.len().min(GETS_A_THREAD)).collect()));
             }
             self.small.pop_front_if(|group| group.reads.is_empty());
         }
@@ -92,6 +113,10 @@ impl Ready {
 }
 
 impl Group {
+    fn with(&self, reads: VecDeque<Read>) -> Self {
+        Self { replica: self.replica.clone(), position: self.position, reads }
+    }
+
     fn set_aside_foreign(&mut self, view: &View, misrouted: &mut Vec<(LogId, Read)>) {
         let ownership = view.ownership();
         let is_own = |read: &Read| ownership.owns(read.place());
@@ -103,20 +128,24 @@ impl Group {
         }
     }
 
-    /// Goes on until the outbox is full, and returns the reads that it found to be large.
+    /// Goes on until the outbox is full, and returns the reads that it found to be large, and cold.
     fn answer_small(
         &mut self,
         outbox: &mut Outbox,
         misrouted: &mut Vec<(LogId, Read)>,
-    ) -> VecDeque<Read> {
-        let mut large = VecDeque::new();
-        let Some(view) = self.view(outbox, misrouted) else { return large };
+    ) -> (VecDeque<Read>, VecDeque<Read>) {
+        let (mut large, mut cold) = (VecDeque::new(), VecDeque::new());
+        let Some(view) = self.view(outbox, misrouted) else { return (large, cold) };
         while !outbox.is_full()
             && let Some(read) = self.reads.pop_front()
         {
-            large.extend(read.answer_if_small(&self.replica, &view, outbox));
+            match read.answer_if_quick(&self.replica, &view, outbox) {
+                Some(Slow::Large(read)) => large.push_back(read),
+                Some(Slow::Cold(read)) => cold.push_back(read),
+                None => {}
+            }
         }
-        large
+        (large, cold)
     }
 
     /// Fails all of the reads if there is none. Those that it may not answer are taken out.

@@ -1,7 +1,7 @@
 //! The rows of one partition, and how they are read.
 
 use bytes::Bytes;
-use stratum_stack::{DatasetId, Direction, Fault, Read};
+use stratum_stack::{DatasetId, Direction, Fault, Lookup, Read, View};
 use stratum_table_api::limits::{PAGE_BYTES_MAX, PAGE_ROWS_MAX};
 
 use super::StoredRow;
@@ -31,6 +31,13 @@ impl<'a> Partition<'a> {
 
     pub fn get(&self, state: &impl Read, sort: &[u8]) -> Result<Option<StoredRow>, Fault> {
         Ok(state.get(&self.key(sort))?.map(StoredRow))
+    }
+
+    pub fn get_at_once(&self, view: &View, sort: &[u8]) -> Result<Lookup<StoredRow>, Fault> {
+        Ok(match view.get_at_once(&self.key(sort))? {
+            Lookup::Known(row) => Lookup::Known(row.map(StoredRow)),
+            Lookup::Cold => Lookup::Cold,
+        })
     }
 
     /// The first rows with `from <= sort < to`. An empty `to` is no end, and a `limit` of zero is

@@ -143,13 +143,16 @@ impl Run {
 
         let kib_before = servers.as_ref().map(CpuMeter::resident_kib);
         report.joining_ms = self.timed(Order::Join)?;
+        eprintln!("{sessions} sessions joined in {:.0} ms", report.joining_ms);
         report.idle_cores = cores_used_over(idle, servers.as_mut()).await;
         report.kb_a_session = servers.as_ref().zip(kib_before).map(|(servers, before)| {
             servers.resident_kib().saturating_sub(before) as f64 * 1.024 / f64::from(sessions)
         });
 
         for _ in 0..changes {
-            report.changes.push(self.change().await?);
+            let change = self.change().await?;
+            eprintln!("change {} was told in {:.0} ms", self.version, change.told_ms);
+            report.changes.push(change);
         }
 
         self.meet().await?;

@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 func (l *Load) grant(ttl time.Duration) (id uint64) {
@@ -90,7 +93,12 @@ func (l *Load) holdLock(name string) {
 			break
 		}
 	}
-	l.invoke(anyUp(l.etcd), etcdLease+"LeaseRevoke", Message{}.number(1, id))
+	// Each outage gives a lease its TTL anew, so one that was left would block the lock throughout.
+	for l.ctx.Err() == nil {
+		if _, err := l.invoke(anyUp(l.etcd), etcdLease+"LeaseRevoke", Message{}.number(1, id)); err == nil || status.Code(err) == codes.NotFound {
+			return
+		}
+	}
 }
 
 // A client gives up on a node that is cut off, and gets the lock from another. Its first call

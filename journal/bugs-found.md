@@ -174,8 +174,3 @@ Both are in [going back, and names used twice](going-back-and-names-used-twice.m
   now takes the same right as a key.
 - **A small command that did much work silenced its whole node**, because the player chose its thread by the size of
   entries alone. Databases and layers now say which commands are heavy, and the entry's ticket carries that to every replica.
-
-## Found by replaying
-- **Some seeds of `tables` did not replay.** The jobs of a watch waited on the same `watch` channels within one
-  `FuturesUnordered`, against the rule in `host`. Replacing only the channel that tells of changes was not enough.
-  Each job is now a task, and 150 seeds gave one fingerprint three times. No answer was wrong.

@@ -4,9 +4,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::future::RemoteHandle;
+use futures::future::BoxFuture;
 use futures::stream::{self, FuturesUnordered};
-use futures::{FutureExt, Stream, StreamExt};
+use futures::{Stream, StreamExt};
 use prost::Message;
 use stratum_host::Instant;
 use stratum_table_api::pb::{self, Code, Failure};
@@ -26,9 +26,8 @@ struct Watch {
     table: Found,
     cursor: Cursor,
     limit: usize,
-    /// Each gives its span's first hash too. They are tasks, since they wait on the same `watch`
-    /// channels, which would wake them here in an order that no seed replays.
-    jobs: FuturesUnordered<RemoteHandle<(u64, Asked)>>,
+    /// Each gives its span's first hash too.
+    jobs: FuturesUnordered<BoxFuture<'static, (u64, Asked)>>,
     /// The spans that have not yet been read to their end in this call.
     behind: BTreeSet<u64>,
     /// When the last response was made, and whether it was synced.
@@ -102,10 +101,7 @@ impl Watch {
         };
         let (across, table) = (self.across.clone(), self.table.clone());
         let asking = async move { (first, across.ask(&table, first..=last_hash, job).await) };
-        let (asking, job) = asking.remote_handle();
-        // It ends when its handle is dropped.
-        self.across.host.spawn(asking).detach();
-        self.jobs.push(job);
+        self.jobs.push(Box::pin(asking));
     }
 
     async fn next(&mut self) -> Result<pb::WatchResponse, Stop> {

@@ -124,6 +124,9 @@ Recovery on the same stream is held by `a_queue_that_stands_is_shed_and_every_ca
 ## Found by CI
 - **Tests raced for ports.** They asked for a free port, let go of it and listened again, and once another
   test was given the same in between. Each now draws a loopback address of its own.
+- **The `flipped-bits` scenario assumed that the log had been trimmed** by the time it damaged a live store, and
+  insisted on a snapshot. Once its restarts came so fast that nothing was, and the replica rightly replayed the
+  log. It now waits for a trim first.
 
 ## In the key-value store
 - **A revision that a client had seen was called "future"** (the Go client's STM, on three nodes). It reads at one

@@ -86,6 +86,11 @@ fn damage_at_rest(stage: &mut Stage, random: &mut SmallRng) -> anyhow::Result<()
 /// The replica must find the damage by itself, since the load reads and replaces every row.
 fn damage_in_use(stage: &mut Stage, random: &mut SmallRng) -> anyhow::Result<()> {
     let victim = stage.sequencer()?;
+    // While the log is whole, a damaged replica rightly plays it again, and needs no snapshot.
+    eventually(|| {
+        ensure!(stage.shard_at(victim)?.trimmed.0 > 0, "the log is never trimmed");
+        Ok(())
+    })?;
     let mut log = stage.follow_log(victim)?;
     stage.marked(format!("flip {victim}'s live store"), |stage| {
         eventually(|| {

@@ -177,3 +177,9 @@ Both are in [going back, and names used twice](going-back-and-names-used-twice.m
   now takes the same right as a key.
 - **A small command that did much work silenced its whole node**, because the player chose its thread by the size of
   entries alone. Databases and layers now say which commands are heavy, and the entry's ticket carries that to every replica.
+
+## Open
+- **A few seeds of `tables` do not replay** (2 of 60). The jobs of a watch wait on the same `watch` channels within
+  one `FuturesUnordered`, against the rule in `host`. Replacing only the channel that tells of changes was not enough.
+  Running each job as a task made 150 seeds replay, but failed
+  `unread_watches_hold_up_only_large_pages_and_only_until_they_end`, so we took it back. No answer was wrong.

@@ -48,6 +48,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Beats, fewer rounds and gentle compaction](beats-and-gentle-compaction.md)
 - [Leases against barriers](leases-against-barriers.md)
 - [Three replicas against five](three-replicas-against-five.md)
+- [Reading cold rows away from the door](cold-reads.md)
 - [Overload](overload.md)
 - [Catching up on separate machines](catching-up-on-separate-machines.md)
 - [Relaying a flood](relaying-a-flood.md)

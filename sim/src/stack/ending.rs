@@ -19,6 +19,10 @@ impl StackSystem {
         cluster.expect_success("ReplicasAgree", async || self.verify().await).await;
         cluster.expect_health("after the audit").await;
 
+        if self.restarts_one {
+            self.restart_one(cluster).await;
+        }
+
         let survivors = nemesis.take_out_minority();
         self.expect_service(cluster, &survivors).await;
         nemesis.bring_back_minority(&survivors).await;
@@ -32,6 +36,20 @@ impl StackSystem {
             cluster.expect_success("what is left can be read", finish).await;
         }
         self.check_no_false_alarm();
+    }
+
+    /// This shows what a database keeps outside its store. The faults may not have: a replica that
+    /// had flushed nothing plays the whole log again.
+    async fn restart_one(&self, cluster: &Cluster) {
+        let shard = self.workloads[0].shard();
+        let flush = async || {
+            let node = self.replicas_among(&cluster.nodes, shard)?[0];
+            let replica = self.stage.replica(node, shard).ok_or("it has gone")?;
+            replica.flush().await.map(|()| node).map_err(|why| why.to_string())
+        };
+        cluster.machine(cluster.expect_success("a store is flushed", flush).await).kill();
+        cluster.expect_health("after one restart").await;
+        self.expect_service(cluster, &cluster.nodes).await;
     }
 
     async fn expect_service(&self, cluster: &Cluster, nodes: &[NodeId]) {

@@ -71,6 +71,8 @@ struct StackSystem {
     digests: Digests,
     hazard: Hazard,
     has_splits: bool,
+    /// Whether the ending makes sure that one replica starts from its store while the others go on.
+    restarts_one: bool,
     upkeep: Option<Upkeep>,
 }
 
@@ -211,6 +213,7 @@ impl StackSystem {
             digests: Digests::default(),
             hazard,
             has_splits: false,
+            restarts_one: false,
             upkeep: None,
         }
     }

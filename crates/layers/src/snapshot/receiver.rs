@@ -5,15 +5,16 @@ use std::time::Duration;
 use futures::StreamExt;
 use stratum_net::{Health, Request};
 use stratum_stack::Condition;
+use stratum_store::Incoming;
 use stratum_types::NodeId;
 
 use super::Snapshot;
-use super::messages::{Borrow, IsSound, Manifest, ReadChunk};
+use super::messages::{Borrow, IsSound, LoanId, Manifest, ReadChunk};
 
 /// Enough to keep each connection of the bulk lane busy.
 const CHUNKS_IN_FLIGHT: usize = 12;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-const FINDING_PAUSE: Duration = Duration::from_millis(20);
+const FINDING_PAUSE_MIN: Duration = Duration::from_millis(20);
 /// Every replica of a split's new shard is stranded for a moment, which is no cause for alarm.
 const QUIET_WAIT: Duration = Duration::from_secs(2);
 /// A donor must flush before it can lend, which may wait for its compactions.
@@ -74,12 +75,32 @@ impl Snapshot {
     }
 
     async fn fetch(&self, donor: NodeId, manifest: Manifest) -> Result<(), String> {
-        let (host, store) = (self.context.host(), self.context.store());
         // Until now the log was kept where it is. What the checkpoint covers may go, and then this
         // node need not backfill it either.
         let (_pin, loan) = (self.context.pin(manifest.position), manifest.loan);
         let size: u64 = manifest.files.iter().map(|(_, size)| size).sum();
         tracing::info!("fetching a snapshot of {size} bytes from {donor}");
+        let (incoming, ()) =
+            futures::try_join!(self.fetch_files(donor, manifest), self.await_finding(donor, loan))?;
+        self.context.install(incoming).await.map_err(text)
+    }
+
+    /// It asks from the start, since a loan that goes unused while the last chunks are written lapses.
+    async fn await_finding(&self, donor: NodeId, loan: LoanId) -> Result<(), String> {
+        let mut pause = FINDING_PAUSE_MIN;
+        while !self.ask(donor, &IsSound(loan)).await? {
+            self.context.host().sleep(pause).await;
+            pause = RETRY_PAUSE.min(pause * 2);
+        }
+        Ok(())
+    }
+
+    async fn fetch_files(
+        &self,
+        donor: NodeId,
+        manifest: Manifest,
+    ) -> Result<Box<dyn Incoming>, String> {
+        let (host, store) = (self.context.host(), self.context.store());
         let mut incoming = host.unblock(move || store.receive()).await.map_err(text)?;
         let mut chunks = futures::stream::iter(self.chunks_of(manifest))
             .map(async |chunk| self.ask(donor, &chunk).await.map(|bytes| (chunk.file, bytes)))
@@ -94,10 +115,7 @@ impl Snapshot {
             incoming = host.unblock(appending).await.map_err(text)?;
             host.sleep_until(due).await;
         }
-        while !self.ask(donor, &IsSound(loan)).await? {
-            host.sleep(FINDING_PAUSE).await;
-        }
-        self.context.install(incoming).await.map_err(text)
+        Ok(incoming)
     }
 
     /// An empty file is one empty chunk.

@@ -58,7 +58,7 @@ pub fn run<D: Database>(database: fn() -> D, generate: Generator<D>, seeds: Rang
     let draw = |sim: &Sim| {
         let system = StackSystem::draw(sim);
         let clients: Arc<dyn Workload> = Clients::new(database, generate, &system.stage);
-        StackSystem { workloads: vec![clients], ..system }
+        StackSystem { workloads: vec![clients], restarts_one: true, ..system }
     };
     runner::run(|sim: &Sim| super::run(sim, draw), seeds, THREADS, |_, _| {})
 }

@@ -224,20 +224,42 @@ func (c *Cluster) settle(nodes ...*Node) {
 	}
 }
 
+// verify asks again only if the balancer was moving a shard, whose new replica has no digest yet.
+// The copies of that shard must agree all the same.
 func (c *Cluster) verify() {
-	var verdict struct {
-		OK     bool
-		Shards []struct{ Digests map[string]string }
-	}
-	op := &Op{Kind: Verify, Call: c.now()}
-	err := pick(c.Nodes).ask("POST", "/v1/verify", nil, &verdict, 30*time.Second)
-	op.Applied, op.Note = verdict.OK, fmt.Sprint(verdict, err)
-	for _, shard := range verdict.Shards {
-		own := *op
-		own.Names = slices.Collect(maps.Values(shard.Digests))
-		c.finish(&own, Done)
-	}
-	if len(verdict.Shards) == 0 {
-		c.finish(op, Done)
-	}
+	c.expect("shards are still moving", func() bool {
+		var verdict struct {
+			OK     bool
+			Shards []struct {
+				ID      string
+				OK      bool
+				Digests map[string]string
+			}
+		}
+		before := c.shards()
+		op := &Op{Kind: Verify, Call: c.now()}
+		err := pick(c.Nodes).ask("POST", "/v1/verify", nil, &verdict, 30*time.Second)
+		op.Applied, op.Note = verdict.OK, fmt.Sprint(verdict, err)
+		views, isExcused := slices.Concat(before, c.shards()), false
+		for _, shard := range verdict.Shards {
+			own := *op
+			own.Names = slices.Collect(maps.Values(shard.Digests))
+			if !verdict.OK {
+				own.Applied = shard.OK || wasMoving(shard.ID, views)
+				isExcused = isExcused || own.Applied && !shard.OK
+			}
+			c.finish(&own, Done)
+		}
+		if len(verdict.Shards) == 0 || !verdict.OK && !isExcused {
+			c.finish(op, Done)
+		}
+		return !isExcused
+	})
+}
+
+func wasMoving(id string, views []Shard) bool {
+	views = slices.DeleteFunc(slices.Clone(views), func(view Shard) bool { return view.ID != id })
+	return slices.ContainsFunc(views, func(view Shard) bool {
+		return view.Moving != nil || !slices.Equal(view.LogServers, views[0].LogServers)
+	})
 }

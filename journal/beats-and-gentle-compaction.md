@@ -28,7 +28,7 @@ spoilt by the host, which stole over 100 CPU-seconds in each. The switches were 
 
 ## What we chose
 - **Beats of 0.4 ms.** The protocol thread sleeps by the clock and then takes all that has come. It does so
-  only just after a run of eight commands or more, so a lone client never waits. It costs a follower's read
+  only just after a run of 24 commands or more, so a lone client never waits. It costs a follower's read
   about 0.8 ms under load.
 - **After a round of eight or more, the next waits for it to end**, for 3 ms at most. Clients that wait for
   their answers lose nothing by that, as they would by a fixed gap.
@@ -44,6 +44,11 @@ CPU-seconds), and 4.3 cores, 4.8 and 13.7 ms after. We did not measure the two c
   `seek` whose last eight steps all fell in one compaction, and did not measure it alone.
 
 ## What failed
+- **Beats from eight commands a run** cost the namespace. A session's reads wait for its writes, so slower writes
+  showed in the reads' p99. With 24, `seek` on the namespace alone went from 35,000 to 47,500 ops/s, at the same
+  figure for each core (one run each, on a busy machine).
+- **Spreading a hot shard's reads from 350,000 a second** made a million reads of one key take 9.0 cores, where the
+  leaseholder alone takes 3.9. A count is a poor sign that it is full. It should go by CPU, and does not yet.
 - **Link-time optimisation** saved 5 to 10% of the time in user space, and took the build from 3 to 8 minutes.
 - **Giving RocksDB our allocator** saved page faults, and a node then died at its start under `libfaketime`.
 - **Never giving memory back** to the kernel changed the cores by nothing that we could measure.

@@ -122,8 +122,8 @@ Recovery on the same stream is held by `a_queue_that_stands_is_shed_and_every_ca
 - **A call to a node that nobody watched could wait out its whole limit** ([a thousand nodes](a-thousand-nodes.md)).
 
 ## Found by CI
-- **A slow snapshot never ended** (`upkeep` seed 7). The receiver asked for its donor's finding only after it had
-  written the last chunk. If that took over 10 s, the loan had lapsed, and it began again. It now asks from the start.
+- **A slow snapshot never ended** (`upkeep` seed 7). If a chunk took over 10 s to write, the loan lapsed, and the
+  transfer began again. The receiver now keeps asking its donor. Our first fix covered only the last chunk.
 - **The test kit missed a count kept in memory, in one seed of four.** No replica had restarted from a flushed
   store. The kit's ending now makes one do so.
 - **Tests raced for ports.** They asked for a free port, let go of it and listened again, and once another

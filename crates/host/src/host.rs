@@ -8,6 +8,9 @@ use tokio::sync::oneshot;
 
 use crate::{Disk, Instant, Metrics, Network, Task, WallTime};
 
+/// With smaller batches, gathering saves too little for the time that it adds to each request.
+const CROWD: usize = 24;
+
 /// What a real or a simulated machine provides. Protocol code uses it through [`Host`].
 pub trait Machine: Send + Sync + 'static {
     fn now(&self) -> Instant;
@@ -125,7 +128,7 @@ impl Host {
     /// Says that so many requests have just been served together. While that is a crowd, the machine
     /// may keep messages waiting for a fraction of a millisecond, to serve more of them at once.
     pub fn note_batch(&self, requests: usize) {
-        if requests >= crate::pace::CROWD {
+        if requests >= CROWD {
             self.machine.note_crowd();
         }
     }

@@ -7,7 +7,7 @@ use crate::Instant;
 /// A round of messages, wake-ups and syncs costs as much as hundreds of the requests in it.
 const GAP: Duration = Duration::from_millis(1);
 /// After a round of this many, the next also waits for it to end, but for no longer than that.
-pub(crate) const CROWD: usize = 8;
+const CROWD: usize = 8;
 const CROWD_GAP_MAX: Duration = Duration::from_millis(3);
 
 /// Spaces a loop's rounds apart, but only while there are several senders to gather from. A lone

@@ -14,7 +14,7 @@ use super::messages::{Borrow, IsSound, LoanId, Manifest, ReadChunk};
 /// Enough to keep each connection of the bulk lane busy.
 const CHUNKS_IN_FLIGHT: usize = 12;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-const FINDING_PAUSE_MIN: Duration = Duration::from_millis(20);
+const FINDING_PAUSE: Duration = Duration::from_millis(20);
 /// Every replica of a split's new shard is stranded for a moment, which is no cause for alarm.
 const QUIET_WAIT: Duration = Duration::from_secs(2);
 /// A donor must flush before it can lend, which may wait for its compactions.
@@ -80,19 +80,25 @@ impl Snapshot {
         let (_pin, loan) = (self.context.pin(manifest.position), manifest.loan);
         let size: u64 = manifest.files.iter().map(|(_, size)| size).sum();
         tracing::info!("fetching a snapshot of {size} bytes from {donor}");
-        let (incoming, ()) =
-            futures::try_join!(self.fetch_files(donor, manifest), self.await_finding(donor, loan))?;
+        let incoming = tokio::select! {
+            biased;
+            fetched = self.fetch_files(donor, manifest) => fetched?,
+            why = self.keep_loan(donor, loan) => return Err(why),
+        };
+        while !self.ask(donor, &IsSound(loan)).await? {
+            self.context.host().sleep(FINDING_PAUSE).await;
+        }
         self.context.install(incoming).await.map_err(text)
     }
 
-    /// It asks from the start, since a loan that goes unused while the last chunks are written lapses.
-    async fn await_finding(&self, donor: NodeId, loan: LoanId) -> Result<(), String> {
-        let mut pause = FINDING_PAUSE_MIN;
-        while !self.ask(donor, &IsSound(loan)).await? {
-            self.context.host().sleep(pause).await;
-            pause = RETRY_PAUSE.min(pause * 2);
+    /// A loan that goes unused lapses, and one chunk may take long to write. Ends if it is refused.
+    async fn keep_loan(&self, donor: NodeId, loan: LoanId) -> String {
+        loop {
+            self.context.host().sleep(self.settings.patience / 3).await;
+            if let Err(why) = self.ask(donor, &IsSound(loan)).await {
+                return why;
+            }
         }
-        Ok(())
     }
 
     async fn fetch_files(

@@ -100,7 +100,7 @@ pub struct Tuning {
     /// on to each other, so that it sends one copy and not four. Raise it between regions.
     pub relay_above_mib_per_second: u64,
     /// With more reads a second than this, a shard's are spread over its replicas. The default is
-    /// 50,000, and 100,000 more for each further one of `threads` that has a core.
+    /// 300,000 for each of `threads` if there are twice as many cores, and else 50,000.
     pub spread_reads_above: Option<u64>,
     /// How long the key-value store keeps past revisions. With "0s", only clients compact them.
     #[serde(with = "humantime_serde")]
@@ -186,7 +186,9 @@ impl Tuning {
 
     pub fn spread_reads_above(&self) -> u64 {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        self.spread_reads_above.unwrap_or(100_000 * self.threads.min(cores) as u64 - 50_000)
+        // Spread reads cost over twice the CPU, so a leaseholder with room keeps them for long.
+        let each = if cores >= 2 * self.threads { 300_000 } else { 50_000 };
+        self.spread_reads_above.unwrap_or(each * self.threads.min(cores) as u64)
     }
 
     fn check(&self) -> anyhow::Result<()> {

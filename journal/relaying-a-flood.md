@@ -47,6 +47,15 @@ no limit on bandwidth. The first run over narrow links took 327 writes a second 
 sequencer sent most of the bytes itself: full links had passed for failed relays, we infer. With patience
 that grows with the time to an answer, the same run took 2,291.
 
+## On real machines
+The gain was smaller than over our narrow links. The limit is on each connection, with one on the pair at about twice
+that, and some pairs are much faster. A commit needs only two other servers, so a sequencer with two fast links,
+as three of the four that we tried seem to have had, hardly needs relays. The fourth went from 78 to 145 MB/s.
+
+With small rows the servers' CPU was the limit, and relays cost those three 9 to 29%. Perhaps busy servers
+answer late, which passes for strained links, and then a hop costs throughput, since only eight rounds are in flight.
+We kept them for the worst case. Going back to direct stores when relays bring nothing was not built.
+
 ## The collapse was the client's
 We had blamed skipped followers' fetches for the fall to 40 MB/s. Over narrow links the same fall came with
 nothing backfilled, and it had two causes. Each figure is writes of 16 KiB a second, with 2,300 offered,

@@ -20,6 +20,8 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>) -> Task;
     /// Runs `work` where blocking holds up no task.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    /// Runs `work` where it holds up no task and no other work, even if it never returns.
+    fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>);
     fn network(&self) -> &dyn Network;
     fn disk(&self) -> Arc<dyn Disk>;
     fn note_crowd(&self) {}
@@ -101,15 +103,21 @@ impl Host {
         T: Send + 'static,
         W: FnOnce() -> T + Send + 'static,
     {
-        let (done, result) = oneshot::channel();
-        self.machine.spawn_blocking(Box::new(move || drop(done.send(work()))));
-        async move {
-            match result.await {
-                Ok(value) => value,
-                // The work was dropped, which happens only as the node ends.
-                Err(_) => std::future::pending().await,
-            }
-        }
+        let (work, result) = with_result(work);
+        self.machine.spawn_blocking(work);
+        result
+    }
+
+    /// Like [`unblock`](Self::unblock), for work that computes and may never return. It never
+    /// waits for a thread, so the caller must bound how many it starts.
+    pub fn isolate<T, W>(&self, work: W) -> impl Future<Output = T> + Send + use<T, W>
+    where
+        T: Send + 'static,
+        W: FnOnce() -> T + Send + 'static,
+    {
+        let (work, result) = with_result(work);
+        self.machine.spawn_isolated(work);
+        result
     }
 
     pub fn network(&self) -> &dyn Network {
@@ -137,4 +145,18 @@ impl Host {
     pub fn mark(&self, path: &'static str) {
         self.machine.mark(path);
     }
+}
+
+fn with_result<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> (Box<dyn FnOnce() + Send>, impl Future<Output = T> + Send) {
+    let (done, result) = oneshot::channel();
+    let result = async move {
+        match result.await {
+            Ok(value) => value,
+            // The work was dropped, which happens only as the node ends.
+            Err(_) => std::future::pending().await,
+        }
+    };
+    (Box::new(move || drop(done.send(work()))), result)
 }

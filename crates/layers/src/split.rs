@@ -144,7 +144,7 @@ impl Split {
 
     fn apply_sweep(&self, txn: &mut Txn, entry: &Entry) -> Result<(), Fault> {
         let Some(from) = txn.get_value(SWEEP)? else { return Ok(()) };
-        // The entry is small and its work is not, so many in one run would hold up the node.
+        // The entry is small and its work is not, so many in one run would hold up the shard.
         txn.end_run();
         match entry.sweep(txn, from)? {
             Some(next) => txn.put_value(SWEEP, &next),

@@ -37,9 +37,7 @@ impl<L: Layer> Context<L> {
     /// Sends an entry of the layer's own, now, through the layers below it and ahead of waiting
     /// commands. The outcome comes once this replica has played it.
     pub fn propose(&self, header: &L::Header) -> impl Future<Output = Outcome> + Send + use<L> {
-        let mut proposal = Proposal::of(Self::TAG, header);
-        proposal.is_heavy = L::is_heavy(header);
-        self.shared.inbox.push_urgent(self.depth, proposal)
+        self.shared.inbox.push_urgent(self.depth, Proposal::of(Self::TAG, header))
     }
 
     /// The layer's keyspace as this replica has applied it, which may be old.

@@ -32,12 +32,6 @@ pub trait Database: Send + Sync + 'static {
         events: &mut Vec<Self::Event>,
     ) -> Result<Self::Reply, Abort<Self::Rejection>>;
 
-    /// Whether a command may take far longer to apply than its size suggests, as the deletion of a
-    /// range does. It is then applied away from the thread that all of a node's shards share.
-    fn is_heavy(_command: &Self::Command) -> bool {
-        false
-    }
-
     /// The partition that a command is for. Only the shard that owns it applies the command. One
     /// that names none is applied wherever it is sent, and its timers fire on both halves of a
     /// split.

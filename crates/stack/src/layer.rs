@@ -23,11 +23,6 @@ pub trait Layer: Send + Sync + Sized + 'static {
 
     type Header: Wire;
 
-    /// Like [`Database::is_heavy`](crate::Database::is_heavy), for the layer's own entries.
-    fn is_heavy(header: &Self::Header) -> bool {
-        false
-    }
-
     /// Keeps a replica that has just started from sending commands down, and says why. It is asked
     /// while some wait, until every layer agrees. Layers' own entries go all the same.
     fn check_ready(&self) -> Result<(), String> {
@@ -39,6 +34,9 @@ pub trait Layer: Send + Sync + Sized + 'static {
 
     /// Up: gets each entry that has this layer's header, and passes on `rest`, or does not.
     /// What it writes, passes on and returns must be deterministic, as for a database.
+    ///
+    /// It runs on an apply thread, at the same time as `wrap` and `run`. So it must not hold a lock
+    /// that those take while it passes on `rest`, which may take long or never return.
     fn apply(&self, txn: &mut Txn, header: Self::Header, rest: Entry) -> Result<Outcome, Fault> {
         rest.apply(txn)
     }

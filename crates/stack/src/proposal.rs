@@ -18,7 +18,6 @@ pub struct Proposal {
     start: usize,
     attachments: SmallVec<[Box<dyn Any + Send>; 1]>,
     reply_to: ReplyTo,
-    pub(crate) is_heavy: bool,
 }
 
 /// Whoever waits for a proposal's outcome. They are told exactly once, even if this is dropped.
@@ -65,7 +64,7 @@ impl Proposal {
 
     fn after_headroom(buffer: Vec<u8>) -> Self {
         let (attachments, reply_to) = (SmallVec::new(), ReplyTo(None));
-        Self { buffer, start: HEADROOM, attachments, reply_to, is_heavy: false }
+        Self { buffer, start: HEADROOM, attachments, reply_to }
     }
 
     /// Puts `L`'s header in front.

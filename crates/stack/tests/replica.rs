@@ -21,10 +21,6 @@ impl Database for Lister {
     type Rejection = ();
     type Event = ();
 
-    fn is_heavy(changes: &Self::Command) -> bool {
-        changes.is_empty()
-    }
-
     fn apply(
         &self,
         txn: &mut Txn,
@@ -89,19 +85,6 @@ fn a_range_shows_the_transactions_writes_and_no_other_keyspace() {
         backward.reverse();
         assert_eq!(forward, [(0, 0), (3, 9), (5, 5), (255, 7)]);
         assert_eq!(forward, backward);
-    });
-}
-
-#[test]
-fn every_replica_applies_a_small_but_heavy_command_off_the_shared_thread() {
-    with_shard(async |sim, shard| {
-        let lister = shard.database::<Lister>(1);
-        for (command, applied_aside) in [(vec![(1, Some(1))], 0), (vec![], 3), (vec![(1, None)], 3)]
-        {
-            lister.propose(&command).await.unwrap().unwrap();
-            assert_eq!(shard.contents(2).await, shard.contents(3).await);
-            assert_eq!(sim.marked("stack.applied_aside"), applied_aside);
-        }
     });
 }
 

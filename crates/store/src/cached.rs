@@ -150,10 +150,6 @@ impl Store for Cached {
         Ok(())
     }
 
-    fn is_congested(&self) -> bool {
-        self.below.is_congested()
-    }
-
     fn flush(&self) -> Result<(), StoreError> {
         self.below.flush()
     }

@@ -39,11 +39,8 @@ pub trait Store: Any + Send + Sync {
     /// Everything written so far. It is cheap, and it survives `clear` and `install`.
     fn snapshot(&self) -> Arc<dyn Snapshot>;
 
-    /// Makes all of the changes or none. Keys come in order, each once.
+    /// Makes all of the changes or none. Keys come in order, each once. It may wait for the disk.
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError>;
-
-    /// Whether `write` is likely to be slow just now.
-    fn is_congested(&self) -> bool;
 
     /// Makes every earlier write durable. *Slow.*
     fn flush(&self) -> Result<(), StoreError>;

@@ -71,10 +71,6 @@ impl Store for MemoryStore {
         Ok(())
     }
 
-    fn is_congested(&self) -> bool {
-        false
-    }
-
     fn flush(&self) -> Result<(), StoreError> {
         Ok(self.disk.replace_whole(&self.file, &to_image(&self.rows.lock()))?)
     }

@@ -69,6 +69,10 @@ impl Machine for RealMachine {
         self.runtime.spawn_blocking(work);
     }
 
+    fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>) {
+        threads::ISOLATED.spawn_blocking(work);
+    }
+
     fn note_crowd(&self) {
         event_loop::note_crowd();
     }

@@ -1,13 +1,21 @@
-//! Further threads for a node, each with an event loop of its own.
+//! Further threads for a node: some with an event loop of their own, and some for isolated work.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use futures::future::BoxFuture;
-use tokio::runtime::{Builder, Handle};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::{Disk, Host, Instant, Machine, Network, Task, WallTime};
+
+/// A pool with no limit, so work that hangs takes nothing that other work needs. A thread starts
+/// when all are busy, and ends after ten idle seconds. Its stack is as deep as a main thread's.
+pub(super) static ISOLATED: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut pool = Builder::new_current_thread();
+    pool.thread_name("apply").thread_stack_size(8 << 20).max_blocking_threads(usize::MAX / 2);
+    pool.build().expect("a runtime with no drivers needs nothing that can fail")
+});
 
 thread_local! {
     static IS_FURTHER_THREAD: Cell<bool> = const { Cell::new(false) };
@@ -72,6 +80,10 @@ impl Machine for Threads {
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         self.base.spawn_blocking(work);
+    }
+
+    fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>) {
+        self.base.spawn_isolated(work);
     }
 
     fn network(&self) -> &dyn Network {

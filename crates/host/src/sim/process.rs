@@ -1,6 +1,8 @@
 //! The simulated [`Machine`], as one process sees it. Once that has crashed, it can change nothing.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use rand::Rng;
@@ -8,6 +10,8 @@ use rand::Rng;
 use super::clock::Sleep;
 use super::world::{ProcessId, Shared};
 use crate::{Disk, Host, Instant, Machine, Network, Task, WallTime};
+
+const THREAD_WAKE_UP: Range<Duration> = Duration::from_micros(10)..Duration::from_micros(100);
 
 #[derive(Clone)]
 pub(super) struct Process {
@@ -17,6 +21,18 @@ pub(super) struct Process {
 
 pub(super) fn host(world: &Shared, id: ProcessId) -> Host {
     Host::new(Arc::new(Process { world: world.clone(), id }))
+}
+
+impl Process {
+    fn run_after(&self, delay: Range<Duration>, work: Box<dyn FnOnce() + Send>) {
+        let delay = self.world.lock().between(delay);
+        let wait = Sleep::for_true_time(&self.world, delay);
+        let task = async move {
+            wait.await;
+            work();
+        };
+        self.spawn(Box::pin(task)).detach();
+    }
 }
 
 impl Machine for Process {
@@ -49,17 +65,12 @@ impl Machine for Process {
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        let delay = {
-            let mut world = self.world.lock();
-            let latency = world.machines[self.id.machine].drive.latency.clone();
-            world.between(latency)
-        };
-        let wait = Sleep::for_true_time(&self.world, delay);
-        let task = async move {
-            wait.await;
-            work();
-        };
-        self.spawn(Box::pin(task)).detach();
+        let latency = self.world.lock().machines[self.id.machine].drive.latency.clone();
+        self.run_after(latency, work);
+    }
+
+    fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>) {
+        self.run_after(THREAD_WAKE_UP, work);
     }
 
     fn network(&self) -> &dyn Network {

@@ -146,11 +146,6 @@ impl Layer for Liveness {
     const NAME: &'static str = "liveness";
     type Header = Header;
 
-    /// An expiry may end any number of things.
-    fn is_heavy(header: &Header) -> bool {
-        matches!(header, Header::Expire { .. })
-    }
-
     /// The answer says whether the entry held.
     fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
         let held = match header {

@@ -6,7 +6,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
-use stratum_types::wire;
 use tokio::sync::{Notify, oneshot};
 
 use super::lane::Lane;
@@ -35,14 +34,7 @@ pub(super) enum Class {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Ticket {
     proposer: [u8; 8],
-    /// Odd if the entry is [heavy](crate::Database::is_heavy).
     number: u64,
-}
-
-impl Ticket {
-    pub fn marks_as_heavy(entry: &[u8]) -> bool {
-        wire::decode_prefix::<Self>(entry).is_ok_and(|(ticket, _)| ticket.number % 2 == 1)
-    }
 }
 
 /// The common commands that wait.
@@ -181,16 +173,10 @@ impl Inbox {
     }
 
     /// Tickets an entry, and keeps its proposer until [`finish`](Self::finish).
-    pub(super) fn launch(
-        &self,
-        mut proposal: Proposal,
-        class: Class,
-        is_heavy: bool,
-    ) -> (Ticket, bytes::Bytes) {
+    pub(super) fn launch(&self, mut proposal: Proposal, class: Class) -> (Ticket, bytes::Bytes) {
         let mut queues = self.queues.lock();
         queues.tickets_issued += 1;
-        let number = 2 * queues.tickets_issued + u64::from(is_heavy);
-        let ticket = Ticket { proposer: self.proposer, number };
+        let ticket = Ticket { proposer: self.proposer, number: queues.tickets_issued };
         proposal.prepend(&ticket);
         let (entry, reply_to) = proposal.into_entry();
         queues.in_flight.insert(ticket.number, (class, reply_to));

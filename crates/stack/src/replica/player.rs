@@ -1,4 +1,6 @@
 //! The way up: from the log, through each layer's `apply`, to the store.
+//!
+//! Clients choose how much work an entry is, so it is never applied on the node's protocol thread.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -17,8 +19,6 @@ use crate::state::{CURSOR, OWNERSHIP, PLAYER};
 use crate::{Entry, Fault, Outcome, Read, Trimmed, Txn, View};
 
 const RUN_BYTES_MAX: usize = 1 << 20;
-/// A longer run is worth a hand-off to another thread, and would hold up this one's messages.
-const INLINE_BYTES_MAX: usize = 128 << 10;
 
 /// Why playing stopped.
 pub(super) enum Stop {
@@ -70,19 +70,12 @@ impl Replica {
                 ready = self.until_playable(view.position(), &mut entries) => ready?,
             }
             self.note_lag(view.position());
-            let run = if are_light(&entries) && !self.shared.store.is_congested() {
-                self.apply(view, &mut entries)?
-            } else {
-                self.shared.peers.host().mark("stack.applied_aside");
-                let replica = self.clone();
-                let applying = move || replica.apply(view, &mut entries).map(|run| (run, entries));
-                let (run, rest) = self.shared.peers.host().unblock(applying).await?;
-                entries = rest;
-                run
-            };
+            let replica = self.clone();
+            let applying = move || replica.apply(view, &mut entries).map(|run| (run, entries));
+            let run;
+            (run, entries) = self.shared.peers.host().isolate(applying).await?;
             view = self.show(run)?;
             self.note_lag(view.position());
-            stratum_host::yield_now().await;
         }
     }
 
@@ -187,9 +180,4 @@ impl Replica {
         self.levels.flip_only(&Switches::flipped(&view.clone().of(Switches::TAG))?);
         Ok(())
     }
-}
-
-fn are_light(entries: &VecDeque<Bytes>) -> bool {
-    entries.iter().map(Bytes::len).sum::<usize>() <= INLINE_BYTES_MAX
-        && !entries.iter().any(|entry| Ticket::marks_as_heavy(entry))
 }

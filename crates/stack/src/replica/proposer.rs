@@ -83,8 +83,6 @@ impl Replica {
     /// Passes proposals through the lowest `depth` levels, top down, and appends what comes out.
     fn send_down(&self, mut proposals: Vec<Proposal>, depth: usize, class: Class) {
         let urgency = if class == Class::Urgent { Urgency::Urgent } else { Urgency::Normal };
-        // Of the whole round, so that layers which merge proposals need not know of it.
-        let is_heavy = proposals.iter().any(|proposal| proposal.is_heavy);
         for level in self.levels[..depth].iter().rev().filter(|level| level.is_on()) {
             level.machine.wrap(&mut proposals);
         }
@@ -93,7 +91,7 @@ impl Replica {
                 proposal.into_reply_to().send(Err(why));
                 continue;
             }
-            let (ticket, entry) = self.shared.inbox.launch(proposal, class, is_heavy);
+            let (ticket, entry) = self.shared.inbox.launch(proposal, class);
             let shared = Arc::downgrade(&self.shared);
             let failed = move |failure| {
                 if let Some(shared) = shared.upgrade() {

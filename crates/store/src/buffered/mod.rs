@@ -58,6 +58,11 @@ impl Buffered {
         state.now.filling.buffer.read().bytes() >= self.0.buffer_bytes_max
     }
 
+    fn is_congested(&self) -> bool {
+        let state = self.0.state.lock();
+        state.now.draining.is_some() && self.is_full(&state)
+    }
+
     /// Writes the draining buffer, if there is one, to the store below. *Slow.*
     fn drain(&self) -> Result<(), StoreError> {
         let _alone = self.0.writing_below.lock();
@@ -153,11 +158,6 @@ impl Store for Buffered {
         buffer.forget_before(oldest);
         changes.for_each(|change| buffer.put(state.now.serial, change));
         Ok(())
-    }
-
-    fn is_congested(&self) -> bool {
-        let state = self.0.state.lock();
-        state.now.draining.is_some() && self.is_full(&state)
     }
 
     fn flush(&self) -> Result<(), StoreError> {

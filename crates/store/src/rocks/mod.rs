@@ -97,10 +97,6 @@ impl Store for RocksStore {
         ingest::write(&self.0.engine, self.current().db(), self.options(), &draft, changes)
     }
 
-    fn is_congested(&self) -> bool {
-        true
-    }
-
     fn flush(&self) -> Result<(), StoreError> {
         Ok(())
     }

@@ -19,7 +19,6 @@ pub use self::command::{Command, Event, Proto, Reply};
 pub(crate) use self::plan::read_only;
 pub(crate) use self::range::range;
 use crate::history::{Change, Lease, Meter, Revision, Stamp, Totals, Version};
-use crate::pb::request_op::Request;
 use crate::refusal::Checked;
 use crate::{Refusal, pb};
 
@@ -33,14 +32,6 @@ impl Database for Kv {
     type Reply = Reply;
     type Rejection = Refusal;
     type Event = Arc<Event>;
-
-    fn is_heavy(command: &Command) -> bool {
-        match command {
-            Command::Write(Proto(op)) => spans_keys(op),
-            Command::Revoke(_) => true,
-            Command::Grant { .. } | Command::Compact(_) | Command::Sweep => false,
-        }
-    }
 
     fn apply(
         &self,
@@ -63,18 +54,6 @@ impl Database for Kv {
             edit.totals.save(edit.txn);
         }
         Ok(Reply { revision: edit.totals.revision, op: Proto(pb::ResponseOp { response }) })
-    }
-}
-
-fn spans_keys(op: &pb::RequestOp) -> bool {
-    match &op.request {
-        Some(Request::Range(it)) => !it.range_end.is_empty(),
-        Some(Request::Delete(it)) => !it.range_end.is_empty(),
-        Some(Request::Txn(it)) => {
-            it.compare.iter().any(|compare| !compare.range_end.is_empty())
-                || it.success.iter().chain(&it.failure).any(spans_keys)
-        }
-        Some(Request::Put(_)) | None => false,
     }
 }
 

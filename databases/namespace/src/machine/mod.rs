@@ -29,11 +29,6 @@ impl Database for Namespace {
     type Rejection = Rejection;
     type Event = Event;
 
-    /// A session may own any number of ephemeral nodes.
-    fn is_heavy(command: &Command) -> bool {
-        matches!(command, Command::Close(_))
-    }
-
     fn apply(
         &self,
         txn: &mut Txn,

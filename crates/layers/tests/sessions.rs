@@ -41,7 +41,7 @@ fn id(session: SessionId, request: u64) -> WriteId {
 }
 
 /// Sends at once, whether or not the result is awaited.
-fn send<T: Send + 'static>(
+fn send<T: Clone + Send + 'static>(
     shard: &TestShard,
     node: u32,
     add: Add,

@@ -1,5 +1,6 @@
 //! The contract of a database.
 
+use serde::{Deserialize, Serialize};
 use stratum_types::wire::Wire;
 
 use crate::{DatasetId, Fault, Place, Txn};
@@ -25,6 +26,9 @@ pub trait Database: Send + Sync + 'static {
     /// The result must follow from `txn` and `command` alone: no clock but [`Txn::now`], no
     /// randomness, no memory of its own. It must not panic, whatever the command, since that
     /// would stop every replica. A rejection takes back the command's writes and events.
+    ///
+    /// It need not count its work: the stack does, and takes back a command that does too much. The
+    /// exception is a command that a layer gives it, for which see [`Txn::is_step_over`].
     fn apply(
         &self,
         txn: &mut Txn,
@@ -56,12 +60,20 @@ pub trait Database: Send + Sync + 'static {
 /// What a database said to a command.
 pub type Answer<D> = Result<<D as Database>::Reply, <D as Database>::Rejection>;
 
+/// An [`Answer`] as it is encoded. Sessions keep it, so that a retry gets the same.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Response<Reply, Rejection> {
+    Replied(Reply),
+    Rejected(Rejection),
+    OverBudget,
+}
+
 /// Why [`Database::apply`] stopped early.
 #[derive(Debug)]
 pub enum Abort<Rejection> {
     /// The command's doing: it becomes the answer.
     Rejected(Rejection),
-    /// This replica's trouble, passed on from the transaction by `?`.
+    /// Passed on from the transaction by `?`.
     Fault(Fault),
 }
 

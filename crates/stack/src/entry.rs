@@ -34,11 +34,13 @@ pub struct Entry<'a> {
     levels: &'a Levels,
     /// A bit for each level that has taken a header, and is applying the rest.
     passed: u128,
+    /// Somebody waits for its outcome, and can send it again.
+    pub(crate) has_proposer: bool,
 }
 
 impl<'a> Entry<'a> {
     pub(crate) fn new(bytes: &'a [u8], levels: &'a Levels) -> Self {
-        Self { bytes, levels, passed: 0 }
+        Self { bytes, levels, passed: 0, has_proposer: true }
     }
 
     /// Hands the entry to whoever its next tag names. Nothing left gives an empty answer.
@@ -71,15 +73,19 @@ impl<'a> Entry<'a> {
         Ok(Self { bytes: first, ..*self })
     }
 
-    /// A command that a layer kept for later, as an entry to apply now.
+    /// A command that a layer kept for later, as an entry to apply now. The meter does not stop it.
     pub fn revive<'b>(&'b self, command: &'b Addressed) -> Entry<'b> {
-        Entry::new(&command.0, self.levels)
+        Entry { has_proposer: false, ..Entry::new(&command.0, self.levels) }
     }
 
     /// Deletes a few more of the databases' keys that this shard does not own. Returns how far it
     /// has come, unless it is done.
     pub fn sweep(&self, txn: &mut Txn, from: Sweep) -> Result<Option<Sweep>, Fault> {
         self.levels.sweep(txn, from)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.bytes.len()
     }
 
     /// Takes a command, which is all that may be left. More would be a field that a newer build

@@ -34,6 +34,10 @@ pub enum FailureKind {
     Moved,
     /// A later holder of its lock has been here. It can never succeed.
     Superseded,
+    /// It is more work than one request may be. It can succeed only in parts.
+    OverBudget,
+    /// It is more work than its entry had room for. Only layers see this: the stack sends it again.
+    Postponed,
 }
 
 impl FailureKind {
@@ -42,7 +46,7 @@ impl FailureKind {
     }
 }
 
-/// Trouble with this replica alone. It never becomes an answer.
+/// Why reading or applying cannot go on. Pass it on with `?`: it never becomes an answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
     /// Its state cannot be trusted. It stops, and rebuilds from a peer or from the log.
@@ -51,6 +55,10 @@ pub enum Fault {
     /// Rebuilding would not help. It stops until an operator has seen to it.
     #[error("{0}")]
     Fatal(String),
+    /// Nothing is wrong with the replica. The stack has stopped a command or a read that does too
+    /// much, and ignores whatever that returns.
+    #[error("the request is over its budget")]
+    OverBudget,
 }
 
 impl From<StoreError> for Fault {

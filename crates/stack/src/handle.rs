@@ -10,11 +10,12 @@ use stratum_host::Host;
 use stratum_types::{Position, wire};
 use tokio::sync::oneshot;
 
+use crate::database::Response;
 use crate::feed::Feeds;
 use crate::replica::Shared;
 use crate::{
-    Answer, Database, Failure, FailureKind, Fault, Feed, Layer, Proposal, Replica, ReplyTo, Tag,
-    View,
+    Answer, Client, Database, Failure, FailureKind, Fault, Feed, Layer, Proposal, Replica, ReplyTo,
+    Tag, View,
 };
 
 /// One database on one replica. Clones share it, and any thread may use it.
@@ -99,8 +100,9 @@ impl<D: Database> Handle<D> {
     }
 }
 
-/// A command that has not been sent yet. Commands sent from one node enter the log in the order
-/// sent, but any of them may fail alone. The answer comes once this replica has applied it, which
+/// A command that has not been sent yet. One client's commands from one node enter the log in the
+/// order sent. But any of them may fail alone, and one that is much work takes effect after later
+/// ones, unless the sessions layer is asked to keep their order. The answer comes once this replica has applied it, which
 /// may take as long as an outage does: set a deadline.
 #[must_use = "nothing is sent until this is awaited, or finished with `then`"]
 pub struct Proposing<'a, D> {
@@ -112,8 +114,14 @@ pub struct Proposing<'a, D> {
 
 impl<D: Database> Proposing<'_, D> {
     /// Adds something for a layer, such as a request's ID for the sessions layer.
-    pub fn with(mut self, attachment: impl Any + Send) -> Self {
+    pub fn with(mut self, attachment: impl Any + Send + Clone) -> Self {
         self.proposal.attach(attachment);
+        self
+    }
+
+    /// Says whose command it is. Those that do not say count as one client's.
+    pub fn by(mut self, client: Client) -> Self {
+        self.proposal.client = client;
         self
     }
 
@@ -125,10 +133,15 @@ impl<D: Database> Proposing<'_, D> {
 
     /// Sends the command. `receive` must be brief, and may run before this returns.
     pub fn then(mut self, receive: impl FnOnce(Result<Answer<D>, Failure>) + Send + 'static) {
-        let decode = |answer: bytes::Bytes| {
-            wire::decode(&answer).map_err(|error| {
-                FailureKind::Invalid.because(format!("the answer is another request's: {error}"))
-            })
+        let decode = |response: bytes::Bytes| match wire::decode(&response) {
+            Ok(Response::Replied(reply)) => Ok(Ok(reply)),
+            Ok(Response::Rejected(rejection)) => Ok(Err(rejection)),
+            Ok(Response::OverBudget) => Err(FailureKind::OverBudget
+                .because("the write reads, changes or returns too much; split it into several")),
+            Err(error) => {
+                Err(FailureKind::Invalid
+                    .because(format!("the answer is another request's: {error}")))
+            }
         };
         self.proposal.redirect(|_| ReplyTo::new(move |outcome| receive(outcome.and_then(decode))));
         self.shared.inbox.push(self.proposal, self.is_bulky, self.shared.peers.host().now());

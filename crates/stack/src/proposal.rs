@@ -5,6 +5,7 @@ use std::any::Any;
 use bytes::Bytes;
 use serde::Serialize;
 use smallvec::SmallVec;
+use stratum_host::Instant;
 use stratum_types::wire;
 
 use crate::{FailureKind, Layer, Outcome, Tag};
@@ -12,12 +13,29 @@ use crate::{FailureKind, Layer, Outcome, Tag};
 /// Left free in front of a body, so that wrapping it does not move it.
 const HEADROOM: usize = 64;
 
+/// Whom work is done for. Clients take turns, so that none can make the rest wait for all its work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Client(pub u64);
+
 pub struct Proposal {
     /// The entry so far is `buffer[start..]`.
     buffer: Vec<u8>,
     start: usize,
-    attachments: SmallVec<[Box<dyn Any + Send>; 1]>,
+    attachments: SmallVec<[Box<dyn Attachment>; 1]>,
     reply_to: ReplyTo,
+    pub(crate) client: Client,
+    /// When the command was first proposed.
+    pub(crate) made: Instant,
+}
+
+trait Attachment: Any + Send {
+    fn copy(&self) -> Box<dyn Attachment>;
+}
+
+impl<T: Any + Send + Clone> Attachment for T {
+    fn copy(&self) -> Box<dyn Attachment> {
+        Box::new(self.clone())
+    }
 }
 
 /// Whoever waits for a proposal's outcome. They are told exactly once, even if this is dropped.
@@ -64,7 +82,14 @@ impl Proposal {
 
     fn after_headroom(buffer: Vec<u8>) -> Self {
         let (attachments, reply_to) = (SmallVec::new(), ReplyTo(None));
-        Self { buffer, start: HEADROOM, attachments, reply_to }
+        let (client, made) = Default::default();
+        Self { buffer, start: HEADROOM, attachments, reply_to, client, made }
+    }
+
+    /// One that nobody waits for yet.
+    pub(crate) fn copy(&self) -> Self {
+        let attachments = self.attachments.iter().map(|it| (**it).copy()).collect();
+        Self { buffer: self.buffer.clone(), attachments, reply_to: ReplyTo(None), ..*self }
     }
 
     /// Puts `L`'s header in front.
@@ -86,15 +111,15 @@ impl Proposal {
         &self.buffer[self.start..]
     }
 
-    pub(crate) fn attach(&mut self, attachment: impl Any + Send) {
+    pub(crate) fn attach(&mut self, attachment: impl Any + Send + Clone) {
         self.attachments.push(Box::new(attachment));
     }
 
     /// Takes what the proposer [attached](crate::Proposing::with) for this layer. A proposal that
     /// reaches the log with something still attached is refused: the layer for it is missing.
     pub fn detach<T: Any>(&mut self) -> Option<T> {
-        let index = self.attachments.iter().position(|attachment| attachment.is::<T>())?;
-        self.attachments.remove(index).downcast().ok().map(|attachment| *attachment)
+        let index = self.attachments.iter().position(|it| (&**it as &dyn Any).is::<T>())?;
+        (self.attachments.remove(index) as Box<dyn Any>).downcast().ok().map(|it| *it)
     }
 
     /// Whether a layer further down still has to see this proposal by itself.

@@ -21,9 +21,8 @@ pub enum Refusal {
     LeaseNotFound,
     LeaseExists,
     TtlTooLarge,
-    /// This and the next are our own.
+    /// This one is our own.
     TooMuchWork,
-    LeaseFull,
 }
 
 impl From<Refusal> for Abort<Refusal> {
@@ -50,8 +49,9 @@ impl From<Refusal> for Status {
             LeaseNotFound => (NotFound, "requested lease not found"),
             LeaseExists => (FailedPrecondition, "lease already exists"),
             TtlTooLarge => (OutOfRange, "too large lease TTL"),
-            TooMuchWork => (ResourceExhausted, "the range is too large; set a limit, or split it"),
-            LeaseFull => (ResourceExhausted, "the lease has too many keys; grant another"),
+            TooMuchWork => {
+                (ResourceExhausted, "the request is too much work; set a limit, or split it")
+            }
         };
         Self::new(code, format!("etcdserver: {words}"))
     }

@@ -155,7 +155,12 @@ impl Layer for Liveness {
                 false
             }
             Header::Expire { as_of, keys, .. } => {
-                keys.into_iter().try_for_each(|key| self.expire(txn, key, as_of, &rest))?;
+                // Those that are left stay overdue, and come again in the next entry.
+                for key in keys {
+                    if !txn.is_entry_full() {
+                        self.expire(txn, key, as_of, &rest)?;
+                    }
+                }
                 true
             }
         };

@@ -105,6 +105,9 @@ impl Time {
             let _nobody_waits = tick.revive(&command).apply(txn)?;
             // The command may have cancelled a timer that is due in this same tick.
             self.serve_asks(txn)?;
+            if txn.is_entry_full() {
+                break;
+            }
         }
         Ok(())
     }

@@ -6,8 +6,10 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
+use stratum_types::wire;
 use tokio::sync::{Notify, oneshot};
 
+use super::costly::{Costly, Turn};
 use super::lane::Lane;
 use super::round_size::{self, RoundSize};
 use crate::{Failure, FailureKind, Outcome, Proposal, ReplyTo};
@@ -19,6 +21,8 @@ const ENTRIES_IN_FLIGHT_MAX: usize = 8;
 /// those wait for all that is ahead of them in the log.
 const BULKY_IN_FLIGHT_AMONG_OTHERS_MAX: usize = 2;
 const OTHERS_ARE_ABOUT_FOR: Duration = Duration::from_secs(1);
+/// Less than clients wait, so that they learn that the command changed nothing.
+const POSTPONED_FOR_MAX: Duration = Duration::from_secs(3);
 
 /// What an entry carries.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,6 +32,8 @@ pub(super) enum Class {
     Common,
     /// Large commands that others may overtake.
     Bulky,
+    /// Commands that were more work than an ordinary entry had room for.
+    Costly,
 }
 
 /// The first header of every entry, by which a replica knows its own.
@@ -35,12 +41,19 @@ pub(super) enum Class {
 pub(super) struct Ticket {
     proposer: [u8; 8],
     number: u64,
+    pub costly_turn: Option<Turn>,
+}
+
+impl Ticket {
+    pub fn marks_as_costly(entry: &[u8]) -> bool {
+        wire::decode_prefix::<Self>(entry).is_ok_and(|(ticket, _)| ticket.costly_turn.is_some())
+    }
 }
 
 /// The common commands that wait.
 pub(super) enum Backlog {
     None,
-    /// There is no room in flight for them, or only bulky ones wait.
+    /// There is no room in flight for them, or only bulky or costly ones wait.
     Blocked,
     /// Less than a round, and whether an earlier round is in flight.
     Partial {
@@ -61,13 +74,14 @@ pub(crate) struct Inbox {
 struct Queues {
     common: Lane,
     bulky: Lane,
+    costly: Costly,
     others_about_until: Instant,
     round_size: RoundSize,
     /// Layers' own entries, each with the number of layers that it has to pass.
     urgent: Vec<(usize, Proposal)>,
     in_flight: BTreeMap<u64, (Class, ReplyTo)>,
     /// By class.
-    in_flight_counts: [usize; 3],
+    in_flight_counts: [usize; 4],
     tickets_issued: u64,
     /// Only layers may still propose.
     closing: bool,
@@ -78,6 +92,10 @@ impl Queues {
     fn in_flight(&self, class: Class) -> usize {
         self.in_flight_counts[class as usize]
     }
+
+    fn has_waiting(&self) -> bool {
+        !self.common.is_empty() || !self.bulky.is_empty() || !self.costly.lane.is_empty()
+    }
 }
 
 impl Inbox {
@@ -85,18 +103,24 @@ impl Inbox {
         Self { proposer: random.to_le_bytes(), queues: Mutex::default(), stirred: Notify::new() }
     }
 
-    pub fn push(&self, proposal: Proposal, is_bulky: bool, now: Instant) {
+    pub fn push(&self, mut proposal: Proposal, is_bulky: bool, now: Instant) {
+        proposal.made = now;
+        self.push_to(if is_bulky { Class::Bulky } else { Class::Common }, proposal, now);
+    }
+
+    pub(super) fn push_to(&self, class: Class, proposal: Proposal, now: Instant) {
         let mut queues = self.queues.lock();
-        let Queues { common, bulky, round_size, closing, .. } = &mut *queues;
-        let (lane, round_bytes) = if is_bulky {
-            (bulky, round_size::BYTES_MAX)
-        } else {
-            (common, round_size.bytes_max())
+        let Queues { common, bulky, costly, round_size, closing, .. } = &mut *queues;
+        let (lane, round_weight) = match class {
+            Class::Common => (common, round_size.weight_max()),
+            Class::Bulky => (bulky, round_size::WEIGHT_MAX),
+            Class::Costly => (&mut costly.lane, round_size::WEIGHT_MAX),
+            Class::Urgent => unreachable!("a layer's own entries wait in no lane"),
         };
         let refusal = if *closing {
             stopped()
-        } else if lane.must_refuse(round_bytes, now) {
-            FailureKind::Overloaded.because("too many writes are waiting; back off, then retry")
+        } else if lane.must_refuse(proposal.client, round_weight, now) {
+            overloaded()
         } else {
             if lane.is_empty() {
                 self.stirred.notify_one();
@@ -131,11 +155,11 @@ impl Inbox {
     pub(super) fn backlog(&self) -> Backlog {
         let queues = self.queues.lock();
         let in_flight = queues.in_flight(Class::Common);
-        if queues.common.is_empty() && queues.bulky.is_empty() {
+        if !queues.has_waiting() {
             Backlog::None
         } else if queues.common.is_empty() || in_flight >= ENTRIES_IN_FLIGHT_MAX {
             Backlog::Blocked
-        } else if queues.common.bytes() >= queues.round_size.bytes_max() {
+        } else if queues.common.weight() >= queues.round_size.weight_max() {
             Backlog::Full
         } else {
             Backlog::Partial { overlaps: in_flight > 0 }
@@ -146,8 +170,8 @@ impl Inbox {
     pub(super) fn take_round(&self, now: Instant) -> Vec<Proposal> {
         let mut queues = self.queues.lock();
         queues.others_about_until = now + OTHERS_ARE_ABOUT_FOR;
-        let bytes_max = queues.round_size.bytes_max();
-        queues.common.take_round(bytes_max, now)
+        let weight_max = queues.round_size.weight_max();
+        queues.common.take_round(weight_max, now)
     }
 
     /// The next bulky commands to send, if there are some and there is room in flight.
@@ -156,17 +180,37 @@ impl Inbox {
         let is_shared = now < queues.others_about_until;
         let most = if is_shared { BULKY_IN_FLIGHT_AMONG_OTHERS_MAX } else { ENTRIES_IN_FLIGHT_MAX };
         let may_go = !queues.bulky.is_empty() && queues.in_flight(Class::Bulky) < most;
-        may_go.then(|| queues.bulky.take_round(round_size::BYTES_MAX, now))
+        may_go.then(|| queues.bulky.take_round(round_size::WEIGHT_MAX, now))
     }
 
-    pub(super) fn note_run(&self, bytes: usize, took: Duration) {
-        self.queues.lock().round_size.note_run(bytes, took);
+    /// When the next costly round may go, if there is one and none is in flight.
+    pub(super) fn costly_round_due(&self) -> Option<Instant> {
+        let queues = self.queues.lock();
+        let may_go = !queues.costly.lane.is_empty() && queues.in_flight(Class::Costly) == 0;
+        may_go.then_some(queues.costly.rests_until)
+    }
+
+    /// Refuses the commands whose clients have probably given up, and returns the next of the rest.
+    pub(super) fn take_costly_round(&self, now: Instant) -> Vec<Proposal> {
+        let round = self.queues.lock().costly.take_round(now);
+        let (stale, fresh): (Vec<_>, _) =
+            round.into_iter().partition(|proposal| now - proposal.made > POSTPONED_FOR_MAX);
+        stale.into_iter().for_each(|proposal| proposal.into_reply_to().send(Err(overloaded())));
+        fresh
+    }
+
+    pub(super) fn with_costly(&self, change: impl FnOnce(&mut Costly)) {
+        change(&mut self.queues.lock().costly);
+    }
+
+    pub(super) fn note_run(&self, commands: usize, bytes: usize, took: Duration) {
+        self.queues.lock().round_size.note_run(round_size::weight(commands, bytes), took);
     }
 
     pub(super) fn refuse_commands(&self, why: &Failure) {
         let lanes = {
-            let mut queues = self.queues.lock();
-            [std::mem::take(&mut queues.common), std::mem::take(&mut queues.bulky)]
+            let Queues { common, bulky, costly, .. } = &mut *self.queues.lock();
+            [common, bulky, &mut costly.lane].map(std::mem::take)
         };
         let refused = lanes.into_iter().flat_map(Lane::into_commands);
         refused.for_each(|proposal| proposal.into_reply_to().send(Err(why.clone())));
@@ -176,7 +220,8 @@ impl Inbox {
     pub(super) fn launch(&self, mut proposal: Proposal, class: Class) -> (Ticket, bytes::Bytes) {
         let mut queues = self.queues.lock();
         queues.tickets_issued += 1;
-        let ticket = Ticket { proposer: self.proposer, number: queues.tickets_issued };
+        let costly_turn = (class == Class::Costly).then_some(queues.costly.next_turn);
+        let ticket = Ticket { proposer: self.proposer, number: queues.tickets_issued, costly_turn };
         proposal.prepend(&ticket);
         let (entry, reply_to) = proposal.into_entry();
         queues.in_flight.insert(ticket.number, (class, reply_to));
@@ -192,7 +237,7 @@ impl Inbox {
         let mut queues = self.queues.lock();
         let Some((class, reply_to)) = queues.in_flight.remove(&ticket.number) else { return };
         queues.in_flight_counts[class as usize] -= 1;
-        if !queues.common.is_empty() || !queues.bulky.is_empty() {
+        if queues.has_waiting() {
             self.stirred.notify_one();
         }
         drop(queues);
@@ -216,8 +261,7 @@ impl Inbox {
     /// Whether any command has yet to be answered.
     pub(super) fn has_commands(&self) -> bool {
         let queues = self.queues.lock();
-        let in_flight = queues.in_flight(Class::Common) + queues.in_flight(Class::Bulky);
-        in_flight > 0 || !queues.common.is_empty() || !queues.bulky.is_empty()
+        queues.in_flight.len() > queues.in_flight(Class::Urgent) || queues.has_waiting()
     }
 
     pub(super) fn close(&self) {
@@ -227,6 +271,10 @@ impl Inbox {
         drop(self.take_urgent());
         self.abandon_in_flight();
     }
+}
+
+fn overloaded() -> Failure {
+    FailureKind::Overloaded.because("too many writes are waiting; back off, then retry")
 }
 
 fn stopped() -> Failure {

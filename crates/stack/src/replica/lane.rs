@@ -1,11 +1,14 @@
 //! Commands that wait their turn to go to the log, and when to take no more of them.
+//!
+//! It is a fair queue: clients take turns, and each client's commands stay in order.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use stratum_host::{Congestion, Instant, Wait};
 
-use crate::Proposal;
+use super::round_size;
+use crate::{Client, Proposal};
 
 const WAIT_TOLERATED: Duration = Duration::from_millis(20);
 /// A round that began so promptly found no queue. Behind a slow disk or network some rounds are
@@ -18,14 +21,28 @@ const OVERLOADED_ROUNDS_MAX: usize = 8;
 /// For a burst or a stall: about a tenth of a second of one shard's work at full rate.
 const WAITING_MAX: usize = 32_768;
 const WAITING_BYTES_MAX: usize = 24 << 20;
+/// While fewer clients than this wait, another's first command would be in the next round.
+const FEW_CLIENTS: usize = 64;
+
+/// A command's place in the queue: the virtual time at which its client's earlier commands will
+/// have been served, and then the order of arrival.
+type Place = (u64, u64);
 
 #[derive(Default)]
 pub(super) struct Lane {
-    /// Each with when it came.
-    commands: VecDeque<(Proposal, Instant)>,
+    commands: BTreeMap<Place, Waiting>,
+    /// For each client that waits, the virtual time at which all its commands will have been served.
+    served_by: BTreeMap<Client, u64>,
+    virtual_now: u64,
+    arrivals: u64,
     bytes: usize,
     congestion: Congestion,
     shedding_until: Instant,
+}
+
+struct Waiting {
+    proposal: Proposal,
+    arrived: Instant,
 }
 
 impl Lane {
@@ -33,53 +50,75 @@ impl Lane {
         self.commands.is_empty()
     }
 
-    pub fn bytes(&self) -> usize {
-        self.bytes
+    pub fn weight(&self) -> usize {
+        round_size::weight(self.commands.len(), self.bytes)
     }
 
-    /// It is the newcomer that is refused, since nothing has been spent on it yet.
-    pub fn must_refuse(&mut self, round_bytes: usize, now: Instant) -> bool {
-        let is_long = self.bytes >= OVERLOADED_ROUNDS_MAX * round_bytes;
+    /// It is the newcomer that is refused, since nothing has been spent on it yet. A client is
+    /// spared if the queue is the doing of a few others.
+    pub fn must_refuse(&mut self, client: Client, round_weight: usize, now: Instant) -> bool {
+        let is_long = self.weight() >= OVERLOADED_ROUNDS_MAX * round_weight;
         let must_shed = is_long && self.congestion.is_overloaded();
         if must_shed {
             self.shedding_until = now + SHEDDING_LASTS;
         }
-        must_shed || self.commands.len() >= WAITING_MAX || self.bytes >= WAITING_BYTES_MAX
+        let is_full = self.commands.len() >= WAITING_MAX || self.bytes >= WAITING_BYTES_MAX;
+        (must_shed || is_full)
+            && (self.served_by.len() >= FEW_CLIENTS || self.served_by.contains_key(&client))
     }
 
     pub fn push(&mut self, proposal: Proposal, now: Instant) {
+        let served_by = self.served_by.entry(proposal.client).or_insert(self.virtual_now);
+        let place = (*served_by, self.arrivals);
+        *served_by += weight_of(&proposal) as u64;
+        self.arrivals += 1;
         self.bytes += proposal.bytes().len();
-        self.commands.push_back((proposal, now));
+        self.commands.insert(place, Waiting { proposal, arrived: now });
     }
 
-    pub fn take_round(&mut self, bytes_max: usize, now: Instant) -> Vec<Proposal> {
-        match self.commands.front() {
-            Some(&(_, arrived))
-                if now - arrived > WAIT_OF_NO_QUEUE || now < self.shedding_until =>
-            {
-                self.congestion.must_shed(Wait { arrived, now }, WAIT_TOLERATED);
+    /// At least one command, if any waits.
+    pub fn take_round(&mut self, weight_max: usize, now: Instant) -> Vec<Proposal> {
+        let (mut round, mut weight, mut oldest) = (Vec::new(), 0, now);
+        while let Some(next) = self.commands.first_entry()
+            && (round.is_empty() || weight + weight_of(&next.get().proposal) <= weight_max)
+        {
+            let ((start, _), Waiting { proposal, arrived }) = next.remove_entry();
+            if self.served_by[&proposal.client] == start + weight_of(&proposal) as u64 {
+                self.served_by.remove(&proposal.client);
             }
-            _ => self.congestion = Congestion::default(),
+            self.virtual_now = start;
+            self.bytes -= proposal.bytes().len();
+            (weight, oldest) = (weight + weight_of(&proposal), oldest.min(arrived));
+            round.push(proposal);
         }
-        let (mut count, mut bytes) = (0, 0);
-        for length in self.commands.iter().map(|(proposal, _)| proposal.bytes().len()) {
-            if count > 0 && bytes + length > bytes_max {
-                break;
-            }
-            (count, bytes) = (count + 1, bytes + length);
+        if !round.is_empty() && (now - oldest > WAIT_OF_NO_QUEUE || now < self.shedding_until) {
+            self.congestion.must_shed(Wait { arrived: oldest, now }, WAIT_TOLERATED);
+        } else {
+            self.congestion = Congestion::default();
         }
-        self.bytes -= bytes;
-        self.commands.drain(..count).map(|(proposal, _)| proposal).collect()
+        round
     }
 
     pub fn into_commands(self) -> impl Iterator<Item = Proposal> {
-        self.commands.into_iter().map(|(proposal, _)| proposal)
+        self.commands.into_values().map(|waiting| waiting.proposal)
     }
+}
+
+fn weight_of(proposal: &Proposal) -> usize {
+    round_size::weight(1, proposal.bytes().len())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    const ROUND: usize = round_size::weight(100, 100);
+
+    fn command(client: u64, byte: u8) -> Proposal {
+        let mut proposal = Proposal::joining([&[byte][..]].into_iter());
+        proposal.client = Client(client);
+        proposal
+    }
 
     /// Offers so many commands each millisecond to a log that has room for `rounds(millisecond)`
     /// rounds of 100. Returns the milliseconds in which it refused, and its longest queue.
@@ -88,14 +127,14 @@ mod tests {
         for millis in 0..4000 {
             let now = Instant::after_boot(Duration::from_millis(millis));
             for _ in 0..commands(millis) {
-                if lane.must_refuse(100, now) {
+                if lane.must_refuse(Client(0), ROUND, now) {
                     refused.push(millis);
                 } else {
-                    lane.push(Proposal::joining([&[0][..]].into_iter()), now);
+                    lane.push(command(0, 0), now);
                 }
             }
             longest = longest.max(lane.commands.len());
-            (0..rounds(millis)).for_each(|_| drop(lane.take_round(100, now)));
+            (0..rounds(millis)).for_each(|_| drop(lane.take_round(ROUND, now)));
         }
         (refused, longest)
     }
@@ -118,5 +157,20 @@ mod tests {
         let in_clumps = |millis| usize::from(millis % 50 < 8);
         let (refused, _) = offer(|millis| if millis < 2000 { 40 } else { 10 }, in_clumps);
         assert!((1900..2200).contains(refused.last().unwrap()), "{:?}", refused.last());
+    }
+
+    #[test]
+    fn a_client_that_fills_the_lane_neither_shuts_out_another_nor_makes_it_wait() {
+        let (mut lane, now) = (Lane::default(), Instant::default());
+        while !lane.must_refuse(Client(1), ROUND, now) {
+            lane.push(command(1, 0), now);
+        }
+        drop(lane.take_round(ROUND, now));
+        for byte in 1..=3 {
+            assert!(!lane.must_refuse(Client(2), ROUND, now));
+            lane.push(command(2, byte), now);
+        }
+        let round = Vec::from_iter(lane.take_round(ROUND, now).iter().map(|it| it.bytes()[0]));
+        assert_eq!(round[..5], [1, 0, 2, 0, 3]);
     }
 }

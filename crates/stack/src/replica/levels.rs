@@ -13,11 +13,13 @@ use tokio::sync::Notify;
 
 use super::sweep::Finding;
 use super::switches::Switches;
+use crate::database::Response;
 use crate::entry::unreadable;
 use crate::feed::Feeds;
+use crate::state::{Overrun, work};
 use crate::{
-    Abort, Answer, Database, Entry, FailureKind, Fault, Layer, Outcome, Ownership, Proposal, Tag,
-    Txn, View,
+    Abort, Database, Entry, FailureKind, Fault, Layer, Outcome, Ownership, Proposal, Read, Tag,
+    Txn, View, Work,
 };
 
 /// Bottom up: the switches, the layers, the databases.
@@ -215,8 +217,34 @@ pub(crate) struct Served<D: Database> {
     pub feeds: Arc<Feeds<D::Event>>,
 }
 
+type ResponseOf<D> = Response<<D as Database>::Reply, <D as Database>::Rejection>;
+
+impl<D: Database> Served<D> {
+    fn respond(
+        &self,
+        txn: &mut Txn,
+        command: D::Command,
+        events: &mut Vec<D::Event>,
+    ) -> Result<ResponseOf<D>, Fault> {
+        let earlier_events = events.len();
+        // One that has no budget at all is not begun.
+        let applied = match txn.spend(1) {
+            Ok(()) => self.database.apply(txn, command, events),
+            Err(fault) => Err(fault.into()),
+        };
+        let _ = txn.spend(work::EVENT * events.len().saturating_sub(earlier_events) as Work);
+        match applied {
+            Ok(reply) => Ok(Response::Replied(reply)),
+            Err(Abort::Rejected(rejection)) => Ok(Response::Rejected(rejection)),
+            Err(Abort::Fault(Fault::OverBudget)) => Ok(Response::OverBudget),
+            Err(Abort::Fault(fault)) => Err(fault),
+        }
+    }
+}
+
 impl<D: Database> Machine for Served<D> {
     fn apply(&self, txn: &mut Txn, entry: Entry) -> Result<Outcome, Fault> {
+        let (command_bytes, has_proposer) = (entry.len(), entry.has_proposer);
         let command = entry.take_last()?;
         if !txn.ownership().admits::<D>(&command) {
             let why = "a split has moved this to another shard; send it again";
@@ -224,21 +252,23 @@ impl<D: Database> Machine for Served<D> {
         }
         let mut events = self.events.lock();
         let (mark, earlier_events) = (txn.mark(), events.len());
-        let answer: Answer<D> = match self.database.apply(txn, command, &mut events) {
-            Ok(reply) => Ok(reply),
-            Err(Abort::Fault(fault)) => return Err(fault),
-            Err(Abort::Rejected(rejection)) => {
-                txn.roll_back(mark);
-                events.truncate(earlier_events);
-                if D::is_misdirected(&rejection) {
-                    return Ok(Err(
-                        FailureKind::Moved.because("it is being dropped; retry shortly")
-                    ));
-                }
-                Err(rejection)
+        txn.meter.begin_command(command_bytes, has_proposer);
+        let response = self.respond(txn, command, &mut events)?;
+        let response_bytes = wire::size(&response);
+        let _ = txn.spend(work::of_bytes(command_bytes + response_bytes));
+        let overrun = txn.meter.end_command().err();
+        if overrun.is_some() || !matches!(response, Response::Replied(_)) {
+            txn.roll_back(mark);
+            events.truncate(earlier_events);
+        }
+        Ok(match (overrun, response) {
+            (Some(Overrun::Postponed), _) => Err(FailureKind::Postponed.because("")),
+            (Some(Overrun::Rejected), _) => Ok(wire::encode(&ResponseOf::<D>::OverBudget)),
+            (None, Response::Rejected(why)) if D::is_misdirected(&why) => {
+                Err(FailureKind::Moved.because("it is being dropped; retry shortly"))
             }
-        };
-        Ok(Ok(wire::encode(&answer)))
+            (None, response) => Ok(wire::encode(&response)),
+        })
     }
 
     fn load(&self, view: &View) -> Result<(), Fault> {

@@ -1,5 +1,6 @@
 //! A running stack. `proposer` is the way down, and `player` the way up.
 
+mod costly;
 mod fork;
 mod format;
 mod inbox;

@@ -15,7 +15,7 @@ use super::Replica;
 use super::inbox::Ticket;
 use super::lag::Lag;
 use super::switches::Switches;
-use crate::state::{CURSOR, OWNERSHIP, PLAYER};
+use crate::state::{Budget, CURSOR, OWNERSHIP, PLAYER, RangeCache};
 use crate::{Entry, Fault, Outcome, Read, Trimmed, Txn, View};
 
 const RUN_BYTES_MAX: usize = 1 << 20;
@@ -54,6 +54,7 @@ impl Replica {
     /// Reads the store's cursor, and has every layer reload.
     pub(super) fn reload(&self) -> Result<View, Fault> {
         let view = self.stored()?;
+        *self.shared.range_cache.lock() = RangeCache::default();
         for level in self.levels.iter() {
             level.machine.load(&view.clone().of(level.tag))?;
         }
@@ -109,9 +110,14 @@ impl Replica {
     /// Applies as many of `entries` as it may, and stores the result with the cursor.
     fn apply(&self, base: View, entries: &mut VecDeque<Bytes>) -> Result<Run, Fault> {
         let mut txn = Txn::new(base, PLAYER, self.levels.iter().map(|level| level.name));
+        txn.range_cache = std::mem::take(&mut *self.shared.range_cache.lock()).into();
         let host = self.shared.peers.host();
         let (began, mut run_bytes, mut outcomes) = (host.now(), 0, Vec::new());
         while !txn.run_ends() && !entries.is_empty() && self.held_until(txn.position()).is_none() {
+            // Whoever waits for the entries before a costly one need not wait for that too.
+            if run_bytes > 0 && Ticket::marks_as_costly(&entries[0]) {
+                break;
+            }
             let bytes = entries.pop_front().unwrap_or_default();
             run_bytes += bytes.len();
             let (ticket, outcome) = self.apply_entry(&mut txn, &bytes)?;
@@ -127,8 +133,11 @@ impl Replica {
         self.shared.counts.writes.fetch_add(commands, Relaxed);
         self.shared.counts.bytes_played.fetch_add(run_bytes as u64, Relaxed);
         host.note_batch(commands as usize);
-        self.shared.inbox.note_run(run_bytes, host.now() - began);
-        Ok(Run { view, outcomes, switched: txn.tallies()[0].applied > 0 })
+        self.shared.inbox.note_run(commands as usize, run_bytes, host.now() - began);
+        self.shared.work.inc_by(txn.meter.spent_by_batch());
+        let switched = txn.tallies()[0].applied > 0;
+        *self.shared.range_cache.lock() = txn.into_range_cache();
+        Ok(Run { view, outcomes, switched })
     }
 
     pub(super) fn apply_entry(
@@ -137,8 +146,14 @@ impl Replica {
         bytes: &[u8],
     ) -> Result<(Ticket, Outcome), Fault> {
         let mut entry = Entry::new(bytes, &self.levels);
-        let ticket = entry.take()?;
-        let outcome = entry.apply(txn)?;
+        let ticket: Ticket = entry.take()?;
+        let outcome = match ticket.costly_turn {
+            Some(turn) => self.apply_costly(txn, (ticket, turn), entry)?,
+            None => {
+                txn.meter.begin_entry(Budget::Ordinary);
+                entry.apply(txn)?
+            }
+        };
         if txn.has_asks() {
             for level in self.levels.iter().rev() {
                 txn.as_owner(level.tag, |txn| level.machine.serve_asks(txn))?;

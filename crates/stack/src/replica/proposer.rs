@@ -7,7 +7,7 @@ use stratum_host::Pace;
 
 use super::Replica;
 use super::inbox::{Backlog, Class};
-use crate::{Failure, FailureKind, Proposal, Urgency};
+use crate::{Failure, FailureKind, Proposal, ReplyTo, Urgency};
 
 /// How soon commands that wait for room in flight learn of an outage.
 const OUTAGE_CHECK: Duration = Duration::from_millis(50);
@@ -28,6 +28,14 @@ impl Replica {
                 inbox.stirred.notify_one();
                 stratum_host::yield_now().await;
             }
+            if inbox.costly_round_due().is_some_and(|due| due <= host.now()) {
+                self.send_down(
+                    inbox.take_costly_round(host.now()),
+                    self.levels.len(),
+                    Class::Costly,
+                );
+                stratum_host::yield_now().await;
+            }
             let now = host.now();
             let look_again = match inbox.backlog() {
                 Backlog::None => None,
@@ -43,7 +51,7 @@ impl Replica {
                     continue;
                 }
             };
-            match look_again {
+            match look_again.into_iter().chain(inbox.costly_round_due()).min() {
                 Some(then) => _ = host.timeout(then - now, inbox.stirred.notified()).await,
                 None => inbox.stirred.notified().await,
             }
@@ -83,6 +91,9 @@ impl Replica {
     /// Passes proposals through the lowest `depth` levels, top down, and appends what comes out.
     fn send_down(&self, mut proposals: Vec<Proposal>, depth: usize, class: Class) {
         let urgency = if class == Class::Urgent { Urgency::Urgent } else { Urgency::Normal };
+        if class != Class::Urgent {
+            proposals.iter_mut().for_each(|proposal| self.resend_if_postponed(proposal));
+        }
         for level in self.levels[..depth].iter().rev().filter(|level| level.is_on()) {
             level.machine.wrap(&mut proposals);
         }
@@ -100,6 +111,24 @@ impl Replica {
             };
             self.shared.log.append(entry, urgency, Box::new(failed));
         }
+    }
+
+    fn resend_if_postponed(&self, proposal: &mut Proposal) {
+        let (mut copy, shared) = (proposal.copy(), Arc::downgrade(&self.shared));
+        proposal.redirect(|proposer| {
+            ReplyTo::new(move |outcome| match outcome {
+                Err(Failure { kind: FailureKind::Postponed, .. }) => {
+                    copy.redirect(|_| proposer);
+                    if let Some(shared) = shared.upgrade() {
+                        let host = shared.peers.host();
+                        host.mark("stack.postponed");
+                        shared.postponed.inc();
+                        shared.inbox.push_to(Class::Costly, copy, host.now());
+                    }
+                }
+                outcome => proposer.send(outcome),
+            })
+        });
     }
 
     fn check_sendable(&self, proposal: &Proposal) -> Result<(), Failure> {

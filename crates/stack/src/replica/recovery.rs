@@ -40,7 +40,7 @@ impl Replica {
     async fn recover(&self, stop: Stop) -> Result<(), Fault> {
         let (host, store) = (self.shared.peers.host(), self.shared.store.clone());
         let why = match stop {
-            Stop::Fault(fatal @ Fault::Fatal(_)) => return Err(fatal),
+            Stop::Fault(fatal @ (Fault::Fatal(_) | Fault::OverBudget)) => return Err(fatal),
             Stop::Trimmed => "the log was trimmed past it".to_owned(),
             Stop::Fault(Fault::Damaged(why)) => {
                 tracing::error!(shard = %self.shared.shard, "the replica must rebuild: {why}");

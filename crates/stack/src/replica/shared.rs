@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stratum_host::Metrics;
+use stratum_host::{Counter, Metrics};
 use stratum_net::Peers;
 use stratum_store::{Store, StoreError};
 use stratum_types::{LogId, Position};
@@ -15,6 +15,8 @@ use super::Levels;
 use super::inbox::Inbox;
 use super::lag::Lag;
 use super::load::Counts;
+use crate::query::ReadTurns;
+use crate::state::RangeCache;
 use crate::{Failure, FailureKind, Fault, Log, Parts, View};
 
 /// A read that this replica cannot catch up to by then is better off at another.
@@ -61,6 +63,11 @@ pub(crate) struct Shared {
     pub nudged: Notify,
     pub lag: Mutex<Lag>,
     pub counts: Counts,
+    pub postponed: Counter,
+    pub work: Counter,
+    pub read_turns: ReadTurns,
+    /// Kept by the player between apply batches, and true of the store as the last one left it.
+    pub(super) range_cache: Mutex<RangeCache>,
     pub pins: Mutex<Vec<Position>>,
     pub is_leaving: AtomicBool,
     pub left: Notify,
@@ -73,11 +80,16 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub fn new(Parts { shard, log, store, peers }: Parts) -> Self {
+        let metrics = peers.host().metrics().labelled("shard", shard);
         Self {
+            postponed: metrics
+                .counter("commands_postponed", "Commands sent again because they were much work"),
+            work: metrics
+                .counter("work", "What the meter counted in applying, in rough nanoseconds"),
             shard,
             log,
             store,
-            metrics: peers.host().metrics().labelled("shard", shard),
+            metrics,
             inbox: Inbox::new(peers.host().random()),
             levels: OnceLock::new(),
             peers: peers.about(shard),
@@ -91,6 +103,8 @@ impl Shared {
             reported: Notify::new(),
             replacing_store: Default::default(),
             counts: Counts::default(),
+            read_turns: ReadTurns::default(),
+            range_cache: Mutex::default(),
         }
     }
 
@@ -136,6 +150,9 @@ impl Shared {
 
     /// Stops reads at once, and the player after the run that it is in.
     pub fn report(&self, fault: Fault) {
+        if fault == Fault::OverBudget {
+            return;
+        }
         self.condition.send_if_modified(|condition| {
             let was_playing = matches!(condition, Condition::Playing(_));
             if was_playing {

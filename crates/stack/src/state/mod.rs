@@ -1,18 +1,27 @@
 //! What layers and databases read and write. Each sees only its own keyspace.
 
+mod meter;
+mod range_cache;
 mod read;
+mod read_meter;
 mod txn;
 mod view;
+pub(crate) mod work;
 
+pub(crate) use meter::{Budget, Meter, Overrun};
+pub(crate) use range_cache::RangeCache;
 pub use read::Read;
+pub(crate) use read_meter::{Length, ReadMeter};
 pub use txn::{Mark, Tally, Txn};
 pub use view::{Era, View};
+pub use work::Work;
 
 use crate::Tag;
 
-/// The stack's own keyspace. It holds the first position that is not applied, the era, and which
-/// hashes the shard owns.
+/// The stack's own keyspace. It holds the first position that is not applied, the era, which
+/// hashes the shard owns, and how many costly entries it has had.
 pub(crate) const PLAYER: Tag = Tag::of("player");
 pub(crate) const CURSOR: &[u8] = b"cursor";
 pub(crate) const ERA: &[u8] = b"era";
 pub(crate) const OWNERSHIP: &[u8] = b"ownership";
+pub(crate) const COSTLY_TURN: &[u8] = b"costly";

@@ -6,12 +6,15 @@ use smallvec::SmallVec;
 use stratum_store::{Direction, Rows};
 use stratum_types::wire;
 
-use crate::{Fault, Tag};
+use crate::{Fault, Tag, Work};
 
 /// A key as the store has it: its owner's tag, then the owner's key.
 pub(super) type StoreKey = SmallVec<[u8; 48]>;
 
 /// One layer's or database's keys, in byte order.
+///
+/// In a command or a [query](crate::Handle::query), all of this is metered, and fails once the
+/// budget is spent. A query is taken to keep in memory every row that it does not `skim`.
 pub trait Read {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault>;
 
@@ -22,6 +25,23 @@ pub trait Read {
         until: Option<&[u8]>,
         direction: Direction,
     ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_, Self>;
+
+    /// A forward range whose rows are looked at and let go, as in counting.
+    fn skim(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_, Self> {
+        self.range(from, until, Direction::Forward)
+    }
+
+    /// Declares that a row of this size, which was skimmed, is kept after all.
+    fn keep(&self, _bytes: usize) -> Result<(), Fault> {
+        Ok(())
+    }
+
+    /// Declares work that the size of the rows does not show, such as costly decoding.
+    fn spend(&self, work: Work) -> Result<(), Fault>;
 
     /// A value that was written by [`Txn::put_value`](crate::Txn::put_value).
     fn get_value<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>, Fault> {

@@ -1,6 +1,7 @@
 //! The one transaction in which a run of entries is applied.
 
 use std::any::Any;
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,8 +13,13 @@ use stratum_store::{Change, Direction, Snapshot, merge};
 use stratum_types::{Position, wire};
 
 use super::read::{StoreKey, store_key, store_range, untag};
-use super::{OWNERSHIP, PLAYER};
-use crate::{Fault, Ownership, Read, Tag, View};
+use super::{Meter, OWNERSHIP, PLAYER, RangeCache, work};
+use crate::{Fault, Ownership, Read, Tag, View, Work};
+
+/// An apply batch ends with the entry that takes it past either. The first bounds its time and its
+/// memory. The second bounds what later entries' ranges pass without being metered for it.
+const BATCH_WORK_MAX: Work = work::STEP;
+const BATCH_DELETIONS_MAX: usize = 256;
 
 /// Reads see the writes made so far. All of them reach the store together, or none does.
 pub struct Txn {
@@ -24,6 +30,11 @@ pub struct Txn {
     writes: Vec<Write>,
     /// Each written key's latest place in `writes`.
     latest: BTreeMap<StoreKey, usize>,
+    /// Where this entry's part of `writes` begins.
+    entry_began: usize,
+    deletions: usize,
+    pub(crate) meter: Meter,
+    pub(crate) range_cache: RefCell<RangeCache>,
     asks: Vec<(Tag, Box<dyn Any + Send>)>,
     position: Position,
     now: WallTime,
@@ -67,6 +78,7 @@ impl Txn {
     }
 
     pub fn delete(&mut self, key: &[u8]) {
+        self.deletions += 1;
         self.write(key, None);
     }
 
@@ -87,10 +99,22 @@ impl Txn {
 
     /// Leaves a request, such as for a timer, to the layer that takes requests of this type.
     pub fn ask(&mut self, request: impl Any + Send) {
-        self.asks.push((self.owner, Box::new(request)));
+        if self.spend(work::ASK).is_ok() {
+            self.asks.push((self.owner, Box::new(request)));
+        }
+    }
+
+    /// For work that cannot be refused, such as the end of a session. A command from a timer or an
+    /// expiry is never stopped by the meter, so it must stop here, and set a timer for the rest.
+    pub fn is_step_over(&self) -> bool {
+        self.meter.spent_by_command() >= work::STEP
     }
 
     fn write(&mut self, key: &[u8], value: Option<Bytes>) {
+        // A command that is over its budget will be taken back, and cannot read any more.
+        if self.spend(work::of_write(key.len() + value.as_ref().map_or(0, Bytes::len))).is_err() {
+            return;
+        }
         let key = store_key(self.owner, key);
         let replaces = self.latest.insert(key.clone(), self.writes.len());
         self.writes.push(Write { key, value, replaces });
@@ -104,6 +128,12 @@ impl Txn {
     pub fn take_asks<T: Any>(&mut self) -> Vec<(Tag, T)> {
         let taken = self.asks.extract_if(.., |(_, request)| request.is::<T>());
         taken.filter_map(|(asker, request)| Some((asker, *request.downcast().ok()?))).collect()
+    }
+
+    /// Whether this entry's commands have done enough. A layer that [revives](crate::Entry::revive)
+    /// commands then leaves the rest for another entry.
+    pub fn is_entry_full(&self) -> bool {
+        self.meter.spent_by_entry() >= work::ENTRY_SLACK
     }
 
     /// Sets [`now`](Self::now) for the rest of this entry.
@@ -150,6 +180,10 @@ impl Txn {
             owner,
             writes: Vec::new(),
             latest: BTreeMap::new(),
+            entry_began: 0,
+            deletions: 0,
+            meter: Meter::default(),
+            range_cache: RefCell::default(),
             asks: Vec::new(),
             now: WallTime::default(),
             run_ends: false,
@@ -205,6 +239,7 @@ impl Txn {
         }
         (self.now, self.stopwatch) = (WallTime::default(), None);
         self.position += 1;
+        self.entry_began = self.writes.len();
         Ok(())
     }
 
@@ -217,6 +252,15 @@ impl Txn {
 
     pub(crate) fn run_ends(&self) -> bool {
         self.run_ends
+            || self.meter.spent_by_batch() >= BATCH_WORK_MAX
+            || self.deletions >= BATCH_DELETIONS_MAX
+    }
+
+    /// The cache, for the transaction that begins where this one has ended.
+    pub(crate) fn into_range_cache(self) -> RangeCache {
+        let mut cache = self.range_cache.take();
+        cache.follow(self.changes());
+        cache
     }
 
     /// The last write to each key, in key order.
@@ -227,11 +271,13 @@ impl Txn {
 
 impl Read for Txn {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        self.spend(work::of_lookup(key.len()))?;
         let key = store_key(self.owner, key);
-        match self.latest.get(&key) {
-            Some(&index) => Ok(self.writes[index].value.clone()),
-            None => Ok(self.base.snapshot.get(&key)?),
-        }
+        let value = match self.latest.get(&key) {
+            Some(&index) => self.writes[index].value.clone(),
+            None => self.base.snapshot.get(&key)?,
+        };
+        self.spend(work::of_bytes(value.as_ref().map_or(0, Bytes::len))).map(|()| value)
     }
 
     fn range(
@@ -241,15 +287,61 @@ impl Read for Txn {
         direction: Direction,
     ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
         let (from, until) = store_range(self.owner, from, until);
-        let stored = self.base.snapshot.range(&from, &until, direction);
-        let changes = self
-            .latest
-            .range(from..until)
-            .map(|(key, &index)| (Bytes::copy_from_slice(key), self.writes[index].value.clone()));
-        let rows = match direction {
-            Direction::Forward => merge(stored, changes, direction),
-            Direction::Backward => merge(stored, changes.rev(), direction),
+        let refusal = self.spend(work::RANGE_OPENED + work::of_bytes(from.len() + until.len()));
+        let rows = refusal.is_ok().then(|| self.metered_rows(from, until, direction));
+        refusal.err().map(Err).into_iter().chain(rows.into_iter().flatten())
+    }
+
+    fn spend(&self, work: Work) -> Result<(), Fault> {
+        self.meter.spend(work)
+    }
+}
+
+impl Txn {
+    fn metered_rows(
+        &self,
+        from: StoreKey,
+        until: StoreKey,
+        direction: Direction,
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
+        let store = &*self.base.snapshot;
+        let stored = if self.meter.has_limit() && direction == Direction::Forward {
+            RangeCache::range(&self.range_cache, store, (from.clone(), until.clone()))
+        } else {
+            store.range(&from, &until, direction)
         };
-        rows.map(untag)
+        let mut written = self.latest.range(from..until);
+        let written = std::iter::from_fn(move || match direction {
+            Direction::Forward => written.next(),
+            Direction::Backward => written.next_back(),
+        });
+        let change = |(key, &index): (&StoreKey, &usize)| {
+            (Bytes::copy_from_slice(key), self.writes[index].value.clone())
+        };
+        let mut rows = merge(stored, written.clone().map(change), direction);
+
+        // Counted apart from the merge, which looks ahead by an amount that replicas may differ in.
+        let mut unpassed = written.peekable();
+        std::iter::from_fn(move || {
+            let row = match rows.next().transpose() {
+                Ok(row) => row,
+                Err(error) => return Some(Err(error.into())),
+            };
+            let is_passed = |(key, _): &(&StoreKey, &usize)| match (&row, direction) {
+                (None, _) => true,
+                (Some((at, _)), Direction::Forward) => key[..] < at[..],
+                (Some((at, _)), Direction::Backward) => key[..] > at[..],
+            };
+            let mut work = row.as_ref().map_or(0, |(k, v)| work::of_scan(k.len() + v.len()));
+            while let Some((key, &index)) = unpassed.next_if(is_passed) {
+                if index >= self.entry_began && self.writes[index].value.is_none() {
+                    work += work::DELETION_PASSED + work::of_bytes(key.len());
+                }
+            }
+            match self.spend(work) {
+                Err(fault) if work > 0 => Some(Err(fault)),
+                _ => row.map(|row| untag(Ok(row))),
+            }
+        })
     }
 }

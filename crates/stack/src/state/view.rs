@@ -8,9 +8,9 @@ use stratum_store::{Direction, END_OF_KEYS, Lookup, Rows, Snapshot};
 use stratum_types::{Position, wire};
 
 use super::read::{store_key, store_range, untag};
-use super::{ERA, PLAYER};
+use super::{ERA, PLAYER, ReadMeter, work};
 use crate::ownership::UNDIVIDED;
-use crate::{Fault, Ownership, Read, Tag};
+use crate::{Fault, Ownership, Read, Tag, Work};
 
 /// Names a history that has only ever grown. A restore or an accepted loss takes a shard back, and
 /// begins a new one, in which its database's counters repeat. A split's heir keeps its parent's.
@@ -26,11 +26,12 @@ pub struct View {
     owner: Tag,
     /// `None` until the shard has had a part in a split.
     pub(crate) ownership: Option<Arc<Ownership>>,
+    meter: Option<Arc<ReadMeter>>,
 }
 
 impl View {
     pub(crate) fn new(snapshot: Arc<dyn Snapshot>, position: Position, owner: Tag) -> Self {
-        Self { snapshot, position, owner, ownership: None }
+        Self { snapshot, position, owner, ownership: None, meter: None }
     }
 
     /// The first entry that this does not show.
@@ -66,15 +67,39 @@ impl View {
         Self { owner, ..self }
     }
 
+    pub(crate) fn metered_by(self, meter: Arc<ReadMeter>) -> Self {
+        Self { meter: Some(meter), ..self }
+    }
+
     pub(crate) fn owned_by(&mut self, owner: Tag) -> &Self {
         self.owner = owner;
         self
+    }
+
+    fn scan(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        direction: Direction,
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
+        let allowed = self.meter.as_ref().map_or(Ok(()), |meter| meter.allow_range());
+        let refusal = allowed.and_then(|()| self.spend(work::RANGE_OPENED)).err();
+        let (from, until) = store_range(self.owner, from, until);
+        let rows = refusal.is_none().then(|| self.snapshot.range(&from, &until, direction));
+        let rows = rows.into_iter().flatten().map(|row| {
+            let (key, value) = untag(row)?;
+            self.spend(work::of_scan(key.len() + value.len())).map(|()| (key, value))
+        });
+        refusal.map(Err).into_iter().chain(rows)
     }
 }
 
 impl Read for View {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
-        Ok(self.snapshot.get(&store_key(self.owner, key))?)
+        let value = self.snapshot.get(&store_key(self.owner, key))?;
+        let bytes = value.as_ref().map_or(0, Bytes::len);
+        self.spend(work::of_lookup(key.len() + bytes))?;
+        self.keep(bytes).map(|()| value)
     }
 
     fn range(
@@ -83,7 +108,25 @@ impl Read for View {
         until: Option<&[u8]>,
         direction: Direction,
     ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
-        let (from, until) = store_range(self.owner, from, until);
-        self.snapshot.range(&from, &until, direction).map(untag)
+        self.scan(from, until, direction).map(|row| {
+            let (key, value) = row?;
+            self.keep(key.len() + value.len()).map(|()| (key, value))
+        })
+    }
+
+    fn skim(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
+        self.scan(from, until, Direction::Forward)
+    }
+
+    fn keep(&self, bytes: usize) -> Result<(), Fault> {
+        self.meter.as_ref().map_or(Ok(()), |meter| meter.keep(bytes))
+    }
+
+    fn spend(&self, work: Work) -> Result<(), Fault> {
+        self.meter.as_ref().map_or(Ok(()), |meter| meter.spend(work))
     }
 }

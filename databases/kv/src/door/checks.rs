@@ -12,12 +12,15 @@ use crate::pb::{self, SortOrder};
 
 pub(super) const REQUEST_BYTES_MAX: usize = 3 << 19;
 const OPS_MAX: usize = 128;
+/// In all of a request's nested transactions. Every replica decodes them before any is metered.
+const OPS_IN_ALL_MAX: usize = 8192;
 /// Keeps a command and its answer well within the depth that protobuf is decoded to.
 const NESTING_MAX: usize = 32;
 
 pub(super) fn check(request: &Request) -> Result<(), Refusal> {
     check_form(request, OPS_MAX, NESTING_MAX)?;
     if let Request::Txn(txn) = request {
+        refuse_if(count_ops(txn) > OPS_IN_ALL_MAX, TooManyOps)?;
         Writes::of(&txn.success).and(Writes::of(&txn.failure))?;
     }
     refuse_if(writes(request) && request.encoded_len() > REQUEST_BYTES_MAX, RequestTooLarge)
@@ -61,6 +64,11 @@ fn check_form(request: &Request, ops_left: usize, nesting_left: usize) -> Result
             })
         }
     }
+}
+
+fn count_ops(txn: &pb::TxnRequest) -> usize {
+    let count = |op: &Request| if let Request::Txn(it) = op { 1 + count_ops(it) } else { 1 };
+    txn.compare.len() + operations(txn).map(count).sum::<usize>()
 }
 
 fn refuse_if(is_wrong: bool, refusal: Refusal) -> Result<(), Refusal> {

@@ -15,8 +15,7 @@ impl Door {
     pub async fn range(&self, request: pb::RangeRequest) -> Result<pb::RangeResponse, Status> {
         check_range(&request)?;
         let view = self.view_for(stale_from(&request)).await?;
-        let reading = self
-            .query(view, move |view, totals, meter| machine::range(view, totals, &request, meter));
+        let reading = self.query(view, move |view, totals| machine::range(view, totals, &request));
         let (revision, found) = reading.await?;
         Ok(pb::RangeResponse { header: self.header(revision), ..found })
     }
@@ -49,9 +48,8 @@ impl Door {
         });
         let needed = needs.max().unwrap_or(Revision::MAX);
         let view = self.view_for(needed).await?;
-        let reading = self.query(view, move |view, totals, meter| {
-            machine::read_only(view, totals, &request, meter)
-        });
+        let reading =
+            self.query(view, move |view, totals| machine::read_only(view, totals, &request));
         let (revision, found) = reading.await?;
         Ok(pb::TxnResponse { header: self.header(revision), ..found.ok_or_else(mismatch)? })
     }

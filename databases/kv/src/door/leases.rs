@@ -10,13 +10,13 @@ use super::{Door, Streaming, no_leader, translate};
 use crate::Refusal::TtlTooLarge;
 use crate::history::{Lease, Totals};
 use crate::machine::Command;
-use crate::refusal::Checked;
 use crate::{Kv, pb};
 
 const TTL_SECONDS_MIN: i64 = 2;
 const TTL_SECONDS_MAX: i64 = 9_000_000_000;
 /// It outlasts a failover, and leaves the client of a node that is cut off time to find another.
 const RENEWAL_WAIT_MAX: Duration = Duration::from_secs(2);
+const ENDING_CHECK: Duration = Duration::from_millis(20);
 const RENEWALS_AT_ONCE: usize = 256;
 
 impl Door {
@@ -32,7 +32,13 @@ impl Door {
 
     pub async fn revoke(&self, request: pb::LeaseId) -> Result<pb::Done, Status> {
         let reply = self.propose(Command::Revoke(request.id)).await?;
-        Ok(pb::Done { header: self.header(reply.revision) })
+        // A lease of very many keys loses them in steps, and the answer says that all are gone.
+        let mut revision = reply.revision;
+        while self.sound(Lease::is_ending(&self.stale_view()?, request.id))? {
+            self.host.sleep(ENDING_CHECK).await;
+            revision = self.sound(Totals::load(&self.fresh_view().await?))?.revision;
+        }
+        Ok(pb::Done { header: self.header(revision) })
     }
 
     pub fn keep_alive(
@@ -69,15 +75,13 @@ impl Door {
         pb::TimeToLiveRequest { id, keys }: pb::TimeToLiveRequest,
     ) -> Result<pb::TimeToLiveResponse, Status> {
         let left = self.patiently(self.liveness.time_left::<Kv>(id.cast_unsigned())).await?;
-        let reading = self.query(self.fresh_view().await?, move |view, _, meter| {
+        let reading = self.query(self.fresh_view().await?, move |view, _| {
             let mut answer = pb::TimeToLiveResponse { id, ttl: -1, ..Default::default() };
             if let (Some(left), Some(lease)) = (left, Lease::load(view, id)?) {
                 (answer.ttl, answer.granted_ttl) =
                     (left.as_secs().cast_signed(), lease.ttl_seconds);
-                for key in keys.then(|| Lease::keys(view, id)).into_iter().flatten() {
-                    let key = key?;
-                    meter.keep(key.len())?;
-                    answer.keys.push(key);
+                if keys {
+                    answer.keys = Lease::keys(view, id, &[]).collect::<Result<_, _>>()?;
                 }
             }
             Ok(answer)
@@ -87,9 +91,8 @@ impl Door {
     }
 
     pub async fn leases(&self, _: pb::Empty) -> Result<pb::LeasesResponse, Status> {
-        let reading = self.query(self.fresh_view().await?, |view, _, meter| {
-            let list = |id| -> Checked<_> { meter.keep(0).and(Ok(pb::LeaseId { id: id? })) };
-            Lease::ids(view).map(list).collect()
+        let reading = self.query(self.fresh_view().await?, |view, _| {
+            Lease::ids(view).map(|id| Ok(pb::LeaseId { id: id? })).collect()
         });
         let (revision, leases) = reading.await?;
         Ok(pb::LeasesResponse { header: self.header(revision), leases })

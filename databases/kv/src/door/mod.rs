@@ -22,23 +22,20 @@ use futures::stream::BoxStream;
 use stratum_door::Budget;
 use stratum_host::{Counter, Host, Task};
 use stratum_layers::liveness::Liveness;
-use stratum_stack::{Abort, Failure, FailureKind, Fault, Handle, View};
+use stratum_stack::{Abort, Client, Failure, FailureKind, Fault, Handle, View};
 use stratum_types::NodeId;
-use tokio::sync::Semaphore;
 use tonic::Status;
 
 pub use self::rights::needs;
 use self::watch::Hub;
 use crate::Refusal::TooMuchWork;
-use crate::history::{ANSWER_BYTES_MAX, Meter, Revision, Totals};
+use crate::history::{Revision, Totals};
 use crate::machine::{Command, Reply};
 use crate::refusal::Checked;
 use crate::{Kv, pb};
 
 /// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// How many reads of many rows may run at once, each on a thread of its own.
-const LONG_READS_MAX: usize = 2;
 /// A command beyond this size gives way to those within it.
 const SMALL_BYTES_MAX: usize = 32 << 10;
 
@@ -61,7 +58,6 @@ pub struct Door {
     settings: Settings,
     hub: Hub,
     budget: Budget,
-    long_reads: Arc<Semaphore>,
     /// Changes whenever the node is found unfit to serve watches, and closes with the door.
     cut_off: tokio::sync::watch::Receiver<()>,
     calls: Counter,
@@ -78,7 +74,6 @@ impl Door {
             liveness: handle.layer().expect("the key-value store needs the liveness layer"),
             hub: Hub::new(handle.clone()),
             budget: Budget::default(),
-            long_reads: Arc::new(Semaphore::new(LONG_READS_MAX)),
             cut_off,
             calls: host.metrics().counter("kv_calls", "Calls to the etcd API"),
             host,
@@ -114,21 +109,14 @@ impl Door {
         self.handle.read_stale().map_err(translate)
     }
 
-    /// Runs `read` on this thread if it proves brief, and otherwise again on another.
     async fn query<T: Send + 'static>(
         &self,
         view: View,
-        read: impl Fn(&View, &Totals, &mut Meter) -> Checked<T> + Send + 'static,
+        read: impl Fn(&View, &Totals) -> Checked<T> + Send + Sync + 'static,
     ) -> Result<(Revision, T), Status> {
         let totals = self.sound(Totals::load(&view))?;
-        let mut found = read(&view, &totals, &mut { Meter::QUICK_READ });
-        if let Err(Abort::Rejected(TooMuchWork)) = found {
-            let turn = self.host.timeout(PATIENCE, self.long_reads.clone().acquire_owned()).await;
-            let has_room = self.budget.share().allows(ANSWER_BYTES_MAX);
-            let turn = turn.ok().filter(|_| has_room).ok_or_else(overloaded)?;
-            let read = move || (read(&view, &totals, &mut { Meter::LONG_READ }), drop(turn)).0;
-            found = self.host.unblock(read).await;
-        }
+        let reading = self.handle.query(Client::default(), view, move |view| read(view, &totals));
+        let found = self.patiently(reading).await?;
         match found {
             Ok(found) => Ok((totals.revision, found)),
             Err(Abort::Rejected(refusal)) => Err(refusal.into()),
@@ -147,6 +135,7 @@ fn translate(Failure { kind, message }: Failure) -> Status {
         FailureKind::OutcomeUnknown => timed_out(),
         FailureKind::Unavailable => no_leader(),
         FailureKind::Overloaded => overloaded(),
+        FailureKind::OverBudget => TooMuchWork.into(),
         _ => Status::internal(message),
     }
 }

@@ -2,13 +2,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Fault, Read, Txn};
-
-use super::meter::{COMMAND_BYTES_MAX, weight};
-use crate::Refusal::{LeaseFull, LeaseNotFound};
-use crate::refusal::Checked;
+use stratum_stack::{Direction, Fault, Read, Txn};
 
 const LEASE: u8 = b'l';
+const ENDING: u8 = b'e';
 const ATTACHED: u8 = b'a';
 
 /// Zero stands for no lease.
@@ -17,8 +14,6 @@ pub type LeaseId = i64;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Lease {
     pub ttl_seconds: i64,
-    /// It is bounded, since an expiry deletes all of the keys at once and cannot be refused.
-    pub keys_weight: usize,
 }
 
 impl Lease {
@@ -34,33 +29,45 @@ impl Lease {
         txn.delete(&row(LEASE, id, &[]));
     }
 
+    /// Whether the lease has ended, and some of its keys have yet to be deleted.
+    pub fn is_ending(state: &impl Read, id: LeaseId) -> Result<bool, Fault> {
+        Ok(state.get(&row(ENDING, id, &[]))?.is_some())
+    }
+
+    pub fn set_ending(txn: &mut Txn, id: LeaseId, is_ending: bool) {
+        match is_ending {
+            true => txn.put(&row(ENDING, id, &[]), Bytes::new()),
+            false => txn.delete(&row(ENDING, id, &[])),
+        }
+    }
+
     pub fn ids(state: &impl Read) -> impl Iterator<Item = Result<LeaseId, Fault>> {
         let id = |row: Bytes| row[1..].iter().fold(0, |id, &byte| id << 8 | LeaseId::from(byte));
         state.with_prefix(&[LEASE]).map(move |row| Ok(id(row?.0)))
     }
 
-    pub fn keys(state: &impl Read, id: LeaseId) -> impl Iterator<Item = Result<Bytes, Fault>> {
+    /// Its keys, in order, from `first` on.
+    pub fn keys<'a, R: Read>(
+        state: &'a R,
+        id: LeaseId,
+        first: &[u8],
+    ) -> impl Iterator<Item = Result<Bytes, Fault>> + use<'a, R> {
         let prefix = row(ATTACHED, id, &[]);
-        state.with_prefix(&prefix).map(move |row| Ok(row?.0.slice(prefix.len()..)))
+        let until = match id.cast_unsigned().checked_add(1) {
+            Some(next) => row(ATTACHED, next.cast_signed(), &[]),
+            None => vec![ATTACHED + 1],
+        };
+        let rows = state.range(&row(ATTACHED, id, first), Some(&until), Direction::Forward);
+        rows.map(move |row| Ok(row?.0.slice(prefix.len()..)))
     }
 
-    pub fn move_key(txn: &mut Txn, key: &[u8], from: LeaseId, to: LeaseId) -> Checked {
+    pub fn move_key(txn: &mut Txn, key: &[u8], from: LeaseId, to: LeaseId) {
         if from != to && from != 0 {
-            let mut lease = Self::load(txn, from)?.ok_or(LeaseNotFound)?;
-            lease.keys_weight -= weight(key.len());
-            lease.save(txn, from);
             txn.delete(&row(ATTACHED, from, key));
         }
         if from != to && to != 0 {
-            let mut lease = Self::load(txn, to)?.ok_or(LeaseNotFound)?;
-            lease.keys_weight += weight(key.len());
-            if lease.keys_weight > COMMAND_BYTES_MAX {
-                return Err(LeaseFull.into());
-            }
-            lease.save(txn, to);
             txn.put(&row(ATTACHED, to, key), Bytes::new());
         }
-        Ok(())
     }
 }
 

@@ -7,11 +7,11 @@
 //! c stamp        Change    every change in order, for watches and for compaction
 //! v stamp        bytes     the value that this change put, written once
 //! l id           Lease
+//! e id                     that lease has ended, and still has keys
 //! a id key                 a key that is attached to that lease
 //! ```
 
 mod lease;
-mod meter;
 mod scan;
 mod span;
 
@@ -21,7 +21,6 @@ use stratum_stack::{Direction, Fault, Read, Txn};
 use stratum_types::wire;
 
 pub use self::lease::{Lease, LeaseId};
-pub use self::meter::{ANSWER_BYTES_MAX, Meter, weight};
 pub use self::scan::scan;
 pub use self::span::Span;
 use crate::pb;
@@ -31,6 +30,14 @@ const CURRENT: u8 = b'k';
 const PAST: u8 = b'p';
 const CHANGE: u8 = b'c';
 const VALUE: u8 = b'v';
+
+/// For one revision's events.
+pub const ANSWER_BYTES_MAX: usize = 128 << 20;
+
+/// What a row counts for in memory, given the bytes in it.
+pub fn weight(bytes: usize) -> usize {
+    bytes + 128
+}
 
 /// Counts the commands that changed a key. The empty store is at 1.
 pub type Revision = i64;

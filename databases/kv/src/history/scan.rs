@@ -1,56 +1,54 @@
 //! Finding the keys of a span, now or at a past revision.
 
 use bytes::Bytes;
-use stratum_stack::{Direction::Forward, Fault, Read};
+use stratum_stack::{Fault, Read};
 use stratum_types::wire;
 
-use super::{CURRENT, Meter, PAST, Revision, Span, Stamp, Version};
+use super::{CURRENT, PAST, Revision, Span, Stamp, Version};
 use super::{current_row, parse_past_row, past_row};
 use crate::refusal::Checked;
 
 /// After so many versions of one key, a seek is quicker than reading on.
 const ROWS_PER_SEEK: usize = 16;
 
-/// Shows `visit` each key once. They come in order, unless a `past` revision is asked for.
+/// Shows `visit` each key once. They come in order, unless a `past` revision is asked for. They are
+/// [skimmed](Read::skim).
 pub fn scan(
     state: &impl Read,
     span: &Span,
     past: Option<Revision>,
-    meter: &mut Meter,
-    mut visit: impl FnMut(&mut Meter, Bytes, Version) -> Checked,
+    mut visit: impl FnMut(Bytes, Version) -> Checked,
 ) -> Checked {
-    let mut offer = |meter: &mut Meter, key: Bytes, version: Version| {
-        meter.visit(key.len())?;
+    let mut offer = |key: Bytes, version: Version| {
         let existed = past.is_none_or(|past| version.modified.revision <= past);
-        if existed { visit(meter, key, version) } else { Ok(()) }
+        if existed { visit(key, version) } else { Ok(()) }
     };
     if !span.is_one_key() {
         let until = span.until.as_deref().map_or(vec![CURRENT + 1], current_row);
-        for row in state.range(&current_row(&span.from), Some(&until), Forward) {
+        for row in state.skim(&current_row(&span.from), Some(&until)) {
             let (row, version) = row?;
-            offer(meter, row.slice(1..), wire::decode(&version).map_err(Fault::from)?)?;
+            offer(row.slice(1..), wire::decode(&version).map_err(Fault::from)?)?;
         }
     } else if let Some(version) = Version::current(state, &span.from)? {
-        offer(meter, span.from.clone(), version)?;
+        offer(span.from.clone(), version)?;
     }
 
     // Of a key's ended versions, only the first to end after `past` can have been there then.
     let Some(past) = past else { return Ok(()) };
     let (early, ends_later) = (Stamp::default(), Stamp::first_of(past + 1));
     let until = span.until.as_ref().map_or(vec![PAST + 1], |until| past_row(until, early));
-    let mut rows = state.range(&past_row(&span.from, ends_later), Some(&until), Forward);
+    let mut rows = state.skim(&past_row(&span.from, ends_later), Some(&until));
     let (mut last_key, mut repeats) = (Bytes::new(), 0);
     while let Some(row) = rows.next() {
         let (row, version) = row?;
         let (key, ended) = parse_past_row(&row)?;
-        match ended > past {
-            true => offer(meter, key.clone(), wire::decode(&version).map_err(Fault::from)?)?,
-            false => meter.visit(key.len())?,
+        if ended > past {
+            offer(key.clone(), wire::decode(&version).map_err(Fault::from)?)?;
         }
         repeats = if key == last_key { repeats + 1 } else { 0 };
         if repeats == ROWS_PER_SEEK {
             let next = if ended > past { Stamp::first_of(Revision::MAX) } else { ends_later };
-            (rows, repeats) = (state.range(&past_row(&key, next), Some(&until), Forward), 0);
+            (rows, repeats) = (state.skim(&past_row(&key, next), Some(&until)), 0);
         }
         last_key = key;
     }

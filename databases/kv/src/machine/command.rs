@@ -18,6 +18,11 @@ pub enum Command {
     Compact(Revision),
     /// Frees a little of what was compacted. A timer sends it.
     Sweep,
+    /// Deletes more keys of a lease that has ended. A timer sends it.
+    Detach {
+        id: LeaseId,
+        from: Bytes,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use stratum_layers::liveness::Watch;
+use stratum_layers::time::Timer;
 use stratum_stack::Addressed;
 
 use super::{Command, Edit, Kv};
@@ -10,12 +12,17 @@ use crate::Refusal::{LeaseExists, LeaseNotFound};
 use crate::history::{Lease, LeaseId, Version};
 use crate::refusal::Checked;
 
+/// Puts each step in an entry of its own, so that other commands come between.
+const STEP_PAUSE: Duration = Duration::from_millis(1);
+/// More than a step can delete.
+const KEYS_LISTED_MAX: usize = 4096;
+
 impl Edit<'_> {
     pub(super) fn grant(&mut self, id: LeaseId, ttl_seconds: i64) -> Checked {
-        if id == 0 || Lease::load(self.txn, id)?.is_some() {
+        if id == 0 || Lease::load(self.txn, id)?.is_some() || Lease::is_ending(self.txn, id)? {
             return Err(LeaseExists.into());
         }
-        Lease { ttl_seconds, keys_weight: 0 }.save(self.txn, id);
+        Lease { ttl_seconds }.save(self.txn, id);
         let timeout = Duration::from_secs(ttl_seconds.unsigned_abs());
         let on_expiry = Addressed::to::<Kv>(&Command::Revoke(id));
         self.txn.ask(Watch::Start { id: id.cast_unsigned(), timeout, on_expiry });
@@ -24,12 +31,38 @@ impl Edit<'_> {
 
     pub(super) fn revoke(&mut self, id: LeaseId) -> Checked {
         Lease::load(self.txn, id)?.ok_or(LeaseNotFound)?;
-        for key in Lease::keys(self.txn, id).collect::<Result<Vec<_>, _>>()? {
-            let before = Version::current(self.txn, &key)?;
-            self.change(key, before, None)?;
-        }
         Lease::erase(self.txn, id);
         self.txn.ask(Watch::Stop { id: id.cast_unsigned() });
+        self.detach(id, Bytes::new())
+    }
+
+    /// Deletes the keys of a lease that has ended: some two thousand in one revision, and the rest
+    /// in further steps.
+    pub(super) fn detach(&mut self, id: LeaseId, from: Bytes) -> Checked {
+        let (mut keys, mut rest) = (Vec::new(), None);
+        for key in Lease::keys(self.txn, id, &from) {
+            if keys.len() == KEYS_LISTED_MAX || (self.txn.is_step_over() && !keys.is_empty()) {
+                rest = Some(key?);
+                break;
+            }
+            keys.push(key?);
+        }
+        for key in keys {
+            if self.txn.is_step_over() && self.next.index > 0 {
+                rest = Some(key);
+                break;
+            }
+            let before = Version::current(self.txn, &key)?;
+            self.change(key, before, None);
+        }
+        if rest.is_some() || !from.is_empty() {
+            Lease::set_ending(self.txn, id, rest.is_some());
+        }
+        if let Some(from) = rest {
+            let key = Bytes::copy_from_slice(&id.to_be_bytes());
+            let command = Addressed::to::<Kv>(&Command::Detach { id, from });
+            self.txn.ask(Timer::Set { key, at: self.txn.now() + STEP_PAUSE, command });
+        }
         Ok(())
     }
 }

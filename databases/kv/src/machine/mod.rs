@@ -18,7 +18,7 @@ use stratum_stack::{Database, Txn};
 pub use self::command::{Command, Event, Proto, Reply};
 pub(crate) use self::plan::read_only;
 pub(crate) use self::range::range;
-use crate::history::{Change, Lease, Meter, Revision, Stamp, Totals, Version};
+use crate::history::{Change, Lease, Revision, Stamp, Totals, Version};
 use crate::refusal::Checked;
 use crate::{Refusal, pb};
 
@@ -41,7 +41,7 @@ impl Database for Kv {
     ) -> Checked<Reply> {
         let before = Totals::load(txn)?;
         let next = Stamp::first_of(before.revision + 1);
-        let mut edit = Edit { txn, events, totals: before, next, meter: Meter::COMMAND };
+        let mut edit = Edit { txn, events, totals: before, next };
         let mut response = None;
         match command {
             Command::Write(Proto(op)) => response = Some(edit.write(&op)?),
@@ -49,6 +49,7 @@ impl Database for Kv {
             Command::Revoke(id) => edit.revoke(id)?,
             Command::Compact(revision) => edit.compact(revision)?,
             Command::Sweep => edit.sweep()?,
+            Command::Detach { id, from } => edit.detach(id, from)?,
         }
         if edit.totals != before {
             edit.totals.save(edit.txn);
@@ -64,25 +65,18 @@ struct Edit<'a> {
     totals: Totals,
     /// For the next change. All of one command's have the same revision.
     next: Stamp,
-    meter: Meter,
 }
 
 impl Edit<'_> {
-    fn change(
-        &mut self,
-        key: Bytes,
-        before: Option<Version>,
-        after: Option<(Version, Bytes)>,
-    ) -> Checked {
+    fn change(&mut self, key: Bytes, before: Option<Version>, after: Option<(Version, Bytes)>) {
         let (after, value) = after.unzip();
         let lease = |version: Option<Version>| version.map_or(0, |version| version.lease);
-        Lease::move_key(self.txn, &key, lease(before), lease(after))?;
+        Lease::move_key(self.txn, &key, lease(before), lease(after));
         let change = Change { stamp: self.next, key, before, after };
         change.record(self.txn, &mut self.totals, value.clone().unwrap_or_default());
         self.events.push(Arc::new(Event { change, value }));
         self.totals.revision = self.next.revision;
         self.next.index += 1;
-        Ok(())
     }
 }
 

@@ -6,7 +6,7 @@ use stratum_stack::Read;
 
 use super::{header, range};
 use crate::Refusal::KeyNotFound;
-use crate::history::{Meter, Span, Totals, Version, scan};
+use crate::history::{Span, Totals, Version, scan};
 use crate::pb;
 use crate::pb::compare::{Operand, Relation, Target};
 use crate::pb::request_op::Request;
@@ -24,16 +24,15 @@ impl Plan {
     pub fn choose<'a>(
         state: &impl Read,
         request: &'a pb::TxnRequest,
-        meter: &mut Meter,
         steps: &mut Vec<&'a Request>,
     ) -> Checked<Self> {
         let mut plan = Self { succeeded: true, nested: Vec::new() };
         for compare in &request.compare {
-            plan.succeeded = plan.succeeded && holds(state, compare, meter)?;
+            plan.succeeded = plan.succeeded && holds(state, compare)?;
         }
         for op in if plan.succeeded { &request.success } else { &request.failure } {
             plan.nested.push(match op.request.as_ref().ok_or(KeyNotFound)? {
-                Request::Txn(nested) => Some(Self::choose(state, nested, meter, steps)?),
+                Request::Txn(nested) => Some(Self::choose(state, nested, steps)?),
                 step => {
                     steps.push(step);
                     None
@@ -64,26 +63,22 @@ pub fn read_only(
     state: &impl Read,
     totals: &Totals,
     request: &pb::TxnRequest,
-    meter: &mut Meter,
 ) -> Checked<Option<pb::TxnResponse>> {
     let (mut steps, mut answers) = (Vec::new(), Vec::new());
-    let plan = Plan::choose(state, request, meter, &mut steps)?;
+    let plan = Plan::choose(state, request, &mut steps)?;
     for step in steps {
         let Request::Range(request) = step else { return Ok(None) };
-        answers.push(Response::Range(range(state, totals, request, meter)?));
+        answers.push(Response::Range(range(state, totals, request)?));
     }
     Ok(Some(plan.answer(&mut answers.into_iter())))
 }
 
 /// It must hold for every key in its range. Where there is none, numbers are zero.
-fn holds(state: &impl Read, compare: &pb::Compare, meter: &mut Meter) -> Checked<bool> {
+fn holds(state: &impl Read, compare: &pb::Compare) -> Checked<bool> {
     let (span, mut verdict) = (Span::new(&compare.key, &compare.range_end), None);
-    scan(state, &span, None, meter, |meter, _, version| {
+    scan(state, &span, None, |_, version| {
         let ordering = match (compare.target(), &compare.operand) {
-            (Target::Value, Some(Operand::Value(operand))) => {
-                meter.visit(version.value_bytes)?;
-                version.value(state)?.cmp(operand)
-            }
+            (Target::Value, Some(Operand::Value(operand))) => version.value(state)?.cmp(operand),
             _ => compare_number(compare, version),
         };
         verdict = Some(verdict != Some(false) && satisfies(compare, ordering));

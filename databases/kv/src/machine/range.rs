@@ -7,7 +7,7 @@ use stratum_stack::Read;
 
 use super::header;
 use crate::Refusal::{Compacted, FutureRevision};
-use crate::history::{Meter, Revision, Span, Totals, Version, scan};
+use crate::history::{Revision, Span, Totals, Version, scan, weight};
 use crate::pb::range_request::SortTarget;
 use crate::pb::{self, SortOrder};
 use crate::refusal::Checked;
@@ -26,31 +26,30 @@ pub fn range(
     state: &impl Read,
     totals: &Totals,
     request: &pb::RangeRequest,
-    meter: &mut Meter,
 ) -> Checked<pb::RangeResponse> {
     let span = Span::new(&request.key, &request.range_end);
     let limit = usize::try_from(request.limit).ok().filter(|&it| it > 0).unwrap_or(usize::MAX);
-    let mut best = Best { request, limit, found: Vec::new(), is_cut: false };
+    let mut best =
+        Best { request, limit, found: Vec::new(), is_cut: false, weight: 0, declared: 0 };
     let mut count = 0;
-    scan(state, &span, past(request, totals)?, meter, |meter, key, version| {
+    scan(state, &span, past(request, totals)?, |key, version| {
         count += 1;
         if request.count_only || !passes_filters(request, &version) {
             return Ok(());
         }
         let mut value = None;
         if request.sort_target() == SortTarget::Value {
-            meter.visit(version.value_bytes)?;
             value = Some(version.value(state)?);
         }
-        best.offer(Found { key, version, value }, meter)
+        best.offer(Found { key, version, value }, state)
     })?;
-    best.cut(meter);
+    best.cut();
 
     let finish = |Found { key, version, value }| {
         let value = match value {
             _ if request.keys_only => Bytes::new(),
             Some(value) => value,
-            None => meter.keep(version.value_bytes).and_then(|()| Ok(version.value(state)?))?,
+            None => version.value(state)?,
         };
         Ok(version.to_message(key, value))
     };
@@ -72,8 +71,8 @@ struct Found {
 }
 
 impl Found {
-    fn bytes(&self) -> usize {
-        self.key.len() + self.value.as_ref().map_or(0, Bytes::len)
+    fn weight(&self) -> usize {
+        weight(self.key.len())
     }
 }
 
@@ -84,24 +83,30 @@ struct Best<'a> {
     found: Vec<Found>,
     /// Some were left out. Then the first `limit` of `found` are in order.
     is_cut: bool,
+    /// Of `found`, and the most that it has been.
+    weight: usize,
+    declared: usize,
 }
 
 impl Best<'_> {
-    fn offer(&mut self, found: Found, meter: &mut Meter) -> Checked {
+    fn offer(&mut self, found: Found, state: &impl Read) -> Checked {
         if !self.is_cut || order(self.request, &found, &self.found[self.limit - 1]).is_lt() {
-            meter.keep(found.bytes())?;
+            self.weight += found.weight();
+            if self.weight > self.declared {
+                state.keep(self.weight - std::mem::replace(&mut self.declared, self.weight))?;
+            }
             self.found.push(found);
         }
         if self.found.len() / 2 >= self.limit {
-            self.cut(meter);
+            self.cut();
         }
         Ok(())
     }
 
-    fn cut(&mut self, meter: &mut Meter) {
+    fn cut(&mut self) {
         self.found.sort_by(|a, b| order(self.request, a, b));
         for surplus in self.found.drain(self.limit.min(self.found.len())..) {
-            meter.release(surplus.bytes());
+            self.weight -= surplus.weight();
             self.is_cut = true;
         }
     }

@@ -1,6 +1,7 @@
 //! Puts, deletions and transactions.
 
 use bytes::Bytes;
+use stratum_stack::Read;
 
 use super::plan::Plan;
 use super::range::past;
@@ -19,9 +20,7 @@ impl Edit<'_> {
 
     fn run(&mut self, request: &Request) -> Checked<Response> {
         Ok(match request {
-            Request::Range(it) => {
-                Response::Range(range(self.txn, &self.totals, it, &mut self.meter)?)
-            }
+            Request::Range(it) => Response::Range(range(self.txn, &self.totals, it)?),
             Request::Put(it) => Response::Put(self.put(it)?),
             Request::Delete(it) => Response::Delete(self.delete(it)?),
             Request::Txn(it) => Response::Txn(self.transact(it)?),
@@ -30,7 +29,7 @@ impl Edit<'_> {
 
     fn transact(&mut self, request: &pb::TxnRequest) -> Checked<pb::TxnResponse> {
         let mut steps = Vec::new();
-        let plan = Plan::choose(self.txn, request, &mut self.meter, &mut steps)?;
+        let plan = Plan::choose(self.txn, request, &mut steps)?;
         for step in &steps {
             if let Request::Put(put) = step {
                 if put.ignore_value || put.ignore_lease {
@@ -73,14 +72,13 @@ impl Edit<'_> {
         };
         let previous = before.filter(|_| request.prev_kv);
         let prev_kv = previous.map(|before| self.recall(key, before)).transpose()?;
-        self.change(key.clone(), before, Some((after, value)))?;
+        self.change(key.clone(), before, Some((after, value)));
         Ok(pb::PutResponse { header: header(self.totals.revision), prev_kv })
     }
 
     fn delete(&mut self, request: &pb::DeleteRequest) -> Checked<pb::DeleteResponse> {
         let (span, mut doomed) = (Span::new(&request.key, &request.range_end), Vec::new());
-        scan(self.txn, &span, None, &mut self.meter, |meter, key, version| {
-            meter.keep(key.len())?;
+        scan(self.txn, &span, None, |key, version| {
             doomed.push((key, version));
             Ok(())
         })?;
@@ -89,13 +87,14 @@ impl Edit<'_> {
             if request.prev_kv {
                 prev_kvs.push(self.recall(&key, before)?);
             }
-            self.change(key, Some(before), None)?;
+            self.change(key, Some(before), None);
+            // So that a deletion that is over its budget ends here.
+            self.txn.spend(0)?;
         }
         Ok(pb::DeleteResponse { header: header(self.totals.revision), deleted, prev_kvs })
     }
 
-    fn recall(&mut self, key: &Bytes, version: Version) -> Checked<pb::KeyValue> {
-        self.meter.keep(version.value_bytes)?;
+    fn recall(&self, key: &Bytes, version: Version) -> Checked<pb::KeyValue> {
         Ok(version.to_message(key.clone(), version.value(self.txn)?))
     }
 }

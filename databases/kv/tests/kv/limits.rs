@@ -1,9 +1,11 @@
+use std::iter::repeat_n;
+
 use bytes::Bytes;
 use stratum_kv::pb::request_op::Request;
 use stratum_kv::pb::{self, SortOrder};
-use tonic::Code::{InvalidArgument, ResourceExhausted};
+use tonic::Code::{InvalidArgument, NotFound, ResourceExhausted};
 
-use crate::{delete_everything, everything, put, simulate};
+use crate::{Rig, delete_everything, everything, put, simulate};
 
 #[test]
 fn a_range_that_is_too_large_is_refused_whole_and_can_be_had_in_parts() {
@@ -24,19 +26,75 @@ fn a_range_that_is_too_large_is_refused_whole_and_can_be_had_in_parts() {
     });
 }
 
+/// Puts so many keys, each with `lease`.
+async fn put_many(rig: &Rig, keys: u32, lease: i64) {
+    for first in (0..keys).step_by(100) {
+        let put = |n: u32| Request::Put(pb::PutRequest { lease, ..put(format!("k{n}"), "") });
+        rig.door.txn(all_of((first..first + 100).map(put))).await.unwrap();
+    }
+}
+
+fn all_of(requests: impl IntoIterator<Item = Request>) -> pb::TxnRequest {
+    let success = requests.into_iter().map(|it| pb::RequestOp { request: Some(it) }).collect();
+    pb::TxnRequest { success, ..Default::default() }
+}
+
+/// Forty times forty, which is within etcd's limit for nested transactions.
+fn many_times(request: Request) -> impl Iterator<Item = Request> {
+    repeat_n(Request::Txn(all_of(repeat_n(request, 40))), 40)
+}
+
 #[test]
-fn a_lease_takes_no_more_keys_than_its_end_can_delete() {
+fn a_lease_of_very_many_keys_ends_at_once_and_loses_them_in_steps() {
     simulate(async |rig| {
-        let lease = rig.door.grant(pb::GrantRequest { ttl: 60, id: 0 }).await.unwrap().id;
-        let attach = |n| rig.door.put(pb::PutRequest { lease, ..put(vec![n; 1 << 20], "") });
-        for n in 1..32 {
-            attach(n).await.unwrap();
+        let grant = || rig.door.grant(pb::GrantRequest { ttl: 600, id: -1 });
+        grant().await.unwrap();
+        put_many(&rig, 10_000, -1).await;
+        let before = rig.door.put(put("other", "")).await.unwrap().header.unwrap().revision;
+        let meanwhile = async {
+            while rig.door.range(everything()).await.unwrap().count > 10_000 {}
+            assert_eq!(grant().await.unwrap_err().message(), "etcdserver: lease already exists");
+            let late = rig.door.put(pb::PutRequest { lease: -1, ..put("late", "") }).await;
+            assert_eq!(late.unwrap_err().code(), NotFound);
+            rig.door.put(put("k9999", "kept")).await.unwrap();
+        };
+        let (revoked, ()) = tokio::join!(rig.door.revoke(pb::LeaseId { id: -1 }), meanwhile);
+        assert!(revoked.unwrap().header.unwrap().revision >= before + 4);
+        assert_eq!(rig.door.range(everything()).await.unwrap().count, 2);
+        grant().await.unwrap();
+    });
+}
+
+#[test]
+fn a_transaction_that_ranges_again_and_again_over_what_it_deleted_is_refused() {
+    simulate(async |rig| {
+        put_many(&rig, 5000, 0).await;
+        let ranges = many_times(Request::Range(everything()));
+        let poison = all_of([Request::Delete(delete_everything())].into_iter().chain(ranges));
+        assert_eq!(rig.door.txn(poison).await.unwrap_err().code(), ResourceExhausted);
+        assert_eq!(rig.door.range(everything()).await.unwrap().count, 5000);
+    });
+}
+
+#[test]
+fn a_read_that_counts_again_and_again_is_refused() {
+    simulate(async |rig| {
+        put_many(&rig, 5000, 0).await;
+        let counts =
+            many_times(Request::Range(pb::RangeRequest { count_only: true, ..everything() }));
+        assert_eq!(rig.door.txn(all_of(counts)).await.unwrap_err().code(), ResourceExhausted);
+    });
+}
+
+#[test]
+fn a_small_transaction_with_a_huge_answer_is_refused() {
+    simulate(async |rig| {
+        for n in 0..20 {
+            rig.door.put(put(vec![n], vec![0; 1_400_000])).await.unwrap();
         }
-        assert_eq!(attach(32).await.unwrap_err().code(), ResourceExhausted);
-        rig.door.put(put(vec![1; 1 << 20], "")).await.unwrap();
-        attach(32).await.unwrap();
-        rig.door.revoke(pb::LeaseId { id: lease }).await.unwrap();
-        assert_eq!(rig.door.range(everything()).await.unwrap().count, 1);
+        let greedy = all_of([Request::Put(put("z", "")), Request::Range(everything())]);
+        assert_eq!(rig.door.txn(greedy).await.unwrap_err().code(), ResourceExhausted);
+        assert_eq!(rig.door.range(everything()).await.unwrap().kvs.len(), 20);
     });
 }
 

@@ -29,12 +29,6 @@ pub(super) struct Absence {
 }
 
 impl Absence {
-    /// Whether [`missed`](Self::missed) may take many rows.
-    pub fn is_long(&self, view: &View) -> Result<bool, Fault> {
-        let has_children = Node::load(view, &self.path)?.is_some_and(|it| it.child_count() > 0);
-        Ok(self.deletions.len() > 1 || (has_children && self.is_recursive()))
-    }
-
     /// In the order of the changes, so a parent is made before its child, and deleted after it.
     pub fn missed(&self, view: &View) -> Result<Vec<(Change, String)>, Fault> {
         let mut missed = self.deleted(view)?;

@@ -30,7 +30,6 @@ use stratum_access::{Entrance, Resource};
 use stratum_host::Host;
 use stratum_layers::liveness::Liveness;
 use stratum_stack::{Database, Handle};
-use tokio::sync::Semaphore;
 
 use self::barriers::Barriers;
 pub use self::browse::{Sight, browse};
@@ -42,8 +41,6 @@ use crate::model::SessionId;
 
 /// Rights are to the namespace as a whole. Within it, ACLs decide.
 const WHOLE: Resource = Resource::all_of(Namespace::NAME);
-/// How many reads of many rows may run at once, each on a thread of its own.
-const LONG_READS_MAX: usize = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -83,7 +80,6 @@ pub async fn serve(handle: Handle<Namespace>, entrance: impl Into<Entrance>, set
         hub: Hub::new(handle.clone(), settings),
         barriers: Barriers::default(),
         budget: Budget::new(settings.buffer_bytes_max),
-        long_reads: Semaphore::new(LONG_READS_MAX),
         traffic: Traffic::new(handle.host().metrics().labelled("shard", handle.replica().shard())),
         handle,
         settings,
@@ -106,7 +102,6 @@ struct Door {
     hub: Hub,
     barriers: Barriers,
     budget: Arc<Budget>,
-    long_reads: Semaphore,
     traffic: Traffic,
     settings: Settings,
 }

@@ -9,12 +9,6 @@ use crate::protocol::Query;
 use crate::protocol::reply::Found;
 use crate::tree::{Node, Totals, children, ephemerals};
 
-/// Reading more rows than this would keep other clients waiting for a millisecond or so.
-const LISTED_AT_ONCE_MAX: u32 = 2000;
-const PARTS_AT_ONCE_MAX: usize = 32;
-/// A small multiRead could otherwise ask for the same large node until memory ran out.
-const MULTI_BYTES_MAX: usize = 64 << 20;
-
 pub(super) struct Reader<'a> {
     pub view: &'a View,
     pub session: SessionId,
@@ -22,20 +16,6 @@ pub(super) struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    /// Whether the answer takes many rows. A listing that does is sure to succeed.
-    pub fn is_long(&self, query: &Query) -> bool {
-        match query {
-            Query::Descendants(_) | Query::Ephemerals { .. } => true,
-            Query::Children { path, .. } => {
-                self.open(path).is_ok_and(|node| node.child_count() > LISTED_AT_ONCE_MAX)
-            }
-            Query::Multi(parts) => {
-                parts.len() > PARTS_AT_ONCE_MAX || parts.iter().any(|part| self.is_long(part))
-            }
-            _ => false,
-        }
-    }
-
     pub fn answer(&self, query: &Query) -> Checked<Found> {
         let view = self.view;
         Ok(match query {
@@ -78,28 +58,11 @@ impl Reader<'_> {
     }
 
     fn answer_each(&self, parts: &[Query]) -> Checked<Vec<Result<Found, Code>>> {
-        let (mut answers, mut bytes) = (Vec::new(), 0);
-        for part in parts {
-            answers.push(match self.answer(part) {
-                Err(Abort::Fault(fault)) => return Err(fault.into()),
-                Err(Abort::Rejected(code)) => Err(code),
-                Ok(found) => {
-                    bytes += weight(&found);
-                    Ok(found)
-                }
-            });
-            if bytes > MULTI_BYTES_MAX {
-                return Err(Code::MarshallingError.into());
-            }
-        }
-        Ok(answers)
-    }
-}
-
-fn weight(found: &Found) -> usize {
-    match found {
-        Found::Data(_, stat) => stat.data_length as usize,
-        Found::Children(names, _) => names.iter().map(|name| size_of_val(name) + name.len()).sum(),
-        _ => 0,
+        let answer = |part| match self.answer(part) {
+            Err(Abort::Fault(fault)) => Err(fault.into()),
+            Err(Abort::Rejected(code)) => Ok(Err(code)),
+            Ok(found) => Ok(Ok(found)),
+        };
+        parts.iter().map(answer).collect()
     }
 }

@@ -23,6 +23,11 @@ pub enum Command {
     Expire(SessionId),
     /// From a timer: this container or TTL node may be due to go.
     Reap(String),
+    /// From a timer: deletes more ephemeral nodes of a session that has ended.
+    Clear {
+        session: SessionId,
+        from: String,
+    },
 }
 
 /// Gives a connection a new session, or takes one over from its last connection.

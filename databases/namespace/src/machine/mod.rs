@@ -86,6 +86,7 @@ impl Edit<'_> {
             }
             Command::Expire(session) => self.end_session(session),
             Command::Reap(path) => self.reap(&path),
+            Command::Clear { session, from } => self.clear(session, &from),
         }
     }
 

@@ -1,12 +1,20 @@
 //! Opening, moving and ending sessions. The liveness layer decides when one has been silent.
 
+use std::time::Duration;
+
 use stratum_layers::liveness::Watch;
 use stratum_layers::sessions;
+use stratum_layers::time::Timer;
 use stratum_stack::Addressed;
 
 use super::{Command, Connect, Edit, Event, Namespace};
 use crate::model::{Checked, Code, SessionId, Tenure, Zxid};
 use crate::tree::{Node, Session, ephemerals};
+
+/// Puts each step in an entry of its own, so that other commands come between.
+const STEP_PAUSE: Duration = Duration::from_millis(1);
+/// More than a step can delete.
+const PATHS_LISTED_MAX: usize = 4096;
 
 impl Connect {
     /// What the connection holds, once this has taken effect as `zxid`.
@@ -33,14 +41,42 @@ impl Edit<'_> {
 
     pub(super) fn end_session(&mut self, id: SessionId) -> Checked {
         Session::load(self.txn, id)?.ok_or(Code::SessionExpired)?;
-        for path in ephemerals::list(self.txn, id, "")? {
-            self.remove(&path, Node::load_known(self.txn, &path)?)?;
-        }
+        self.clear(id, "")?;
         Session::erase(self.txn, id);
         self.totals.sessions -= 1;
         self.txn.ask(Watch::Stop { id: id.number() });
         self.txn.ask(sessions::Ended(id.number()));
         self.events.push(Event::Ended(id, self.zxid));
+        Ok(())
+    }
+
+    /// Deletes the ephemeral nodes of a session that is over: a thousand or so at once, and the
+    /// rest in further steps.
+    pub(super) fn clear(&mut self, session: SessionId, from: &str) -> Checked {
+        let (mut paths, mut rest) = (Vec::new(), None);
+        for path in ephemerals::from(self.txn, session, from) {
+            if paths.len() == PATHS_LISTED_MAX || (self.txn.is_step_over() && !paths.is_empty()) {
+                rest = Some(path?);
+                break;
+            }
+            paths.push(path?);
+        }
+        for (done, path) in paths.into_iter().enumerate() {
+            if self.txn.is_step_over() && done > 0 {
+                rest = Some(path);
+                break;
+            }
+            self.remove(&path, Node::load_known(self.txn, &path)?)?;
+        }
+        if rest.is_some() || !from.is_empty() {
+            Session::set_ending(self.txn, session, rest.is_some());
+        }
+        if let Some(from) = rest {
+            // The keys of other timers are paths, which never begin with a zero.
+            let key = [&[0][..], &session.0.to_be_bytes()].concat().into();
+            let command = Addressed::to::<Namespace>(&Command::Clear { session, from });
+            self.txn.ask(Timer::Set { key, at: self.txn.now() + STEP_PAUSE, command });
+        }
         Ok(())
     }
 }

@@ -6,6 +6,7 @@ use std::net::Ipv4Addr;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use sha1::{Digest, Sha1};
+use stratum_stack::Work;
 
 use super::Code;
 
@@ -89,6 +90,12 @@ impl From<Vec<Grant>> for Acl {
 }
 
 impl Acl {
+    /// What decoding it, copying it and checking it against `digests` take, for the meter.
+    pub fn work(&self, digests: usize) -> Work {
+        let Self::Listed(grants) = self else { return 0 };
+        (grants.len() * (128 + 4 * digests)) as Work
+    }
+
     /// Passes if `who` has any one of `permissions`.
     pub fn check(&self, who: &Credentials, permissions: i32) -> Result<(), Code> {
         let allows = |grant: &Grant| grant.permissions & permissions != 0 && grant.covers(who);
@@ -158,6 +165,10 @@ impl Credentials {
         }
         self.digests.push(digest);
         Ok(())
+    }
+
+    pub fn digest_count(&self) -> usize {
+        self.digests.len()
     }
 
     /// Each identity, as its scheme and its user.

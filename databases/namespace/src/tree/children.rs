@@ -59,7 +59,8 @@ pub fn names_in(store: &impl Read, path: &str, slots: Range<u32>) -> Result<Vec<
 
 /// How many nodes are below one that is not the root. It reads a row for each.
 pub fn count_descendants(store: &impl Read, path: &str, node: &Node) -> Result<u64, Fault> {
-    let mut deeper = store.with_prefix(&key(&[b"c", path.as_bytes(), b"/"]));
+    let [from, until] = [b'/', b'/' + 1].map(|end| key(&[b"c", path.as_bytes(), &[end]]));
+    let mut deeper = store.skim(&from, Some(&until));
     deeper.try_fold(node.children.into(), |count, row| row.map(|_| count + 1))
 }
 

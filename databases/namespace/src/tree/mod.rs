@@ -7,6 +7,7 @@
 //! | `c` path `\0` slot   | the name of one child                             |
 //! | `s` session          | a [`Session`]                                     |
 //! | `e` session path     | nothing: the session owns that ephemeral node     |
+//! | `x` session          | nothing: it has ended, and still owns some nodes  |
 //! | `t`                  | the [`Totals`]                                    |
 //!
 //! `journal/the-namespace-in-the-store.md` says why.

@@ -65,7 +65,7 @@ impl Node {
     }
 
     pub fn load(store: &impl Read, path: &str) -> Result<Option<Self>, Fault> {
-        store.get(&node_key(path))?.map(Self::decode).transpose()
+        store.get(&node_key(path))?.map(|row| Self::decode(store, row)).transpose()
     }
 
     /// Every node below `top` with its path, in the order of the paths.
@@ -76,14 +76,15 @@ impl Node {
         let rows = store.with_prefix(&node_key(&path::join(top, "")));
         let nodes = rows.map(|row| {
             let (key, row) = row?;
-            Ok((text(key.slice(node_key("").len()..))?, Self::decode(row)?))
+            Ok((text(key.slice(node_key("").len()..))?, Self::decode(store, row)?))
         });
         nodes.filter(|node| !matches!(node, Ok((path, _)) if path == path::ROOT))
     }
 
-    fn decode(mut row: Bytes) -> Result<Self, Fault> {
+    fn decode(store: &impl Read, mut row: Bytes) -> Result<Self, Fault> {
         let (node, inline): (Self, _) = wire::decode_prefix(&row)?;
         row.advance(row.len() - inline.len());
+        store.spend(node.acl.work(0))?;
         Ok(Self { inline: row, ..node })
     }
 
@@ -95,6 +96,7 @@ impl Node {
         permission: i32,
     ) -> Checked<Self> {
         let node = Self::load(store, path)?.ok_or(Code::NoNode)?;
+        store.spend(node.acl.work(who.digest_count()))?;
         node.acl.check(who, permission)?;
         Ok(node)
     }

@@ -26,6 +26,18 @@ impl Session {
         txn.delete(&session_key(id));
     }
 
+    /// Whether the session has ended, and some of its ephemeral nodes have yet to be deleted.
+    pub fn is_ending(store: &impl Read, id: SessionId) -> Result<bool, Fault> {
+        Ok(store.get(&ending_key(id))?.is_some())
+    }
+
+    pub fn set_ending(txn: &mut Txn, id: SessionId, is_ending: bool) {
+        match is_ending {
+            true => txn.put(&ending_key(id), bytes::Bytes::new()),
+            false => txn.delete(&ending_key(id)),
+        }
+    }
+
     /// Whether the session is open, and has this password.
     pub fn admits(store: &impl Read, id: SessionId, password: &Password) -> Result<bool, Fault> {
         // As one number, so that the time taken does not tell where they differ.
@@ -42,6 +54,10 @@ impl Session {
 
 fn session_key(id: SessionId) -> Key {
     key(&[b"s", &id.0.to_be_bytes()])
+}
+
+fn ending_key(id: SessionId) -> Key {
+    key(&[b"x", &id.0.to_be_bytes()])
 }
 
 /// The paths of the ephemeral nodes that each session owns.
@@ -63,6 +79,19 @@ pub mod ephemerals {
         let path_start = ephemeral_key(owner, "").len();
         let rows = store.with_prefix(&ephemeral_key(owner, prefix));
         rows.map(|row| text(row?.0.slice(path_start..))).collect()
+    }
+
+    /// In order, from the path `first` on.
+    pub fn from<'a>(
+        txn: &'a Txn,
+        owner: SessionId,
+        first: &str,
+    ) -> impl Iterator<Item = Result<String, Fault>> + use<'a> {
+        let path_start = ephemeral_key(owner, "").len();
+        // Every path begins with a slash, which sorts just below the zero.
+        let until = ephemeral_key(owner, "0");
+        let rows = txn.skim(&ephemeral_key(owner, first), Some(&until));
+        rows.map(move |row| text(row?.0.slice(path_start..)))
     }
 
     fn ephemeral_key(owner: SessionId, path: &str) -> Key {

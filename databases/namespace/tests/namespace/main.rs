@@ -1,6 +1,7 @@
 //! The namespace, as its clients see it.
 
 mod bad_input;
+mod bounded_work;
 mod differential;
 mod fuzz;
 mod lasting_watches;

@@ -109,9 +109,9 @@ async fn patiently<T>(
 fn translate(Failure { kind, message }: Failure) -> pb::Failure {
     let code = match kind {
         FailureKind::OutcomeUnknown => Code::OutcomeUnknown,
-        FailureKind::Invalid => Code::Invalid,
+        FailureKind::Invalid | FailureKind::OverBudget => Code::Invalid,
         FailureKind::Unavailable | FailureKind::Moved => Code::Refused,
-        FailureKind::Overloaded => Code::Overloaded,
+        FailureKind::Overloaded | FailureKind::Postponed => Code::Overloaded,
         FailureKind::Expired => Code::SessionExpired,
         FailureKind::Superseded => Code::Fenced,
     };

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stratum_stack::{Abort, Database, DatasetId, Place, Txn, WallTime};
-use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX, WRITE_READ_BYTES_MAX};
+use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::{Value, value::Kind};
 
+use super::cells::{Cells, Malformed};
 use super::features::{self, Followers};
 use super::head::{Head, Mode};
-use super::row::Cells;
 use super::{
     Change, Changed, Columns, Command, Mutation, Partition, Rejection, StoredRow, Written, chores,
     expiry,
@@ -70,7 +70,6 @@ fn write(
         followers: Followers::of(txn, table, &head)?,
         txn,
         written: Written::default(),
-        bytes_read: 0,
         bytes_returned: 0,
     };
     mutations.iter().try_for_each(|mutation| write.check(mutation))?;
@@ -92,7 +91,6 @@ struct Write<'a> {
     partition: Partition<'a>,
     followers: Option<Box<Followers>>,
     written: Written,
-    bytes_read: usize,
     bytes_returned: usize,
 }
 
@@ -124,11 +122,11 @@ impl Write<'_> {
                 self.put(index, sort, expiry, columns)?;
             }
             Change::Update { columns, remove, ttl_ms } => {
-                let (mut cells, old) = self.open(index, sort)?;
-                remove.iter().for_each(|name| drop(cells.remove(name)));
-                cells.extend(columns.decode().ok_or(Rejection::RowMalformed { mutation: index })?);
+                let row = self.read(sort)?;
+                let columns = updated(index, row.as_ref(), columns, remove)?;
+                let old = row.and_then(|row| row.expiry());
                 let expiry = ttl_ms.map_or(Ok(old), |ttl_ms| self.renew(sort, old, ttl_ms))?;
-                self.put(index, sort, expiry, &Columns::encode(cells))?;
+                self.put(index, sort, expiry, &columns)?;
             }
         }
         Ok(())
@@ -163,22 +161,22 @@ impl Write<'_> {
         Ok(row)
     }
 
-    /// A row's columns and expiry, to be changed and put back.
-    fn open(&mut self, mutation: usize, sort: &[u8]) -> Step<(Cells, Option<WallTime>)> {
-        let Some(row) = self.read(sort)? else { return Ok(Default::default()) };
-        Ok((row.columns().ok_or(Rejection::RowMalformed { mutation })?, row.expiry()))
-    }
-
     fn add(&mut self, mutation: usize, sort: &[u8], column: &str, amount: i64) -> Step {
-        let (mut columns, expiry) = self.open(mutation, sort)?;
-        let cell = columns.entry(column.into()).or_insert(Value { kind: Some(Kind::Integer(0)) });
-        let Some(Kind::Integer(value)) = &mut cell.kind else {
-            return Err(Rejection::NotAnInteger { mutation }.into());
+        let old = self.read(sort)?;
+        let mut cells = StoredRow::cells(old.as_ref());
+        let cell = cells.find(|cell| cell.map_or(true, |cell| cell.name == column.as_bytes()));
+        let value = match cell.map(|cell| cell?.kind()) {
+            None => 0,
+            Some(Ok(Some(Kind::Integer(value)))) => value,
+            Some(Ok(_)) => return Err(Rejection::NotAnInteger { mutation }.into()),
+            Some(Err(Malformed)) => return Err(Rejection::RowMalformed { mutation }.into()),
         };
-        *value =
-            value.checked_add(amount).ok_or(Rejection::Overflow { mutation, value: *value })?;
+        let sum = value.checked_add(amount).ok_or(Rejection::Overflow { mutation, value })?;
+        let sum =
+            Columns::encode([(column.into(), Value { kind: Some(Kind::Integer(sum)) })].into());
 
-        let row = self.put(mutation, sort, expiry, &Columns::encode(columns))?;
+        let columns = updated(mutation, old.as_ref(), &sum, &[])?;
+        let row = self.put(mutation, sort, old.and_then(|old| old.expiry()), &columns)?;
         let message = row.to_message(self.partition.name, sort);
         self.bytes_returned += message.len();
         if self.bytes_returned > WRITE_ANSWER_BYTES_MAX {
@@ -188,12 +186,17 @@ impl Write<'_> {
         Ok(())
     }
 
-    fn read(&mut self, sort: &[u8]) -> Step<Option<StoredRow>> {
-        let row = self.partition.get(self.txn, sort)?;
-        self.bytes_read += row.as_ref().map_or(0, |row| row.0.len());
-        if self.bytes_read > WRITE_READ_BYTES_MAX {
-            return Err(Rejection::ReadsTooMuch.into());
-        }
-        Ok(row)
+    fn read(&self, sort: &[u8]) -> Step<Option<StoredRow>> {
+        Ok(self.partition.get(self.txn, sort)?)
     }
+}
+
+fn updated(
+    mutation: usize,
+    row: Option<&StoredRow>,
+    columns: &Columns,
+    remove: &[String],
+) -> Step<Columns> {
+    let merged = StoredRow::cells(row).update(Cells::of(&columns.0), remove);
+    Ok(Columns(merged.map_err(|Malformed| Rejection::RowMalformed { mutation })?.into()))
 }

@@ -117,9 +117,6 @@ pub(super) fn wake_by(txn: &mut Txn, table: DatasetId, at: WallTime) -> Result<(
 
 pub(super) fn run(txn: &mut Txn, table: DatasetId, events: &mut Vec<Changed>) -> Result<(), Fault> {
     let (mut chores, mut features) = (Chores::read(txn, table)?, Features::read(txn, table)?);
-    // The entry is small and its work is not. A replica that is catching up would otherwise put
-    // thousands of these in one transaction.
-    txn.end_run();
     chores.sweep_some(txn)?;
     let mut wanted = vec![(!chores.sweeps.is_empty()).then_some(txn.now())];
     if !features.settings.is_dropped {

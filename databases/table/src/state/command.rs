@@ -3,9 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_stack::DatasetId;
-use stratum_table_api::limits::{
-    ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX, WRITE_CHANGES_BYTES_MAX, WRITE_READ_BYTES_MAX,
-};
+use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX, WRITE_CHANGES_BYTES_MAX};
 
 use super::{Columns, Settings};
 
@@ -69,8 +67,6 @@ pub enum Rejection {
     RowTooLarge { mutation: usize },
     #[error("mutation {mutation} changes a row whose columns do not decode; put the row again")]
     RowMalformed { mutation: usize },
-    #[error("the write looks at over {WRITE_READ_BYTES_MAX} bytes of rows; split it into several")]
-    ReadsTooMuch,
     #[error("the adds return over {WRITE_ANSWER_BYTES_MAX} bytes of rows; use several writes")]
     AnswerTooLarge,
     #[error("the write adds over {WRITE_CHANGES_BYTES_MAX} bytes to the feed; use several writes")]

@@ -14,9 +14,6 @@ use super::head::Head;
 use super::keys::{Address, Key, PREFIX_BYTES, Space, split_number};
 use super::{Changed, Partition, StoredRow};
 
-/// For the rows that one chore reads.
-const READ_BYTES_MAX: usize = 4 << 20;
-
 fn entry(table: DatasetId, at: WallTime, address: &[u8]) -> Key {
     Space::Expiry.key(table, &[&at.0.to_be_bytes(), address])
 }
@@ -46,19 +43,18 @@ pub(super) fn expire_some(
     expired_before: &mut WallTime,
     events: &mut Vec<Changed>,
 ) -> Result<Option<WallTime>, Fault> {
-    let (now, owned, mut bytes_read) = (txn.now(), txn.ownership().hashes(table), 0);
+    let (now, owned) = (txn.now(), txn.ownership().hashes(table));
     let (from, until) = (entry(table, *expired_before, &[]), Space::Expiry.end(table));
     let is_due = |(key, _): &(Bytes, Bytes)| parse(key).is_ok_and(|(at, _)| at <= now);
     let Share { rows, mut next } = Share::while_holds(txn, &from, &until, is_due)?;
     for (key, _) in rows {
-        if bytes_read >= READ_BYTES_MAX {
+        if txn.is_step_over() {
             next = Some(key);
             break;
         }
         txn.delete(&key);
         let (at, address) = parse(&key)?;
         let row = txn.get(&Space::Rows.key(table, &[address]))?.map(StoredRow);
-        bytes_read += row.as_ref().map_or(0, StoredRow::bytes);
         let address = Address::parse(address)?;
         if let Some(row) =
             row.filter(|row| row.expiry() == Some(at) && owned.contains(&address.hash))

@@ -14,7 +14,6 @@ use super::chores::Share;
 use super::features::Features;
 use super::keys::{self, Address, Hashes, Key, PREFIX_BYTES, Space};
 use super::listing::{Listing, Room};
-use super::row::Cells;
 
 /// An index that is dropped and made again has another.
 pub type IndexId = u64;
@@ -65,8 +64,8 @@ pub(super) fn address_start(entry: &[u8]) -> Option<usize> {
     Some(start + 1 + length)
 }
 
-fn value_in(cells: &Option<Cells>, column: &str, bytes_max: usize) -> Option<Vec<u8>> {
-    Some(ordered(cells.as_ref()?.get(column)?.kind.as_ref()?, bytes_max))
+fn value_in(row: &StoredRow, column: &str, bytes_max: usize) -> Option<Vec<u8>> {
+    Some(ordered(&StoredRow::cells(Some(row)).pick([column].into_iter()).next()??, bytes_max))
 }
 
 /// An index that is being built follows writes too, whichever side of the builder they are on.
@@ -81,9 +80,10 @@ pub(super) fn update(
     if indexes.is_empty() {
         return;
     }
-    let rows = [old, new].map(|row| row.as_ref().and_then(StoredRow::columns));
-    for (column, &id) in indexes {
-        let [old, new] = rows.each_ref().map(|cells| value_in(cells, column, INDEXED_BYTES_MAX));
+    let columns = || indexes.keys().map(String::as_str);
+    let [old, new] = [old, new].map(|row| StoredRow::cells(row.as_ref()).pick(columns()));
+    for (&id, values) in indexes.values().zip(old.zip(new)) {
+        let [old, new] = <[_; 2]>::from(values).map(|it| Some(ordered(&it?, INDEXED_BYTES_MAX)));
         if old != new {
             if let Some(old) = old {
                 txn.delete(&entry(table, id, &old, address));
@@ -107,8 +107,8 @@ pub(super) fn build_some(
     let Share { rows, next } =
         Share::of(txn, &first.max(Space::Rows.key(table, &[&from])), &until)?;
     for (key, row) in rows {
-        let cells = StoredRow(row).columns();
-        if let Some(value) = column.and_then(|name| value_in(&cells, name, INDEXED_BYTES_MAX)) {
+        let row = StoredRow(row);
+        if let Some(value) = column.and_then(|name| value_in(&row, name, INDEXED_BYTES_MAX)) {
             txn.put(&entry(table, id, &value, &key[PREFIX_BYTES..]), Bytes::new());
         }
     }
@@ -185,7 +185,7 @@ pub fn query(
         room.take(row.message_size(partition, sort));
         let may_be_cut = place.len() - address.len() > INDEXED_BYTES_MAX;
         let is_within = |value: Vec<u8>| bounds.values.0 <= value && value < bounds.values.1;
-        if !may_be_cut || value_in(&row.columns(), column, usize::MAX).is_some_and(is_within) {
+        if !may_be_cut || value_in(&row, column, usize::MAX).is_some_and(is_within) {
             listing.rows.push((place, row.to_message(partition, sort)));
         }
     }

@@ -5,6 +5,7 @@
 //! too much for one entry of the log is left to `chores`. `keys` says where all of it is kept.
 
 mod apply;
+mod cells;
 mod chores;
 mod command;
 mod expiry;

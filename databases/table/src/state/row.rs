@@ -10,17 +10,17 @@ use serde::{Deserialize, Serialize};
 use stratum_stack::{Fault, WallTime};
 use stratum_table_api::{fields, pb};
 
+use super::cells::Cells;
+
 const ROW_KEY: u32 = 1;
 const ROW_VERSION: u32 = 3;
 const ROW_EXPIRY: u32 = 4;
 const KEY_PARTITION: u32 = 1;
 const KEY_SORT: u32 = 2;
 
-pub(super) type Cells = BTreeMap<String, pb::Value>;
-
 /// The `columns` fields of a `Row` message. The door encodes them once, for all replicas.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Columns(Bytes);
+pub struct Columns(pub(super) Bytes);
 
 impl Columns {
     pub fn encode(columns: BTreeMap<String, pb::Value>) -> Self {
@@ -29,10 +29,6 @@ impl Columns {
 
     pub fn bytes(&self) -> usize {
         self.0.len()
-    }
-
-    pub(super) fn decode(&self) -> Option<Cells> {
-        Some(pb::Row::decode(self.0.clone()).ok()?.columns)
     }
 }
 
@@ -69,8 +65,9 @@ impl StoredRow {
         prost::encoding::decode_varint(&mut rest).ok().map(WallTime)
     }
 
-    pub(super) fn columns(&self) -> Option<Cells> {
-        Some(pb::Row::decode(self.0.clone()).ok()?.columns)
+    /// No row has no cells.
+    pub(super) fn cells(row: Option<&Self>) -> Cells<'_> {
+        Cells::of(row.map_or(&[], |row| &row.0))
     }
 
     /// The size of what [`write_message`](Self::write_message) writes.

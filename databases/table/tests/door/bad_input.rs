@@ -47,7 +47,7 @@ fn invalid_requests(session: &bytes::Bytes) -> Vec<(&'static str, Request)> {
         ("overflow", after_good(add("p", "most", "v", 1))),
         ("makes a row of over", after_good(add("p", "big", &"n".repeat(200), 1))),
         ("the adds return", many(4, add("p", "big", "n", 1))),
-        ("looks at over", many(40, check_big)),
+        ("returns too much", many(40, check_big)),
         ("did not issue", in_session(&forged, 1)),
         ("did not issue", in_session(b"", 1)),
         ("request number", in_session(session, 0)),

@@ -155,3 +155,32 @@ fn a_dropped_table_takes_no_write_and_leaves_only_its_tombstone() {
         assert_eq!(rig.query().await, Err(Code::NoSuchTable));
     });
 }
+
+#[test]
+fn small_updates_of_a_large_row_are_refused_or_spread_over_entries() {
+    run(async |rig| {
+        let row = puts(0..1, Kind::Blob(vec![0; 1_000_000].into()), 0);
+        rig.replica.propose(&row).await.unwrap().unwrap();
+        let updates = |count| {
+            let columns = Columns::encode([("n".into(), Value::default())].into());
+            let change = Some(Change::Update { columns, remove: Vec::new(), ttl_ms: None });
+            let update = Mutation { sort: vec![0; 8].into(), if_version: None, change };
+            Command::Write {
+                table: TABLES[0],
+                partition: "p".into(),
+                mutations: vec![update; count],
+            }
+        };
+        let refused = rig.replica.propose(&updates(30)).await.unwrap_err();
+        assert_eq!(refused.kind, FailureKind::OverBudget);
+
+        let position = || rig.replica.read_stale().unwrap().position();
+        let (before, update) = (position(), updates(1));
+        let pipelined =
+            Vec::from_iter((0..100).map(|_| rig.replica.propose(&update).into_future()));
+        for written in pipelined {
+            written.await.unwrap().unwrap();
+        }
+        assert!(position() - before >= 20, "they took only {} entries", position() - before);
+    });
+}

@@ -13,6 +13,7 @@ use crate::stack::history::CallId;
 const TURNS: &[u8] = b"turns";
 
 /// Attached to each command.
+#[derive(Clone)]
 pub struct Witnessed(pub CallId);
 
 pub struct Witness {

@@ -14,6 +14,7 @@ use std::sync::Arc;
 
 use stratum_access::{Permit, Right};
 use stratum_host::Instant;
+use stratum_stack::Client;
 
 use self::writes::Writes;
 use super::hangup::Hangup;
@@ -24,6 +25,7 @@ use crate::machine::Command;
 use crate::model::acl::Credentials;
 use crate::model::{Code, Tenure, Zxid};
 use crate::protocol::{Request, Shape, Tagged, opcode};
+use crate::tree::Session;
 
 /// A client that pipelines leaves other tasks a turn after this many requests.
 const STEPS_PER_TURN: u64 = 128;
@@ -47,6 +49,8 @@ pub(super) struct Connection<'a> {
     timed: Option<(u64, Instant)>,
     steps: u64,
     is_closing: bool,
+    /// The session has been closed, and its client has yet to be told.
+    closed_at: Option<Zxid>,
 }
 
 impl<'a> Connection<'a> {
@@ -73,6 +77,7 @@ impl<'a> Connection<'a> {
             timed: None,
             steps: 0,
             is_closing: false,
+            closed_at: None,
         }
     }
 
@@ -95,6 +100,10 @@ impl<'a> Connection<'a> {
                 self.pace().await;
             }
         }
+    }
+
+    fn client(&self) -> Client {
+        Client(self.tenure.session.number())
     }
 
     /// The node is stopping, and the client is owed nothing, so it loses nothing by moving now.
@@ -120,6 +129,10 @@ impl<'a> Connection<'a> {
                 let shape = Shape::Single(opcode::CLOSE_SESSION);
                 self.write(xid, Command::Close(self.tenure), shape, bytes).await?;
                 self.until(|this| this.writes.is_empty()).await?;
+                if let Some(zxid) = self.closed_at {
+                    Box::pin(self.until_cleared()).await?;
+                    self.reply(xid, zxid, Ok(()))?;
+                }
                 Err(Hangup::Finished)
             }
             Request::Refused(code) => self.acknowledge(xid, Err(code)).await,
@@ -128,6 +141,17 @@ impl<'a> Connection<'a> {
                 Err(Hangup::Finished)
             }
         }
+    }
+
+    /// A session of very many ephemeral nodes loses them in steps, and its close is answered after.
+    async fn until_cleared(&mut self) -> Result<(), Hangup> {
+        let (door, session) = (self.door, self.tenure.session);
+        while Session::is_ending(&door.handle.read_stale()?, session)
+            .map_err(|fault| door.handle.report(fault))?
+        {
+            self.meanwhile(door.back_off()).await?;
+        }
+        Ok(())
     }
 
     /// Replies in turn, but with no zxid: a client that logs in on a new connection has yet to

@@ -1,14 +1,16 @@
 //! Reads, and the watches that come with them.
 
-use stratum_stack::{Abort, View};
+use stratum_stack::{Abort, FailureKind, View};
 
 use super::Connection;
 use crate::door::hangup::Hangup;
 use crate::door::hub::{Mode, Moment};
 use crate::door::queries::Reader;
+use crate::model::acl::permission::READ;
 use crate::model::{Checked, Code};
 use crate::protocol::Query;
 use crate::protocol::reply::Found;
+use crate::tree::Node;
 
 impl Connection<'_> {
     /// Waits until the request being served may look at this replica: the session's earlier writes
@@ -49,12 +51,19 @@ impl Connection<'_> {
     fn read_and_watch(&self, query: &Query) -> Result<(Moment, Option<Checked<Found>>), Hangup> {
         self.door.hub.at_moment(|view, clients| {
             let answer = self.answer_if_short(view, query);
+            // The watch must be set at this moment, also if the answer is found later.
+            let succeeds = |path| match &answer {
+                Some(answer) => answer.is_ok(),
+                None => Node::open(view, path, &self.credentials, READ).is_ok(),
+            };
             match (query, &answer) {
-                (Query::Exists(path), Some(Ok(_) | Err(Abort::Rejected(Code::NoNode))))
-                | (Query::Data(path), Some(Ok(_))) => {
-                    clients.watch(self.tenure, Mode::Data, path)?
+                (Query::Exists(path), None | Some(Ok(_) | Err(Abort::Rejected(Code::NoNode)))) => {
+                    clients.watch(self.tenure, Mode::Data, path)?;
                 }
-                (Query::Children { path, .. }, None | Some(Ok(_))) => {
+                (Query::Data(path), _) if succeeds(path) => {
+                    clients.watch(self.tenure, Mode::Data, path)?;
+                }
+                (Query::Children { path, .. }, _) if succeeds(path) => {
                     clients.watch(self.tenure, Mode::Children, path)?;
                 }
                 _ => {}
@@ -64,8 +73,8 @@ impl Connection<'_> {
     }
 
     fn answer_if_short(&self, view: &View, query: &Query) -> Option<Checked<Found>> {
-        let reader = Reader { view, session: self.tenure.session, who: &self.credentials };
-        (!reader.is_long(query)).then(|| reader.answer(query))
+        let (session, who) = (self.tenure.session, &self.credentials);
+        view.briefly(|view| Reader { view, session, who }.answer(query))
     }
 
     async fn answer_elsewhere(
@@ -74,20 +83,21 @@ impl Connection<'_> {
         query: Query,
     ) -> Result<Checked<Found>, Hangup> {
         let (session, who) = (self.tenure.session, self.credentials.clone());
-        self.read_elsewhere(move || Reader { view: &view, session, who: &who }.answer(&query)).await
+        let read = move |view: &View| Reader { view, session, who: &who }.answer(&query);
+        Ok(self.query(view, read).await?.unwrap_or(Err(Code::MarshallingError.into())))
     }
 
-    /// Runs a read of many rows on another thread.
-    pub(super) async fn read_elsewhere<T: Send + 'static>(
+    /// Runs a read that may take many rows. There is no answer if it takes too many.
+    pub(super) async fn query<T: Send + 'static>(
         &mut self,
-        read: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, Hangup> {
+        view: View,
+        read: impl Fn(&View) -> T + Send + Sync + 'static,
+    ) -> Result<Option<T>, Hangup> {
         let door = self.door;
         door.host().mark("namespace.long_read");
-        self.meanwhile(async move {
-            let _turn = door.long_reads.acquire().await;
-            door.host().unblock(read).await
-        })
-        .await
+        match self.meanwhile(door.handle.query(self.client(), view, read)).await? {
+            Err(failure) if failure.kind == FailureKind::OverBudget => Ok(None),
+            found => Ok(Some(found?)),
+        }
     }
 }

@@ -98,10 +98,10 @@ impl Connection<'_> {
             let has_all_deletions = clients.deletions.has_all_after(since);
             Ok(Absence { path, mode, since, who, deletions, has_all_deletions })
         })?;
-        let missed = match absence.is_long(&view) {
-            Ok(true) => self.read_elsewhere(move || absence.missed(&view)).await?,
-            _ => absence.missed(&view),
-        };
+        // If there is too much to compare, it is told no more than that something has changed.
+        let in_short = vec![(Change::Children, absence.path.clone())];
+        let missed =
+            self.query(view, move |view| absence.missed(view)).await?.unwrap_or(Ok(in_short));
         self.notify_up_to(zxid)?;
         for (change, path) in missed.map_err(|fault| door.handle.report(fault))? {
             door.host().mark("namespace.missed_by_lasting_watch");

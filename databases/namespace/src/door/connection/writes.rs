@@ -1,7 +1,8 @@
 //! Writes, from their proposal to their reply.
 //!
 //! They are numbered for the sessions layer, which applies one only after all before it. So if the
-//! first is refused as overload, none of the rest took effect, and all can be sent again.
+//! first is refused as overload, none of the rest took effect, and all can be sent again. So
+//! can those that came too early, because one before them was much work and was postponed.
 
 use std::collections::VecDeque;
 use std::task::Context;
@@ -15,6 +16,7 @@ use super::Connection;
 use crate::Namespace;
 use crate::door::hangup::Hangup;
 use crate::machine::{Command, Rejection, Reply};
+use crate::model::{Code, Zxid};
 use crate::protocol::{Shape, reply};
 
 const IN_FLIGHT_MAX: usize = 1024;
@@ -68,6 +70,17 @@ impl Writes {
         self.in_flight.len() < IN_FLIGHT_MAX && self.bytes < IN_FLIGHT_BYTES_MAX && !is_stalled
     }
 
+    fn note_outcome(&mut self, sequence: u64, mut outcome: Result<Answer<Namespace>, Failure>) {
+        let index = (sequence - self.first) as usize;
+        if let Err(Failure { kind: kind @ FailureKind::Expired, .. }) = &mut outcome
+            && index > 0
+            && !matches!(self.in_flight[index - 1].outcome, Some(Ok(_)))
+        {
+            *kind = FailureKind::Overloaded;
+        }
+        self.in_flight[index].outcome = Some(outcome);
+    }
+
     /// The first write, if it has its answer. Any failure but overload ends the connection.
     fn pop_answered(&mut self) -> Result<Option<(Write, Answer<Namespace>)>, Hangup> {
         let is_settled = |write: &mut Write| match &write.outcome {
@@ -77,7 +90,13 @@ impl Writes {
         let Some(mut write) = self.in_flight.pop_front_if(is_settled) else { return Ok(None) };
         self.first += 1;
         self.bytes -= write.bytes;
-        Ok(write.outcome.take().transpose()?.map(|answer| (write, answer)))
+        let answer = write.outcome.take().map(|outcome| match outcome {
+            Err(failure) if failure.kind == FailureKind::OverBudget => {
+                Ok(Err(Rejection { zxid: Zxid::default(), code: Code::BadArguments, step: 0 }))
+            }
+            outcome => outcome,
+        });
+        Ok(answer.transpose()?.map(|answer| (write, answer)))
     }
 }
 
@@ -98,12 +117,14 @@ impl Connection<'_> {
     }
 
     fn propose(&mut self, index: usize) {
+        let client = self.client();
         let (write, sequence) =
             (&mut self.writes.in_flight[index], self.writes.first + index as u64);
         let (session, epoch) = (self.tenure.session.number(), self.tenure.since.0.cast_unsigned());
         let mailbox = self.mailbox.clone();
         write.outcome = None;
         (self.door.handle.propose(&write.command))
+            .by(client)
             .with(InOrder { session, epoch, sequence })
             .then(move |outcome| mailbox.answer((sequence, outcome)));
     }
@@ -115,10 +136,14 @@ impl Connection<'_> {
             return Ok(());
         }
         for (sequence, outcome) in outcomes {
-            self.writes.in_flight[(sequence - self.writes.first) as usize].outcome = Some(outcome);
+            self.writes.note_outcome(sequence, outcome);
         }
         self.door.hub.moment()?;
         while let Some((write, answer)) = self.writes.pop_answered()? {
+            if let (Command::Close(_), Ok(reply)) = (&write.command, &answer) {
+                self.closed_at = Some(reply.zxid);
+                continue;
+            }
             let (Ok(Reply { zxid, .. }) | Err(Rejection { zxid, .. })) = answer;
             self.reply_with(zxid, |output| {
                 reply::written(output, write.xid, &write.shape, &answer)

@@ -1,0 +1,97 @@
+//! Reads whose cost a client chooses. They are metered, wait their turn, run on other threads, and
+//! stop when nobody waits for them any more.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::state::{Length, ReadMeter};
+use crate::{Client, Database, Failure, FailureKind, Handle, View};
+
+impl View {
+    /// Runs `read` on this thread, unless it proves to be more than a few rows.
+    pub fn briefly<T>(&self, read: impl FnOnce(&View) -> T) -> Option<T> {
+        self.read_within(Arc::new(ReadMeter::new(Length::Brief)), read)
+    }
+
+    fn read_within<T>(&self, meter: Arc<ReadMeter>, read: impl FnOnce(&View) -> T) -> Option<T> {
+        let found = read(&self.clone().metered_by(meter.clone()));
+        (!meter.is_stopped()).then_some(found)
+    }
+}
+
+impl<D: Database> Handle<D> {
+    /// Runs `read`, which may be of any size. It may be begun more than once, so it must change
+    /// nothing. One that is too large fails as [`OverBudget`](FailureKind::OverBudget). Set a
+    /// deadline: dropping this ends the read.
+    pub async fn query<T: Send + 'static>(
+        &self,
+        client: Client,
+        view: View,
+        read: impl Fn(&View) -> T + Send + Sync + 'static,
+    ) -> Result<T, Failure> {
+        if let Some(found) = view.briefly(&read) {
+            return Ok(found);
+        }
+        let (read, turns) = (Arc::new(read), &self.replica.shared().read_turns);
+        for (length, turns) in [(Length::Short, &turns.short), (Length::Long, &turns.long)] {
+            let turn = turns.take(client).await;
+            let meter = StopsWhenDropped(Arc::new(ReadMeter::new(length)));
+            let (view, read, shared_meter) = (view.clone(), read.clone(), meter.0.clone());
+            let reading = move || (view.read_within(shared_meter, &*read), drop(turn)).0;
+            if let Some(found) = self.host().isolate(reading).await {
+                return Ok(found);
+            }
+        }
+        self.host().mark("stack.read_over_budget");
+        Err(FailureKind::OverBudget.because("the read is too large; ask for a part at a time"))
+    }
+}
+
+struct StopsWhenDropped(Arc<ReadMeter>);
+
+impl Drop for StopsWhenDropped {
+    fn drop(&mut self) {
+        self.0.stop();
+    }
+}
+
+/// Short reads never wait for long ones, and no client can take every turn.
+pub(crate) struct ReadTurns {
+    short: Turns,
+    long: Turns,
+}
+
+impl Default for ReadTurns {
+    fn default() -> Self {
+        Self { short: Turns::new(16, 4), long: Turns::new(3, 1) }
+    }
+}
+
+struct Turns {
+    all: Arc<Semaphore>,
+    each_max: usize,
+    by_client: Mutex<BTreeMap<Client, Arc<Semaphore>>>,
+}
+
+impl Turns {
+    fn new(all_max: usize, each_max: usize) -> Self {
+        Self { all: Arc::new(Semaphore::new(all_max)), each_max, by_client: Mutex::default() }
+    }
+
+    async fn take(&self, client: Client) -> [OwnedSemaphorePermit; 2] {
+        let never_closed = "the semaphore is never closed";
+        let own = self.of(client).acquire_owned().await.expect(never_closed);
+        [own, self.all.clone().acquire_owned().await.expect(never_closed)]
+    }
+
+    fn of(&self, client: Client) -> Arc<Semaphore> {
+        let mut by_client = self.by_client.lock();
+        if !by_client.contains_key(&client) && by_client.len().is_power_of_two() {
+            by_client.retain(|_, turns| Arc::strong_count(turns) > 1);
+        }
+        by_client.entry(client).or_insert_with(|| Arc::new(Semaphore::new(self.each_max))).clone()
+    }
+}

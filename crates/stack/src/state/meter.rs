@@ -1,0 +1,112 @@
+//! Counts the work of commands, and says where each must stop.
+//!
+//! Nobody knows what a command costs until it is applied, and by then many entries are committed
+//! behind it. So an ordinary entry gets little more than its size suggests. A command that needs
+//! more is taken back and *postponed*: its proposer sends it again in a costly entry, and a shard
+//! admits those one at a time. Everyone else waits for one costly entry at most.
+//!
+//! Every replica must stop a command at the same place. So only what follows from the log is
+//! counted: never a cache miss, a tombstone in the store, or where an apply batch began.
+
+use std::cell::Cell;
+
+use super::work::{self, COMMAND_MAX, ENTRY_SLACK, STEP, Work};
+use crate::Fault;
+
+/// What an entry's commands may do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Budget {
+    /// Their allowances, and a little slack.
+    #[default]
+    Ordinary,
+    /// Up to the limit for a command, until they have done a step between them.
+    Costly,
+}
+
+/// Why a command was stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Overrun {
+    Postponed,
+    Rejected,
+}
+
+#[derive(Default)]
+pub(crate) struct Meter {
+    /// By everyone, in this apply batch. Only its growth during a command is deterministic.
+    spent: Cell<Work>,
+    entry: EntryAccount,
+    command: Option<CommandAccount>,
+}
+
+#[derive(Default)]
+struct EntryAccount {
+    budget: Budget,
+    /// By the commands that have ended, postponed ones too.
+    spent: Work,
+    allowed: Work,
+}
+
+struct CommandAccount {
+    began: Work,
+    /// There is none for a command that nobody could send again.
+    limit: Option<Work>,
+}
+
+impl Meter {
+    pub fn begin_entry(&mut self, budget: Budget) {
+        self.entry = EntryAccount { budget, ..EntryAccount::default() };
+    }
+
+    pub fn begin_command(&mut self, bytes: usize, has_proposer: bool) {
+        assert!(self.command.is_none(), "a database cannot apply a command within another");
+        let EntryAccount { budget, spent, allowed } = self.entry;
+        let limit = match budget {
+            // A command learns a row's size only by reading it, so each may overdraw by one row.
+            Budget::Ordinary if spent > allowed + 3 * ENTRY_SLACK => 0,
+            Budget::Ordinary => {
+                work::allowance(bytes) + (allowed + ENTRY_SLACK).saturating_sub(spent)
+            }
+            Budget::Costly if spent < STEP => COMMAND_MAX,
+            Budget::Costly => 0,
+        };
+        self.entry.allowed += work::allowance(bytes).min(limit);
+        let limit = has_proposer.then_some(limit.min(COMMAND_MAX));
+        self.command = Some(CommandAccount { began: self.spent.get(), limit });
+    }
+
+    pub fn end_command(&mut self) -> Result<(), Overrun> {
+        let (is_over, spent) = (self.is_over(), self.spent_by_command());
+        self.entry.spent += spent;
+        match self.command.take().expect("a command was begun").limit {
+            _ if !is_over => Ok(()),
+            Some(COMMAND_MAX) => Err(Overrun::Rejected),
+            _ => Err(Overrun::Postponed),
+        }
+    }
+
+    pub fn spend(&self, work: Work) -> Result<(), Fault> {
+        self.spent.set(self.spent.get().saturating_add(work));
+        if self.is_over() { Err(Fault::OverBudget) } else { Ok(()) }
+    }
+
+    pub fn has_limit(&self) -> bool {
+        self.command.as_ref().is_some_and(|command| command.limit.is_some())
+    }
+
+    pub fn spent_by_batch(&self) -> Work {
+        self.spent.get()
+    }
+
+    pub fn spent_by_entry(&self) -> Work {
+        self.entry.spent
+    }
+
+    pub fn spent_by_command(&self) -> Work {
+        self.command.as_ref().map_or(0, |command| self.spent.get() - command.began)
+    }
+
+    fn is_over(&self) -> bool {
+        let limit = self.command.as_ref().and_then(|command| command.limit);
+        limit.is_some_and(|limit| self.spent_by_command() > limit)
+    }
+}

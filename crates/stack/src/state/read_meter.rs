@@ -1,0 +1,68 @@
+//! Counts the work and the memory of one read. Replicas need not agree on where it stops.
+
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use super::work::Work;
+use crate::Fault;
+
+/// What keeping a row takes besides its bytes.
+const ROW_OVERHEAD: u64 = 64;
+const MEMORY_MAX: u64 = 64 << 20;
+
+/// How long a read may take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Length {
+    /// For a thread that others need. It may open no range, since any range may have to pass a
+    /// great many tombstones.
+    Brief,
+    Short,
+    Long,
+}
+
+pub(crate) struct ReadMeter {
+    length: Length,
+    work: AtomicU64,
+    memory: AtomicU64,
+    is_stopped: AtomicBool,
+}
+
+impl ReadMeter {
+    pub fn new(length: Length) -> Self {
+        Self { length, work: 0.into(), memory: 0.into(), is_stopped: false.into() }
+    }
+
+    /// It fails only if the work was used up before, so that one row of any size can be read.
+    pub fn spend(&self, work: Work) -> Result<(), Fault> {
+        let work_max = match self.length {
+            Length::Brief => 256 << 10,
+            Length::Short => 8 << 20,
+            Length::Long => 2 << 30,
+        };
+        self.go_on_if(self.work.fetch_add(work, Relaxed) <= work_max)
+    }
+
+    pub fn keep(&self, bytes: usize) -> Result<(), Fault> {
+        let bytes = bytes as u64 + ROW_OVERHEAD;
+        self.go_on_if(self.memory.fetch_add(bytes, Relaxed) + bytes <= MEMORY_MAX)
+    }
+
+    pub fn allow_range(&self) -> Result<(), Fault> {
+        self.go_on_if(self.length != Length::Brief)
+    }
+
+    /// Makes all that the read does from now on fail.
+    pub fn stop(&self) {
+        self.is_stopped.store(true, Relaxed);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Relaxed)
+    }
+
+    fn go_on_if(&self, is_within: bool) -> Result<(), Fault> {
+        if !is_within {
+            self.stop();
+        }
+        if self.is_stopped() { Err(Fault::OverBudget) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,91 @@
+//! Requests that are small, and much work.
+
+use std::time::Duration;
+
+use stratum_namespace::model::Code;
+use stratum_namespace::model::acl::Grant;
+use stratum_namespace::protocol::opcode::*;
+
+use crate::support::calls::*;
+use crate::support::client::{Client, Session};
+use crate::support::cluster::simulate;
+
+const EPHEMERALS: i32 = 5000;
+
+async fn create_with_long_acl(client: &mut Client, path: &str) {
+    let mut acl = open_acl();
+    acl.extend((1..900).map(|permissions| Grant {
+        permissions,
+        scheme: "sasl".into(),
+        id: "x".into(),
+    }));
+    client.ok(call(CREATE, (path, "", acl, PERSISTENT))).await;
+}
+
+async fn create_ephemerals(client: &mut Client) {
+    client.ok(create("/e", PERSISTENT)).await;
+    for first in (0..EPHEMERALS).step_by(1000) {
+        let creations = (first..first + 1000).map(|n| create(&format!("/e/{n}"), EPHEMERAL));
+        client.ok(multi(MULTI, creations)).await;
+    }
+    assert_eq!(children(client).await, EPHEMERALS);
+}
+
+async fn children(client: &mut Client) -> i32 {
+    client.ok(exists("/e")).await.stat.unwrap().num_children
+}
+
+#[test]
+fn a_multi_that_is_too_much_work_fails_whole_and_its_session_goes_on() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(2).await;
+        create_with_long_acl(&mut client, "/a").await;
+        let too_much = multi(MULTI, (0..5000).map(|_| set("/a", "")));
+        client.send([too_much, set("/a", "next")]).await;
+        let parts = client.reply().await.unwrap().unwrap().parts;
+        assert_eq!((parts.len(), parts[0].1), (5000, Code::BadArguments as i32));
+        assert_eq!(client.reply().await.unwrap().unwrap().version(), 1);
+    });
+}
+
+#[test]
+fn writes_that_are_postponed_keep_their_sessions_order() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(2).await;
+        create_with_long_acl(&mut client, "/a").await;
+        let costly = || multi(MULTI, (0..50).map(|_| set("/a", "")));
+        client.send((0..10).flat_map(|_| [costly(), set("/a", "")])).await;
+        for round in 1..=10 {
+            client.reply().await.unwrap().unwrap();
+            assert_eq!(client.reply().await.unwrap().unwrap().version(), round * 51);
+        }
+        cluster.assert_ran("stack.postponed");
+    });
+}
+
+#[test]
+fn a_close_deletes_very_many_nodes_in_steps_and_is_answered_after_the_last() {
+    simulate(async |cluster| {
+        let (mut owner, mut onlooker) = (cluster.client(2).await, cluster.client(3).await);
+        create_ephemerals(&mut owner).await;
+        let before = cluster.shard.log.tail();
+        owner.ok(call(CLOSE_SESSION, ())).await;
+        assert_eq!(children(&mut onlooker).await, 0);
+        assert!(cluster.shard.log.tail() - before >= 4);
+    });
+}
+
+#[test]
+fn an_expiry_deletes_very_many_nodes_in_steps() {
+    simulate(async |cluster| {
+        let session = Session::new(Duration::from_secs(4));
+        let mut owner = cluster.connect(2, &session).await.unwrap();
+        create_ephemerals(&mut owner).await;
+        let (mut onlooker, mut seen) = (cluster.client(3).await, vec![EPHEMERALS]);
+        while seen.last() != Some(&0) {
+            seen.push(children(&mut onlooker).await);
+            cluster.sim.sleep(Duration::from_millis(5)).await;
+        }
+        assert!(seen.windows(2).all(|pair| pair[0] - pair[1] < 2000));
+    });
+}

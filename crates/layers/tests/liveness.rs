@@ -1,6 +1,5 @@
 mod common;
 
-use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -285,10 +284,12 @@ fn a_crowd_expires_in_bounded_batches_and_each_once() {
 /// Whatever goes wrong, a renewal that was confirmed is good for a full timeout.
 #[test]
 fn a_confirmed_renewal_is_honoured_under_random_faults() {
-    let seeds_without_a_gap = Cell::new(0);
     with_client(async |sim, mut shard| {
         let (mut good_until, mut known) = (sim.elapsed() + TIMEOUT, 0);
-        for _ in 0..300 {
+        let mut steps = 0;
+        // The judge may be n1 for long, so every seed goes on until the faults have reached one.
+        while steps < 300 || sim.marked("liveness.gap") == 0 {
+            steps += 1;
             let (node, other) = (2 + sim.below(4) as u32, 1 + sim.below(5) as u32);
             match sim.below(12) {
                 0 => shard.isolate(node),
@@ -320,8 +321,7 @@ fn a_confirmed_renewal_is_honoured_under_random_faults() {
             }
         }
         let gaps = sim.marked("liveness.gap");
-        seeds_without_a_gap.set(seeds_without_a_gap.get() + u32::from(gaps == 0));
-        // The judge may have been n1 throughout, so end with a fault that no judge escapes.
+        // End with a fault that no judge escapes.
         shard.heal();
         (2..=5).for_each(|node| shard.machine(node).resume());
         (2..=5).for_each(|node| shard.log.land_appends(NodeId(node)));
@@ -335,6 +335,4 @@ fn a_confirmed_renewal_is_honoured_under_random_faults() {
         assert_eq!(expiries(&shard, 1), before);
         assert!(known > 0 && sim.marked("liveness.gap") > gaps);
     });
-    // The last fault must not hide it if the random ones stop reaching the judge.
-    assert!(seeds_without_a_gap.get() <= 2);
 }

@@ -8,7 +8,14 @@ tests:
       - {series: 'up{job="stratum", cluster="k", instance="c"}', values: 1x8 0x12}
       - {series: 'stratum_disk_free_bytes{instance="a"}', values: 50x9 10x10}
       - {series: 'stratum_disk_size_bytes{instance="a"}', values: 100x20}
+      - {series: 'stratum_stuck_entry{cluster="k", instance="a", shard="s2", layer="kv"}', values: -1x9 1234567x10}
     alert_rule_test:
+      - {eval_time: 9m, alertname: StratumEntryStuck}
+      - eval_time: 10m
+        alertname: StratumEntryStuck
+        exp_alerts:
+          - exp_labels: {cluster: k, shard: s2, layer: kv, severity: critical}
+            exp_annotations: {summary: Entry 1234567 of s2 panics or hangs in kv, description: "See docs/runbook.md#a-stuck-entry."}
       - {eval_time: 2m, alertname: StratumNodesDown} # a restart is no alert
       - {eval_time: 9m, alertname: StratumDiskNearlyFull}
       - {eval_time: 18m, alertname: StratumClusterUnreachable}

@@ -9,6 +9,12 @@ groups:
         annotations:
           summary: "{{ $value }} nodes have a shard that they cannot use"
           description: "`stratum status` says whether it is down for all, and what is awaited. See docs/runbook.md#a-lost-majority."
+      - alert: StratumEntryStuck
+        expr: max by (cluster, shard, layer) (stratum_stuck_entry) >= 0
+        labels: {severity: critical}
+        annotations:
+          summary: 'Entry {{ $value | printf "%.0f" }} of {{ $labels.shard }} panics or hangs in {{ $labels.layer }}'
+          description: "See docs/runbook.md#a-stuck-entry."
       - alert: StratumMetaStoreDown
         expr: max by (cluster) (stratum_meta_caught_up) == 0
         for: 1m

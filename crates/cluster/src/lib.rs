@@ -30,7 +30,7 @@ mod split;
 
 pub use admin::{
     AdminError, Admission, Applicant, Founding, LevelFigures, Member, MemberState, NodeStatus,
-    Overview, Recovered, ReplicaFigures, ReplicaStatus, ShardStatus, Verification,
+    Overview, Recovered, ReplicaFigures, ReplicaStatus, ShardStatus, SkipRequest, Verification,
 };
 pub use controller::ControllerSettings;
 pub use fleet::DiskHealth;

@@ -1,5 +1,6 @@
 //! The handle that protocol code is given.
 
+use std::any::Any;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,10 @@ pub trait Machine: Send + Sync + 'static {
     fn network(&self) -> &dyn Network;
     fn disk(&self) -> Arc<dyn Disk>;
     fn note_crowd(&self) {}
+    /// Whether [`Host::contain_panic`] may stop this panic.
+    fn may_contain(&self, _panic: &(dyn Any + Send)) -> bool {
+        true
+    }
     /// Says that a rare path ran, so that a test can insist that it did.
     fn mark(&self, _path: &'static str) {}
 }
@@ -32,7 +37,7 @@ pub trait Machine: Send + Sync + 'static {
 /// One node's view of the world. Clones share it.
 #[derive(Clone)]
 pub struct Host {
-    machine: Arc<dyn Machine>,
+    pub(crate) machine: Arc<dyn Machine>,
     metrics: Metrics,
 }
 

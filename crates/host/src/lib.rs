@@ -10,6 +10,7 @@
 //! its receivers in a random order, so do not wait on one twice within one `FuturesUnordered`.
 
 mod congestion;
+mod contain;
 mod current;
 mod disk;
 mod host;
@@ -23,6 +24,7 @@ mod task;
 mod time;
 
 pub use congestion::{Congestion, Wait};
+pub use contain::is_panic_contained;
 pub use disk::{Disk, File};
 pub use host::{Host, Machine, TimedOut};
 pub use metrics::{Counter, Gauge, Histogram, Metrics};

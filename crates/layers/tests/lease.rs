@@ -37,11 +37,12 @@ fn local_count(shard: &TestShard, node: u32) -> Option<u64> {
 #[test]
 fn the_holder_has_every_write_that_a_follower_has_shown() {
     with_lease_at_n1(async |_, shard| {
+        let barriers = shard.log.barriers();
         for count in 1..=50 {
             assert_eq!(shard.database::<Counters>(2).propose(&ONE).await, Ok(Ok(count)));
             assert_eq!(local_count(&shard, 1), Some(count));
         }
-        assert_eq!((local_count(&shard, 2), shard.log.barriers()), (None, 0));
+        assert_eq!((local_count(&shard, 2), shard.log.barriers()), (None, barriers));
     });
 }
 
@@ -133,8 +134,9 @@ fn a_followers_read_asks_the_holder_and_falls_back_to_the_log() {
         let count_at_n3 =
             async || Counters::get(&shard.database::<Counters>(3).read().await.unwrap(), 0);
         shard.database::<Counters>(2).propose(&ONE).await.unwrap().unwrap();
-        assert_eq!((count_at_n3().await, shard.log.barriers()), (Ok(1), 0));
+        let barriers = shard.log.barriers();
+        assert_eq!((count_at_n3().await, shard.log.barriers()), (Ok(1), barriers));
         shard.machine(1).pause();
-        assert_eq!((count_at_n3().await, shard.log.barriers()), (Ok(1), 1));
+        assert_eq!((count_at_n3().await, shard.log.barriers()), (Ok(1), barriers + 1));
     });
 }

@@ -4,6 +4,7 @@ use std::marker::PhantomData;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use stratum_host::Host;
 use stratum_net::Peers;
 use stratum_store::{Incoming, Store};
@@ -11,7 +12,7 @@ use stratum_types::{NodeId, Position};
 use tokio::sync::watch;
 
 use crate::replica::Shared;
-use crate::{Condition, Failure, Fault, Layer, Log, Outcome, Proposal, Tag, View};
+use crate::{Condition, Failure, Fault, Layer, Log, Outcome, Proposal, Tag, Trimmed, View, skip};
 
 /// Given to a layer when it is made.
 pub struct Context<L> {
@@ -120,6 +121,29 @@ impl<L: Layer> Context<L> {
 
     pub fn log(&self) -> &dyn Log {
         &*self.shared.log
+    }
+
+    /// Like [`Log::read`], but only entries that this replica has applied, each in the form in which
+    /// it did. An entry that no replica has applied may yet be [skipped](crate::Skip).
+    pub async fn read_applied(
+        &self,
+        from: Position,
+        bytes_max: usize,
+    ) -> Result<Vec<Bytes>, Trimmed> {
+        loop {
+            let mut condition = self.condition();
+            let is_past = |now: &Condition| now.view().is_ok_and(|view| view.position() > from);
+            let view =
+                condition.wait_for(is_past).await.ok().and_then(|it| it.view().ok().cloned());
+            let view = view.expect("it was just seen playing");
+            let (until, skips) = (view.position(), skip::stored(&view));
+            drop(view);
+            let Ok(skips) = skips.map_err(|fault| self.report(fault)) else { continue };
+            let entries = (from.0..until.0).zip(self.shared.log.read(from, bytes_max).await?);
+            return Ok(entries
+                .map(|(at, entry)| skip::fold(&skips, Position(at), entry))
+                .collect());
+        }
     }
 
     /// For flushes and checkpoints. Only the player writes.

@@ -23,8 +23,8 @@ pub trait Database: Send + Sync + 'static {
     /// Runs on every replica, for every command, in log order.
     ///
     /// The result must follow from `txn` and `command` alone: no clock but [`Txn::now`], no
-    /// randomness, no memory of its own. It must not panic, whatever the command, since that
-    /// would stop every replica. A rejection takes back the command's writes and events.
+    /// randomness, no memory of its own. It must not panic or hang, whatever the command: that
+    /// halts the shard until an operator skips the command. A rejection takes back the command's writes and events.
     fn apply(
         &self,
         txn: &mut Txn,

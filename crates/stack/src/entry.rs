@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use stratum_types::wire;
 
 use crate::replica::Levels;
-use crate::{Database, Fault, Outcome, Sweep, Txn};
+use crate::{Database, Fault, Outcome, Skip, Sweep, Txn, skip};
 
 /// The short form of a layer's or a database's name, which begins its headers and its keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,11 +34,12 @@ pub struct Entry<'a> {
     levels: &'a Levels,
     /// A bit for each level that has taken a header, and is applying the rest.
     passed: u128,
+    skips: &'a [Skip],
 }
 
 impl<'a> Entry<'a> {
-    pub(crate) fn new(bytes: &'a [u8], levels: &'a Levels) -> Self {
-        Self { bytes, levels, passed: 0 }
+    pub(crate) fn new(bytes: &'a [u8], levels: &'a Levels, skips: &'a [Skip]) -> Self {
+        Self { bytes, levels, passed: 0, skips }
     }
 
     /// Hands the entry to whoever its next tag names. Nothing left gives an empty answer.
@@ -53,7 +54,15 @@ impl<'a> Entry<'a> {
             return Err(unreadable("it passes through one layer twice"));
         }
         self.passed |= bit;
-        txn.as_level(index, level.tag, |txn| level.machine.apply(txn, self))
+        let progress = &self.levels.progress;
+        if level.is_database {
+            let command = Some(progress.begin_command());
+            if self.skips.iter().any(|skip| skip.command == command) {
+                return Ok(skip::refusal());
+            }
+        }
+        progress
+            .within(index, || txn.as_level(index, level.tag, |txn| level.machine.apply(txn, self)))
     }
 
     /// Whether this is a command that a split has made another shard's. A layer must then not answer
@@ -73,7 +82,7 @@ impl<'a> Entry<'a> {
 
     /// A command that a layer kept for later, as an entry to apply now.
     pub fn revive<'b>(&'b self, command: &'b Addressed) -> Entry<'b> {
-        Entry::new(&command.0, self.levels)
+        Entry::new(&command.0, self.levels, self.skips)
     }
 
     /// Deletes a few more of the databases' keys that this shard does not own. Returns how far it

@@ -5,7 +5,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use stratum_types::{NodeId, Position};
 
-use crate::Failure;
+use crate::{Failure, Skip};
 
 #[async_trait]
 pub trait Log: Send + Sync {
@@ -31,6 +31,13 @@ pub trait Log: Send + Sync {
     fn trimmed(&self) -> Position;
 
     fn members(&self) -> Members;
+
+    /// The skips that operators have given, as far as this node has heard. The list only grows.
+    fn skips(&self) -> Vec<Skip>;
+
+    /// If `skips` are all that there are, rules out any other before `until`, in one atomic step.
+    /// If not, returns false, and [`skips`](Self::skips) then has the rest.
+    async fn confirm(&self, until: Position, skips: &[Skip]) -> Result<bool, Failure>;
 
     /// Whether the cluster has stopped waiting for a node to come back. It is a hint.
     fn is_given_up(&self, _node: NodeId) -> bool {

@@ -9,6 +9,7 @@ mod membership;
 mod moves;
 mod orders;
 mod recovery;
+mod skipping;
 mod status;
 mod switching;
 
@@ -22,6 +23,7 @@ pub use self::membership::{Admission, Applicant, Member, MemberState};
 pub use self::orders::Verification;
 pub(crate) use self::orders::{Order, Task};
 pub use self::recovery::Recovered;
+pub use self::skipping::SkipRequest;
 pub use self::status::{NodeStatus, Overview, ReplicaStatus, ShardStatus};
 use crate::Node;
 use crate::map::{Key, Map};

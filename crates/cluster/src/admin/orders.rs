@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::checksum::Checksum;
 use stratum_log::{Change, SegmentNumber};
 use stratum_net::{Handler, Message, Request};
-use stratum_stack::FailureKind;
+use stratum_stack::{FailureKind, StuckEntry};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::{AdminError, unavailable};
@@ -41,6 +41,8 @@ pub(crate) enum Task {
     PlayOut,
     SkipGap,
     Split(Errand),
+    /// Asks which entry has halted the node's replica, if any.
+    Stuck,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +50,7 @@ pub(crate) enum Done {
     Plainly,
     Verified(Verification),
     At(Position),
+    Stuck { entry: Option<StuckEntry>, applied: Position },
 }
 
 impl Message for Order {
@@ -186,6 +189,11 @@ impl Node {
                 return Ok(replica()?.play_out().await.map_or(Done::Plainly, Done::At));
             }
             Task::Split(errand) => self.run_errand(shard, errand).await?,
+            Task::Stuck => {
+                let replica = replica()?;
+                let (entry, applied) = (replica.stuck_entry(), replica.furthest_applied());
+                return Ok(Done::Stuck { entry, applied });
+            }
             Task::SkipGap => {
                 let start = log()?.chain().live().start;
                 log()?.trim(start).await.map_err(unavailable)?;

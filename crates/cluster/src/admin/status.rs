@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_log::{Chain, SegmentNumber, Versioned};
+use stratum_stack::StuckEntry;
 use stratum_types::{LogId, NodeId, Position};
 
 use super::membership::members_of;
@@ -59,6 +60,9 @@ pub struct ShardStatus {
     pub splitting: Option<LogId>,
     /// Those that answered and are playing.
     pub replicas: Vec<ReplicaStatus>,
+    /// The replicas that an entry has halted.
+    #[serde(default)]
+    pub stuck: BTreeMap<NodeId, StuckEntry>,
     pub moving: Option<Move>,
     /// What is wrong or unfinished, in words, by the node that says so or does not answer.
     pub problems: BTreeMap<NodeId, String>,
@@ -175,6 +179,7 @@ fn describe(
             .map(|&node| (node, "it does not answer".into()))
             .chain(complaints)
             .collect(),
+        stuck: heard().filter_map(|(node, report)| Some((node, report.stuck.clone()?))).collect(),
         moving: record.moving.clone(),
         down: None,
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::backup::Backup;
 use stratum_layers::lease::Lease;
 use stratum_net::{Handler, Message, Request};
-use stratum_stack::Replica;
+use stratum_stack::{Replica, StuckEntry};
 use stratum_types::{LogId, NodeId, Position};
 
 use crate::Node;
@@ -46,6 +46,7 @@ pub(crate) struct Report {
     pub problem: Option<String>,
     pub outage: Option<String>,
     pub playing: Option<Playing>,
+    pub stuck: Option<StuckEntry>,
     pub has_disk_failed: bool,
 }
 
@@ -87,6 +88,7 @@ impl Node {
 
 fn report(Hosted { log, replica, load }: Hosted, has_disk_failed: bool) -> Report {
     let status = log.status();
+    let stuck = replica.as_ref().ok().and_then(|replica| replica.as_ref()?.stuck_entry());
     let playing =
         replica.and_then(|replica| replica.as_ref().map(|it| playing(it, load)).transpose());
     let problem = status.awaiting.or(playing.as_ref().err().cloned());
@@ -96,6 +98,7 @@ fn report(Hosted { log, replica, load }: Hosted, has_disk_failed: bool) -> Repor
         problem,
         outage,
         playing: playing.ok().flatten(),
+        stuck,
         has_disk_failed,
     }
 }

@@ -5,7 +5,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use stratum_log::chain_key;
-use stratum_types::{LogId, NodeId};
+use stratum_stack::Skip;
+use stratum_types::{LogId, NodeId, Position};
 
 use super::{Lineage, Move};
 use crate::Location;
@@ -48,6 +49,12 @@ pub(crate) struct ShardRecord {
     /// An operator put it where it is, so it is not moved merely to even things out.
     #[serde(default)]
     pub is_pinned: bool,
+    /// What operators have had every replica leave out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skips: Vec<Skip>,
+    /// A replica that was stuck has since applied up to here, so no earlier entry may be skipped.
+    #[serde(default)]
+    pub skips_closed_below: Position,
 }
 
 impl ShardRecord {
@@ -62,6 +69,8 @@ impl ShardRecord {
             moving,
             replicas_wanted,
             is_pinned,
+            skips: Vec::new(),
+            skips_closed_below: Position::ZERO,
         }
     }
 }

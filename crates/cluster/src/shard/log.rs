@@ -4,8 +4,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use stratum_log::{AppendError, Unavailable, VirtualLog};
 use stratum_net::Peers;
-use stratum_stack::{Failure, FailureKind, Log, Members, Trimmed, Urgency};
-use stratum_types::{NodeId, Position};
+use stratum_stack::{Failure, FailureKind, Log, Members, Skip, Trimmed, Urgency};
+use stratum_types::{LogId, NodeId, Position};
 use tokio::sync::watch;
 
 use crate::Node;
@@ -13,6 +13,7 @@ use crate::placement::{COPIES, majority};
 
 pub(super) struct ShardLog {
     pub node: Node,
+    pub shard: LogId,
     pub log: VirtualLog,
     pub replicas: watch::Receiver<Vec<NodeId>>,
     pub peers: Peers,
@@ -54,6 +55,15 @@ impl Log for ShardLog {
 
     fn trimmed(&self) -> Position {
         self.log.trimmed()
+    }
+
+    fn skips(&self) -> Vec<Skip> {
+        self.node.map().shards.get(&self.shard).map_or(Vec::new(), |record| record.skips.clone())
+    }
+
+    async fn confirm(&self, until: Position, skips: &[Skip]) -> Result<bool, Failure> {
+        let confirmed = self.node.confirm_applied(self.shard, until, skips).await;
+        confirmed.map_err(|why| FailureKind::Unavailable.because(why.to_string()))
     }
 
     fn is_given_up(&self, node: NodeId) -> bool {

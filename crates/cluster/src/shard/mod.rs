@@ -129,6 +129,7 @@ impl Node {
             let store = self.open_store(shard, |why| show(Err(why))).await;
             let log = Arc::new(ShardLog {
                 node: self.clone(),
+                shard,
                 log: log.clone(),
                 replicas: replicas.clone(),
                 peers: self.peers().clone(),

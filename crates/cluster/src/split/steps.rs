@@ -56,6 +56,7 @@ impl Node {
         let record = ShardRecord {
             purpose: Purpose::Databases(FIRST_CHILD_INDEX + heir.0),
             lineage: Lineage { parent: Some(plan.parent), children: Vec::new(), split },
+            skips: Vec::new(),
             ..parent
         };
         self.update(Key::Shard(heir), |taken| taken.is_none().then(|| record.clone())).await?;

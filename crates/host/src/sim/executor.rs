@@ -71,8 +71,7 @@ fn drop_stopped(world: &Shared) -> bool {
 }
 
 fn describe(panic: &(dyn Any + Send), world: &World) -> String {
-    let text = panic.downcast_ref::<String>().map(String::as_str);
-    let text = text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("a panic");
+    let text = crate::contain::message_of(panic);
     let machine = &world.machines[world.tasks.running.unwrap_or(TESTER).machine];
     format!("{text} (on {} at {:.6?})", machine.name, world.now)
 }

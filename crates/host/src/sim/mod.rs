@@ -77,6 +77,11 @@ impl Sim {
         self.world.lock().time_limit = limit;
     }
 
+    /// Without this, a panic fails the run even where a real host would contain it.
+    pub fn contain_panics(&self) {
+        self.world.lock().contains_panics = true;
+    }
+
     /// A host for the test itself, on the machine `test`: a true clock, and no crash or pause.
     pub fn host(&self) -> Host {
         process::host(&self.world, TESTER)

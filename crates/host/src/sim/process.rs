@@ -1,5 +1,6 @@
 //! The simulated [`Machine`], as one process sees it. Once that has crashed, it can change nothing.
 
+use std::any::Any;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use futures::future::BoxFuture;
 use rand::Rng;
 
 use super::clock::Sleep;
+use super::executor::Crashed;
 use super::world::{ProcessId, Shared};
 use crate::{Disk, Host, Instant, Machine, Network, Task, WallTime};
 
@@ -79,6 +81,10 @@ impl Machine for Process {
 
     fn disk(&self) -> Arc<dyn Disk> {
         Arc::new(self.clone())
+    }
+
+    fn may_contain(&self, panic: &(dyn Any + Send)) -> bool {
+        !panic.is::<Crashed>() && self.world.lock().contains_panics
     }
 
     fn mark(&self, path: &'static str) {

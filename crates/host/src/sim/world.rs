@@ -35,6 +35,7 @@ pub(super) struct World {
     /// True time, which no machine can read.
     pub now: Duration,
     pub time_limit: Duration,
+    pub contains_panics: bool,
     pub random: SmallRng,
     pub machines: Vec<MachineState>,
     pub tasks: Tasks,
@@ -75,6 +76,7 @@ impl World {
         let mut world = Self {
             now: Duration::ZERO,
             time_limit: Duration::from_secs(3600),
+            contains_panics: false,
             random: SmallRng::seed_from_u64(seed),
             machines: Vec::new(),
             tasks: Tasks::default(),

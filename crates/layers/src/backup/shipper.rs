@@ -76,10 +76,11 @@ impl Backup {
     ) -> Result<Reach, BackupError> {
         let (mut entries, mut bytes, mut until) = (Vec::new(), 0, last.until);
         while until < goal.until && bytes < SEGMENT_BYTES_MAX {
-            let read = self.context.log().read(until, READ_BYTES_MAX).await.map_err(|Trimmed| {
-                let why = "it fell so far behind that the log was trimmed, and starts afresh";
-                BackupError::Unavailable(why.into())
-            })?;
+            let read =
+                self.context.read_applied(until, READ_BYTES_MAX).await.map_err(|Trimmed| {
+                    let why = "it fell so far behind that the log was trimmed, and starts afresh";
+                    BackupError::Unavailable(why.into())
+                })?;
             until += read.len() as u64;
             bytes += read.iter().map(Bytes::len).sum::<usize>();
             entries.extend(read);

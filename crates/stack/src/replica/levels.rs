@@ -11,6 +11,7 @@ use stratum_host::Instant;
 use stratum_types::{Position, wire};
 use tokio::sync::Notify;
 
+use super::progress::Progress;
 use super::sweep::Finding;
 use super::switches::Switches;
 use crate::entry::unreadable;
@@ -20,8 +21,11 @@ use crate::{
     Txn, View,
 };
 
-/// Bottom up: the switches, the layers, the databases.
-pub(crate) struct Levels(Vec<Level>);
+pub(crate) struct Levels {
+    /// Bottom up: the switches, the layers, the databases.
+    all: Vec<Level>,
+    pub progress: Progress,
+}
 
 pub(crate) struct Level {
     pub name: &'static str,
@@ -36,7 +40,7 @@ pub(crate) struct Level {
 
 impl Levels {
     pub fn new() -> Self {
-        let mut levels = Self(Vec::new());
+        let mut levels = Self { all: Vec::new(), progress: Progress::default() };
         levels.add_layer(Switches);
         levels
     }
@@ -64,7 +68,7 @@ impl Levels {
             panic!("{name:?} and {:?} have the same tag; rename the newer one", other.name);
         }
         let (on, switched) = (AtomicBool::new(starts_on), Notify::new());
-        self.0.push(Level { name, tag, optional, starts_on, is_database, machine, on, switched });
+        self.all.push(Level { name, tag, optional, starts_on, is_database, machine, on, switched });
     }
 
     pub fn find(&self, tag: Tag) -> Result<(usize, &Level), Fault> {
@@ -89,7 +93,7 @@ impl std::ops::Deref for Levels {
     type Target = [Level];
 
     fn deref(&self) -> &[Level] {
-        &self.0
+        &self.all
     }
 }
 

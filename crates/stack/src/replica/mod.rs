@@ -9,12 +9,14 @@ mod leaving;
 mod levels;
 mod load;
 mod player;
+mod progress;
 mod proposer;
 mod rebuild;
 mod recovery;
 mod round_size;
 mod salvage;
 mod shared;
+mod stuck;
 mod sweep;
 mod switches;
 
@@ -31,6 +33,7 @@ pub use self::load::Load;
 pub use self::rebuild::Rebuild;
 pub use self::shared::Condition;
 pub(crate) use self::shared::Shared;
+pub use self::stuck::StuckEntry;
 pub use self::sweep::Sweep;
 use crate::{Database, Failure, Fault, Handle, Layer, Members, Position};
 
@@ -53,6 +56,7 @@ impl Replica {
         let mut tasks = vec![
             host.spawn(replica.clone().keep_playing(loaded)),
             host.spawn(replica.clone().keep_proposing()),
+            host.spawn(replica.clone().note_tail_at_start()),
         ];
         tasks.extend((0..replica.levels.len()).map(|index| {
             let levels = replica.levels.clone();
@@ -62,6 +66,7 @@ impl Replica {
         let running = Task::stopped_by(move || {
             drop((tasks, serving));
             shared.stop(Condition::Halted("it was shut down".into()));
+            shared.stuck.lock().clear();
             shared.inbox.close();
         });
         (replica, running)

@@ -8,21 +8,25 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use stratum_host::Instant;
 use stratum_types::{Position, wire};
 
 use super::Replica;
 use super::inbox::Ticket;
 use super::lag::Lag;
+use super::stuck::Failed;
 use super::switches::Switches;
 use crate::state::{CURSOR, OWNERSHIP, PLAYER};
-use crate::{Entry, Fault, Outcome, Read, Trimmed, Txn, View};
+use crate::{Entry, Fault, Outcome, Read, Skip, Trimmed, Txn, View, skip};
 
 const RUN_BYTES_MAX: usize = 1 << 20;
 
 /// Why playing stopped.
 pub(super) enum Stop {
     Trimmed,
+    /// It cannot go on with these skips, and begins again from its store once there are others.
+    AwaitsSkip(Vec<Skip>),
     Fault(Fault),
 }
 
@@ -30,6 +34,14 @@ impl From<Fault> for Stop {
     fn from(fault: Fault) -> Self {
         Self::Fault(fault)
     }
+}
+
+/// A run that has been applied, and is not in the store yet.
+struct Unstored {
+    txn: Txn,
+    outcomes: Vec<(Ticket, Outcome)>,
+    began: Instant,
+    run_bytes: usize,
 }
 
 /// A run that is in the store and has not been shown yet.
@@ -54,6 +66,7 @@ impl Replica {
     /// Reads the store's cursor, and has every layer reload.
     pub(super) fn reload(&self) -> Result<View, Fault> {
         let view = self.stored()?;
+        skip::check_obeyed(&view, &self.shared.log.skips())?;
         for level in self.levels.iter() {
             level.machine.load(&view.clone().of(level.tag))?;
         }
@@ -62,7 +75,7 @@ impl Replica {
     }
 
     pub(super) async fn play(&self, mut view: View) -> Result<Infallible, Stop> {
-        let mut entries = VecDeque::new();
+        let (mut entries, mut skips) = (VecDeque::new(), Vec::new());
         loop {
             tokio::select! {
                 biased;
@@ -70,13 +83,52 @@ impl Replica {
                 ready = self.until_playable(view.position(), &mut entries) => ready?,
             }
             self.note_lag(view.position());
-            let replica = self.clone();
-            let applying = move || replica.apply(view, &mut entries).map(|run| (run, entries));
+            let known = self.shared.log.skips();
+            if known != skips {
+                skip::check_obeyed(&view, &known)?;
+                skips = known;
+            }
             let run;
-            (run, entries) = self.shared.peers.host().isolate(applying).await?;
+            (run, entries) = self.apply_and_store(view, entries, &skips).await?;
             view = self.show(run)?;
             self.note_lag(view.position());
         }
+    }
+
+    /// Does so on an apply thread, in one visit unless the replica has been stuck. Returns the
+    /// entries that are left.
+    async fn apply_and_store(
+        &self,
+        base: View,
+        mut entries: VecDeque<Bytes>,
+        skips: &[Skip],
+    ) -> Result<(Run, VecDeque<Bytes>), Stop> {
+        let (view, own_skips) = (base.clone(), skips.to_vec());
+        let applying = self.isolate(move |replica| {
+            let run = replica.apply(view, &mut entries, &own_skips)?;
+            let may_store = replica.may_store(run.txn.position());
+            Ok((if may_store { Ok(replica.store(run)?) } else { Err(run) }, entries))
+        });
+        let (unconfirmed, entries) = match self.watch(&base, applying).await {
+            Ok((Ok(run), entries)) => return Ok((run, entries)),
+            Ok((Err(unconfirmed), entries)) => (unconfirmed, entries),
+            Err(Failed::Fault(fault)) => return Err(fault.into()),
+            Err(Failed::Panic(point, panic)) => {
+                self.halt_at(&base, point, Some(panic)).await;
+                return Err(Stop::AwaitsSkip(skips.to_vec()));
+            }
+        };
+        if !self.confirm(unconfirmed.txn.position(), skips).await? {
+            return Err(Stop::AwaitsSkip(skips.to_vec()));
+        }
+        let run = self.isolate(|replica| replica.store(unconfirmed)).await.map_err(Fault::from)?;
+        if self.stuck_entry().is_some() {
+            // What seemed to hang was only slow.
+            self.shared.until_reported().now_or_never().map_or(Ok(()), Err)?;
+            self.shared.stuck.lock().clear();
+            self.shared.resume(base);
+        }
+        Ok((run, entries))
     }
 
     /// Waits until `entries` begins with the one at `position`, and no layer holds it back.
@@ -106,13 +158,18 @@ impl Replica {
         self.levels.iter().filter_map(|level| level.machine.hold(position)).max()
     }
 
-    /// Applies as many of `entries` as it may, and stores the result with the cursor.
-    fn apply(&self, base: View, entries: &mut VecDeque<Bytes>) -> Result<Run, Fault> {
+    /// Applies as many of `entries` as it may.
+    fn apply(
+        &self,
+        base: View,
+        entries: &mut VecDeque<Bytes>,
+        skips: &[Skip],
+    ) -> Result<Unstored, Fault> {
         let mut txn = Txn::new(base, PLAYER, self.levels.iter().map(|level| level.name));
         let host = self.shared.peers.host();
         let (began, mut run_bytes, mut outcomes) = (host.now(), 0, Vec::new());
         while !txn.run_ends() && !entries.is_empty() && self.held_until(txn.position()).is_none() {
-            let bytes = entries.pop_front().unwrap_or_default();
+            let bytes = skip::fold(skips, txn.position(), entries.pop_front().unwrap_or_default());
             run_bytes += bytes.len();
             let (ticket, outcome) = self.apply_entry(&mut txn, &bytes)?;
             txn.end_entry()?;
@@ -120,7 +177,14 @@ impl Replica {
                 outcomes.push((ticket, outcome));
             }
         }
-        let view = self.store_run(&mut txn)?;
+        Ok(Unstored { txn, outcomes, began, run_bytes })
+    }
+
+    fn store(
+        &self,
+        Unstored { mut txn, outcomes, began, run_bytes }: Unstored,
+    ) -> Result<Run, Fault> {
+        let (host, view) = (self.shared.peers.host(), self.store_run(&mut txn)?);
         let tallies = self.levels.iter().zip(txn.tallies());
         let commands = tallies.filter(|(level, _)| level.machine.is_database());
         let commands = commands.map(|(_, it)| it.applied).sum();
@@ -136,14 +200,21 @@ impl Replica {
         txn: &mut Txn,
         bytes: &[u8],
     ) -> Result<(Ticket, Outcome), Fault> {
-        let mut entry = Entry::new(bytes, &self.levels);
+        let (progress, (skips, bytes)) = (&self.levels.progress, skip::unfold(txn, bytes)?);
+        let mut entry = Entry::new(bytes, &self.levels, &skips);
         let ticket = entry.take()?;
+        if skips.iter().any(|skip| skip.command.is_none()) {
+            return Ok((ticket, skip::refusal()));
+        }
+        progress.begin_entry(txn.position());
         let outcome = entry.apply(txn)?;
         if txn.has_asks() {
-            for level in self.levels.iter().rev() {
-                txn.as_owner(level.tag, |txn| level.machine.serve_asks(txn))?;
+            for (index, level) in self.levels.iter().enumerate().rev() {
+                let serve = |txn: &mut Txn| level.machine.serve_asks(txn);
+                progress.within(index, || txn.as_owner(level.tag, serve))?;
             }
         }
+        progress.end_entry();
         Ok((ticket, outcome))
     }
 

@@ -98,9 +98,9 @@ impl Rebuild<'_> {
                 "the entries from {from} do not follow on from {at}"
             )));
         }
-        let replica = self.replica.clone();
-        let replaying = move || replica.replay(view, &entries[(at - from) as usize..], until);
-        let replayed = self.replica.shared.peers.host().isolate(replaying).await?;
+        let replaying =
+            move |replica: &Replica| replica.replay(view, &entries[(at - from) as usize..], until);
+        let replayed = self.replica.isolate(replaying).await?;
         self.loaded = replayed.map(|view| (view, earlier + bytes));
         Ok(self.loaded.is_some())
     }

@@ -20,12 +20,15 @@ const REPLAY_PAUSE: Duration = Duration::from_millis(100);
 impl Replica {
     /// `loaded` is the result of the first [`reload`](Self::reload).
     pub(super) async fn keep_playing(self, mut loaded: Result<View, Fault>) {
+        loaded = self.read_marker().await.and(loaded);
         loop {
             let Err(stop) = match loaded {
                 Ok(view) => self.play(view).await,
                 Err(fault) => Err(fault.into()),
             };
-            if let Err(fault) = self.recover(stop).await {
+            let recovered = self.recover(stop).await;
+            self.shared.stuck.lock().clear();
+            if let Err(fault) = recovered {
                 tracing::error!(shard = %self.shared.shard, "the replica has stopped: {fault}");
                 return self.shared.stop(Condition::Halted(fault.to_string()));
             }
@@ -41,6 +44,11 @@ impl Replica {
         let (host, store) = (self.shared.peers.host(), self.shared.store.clone());
         let why = match stop {
             Stop::Fault(fatal @ Fault::Fatal(_)) => return Err(fatal),
+            Stop::AwaitsSkip(skips) => {
+                self.until_skips_differ(&skips).await;
+                self.shared.stop(Condition::Loading);
+                return Ok(());
+            }
             Stop::Trimmed => "the log was trimmed past it".to_owned(),
             Stop::Fault(Fault::Damaged(why)) => {
                 tracing::error!(shard = %self.shared.shard, "the replica must rebuild: {why}");

@@ -15,6 +15,7 @@ use super::Levels;
 use super::inbox::Inbox;
 use super::lag::Lag;
 use super::load::Counts;
+use super::stuck::Stuck;
 use crate::{Failure, FailureKind, Fault, Log, Parts, View};
 
 /// A read that this replica cannot catch up to by then is better off at another.
@@ -61,6 +62,7 @@ pub(crate) struct Shared {
     pub nudged: Notify,
     pub lag: Mutex<Lag>,
     pub counts: Counts,
+    pub(super) stuck: Mutex<Stuck>,
     pub pins: Mutex<Vec<Position>>,
     pub is_leaving: AtomicBool,
     pub left: Notify,
@@ -84,6 +86,7 @@ impl Shared {
             condition: watch::Sender::new(Condition::Loading),
             nudged: Notify::new(),
             lag: Mutex::default(),
+            stuck: Mutex::default(),
             pins: Mutex::default(),
             is_leaving: AtomicBool::new(false),
             left: Notify::new(),

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use stratum_types::{NodeId, Position};
 use tokio::sync::watch;
 
-use crate::{Failure, FailureKind, Log, Members, Trimmed, Urgency};
+use crate::{Failure, FailureKind, Log, Members, Skip, Trimmed, Urgency};
 
 /// The replicas are `n1`, `n2` and so on, and `n1` leads. It works on any host.
 #[derive(Clone)]
@@ -23,6 +23,9 @@ struct State {
     delayed: BTreeMap<NodeId, Vec<Bytes>>,
     barriers: u64,
     barriers_held: bool,
+    skips: Vec<Skip>,
+    skips_closed_below: Position,
+    confirmations_held: bool,
 }
 
 impl State {
@@ -46,6 +49,9 @@ impl FakeLog {
             delayed: BTreeMap::new(),
             barriers: 0,
             barriers_held: false,
+            skips: Vec::new(),
+            skips_closed_below: Position::ZERO,
+            confirmations_held: false,
         })))
     }
 
@@ -93,6 +99,19 @@ impl FakeLog {
             state.kept.drain(..(before - state.trimmed) as usize);
             state.trimmed = before;
         });
+    }
+
+    /// As an operator does. Returns false if a replica has confirmed the entry first.
+    pub fn skip(&self, skip: Skip) -> bool {
+        self.0.send_if_modified(|state| {
+            let is_open = skip.position >= state.skips_closed_below;
+            state.skips.extend(is_open.then_some(skip));
+            is_open
+        })
+    }
+
+    pub fn hold_confirmations(&self, held: bool) {
+        self.0.send_modify(|state| state.confirmations_held = held);
     }
 
     /// What no log may do.
@@ -179,6 +198,21 @@ impl Log for Access {
 
     fn trimmed(&self) -> Position {
         self.state.borrow().trimmed
+    }
+
+    fn skips(&self) -> Vec<Skip> {
+        self.state.borrow().skips.clone()
+    }
+
+    async fn confirm(&self, until: Position, skips: &[Skip]) -> Result<bool, Failure> {
+        self.check()?;
+        let _ = self.state.subscribe().wait_for(|state| !state.confirmations_held).await;
+        Ok(self.state.send_if_modified(|state| {
+            if state.skips == skips {
+                state.skips_closed_below = state.skips_closed_below.max(until);
+            }
+            state.skips == skips
+        }))
     }
 
     fn members(&self) -> Members {

@@ -1,7 +1,8 @@
 //! `stratum shard`.
 
 use anyhow::ensure;
-use stratum_types::{LogId, NodeId};
+use stratum_cluster::SkipRequest;
+use stratum_types::{LogId, NodeId, Position};
 
 use super::listed;
 use crate::admin_client::AdminClient;
@@ -42,6 +43,14 @@ enum Command {
         /// [default: the usual number]
         count: Option<usize>,
     },
+    /// Leave out a command that panics or hangs on every replica; `stratum status` names its entry
+    Skip {
+        shard: LogId,
+        entry: u64,
+        /// Go on without the word of these replicas. If one had applied the entry, that is undone
+        #[arg(long, value_name = "NODE", value_delimiter = ',')]
+        without: Vec<NodeId>,
+    },
     /// Have the replicas of every shard compare their states
     Verify,
 }
@@ -64,6 +73,16 @@ impl Args {
             Command::Unpin { shard } => admin.post(&format!("/v1/shards/{shard}/unpin"), &()),
             Command::Replicas { shard, count } => {
                 admin.post(&format!("/v1/shards/{shard}/replicas"), &Replicas { count })
+            }
+            Command::Skip { shard, entry, without } => {
+                let request = SkipRequest { position: Position(entry), without };
+                let hung: Vec<NodeId> =
+                    admin.post(&format!("/v1/shards/{shard}/skip"), &request)?;
+                println!("{shard} skips what is stuck in entry {entry}");
+                if !hung.is_empty() {
+                    println!("it still hangs on {}; restart them, one at a time", listed(&hung));
+                }
+                Ok(())
             }
             Command::Verify => verify(&admin),
         }

@@ -8,7 +8,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use stratum_cluster::{
     AdminError, Event, Founding, Node, NodeStatus, Overview, Purpose, Recovered, ReplicaFigures,
-    ShardStatus, Verification,
+    ShardStatus, SkipRequest, Verification,
 };
 use stratum_log::{Chain, Change};
 use stratum_types::{LogId, NodeId};
@@ -32,6 +32,7 @@ pub(super) fn routes(node: Node, config: &Config) -> Router {
         .route("/v1/shards/{id}/chain", get(chain))
         .route("/v1/shards/{id}/figures", get(figures))
         .route("/v1/shards/{id}/seal", post(seal))
+        .route("/v1/shards/{id}/skip", post(skip_entry))
         .route("/v1/shards/{id}/split", post(split_shard))
         .route("/v1/shards/{id}/switch", post(switch_log))
         .route("/v1/shards/{id}/move", post(move_shard))
@@ -199,6 +200,14 @@ async fn seal(
     reply(
         node.reconfigure(shard, Change { sequencer, ..Change::because("an operator asked") }).await,
     )
+}
+
+async fn skip_entry(
+    State(node): State<Node>,
+    Path(shard): Path<LogId>,
+    Json(request): Json<SkipRequest>,
+) -> Reply<Vec<NodeId>> {
+    reply(node.skip_entry(shard, request).await)
 }
 
 async fn split_shard(State(node): State<Node>, Path(shard): Path<LogId>) -> Reply<LogId> {

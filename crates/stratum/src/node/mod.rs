@@ -84,7 +84,9 @@ fn prepare_process(format: LogFormat) {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);
-        std::process::abort();
+        if !stratum_host::is_panic_contained() {
+            std::process::abort();
+        }
     }));
 
     // Catching this makes a file that may not grow an error of that write, as a full disk is.

@@ -17,10 +17,25 @@ pub(super) fn of(Overview { nodes, shards, .. }: &Overview) -> Vec<Finding> {
     let working =
         BTreeSet::from_iter(nodes.iter().filter(|it| nodes::works(it)).map(|it| it.member.id));
     let serving = Vec::from_iter(shards.iter().filter(|shard| shard.down.is_none()));
+    let down = shards.iter().filter(|shard| shard.down.is_some());
+    let (halted, down): (Vec<_>, Vec<_>) = down.partition(|shard| !shard.stuck.is_empty());
     let findings = [
-        gather(Down, &Vec::from_iter(shards), ["is down", "are down"], LOST_MAJORITY, |it| {
-            it.down.clone()
-        }),
+        gather(
+            Down,
+            &halted,
+            ["is stuck at an entry", "are stuck at entries"],
+            "Nothing is lost. Restart its nodes with a build that can apply the entry, or leave it \
+             out with `stratum shard skip`. See docs/runbook.md#a-stuck-entry.",
+            stuck,
+        ),
+        gather(
+            Warning,
+            &serving,
+            ["has a replica that is stuck at an entry", "have replicas that are stuck at entries"],
+            "Restart that node with the build that the others run. See docs/runbook.md#a-stuck-entry.",
+            stuck,
+        ),
+        gather(Down, &down, ["is down", "are down"], LOST_MAJORITY, |it| it.down.clone()),
         gather(
             Warning,
             &serving,
@@ -107,9 +122,15 @@ fn missing_copies(shard: &ShardStatus, working: &BTreeSet<NodeId>) -> Option<Str
 fn awaited(shard: &ShardStatus, working: &BTreeSet<NodeId>) -> Option<String> {
     let is_out = |word: &str| word.parse().is_ok_and(|node| !working.contains(&node));
     let is_news = |problem: &str| !problem.split(|it: char| !it.is_alphanumeric()).any(is_out);
-    let mut problems = shard.problems.iter();
+    let mut problems = shard.problems.iter().filter(|(node, _)| !shard.stuck.contains_key(node));
     let (node, problem) = problems.find(|(node, it)| working.contains(node) && is_news(it))?;
     Some(format!("{node} says: {problem}"))
+}
+
+fn stuck(shard: &ShardStatus) -> Option<String> {
+    let first = shard.stuck.values().min_by_key(|entry| entry.skip.position)?;
+    let alike = shard.stuck.iter().filter(|(_, entry)| entry.skip == first.skip);
+    Some(format!("on {}, {first}", named(&Vec::from_iter(alike.map(|(node, _)| node)))))
 }
 
 fn laggard(shard: &ShardStatus) -> Option<String> {

@@ -1,0 +1,263 @@
+//! An entry that panics or hangs in apply. It halts this replica, and nothing else.
+//!
+//! An operator may [`Skip`] it only if no replica has ever applied it. So a replica that has been
+//! stuck at an entry stores nothing more until [`Log::confirm`](crate::Log::confirm) has ruled
+//! out another skip. A marker file keeps that rule in force across restarts.
+
+use std::fmt;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::pin::pin;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_host::Gauge;
+use stratum_store::StoreError;
+use stratum_types::{Position, wire};
+
+use super::progress::Point;
+use super::{Condition, Replica};
+use crate::{Fault, Skip, View};
+
+/// A command hangs if it is still running after so many checks. They are counted, and not timed, so
+/// that a pause of the whole process is no hang.
+const HANG_CHECKS: u32 = 5;
+const HANG_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// No position, in the gauge.
+const NOT_STUCK: i64 = -1;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StuckEntry {
+    /// What would get a replica past it.
+    pub skip: Skip,
+    /// The name of the database or layer.
+    pub level: String,
+    /// `None` for a hang.
+    pub panic: Option<String>,
+    /// False if the replica may have applied it before a restart or a rebuild, and lost the result.
+    pub was_never_applied: bool,
+}
+
+impl fmt::Display for StuckEntry {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { skip: Skip { position, command, .. }, level, panic, .. } = self;
+        match command {
+            Some(command) => write!(f, "command {command} of entry {position}")?,
+            None => write!(f, "entry {position}")?,
+        }
+        let kind = if command.is_some() { "database" } else { "layer" };
+        match panic {
+            Some(panic) => write!(f, " panicked in the {kind} `{level}`: {panic:.200}"),
+            None => write!(f, " hangs in the {kind} `{level}`"),
+        }
+    }
+}
+
+/// Why work on an apply thread gave no result.
+pub(super) enum Failed {
+    Panic(Point, String),
+    Fault(Fault),
+}
+
+/// For work in which no entry can be skipped.
+impl From<Failed> for Fault {
+    fn from(failed: Failed) -> Self {
+        match failed {
+            Failed::Panic(at, panic) => {
+                Self::Fatal(format!("entry {} panicked: {panic}", at.position))
+            }
+            Failed::Fault(fault) => fault,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Stuck {
+    /// Why the replica is halted just now.
+    entry: Option<(StuckEntry, Shown)>,
+    /// Every batch must be confirmed before it is stored, up to the first that passes this.
+    unconfirmed: Option<Position>,
+    /// What the marker file says: that this node has applied nothing from here on.
+    marker: Option<Position>,
+    /// Its earlier incarnations applied nothing from here on, and this one nothing from there.
+    untouched_from: Option<Position>,
+    stored_until: Position,
+}
+
+/// Clears the gauge when the replica goes on, or goes away.
+struct Shown(Gauge);
+
+impl Drop for Shown {
+    fn drop(&mut self) {
+        self.0.set(NOT_STUCK);
+    }
+}
+
+impl Stuck {
+    pub fn clear(&mut self) {
+        self.entry = None;
+    }
+
+    fn note_untouched_from(&mut self, position: Position) {
+        self.untouched_from = Some(self.untouched_from.map_or(position, |it| it.min(position)));
+    }
+}
+
+impl Replica {
+    /// The entry that has halted this replica, if one has.
+    pub fn stuck_entry(&self) -> Option<StuckEntry> {
+        self.shared.stuck.lock().entry.as_ref().map(|(entry, _)| entry.clone())
+    }
+
+    /// How far this replica is known to have applied, even if it is not playing now.
+    pub fn furthest_applied(&self) -> Position {
+        let stored = self.stored().map_or(Position::ZERO, |view| view.position());
+        stored.max(self.shared.stuck.lock().stored_until)
+    }
+
+    /// What is committed after this replica's start, no earlier incarnation can have applied.
+    pub(super) async fn note_tail_at_start(self) {
+        self.gauge("").set(NOT_STUCK);
+        loop {
+            match self.shared.log.barrier().await {
+                Ok(tail) => return self.shared.stuck.lock().note_untouched_from(tail),
+                Err(_) => self.shared.peers.host().sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    pub(super) async fn read_marker(&self) -> Result<(), Fault> {
+        let (host, path) = (self.shared.peers.host(), self.marker_path());
+        let disk = host.disk();
+        let read = host.unblock(move || disk.read_whole(&path)).await.map_err(StoreError::from)?;
+        if let Some(position) = read.map(|bytes| wire::decode(&bytes)).transpose()? {
+            let stuck = &mut *self.shared.stuck.lock();
+            (stuck.marker, stuck.unconfirmed) = (Some(position), Some(position));
+            stuck.note_untouched_from(position);
+        }
+        Ok(())
+    }
+
+    /// Runs `work` on an apply thread. After a failure the layers must reload.
+    pub(super) async fn isolate<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Self) -> Result<T, Fault> + Send + 'static,
+    ) -> Result<T, Failed> {
+        let replica = self.clone();
+        self.levels.progress.end_entry();
+        let contained = move || replica.shared.peers.host().contain_panic(|| work(&replica));
+        match (self.shared.peers.host().isolate(contained).await, self.levels.progress.point()) {
+            (Ok(result), _) => result.map_err(Failed::Fault),
+            (Err(panic), Some(point)) => Err(Failed::Panic(point, panic)),
+            (Err(panic), None) => {
+                let why = format!("it panicked while saving what it had applied: {panic}");
+                Err(Failed::Fault(Fault::Fatal(why)))
+            }
+        }
+    }
+
+    /// Awaits the apply of a batch on top of `base`, and halts the replica meanwhile if that hangs.
+    pub(super) async fn watch<T>(&self, base: &View, applying: impl Future<Output = T>) -> T {
+        let (mut applying, mut last, mut checks) = (pin!(applying), None, 0);
+        loop {
+            let host = self.shared.peers.host();
+            if let Ok(result) = host.timeout(HANG_CHECK_INTERVAL, &mut applying).await {
+                return result;
+            }
+            let point = self.levels.progress.point();
+            checks = if std::mem::replace(&mut last, point) == point { checks + 1 } else { 1 };
+            if let (Some(point), HANG_CHECKS) = (point, checks) {
+                self.halt_at(base, point, None).await;
+            }
+        }
+    }
+
+    /// Does nothing if the apply thread has moved on from `point`.
+    pub(super) async fn halt_at(&self, base: &View, point: Point, panic: Option<String>) {
+        let (position, level) = (point.position, &self.levels[point.level]);
+        let command = point.commands.checked_sub(1).filter(|_| level.is_database);
+        let skip = Skip { era: base.era().unwrap_or_default(), position, command };
+        let is_untouched = {
+            let stuck = &mut *self.shared.stuck.lock();
+            if self.levels.progress.point() != Some(point) {
+                return;
+            }
+            stuck.unconfirmed = stuck.unconfirmed.max(Some(position));
+            stuck.untouched_from.is_some_and(|from| position >= from.max(stuck.stored_until))
+        };
+        let level = level.name;
+        let mut entry = StuckEntry { skip, level: level.into(), panic, was_never_applied: false };
+        let why = format!("{entry}; see docs/runbook.md#a-stuck-entry");
+        tracing::error!(shard = %self.shared.shard, "the replica has stopped: {why}");
+        self.shared.stop(Condition::Halted(why));
+        entry.was_never_applied = is_untouched && self.write_marker(position).await;
+        let gauge = self.gauge(level);
+        let mut stuck = self.shared.stuck.lock();
+        stuck.clear();
+        gauge.set(position.0 as i64);
+        stuck.entry = Some((entry, Shown(gauge)));
+    }
+
+    /// Says whether the marker is now at `position`. It never moves back, since an operator may be
+    /// acting on it.
+    async fn write_marker(&self, position: Position) -> bool {
+        let marker = self.shared.stuck.lock().marker;
+        if marker >= Some(position) {
+            return marker == Some(position);
+        }
+        self.shared.stuck.lock().marker = Some(position);
+        let (host, path) = (self.shared.peers.host(), self.marker_path());
+        let disk = host.disk();
+        host.unblock(move || disk.replace_whole(&path, &wire::encode(&position))).await.is_ok()
+    }
+
+    pub(super) async fn until_skips_differ(&self, from: &[Skip]) {
+        while self.shared.log.skips() == from {
+            self.shared.peers.host().sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// For the apply thread, with a batch that ends at `until`. If not, it must be confirmed first.
+    pub(super) fn may_store(&self, until: Position) -> bool {
+        let stuck = &mut *self.shared.stuck.lock();
+        let may = stuck.unconfirmed.is_none();
+        if may {
+            stuck.stored_until = stuck.stored_until.max(until);
+        }
+        may
+    }
+
+    /// Says whether a batch that ends at `until`, and was applied with `skips`, may be stored.
+    pub(super) async fn confirm(&self, until: Position, skips: &[Skip]) -> Result<bool, Fault> {
+        let host = self.shared.peers.host();
+        loop {
+            match self.shared.log.confirm(until, skips).await {
+                Ok(true) => break,
+                Ok(false) => return Ok(false),
+                Err(_) => host.sleep(RETRY_PAUSE).await,
+            }
+        }
+        if self.shared.stuck.lock().marker.take_if(|marker| *marker < until).is_some() {
+            let (disk, path) = (host.disk(), self.marker_path());
+            let removing = move || match disk.remove(&path) {
+                Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+                _ => disk.sync_dir(Path::new("")),
+            };
+            host.unblock(removing).await.map_err(StoreError::from)?;
+        }
+        let stuck = &mut *self.shared.stuck.lock();
+        stuck.unconfirmed.take_if(|position| *position < until);
+        stuck.stored_until = stuck.stored_until.max(until);
+        Ok(true)
+    }
+
+    fn marker_path(&self) -> PathBuf {
+        format!("stuck-{}", self.shared.shard).into()
+    }
+
+    fn gauge(&self, level: &str) -> Gauge {
+        let help = "The position of an entry that panicked or hangs in apply, or -1";
+        self.shared.metrics.labelled("layer", level).gauge("stuck_entry", help)
+    }
+}

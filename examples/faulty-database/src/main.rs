@@ -1,0 +1,79 @@
+//! `stratum`, with a counter that has two bugs. `docs/runbook.md#a-stuck-entry` is the way out.
+
+use std::process::ExitCode;
+
+use axum::extract::State;
+use axum::{Json, Router, http::StatusCode, routing::get};
+use serde::{Deserialize, Serialize};
+use stratum::node::config::Config;
+use stratum::node::{self, Node};
+use stratum_stack::{Abort, Database, Failure, Fault, Handle, Read, Stack, Txn};
+
+fn main() -> ExitCode {
+    stratum::main(Faulty { is_mended: std::env::var_os("MENDED").is_some() })
+}
+
+#[derive(Clone, Copy)]
+struct Faulty {
+    /// Stands for a later build.
+    is_mended: bool,
+}
+
+/// Each is meant to add one.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Command {
+    Add,
+    Panic,
+    Hang,
+}
+
+fn count(state: &impl Read) -> Result<u64, Fault> {
+    Ok(state.get_value(b"count")?.unwrap_or(0))
+}
+
+impl Database for Faulty {
+    const NAME: &'static str = "faulty";
+    type Command = Command;
+    type Reply = u64;
+    type Rejection = ();
+    type Event = ();
+
+    fn apply(&self, txn: &mut Txn, command: Command, _: &mut Vec<()>) -> Result<u64, Abort<()>> {
+        let count = count(txn)? + 1;
+        txn.put_value(b"count", &count);
+        match command {
+            Command::Panic if !self.is_mended => panic!("this is the bug"),
+            Command::Hang if !self.is_mended => loop {
+                std::thread::park();
+            },
+            _ => Ok(count),
+        }
+    }
+}
+
+impl stratum::Extension for Faulty {
+    fn stack(&self, standard: Stack) -> Stack {
+        standard.serve(*self)
+    }
+
+    async fn serve(&self, node: &Node, config: &Config) -> anyhow::Result<()> {
+        let routes = Router::new().route("/count", get(read).post(write));
+        node::serve_http_door(node, config, |counter| routes.clone().with_state(counter)).await
+    }
+}
+
+type Response = Result<Json<Option<u64>>, (StatusCode, String)>;
+
+async fn write(State(counter): State<Handle<Faulty>>, Json(command): Json<Command>) -> Response {
+    counter.propose(&command).await.map(|answer| Json(answer.ok())).map_err(failed)
+}
+
+async fn read(State(counter): State<Handle<Faulty>>) -> Response {
+    let view = counter.read().await.map_err(failed)?;
+    count(&view).map(|count| Json(Some(count))).map_err(|fault| failed(counter.report(fault)))
+}
+
+fn failed(Failure { kind, message }: Failure) -> (StatusCode, String) {
+    (StatusCode::CONFLICT, format!("{kind:?}: {message}"))
+}

@@ -1,0 +1,147 @@
+//! `docs/runbook.md#a-stuck-entry`, on real processes.
+
+use std::fs;
+use std::process::Command;
+
+use anyhow::{Context, ensure};
+use stratum::admin_client::AdminClient;
+use stratum::node::config::{Config, Port};
+use stratum::scratch_cluster::{ScratchCluster, comes_true, eventually};
+use stratum_stack::StuckEntry;
+use stratum_types::NodeId;
+
+const PROGRAM: &str = env!("CARGO_BIN_EXE_faulty");
+const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+fn start(options: &[&str]) -> ScratchCluster {
+    let cluster = ScratchCluster::start(PROGRAM, 3, options).unwrap();
+    assert_count(&cluster, 0);
+    assert_eq!(send(&cluster, NodeId(1), "add").unwrap(), 1);
+    cluster
+}
+
+fn frontend(cluster: &ScratchCluster, node: NodeId) -> AdminClient {
+    let config = Config::read(&cluster.folder().join(format!("{node}.toml"))).unwrap();
+    AdminClient::new(vec![config.address(Port::Extension)], &cluster.dialer())
+}
+
+fn send(cluster: &ScratchCluster, node: NodeId, command: &str) -> anyhow::Result<u64> {
+    frontend(cluster, node).post("/count", &command)
+}
+
+fn assert_count(cluster: &ScratchCluster, expected: u64) {
+    for node in cluster.ids() {
+        let count: u64 = eventually(|| frontend(cluster, node).get("/count")).unwrap();
+        assert_eq!(count, expected, "on {node}");
+    }
+}
+
+/// What a command prints, or why it failed.
+fn run(cluster: &ScratchCluster, words: &str) -> anyhow::Result<String> {
+    let mut command = Command::new(PROGRAM);
+    let output =
+        command.args(words.split(' ')).env("STRATUM_CLUSTER", cluster.file_path()).output()?;
+    let said = String::from_utf8([output.stdout, output.stderr].concat())?;
+    ensure!(output.status.success(), said);
+    Ok(said)
+}
+
+fn refusal(result: anyhow::Result<impl std::fmt::Debug>) -> String {
+    format!("{:#}", result.unwrap_err())
+}
+
+fn until_stuck(cluster: &ScratchCluster, nodes: &[NodeId]) -> StuckEntry {
+    let stuck = eventually(|| {
+        let stuck = cluster.status()?.shards.remove(0).status.stuck;
+        ensure!(stuck.keys().eq(nodes), "{stuck:?}");
+        stuck.into_values().next().context("none")
+    });
+    stuck.unwrap()
+}
+
+#[test]
+fn a_panic_halts_one_shard_until_it_is_skipped_everywhere_and_in_the_backup() {
+    let mut cluster = start(&["--shards", "2"]);
+    let backup = cluster.folder().join("backup").display().to_string();
+    for words in ["table create t --shards 2", &format!("backup start {backup}"), "backup wait"] {
+        run(&cluster, words).unwrap();
+    }
+    assert!(refusal(send(&cluster, NodeId(1), "panic")).contains("OutcomeUnknown"));
+    let entry = until_stuck(&cluster, &NODES).skip.position;
+
+    let words =
+        format!("command 0 of entry {entry} panicked in the database `faulty`: this is the bug");
+    let status = run(&cluster, "status").unwrap_or_else(|said| said.to_string());
+    assert!(status.contains("s1 is stuck at an entry") && status.contains(&words), "{status}");
+    assert!(fs::read_to_string(cluster.log_path(NodeId(2))).unwrap().contains(&words));
+    let gauge = format!("stratum_stuck_entry{{shard=\"s1\",layer=\"faulty\"}} {entry}\n");
+    assert!(cluster.admin().get_text("/metrics").unwrap().contains(&gauge));
+    run(&cluster, "shard split s2").expect("the other shard goes on");
+
+    cluster.terminate(NodeId(2)).unwrap();
+    cluster.restart(NodeId(2)).unwrap();
+    assert_eq!(until_stuck(&cluster, &NODES).skip.position, entry);
+
+    cluster.kill(NodeId(3));
+    let skip = format!("shard skip s1 {entry}");
+    assert!(comes_true(|| refusal(run(&cluster, &skip)).contains("n3 does not answer. A client")));
+    eventually(|| run(&cluster, &format!("{skip} --without n3"))).unwrap();
+    // Even a build that could apply the entry leaves it out.
+    cluster.restart_with(NodeId(3), &[("MENDED", "1".as_ref())]).unwrap();
+    assert_count(&cluster, 1);
+    assert_eq!(send(&cluster, NodeId(2), "add").unwrap(), 2);
+    cluster.wipe(NodeId(1)).and_then(|()| cluster.restart(NodeId(1))).unwrap();
+    assert_count(&cluster, 2);
+    assert!(comes_true(|| cluster.verify().is_ok()));
+
+    eventually(|| run(&cluster, "backup wait")).unwrap();
+    let mut restore = Command::new(PROGRAM);
+    restore.args(["restore", &backup]).env("MENDED", "1");
+    assert_count(&ScratchCluster::launch(restore, 1).unwrap(), 2);
+}
+
+#[test]
+fn a_hang_is_named_holds_up_no_shutdown_and_can_be_skipped() {
+    let mut cluster = start(&["--shards", "2"]);
+    run(&cluster, "table create t --shards 2").unwrap();
+    assert!(refusal(send(&cluster, NodeId(1), "hang")).contains("OutcomeUnknown"));
+    let entry = until_stuck(&cluster, &NODES);
+    let position = entry.skip.position;
+    assert_eq!(
+        entry.to_string(),
+        format!("command 0 of entry {position} hangs in the database `faulty`")
+    );
+    run(&cluster, "shard split s2").expect("the other shard goes on");
+
+    let said = run(&cluster, &format!("shard skip s1 {position}")).unwrap();
+    assert!(said.contains("restart them"), "{said}");
+    for node in NODES {
+        cluster.terminate(node).unwrap();
+        cluster.restart(node).unwrap();
+        eventually(|| cluster.admin_at(node).get_text("/healthz")).unwrap();
+    }
+    assert_count(&cluster, 1);
+    assert!(comes_true(|| cluster.verify().is_ok()));
+}
+
+#[test]
+fn an_entry_that_one_replica_has_acknowledged_is_not_skipped() {
+    let mut cluster = start(&["--tune", "flush_every='1h'"]);
+    let mended = [("MENDED", "1".as_ref())];
+    cluster.restart_with(NodeId(3), &mended).unwrap();
+    assert_count(&cluster, 1);
+    assert_eq!(send(&cluster, NodeId(3), "panic").unwrap(), 2);
+    let skip = format!("shard skip s1 {}", until_stuck(&cluster, &NODES[..2]).skip.position);
+    assert!(refusal(run(&cluster, &format!("{skip} --without n3"))).contains("n3 has applied"));
+
+    // It loses what it had not flushed, and is then stuck like the others.
+    cluster.restart(NodeId(3)).unwrap();
+    until_stuck(&cluster, &NODES);
+    assert!(refusal(run(&cluster, &skip)).contains("n3 may have applied it"));
+
+    for node in NODES {
+        cluster.restart_with(node, &mended).unwrap();
+        eventually(|| cluster.admin_at(node).get_text("/healthz")).unwrap();
+    }
+    assert_count(&cluster, 2);
+}

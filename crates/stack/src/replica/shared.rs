@@ -15,6 +15,7 @@ use super::Levels;
 use super::inbox::Inbox;
 use super::lag::Lag;
 use super::load::Counts;
+use super::stuck::Stuck;
 use crate::query::ReadTurns;
 use crate::state::RangeCache;
 use crate::{Failure, FailureKind, Fault, Log, Parts, View};
@@ -68,6 +69,7 @@ pub(crate) struct Shared {
     pub read_turns: ReadTurns,
     /// Kept by the player between apply batches, and true of the store as the last one left it.
     pub(super) range_cache: Mutex<RangeCache>,
+    pub(super) stuck: Mutex<Stuck>,
     pub pins: Mutex<Vec<Position>>,
     pub is_leaving: AtomicBool,
     pub left: Notify,
@@ -96,6 +98,7 @@ impl Shared {
             condition: watch::Sender::new(Condition::Loading),
             nudged: Notify::new(),
             lag: Mutex::default(),
+            stuck: Mutex::default(),
             pins: Mutex::default(),
             is_leaving: AtomicBool::new(false),
             left: Notify::new(),

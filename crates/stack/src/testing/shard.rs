@@ -82,6 +82,18 @@ impl TestShard {
         &*self.replica(node).shared().store
     }
 
+    /// Compares two nodes' stores at one position. The log may grow meanwhile, as when a replica
+    /// that is playing it again proposes a tick for an old timer.
+    pub async fn assert_same_contents(&self, one: u32, other: u32) {
+        loop {
+            let tail = self.log.tail();
+            let contents = (self.contents(one).await, self.contents(other).await);
+            if self.log.tail() == tail {
+                return assert!(contents.0 == contents.1, "n{one} and n{other} differ at {tail}");
+            }
+        }
+    }
+
     /// Waits until a node has applied the whole log, and returns everything in its store.
     pub async fn contents(&self, node: u32) -> Vec<(Bytes, Bytes)> {
         let mut condition = self.replica(node).condition();

@@ -87,7 +87,7 @@ fn random_writes_and_reads_match_the_model_on_every_replica() {
                 }
             }
             shard.restart(2).await;
-            assert_eq!(shard.contents(1).await, shard.contents(2).await, "seed {seed}");
+            shard.assert_same_contents(1, 2).await;
         });
     }
 }

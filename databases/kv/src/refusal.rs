@@ -21,8 +21,9 @@ pub enum Refusal {
     LeaseNotFound,
     LeaseExists,
     TtlTooLarge,
-    /// This one is our own.
+    /// This and the next are our own.
     TooMuchWork,
+    DeletionUnderWay,
 }
 
 impl From<Refusal> for Abort<Refusal> {
@@ -52,6 +53,7 @@ impl From<Refusal> for Status {
             TooMuchWork => {
                 (ResourceExhausted, "the request is too much work; set a limit, or split it")
             }
+            DeletionUnderWay => (ResourceExhausted, "too many requests"),
         };
         Self::new(code, format!("etcdserver: {words}"))
     }

@@ -3,9 +3,9 @@
 use stratum_stack::View;
 use tonic::Status;
 
-use super::Door;
+use super::{Door, PATIENCE, STEPS_CHECK};
 use super::checks::{check, check_range, operations, writes};
-use crate::history::{Revision, Totals};
+use crate::history::{Deletion, Revision, Totals};
 use crate::machine::{self, Command, Proto};
 use crate::pb;
 use crate::pb::request_op::Request;
@@ -28,10 +28,20 @@ impl Door {
     }
 
     pub async fn delete(&self, request: pb::DeleteRequest) -> Result<pb::DeleteResponse, Status> {
-        match self.write(Request::Delete(request)).await? {
-            (header, Some(Response::Delete(done))) => Ok(pb::DeleteResponse { header, ..done }),
-            _ => Err(mismatch()),
-        }
+        let (header, Some(Response::Delete(done))) = self.write(Request::Delete(request)).await?
+        else {
+            return Err(mismatch());
+        };
+        // Large deletions go one at a time, so this client's next must not meet its last.
+        let is_this = |it: Deletion| Some(it.next.revision) == header.as_ref().map(|it| it.revision);
+        let stored = || Deletion::load(&self.handle.read_stale().ok()?).ok()?;
+        let recording = async {
+            while stored().is_some_and(is_this) {
+                self.host.sleep(STEPS_CHECK).await;
+            }
+        };
+        let _it_has_taken_effect = self.host.timeout(PATIENCE / 2, recording).await;
+        Ok(pb::DeleteResponse { header, ..done })
     }
 
     pub async fn txn(&self, request: pb::TxnRequest) -> Result<pb::TxnResponse, Status> {

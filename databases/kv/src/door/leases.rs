@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use tonic::Status;
 
-use super::{Door, Streaming, no_leader, translate};
+use super::{Door, STEPS_CHECK, Streaming, no_leader, translate};
 use crate::Refusal::TtlTooLarge;
-use crate::history::{Lease, Totals};
+use crate::history::{Deletion, Lease, Totals, Version};
 use crate::machine::Command;
 use crate::{Kv, pb};
 
@@ -16,7 +17,6 @@ const TTL_SECONDS_MIN: i64 = 2;
 const TTL_SECONDS_MAX: i64 = 9_000_000_000;
 /// It outlasts a failover, and leaves the client of a node that is cut off time to find another.
 const RENEWAL_WAIT_MAX: Duration = Duration::from_secs(2);
-const ENDING_CHECK: Duration = Duration::from_millis(20);
 const RENEWALS_AT_ONCE: usize = 256;
 
 impl Door {
@@ -35,7 +35,7 @@ impl Door {
         // A lease of very many keys loses them in steps, and the answer says that all are gone.
         let mut revision = reply.revision;
         while self.sound(Lease::is_ending(&self.stale_view()?, request.id))? {
-            self.host.sleep(ENDING_CHECK).await;
+            self.host.sleep(STEPS_CHECK).await;
             revision = self.sound(Totals::load(&self.fresh_view().await?))?.revision;
         }
         Ok(pb::Done { header: self.header(revision) })
@@ -82,6 +82,12 @@ impl Door {
                     (left.as_secs().cast_signed(), lease.ttl_seconds);
                 if keys {
                     answer.keys = Lease::keys(view, id, &[]).collect::<Result<_, _>>()?;
+                    if let Some(deletion) = Deletion::load(view)? {
+                        let is_hidden = |key: &Bytes| {
+                            deletion.span.contains(key) && matches!(Version::current(view, key), Ok(None))
+                        };
+                        answer.keys.retain(|key| !is_hidden(key));
+                    }
                 }
             }
             Ok(answer)

@@ -36,6 +36,8 @@ use crate::{Kv, pb};
 
 /// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
 const PATIENCE: Duration = Duration::from_secs(5);
+/// How often a call looks whether the work that it began has had its last step.
+const STEPS_CHECK: Duration = Duration::from_millis(20);
 /// A command beyond this size gives way to those within it.
 const SMALL_BYTES_MAX: usize = 32 << 10;
 

@@ -6,11 +6,13 @@
 //! p key stamp    Version   what it was until that change
 //! c stamp        Change    every change in order, for watches and for compaction
 //! v stamp        bytes     the value that this change put, written once
+//! d              Deletion  one of very many keys, whose changes are not all recorded yet
 //! l id           Lease
 //! e id                     that lease has ended, and still has keys
 //! a id key                 a key that is attached to that lease
 //! ```
 
+mod deletion;
 mod lease;
 mod scan;
 mod span;
@@ -20,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use stratum_stack::{Direction, Fault, Read, Txn};
 use stratum_types::wire;
 
+pub use self::deletion::Deletion;
 pub use self::lease::{Lease, LeaseId};
 pub use self::scan::scan;
 pub use self::span::Span;
@@ -103,7 +106,26 @@ impl Totals {
 
 impl Version {
     pub fn current(state: &impl Read, key: &[u8]) -> Result<Option<Self>, Fault> {
+        let Some(version) = Self::stored(state, key)? else { return Ok(None) };
+        let is_hidden = Deletion::load(state)?.is_some_and(|it| it.hides(key, &version));
+        Ok((!is_hidden).then_some(version))
+    }
+
+    /// What the key's row has, even if a [`Deletion`] hides that.
+    pub fn stored(state: &impl Read, key: &[u8]) -> Result<Option<Self>, Fault> {
         state.get_value(&current_row(key))
+    }
+
+    /// The same for the keys of a span, in order. They are [skimmed](Read::skim).
+    pub fn all_stored<'a, R: Read>(
+        state: &'a R,
+        span: &Span,
+    ) -> impl Iterator<Item = Result<(Bytes, Self), Fault>> + use<'a, R> {
+        let until = span.until.as_deref().map_or(vec![CURRENT + 1], current_row);
+        state.skim(&current_row(&span.from), Some(&until)).map(|row| {
+            let (row, version) = row?;
+            Ok((row.slice(1..), wire::decode(&version)?))
+        })
     }
 
     /// There is none once the version has been swept away.

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use stratum_stack::{Fault, Read};
 use stratum_types::wire;
 
-use super::{CURRENT, PAST, Revision, Span, Stamp, Version};
-use super::{current_row, parse_past_row, past_row};
+use super::{Deletion, PAST, Revision, Span, Stamp, Version};
+use super::{parse_past_row, past_row};
 use crate::refusal::Checked;
 
 /// After so many versions of one key, a seek is quicker than reading on.
@@ -23,14 +23,15 @@ pub fn scan(
         let existed = past.is_none_or(|past| version.modified.revision <= past);
         if existed { visit(key, version) } else { Ok(()) }
     };
+    let deletion = Deletion::load(state)?.filter(|it| past.is_none_or(|past| past >= it.next.revision));
+    let mut offer_stored = |(key, version): (Bytes, Version)| {
+        let is_hidden = deletion.as_ref().is_some_and(|it| it.hides(&key, &version));
+        if is_hidden { Ok(()) } else { offer(key, version) }
+    };
     if !span.is_one_key() {
-        let until = span.until.as_deref().map_or(vec![CURRENT + 1], current_row);
-        for row in state.skim(&current_row(&span.from), Some(&until)) {
-            let (row, version) = row?;
-            offer(row.slice(1..), wire::decode(&version).map_err(Fault::from)?)?;
-        }
-    } else if let Some(version) = Version::current(state, &span.from)? {
-        offer(span.from.clone(), version)?;
+        Version::all_stored(state, span).try_for_each(|row| offer_stored(row?))?;
+    } else if let Some(version) = Version::stored(state, &span.from)? {
+        offer_stored((span.from.clone(), version))?;
     }
 
     // Of a key's ended versions, only the first to end after `past` can have been there then.

@@ -1,8 +1,9 @@
 //! The keys that a request is about.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Span {
     pub from: Bytes,
     /// The first key past the span, if there is one.

@@ -23,6 +23,8 @@ pub enum Command {
         id: LeaseId,
         from: Bytes,
     },
+    /// Records more of a large deletion. A timer sends it.
+    Record,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +38,14 @@ pub struct Event {
     pub(crate) change: Change,
     /// What was put, if it is at hand.
     pub(crate) value: Option<Bytes>,
+}
+
+impl Event {
+    /// Whether it stands for a whole [`Deletion`](crate::history::Deletion), whose changes are to
+    /// be had only from the history.
+    pub(crate) fn is_large_deletion(&self) -> bool {
+        self.change.before.is_none() && self.change.after.is_none()
+    }
 }
 
 /// A message that is stored as protobuf, so that it may gain fields.

@@ -6,15 +6,13 @@ use bytes::Bytes;
 use stratum_layers::time::Timer;
 use stratum_stack::Addressed;
 
-use super::{Command, Edit, Kv};
+use super::{Command, Edit, Kv, STEP_PAUSE};
 use crate::Refusal::{Compacted, FutureRevision};
-use crate::history::{Change, Revision, Stamp, weight};
+use crate::history::{Change, Deletion, Revision, Stamp, weight};
 use crate::refusal::Checked;
 
 /// About a thousand changes.
 const STEP_WEIGHT: usize = 192 << 10;
-/// Puts each step in an entry of its own, so that other commands come between.
-const STEP_PAUSE: Duration = Duration::from_millis(1);
 /// Lets events that are on their way to watchers still find their previous values.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -36,10 +34,12 @@ impl Edit<'_> {
     /// The changes of the compacted revision itself stay, since a watch may begin with them.
     pub(super) fn sweep(&mut self) -> Checked {
         let (mut step, mut spent) = (Vec::new(), 0);
-        let mut rest = Stamp::first_of(self.totals.compacted);
+        let unrecorded = Deletion::load(self.txn)?.map_or(Revision::MAX, |it| it.next.revision);
+        let end = self.totals.compacted.min(unrecorded);
+        let mut rest = Stamp::first_of(end);
         for change in Change::since(self.txn, self.totals.swept) {
             let change = change?;
-            if change.stamp.revision >= self.totals.compacted {
+            if change.stamp.revision >= end {
                 break;
             } else if spent >= STEP_WEIGHT {
                 rest = change.stamp;

@@ -7,13 +7,11 @@ use stratum_layers::liveness::Watch;
 use stratum_layers::time::Timer;
 use stratum_stack::Addressed;
 
-use super::{Command, Edit, Kv};
+use super::{Command, Edit, Kv, STEP_PAUSE};
 use crate::Refusal::{LeaseExists, LeaseNotFound};
-use crate::history::{Lease, LeaseId, Version};
+use crate::history::{Lease, LeaseId};
 use crate::refusal::Checked;
 
-/// Puts each step in an entry of its own, so that other commands come between.
-const STEP_PAUSE: Duration = Duration::from_millis(1);
 /// More than a step can delete.
 const KEYS_LISTED_MAX: usize = 4096;
 
@@ -47,13 +45,14 @@ impl Edit<'_> {
             }
             keys.push(key?);
         }
-        for key in keys {
-            if self.txn.is_step_over() && self.next.index > 0 {
+        for (done, key) in keys.into_iter().enumerate() {
+            if self.txn.is_step_over() && done > 0 {
                 rest = Some(key);
                 break;
             }
-            let before = Version::current(self.txn, &key)?;
-            self.change(key, before, None);
+            if let Some(before) = self.version_to_change(&key)? {
+                self.change(key, Some(before), None);
+            }
         }
         if rest.is_some() || !from.is_empty() {
             Lease::set_ending(self.txn, id, rest.is_some());

@@ -5,12 +5,14 @@
 
 mod command;
 mod compaction;
+mod large_deletion;
 mod leases;
 mod plan;
 mod range;
 mod writes;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use stratum_stack::{Database, Txn};
@@ -21,6 +23,9 @@ pub(crate) use self::range::range;
 use crate::history::{Change, Lease, Revision, Stamp, Totals, Version};
 use crate::refusal::Checked;
 use crate::{Refusal, pb};
+
+/// Puts each step of a long piece of work in an entry of its own, so that other commands come between.
+const STEP_PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Kv;
@@ -50,6 +55,7 @@ impl Database for Kv {
             Command::Compact(revision) => edit.compact(revision)?,
             Command::Sweep => edit.sweep()?,
             Command::Detach { id, from } => edit.detach(id, from)?,
+            Command::Record => edit.record_deletions()?,
         }
         if edit.totals != before {
             edit.totals.save(edit.txn);

@@ -15,7 +15,13 @@ use crate::refusal::Checked;
 
 impl Edit<'_> {
     pub(super) fn write(&mut self, op: &pb::RequestOp) -> Checked<Response> {
-        self.run(op.request.as_ref().ok_or(KeyNotFound)?)
+        let request = op.request.as_ref().ok_or(KeyNotFound)?;
+        if let Request::Delete(delete) = request
+            && let Some(done) = self.delete_if_large(delete)?
+        {
+            return Ok(Response::Delete(done));
+        }
+        self.run(request)
     }
 
     fn run(&mut self, request: &Request) -> Checked<Response> {
@@ -54,7 +60,7 @@ impl Edit<'_> {
 
     fn put(&mut self, request: &pb::PutRequest) -> Checked<pb::PutResponse> {
         self.check_lease(request.lease)?;
-        let (key, before) = (&request.key, Version::current(self.txn, &request.key)?);
+        let (key, before) = (&request.key, self.version_to_change(&request.key)?);
         let value = match request.ignore_value {
             true => self.recall(key, before.ok_or(KeyNotFound)?)?.value,
             false => request.value.clone(),

@@ -27,7 +27,7 @@ fn a_range_that_is_too_large_is_refused_whole_and_can_be_had_in_parts() {
 }
 
 /// Puts so many keys, each with `lease`.
-async fn put_many(rig: &Rig, keys: u32, lease: i64) {
+pub async fn put_many(rig: &Rig, keys: u32, lease: i64) {
     for first in (0..keys).step_by(100) {
         let put = |n: u32| Request::Put(pb::PutRequest { lease, ..put(format!("k{n}"), "") });
         rig.door.txn(all_of((first..first + 100).map(put))).await.unwrap();

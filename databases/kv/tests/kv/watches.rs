@@ -9,7 +9,7 @@ use crate::{Rig, ZERO, delete_everything, put, simulate};
 type Responses = Streaming<pb::WatchResponse>;
 
 /// A watcher of every key that has caught up, at revision 2.
-async fn watch(rig: &Rig, wants_leader: bool) -> Responses {
+pub async fn watch(rig: &Rig, wants_leader: bool) -> Responses {
     let create =
         pb::WatchCreate { key: ZERO, range_end: ZERO, progress_notify: true, ..Default::default() };
     let requests = stream::iter([Ok(pb::WatchRequest { request: Some(Request::Create(create)) })]);
@@ -20,11 +20,11 @@ async fn watch(rig: &Rig, wants_leader: bool) -> Responses {
     responses
 }
 
-async fn next(responses: &mut Responses) -> pb::WatchResponse {
+pub async fn next(responses: &mut Responses) -> pb::WatchResponse {
     responses.next().await.unwrap().unwrap()
 }
 
-fn revisions(response: &pb::WatchResponse) -> Vec<i64> {
+pub fn revisions(response: &pb::WatchResponse) -> Vec<i64> {
     response.events.iter().map(|event| event.kv.as_ref().unwrap().mod_revision).collect()
 }
 

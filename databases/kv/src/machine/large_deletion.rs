@@ -1,0 +1,95 @@
+//! Beginning a [`Deletion`], and recording its changes a step at a time.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stratum_layers::time::Timer;
+use stratum_stack::Addressed;
+
+use super::{Command, Edit, Event, Kv, STEP_PAUSE, header};
+use crate::Refusal::DeletionUnderWay;
+use crate::history::{Change, Deletion, Lease, Span, Version, scan};
+use crate::pb;
+use crate::refusal::Checked;
+
+/// So many are deleted in the ordinary way, and are one step of a larger deletion.
+const KEYS_AT_ONCE: usize = 2000;
+
+impl Edit<'_> {
+    /// Does nothing unless the deletion is large. It must be the whole of its command.
+    pub(super) fn delete_if_large(
+        &mut self,
+        request: &pb::DeleteRequest,
+    ) -> Checked<Option<pb::DeleteResponse>> {
+        let span = Span::new(&request.key, &request.range_end);
+        if request.prev_kv || span.is_one_key() {
+            return Ok(None);
+        }
+        let (is_busy, mut count) = (Deletion::load(self.txn)?.is_some(), 0);
+        scan(self.txn, &span, None, |_, _| {
+            count += 1;
+            if is_busy && count > KEYS_AT_ONCE { Err(DeletionUnderWay.into()) } else { Ok(()) }
+        })?;
+        if count <= KEYS_AT_ONCE {
+            return Ok(None);
+        }
+        let change = Change { stamp: self.next, key: span.from.clone(), before: None, after: None };
+        self.events.push(Arc::new(Event { change, value: None }));
+        self.totals.revision = self.next.revision;
+        self.go_on_later(Deletion { recorded_until: span.from.clone(), span, next: self.next });
+        let (header, deleted) = (header(self.totals.revision), count as i64);
+        Ok(Some(pb::DeleteResponse { header, deleted, prev_kvs: Vec::new() }))
+    }
+
+    pub(super) fn record_deletions(&mut self) -> Checked {
+        let Some(mut deletion) = Deletion::load(self.txn)? else { return Ok(()) };
+        let rest = Span { from: deletion.recorded_until.clone(), ..deletion.span.clone() };
+        let mut rows = Vec::new();
+        for row in Version::all_stored(self.txn, &rest) {
+            rows.push(row?);
+            if rows.len() > KEYS_AT_ONCE || (self.txn.is_step_over() && rows.len() > 1) {
+                break;
+            }
+        }
+        // The last of several is left for the next step, which learns whether there are more.
+        let last = rows.len().saturating_sub(1);
+        for (done, (key, version)) in rows.into_iter().enumerate() {
+            if done > 0 && (done == last || self.txn.is_step_over()) {
+                self.go_on_later(Deletion { recorded_until: key, ..deletion });
+                return Ok(());
+            }
+            self.record_if_hidden(&mut deletion, key, version);
+        }
+        Deletion::erase(self.txn);
+        Ok(())
+    }
+
+    /// A key's version, for a command that is about to change it.
+    pub(super) fn version_to_change(&mut self, key: &Bytes) -> Checked<Option<Version>> {
+        let Some(version) = Version::stored(self.txn, key)? else { return Ok(None) };
+        if let Some(mut deletion) = Deletion::load(self.txn)?
+            && self.record_if_hidden(&mut deletion, key.clone(), version)
+        {
+            deletion.save(self.txn);
+            return Ok(None);
+        }
+        Ok(Some(version))
+    }
+
+    fn record_if_hidden(&mut self, deletion: &mut Deletion, key: Bytes, version: Version) -> bool {
+        let is_hidden = deletion.hides(&key, &version);
+        if is_hidden {
+            Lease::move_key(self.txn, &key, version.lease, 0);
+            let change = Change { stamp: deletion.next, key, before: Some(version), after: None };
+            change.record(self.txn, &mut self.totals, Bytes::new());
+            deletion.next.index += 1;
+        }
+        is_hidden
+    }
+
+    fn go_on_later(&mut self, deletion: Deletion) {
+        deletion.save(self.txn);
+        let (at, command) = (self.txn.now() + STEP_PAUSE, Addressed::to::<Kv>(&Command::Record));
+        self.txn.ask(Timer::Set { key: Bytes::from_static(b"deletion"), at, command });
+    }
+}

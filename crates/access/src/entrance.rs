@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use stratum_host::{Connection, Host, Listener};
 use stratum_types::Principal;
 
-use crate::{Gate, Needs, Permit};
+use crate::{Budget, Gate, Needs, Permit};
 
 /// A node that has just started, and cannot reach the MetaStore, sends clients elsewhere after this.
 const GRANTS_WAIT: Duration = Duration::from_secs(2);
@@ -21,17 +21,19 @@ pub struct Entrance {
     gate: Option<(Host, Gate)>,
     pub needs: Needs,
     pub has_tls: bool,
+    pub budget: Budget,
 }
 
 impl Entrance {
     pub fn new(host: Host, listener: Box<dyn Listener>, gate: Gate) -> Self {
-        Self { listener, gate: Some((host, gate)), needs: |_| None, has_tls: false }
+        Self { budget: gate.budget(), gate: Some((host, gate)), ..listener.into() }
     }
 
     /// The next caller, and the address that it came from.
     pub async fn accept(&mut self) -> io::Result<(Admission, String)> {
         let (handshake, from) = self.listener.accept().await?;
-        let gate = self.gate.clone();
+        let (gate, budget) = (self.gate.clone(), self.budget.clone());
+        let machine = from.rsplit_once(':').map_or(&*from, |(machine, _port)| machine).to_owned();
         let admission = async move {
             let (stream, principal) = handshake.await?;
             let permit = match gate {
@@ -39,7 +41,12 @@ impl Entrance {
                 Some((host, gate)) => host.timeout(GRANTS_WAIT, gate.permit(&principal)).await.ok(),
                 None => None,
             };
-            Ok((stream, permit.ok_or(ErrorKind::PermissionDenied)?))
+            let permit = permit.ok_or(ErrorKind::PermissionDenied)?;
+            let account = budget.open_account(&match principal {
+                Principal::Anyone => machine,
+                named => named.to_string(),
+            });
+            Ok((stream, permit.charging(account)))
         };
         Ok((Box::pin(admission), from))
     }
@@ -48,6 +55,6 @@ impl Entrance {
 /// For a port without TLS, as in tests. It has no gate, so it turns away whoever has a name.
 impl From<Box<dyn Listener>> for Entrance {
     fn from(listener: Box<dyn Listener>) -> Self {
-        Self { listener, gate: None, needs: |_| None, has_tls: false }
+        Self { listener, gate: None, needs: |_| None, has_tls: false, budget: Budget::default() }
     }
 }

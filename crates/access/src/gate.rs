@@ -1,4 +1,4 @@
-//! A node's copy of every client's grants.
+//! A node's copy of every client's grants, and its budget for them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use stratum_types::Principal;
 use tokio::sync::{Notify, watch};
 
-use crate::{Grant, Permit, Resource, Right};
+use crate::{Budget, Grant, Permit, Resource, Right};
 
 /// Clones share it. Whoever keeps it up to date need not begin until a client with a name calls.
 #[derive(Clone, Default)]
@@ -17,6 +17,7 @@ pub struct Gate(Arc<Shared>);
 #[derive(Default)]
 struct Shared {
     holders: Mutex<BTreeMap<Arc<str>, Arc<Holder>>>,
+    budget: Mutex<Budget>,
     needed: Notify,
     is_filled: watch::Sender<bool>,
 }
@@ -30,6 +31,10 @@ pub(crate) struct Holder {
 impl Holder {
     pub fn may(&self, right: Right, resource: Resource) -> bool {
         self.grants.load().iter().any(|grant| grant.covers(right, resource))
+    }
+
+    pub fn has_grant_on(&self, database: &str) -> bool {
+        self.grants.load().iter().any(|grant| grant.on == database)
     }
 }
 
@@ -46,6 +51,16 @@ impl Gate {
                 Permit::of(self.holder(name))
             }
         }
+    }
+
+    /// What the node's entrances share.
+    pub fn budget(&self) -> Budget {
+        self.0.budget.lock().clone()
+    }
+
+    /// For the entrances that are made from now on.
+    pub fn set_budget(&self, budget: Budget) {
+        *self.0.budget.lock() = budget;
     }
 
     pub async fn until_needed(&self) {

@@ -1,8 +1,12 @@
 //! gRPC services on a listener, over HTTP/2.
 
+use std::future::poll_fn;
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::TryFutureExt;
 use futures::future::{Either, ok};
 use futures::stream::FuturesUnordered;
 use hyper::body::Incoming;
@@ -10,17 +14,25 @@ use hyper::server::conn::http2;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use stratum_access::{Denied, Entrance, Permit};
+use stratum_access::{Admission, Denied, Entrance, Needs, OverBudget, Permit};
 use stratum_host::Host;
 use tokio::sync::oneshot;
 use tonic::Status;
 use tonic::service::Routes;
 
-/// Wide enough that flow control costs no round trip between calls.
-const STREAM_WINDOW: u32 = 4 << 20;
-const CONNECTION_WINDOW: u32 = 16 << 20;
+use crate::counted_io::CountedIo;
+use crate::replies::{charged_until_sent, with_streamed_replies};
+use crate::requests::Requests;
+use crate::window::{CONNECTION_WINDOW, STREAM_WINDOW, Window};
+use crate::{head_bytes, until_evicted};
+
 const FRAME_BYTES_MAX: u32 = 256 << 10;
 const STREAMS_MAX: u32 = 1024;
+/// What a call takes in tasks, buffers and HTTP/2's tables, besides its headers and messages.
+const CALL_BYTES: usize = 20 << 10;
+/// So many calls are part of a connection's fixed cost, which only the limit on open files bounds.
+/// One certificate may stand for thousands of services, each with a watch and a lease.
+const CALLS_FREE: usize = 2;
 /// Finds clients that vanished without closing their connections.
 const KEEP_ALIVE: Duration = Duration::from_secs(60);
 /// Accepting fails when files run out, and trying again at once would only spin.
@@ -38,8 +50,13 @@ pub fn refuse(denied: Denied) -> Status {
     Status::permission_denied(denied.to_string())
 }
 
+pub(crate) fn over_budget(why: OverBudget) -> Status {
+    Status::resource_exhausted(why.to_string())
+}
+
 /// Serves until it is dropped, which closes every connection. A method is reached only by callers
-/// who have what the entrance says that it needs.
+/// who have what the entrance says that it needs. Calls, their messages and their replies are
+/// charged to the caller's account, so a method need charge only what it keeps besides.
 pub async fn serve_grpc(host: Host, entrance: impl Into<Entrance>, routes: Routes) {
     let mut entrance = entrance.into();
     let service = TowerToHyperService::new(routes.prepare());
@@ -60,21 +77,7 @@ pub async fn serve_grpc(host: Host, entrance: impl Into<Entrance>, routes: Route
         match accepted {
             Ok((admission, client)) => {
                 let (http, service, needs) = (http.clone(), service.clone(), entrance.needs);
-                let serving = async move {
-                    let (stream, permit) = admission.await?;
-                    let guarded = service_fn(|mut request: hyper::Request<Incoming>| {
-                        if let Err(denied) = permit.check_need(needs(request.uri().path())) {
-                            return Either::Right(ok(refuse(denied).into_http()));
-                        }
-                        request.extensions_mut().insert(permit.clone());
-                        Either::Left(service.call(request))
-                    });
-                    tokio::select! {
-                        biased;
-                        served = http.serve_connection(TokioIo::new(stream), guarded) => served.map_err(std::io::Error::other),
-                        () = permit.until_narrowed() => Ok(()),
-                    }
-                };
+                let serving = serve_connection(host.clone(), admission, http, service, needs);
                 connections.push(run_as_task(&host, async move {
                     if let Err(error) = serving.await {
                         tracing::debug!(client, %error, "a gRPC client's connection broke");
@@ -86,6 +89,50 @@ pub async fn serve_grpc(host: Host, entrance: impl Into<Entrance>, routes: Route
                 host.sleep(ACCEPT_PAUSE).await;
             }
         }
+    }
+}
+
+async fn serve_connection(
+    host: Host,
+    admission: Admission,
+    http: http2::Builder<Spawner>,
+    service: TowerToHyperService<Routes>,
+    needs: Needs,
+) -> std::io::Result<()> {
+    let (stream, permit) = admission.await?;
+    let (window, open_calls) = (Window::new(permit.account()), Arc::new(()));
+    let stream = TokioIo::new(CountedIo::new(stream, |bytes| window.arrived(bytes)));
+    let guarded = service_fn(|request: hyper::Request<Incoming>| {
+        let need = needs(request.uri().path());
+        if let Err(denied) = permit.check_need(need) {
+            return Either::Right(ok(refuse(denied).into_http()));
+        }
+        let (mut head, body) = request.into_parts();
+        let fixed_bytes = if Arc::strong_count(&open_calls) > CALLS_FREE { CALL_BYTES } else { 0 };
+        let overhead = permit.account().hold(fixed_bytes + head_bytes(&head));
+        let requests = Requests::new(&host, window.track(body), &permit, need);
+        // They last until the last reply has been sent.
+        let (account, held) =
+            (permit.account().clone(), Arc::new((overhead, requests.clone(), open_calls.clone())));
+        head.extensions.insert(permit.clone());
+        head.extensions.insert(requests.clone());
+        let answering = service.call(hyper::Request::from_parts(head, requests.into_body()));
+        Either::Left(answering.map_ok(move |response| {
+            with_streamed_replies(response)
+                .map(|body| tonic::body::Body::new(charged_until_sent(body, account, held)))
+        }))
+    });
+    let mut serving = pin!(http.serve_connection(stream, guarded));
+    let serving = poll_fn(|context| {
+        let polled = serving.as_mut().poll(context);
+        window.settle();
+        polled
+    });
+    tokio::select! {
+        biased;
+        () = until_evicted(&host, &permit) => Err(std::io::Error::other(OverBudget)),
+        served = serving => served.map_err(std::io::Error::other),
+        () = permit.until_narrowed() => Ok(()),
     }
 }
 

@@ -2,54 +2,120 @@
 
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
+use std::sync::Arc;
 
 use axum::Router;
+use axum::body::Body;
 use axum::http::{HeaderMap, StatusCode, header};
-use axum::response::IntoResponse;
-use futures::future::{Either, ok};
+use axum::response::{IntoResponse, Response};
+use http_body_util::BodyExt;
 use hyper::Request;
-use hyper::body::Incoming;
+use hyper::body::{Body as _, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
-use stratum_access::{Admission, Entrance, Needs};
+use parking_lot::Mutex;
+use stratum_access::{Admission, Charge, Entrance, Need, Needs, Permit, SMALL_BYTES_MAX};
 use stratum_host::Host;
 
+use crate::counted_io::CountedIo;
 use crate::grpc::ACCEPT_PAUSE;
+use crate::replies::charged_until_sent;
+use crate::{COPIES, until_evicted};
+
+/// For a request's head. The longest URL fits.
+const BUFFER_BYTES_MAX: usize = 128 << 10;
+/// Above what any handler takes, so that it is they who say what their limit is.
+const BODY_BYTES_MAX: usize = 32 << 20;
 
 /// A handler is reached only by callers who have what the entrance says that its path needs. It
-/// can take an `Extension<Permit>` to ask for more.
+/// can take an `Extension<Permit>` to ask for more. Bodies and replies are charged to the caller's
+/// account, and a request with no room for its body is answered 429.
 pub async fn serve_http(host: Host, mut entrance: Entrance, router: Router) -> Infallible {
     let router = router.with_state(());
     loop {
         match entrance.accept().await {
             Ok((caller, _)) => {
                 let Entrance { needs, has_tls, .. } = entrance;
-                host.spawn(attend(caller, needs, has_tls, router.clone())).detach();
+                host.spawn(attend(host.clone(), caller, needs, has_tls, router.clone())).detach();
             }
             Err(_) => host.sleep(ACCEPT_PAUSE).await,
         }
     }
 }
 
-async fn attend(admission: Admission, needs: Needs, has_tls: bool, router: Router) {
+async fn attend(host: Host, admission: Admission, needs: Needs, has_tls: bool, router: Router) {
     let Ok((stream, permit)) = admission.await else { return };
     let service = TowerToHyperService::new(router);
-    let guarded = service_fn(|mut request: Request<Incoming>| {
-        let has_right =
-            || permit.check_need(needs(request.uri().path())).map_err(|it| it.to_string());
-        if let Err(why) = check_browser(request.headers(), has_tls).and_then(|()| has_right()) {
-            return Either::Right(ok((StatusCode::FORBIDDEN, why + "\n").into_response()));
-        }
-        request.extensions_mut().insert(permit.clone());
-        Either::Left(service.call(request))
+    // What has been read since the last answer, as far as hyper may be keeping it.
+    let buffered = Mutex::new(permit.account().hold(0));
+    let stream = CountedIo::new(stream, |bytes| {
+        let mut buffered = buffered.lock();
+        let bytes = BUFFER_BYTES_MAX.min(buffered.bytes() + bytes);
+        buffered.set(bytes);
     });
+    let guarded = service_fn(|request: Request<Incoming>| async {
+        let ((mut head, body), account) = (request.into_parts(), permit.account().clone());
+        let (need, mut charge) = (needs(head.uri.path()), account.hold(0));
+        let admitting = async {
+            check_browser(&head.headers, has_tls).map_err(forbidden)?;
+            permit.check_need(need).map_err(forbidden)?;
+            read_body(body, &permit, need, &mut charge).await
+        };
+        let response = match admitting.await {
+            Ok(body) => {
+                head.extensions.insert(permit.clone());
+                service.call(Request::from_parts(head, Body::from(body))).await?
+            }
+            Err(refusal) => refusal,
+        };
+        buffered.lock().set(0);
+        Ok::<_, Infallible>(response.map(|body| charged_until_sent(body, account, Arc::new(()))))
+    });
+    let mut http = http1::Builder::new();
     tokio::select! {
         biased;
-        _ = http1::Builder::new().serve_connection(TokioIo::new(stream), guarded) => {}
+        () = until_evicted(&host, &permit) => {}
+        _ = http.max_buf_size(BUFFER_BYTES_MAX).serve_connection(TokioIo::new(stream), guarded) => {}
         () = permit.until_narrowed() => {}
     }
+}
+
+/// Rights and room are checked by the stated length, or else before each chunk is kept.
+async fn read_body(
+    mut body: Incoming,
+    permit: &Permit,
+    need: Option<Need>,
+    charge: &mut Charge,
+) -> Result<Vec<u8>, Response> {
+    let mut bytes = Vec::new();
+    while !body.is_end_stream() {
+        let to_come = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
+        let length = bytes.len().saturating_add(to_come);
+        if length > SMALL_BYTES_MAX {
+            permit.check_large(need).map_err(forbidden)?;
+        }
+        if length > BODY_BYTES_MAX {
+            return Err(failed(StatusCode::BAD_REQUEST, "invalid", "the body is too large"));
+        }
+        (charge.try_set(COPIES * length))
+            .map_err(|why| failed(StatusCode::TOO_MANY_REQUESTS, "overloaded", why))?;
+        let Some(frame) = body.frame().await else { break };
+        let frame = frame.map_err(|_| failed(StatusCode::BAD_REQUEST, "invalid", "a cut body"))?;
+        bytes.extend_from_slice(&frame.into_data().unwrap_or_default());
+    }
+    Ok(bytes)
+}
+
+fn forbidden(why: impl std::fmt::Display) -> Response {
+    (StatusCode::FORBIDDEN, format!("{why}\n")).into_response()
+}
+
+/// In the form of `docs/http.md`. The message must need no escaping.
+fn failed(status: StatusCode, code: &str, message: impl std::fmt::Display) -> Response {
+    let json = format!("{{\"code\":\"{code}\",\"error\":\"{message}\"}}\n");
+    (status, [(header::CONTENT_TYPE, "application/json")], json).into_response()
 }
 
 /// A browser lends its owner's certificate, and its place in the network, to the pages of any site.

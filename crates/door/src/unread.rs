@@ -1,5 +1,5 @@
 //! Ends a stream whose client takes no replies. Nothing polls such a stream, so it could never
-//! give back its share of the node's budget by itself.
+//! give back what it holds by itself.
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -21,7 +21,7 @@ struct Watched<T> {
     looks: Option<u32>,
 }
 
-pub fn ended_if_unread<T: Send + 'static>(
+pub(crate) fn ended_if_unread<T: Send + 'static>(
     host: &Host,
     replies: BoxStream<'static, Result<T, Status>>,
 ) -> impl Stream<Item = Result<T, Status>> + use<T> {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
+use stratum_access::{Account, Charge};
 use stratum_log::{AppendError, VirtualLog};
 use stratum_types::Position;
 use tokio::sync::Notify;
@@ -26,8 +27,10 @@ type Requests = BoxStream<'static, Result<AppendRequest, Status>>;
 pub(super) fn outcomes(
     log: VirtualLog,
     requests: Requests,
-) -> impl Stream<Item = Result<pb::Outcomes, Status>> {
-    let appending = Appending { log, requests, ending: None, window: Arc::default() };
+    account: &Account,
+) -> impl Stream<Item = Result<pb::Outcomes, Status>> + use<> {
+    let (window, charge) = (Arc::default(), account.hold(0));
+    let appending = Appending { log, requests, ending: None, window, charge };
     stream::try_unfold(appending, async |mut appending| {
         Ok(appending.next().await?.map(|outcomes| (outcomes, appending)))
     })
@@ -39,19 +42,24 @@ struct Appending {
     /// How the requests ended. The stream ends likewise, once all that came before is answered.
     ending: Option<Result<(), Status>>,
     window: Arc<Window>,
+    /// For the unanswered entries.
+    charge: Charge,
 }
 
 impl Appending {
     async fn next(&mut self) -> Result<Option<pb::Outcomes>, Status> {
         loop {
             let (outcomes, unanswered_bytes) = self.window.take_decided();
+            self.charge.set(unanswered_bytes);
             if !outcomes.is_empty() {
                 return Ok(Some(pb::Outcomes { outcomes }));
             }
             if let Some(ending) = self.ending.take_if(|_| unanswered_bytes == 0) {
                 return ending.map(|()| None);
             }
-            let may_read = self.ending.is_none() && unanswered_bytes < UNANSWERED_BYTES_MAX;
+            let may_read = self.ending.is_none()
+                && unanswered_bytes < UNANSWERED_BYTES_MAX
+                && self.charge.allows(unanswered_bytes + 1);
             tokio::select! {
                 biased;
                 () = self.window.oldest_decided.notified() => {}

@@ -5,10 +5,11 @@ mod append;
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt};
-use stratum_access::{Keys, Need, Permit, Resource, Right};
+use futures::{Stream, StreamExt, TryStreamExt};
+use prost::Message;
+use stratum_access::{Account, Keys, Need, Permit, Resource, Right, SMALL_BYTES_MAX};
 use stratum_cluster::{AdminError, Node};
-use stratum_door::{permit_of, refuse};
+use stratum_door::{permit_of, refuse, requests_of, stream_replies};
 use stratum_log::VirtualLog;
 use stratum_types::{LogId, Position};
 use tonic::{Request, Response, Status, Streaming};
@@ -21,7 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 /// The service, for the port that the nodes' records list under the name `door`.
 pub fn service(node: Node, door: &'static str) -> LogsServer<impl Logs> {
-    LogsServer::new(Door { node, door }).max_decoding_message_size(MESSAGE_BYTES_MAX)
+    LogsServer::new(Door { node, door })
 }
 
 /// What grants call bare logs.
@@ -31,7 +32,7 @@ pub const DATABASE: &str = "log";
 pub fn needs(path: &str) -> Option<Need> {
     let method = path.strip_prefix("/stratum.log.v1.Logs/")?;
     matches!(method, "Create" | "Locate" | "Append" | "Follow" | "GetBounds" | "Trim")
-        .then_some(Need::Certificate)
+        .then_some(Need::Database(DATABASE))
 }
 
 fn check(permit: &Permit, right: Right, name: &str) -> Result<(), Status> {
@@ -65,22 +66,24 @@ impl Logs for Door {
         &self,
         request: Request<Streaming<AppendRequest>>,
     ) -> Answer<Self::AppendStream> {
-        let (permit, mut later) = (permit_of(&request).clone(), request.into_inner());
-        let first = later.message().await?.unwrap_or_default();
-        check(&permit, Right::Write, &first.log)?;
+        let decode = |it| AppendRequest::decode(it).map_err(|it| Status::internal(it.to_string()));
+        let mut later = requests_of(&request, MESSAGE_BYTES_MAX).map(move |it| decode(it?));
+        let (permit, first) = (permit_of(&request), later.try_next().await?.unwrap_or_default());
+        check(permit, Right::Write, &first.log)?;
         let log = self.open(&first.log).await?;
         let requests = stream::iter([Ok(first)]).chain(later).boxed();
-        Ok(self.while_hosted(log.id(), append::outcomes(log, requests)))
+        Ok(self.while_hosted(log.id(), append::outcomes(log, requests, permit.account())))
     }
 
     type FollowStream = Answers<pb::Entries>;
 
     async fn follow(&self, request: Request<pb::FollowRequest>) -> Answer<Self::FollowStream> {
         check(permit_of(&request), Right::Read, &request.get_ref().log)?;
+        let account = permit_of(&request).account().clone();
         let pb::FollowRequest { log, from, until } = request.into_inner();
         let log = self.open(&log).await?;
         let until = until.map_or(Position::MAX, Position);
-        Ok(self.while_hosted(log.id(), entries(log, Position(from), until)))
+        Ok(self.while_hosted(log.id(), entries(log, Position(from), until, account)))
     }
 
     async fn get_bounds(&self, request: Request<pb::Name>) -> Answer<pb::Bounds> {
@@ -141,7 +144,7 @@ impl Door {
     }
 
     /// Breaks off a stream when its log moves away, so that no client keeps the log open here.
-    fn while_hosted<T: Send + 'static>(
+    fn while_hosted<T: Message + 'static>(
         &self,
         shard: LogId,
         answers: impl Stream<Item = Result<T, Status>> + Send + 'static,
@@ -159,7 +162,7 @@ impl Door {
             }
             answers.poll_next_unpin(context)
         });
-        Response::new(guarded.boxed())
+        stream_replies(self.node.host(), guarded.map_ok(|it| it.encode_to_vec().into()))
     }
 }
 
@@ -167,16 +170,19 @@ fn entries(
     log: VirtualLog,
     from: Position,
     until: Position,
+    account: Account,
 ) -> impl Stream<Item = Result<pb::Entries, Status>> {
-    stream::try_unfold((log, from), move |(log, first)| async move {
+    stream::try_unfold((log, from, account), move |(log, first, account)| async move {
         if first >= until {
             return Ok(None);
         }
-        let read = log.read(first, BATCH_BYTES_MAX).await;
+        // A client that is short of room goes on in smaller steps.
+        let has_room = account.check_room_for(BATCH_BYTES_MAX).is_ok();
+        let read = log.read(first, if has_room { BATCH_BYTES_MAX } else { SMALL_BYTES_MAX }).await;
         let mut entries = read.map_err(|trimmed| Status::out_of_range(trimmed.to_string()))?;
         entries.truncate((until - first).try_into().unwrap_or(usize::MAX));
         let next = first + entries.len() as u64;
-        Ok(Some((pb::Entries { first: first.0, entries }, (log, next))))
+        Ok(Some((pb::Entries { first: first.0, entries }, (log, next, account))))
     })
 }
 

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
+use stratum_access::MemoryLimits;
 use stratum_cluster::{ControllerSettings, LayerSettings};
 use stratum_tls::Files;
 use stratum_types::NodeId;
@@ -83,6 +84,10 @@ pub struct Tuning {
     pub threads: usize,
     /// Five eighths go to caches that all shards share. Each busy shard may buffer a quarter more.
     pub store_memory_mib: usize,
+    /// For the requests, replies and watches of all clients, at all ports.
+    pub clients_memory_mib: usize,
+    /// And of any one: all who show the same name, or without TLS all who call from one address.
+    pub one_client_memory_mib: usize,
     /// How many of a log's disks may silently go back to older copies at once. With 1, any four
     /// of five recover from a total loss of power; with 2 that takes all five.
     pub rollbacks_tolerated: usize,
@@ -140,6 +145,8 @@ impl Default for Tuning {
         Self {
             threads: 4,
             store_memory_mib: 2048,
+            clients_memory_mib: MemoryLimits::default().node_bytes >> 20,
+            one_client_memory_mib: MemoryLimits::default().client_bytes >> 20,
             rollbacks_tolerated: 1,
             lease_term: lease.term,
             flush_every: trim.flush_every,
@@ -165,6 +172,13 @@ impl Tuning {
         layers.trim.absence_max = self.absence_max;
         layers.snapshot.bytes_per_second_max = self.snapshot_mib_per_second << 20;
         layers
+    }
+
+    pub fn memory_limits(&self) -> MemoryLimits {
+        MemoryLimits {
+            node_bytes: self.clients_memory_mib.saturating_mul(1 << 20),
+            client_bytes: self.one_client_memory_mib.saturating_mul(1 << 20),
+        }
     }
 
     pub fn loglets(&self) -> stratum_loglets::Settings {
@@ -195,6 +209,8 @@ impl Tuning {
         let brief = Duration::from_millis(10);
         ensure!(self.threads > 0, "`threads` must be 1 or more");
         ensure!(self.store_memory_mib >= 16, "`store_memory_mib` must be 16 or more");
+        ensure!(self.clients_memory_mib >= 64, "`clients_memory_mib` must be 64 or more");
+        ensure!(self.one_client_memory_mib >= 16, "`one_client_memory_mib` must be 16 or more");
         ensure!(self.lease_term >= brief, "`lease_term` must be {brief:?} or more");
         ensure!(self.flush_every >= brief, "`flush_every` must be {brief:?} or more");
         ensure!(self.replace_after.as_secs() >= 1, "`replace_after` must be 1s or more");

@@ -21,6 +21,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use stratum_access::Budget;
 pub use stratum_cluster::Node;
 use stratum_cluster::{Location, NodeRecord, Settings, standard_layers};
 use stratum_door::serve_http;
@@ -110,6 +111,7 @@ async fn serve(
     let _reloading = credentials.map(|it| host.spawn(network::keep_reloading(host.clone(), it)));
     let (node, _running) =
         Node::start(host.clone(), settings(&host, &config, extension.clone())?).await?;
+    node.gate().set_budget(Budget::new(config.tuning.memory_limits()));
     let operators = listen(&node, &config, Port::Http).await?;
     let http = format!("{}://{}", config.scheme(), config.address(Port::Http));
     tracing::info!("{} has started; its console is at {http}/", config.node);

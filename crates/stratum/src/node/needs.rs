@@ -2,6 +2,8 @@
 //! here is closed to them, so that one added later is no side door.
 
 use stratum_access::{Need, Needs, Right};
+use stratum_stack::Database;
+use stratum_table::Table;
 
 use super::config::Port;
 
@@ -18,7 +20,8 @@ pub(super) fn on(port: Port) -> Needs {
 fn http(path: &str) -> Option<Need> {
     match path.split('/').collect::<Vec<_>>()[1..] {
         ["healthz"] | [""] | ["console", _] => Some(Need::Certificate),
-        ["v1", "sessions" | "tree"] | ["v1", "tables", ..] => Some(Need::Certificate),
+        ["v1", "sessions" | "tree"] => Some(Need::Certificate),
+        ["v1", "tables", ..] => Some(Need::Database(Table::NAME)),
         ["metrics"] | ["v1", "status" | "history"] | ["v1", "shards", _, "chain" | "figures"] => {
             Some(Need::Cluster(Right::Read))
         }

@@ -32,7 +32,7 @@ fn unread_watches_hold_up_only_large_pages_and_only_until_they_end() {
         runtime.block_on(stub(address, cluster.dialer()).scan_table(scan)).map(drop)
     };
     let is_refused = |status: tonic::Status| {
-        status.code() == Code::ResourceExhausted && status.message().contains("unread pages")
+        status.code() == Code::ResourceExhausted && status.message().contains("holds too much")
     };
 
     let (mut greedy, mut unread) = (stub(address, cluster.dialer()), Vec::new());

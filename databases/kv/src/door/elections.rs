@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
+use stratum_access::Permit;
 use tonic::Status;
 
 use super::locks::line;
@@ -39,13 +40,15 @@ impl Door {
     /// Every leader from now on, and every value that each proclaims.
     pub async fn observe(
         self: Arc<Self>,
+        permit: Permit,
         pb::LeaderRequest { name }: pb::LeaderRequest,
     ) -> Result<Streaming<pb::LeaderResponse>, Status> {
         let first = self.leader_at(&name, 0).await?;
         let pb::RangeRequest { key, range_end, .. } = line(&name, SortOrder::Ascend);
         let start_revision = first.header.unwrap_or_default().revision + 1;
         let watch = pb::WatchCreate { key, range_end, start_revision, ..Default::default() };
-        let changes = self.clone().changes(watch).chain(stream::iter([Err(Compacted.into())]));
+        let changes =
+            self.clone().changes(permit, watch).chain(stream::iter([Err(Compacted.into())]));
         let later = changes.and_then(move |revision| {
             let (door, name) = (self.clone(), name.clone());
             async move { door.leader_at(&name, revision).await }

@@ -2,27 +2,31 @@
 
 use std::sync::Arc;
 
-use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::response::Response;
-use futures::{StreamExt, future, stream};
-use http_body_util::BodyExt;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future, stream};
 use prost::Message;
 use stratum_access::Permit;
-use stratum_door::ended_if_unread;
+use stratum_door::{Requests, count_fields, permit_of, requests_of, send_replies, send_reply};
 use stratum_stack::Replica;
-use tonic::server::Grpc;
 use tonic::service::Routes;
 use tonic::{Code, Status};
-use tonic_prost::ProstCodec;
 
-use super::checks::REQUEST_BYTES_MAX;
-use super::rights::Guarded;
-use super::{Door, Streaming};
+use super::checks::{REQUEST_BYTES_MAX, operations, writes};
+use super::rights::{DENIED, Guarded};
+use super::{Door, Streaming, overloaded};
+use crate::Refusal::TooManyOps;
 use crate::pb;
 
 /// As in etcd, a request that is only a little too large gets as far as being told so.
 pub(super) const MESSAGE_BYTES_MAX: usize = REQUEST_BYTES_MAX + (512 << 10);
+/// For a request, with those nested in it. An operation has two.
+const FIELDS_MAX: usize = 1 << 17;
+/// Where they nest: a transaction's branches, and the transaction in an operation.
+const TXN_FIELDS: &[&[u32]] = &[&[2, 3], &[4]];
+/// A contender's name is in the keys and ranges of each of its steps.
+const NAME_COPIES: usize = 16;
 
 impl Door {
     pub fn routes(self: Arc<Self>) -> Routes {
@@ -30,117 +34,147 @@ impl Door {
     }
 }
 
-async fn dispatch(State(door): State<Arc<Door>>, mut request: Request) -> Response {
+async fn dispatch(State(door): State<Arc<Door>>, request: Request) -> Response {
     door.calls.inc();
     let (uri, door) = (request.uri().clone(), &door);
     let wants_leader = request.headers().get("hasleader").is_some_and(|it| it == "true");
-    let permit: &Permit = &request.extensions_mut().remove().expect("`serve_grpc` gives one");
-    let call = Call { door, permit, request };
+    let request = tonic::Request::from_http(request);
+    let (permit, requests) =
+        (&permit_of(&request).clone(), requests_of(&request, MESSAGE_BYTES_MAX));
+    drop(request);
+    let call = Call { door, permit, requests };
     match uri.path() {
-        "/etcdserverpb.KV/Range" => call.unary(|it| door.range(it)).await,
+        "/etcdserverpb.KV/Range" => call.read(|it| door.range(it)).await,
         "/etcdserverpb.KV/Put" => call.unary(|it| door.put(it)).await,
         "/etcdserverpb.KV/DeleteRange" => call.unary(|it| door.delete(it)).await,
-        "/etcdserverpb.KV/Txn" => call.unary(|it| door.txn(it)).await,
+        "/etcdserverpb.KV/Txn" => call.txn().await,
         "/etcdserverpb.KV/Compact" => call.unary(|it| door.compact(it)).await,
         "/etcdserverpb.Watch/Watch" => {
-            call.stream(|it| async move {
-                Ok(door.clone().watch_within(permit.clone(), it, wants_leader))
-            })
-            .await
+            call.stream(|it| door.clone().watch_within(permit.clone(), it, wants_leader))
         }
         "/etcdserverpb.Lease/LeaseGrant" => call.unary(|it| door.grant(it)).await,
         "/etcdserverpb.Lease/LeaseRevoke" => call.unary(|it| door.revoke_within(permit, it)).await,
         "/etcdserverpb.Lease/LeaseKeepAlive" => {
-            call.stream(|it| async move { Ok(door.clone().keep_alive(it)) }).await
+            call.stream(|it| door.clone().keep_alive(permit.account().clone(), it))
         }
         "/etcdserverpb.Lease/LeaseTimeToLive" => {
-            call.unary(|it| door.time_to_live_within(permit, it)).await
+            call.read(|it| door.time_to_live_within(permit, it)).await
         }
-        "/etcdserverpb.Lease/LeaseLeases" => call.unary(|it| door.leases_within(permit, it)).await,
-        "/v3lockpb.Lock/Lock" => call.unary(|it| door.lock(it)).await,
+        "/etcdserverpb.Lease/LeaseLeases" => call.read(|it| door.leases_within(permit, it)).await,
+        "/v3lockpb.Lock/Lock" => call.contend(|it| door.lock(it)).await,
         "/v3lockpb.Lock/Unlock" => call.unary(|it| door.unlock(it)).await,
-        "/v3electionpb.Election/Campaign" => call.unary(|it| door.campaign(it)).await,
+        "/v3electionpb.Election/Campaign" => call.contend(|it| door.campaign(it)).await,
         "/v3electionpb.Election/Proclaim" => call.unary(|it| door.proclaim(it)).await,
         "/v3electionpb.Election/Resign" => call.unary(|it| door.resign(it)).await,
-        "/v3electionpb.Election/Leader" => call.unary(|it| door.leader(it)).await,
-        "/v3electionpb.Election/Observe" => {
-            let observe = |mut it: Streaming<pb::LeaderRequest>| async move {
-                door.clone().observe(it.next().await.transpose()?.unwrap_or_default()).await
-            };
-            call.stream(observe).await
-        }
+        "/v3electionpb.Election/Leader" => call.read(|it| door.leader(it)).await,
+        "/v3electionpb.Election/Observe" => call.observe().await,
         "/etcdserverpb.Cluster/MemberList" => call.unary(|it| door.members(it)).await,
         "/etcdserverpb.Maintenance/Status" => call.unary(|it| door.status(it)).await,
         "/etcdserverpb.Maintenance/Alarm" => call.unary(|it| door.alarm(it)).await,
         "/etcdserverpb.Maintenance/Defragment" => call.unary(|it| door.defragment(it)).await,
-        path => {
-            Status::unimplemented(format!("{path} is not served here; see docs/kv.md")).into_http()
-        }
+        path => Err(Status::unimplemented(format!("{path} is not served here; see docs/kv.md"))),
     }
+    .unwrap_or_else(Status::into_http)
 }
 
 struct Call<'a> {
-    door: &'a Door,
+    door: &'a Arc<Door>,
     permit: &'a Permit,
-    request: Request,
+    requests: Requests,
 }
 
-trait Payload: Message + Default + 'static {}
+type Answer = Result<Response, Status>;
 
-impl<M: Message + Default + 'static> Payload for M {}
+trait Payload: Message + Default + Guarded + 'static {}
+
+impl<M: Message + Default + Guarded + 'static> Payload for M {}
 
 impl Call<'_> {
-    /// An answer counts against the node's budget until it has been sent.
-    async fn unary<In: Payload + Guarded, Out: Payload, F>(
-        self,
-        method: impl Fn(In) -> F,
-    ) -> Response
+    async fn unary<In: Payload, Out: Message, F>(mut self, method: impl Fn(In) -> F) -> Answer
     where
         F: Future<Output = Result<Out, Status>>,
     {
-        let service = tower::service_fn(|request: tonic::Request<In>| {
-            let answering =
-                request.get_ref().check(self.permit).map(|()| method(request.into_inner()));
-            async { answering?.await.map(tonic::Response::new) }
-        });
-        let mut share = self.door.budget.share();
-        let response = server::<In, Out>().unary(service, self.request).await;
-        match Status::from_header_map(response.headers()) {
-            Some(status)
-                if status.code() == Code::OutOfRange && !status.message().starts_with("etcd") =>
-            {
-                Status::resource_exhausted(status.message()).into_http()
-            }
-            _ => response.map(|body| {
-                Body::new(body.map_frame(move |frame| {
-                    frame.data_ref().inspect(|data| share.hold(data.len()));
-                    frame
-                }))
-            }),
-        }
+        let request = self.request(&[]).await?;
+        self.reply(method(request).await?, false)
     }
 
-    async fn stream<In: Payload + Guarded, Out: Payload, F>(
-        self,
-        method: impl Fn(Streaming<In>) -> F + Sync,
-    ) -> Response
+    async fn read<In: Payload, Out: Message, F>(mut self, method: impl Fn(In) -> F) -> Answer
     where
-        F: Future<Output = Result<Streaming<Out>, Status>>,
+        F: Future<Output = Result<Out, Status>>,
     {
-        let (host, replica) = (&self.door.host, self.door.handle.replica());
-        let service = tower::service_fn(|request: tonic::Request<tonic::Streaming<In>>| {
-            let permit = self.permit.clone();
-            let checked =
-                move |it: Result<In, Status>| it.and_then(|it| it.check(&permit).map(|()| it));
-            let opening = method(request.into_inner().map(checked).boxed());
-            async {
-                Ok(tonic::Response::new(ended_if_unread(
-                    host,
-                    ended_if_leaving(replica.clone(), opening.await?),
-                )))
-            }
-        });
-        server::<In, Out>().streaming(service, self.request).await.map(Body::new)
+        let request = self.request(&[]).await?;
+        self.reply(method(request).await?, true)
+    }
+
+    async fn txn(mut self) -> Answer {
+        let txn = self.request(TXN_FIELDS).await?;
+        let is_read = !operations(&txn).any(writes);
+        self.reply(self.door.txn(txn).await?, is_read)
+    }
+
+    async fn contend<Out: Message, F>(mut self, method: impl Fn(pb::CampaignRequest) -> F) -> Answer
+    where
+        F: Future<Output = Result<Out, Status>>,
+    {
+        let request: pb::CampaignRequest = self.request(&[]).await?;
+        self.requests.charge_decoded(0, NAME_COPIES * request.name.len()).map_err(as_etcd)?;
+        self.reply(method(request).await?, false)
+    }
+
+    async fn observe(mut self) -> Answer {
+        let request: pb::LeaderRequest = self.request(&[]).await?;
+        self.requests.charge_decoded(0, NAME_COPIES * request.name.len()).map_err(as_etcd)?;
+        self.replies(self.door.clone().observe(self.permit.clone(), request).await?)
+    }
+
+    fn stream<In: Payload, Out: Message + 'static>(
+        self,
+        method: impl Fn(Streaming<In>) -> Streaming<Out>,
+    ) -> Answer {
+        let permit = self.permit.clone();
+        let requests = self.requests.clone().map(move |it| decode(&permit, it.map_err(as_etcd)?));
+        self.replies(method(requests.boxed()))
+    }
+
+    /// The one request of a call that takes no stream.
+    async fn request<In: Payload>(&mut self, nested: &[&[u32]]) -> Result<In, Status> {
+        let message = self.requests.try_next().await.map_err(as_etcd)?;
+        let message = message.ok_or_else(|| Status::internal("the call has no request"))?;
+        self.requests.close();
+        let fields = count_fields(&message, nested, FIELDS_MAX);
+        if fields > FIELDS_MAX {
+            return Err(TooManyOps.into());
+        }
+        self.requests.charge_decoded(fields, 0).map_err(as_etcd)?;
+        decode(self.permit, message)
+    }
+
+    /// Only a read's answer can be refused for want of room.
+    fn reply(&self, answer: impl Message, is_read: bool) -> Answer {
+        if is_read {
+            self.permit.account().check_room_for(answer.encoded_len()).map_err(|_| overloaded())?;
+        }
+        Ok(send_reply(answer.encode_to_vec().into()))
+    }
+
+    fn replies<Out: Message + 'static>(&self, answers: Streaming<Out>) -> Answer {
+        let answers = ended_if_leaving(self.door.handle.replica().clone(), answers);
+        Ok(send_replies(&self.door.host, answers.map_ok(|it| it.encode_to_vec().into())))
+    }
+}
+
+fn decode<In: Payload>(permit: &Permit, message: Bytes) -> Result<In, Status> {
+    let request = In::decode(message).map_err(|why| Status::internal(why.to_string()))?;
+    request.check(permit).map(|()| request)
+}
+
+/// Gives a refusal of admission etcd's code or words, since its clients go by those.
+fn as_etcd(refusal: Status) -> Status {
+    match refusal.code() {
+        Code::OutOfRange => Status::resource_exhausted(refusal.message()),
+        Code::ResourceExhausted => overloaded(),
+        Code::PermissionDenied => Status::permission_denied(DENIED),
+        _ => refusal,
     }
 }
 
@@ -149,8 +183,4 @@ fn ended_if_leaving<T: Send + 'static>(replica: Replica, responses: Streaming<T>
     let leaving = stream::once(async move { (replica.until_leaving().await, stopped).1 });
     let ending = responses.map(Some).chain(stream::iter([None]));
     stream::select(ending, leaving.map(Some)).scan((), |(), next| future::ready(next)).boxed()
-}
-
-fn server<In: Payload, Out: Payload>() -> Grpc<ProstCodec<Out, In>> {
-    Grpc::new(ProstCodec::default()).max_decoding_message_size(MESSAGE_BYTES_MAX)
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
+use stratum_access::Account;
 use tonic::Status;
 
 use super::{Door, Streaming, no_leader, translate};
@@ -18,6 +19,8 @@ const TTL_SECONDS_MAX: i64 = 9_000_000_000;
 /// It outlasts a failover, and leaves the client of a node that is cut off time to find another.
 const RENEWAL_WAIT_MAX: Duration = Duration::from_secs(2);
 const RENEWALS_AT_ONCE: usize = 256;
+/// About what one takes while it waits.
+const RENEWAL_BYTES: usize = 1 << 10;
 
 impl Door {
     pub async fn grant(&self, request: pb::GrantRequest) -> Result<pb::LeaseResponse, Status> {
@@ -37,13 +40,14 @@ impl Door {
 
     pub fn keep_alive(
         self: Arc<Self>,
+        account: Account,
         requests: Streaming<pb::LeaseId>,
     ) -> Streaming<pb::LeaseResponse> {
         let renew = move |request| {
-            let door = self.clone();
-            async move { door.renew(request).await }
+            let (door, charge) = (self.clone(), account.hold(RENEWAL_BYTES));
+            async move { Ok((door.renew(request).await?, charge)) }
         };
-        requests.map_ok(renew).try_buffered(RENEWALS_AT_ONCE).boxed()
+        requests.map_ok(renew).try_buffered(RENEWALS_AT_ONCE).map_ok(|(it, _)| it).boxed()
     }
 
     /// The lease lasts for the TTL in the answer, from this call. It is zero if there is no lease.

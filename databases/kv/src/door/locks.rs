@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
+use stratum_access::Permit;
 use tokio::sync::oneshot;
 use tonic::{Code, Status};
 
@@ -139,7 +140,7 @@ impl Door {
             let Some(ahead) = found.kvs.into_iter().next() else { return Ok(look.header) };
             let start_revision = look.header.unwrap_or_default().revision + 1;
             let watch = pb::WatchCreate { key: ahead.key, start_revision, ..Default::default() };
-            self.clone().changes(watch).try_next().await?;
+            self.clone().changes(Permit::UNLIMITED, watch).try_next().await?;
         }
     }
 
@@ -156,13 +157,17 @@ impl Door {
     }
 
     /// The revision of each event of one watch. It ends if the watch is cancelled.
-    pub(super) fn changes(self: Arc<Self>, watch: pb::WatchCreate) -> Streaming<Revision> {
+    pub(super) fn changes(
+        self: Arc<Self>,
+        permit: Permit,
+        watch: pb::WatchCreate,
+    ) -> Streaming<Revision> {
         let create = pb::WatchRequest { request: Some(watch_request::Request::Create(watch)) };
         let revisions = |response: pb::WatchResponse| {
             let changed = response.events.into_iter().flat_map(|event| event.kv);
             stream::iter(changed.map(|kv| Ok(kv.mod_revision)))
         };
-        let responses = self.watch(stream::iter([Ok(create)]).boxed(), false);
+        let responses = self.watch_within(permit, stream::iter([Ok(create)]).boxed(), false);
         let open = responses.try_take_while(|response| future::ok(!response.canceled));
         open.map_ok(revisions).try_flatten().boxed()
     }

@@ -19,7 +19,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::BoxStream;
-use stratum_door::Budget;
 use stratum_host::{Counter, Host, Task};
 use stratum_layers::liveness::Liveness;
 use stratum_stack::{Abort, Failure, FailureKind, Fault, Handle, View};
@@ -30,7 +29,7 @@ use tonic::Status;
 pub use self::rights::needs;
 use self::watch::Hub;
 use crate::Refusal::TooMuchWork;
-use crate::history::{ANSWER_BYTES_MAX, Meter, Revision, Totals};
+use crate::history::{Meter, Revision, Totals};
 use crate::machine::{Command, Reply};
 use crate::refusal::Checked;
 use crate::{Kv, pb};
@@ -60,7 +59,6 @@ pub struct Door {
     liveness: Arc<Liveness>,
     settings: Settings,
     hub: Hub,
-    budget: Budget,
     long_reads: Arc<Semaphore>,
     /// Changes whenever the node is found unfit to serve watches, and closes with the door.
     cut_off: tokio::sync::watch::Receiver<()>,
@@ -77,7 +75,6 @@ impl Door {
         let door = Arc::new(Self {
             liveness: handle.layer().expect("the key-value store needs the liveness layer"),
             hub: Hub::new(handle.clone()),
-            budget: Budget::default(),
             long_reads: Arc::new(Semaphore::new(LONG_READS_MAX)),
             cut_off,
             calls: host.metrics().counter("kv_calls", "Calls to the etcd API"),
@@ -124,8 +121,7 @@ impl Door {
         let mut found = read(&view, &totals, &mut { Meter::QUICK_READ });
         if let Err(Abort::Rejected(TooMuchWork)) = found {
             let turn = self.host.timeout(PATIENCE, self.long_reads.clone().acquire_owned()).await;
-            let has_room = self.budget.share().allows(ANSWER_BYTES_MAX);
-            let turn = turn.ok().filter(|_| has_room).ok_or_else(overloaded)?;
+            let turn = turn.map_err(|_| overloaded())?;
             let read = move || (read(&view, &totals, &mut { Meter::LONG_READ }), drop(turn)).0;
             found = self.host.unblock(read).await;
         }

@@ -18,7 +18,7 @@ type Checked = Result<(), Status>;
 
 /// Every method is open to whoever has a certificate, as far as its request is [`Guarded`].
 pub fn needs(_path: &str) -> Option<Need> {
-    Some(Need::Certificate)
+    Some(Need::Database(Kv::NAME))
 }
 
 pub(super) trait Guarded {

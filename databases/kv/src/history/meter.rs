@@ -3,8 +3,8 @@
 use crate::Refusal::TooMuchWork;
 use crate::refusal::Checked;
 
-/// For a read's answer, and for one revision's events.
-pub const ANSWER_BYTES_MAX: usize = 128 << 20;
+/// For a read's answer.
+const ANSWER_BYTES_MAX: usize = 128 << 20;
 /// For the keys that one command deletes, with its answer. The shard applies no other meanwhile.
 pub const COMMAND_BYTES_MAX: usize = 32 << 20;
 

@@ -21,7 +21,7 @@ use stratum_stack::{Direction, Fault, Read, Txn};
 use stratum_types::wire;
 
 pub use self::lease::{Lease, LeaseId};
-pub use self::meter::{ANSWER_BYTES_MAX, Meter, weight};
+pub use self::meter::{Meter, weight};
 pub use self::scan::scan;
 pub use self::span::Span;
 use crate::pb;

@@ -1,4 +1,5 @@
 use futures::{StreamExt, stream};
+use stratum_access::{Budget, MemoryLimits, Permit};
 use stratum_kv::Kv;
 use stratum_kv::door::Streaming;
 use stratum_kv::machine::{Command, Proto};
@@ -107,5 +108,61 @@ fn watches_end_with_their_door() {
         let mut responses = watch(&rig, false).await;
         drop(rig.open);
         assert!(responses.next().await.unwrap().is_err());
+    });
+}
+
+fn creating(creates: impl Iterator<Item = pb::WatchCreate>) -> Streaming<pb::WatchRequest> {
+    let requests = creates.map(|it| Ok(pb::WatchRequest { request: Some(Request::Create(it)) }));
+    stream::iter(Vec::from_iter(requests)).boxed()
+}
+
+#[test]
+fn one_client_cannot_fill_memory_with_watches_on_however_many_streams() {
+    const BYTES_MAX: usize = 4 << 20;
+    const KEY_BYTES: usize = 100_000;
+    simulate(async |rig| {
+        let budget = Budget::new(MemoryLimits { client_bytes: BYTES_MAX, ..Default::default() });
+        let watch = async |client: &str| {
+            let create = pb::WatchCreate { key: vec![1; KEY_BYTES].into(), ..Default::default() };
+            let permit = Permit::UNLIMITED.charging(budget.open_account(client));
+            let requests = creating([create].into_iter());
+            let mut responses = rig.door.clone().watch_within(permit, requests, false);
+            (!next(&mut responses).await.canceled).then_some(responses)
+        };
+        let mut taken = Vec::new();
+        for _ in 0..100 {
+            taken.extend(watch("greedy").await);
+        }
+        assert!(taken.len() > 5 && taken.len() * 2 * KEY_BYTES < BYTES_MAX);
+        assert!(watch("another").await.is_some());
+        drop(taken);
+        assert_eq!(budget.bytes(), 0);
+    });
+}
+
+#[test]
+fn watchers_that_make_dealing_too_costly_read_the_history_and_nobody_misses_an_event() {
+    const WATCHERS: usize = 600;
+    simulate(async |rig| {
+        let mut bystander = watch(&rig, false).await;
+        // Each must be compared with every key, and has none of them.
+        let (key, range_end) = (vec![b'a'; 64 << 10].into(), "c".into());
+        let create = pb::WatchCreate { key, range_end, ..Default::default() };
+        let requests = creating(std::iter::repeat_n(create, WATCHERS));
+        let mut greedy = rig.door.clone().watch(requests, false);
+        for _ in 0..WATCHERS {
+            assert!(next(&mut greedy).await.created);
+        }
+        let puts = (0..10).map(|n| pb::request_op::Request::Put(put(vec![n; 64 << 10], "")));
+        let success = puts.map(|put| pb::RequestOp { request: Some(put) }).collect();
+        rig.door.txn(pb::TxnRequest { success, ..Default::default() }).await.unwrap();
+        assert_eq!(revisions(&next(&mut bystander).await), [3; 10]);
+        assert_eq!(rig.sim.marked("kv.dealing_cut_short"), 1);
+
+        rig.door.put(put("b", "")).await.unwrap();
+        assert_eq!(revisions(&next(&mut bystander).await), [4]);
+        for _ in 0..WATCHERS {
+            assert_eq!(revisions(&next(&mut greedy).await), [4]);
+        }
     });
 }

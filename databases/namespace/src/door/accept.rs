@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_access::{Admission, Entrance, Permit, Right};
+use stratum_door::until_evicted;
 use stratum_host::{Connection, Task};
 use tokio::sync::mpsc;
 
@@ -100,6 +101,7 @@ async fn attend(
             let greeted = || drop(report.send(Progress::Greeted(number)));
             tokio::select! {
                 biased;
+                () = until_evicted(door.host(), &permit) => Hangup::NoRoom,
                 why = converse(&door, stream, &permit, address, greeted) => why,
                 () = permit.until_narrowed() => Hangup::Denied,
             }
@@ -119,7 +121,7 @@ async fn converse(
     address: String,
     greeted: impl FnOnce(),
 ) -> Hangup {
-    let mut socket = Socket::new(stream, door.budget.share());
+    let mut socket = Socket::new(stream, permit.account());
     let Err(why) = async {
         let hello = door.hear_hello(&mut socket).await?;
         greeted();

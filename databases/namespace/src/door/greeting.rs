@@ -23,6 +23,8 @@ use crate::tree::{Session, Totals};
 const HELLO_WAIT: Duration = Duration::from_secs(10);
 /// A real one takes 45.
 const HELLO_BYTES_MAX: usize = 1024;
+/// About how long it takes to list one client.
+const LISTING_TIME: Duration = Duration::from_nanos(500);
 
 impl Door {
     /// A four-letter word is answered here, and goes no further.
@@ -30,10 +32,15 @@ impl Door {
         let hearing = async {
             loop {
                 socket.receive().await?;
-                if let Some(text) =
-                    socket.received().first_chunk().and_then(|w| self.answer_word(w))
-                {
+                let word = socket.received().first_chunk().copied();
+                if word.as_ref() == Some(b"stat") {
+                    let clients = self.traffic.connections.get() as u32;
+                    socket.account().pace(self.host(), LISTING_TIME * clients).await;
+                }
+                if let Some(text) = word.and_then(|word| self.answer_word(&word)) {
+                    socket.account().check_room_for(text.len())?;
                     socket.output().extend_from_slice(text.as_bytes());
+                    socket.charge(0);
                     return Err(Hangup::Finished);
                 }
                 if let Some((hello, _)) = socket.take_frame(HELLO_BYTES_MAX)? {
@@ -66,16 +73,11 @@ impl Door {
             return Err(Hangup::Finished);
         };
 
-        let (mailbox, credentials) = (Arc::new(Mailbox::default()), credentials_of(&address));
-        let share = socket.share();
-        self.hub.attach(Client {
-            tenure,
-            mailbox: mailbox.clone(),
-            share,
-            address,
-            timeout,
-            renewed,
-        })?;
+        let mailbox = Arc::new(Mailbox::new(socket.account()));
+        let (credentials, watches) = (credentials_of(&address), socket.account().hold(0));
+        let client =
+            Client { tenure, mailbox: mailbox.clone(), watches, address, timeout, renewed };
+        self.hub.attach(client)?;
         frame(socket.output(), &Welcome { session: tenure.session, password, timeout });
         Ok(Connection::new(self, socket, mailbox, tenure, credentials))
     }

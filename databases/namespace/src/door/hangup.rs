@@ -1,5 +1,6 @@
 //! Why a connection ends. A client whose session lives on simply connects again.
 
+use stratum_access::OverBudget;
 use stratum_stack::Failure;
 
 use crate::protocol::jute::Garbled;
@@ -20,7 +21,7 @@ pub(super) enum Hangup {
     SessionMoved,
     TooSlow,
     TooManyWatches,
-    /// All connections together hold too much, and this one holds more than a little.
+    /// Its client or the node holds too much memory, and this connection more than its share.
     NoRoom,
     /// This replica skipped changes that the client's watches may have been waiting for.
     Gap,
@@ -55,6 +56,12 @@ impl Hangup {
 impl From<std::io::Error> for Hangup {
     fn from(_: std::io::Error) -> Self {
         Self::ClientLeft
+    }
+}
+
+impl From<OverBudget> for Hangup {
+    fn from(_: OverBudget) -> Self {
+        Self::NoRoom
     }
 }
 

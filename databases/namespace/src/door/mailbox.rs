@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::task::{Context, Waker};
 
 use parking_lot::Mutex;
+use stratum_access::{Account, Charge};
 use stratum_stack::{Answer, Failure};
 
 use super::hangup::Hangup;
@@ -14,18 +15,23 @@ use crate::model::Zxid;
 
 /// What a notification takes on the wire besides its path.
 const NOTIFICATION_BYTES: usize = 32;
+/// What an entry of a notice's ACL takes, beyond the usual few.
+const ACL_ENTRY_BYTES: usize = 128;
+const ACL_ENTRIES_USUAL: usize = 4;
+/// So that a client that keeps up is never charged.
+const CHARGE_STEP_BYTES: usize = 1 << 10;
 
 /// A write's number in its connection, and what came of it.
 pub(super) type Outcome = (u64, Result<Answer<Namespace>, Failure>);
 
-#[derive(Default)]
 pub(super) struct Mailbox(Mutex<Contents>);
 
-#[derive(Default)]
 struct Contents {
-    /// In zxid order.
-    notices: VecDeque<Arc<Notice>>,
+    /// In zxid order, each with what this connection pays for it.
+    notices: VecDeque<(Arc<Notice>, usize)>,
     notice_bytes: usize,
+    cost: usize,
+    charge: Charge,
     outcomes: Vec<Outcome>,
     fresh_until: u64,
     dismissal: Option<Hangup>,
@@ -37,12 +43,38 @@ struct Contents {
 
 /// For the senders.
 impl Mailbox {
-    /// Says how many bytes of notifications wait. The connection sleeps on until it is woken.
-    pub fn post(&self, notice: Arc<Notice>) -> usize {
-        let mut contents = self.0.lock();
-        contents.notice_bytes += weight(&notice);
-        contents.notices.push_back(notice);
-        contents.notice_bytes
+    pub fn new(account: &Account) -> Self {
+        Self(Mutex::new(Contents {
+            notices: VecDeque::new(),
+            notice_bytes: 0,
+            cost: 0,
+            charge: account.hold(0),
+            outcomes: Vec::new(),
+            fresh_until: 0,
+            dismissal: None,
+            has_news: false,
+            waker: None,
+            is_in_line: false,
+        }))
+    }
+
+    /// Its `hearers` share the cost of the notice. Fails if more than `bytes_max` of notifications
+    /// wait, or the client has no room. The connection sleeps on until it is woken.
+    pub fn post(
+        &self,
+        notice: &Arc<Notice>,
+        hearers: usize,
+        bytes_max: usize,
+    ) -> Result<(), Hangup> {
+        let (contents, weight) = (&mut *self.0.lock(), weight(notice));
+        let cost = 2 * size_of::<(Arc<Notice>, usize)>() + weight / hearers;
+        contents.notice_bytes += weight;
+        contents.cost += cost;
+        contents.notices.push_back((notice.clone(), cost));
+        if contents.notice_bytes > bytes_max {
+            return Err(Hangup::TooSlow);
+        }
+        Ok(contents.charge.try_set(contents.cost / CHARGE_STEP_BYTES * CHARGE_STEP_BYTES)?)
     }
 
     /// The connection must send nothing more. It too sleeps on until it is woken.
@@ -96,31 +128,32 @@ impl Mailbox {
         std::mem::take(&mut self.0.lock().outcomes)
     }
 
-    pub fn notice_bytes(&self) -> usize {
-        self.0.lock().notice_bytes
-    }
-
     pub fn fresh_until(&self) -> u64 {
         self.0.lock().fresh_until
     }
 
     /// The next notice up to `zxid`. After a dismissal some may be missing, so that comes instead.
     pub fn take_notice(&self, zxid: Zxid, is_closing: bool) -> Result<Option<Arc<Notice>>, Hangup> {
-        let mut contents = self.0.lock();
+        let contents = &mut *self.0.lock();
         match contents.dismissal {
             Some(Hangup::SessionEnded) if is_closing => {}
             Some(why) => return Err(why),
             None => {}
         }
-        let notice = contents.notices.pop_front_if(|notice| notice.zxid <= zxid);
-        contents.notice_bytes -= notice.as_deref().map_or(0, weight);
+        let Some((notice, cost)) = contents.notices.pop_front_if(|(it, _)| it.zxid <= zxid) else {
+            return Ok(None);
+        };
+        contents.notice_bytes -= weight(&notice);
+        contents.cost -= cost;
+        contents.charge.set(contents.cost / CHARGE_STEP_BYTES * CHARGE_STEP_BYTES);
         if contents.notices.is_empty() {
             contents.notices.shrink_to(8);
         }
-        Ok(notice)
+        Ok(Some(notice))
     }
 }
 
-fn weight(notice: &Notice) -> usize {
-    NOTIFICATION_BYTES + notice.path.len()
+pub(super) fn weight(notice: &Notice) -> usize {
+    let acl_bytes = notice.acl.entries().saturating_sub(ACL_ENTRIES_USUAL) * ACL_ENTRY_BYTES;
+    NOTIFICATION_BYTES + notice.path.len() + acl_bytes
 }

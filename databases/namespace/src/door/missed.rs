@@ -3,7 +3,11 @@
 //! Each node that differs from what it was at the client's last zxid is told of once, by what
 //! became of it. Events do not advance that zxid, so a client may hear again of a change that it
 //! knows. `docs/namespace.md` has the exact promise.
+//!
+//! The client chooses that zxid, so this could serve as a listing. It therefore names only the nodes
+//! that the client could find by listing, from the watched one down.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stratum_stack::{Fault, View};
@@ -17,6 +21,8 @@ use crate::tree::Node;
 /// A recursive watch is compared with this many nodes at most, since a whole crowd may be moving.
 /// If there are more, it is told that the watched node's children changed.
 const COMPARED_MAX: usize = 100_000;
+/// Or with fewer, if their paths and ACLs come to this much.
+const COMPARED_BYTES_MAX: usize = 16 << 20;
 
 pub(super) struct Absence {
     pub path: String,
@@ -43,32 +49,59 @@ impl Absence {
                 missed.extend(self.written(&self.path, &node));
                 missed.extend(self.new_children(&node));
                 missed.extend(self.perhaps_lost_children(&self.path, &node));
+                if self.is_recursive() && self.may_read(&node) {
+                    self.compare_below(view, &mut missed)?;
+                }
             }
             None if self.deletions.iter().any(|deletion| deletion.path == self.path) => {}
             None => missed.extend(self.perhaps_deleted(view)?),
-        }
-        if self.is_recursive() {
-            let mut below = Node::all_below(view, &self.path);
-            for row in below.by_ref().take(COMPARED_MAX) {
-                let (path, node) = row?;
-                missed.extend(self.written(&path, &node));
-                missed.extend(self.perhaps_lost_children(&path, &node));
-            }
-            if below.next().is_some() {
-                missed.push((Zxid(i64::MAX), Change::Children, self.path.clone()));
-            }
         }
         missed.sort_by_key(|(zxid, ..)| *zxid);
         Ok(missed.into_iter().map(|(_, change, path)| (change, path)).collect())
     }
 
+    fn compare_below(&self, view: &View, missed: &mut Vec<Missed>) -> Result<(), Fault> {
+        let (mut unlistable, mut bytes) = (BTreeSet::new(), 0);
+        // A parent comes before its children.
+        for (count, row) in Node::all_below(view, &self.path).enumerate() {
+            let (path, node) = row?;
+            bytes += path.len() + 32 * node.acl.entries();
+            if count == COMPARED_MAX || bytes > COMPARED_BYTES_MAX {
+                missed.push((Zxid(i64::MAX), Change::Children, self.path.clone()));
+                break;
+            }
+            let is_hidden = path::lineage(&path).nth(1).is_some_and(|it| unlistable.contains(it));
+            if is_hidden || !self.may_read(&node) {
+                unlistable.insert(path);
+            } else {
+                missed.extend(self.written(&path, &node));
+                missed.extend(self.perhaps_lost_children(&path, &node));
+            }
+        }
+        Ok(())
+    }
+
     fn deleted(&self, view: &View) -> Result<Vec<Missed>, Fault> {
-        let mut missed = Vec::new();
-        for Notice { zxid, path, acl, .. } in self.deletions.iter().rev().map(Arc::as_ref) {
-            if acl.check(&self.who, READ).is_ok() && Node::load(view, path)?.is_none() {
+        // Whether each node could be read and listed, all the way down from the watched one. One that
+        // has been deleted and made again must have allowed it in both of its lives.
+        let (mut is_open, mut missed) = (BTreeMap::<&str, bool>::new(), Vec::new());
+        // They are in the order of their paths, so a parent comes before its children here too.
+        for Notice { zxid, path, acl, .. } in self.deletions.iter().map(Arc::as_ref) {
+            let above = || path::lineage(path).skip(1).take_while(|it| it.len() >= self.path.len());
+            let unknown = Vec::from_iter(above().take_while(|it| !is_open.contains_key(it)));
+            let mut is_listed = above().nth(unknown.len()).is_none_or(|known| is_open[known]);
+            for ancestor in unknown.into_iter().rev() {
+                is_listed &= Node::load(view, ancestor)?.is_some_and(|node| self.may_read(&node));
+                is_open.insert(ancestor, is_listed);
+            }
+            let (was_open, now) =
+                (is_listed && acl.check(&self.who, READ).is_ok(), Node::load(view, path)?);
+            is_open.insert(path, was_open && now.as_ref().is_none_or(|node| self.may_read(node)));
+            if was_open && now.is_none() {
                 missed.push((*zxid, Change::Deleted, path.clone()));
             }
         }
+        missed.reverse();
         Ok(missed)
     }
 

@@ -9,7 +9,6 @@
 mod accept;
 mod barriers;
 mod browse;
-mod budget;
 mod connection;
 mod greeting;
 mod hangup;
@@ -34,7 +33,6 @@ use tokio::sync::Semaphore;
 
 use self::barriers::Barriers;
 pub use self::browse::{Sight, browse};
-use self::budget::Budget;
 use self::hub::Hub;
 use self::traffic::Traffic;
 use crate::Namespace;
@@ -54,10 +52,6 @@ pub struct Settings {
     pub connections_max: usize,
     /// A client that is owed more notifications than this is disconnected.
     pub notification_bytes_max: usize,
-    /// And so is one whose watches take more memory than this.
-    pub watch_bytes_max: usize,
-    /// For the requests, replies and notifications of all connections together.
-    pub buffer_bytes_max: usize,
 }
 
 impl Default for Settings {
@@ -67,8 +61,6 @@ impl Default for Settings {
             session_timeout_max: Duration::from_secs(40),
             connections_max: 18_000,
             notification_bytes_max: 4 << 20,
-            watch_bytes_max: 256 << 20,
-            buffer_bytes_max: 1 << 30,
         }
     }
 }
@@ -82,8 +74,7 @@ pub async fn serve(handle: Handle<Namespace>, entrance: impl Into<Entrance>, set
         liveness: handle.layer().expect("the namespace needs the liveness layer"),
         hub: Hub::new(handle.clone(), settings),
         barriers: Barriers::default(),
-        budget: Budget::new(settings.buffer_bytes_max),
-        long_reads: Semaphore::new(LONG_READS_MAX),
+        long_reads: Arc::new(Semaphore::new(LONG_READS_MAX)),
         traffic: Traffic::new(handle.host().metrics().labelled("shard", handle.replica().shard())),
         handle,
         settings,
@@ -94,7 +85,6 @@ pub async fn serve(handle: Handle<Namespace>, entrance: impl Into<Entrance>, set
         host.spawn(door.clone().keep_passing_barriers()),
         host.spawn(door.clone().keep_patrolling()),
         host.spawn(door.clone().wake_all_when_leaving()),
-        host.spawn(door.clone().keep_within_budget()),
     ];
     accept::keep_accepting(&door, entrance.into()).await;
 }
@@ -105,8 +95,7 @@ struct Door {
     liveness: Arc<Liveness>,
     hub: Hub,
     barriers: Barriers,
-    budget: Arc<Budget>,
-    long_reads: Semaphore,
+    long_reads: Arc<Semaphore>,
     traffic: Traffic,
     settings: Settings,
 }

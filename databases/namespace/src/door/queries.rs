@@ -10,10 +10,11 @@ use crate::protocol::reply::Found;
 use crate::tree::{Node, Totals, children, ephemerals};
 
 /// Reading more rows than this would keep other clients waiting for a millisecond or so.
-const LISTED_AT_ONCE_MAX: u32 = 2000;
+const LISTED_AT_ONCE_MAX: u64 = 2000;
 const PARTS_AT_ONCE_MAX: usize = 32;
 /// A small multiRead could otherwise ask for the same large node until memory ran out.
-const MULTI_BYTES_MAX: usize = 64 << 20;
+const MULTI_BYTES_MAX: usize = 16 << 20;
+const PARTS_MAX: usize = 16 << 10;
 
 pub(super) struct Reader<'a> {
     pub view: &'a View,
@@ -26,14 +27,17 @@ impl Reader<'_> {
     pub fn is_long(&self, query: &Query) -> bool {
         match query {
             Query::Descendants(_) | Query::Ephemerals { .. } => true,
-            Query::Children { path, .. } => {
-                self.open(path).is_ok_and(|node| node.child_count() > LISTED_AT_ONCE_MAX)
-            }
             Query::Multi(parts) => {
-                parts.len() > PARTS_AT_ONCE_MAX || parts.iter().any(|part| self.is_long(part))
+                parts.len() > PARTS_AT_ONCE_MAX
+                    || parts.iter().map(|part| self.listed(part)).sum::<u64>() > LISTED_AT_ONCE_MAX
             }
-            _ => false,
+            _ => self.listed(query) > LISTED_AT_ONCE_MAX,
         }
+    }
+
+    fn listed(&self, query: &Query) -> u64 {
+        let Query::Children { path, .. } = query else { return 0 };
+        self.open(path).map_or(0, |node| node.child_count().into())
     }
 
     pub fn answer(&self, query: &Query) -> Checked<Found> {
@@ -88,7 +92,7 @@ impl Reader<'_> {
                     Ok(found)
                 }
             });
-            if bytes > MULTI_BYTES_MAX {
+            if bytes > MULTI_BYTES_MAX || parts.len() > PARTS_MAX {
                 return Err(Code::MarshallingError.into());
             }
         }
@@ -96,10 +100,12 @@ impl Reader<'_> {
     }
 }
 
-fn weight(found: &Found) -> usize {
+/// About what an answer takes in memory, if that can be much.
+pub(super) fn weight(found: &Found) -> usize {
     match found {
         Found::Data(_, stat) => stat.data_length as usize,
         Found::Children(names, _) => names.iter().map(|name| size_of_val(name) + name.len()).sum(),
+        Found::Multi(parts) => parts.iter().flatten().map(weight).sum(),
         _ => 0,
     }
 }

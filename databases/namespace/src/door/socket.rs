@@ -3,13 +3,12 @@
 use std::future::poll_fn;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use stratum_access::{Account, Charge};
 use stratum_host::Connection;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
-use super::budget::Share;
 use super::hangup::Hangup;
 use crate::protocol::jute::{Decode, Input};
 
@@ -18,12 +17,16 @@ const READ_BYTES_MAX: usize = 32 << 10;
 const CONGESTED_BYTES: usize = 256 << 10;
 /// An emptied buffer is freed if it is larger.
 const IDLE_BYTES_MAX: usize = 1024;
+/// So that ordinary requests leave the account alone.
+const CHARGE_STEP_BYTES: usize = 4 << 10;
 
 pub(super) struct Socket {
     stream: Box<dyn Connection>,
     input: Buffer,
     output: Buffer,
-    share: Arc<Share>,
+    charge: Charge,
+    /// The length of the frame that is arriving, once there has been found room for it.
+    admitted: usize,
 }
 
 /// Bytes are added at the end, and used from the front.
@@ -50,17 +53,25 @@ impl Buffer {
 }
 
 impl Socket {
-    pub fn new(stream: Box<dyn Connection>, share: Arc<Share>) -> Self {
-        Self { stream, input: Buffer::default(), output: Buffer::default(), share }
+    pub fn new(stream: Box<dyn Connection>, account: &Account) -> Self {
+        let (input, output) = Default::default();
+        Self { stream, input, output, charge: account.hold(0), admitted: 0 }
     }
 
-    pub fn share(&self) -> Arc<Share> {
-        self.share.clone()
+    pub fn account(&self) -> &Account {
+        self.charge.account()
     }
 
-    /// Charges the door's budget for these buffers, and for what else the connection holds.
-    pub fn account(&self, other_bytes: usize) -> Result<(), Hangup> {
-        self.share.set(self.input.bytes.capacity() + self.output.bytes.capacity() + other_bytes)
+    /// Charges the client for these buffers, and for what else the connection holds.
+    pub fn charge(&mut self, other_bytes: usize) {
+        let input = self.input.bytes.capacity().max(self.admitted);
+        let bytes = input + self.output.bytes.capacity() + other_bytes;
+        self.charge.set(bytes / CHARGE_STEP_BYTES * CHARGE_STEP_BYTES);
+    }
+
+    /// Whether the connection may take on more than it holds.
+    pub fn has_room(&self) -> bool {
+        self.charge.allows(self.charge.bytes() + CHARGE_STEP_BYTES)
     }
 
     /// Reads once. The buffer grows by what really arrives, never by what a length promises.
@@ -86,12 +97,19 @@ impl Socket {
         &mut self,
         bytes_max: usize,
     ) -> Result<Option<(T, usize)>, Hangup> {
-        let Some((prefix, rest)) = self.received().split_first_chunk() else { return Ok(None) };
+        let Some((prefix, rest)) = self.input.unused().split_first_chunk() else { return Ok(None) };
         let length = u32::from_be_bytes(*prefix) as usize;
         if length > bytes_max {
             return Err(Hangup::BadInput);
         }
-        let Some(frame) = rest.get(..length) else { return Ok(None) };
+        let Some(frame) = rest.get(..length) else {
+            if self.admitted == 0 {
+                self.charge.account().check_room_for(length)?;
+                self.admitted = length;
+            }
+            return Ok(None);
+        };
+        self.admitted = 0;
         let message = Input(frame).read()?;
         self.input.advance(prefix.len() + length);
         Ok(Some((message, length)))

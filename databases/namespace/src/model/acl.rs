@@ -14,6 +14,8 @@ use super::Code;
 const ACL_BYTES_MAX: usize = 16 << 10;
 /// A client's digests travel with each of its writes.
 const DIGEST_BYTES_MAX: usize = 4 << 10;
+/// Each is compared with every entry of an ACL, for every request and every notification.
+const DIGESTS_MAX: usize = 32;
 
 /// The protocol's permission bits.
 pub mod permission {
@@ -98,6 +100,14 @@ impl Acl {
         }
     }
 
+    /// How many entries it lists.
+    pub fn entries(&self) -> usize {
+        match self {
+            Self::Open => 0,
+            Self::Listed(grants) => grants.len(),
+        }
+    }
+
     /// What to store when `who` asks for this ACL: no repeats, and their digests for `auth`.
     pub fn resolve(self, who: &Credentials) -> Result<Self, Code> {
         let Self::Listed(asked) = self else { return Ok(self) };
@@ -153,11 +163,17 @@ impl Credentials {
         if self.digests.contains(&digest) {
             return Ok(());
         }
-        if self.digests.iter().chain([&digest]).map(String::len).sum::<usize>() > DIGEST_BYTES_MAX {
+        let bytes: usize = self.digests.iter().chain([&digest]).map(String::len).sum();
+        if bytes > DIGEST_BYTES_MAX || self.digests.len() == DIGESTS_MAX {
             return Err(Code::AuthFailed);
         }
         self.digests.push(digest);
         Ok(())
+    }
+
+    /// About what a copy takes in memory.
+    pub fn bytes(&self) -> usize {
+        self.digests.iter().map(|digest| size_of_val(digest) + digest.len()).sum()
     }
 
     /// Each identity, as its scheme and its user.

@@ -29,7 +29,7 @@ impl SessionId {
 pub type Password = [u8; 16];
 
 /// One connection's hold on a session. Only the newest may act for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Tenure {
     pub session: SessionId,
     /// The command that gave this connection the session.

@@ -4,12 +4,23 @@ use super::Code;
 
 pub const ROOT: &str = "/";
 
-/// Accepts what ZooKeeper accepts.
+/// Each change is matched against the watches on all of its node's ancestors, which takes the
+/// product of these two. ZooKeeper has no such limits.
+pub const BYTES_MAX: usize = 16 << 10;
+pub const DEPTH_MAX: usize = 128;
+
+/// Accepts what ZooKeeper accepts, within the limits.
 pub fn validate(path: &str) -> Result<(), Code> {
     let is_name = |name: &str| !matches!(name, "" | "." | "..") && !name.contains(is_forbidden);
     let is_valid =
         path == ROOT || path.strip_prefix('/').is_some_and(|rest| rest.split('/').all(is_name));
-    if is_valid { Ok(()) } else { Err(Code::BadArguments) }
+    if is_within_limits(path) && is_valid { Ok(()) } else { Err(Code::BadArguments) }
+}
+
+/// No node can have a path that is not, so a watch on one would never fire.
+pub fn is_within_limits(path: &str) -> bool {
+    path.len() <= DEPTH_MAX
+        || (path.len() <= BYTES_MAX && path.bytes().filter(|&it| it == b'/').count() <= DEPTH_MAX)
 }
 
 /// Controls, private use, and whatever Java would write as a surrogate pair.
@@ -31,6 +42,7 @@ pub fn join(parent: &str, name: &str) -> String {
 /// A valid path, then its parent, and so on up to the root.
 pub fn lineage(path: &str) -> impl Iterator<Item = &str> {
     std::iter::successors(Some(path), |&path| {
-        split(path).ok().filter(|_| path != ROOT).map(|(parent, _)| parent)
+        let (parent, _) = path.rsplit_once('/').filter(|_| path != ROOT)?;
+        Some(if parent.is_empty() { ROOT } else { parent })
     })
 }

@@ -98,6 +98,27 @@ pub struct SetWatches {
     pub recursive: Vec<String>,
 }
 
+impl Request {
+    /// How many things it lists. One of a few bytes may take a hundred when it is decoded.
+    pub fn items(&self) -> usize {
+        let of_step = |step: &Step| match step {
+            Step::Create(Create { acl, .. }) | Step::SetAcl { acl, .. } => 1 + acl.entries(),
+            _ => 1,
+        };
+        match self {
+            Self::Write(steps, _) => steps.iter().map(of_step).sum(),
+            Self::Read { query: Query::Multi(parts), .. } => parts.len(),
+            Self::Watch(WatchRequest::Restore(it)) => {
+                [&it.data, &it.absent, &it.children, &it.persistent, &it.recursive]
+                    .map(Vec::len)
+                    .iter()
+                    .sum()
+            }
+            _ => 1,
+        }
+    }
+}
+
 /// Only a frame too short for a header is an error. Any other gets an answer.
 impl Decode for Incoming {
     fn decode(input: &mut Input) -> Result<Self, Garbled> {

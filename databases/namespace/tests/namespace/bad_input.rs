@@ -4,15 +4,15 @@
 use std::time::Duration;
 
 use stratum_namespace::door::Settings;
-use stratum_namespace::model::Code;
 use stratum_namespace::model::acl::Grant;
+use stratum_namespace::model::{Code, Zxid, path};
 use stratum_namespace::protocol::FRAME_BYTES_MAX;
 use stratum_namespace::protocol::opcode::*;
 use tokio::io::AsyncReadExt;
 
 use crate::support::calls::*;
 use crate::support::client::{Client, Refusal, Session, TIMEOUT, refused, say};
-use crate::support::cluster::{Cluster, address, simulate, simulate_with};
+use crate::support::cluster::{Cluster, address, simulate, simulate_with, simulate_within};
 
 /// Runs `abuse` on a connection of its own, while another client watches everything.
 fn harmlessly(settings: Settings, abuse: impl AsyncFn(&Cluster, Client)) {
@@ -105,25 +105,87 @@ fn a_flood_of_connections_is_bounded_and_does_not_lock_clients_out() {
 }
 
 #[test]
-fn one_client_cannot_fill_memory_with_watches_logins_or_acls() {
-    let settings = Settings { watch_bytes_max: 10_000, ..Settings::default() };
-    harmlessly(settings, async |cluster, mut client| {
+fn one_client_cannot_fill_memory_with_logins_or_acls() {
+    harmlessly(Settings::default(), async |_, mut client| {
         let grants: Vec<_> = (0..2000).map(Grant::to_anyone).collect();
         let huge = call(CREATE, ("/a", "", grants, PERSISTENT));
         assert_eq!(client.ask(huge).await, refused(Code::InvalidAcl));
         assert_eq!(client.ask(log_in(&"x".repeat(5000))).await, refused(Code::AuthFailed));
+    });
+}
 
-        let mut client = cluster.client(1).await;
-        client.send((0..100).map(|number| call(EXISTS, (format!("/{number}"), true)))).await;
-        while client.reply().await.is_some() {}
+#[test]
+fn one_client_cannot_fill_memory_with_watches_on_however_many_connections() {
+    const BYTES_MAX: usize = 1 << 20;
+    simulate_within(BYTES_MAX, async |cluster| {
+        let (mut modest, mut hoarders) = (cluster.client(1).await, Vec::new());
+        modest.ok(watch_recursively("/a")).await;
+        for connection in 0..30 {
+            let mut hoarder = cluster.client(1).await;
+            let watch = |number| watch_recursively(&format!("/{connection}-{number:x>10000}"));
+            for number in 0..20 {
+                hoarder.send([watch(number)]).await;
+                if hoarder.reply().await.is_none() {
+                    break;
+                }
+            }
+            hoarders.push(hoarder);
+        }
+        modest.ok(create("/a", PERSISTENT)).await;
+        assert_eq!(modest.take_events().await.len(), 1);
+        let counts = say(&cluster.sim.host(), &address(1), b"mntr").await;
+        let watches = counts.lines().find_map(|line| line.strip_prefix("zk_watch_count\t"));
+        assert!(watches.unwrap().parse::<usize>().unwrap() * 10_000 < BYTES_MAX);
         cluster.assert_ran("namespace.too_many_watches");
+
+        drop(hoarders);
+        cluster.sim.sleep(Duration::from_millis(100)).await;
+        assert_eq!(cluster.budgets[0].bytes(), 0);
+    });
+}
+
+#[test]
+fn a_path_that_is_too_deep_or_too_long_can_be_neither_made_nor_watched() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(1).await;
+        for depth in 1..=path::DEPTH_MAX {
+            client.ok(create(&"/a".repeat(depth), PERSISTENT)).await;
+        }
+        let long = format!("/{}", "x".repeat(path::BYTES_MAX));
+        for path in [&"/a".repeat(path::DEPTH_MAX + 1), &long] {
+            assert_eq!(client.ask(create(path, PERSISTENT)).await, refused(Code::BadArguments));
+            assert_eq!(client.ask(watch_recursively(path)).await, refused(Code::BadArguments));
+            client.ok(set_lasting_watches(Zxid(-1), &[path], &[path])).await;
+        }
+        assert_eq!(client.take_events().await, []);
+    });
+}
+
+#[test]
+fn restoring_very_many_watches_leaves_the_thread_to_others_in_between() {
+    simulate(async |cluster| {
+        let (mut greedy, mut other) = (cluster.client(1).await, cluster.client(1).await);
+        let paths = Vec::from_iter((0..2000).map(|number| format!("/{number}").repeat(64)));
+        let paths = Vec::from_iter(paths.iter().map(String::as_str));
+        greedy.send([set_lasting_watches(Zxid(i64::MAX), &paths, &[])]).await;
+        let restored = greedy.reply();
+        let others = async {
+            for _ in 0..10 {
+                other.ok(set("/", "")).await;
+            }
+        };
+        tokio::pin!(restored);
+        tokio::select! {
+            biased;
+            _ = &mut restored => panic!("it was not paced"),
+            () = others => assert!(restored.await.is_some()),
+        }
     });
 }
 
 #[test]
 fn many_clients_together_cannot_fill_memory_and_those_that_hold_most_go_first() {
-    let settings = Settings { buffer_bytes_max: 8 << 20, ..Settings::default() };
-    simulate_with(settings, async |cluster| {
+    simulate_within(8 << 20, async |cluster| {
         let (mut modest, data) = (cluster.client(1).await, "x".repeat(1_000_000));
         modest.ok(set("/", &data)).await;
         let mut unfinished = (FRAME_BYTES_MAX as u32).to_be_bytes().to_vec();
@@ -151,8 +213,7 @@ fn many_clients_together_cannot_fill_memory_and_those_that_hold_most_go_first() 
 
 #[test]
 fn a_burst_that_outruns_the_dismissals_is_cut_off_at_the_limit() {
-    let settings = Settings { buffer_bytes_max: 1 << 20, ..Settings::default() };
-    simulate_with(settings, async |cluster| {
+    simulate_within(1 << 20, async |cluster| {
         let mut client = cluster.client(1).await;
         client.ok(set("/", &"x".repeat(100_000))).await;
         client.send([multi(MULTI_READ, vec![get("/"); 30])]).await;

@@ -108,3 +108,28 @@ fn a_door_remembers_only_so_many_deletions() {
         assert_told(&mut client, &[(Deleted, "/a/first")]).await;
     });
 }
+
+#[test]
+fn a_recursive_watch_is_not_told_the_names_that_its_client_may_not_list() {
+    simulate(async |cluster| {
+        let old = having_made(cluster, &["/a"]).await;
+        let unlistable = vec![Grant::to_anyone(permission::ALL & !permission::READ)];
+        let close = |path| call(CREATE, (path, "", unlistable.clone(), PERSISTENT));
+        let open = |path| create(path, PERSISTENT);
+        let changes = [
+            close("/a/shut"),
+            open("/a/shut-not"),
+            open("/a/shut/x"),
+            open("/a/shut/x/y"),
+            open("/a/shut/x/gone"),
+            delete("/a/shut/x/gone"),
+            close("/a/was-shut"),
+            open("/a/was-shut/gone"),
+            delete("/a/was-shut/gone"),
+            delete("/a/was-shut"),
+        ];
+        let _writer = change(cluster, changes).await;
+        let mut client = resume(cluster, 3, &old, [&[], &["/a", "/a/shut", "/a/was-shut"]]).await;
+        assert_told(&mut client, &[(Created, "/a/shut-not")]).await;
+    });
+}

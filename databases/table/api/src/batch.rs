@@ -47,6 +47,12 @@ impl From<Bytes> for Batch {
     }
 }
 
+impl From<Batch> for Bytes {
+    fn from(batch: Batch) -> Self {
+        batch.0
+    }
+}
+
 /// It ends after an error.
 impl Iterator for Batch {
     type Item = Result<Bytes, DecodeError>;

@@ -8,11 +8,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use prost::DecodeError;
+use stratum_access::Charge;
+use stratum_door::Requests;
 use stratum_host::{Congestion, Instant, Wait};
 use stratum_table_api::Batch;
-use tonic::{Status, Streaming};
-
-use stratum_door::Share;
+use tonic::Status;
 
 const WAIT_TOLERATED: Duration = Duration::from_millis(10);
 /// Enough that a full backlog is a late one, even of writes, which are quick to pass on.
@@ -21,11 +21,11 @@ const BYTES_MAX: usize = 16 << 20;
 const MESSAGE_OVERHEAD: usize = 256;
 
 pub(super) struct Backlog {
-    input: Streaming<Batch>,
+    input: Requests,
     ended: Option<Result<(), Status>>,
     messages: VecDeque<Message>,
     bytes: usize,
-    share: Share,
+    charge: Charge,
     congestion: Congestion,
 }
 
@@ -43,17 +43,17 @@ pub(super) enum Taken {
 }
 
 impl Backlog {
-    pub fn new(input: Streaming<Batch>, share: Share) -> Self {
+    pub fn new(input: Requests, charge: Charge) -> Self {
         let (messages, congestion) = Default::default();
-        Self { input, ended: None, messages, bytes: 0, share, congestion }
+        Self { input, ended: None, messages, bytes: 0, charge, congestion }
     }
 
     /// Takes what has come, and says whether that was all. If so, the task is woken by more.
     pub fn fill(&mut self, now: Instant, context: &mut Context) -> bool {
-        while self.ended.is_none() && self.bytes < BYTES_MAX && self.share.allows(self.bytes) {
+        while self.ended.is_none() && self.bytes < BYTES_MAX && self.charge.allows(self.bytes) {
             match self.input.poll_next_unpin(context) {
                 Poll::Ready(Some(Ok(calls))) => {
-                    let bytes = calls.bytes() + MESSAGE_OVERHEAD;
+                    let (bytes, calls) = (calls.len() + MESSAGE_OVERHEAD, Batch::from(calls));
                     self.bytes += bytes;
                     self.messages.push_back(Message { calls, bytes, arrived: now, is_shed: None });
                 }
@@ -80,9 +80,9 @@ impl Backlog {
         Ok(None)
     }
 
-    /// Tells the node how much this holds.
+    /// Charges the caller for what this holds.
     pub fn account(&mut self) {
-        self.share.hold(self.bytes);
+        self.charge.set(self.bytes);
     }
 
     pub fn end_with(&mut self, status: Status) {

@@ -2,18 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::Poll;
 
 use prost::Message;
+use stratum_access::Permit;
 use stratum_table_api::limits::{PAGE_ROWS_MAX, WRITE_ANSWER_BYTES_MAX};
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{self, Code, Failure};
 
 use super::exchange::Exchange;
+use super::forward::Caller;
+use super::{Door, over_budget};
 
 pub(super) async fn answer(
-    mut exchange: Exchange,
+    door: Arc<Door>,
+    permit: Permit,
     pb::BatchGetRequest { table, keys }: pb::BatchGetRequest,
 ) -> Result<pb::BatchGetResponse, Failure> {
     super::checks::table_name(&table)?;
@@ -21,6 +26,8 @@ pub(super) async fn answer(
     if keys.len() > PAGE_ROWS_MAX {
         return Err(Code::Invalid.because(format!("ask for {PAGE_ROWS_MAX} keys or fewer at once")));
     }
+    let mut charge = permit.account().hold(0);
+    let mut exchange = Exchange::new(door, Caller::Client, permit);
     for (tag, key) in (0..).zip(keys) {
         let get = Request::Get(pb::GetRequest { table: table.clone(), key: Some(key) });
         exchange.admit(tag, get.encoded_len(), get);
@@ -50,6 +57,7 @@ pub(super) async fn answer(
                 (wanted, bytes) = (tag, bytes - last.encoded_len());
             }
         }
+        charge.try_set(bytes).map_err(over_budget)?;
     }
     Ok(pb::BatchGetResponse { results: results.into_values().collect() })
 }

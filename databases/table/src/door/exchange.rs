@@ -10,10 +10,11 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use stratum_access::Permit;
+use stratum_access::{Charge, Permit};
 use stratum_stack::{Dataset, Handle, View};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::mutation::Change;
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{Code, Failure};
 use stratum_types::LogId;
@@ -25,13 +26,15 @@ use super::reads::{Query, Read};
 use super::ready::Ready;
 use super::warming::Warmed;
 use super::writes::{Misrouted, Prepared, Writes};
-use super::{Door, checks, no_such_table, patiently, rights, translate};
+use super::{Door, checks, no_such_table, over_budget, patiently, rights, translate};
 use crate::Table;
 
 /// Their replies come whether or not the client is reading, and have to be kept.
 const FORWARDED_READS_MAX: usize = 512;
 /// A replica that is further behind its log is passed by, since every call would wait that long.
 const LAG_MAX: Duration = Duration::from_millis(500);
+const MUTATION_BYTES: usize = 512;
+const COLUMN_BYTES: usize = 128;
 
 pub(super) struct Exchange {
     door: Arc<Door>,
@@ -56,7 +59,7 @@ enum Resumed {
     Barrier(Handle<Table>, Vec<Read>, Result<View, Failure>),
     Warmed(Warmed),
     Refresh(Vec<Call>, Result<(), Failure>),
-    Forward(Owed, Response, Option<OwnedSemaphorePermit>),
+    Forward(Owed, Response, Option<(OwnedSemaphorePermit, Charge)>),
     /// After a split, the replica that has taken a call's place over.
     HeirForRead(Read, Result<Handle<Table>, Failure>),
     HeirForWrite(Owed, Prepared, Result<Handle<Table>, Failure>),
@@ -72,6 +75,7 @@ enum Destination {
 impl Exchange {
     pub fn new(door: Arc<Door>, caller: Caller, permit: Permit) -> Self {
         Self {
+            outbox: Outbox::new(door.clone(), permit.account().hold(0)),
             caller,
             permit,
             arrived: Vec::new(),
@@ -79,7 +83,6 @@ impl Exchange {
             forwarded_reads: Arc::new(Semaphore::new(FORWARDED_READS_MAX)),
             ready: Ready::default(),
             writes: Writes::default(),
-            outbox: Outbox::new(door.clone()),
             door,
         }
     }
@@ -97,7 +100,8 @@ impl Exchange {
         }
         match checks::request(&request).and_then(|()| rights::call(&self.permit, &request)) {
             Ok(()) => {
-                let owed = self.outbox.owe(tag, bytes, request.is_write());
+                let owed =
+                    self.outbox.owe(tag, bytes + decoded_bytes(&request), request.is_write());
                 self.arrived.extend(owed.map(|owed| Call { owed, request }));
             }
             Err(failure) => self.outbox.turn_away(tag, failure),
@@ -253,14 +257,26 @@ impl Exchange {
     }
 
     fn forward(&mut self, Call { owed, request }: Call, detour: &Detour) {
-        let room = (!request.is_write()).then(|| self.forwarded_reads.clone());
-        let sending = detour.send(request);
+        let (is_write, sending) = (request.is_write(), detour.send(request));
+        if is_write {
+            return self.wait(async move { Resumed::Forward(owed, sending.await, None) });
+        }
+        let (room, account) = (self.forwarded_reads.clone(), self.permit.account().clone());
         self.wait(async move {
-            let permit = match room {
-                Some(room) => room.acquire_owned().await.ok(),
-                None => None,
+            let turn = room.acquire_owned().await.expect("it is never closed");
+            // In a task, so that the reply is charged even if this stream is not being polled.
+            let receiving = tokio::spawn(async move {
+                let response = sending.await;
+                account.try_hold(response.encoded_len()).map(|charge| (response, charge))
+            });
+            let failure = match receiving.await {
+                Ok(Ok((reply, charge))) => {
+                    return Resumed::Forward(owed, reply, Some((turn, charge)));
+                }
+                Ok(Err(why)) => over_budget(why),
+                Err(_) => Code::Refused.because("the node is stopping; ask another"),
             };
-            Resumed::Forward(owed, sending.await, permit)
+            Resumed::Forward(owed, Response::Failure(failure), None)
         });
     }
 
@@ -287,7 +303,7 @@ impl Exchange {
             Resumed::Refresh(calls, Err(failure)) => {
                 calls.into_iter().for_each(|call| self.outbox.fail(call.owed, failure.clone()));
             }
-            Resumed::Forward(owed, response, _permit) => self.outbox.reply(owed, &response),
+            Resumed::Forward(owed, response, _held) => self.outbox.reply(owed, &response),
             Resumed::HeirForRead(read, Ok(heir)) => self.read(heir, vec![read]),
             Resumed::HeirForWrite(owed, write, Ok(heir)) => {
                 self.writes.propose(&heir, owed, write, self.door.host.now());
@@ -296,6 +312,17 @@ impl Exchange {
             | Resumed::HeirForWrite(owed, _, Err(failure)) => self.outbox.fail(owed, failure),
         }
     }
+}
+
+/// About what a request takes in memory besides its bytes: most for many small columns.
+fn decoded_bytes(request: &Request) -> usize {
+    let Request::Write(write) = request else { return 0 };
+    let columns = write.mutations.iter().map(|mutation| match &mutation.change {
+        Some(Change::Put(put)) => put.columns.len(),
+        Some(Change::Update(update)) => update.columns.len() + update.remove.len() / 4,
+        _ => 0,
+    });
+    columns.map(|columns| MUTATION_BYTES + columns * COLUMN_BYTES).sum()
 }
 
 /// The leader is never passed by: if it is behind, the shard is overloaded, and no other will help.

@@ -8,7 +8,7 @@
 //!
 //! Calls wait in a stream's `backlog`, for a thread in the `run_queue`, and, if they are large,
 //! when they are `ready`. Gets of rows on the disk wait for `warming`. Each of those sheds when its
-//! wait stays long, and a [`Budget`] bounds memory. A stream that goes unread is ended.
+//! wait stays long, and what they hold is charged to the caller's account.
 
 mod across;
 mod backlog;
@@ -36,7 +36,7 @@ use std::time::Duration;
 pub use across::{Across, Relay};
 pub use rights::needs;
 pub use server::{Services, open};
-use stratum_door::Budget;
+use stratum_access::OverBudget;
 use stratum_host::{Counter, Host, Task};
 use stratum_stack::{Directory, Failure, FailureKind};
 use stratum_table_api::pb::{self, Code};
@@ -59,7 +59,6 @@ struct Door {
     refreshes: Refreshes,
     across: Arc<Across>,
     _settling: Task,
-    budget: Budget,
     run_queue: RunQueue,
     warming: Warming,
     calls: Counter,
@@ -81,7 +80,6 @@ impl Door {
             shed: metrics.counter("table_shed", "Calls refused as overloaded"),
             cold_gets: metrics.counter("table_cold_gets", "Gets whose rows were not cached"),
             refreshes: Refreshes::start(host.clone(), directory.clone()),
-            budget: Budget::default(),
             run_queue: RunQueue::default(),
             warming: Warming::default(),
             forwarder: Forwarder::new(&host),
@@ -116,6 +114,10 @@ fn translate(Failure { kind, message }: Failure) -> pb::Failure {
         FailureKind::Superseded => Code::Fenced,
     };
     code.because(message)
+}
+
+fn over_budget(why: OverBudget) -> pb::Failure {
+    Code::Overloaded.because(why.to_string())
 }
 
 fn no_such_table(name: &str) -> pb::Failure {

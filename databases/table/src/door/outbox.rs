@@ -2,12 +2,12 @@
 
 use std::sync::{Arc, LazyLock};
 
+use stratum_access::{Charge, SMALL_BYTES_MAX};
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{Code, Failure};
 use stratum_table_api::{Batch, BatchWriter};
 
 use super::Door;
-use stratum_door::Share;
 
 /// For reads, and again for writes, so that neither crowds out the other.
 const OWED_BYTES_MAX: usize = 32 << 20;
@@ -35,7 +35,7 @@ pub(super) struct Outbox {
     /// The size of the calls that were let in and are not answered.
     owed_reads: usize,
     owed_writes: usize,
-    share: Share,
+    charge: Charge,
 }
 
 /// A call that was let in. Replying uses this up, so no call is answered twice.
@@ -46,16 +46,28 @@ pub(super) struct Owed {
 }
 
 impl Outbox {
-    pub fn new(door: Arc<Door>) -> Self {
-        let (batch, share) = (BatchWriter::default(), door.budget.share());
-        Self { door, batch, replies: 0, failures: 0, shed: 0, owed_reads: 0, owed_writes: 0, share }
+    pub fn new(door: Arc<Door>, charge: Charge) -> Self {
+        let batch = BatchWriter::default();
+        Self {
+            door,
+            batch,
+            replies: 0,
+            failures: 0,
+            shed: 0,
+            owed_reads: 0,
+            owed_writes: 0,
+            charge,
+        }
     }
 
-    /// Lets in a call of this size, or sheds it if the stream or the node owes too much already.
+    /// Lets in a call of this size, or sheds it if the stream or its client holds too much already.
     pub fn owe(&mut self, tag: u64, bytes: usize, is_write: bool) -> Option<Owed> {
         let bytes = bytes + CALL_OVERHEAD;
         let debt = *self.debt(is_write) + bytes;
-        if debt > OWED_BYTES_MAX || !self.share.allows(debt) {
+        // The other kind's debt must not make a small one large.
+        let is_affordable = debt <= SMALL_BYTES_MAX
+            || self.charge.allows(self.owed_reads + self.owed_writes + bytes);
+        if debt > OWED_BYTES_MAX.max(bytes) || !is_affordable {
             self.shed(tag);
             return None;
         }
@@ -63,9 +75,9 @@ impl Outbox {
         Some(Owed { tag, bytes, is_write })
     }
 
-    /// Tells the node how much this stream is owed.
+    /// Charges the caller for the calls that are not answered.
     pub fn account(&mut self) {
-        self.share.hold(self.owed_reads + self.owed_writes);
+        self.charge.set(self.owed_reads + self.owed_writes);
     }
 
     /// Refuses, as overloaded, a call that was not let in.

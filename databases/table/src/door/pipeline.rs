@@ -7,10 +7,10 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::Stream;
 use prost::{DecodeError, Message};
-use stratum_door::permit_of;
+use stratum_door::{count_fields, permit_of, requests_of};
 use stratum_host::Instant;
 use stratum_table_api::Batch;
-use stratum_table_api::limits::WRITE_BYTES_MAX;
+use stratum_table_api::limits::{MESSAGE_BYTES_MAX, MUTATIONS_MAX, WRITE_BYTES_MAX};
 use stratum_table_api::pb::{Call, Code, Failure};
 use tonic::{Status, Streaming};
 
@@ -26,6 +26,10 @@ const TURN_BYTES_MAX: usize = 1 << 20;
 const TURN_SHED_MAX: usize = 8 * TURN_CALLS_MAX;
 /// What a `Call` adds to its request: a tag, and a field's key and length.
 const CALL_OVERHEAD_MAX: usize = 16;
+/// Far more mutations than a write may have are refused before they are decoded.
+const FIELDS_MAX: usize = 2 * MUTATIONS_MAX;
+/// Where in a `Call` those are.
+const WRITE_FIELDS: &[&[u32]] = &[&[4], &[]];
 
 pub(super) struct Pipeline {
     door: Arc<Door>,
@@ -46,7 +50,8 @@ impl Pipeline {
     pub fn new(door: Arc<Door>, request: tonic::Request<Streaming<Batch>>) -> Self {
         let exchange =
             Exchange::new(door.clone(), Caller::of(&request), permit_of(&request).clone());
-        let backlog = Backlog::new(request.into_inner(), door.budget.share());
+        let charge = permit_of(&request).account().hold(0);
+        let backlog = Backlog::new(requests_of(&request, MESSAGE_BYTES_MAX), charge);
         Self { exchange, door, backlog, is_busy: false }
     }
 
@@ -116,6 +121,8 @@ impl Pipeline {
         let bytes = call.len();
         let failure = if bytes > WRITE_BYTES_MAX + CALL_OVERHEAD_MAX {
             Failure::oversized(bytes)
+        } else if bytes > FIELDS_MAX && count_fields(&call, WRITE_FIELDS, FIELDS_MAX) > FIELDS_MAX {
+            Code::Invalid.because(format!("a write may have {MUTATIONS_MAX} mutations; split it"))
         } else {
             match Call::decode(call.clone()) {
                 Ok(Call { tag, request: Some(request) }) => {

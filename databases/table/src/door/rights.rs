@@ -11,7 +11,7 @@ use crate::Table;
 /// The methods that ask the permit themselves, or tell nothing. Any other is for administrators.
 pub fn needs(path: &str) -> Option<Need> {
     let (service, method) = path.strip_prefix('/')?.split_once('/')?;
-    let is_listed = match service {
+    match service {
         "stratum.table.v1.TableStore" => matches!(
             method,
             "CreateTable"
@@ -31,12 +31,13 @@ pub fn needs(path: &str) -> Option<Need> {
                 | "ScanTable"
                 | "QueryIndex"
                 | "Watch"
-        ),
-        "grpc.health.v1.Health" => true,
-        "grpc.reflection.v1.ServerReflection" | "grpc.reflection.v1alpha.ServerReflection" => true,
-        _ => false,
-    };
-    is_listed.then_some(Need::Certificate)
+        )
+        .then_some(Need::Database(Table::NAME)),
+        "grpc.health.v1.Health"
+        | "grpc.reflection.v1.ServerReflection"
+        | "grpc.reflection.v1alpha.ServerReflection" => Some(Need::Certificate),
+        _ => None,
+    }
 }
 
 /// The request must have passed `checks`, which keep a write to one partition.

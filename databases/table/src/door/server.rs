@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
 use axum::response::Response;
 use stratum_host::Host;
 use stratum_stack::Directory;
@@ -16,7 +15,7 @@ use tonic_health::pb::health_server::HealthServer;
 use super::Door;
 use super::health::Health;
 use super::pipeline::explain_too_large;
-use super::service::{Counted, Service};
+use super::service::Service;
 use crate::Table;
 
 /// More may be added to either.
@@ -31,7 +30,7 @@ pub fn open(host: Host, directory: Arc<dyn Directory<Table>>, secret: Vec<u8>) -
     let door = Arc::new(Door::new(host, directory, secret));
     let tables =
         TableStoreServer::new(Service(door.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
-    let finishing = axum::middleware::map_response_with_state(door.clone(), finish);
+    let finishing = axum::middleware::map_response(finish);
     let tables = Routes::new(tables).into_axum_router().layer(finishing);
 
     let reflection = || {
@@ -47,13 +46,10 @@ pub fn open(host: Host, directory: Arc<dyn Directory<Table>>, secret: Vec<u8>) -
     Services { grpc, json: super::json::router(door) }
 }
 
-async fn finish(State(door): State<Arc<Door>>, response: Response) -> Response {
+async fn finish(response: Response) -> Response {
     match Status::from_header_map(response.headers()) {
         // A unary call that is far too large never reaches its method.
         Some(status) => explain_too_large(status).into_http(),
-        None if response.extensions().get::<Counted>().is_some() => {
-            response.map(|body| door.across.budget.count_unsent(body))
-        }
         None => response,
     }
 }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use stratum_access::{Keys, Right};
-use stratum_door::permit_of;
+use stratum_door::{permit_of, stream_replies};
 use stratum_layers::sessions::SessionId;
 use stratum_stack::{Dataset, DatasetId, Doors};
 use stratum_table_api::Batch;
@@ -20,8 +21,7 @@ use tonic::{Request, Response, Status, Streaming};
 use super::exchange::Exchange;
 use super::forward::Caller;
 use super::pipeline::Pipeline;
-use super::{Across, Door, batch_get, checks, no_such_table, rights, translate};
-use stratum_door::ended_if_unread;
+use super::{Across, Door, batch_get, checks, no_such_table, over_budget, rights, translate};
 
 /// New shards may have to be started for it.
 const CREATE_WAIT_MAX: Duration = Duration::from_secs(30);
@@ -90,7 +90,7 @@ impl TableStore for Service {
 
     async fn pipeline(&self, request: Request<Streaming<Batch>>) -> Answer<Self::PipelineStream> {
         let pipeline = Pipeline::new(self.0.clone(), request);
-        Ok(Response::new(ended_if_unread(&self.0.host, pipeline.into_replies().boxed()).boxed()))
+        Ok(stream_replies(&self.0.host, pipeline.into_replies().map_ok(Bytes::from)))
     }
 
     async fn list_tables(
@@ -156,34 +156,45 @@ impl TableStore for Service {
         request: Request<pb::BatchGetRequest>,
     ) -> Answer<pb::BatchGetResponse> {
         self.across()?;
-        let exchange = Exchange::new(self.0.clone(), Caller::Client, permit_of(&request).clone());
-        Ok(Response::new(batch_get::answer(exchange, request.into_inner()).await?))
+        let permit = permit_of(&request).clone();
+        Ok(Response::new(batch_get::answer(self.0.clone(), permit, request.into_inner()).await?))
     }
 
     async fn scan_table(&self, request: Request<pb::ScanTableRequest>) -> Answer<pb::RowsPage> {
         rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::All)?;
-        Ok(counted(self.across()?.scan_table(request.get_ref()).await?))
+        Ok(Response::new(self.across_for(&request)?.scan_table(request.get_ref()).await?))
     }
 
     async fn query_index(&self, request: Request<pb::QueryIndexRequest>) -> Answer<pb::RowsPage> {
         rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::All)?;
-        Ok(counted(self.across()?.query_index(request.get_ref()).await?))
+        Ok(Response::new(self.across_for(&request)?.query_index(request.get_ref()).await?))
     }
 
     type WatchStream = BoxStream<'static, Result<pb::WatchResponse, Status>>;
 
     async fn watch(&self, request: Request<pb::WatchRequest>) -> Answer<Self::WatchStream> {
-        let pb::WatchRequest { table, partition, .. } = request.get_ref();
-        let keys = if partition.is_empty() { Keys::All } else { Keys::One(partition) };
-        rights::table(permit_of(&request), Right::Read, table, keys)?;
-        // Failures go in the stream, since OUT_OF_RANGE in a header is taken for tonic's own.
-        let opened = self.across()?.watch(request.get_ref()).await;
-        let responses = futures::stream::iter([opened]).try_flatten().err_into();
-        Ok(counted(ended_if_unread(&self.0.host, responses.boxed()).boxed()))
+        let responses = self.changes(request).await?.map_ok(|it| it.encode_to_vec().into());
+        Ok(stream_replies(&self.0.host, responses))
     }
 }
 
 impl Service {
+    pub async fn changes(
+        &self,
+        request: Request<pb::WatchRequest>,
+    ) -> Result<BoxStream<'static, Result<pb::WatchResponse, Status>>, Status> {
+        let pb::WatchRequest { table, partition, .. } = request.get_ref();
+        let keys = if partition.is_empty() { Keys::All } else { Keys::One(partition) };
+        rights::table(permit_of(&request), Right::Read, table, keys)?;
+        // Failures go in the stream, since OUT_OF_RANGE in a header is taken for tonic's own.
+        let opened = self.across_for(&request)?.watch(request.get_ref()).await;
+        Ok(futures::stream::iter([opened]).try_flatten().err_into().boxed())
+    }
+
+    fn across_for<T>(&self, request: &Request<T>) -> Result<Arc<Across>, pb::Failure> {
+        Ok(self.across()?.charging(permit_of(request).account()))
+    }
+
     /// Fails if the node is overloaded.
     fn across(&self) -> Result<&Arc<Across>, pb::Failure> {
         match self.0.run_queue.must_shed(&self.0.host, self.0.host.now()) {
@@ -203,9 +214,10 @@ impl Service {
 
     /// A unary call is a pipeline of one, so that the two cannot come to differ.
     async fn call_alone(&self, request: Request<call::Request>) -> Result<reply::Response, Status> {
-        let mut exchange =
-            Exchange::new(self.0.clone(), Caller::Client, permit_of(&request).clone());
+        let permit = permit_of(&request).clone();
+        let mut exchange = Exchange::new(self.0.clone(), Caller::Client, permit.clone());
         let request = request.into_inner();
+        let is_read = !request.is_write();
         if self.0.run_queue.must_shed(&self.0.host, self.0.host.now()) {
             exchange.outbox.shed(0);
         } else {
@@ -216,19 +228,12 @@ impl Service {
             exchange.outbox.take().map_or(Poll::Pending, Poll::Ready)
         })
         .await;
+        if is_read {
+            permit.account().check_room_for(replies.bytes()).map_err(over_budget)?;
+        }
         let reply = replies.next().and_then(|reply| pb::Reply::decode(reply.ok()?).ok());
         reply.and_then(|reply| reply.response).ok_or_else(|| Status::internal("a garbled reply"))
     }
-}
-
-/// Marks a response that counts against the budget for pages until it is sent.
-#[derive(Clone)]
-pub(super) struct Counted;
-
-fn counted<T>(message: T) -> Response<T> {
-    let mut response = Response::new(message);
-    response.extensions_mut().insert(Counted);
-    response
 }
 
 fn failed(response: reply::Response) -> Status {

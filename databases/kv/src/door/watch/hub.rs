@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use stratum_access::{Account, Charge};
 use stratum_stack::{Feed, Handle, Played};
 use tokio::sync::Notify;
 
@@ -15,6 +16,11 @@ use crate::history::{Revision, Span, Totals, weight};
 use crate::machine::Event;
 
 const MAILBOX_BYTES_MAX: usize = 4 << 20;
+/// All streams wait while events are dealt. After about this many steps, some 20 ms, the rest are
+/// left for each watcher to read from the history, at its own client's pace.
+const DEALING_STEPS_MAX: usize = 1 << 19;
+/// Hashing or comparing this much of a key counts as a step.
+const STEP_BYTES: usize = 256;
 
 pub struct Hub {
     handle: Handle<Kv>,
@@ -41,12 +47,18 @@ pub struct Mailbox {
     pub filled: Notify,
 }
 
-#[derive(Default)]
 pub struct Mail {
     pub events: Vec<(WatchId, Arc<Event>)>,
-    /// Events after this revision are missing, because there was no room or the feed had a gap.
+    /// Events after this revision are missing, because there was no room or no time, or the feed had
+    /// a gap. Its watches may have been unsubscribed.
     pub broken_after: Option<Revision>,
-    bytes: usize,
+    pub charge: Charge,
+}
+
+impl Mail {
+    fn new(account: &Account) -> Self {
+        Self { events: Vec::new(), broken_after: None, charge: account.hold(0) }
+    }
 }
 
 impl Hub {
@@ -64,20 +76,22 @@ impl Hub {
         }
     }
 
-    pub fn open_mailbox(&self) -> Arc<Mailbox> {
+    pub fn open_mailbox(&self, account: &Account) -> Arc<Mailbox> {
         let mut state = self.state.lock();
         state.mailboxes_opened += 1;
         Arc::new(Mailbox {
             number: state.mailboxes_opened,
-            mail: Mutex::default(),
+            mail: Mutex::new(Mail::new(account)),
             filled: Notify::new(),
         })
     }
 
-    pub fn subscribe(&self, mailbox: &Arc<Mailbox>, id: WatchId, span: &Span) {
+    /// The watch gets the events after the revision that is returned. It may have been subscribed.
+    pub fn subscribe(&self, mailbox: &Arc<Mailbox>, id: WatchId, span: &Span) -> Revision {
         let (mut state, stem) = (self.state.lock(), span.stem());
         let subscribers = state.stems.entry(stem.len()).or_default().entry(stem).or_default();
         subscribers.insert((mailbox.number, id), (span.clone(), mailbox.clone()));
+        state.revision
     }
 
     pub fn unsubscribe(&self, mailbox: &Mailbox, id: WatchId, span: &Span) {
@@ -97,16 +111,16 @@ impl Hub {
     pub fn collect(&self, mailbox: &Mailbox) -> (Mail, Revision) {
         let mut state = self.state.lock();
         self.deal(&mut state);
-        (std::mem::take(&mut mailbox.mail.lock()), state.revision)
+        let mut mail = mailbox.mail.lock();
+        let empty = Mail::new(mail.charge.account());
+        (std::mem::replace(&mut mail, empty), state.revision)
     }
 
     fn deal(&self, state: &mut State) {
+        let mut steps = 0;
         while let Some(Played { view, events, after_gap }) = self.feed.try_next() {
             if after_gap {
-                let stems = state.stems.values().flat_map(HashMap::values);
-                let mut all: Vec<_> = stems.flat_map(BTreeMap::values).map(|(_, it)| it).collect();
-                all.sort_by_key(|mailbox| mailbox.number);
-                all.iter().for_each(|mailbox| mailbox.break_after(state.revision));
+                state.unsubscribe_all(state.revision);
                 match Totals::load(&view) {
                     Ok(totals) => state.revision = totals.revision,
                     // It rebuilds, which makes another gap.
@@ -115,15 +129,39 @@ impl Hub {
                 continue;
             }
             for event in events.iter() {
-                let key = &event.change.key;
-                let stems = state.stems.range(..=key.len());
-                let near = stems.filter_map(|(&length, stems)| stems.get(&key[..length])).flatten();
-                for (&(_, id), (_, mailbox)) in near.filter(|(_, (span, _))| span.contains(key)) {
-                    mailbox.post(id, event);
+                let revision = event.change.stamp.revision;
+                if steps > DEALING_STEPS_MAX && !state.stems.is_empty() {
+                    self.handle.host().mark("kv.dealing_cut_short");
+                    state.unsubscribe_all(revision - 1);
                 }
-                state.revision = event.change.stamp.revision;
+                steps += state.post(event);
+                state.revision = revision;
             }
         }
+    }
+}
+
+impl State {
+    /// Says how many steps it took.
+    fn post(&self, event: &Arc<Event>) -> usize {
+        let (key, mut steps) = (&event.change.key, 0);
+        for (&length, stems) in self.stems.range(..=key.len()) {
+            steps += 1 + length / STEP_BYTES;
+            for (&(_, id), (span, mailbox)) in stems.get(&key[..length]).into_iter().flatten() {
+                steps += 1 + span.from.len().min(key.len()) / STEP_BYTES;
+                if span.contains(key) {
+                    mailbox.post(id, event);
+                }
+            }
+        }
+        steps
+    }
+
+    /// Tells every stream that it has been posted nothing sure after `whole`.
+    fn unsubscribe_all(&mut self, whole: Revision) {
+        let stems = std::mem::take(&mut self.stems).into_values().flat_map(HashMap::into_values);
+        let all = stems.flatten().map(|((number, _), (_, mailbox))| (number, mailbox));
+        BTreeMap::from_iter(all).values().for_each(|mailbox| mailbox.break_after(whole));
     }
 }
 
@@ -131,10 +169,11 @@ impl Mailbox {
     fn post(&self, id: WatchId, event: &Arc<Event>) {
         let mut mail = self.mail.lock();
         if mail.broken_after.is_none() {
-            mail.bytes +=
-                weight(event.change.key.len() + event.value.as_ref().map_or(0, Bytes::len));
-            mail.events.push((id, event.clone()));
-            if mail.bytes > MAILBOX_BYTES_MAX {
+            let value_bytes = event.value.as_ref().map_or(0, Bytes::len);
+            let bytes = mail.charge.bytes() + weight(event.change.key.len() + value_bytes);
+            if bytes <= MAILBOX_BYTES_MAX && mail.charge.try_set(bytes).is_ok() {
+                mail.events.push((id, event.clone()));
+            } else {
                 mail.broken_after = Some(event.change.stamp.revision - 1);
             }
             self.filled.notify_one();

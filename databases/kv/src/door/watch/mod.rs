@@ -4,6 +4,9 @@
 //! and only as fast as its client takes them. Once it has caught up it lives on what the `hub`
 //! posts. If that breaks off, it is behind again. So it misses nothing until it is compacted away,
 //! and then it is told.
+//!
+//! Pages of history begin small, and double while there is more. All but the smallest wait for the
+//! client's turn, so that its catching up takes a bounded part of the node, with however many watchers.
 
 mod hub;
 mod page;
@@ -14,10 +17,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use stratum_access::Permit;
-use stratum_door::Share;
+use stratum_access::{Charge, Permit};
 use stratum_host::Instant;
-use stratum_stack::Abort;
 use tonic::Status;
 
 pub(super) use self::hub::Hub;
@@ -31,6 +32,16 @@ use crate::pb;
 const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
 /// For a watcher that is behind and cannot go on: the replica is rebuilding, or memory is short.
 const STALL_PAUSE: Duration = Duration::from_millis(50);
+const PAGE_BYTES_MIN: usize = 16 << 10;
+/// Pages grow beyond this only for a revision that needs it.
+const PAGE_BYTES: usize = 1 << 20;
+/// A revision with twice this in events ends the watch.
+const PAGE_BYTES_MAX: usize = 32 << 20;
+/// About how long a byte of a page takes.
+const BYTE_TIME: Duration = Duration::from_nanos(2);
+/// Other tasks get a turn after this much work. A watcher's turn counts for `TURN_BYTES` at least.
+const YIELD_BYTES: usize = 128 << 10;
+const TURN_BYTES: usize = 1 << 10;
 
 type WatchId = i64;
 /// In an answer that is about no one watch.
@@ -44,6 +55,8 @@ struct Watcher {
     next: Revision,
     /// It has had no events since progress was last reported.
     is_quiet: bool,
+    /// For its next page of history.
+    page_bytes: usize,
 }
 
 struct Stream {
@@ -52,7 +65,7 @@ struct Stream {
     requests: Streaming<pb::WatchRequest>,
     mailbox: Arc<Mailbox>,
     watchers: BTreeMap<WatchId, Watcher>,
-    watchers_weight: usize,
+    watchers_charge: Charge,
     next_id: WatchId,
     behind: BTreeSet<WatchId>,
     /// The mailbox has been emptied up to this revision.
@@ -60,7 +73,11 @@ struct Stream {
     /// Whose turn is still to come in this round, with the events that were posted to each.
     turns: BTreeMap<WatchId, Vec<Arc<Event>>>,
     outbox: VecDeque<pb::WatchResponse>,
-    share: Share,
+    /// For the events in `turns`, and for the page that is being made or is in `outbox`.
+    turns_charge: Charge,
+    page_charge: Charge,
+    /// Since it last let other tasks run.
+    work: usize,
     is_stalled: bool,
     owes_progress: bool,
     progress_due: Instant,
@@ -76,7 +93,8 @@ impl Door {
         self.watch_within(Permit::UNLIMITED, requests, wants_leader)
     }
 
-    pub(super) fn watch_within(
+    /// [`watch`](Self::watch), with a client's rights and at its expense.
+    pub fn watch_within(
         self: Arc<Self>,
         permit: Permit,
         requests: Streaming<pb::WatchRequest>,
@@ -87,15 +105,17 @@ impl Door {
         let stream = Stream {
             // A client that has no more to ask may still listen.
             requests: requests.chain(stream::pending()).boxed(),
-            mailbox: self.hub.open_mailbox(),
+            mailbox: self.hub.open_mailbox(permit.account()),
             watchers: BTreeMap::new(),
-            watchers_weight: 0,
+            watchers_charge: permit.account().hold(0),
             next_id: 0,
             behind: BTreeSet::new(),
             heard: 0,
             turns: BTreeMap::new(),
             outbox: VecDeque::new(),
-            share: self.budget.share(),
+            turns_charge: permit.account().hold(0),
+            page_charge: permit.account().hold(0),
+            work: 0,
             is_stalled: false,
             owes_progress: false,
             progress_due: self.host.now() + PROGRESS_PAUSE,
@@ -119,9 +139,14 @@ impl Stream {
             if let Some(response) = self.outbox.pop_front() {
                 return Ok(response);
             }
-            self.share.hold(0);
+            self.page_charge.set(0);
+            self.work += TURN_BYTES;
+            if self.work >= YIELD_BYTES {
+                self.work = 0;
+                stratum_host::yield_now().await;
+            }
             match self.turns.pop_first() {
-                Some((id, posted)) => self.take_turn(id, posted)?,
+                Some((id, posted)) => self.take_turn(id, posted).await?,
                 None if self.report_progress() => {}
                 None => self.begin_round().await?,
             }
@@ -129,6 +154,7 @@ impl Stream {
     }
 
     async fn begin_round(&mut self) -> Result<(), Status> {
+        self.turns_charge.set(0);
         let host = &self.door.host;
         let pause = match std::mem::take(&mut self.is_stalled) {
             true => host.sleep(STALL_PAUSE),
@@ -136,16 +162,17 @@ impl Stream {
             false => Box::pin(stratum_host::yield_now()),
         };
         let request = tokio::select! {
-                    biased;
-                    request = self.requests.next() => request,
-                    () = pause => None,
-        () = self.mailbox.filled.notified() => None,
-                };
+            biased;
+            request = self.requests.next() => request,
+            () = pause => None,
+            () = self.mailbox.filled.notified() => None,
+        };
         if let Some(request) = request {
             self.serve(request?).await?;
         }
 
         let (mail, revision) = self.door.hub.collect(&self.mailbox);
+        self.turns_charge = mail.charge;
         for (id, event) in mail.events {
             let at = event.change.stamp.revision;
             let is_news = self.watchers.get(&id).is_some_and(|it| at >= it.next) && at > self.heard;
@@ -168,24 +195,30 @@ impl Stream {
     }
 
     /// Sends a watcher one page: of what was `posted`, or of the history if it is behind.
-    fn take_turn(&mut self, id: WatchId, posted: Vec<Arc<Event>>) -> Result<(), Status> {
+    async fn take_turn(&mut self, id: WatchId, posted: Vec<Arc<Event>>) -> Result<(), Status> {
         let Some(watcher) = self.watchers.get_mut(&id) else { return Ok(()) };
-        let view = self.door.stale_view()?;
-        let totals = self.door.sound(Totals::load(&view))?;
+        let (mut needed, mut page_bytes) = (self.heard, PAGE_BYTES);
         if let Some(first) = posted.first() {
             watcher.next = first.change.stamp.revision;
+        } else {
+            page_bytes = watcher.page_bytes;
+            if page_bytes > PAGE_BYTES_MIN {
+                self.permit.account().pace(&self.door.host, BYTE_TIME * page_bytes as u32).await;
+            }
+            // Before the view is taken, so that no event falls between the two.
+            needed = needed.max(self.door.hub.subscribe(&self.mailbox, id, &watcher.span));
         }
-        let (page, newest) = if totals.revision < self.heard {
+        let view = self.door.stale_view()?;
+        let totals = self.door.sound(Totals::load(&view))?;
+        let (page, newest) = if totals.revision < needed {
             (Ok(None), self.heard)
         } else if !posted.is_empty() {
             let changes = posted.iter().map(|it| Ok((it.change.clone(), it.value.clone())));
-            (Page::fill(watcher, &view, changes).map(Some), self.heard)
+            (Page::fill(watcher, &view, changes, page_bytes).map(Some), self.heard)
         } else if watcher.next >= totals.compacted {
             let changes = Change::since(&view, Stamp::first_of(watcher.next));
-            (
-                Page::fill(watcher, &view, changes.map(|it| Ok((it?, None)))).map(Some),
-                totals.revision,
-            )
+            let changes = changes.map(|it| Ok((it?, None)));
+            (Page::fill(watcher, &view, changes, page_bytes).map(Some), totals.revision)
         } else {
             self.cancel(
                 id,
@@ -193,17 +226,30 @@ impl Stream {
             );
             return Ok(());
         };
+        let page = self.door.sound(page)?;
+        self.work += page.as_ref().map_or(0, |page| page.work);
+        let has_no_revision = page.as_ref().is_some_and(|page| page.rest == Some(watcher.next));
         match page {
-            Ok(Some(page)) if self.share.allows(page.bytes) => self.send(id, page, newest),
-            Ok(_) => {
-                self.is_stalled = true;
-                self.behind.insert(id);
-            }
-            Err(Abort::Rejected(_)) => {
+            Some(_) if has_no_revision && page_bytes >= PAGE_BYTES_MAX => {
                 let cancel_reason = "one revision has too many events; read the keys again".into();
                 self.cancel(id, pb::WatchResponse { cancel_reason, ..Default::default() });
             }
-            Err(Abort::Fault(fault)) => return self.door.sound(Err(fault)),
+            Some(page) if self.page_charge.try_set(page.bytes()).is_ok() => {
+                watcher.page_bytes = match page.rest {
+                    Some(_) if has_no_revision => 2 * page_bytes,
+                    Some(_) => (2 * page_bytes).min(PAGE_BYTES),
+                    None => PAGE_BYTES_MIN,
+                };
+                self.send(id, page, newest);
+            }
+            _ => {
+                watcher.page_bytes = PAGE_BYTES_MIN;
+                self.is_stalled = true;
+                self.behind.insert(id);
+                let wasted = page.map_or(0, |page| page.work as u32);
+                drop((view, posted));
+                self.permit.account().pace(&self.door.host, BYTE_TIME * wasted).await;
+            }
         }
         Ok(())
     }
@@ -217,7 +263,6 @@ impl Stream {
             Some(_) => self.behind.insert(watch_id),
             None => self.behind.remove(&watch_id),
         };
-        self.share.hold(page.bytes);
         let header = self.door.header(watcher.next - 1);
         let mut parts = page.parts(watcher.request.fragment).into_iter().peekable();
         while let Some(events) = parts.next() {
@@ -239,6 +284,7 @@ impl Stream {
         let progress = |watch_id| pb::WatchResponse { header, watch_id, ..Default::default() };
         let is_level =
             |id: &WatchId, it: &Watcher| !self.behind.contains(id) && it.next <= self.heard + 1;
+        self.work += usize::from(self.owes_progress) * self.watchers.len() * TURN_BYTES / 64;
         if self.owes_progress && self.watchers.iter().all(|(id, it)| is_level(id, it)) {
             self.owes_progress = false;
             self.outbox.push_back(progress(NO_WATCH));

@@ -6,41 +6,44 @@ use prost::Message;
 use stratum_stack::{Fault, View};
 
 use super::Watcher;
-use crate::Refusal::TooMuchWork;
 use crate::door::grpc::MESSAGE_BYTES_MAX;
-use crate::history::{ANSWER_BYTES_MAX, Change, Revision, weight};
+use crate::history::{Change, Revision, weight};
 use crate::pb::{self, event::Kind};
-use crate::refusal::Checked;
-
-/// A page ends with the revision that takes it to this size, counting the changes passed over.
-const PAGE_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Page {
     pub events: Vec<pb::Event>,
-    pub bytes: usize,
+    /// The size of the events that were made, and the weight of the changes that were looked at.
+    pub work: usize,
     /// The first revision that did not fit.
     pub rest: Option<Revision>,
 }
 
 impl Page {
-    /// Each change comes with its value, or else `view` has that.
+    /// Each change comes with its value, or else `view` has that. The page ends with the revision
+    /// that takes its work to `work_max`, or without one that would take it far beyond.
     pub fn fill(
         watcher: &Watcher,
         view: &View,
         changes: impl Iterator<Item = Result<(Change, Option<Bytes>), Fault>>,
-    ) -> Checked<Self> {
-        let (mut page, mut passed, mut last) = (Self::default(), 0, 0);
+        work_max: usize,
+    ) -> Result<Self, Fault> {
+        let (mut page, mut last, mut whole_events) = (Self::default(), 0, 0);
         for change in changes {
             let (change, value) = change?;
             let Change { stamp, key, after, .. } = change.clone();
-            if stamp.revision != last && page.bytes + passed >= PAGE_BYTES {
-                return Ok(Self { rest: Some(stamp.revision), ..page });
+            if stamp.revision != last {
+                (last, whole_events) = (stamp.revision, page.events.len());
+                if page.work >= work_max {
+                    return Ok(Self { rest: Some(last), ..page });
+                }
+            } else if page.work >= 2 * work_max {
+                page.events.truncate(whole_events);
+                return Ok(Self { rest: Some(last), ..page });
             }
-            last = stamp.revision;
+            page.work += weight(key.len());
             let kind = if after.is_some() { Kind::Put } else { Kind::Delete }.into();
             if !watcher.span.contains(&key) || watcher.request.filters.contains(&kind) {
-                passed += weight(key.len());
                 continue;
             }
             let prev_kv =
@@ -54,13 +57,15 @@ impl Page {
                 None => pb::KeyValue { key, mod_revision: last, ..Default::default() },
             };
             let event = pb::Event { kind, kv: Some(kv), prev_kv };
-            page.bytes += event.encoded_len();
+            page.work += event.encoded_len();
             page.events.push(event);
-            if page.bytes > ANSWER_BYTES_MAX {
-                return Err(TooMuchWork.into());
-            }
         }
         Ok(page)
+    }
+
+    /// What it takes in memory.
+    pub fn bytes(&self) -> usize {
+        self.events.iter().map(|event| size_of_val(event) + event.encoded_len()).sum()
     }
 
     /// The events, in one part unless the client can put fragments together.

@@ -1,16 +1,16 @@
 //! Creating and cancelling a stream's watchers.
 
 use bytes::Bytes;
-use prost::Message;
 use stratum_access::Right;
 use tonic::Status;
 
-use super::{NO_WATCH, Stream, WatchId, Watcher};
+use super::{NO_WATCH, PAGE_BYTES_MIN, Stream, WatchId, Watcher};
 use crate::door::rights;
-use crate::history::{Span, Totals, weight};
-use crate::pb::{self, watch_request::Request};
+use crate::history::{Span, Totals};
+use crate::pb::{self, event::Kind, watch_request::Request};
 
-const WATCHERS_WEIGHT_MAX: usize = 64 << 20;
+/// About what a watcher takes in its stream and in the hub, besides its keys.
+const WATCHER_BYTES: usize = 1200;
 
 impl Stream {
     pub(super) async fn serve(&mut self, request: pb::WatchRequest) -> Result<(), Status> {
@@ -29,6 +29,11 @@ impl Stream {
         request.key =
             Bytes::copy_from_slice(if request.key.is_empty() { &[0] } else { &request.key });
         request.range_end = Bytes::copy_from_slice(&request.range_end);
+        request.filters = [Kind::Put, Kind::Delete]
+            .map(i32::from)
+            .into_iter()
+            .filter(|kind| request.filters.contains(kind))
+            .collect();
         let span = Span::new(&request.key, &request.range_end);
         let header = self.door.header(now);
         let created = pb::WatchResponse { header, created: true, ..Default::default() };
@@ -52,9 +57,9 @@ impl Stream {
             self.next_id = watch_id + 1;
         }
         let next = if request.start_revision == 0 { now + 1 } else { request.start_revision };
-        self.door.hub.subscribe(&self.mailbox, watch_id, &span);
-        self.watchers_weight += weight(request.encoded_len());
-        self.watchers.insert(watch_id, Watcher { request, span, next, is_quiet: true });
+        self.watchers_charge.set(self.watchers_charge.bytes() + bytes_of(&request));
+        let watcher = Watcher { request, span, next, is_quiet: true, page_bytes: PAGE_BYTES_MIN };
+        self.watchers.insert(watch_id, watcher);
         self.behind.insert(watch_id);
         self.outbox.push_back(pb::WatchResponse { watch_id, ..created });
         Ok(())
@@ -69,8 +74,8 @@ impl Stream {
             Some("mvcc: watcher range is empty")
         } else if request.watch_id != 0 && self.watchers.contains_key(&request.watch_id) {
             Some("mvcc: duplicate watch ID provided on the WatchStream")
-        } else if self.watchers_weight >= WATCHERS_WEIGHT_MAX {
-            Some("the stream has too many watches; open another")
+        } else if !self.watchers_charge.allows(self.watchers_charge.bytes() + bytes_of(request)) {
+            Some("this client's watches hold too much of the node's memory; cancel some")
         } else {
             None
         }
@@ -80,11 +85,16 @@ impl Stream {
     pub(super) fn cancel(&mut self, watch_id: WatchId, reason: pb::WatchResponse) {
         let Some(watcher) = self.watchers.remove(&watch_id) else { return };
         self.door.hub.unsubscribe(&self.mailbox, watch_id, &watcher.span);
-        self.watchers_weight -= weight(watcher.request.encoded_len());
+        self.watchers_charge.set(self.watchers_charge.bytes() - bytes_of(&watcher.request));
         self.behind.remove(&watch_id);
         let header = self.door.header(self.heard);
         self.outbox.push_back(pb::WatchResponse { header, watch_id, canceled: true, ..reason });
     }
+}
+
+/// The span of one key has a second copy of it.
+fn bytes_of(request: &pb::WatchCreate) -> usize {
+    WATCHER_BYTES + 2 * request.key.len() + request.range_end.len()
 }
 
 impl Drop for Stream {

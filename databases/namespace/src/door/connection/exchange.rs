@@ -14,6 +14,8 @@ use crate::protocol::{FRAME_BYTES_MAX, Incoming, reply};
 /// With this much waiting, the socket is left unread, and TCP slows the client down.
 const BACKLOG_MAX: usize = 1024;
 const BACKLOG_BYTES_MAX: usize = 1 << 20;
+/// About what a request, or an item of one, takes besides its bytes.
+const ITEM_BYTES: usize = 128;
 /// One request in this many is timed.
 const TIMED_EVERY: u64 = 64;
 
@@ -59,19 +61,20 @@ impl Connection<'_> {
             self.take_requests()?;
         }
         self.retry_writes_when_due(context);
-        self.account()?;
+        self.charge();
         let has_news = self.mailbox.has_news(context);
         if has_input || is_relieved || has_news { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 
-    pub(super) fn account(&self) -> Result<(), Hangup> {
-        self.socket.account(self.backlog_bytes + self.writes.bytes() + self.mailbox.notice_bytes())
+    pub(super) fn charge(&mut self) {
+        self.socket.charge(self.backlog_bytes + self.serving_bytes + self.writes.bytes());
     }
 
     fn has_room(&self) -> bool {
         self.backlog.len() < BACKLOG_MAX
             && self.backlog_bytes < BACKLOG_BYTES_MAX
             && !self.socket.is_congested()
+            && (self.backlog.is_empty() || self.socket.has_room())
     }
 
     pub(super) fn take_requests(&mut self) -> Result<(), Hangup> {
@@ -86,6 +89,7 @@ impl Connection<'_> {
                 traffic.sent.inc();
                 continue;
             };
+            let bytes = bytes + ITEM_BYTES * request.request.items();
             self.backlog.push_back((request, bytes));
             self.backlog_bytes += bytes;
             self.received += 1;
@@ -113,7 +117,10 @@ impl Connection<'_> {
         encode: impl FnOnce(&mut Vec<u8>),
     ) -> Result<(), Hangup> {
         self.notify_up_to(zxid)?;
+        let before = self.socket.output().len();
         encode(self.socket.output());
+        let bytes = self.socket.output().len() - before;
+        self.expect_copying(bytes);
         self.answered += 1;
         let traffic = &self.door.traffic;
         traffic.sent.inc();

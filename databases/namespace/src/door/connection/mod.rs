@@ -11,6 +11,7 @@ mod writes;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use stratum_access::{Permit, Right};
 use stratum_host::Instant;
@@ -27,6 +28,13 @@ use crate::protocol::{Request, Shape, Tagged, opcode};
 
 /// A client that pipelines leaves other tasks a turn after this many requests.
 const STEPS_PER_TURN: u64 = 128;
+/// Work beyond an ordinary request's is done in turns of about this length, at the client's pace.
+const TURN_TIME: Duration = Duration::from_micros(200);
+/// About how long it takes to copy a byte, and to decode or look up one item of a list.
+const BYTE_TIME: Duration = Duration::from_nanos(1);
+const ITEM_TIME: Duration = Duration::from_micros(1);
+/// A request or a reply up to this size is ordinary.
+const ORDINARY_BYTES_MAX: usize = 16 << 10;
 
 pub(super) struct Connection<'a> {
     door: &'a Door,
@@ -34,9 +42,11 @@ pub(super) struct Connection<'a> {
     mailbox: Arc<Mailbox>,
     tenure: Tenure,
     credentials: Credentials,
-    /// Requests that have arrived and have not been begun, each with its size.
+    /// Requests that have arrived and have not been begun, each with what it takes in memory.
     backlog: VecDeque<(Tagged, usize)>,
     backlog_bytes: usize,
+    /// Of the request that is being served.
+    serving_bytes: usize,
     writes: Writes,
     /// How many requests have arrived, and how many have been answered. Pings do not count.
     received: u64,
@@ -46,6 +56,8 @@ pub(super) struct Connection<'a> {
     /// The request that is being timed, and when it arrived.
     timed: Option<(u64, Instant)>,
     steps: u64,
+    /// The work beyond the ordinary that has not been paced yet.
+    unpaced: Duration,
     is_closing: bool,
 }
 
@@ -66,12 +78,14 @@ impl<'a> Connection<'a> {
             credentials,
             backlog: VecDeque::new(),
             backlog_bytes: 0,
+            serving_bytes: 0,
             writes: Writes::default(),
             received: 0,
             answered: 0,
             fresh_until: 0,
             timed: None,
             steps: 0,
+            unpaced: Duration::ZERO,
             is_closing: false,
         }
     }
@@ -86,13 +100,16 @@ impl<'a> Connection<'a> {
             }
             if let Some((mut request, bytes)) = self.backlog.pop_front() {
                 self.backlog_bytes -= bytes;
+                self.serving_bytes = bytes;
+                self.expect_copying(bytes);
+                self.pace().await?;
                 if matches!(request.request, Request::Write(..))
                     && !permit.allows(Right::Write, WHOLE)
                 {
                     request.request = Request::Refused(Code::NoAuth);
                 }
                 self.serve(request, bytes).await?;
-                self.pace().await;
+                self.serving_bytes = 0;
             }
         }
     }
@@ -106,6 +123,7 @@ impl<'a> Connection<'a> {
         match request {
             Request::Write(steps, shape) => {
                 let (tenure, credentials) = (self.tenure, self.credentials.clone());
+                let bytes = bytes + credentials.bytes();
                 self.write(xid, Command::Write { tenure, credentials, steps }, shape, bytes).await
             }
             Request::Read { query, watch } => self.read(xid, query, watch).await,
@@ -137,11 +155,24 @@ impl<'a> Connection<'a> {
         self.reply(xid, Zxid::default(), result)
     }
 
-    async fn pace(&mut self) {
+    fn expect_copying(&mut self, bytes: usize) {
+        if bytes > ORDINARY_BYTES_MAX {
+            self.unpaced += BYTE_TIME * bytes as u32;
+        }
+    }
+
+    /// Call it between steps. All connections share a thread with the node's protocols.
+    async fn pace(&mut self) -> Result<(), Hangup> {
         self.steps += 1;
-        if self.steps.is_multiple_of(STEPS_PER_TURN) {
+        if self.unpaced >= TURN_TIME {
+            let (account, work) =
+                (self.socket.account().clone(), std::mem::take(&mut self.unpaced));
+            // Boxed, since every idle connection would otherwise keep room for it.
+            Box::pin(self.meanwhile(account.pace(self.door.host(), work))).await?;
+        } else if self.steps.is_multiple_of(STEPS_PER_TURN) {
             stratum_host::yield_now().await;
         }
+        Ok(())
     }
 }
 

@@ -2,10 +2,10 @@
 
 use stratum_stack::{Abort, View};
 
-use super::Connection;
+use super::{Connection, ITEM_TIME};
 use crate::door::hangup::Hangup;
 use crate::door::hub::{Mode, Moment};
-use crate::door::queries::Reader;
+use crate::door::queries::{Reader, weight};
 use crate::model::{Checked, Code};
 use crate::protocol::Query;
 use crate::protocol::reply::Found;
@@ -27,6 +27,9 @@ impl Connection<'_> {
     }
 
     pub(super) async fn read(&mut self, xid: i32, query: Query, watch: bool) -> Result<(), Hangup> {
+        if let Query::Multi(parts) = &query {
+            self.unpaced += ITEM_TIME * parts.len() as u32;
+        }
         self.until_fresh().await?;
         let (Moment { view, zxid }, answer) = if watch {
             self.read_and_watch(&query)?
@@ -40,7 +43,12 @@ impl Connection<'_> {
             None => Box::pin(self.answer_elsewhere(view, query)).await?,
         };
         match answer {
-            Ok(found) => self.reply(xid, zxid, Ok(found)),
+            Ok(found) => {
+                if let Found::Multi(_) = found {
+                    self.socket.account().check_room_for(weight(&found))?;
+                }
+                self.reply(xid, zxid, Ok(found))
+            }
             Err(Abort::Rejected(code)) => self.reply(xid, zxid, Err::<(), _>(code)),
             Err(Abort::Fault(fault)) => Err(self.door.handle.report(fault).into()),
         }
@@ -85,8 +93,9 @@ impl Connection<'_> {
         let door = self.door;
         door.host().mark("namespace.long_read");
         self.meanwhile(async move {
-            let _turn = door.long_reads.acquire().await;
-            door.host().unblock(read).await
+            // The read keeps its turn until it ends, even if the client has gone.
+            let turn = door.long_reads.clone().acquire_owned().await;
+            door.host().unblock(move || (read(), drop(turn)).0).await
         })
         .await
     }

@@ -1,10 +1,10 @@
 //! The requests that are only about watches.
 
-use super::Connection;
+use super::{Connection, ITEM_TIME};
 use crate::door::hangup::Hangup;
 use crate::door::hub::{Clients, Mode, Moment};
 use crate::door::missed::Absence;
-use crate::model::{Change, Code, Tenure, Zxid};
+use crate::model::{Change, Code, Tenure, Zxid, path};
 use crate::protocol::reply::{self, Found};
 use crate::protocol::{AddMode, SetWatches, WatchKind, WatchRequest};
 use crate::tree::Node;
@@ -27,6 +27,9 @@ impl Connection<'_> {
         let (hub, tenure) = (&self.door.hub, self.tenure);
         let (moment, found) = match request {
             WatchRequest::Restore(watches) => return Box::pin(self.restore(xid, *watches)).await,
+            WatchRequest::Add(path, _) if !path::is_within_limits(&path) => {
+                return self.reply(xid, hub.moment()?.zxid, Err::<(), _>(Code::BadArguments));
+            }
             WatchRequest::Add(path, mode) => {
                 let (Moment { zxid, .. }, ()) =
                     hub.at_moment(|_, clients| add_lasting(clients, tenure, &path, mode))?;
@@ -49,14 +52,17 @@ impl Connection<'_> {
             [(Watched::Data, data), (Watched::Absence, absent), (Watched::Children, children)]
         {
             for path in paths {
+                self.unpaced += 2 * ITEM_TIME;
+                self.pace().await?;
                 self.restore_one(watched, &path, last_seen)?;
-                self.pace().await;
             }
         }
         for (mode, paths) in [(AddMode::Persistent, persistent), (AddMode::Recursive, recursive)] {
-            for path in paths {
+            for path in paths.into_iter().filter(|path| path::is_within_limits(path)) {
+                // It may have to look for the nearest node above.
+                self.unpaced += ITEM_TIME * (8 + path::lineage(&path).count() as u32);
+                self.pace().await?;
                 self.restore_lasting(path, mode, last_seen).await?;
-                self.pace().await;
             }
         }
         // More of its watches may follow, so the client must not move its `last_seen` on yet.
@@ -91,24 +97,30 @@ impl Connection<'_> {
         since: Zxid,
     ) -> Result<(), Hangup> {
         let (door, who) = (self.door, self.credentials.clone());
-        let (Moment { view, zxid }, absence) = door.hub.at_moment(|_, clients| {
+        let (Moment { view, zxid }, (absence, seen)) = door.hub.at_moment(|_, clients| {
             add_lasting(clients, self.tenure, &path, mode)?;
-            let deletions =
+            let (deletions, seen) =
                 clients.deletions.after(since, &path, matches!(mode, AddMode::Recursive));
             let has_all_deletions = clients.deletions.has_all_after(since);
-            Ok(Absence { path, mode, since, who, deletions, has_all_deletions })
+            Ok((Absence { path, mode, since, who, deletions, has_all_deletions }, seen))
         })?;
+        self.unpaced += ITEM_TIME * seen as u32 / 16;
         let missed = match absence.is_long(&view) {
             Ok(true) => self.read_elsewhere(move || absence.missed(&view)).await?,
             _ => absence.missed(&view),
         };
         self.notify_up_to(zxid)?;
-        for (change, path) in missed.map_err(|fault| door.handle.report(fault))? {
+        let missed = missed.map_err(|fault| door.handle.report(fault))?;
+        let bytes = missed.iter().map(|(_, path)| path.len() + size_of_val(path)).sum();
+        self.socket.account().check_room_for(bytes)?;
+        self.unpaced += ITEM_TIME * missed.len() as u32 / 8;
+        for (change, path) in missed {
             door.host().mark("namespace.missed_by_lasting_watch");
             reply::notification(self.socket.output(), change, &path);
         }
         // One request may name the same large subtree again and again.
-        self.account()
+        self.charge();
+        Ok(())
     }
 }
 

@@ -4,21 +4,22 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use stratum_access::Charge;
 use stratum_host::Instant;
 
 use super::deletions::Deletions;
-use super::watches::{Mode, Watches};
+use super::watches::{Mode, Watches, watch_bytes};
 use crate::door::Settings;
-use crate::door::budget::Share;
 use crate::door::hangup::Hangup;
 use crate::door::mailbox::Mailbox;
 use crate::machine::{Event, Notice};
-use crate::model::{Change, SessionId, Tenure};
+use crate::model::{Change, SessionId, Tenure, path};
 
 pub(in crate::door) struct Client {
     pub tenure: Tenure,
     pub mailbox: Arc<Mailbox>,
-    pub share: Arc<Share>,
+    /// For its watches.
+    pub watches: Charge,
     pub address: String,
     pub timeout: Duration,
     /// When it began to connect. Doing so renewed the session, through the log.
@@ -37,23 +38,30 @@ pub(in crate::door) struct Clients {
 /// For connections. One that has been dismissed has no watches, and can set none.
 impl Clients {
     pub fn watch(&mut self, tenure: Tenure, mode: Mode, path: &str) -> Result<(), Hangup> {
-        let is_over = self.is_here(tenure)
-            && self.watches.add(tenure.session, mode, path) > self.settings.watch_bytes_max;
-        if is_over { Err(Hangup::TooManyWatches) } else { Ok(()) }
+        let client = self.by_session.get_mut(&tenure.session).filter(|it| it.tenure == tenure);
+        if let Some(Client { watches: charge, .. }) = client
+            && path::is_within_limits(path)
+            && self.watches.add(tenure, mode, path)
+        {
+            let bytes = charge.bytes() + watch_bytes(path);
+            let is_allowed = charge.allows(bytes);
+            charge.set(bytes);
+            return is_allowed.then_some(()).ok_or(Hangup::TooManyWatches);
+        }
+        Ok(())
     }
 
     pub fn is_watching(&self, tenure: Tenure, modes: &[Mode], path: &str) -> bool {
-        self.is_here(tenure)
-            && modes.iter().any(|&mode| self.watches.has(tenure.session, mode, path))
+        self.is_here(tenure) && modes.iter().any(|&mode| self.watches.has(tenure, mode, path))
     }
 
     /// Says whether there was such a watch.
     pub fn unwatch(&mut self, tenure: Tenure, modes: &[Mode], path: &str) -> bool {
-        let was_watching = self.is_watching(tenure, modes, path);
-        if was_watching {
-            modes.iter().for_each(|&mode| self.watches.remove(tenure.session, mode, path));
-        }
-        was_watching
+        let client = self.by_session.get_mut(&tenure.session).filter(|it| it.tenure == tenure);
+        let Some(Client { watches: charge, .. }) = client else { return false };
+        let removed = modes.iter().filter(|&&mode| self.watches.remove(tenure, mode, path)).count();
+        charge.set(charge.bytes() - removed * watch_bytes(path));
+        removed > 0
     }
 
     pub fn watch_count(&self) -> usize {
@@ -103,30 +111,20 @@ impl Clients {
         sessions.into_iter().for_each(|session| self.dismiss(session, why));
     }
 
-    /// Keeps the lightest, as far as their buffers fit in `room`.
-    pub(super) fn dismiss_heaviest(&mut self, mut room: usize) {
-        let weights = self.iter().map(|client| (client.share.bytes(), client.tenure.session));
-        let mut lightest_first: Vec<_> = weights.filter(|&(bytes, _)| bytes > 0).collect();
-        lightest_first.sort_unstable();
-        for (bytes, session) in lightest_first {
-            match room.checked_sub(bytes) {
-                Some(left) => room = left,
-                None => self.dismiss(session, Hangup::NoRoom),
-            }
-        }
-    }
-
     pub(super) fn line_up_all(&mut self) {
         let mailboxes = self.by_session.values().map(|client| &client.mailbox);
         self.line.extend(mailboxes.filter(|mailbox| mailbox.join_line()).cloned());
     }
 
+    /// Whether there is anything for [`wake`](Self::wake) to do.
     pub(super) fn has_line(&self) -> bool {
-        !self.line.is_empty()
+        !self.line.is_empty() || self.watches.has_abandoned()
     }
 
-    /// Wakes the first `count` in line, and says whether there are more.
+    /// Wakes the first `count` in line, and says whether there are more. It also frees some of
+    /// the watches of those that have gone.
     pub(super) fn wake(&mut self, count: usize) -> bool {
+        self.watches.free_abandoned(count);
         self.line.drain(..count.min(self.line.len())).for_each(|mailbox| mailbox.wake());
         self.has_line()
     }
@@ -135,10 +133,15 @@ impl Clients {
         if notice.change == Change::Deleted {
             self.deletions.add(notice);
         }
-        for session in self.watches.fire(notice.change, &notice.path) {
-            let Some(Client { mailbox, .. }) = self.by_session.get(&session) else { continue };
-            if mailbox.post(notice.clone()) > self.settings.notification_bytes_max {
-                self.dismiss(session, Hangup::TooSlow);
+        let hearers = self.watches.fire(notice.change, &notice.path);
+        for &(Tenure { session, since }, used_up) in &hearers {
+            let client = self.by_session.get_mut(&session).filter(|it| it.tenure.since == since);
+            let Some(Client { mailbox, watches: charge, .. }) = client else { continue };
+            charge.set(charge.bytes() - used_up * watch_bytes(&notice.path));
+            if let Err(why) =
+                mailbox.post(notice, hearers.len(), self.settings.notification_bytes_max)
+            {
+                self.dismiss(session, why);
             } else if mailbox.join_line() {
                 self.line.push_back(mailbox.clone());
             }
@@ -146,14 +149,15 @@ impl Clients {
     }
 
     fn dismiss(&mut self, session: SessionId, why: Hangup) {
-        if let Some(Client { mailbox, .. }) = self.remove(session) {
+        if let Some(mailbox) = self.remove(session) {
             mailbox.dismiss(why);
             self.line.extend(mailbox.join_line().then_some(mailbox));
         }
     }
 
-    fn remove(&mut self, session: SessionId) -> Option<Client> {
-        self.watches.remove_all(session);
-        self.by_session.remove(&session)
+    fn remove(&mut self, session: SessionId) -> Option<Arc<Mailbox>> {
+        let Client { tenure, mailbox, watches, .. } = self.by_session.remove(&session)?;
+        self.watches.abandon(tenure, watches);
+        Some(mailbox)
     }
 }

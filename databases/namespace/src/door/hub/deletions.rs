@@ -5,12 +5,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
+use crate::door::mailbox;
 use crate::machine::Notice;
 use crate::model::{Zxid, path};
 
 const BYTES_MAX: usize = 16 << 20;
-/// Roughly what one takes, besides two copies of its path.
-const DELETION_BYTES: usize = 200;
+/// Roughly what one takes, besides its notice and another copy of its path.
+const DELETION_BYTES: usize = 168;
 
 #[derive(Default)]
 pub(in crate::door) struct Deletions {
@@ -22,14 +23,17 @@ pub(in crate::door) struct Deletions {
 }
 
 impl Deletions {
-    /// The last deletion of each node at `top`, or below it, that came after `since`.
-    pub fn after(&self, since: Zxid, top: &str, and_below: bool) -> Vec<Arc<Notice>> {
-        let prefix = path::join(top, "");
+    /// The last deletion of each node at `top`, or below it, that came after `since`. It also says
+    /// how many it had to look at.
+    pub fn after(&self, since: Zxid, top: &str, and_below: bool) -> (Vec<Arc<Notice>>, usize) {
+        let (prefix, mut seen) = (path::join(top, ""), 0);
+        let has_news = self.oldest_first.back().is_some_and(|newest| newest.zxid > since);
         let below = (self.last_by_path)
             .range::<str, _>((Bound::Excluded(prefix.as_str()), Bound::Unbounded))
-            .take_while(|(path, _)| and_below && path.starts_with(&prefix));
+            .take_while(|(path, _)| and_below && has_news && path.starts_with(&prefix));
         let all = self.last_by_path.get(top).into_iter().chain(below.map(|(_, notice)| notice));
-        all.filter(|notice| notice.zxid > since).cloned().collect()
+        let after = all.inspect(|_| seen += 1).filter(|notice| notice.zxid > since).cloned();
+        (after.collect(), seen)
     }
 
     pub fn has_all_after(&self, since: Zxid) -> bool {
@@ -56,5 +60,5 @@ impl Deletions {
 }
 
 fn weight(deletion: &Notice) -> usize {
-    DELETION_BYTES + 2 * deletion.path.len()
+    DELETION_BYTES + mailbox::weight(deletion) + deletion.path.len()
 }

@@ -81,6 +81,7 @@ impl Hub {
 
     pub fn detach(&self, tenure: Tenure) {
         self.state.lock().clients.forget(tenure);
+        self.line_formed.notify_one();
     }
 
     pub fn dismiss(&self, why: Hangup, chosen: impl Fn(&Client) -> bool) {
@@ -90,11 +91,6 @@ impl Hub {
 
     pub fn wake_all(&self) {
         self.state.lock().clients.line_up_all();
-        self.line_formed.notify_one();
-    }
-
-    pub fn dismiss_heaviest(&self, room: usize) {
-        self.state.lock().clients.dismiss_heaviest(room);
         self.line_formed.notify_one();
     }
 

@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use stratum_access::Charge;
 
-use crate::model::{Change, SessionId, path};
+use crate::model::{Change, Tenure, path};
 
-/// Roughly what a watch takes in the two indexes, besides its path.
-const WATCH_BYTES: usize = 200;
+/// Roughly what a watch takes in the two indexes, if no other is on its path.
+pub(super) fn watch_bytes(path: &str) -> usize {
+    384 + path.len()
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(in crate::door) enum Mode {
@@ -30,18 +33,18 @@ impl Mode {
         &[Self::Data, Self::Children, Self::LastingData, Self::LastingChildren, Self::Recursive];
 }
 
+type Held = BTreeSet<(Mode, Arc<str>)>;
+
+/// They belong to a connection, and not to its session.
 #[derive(Default)]
 pub(in crate::door) struct Watches {
     /// One for each mode, so that a change looks only at watches that it fires.
-    by_path: [HashMap<Arc<str>, BTreeSet<SessionId>>; Mode::ALL.len()],
-    by_session: BTreeMap<SessionId, Held>,
+    by_path: [HashMap<Arc<str>, BTreeSet<Tenure>>; Mode::ALL.len()],
+    by_holder: BTreeMap<Tenure, Held>,
+    /// Of connections that have ended. They are still in `by_path`, and still charged.
+    abandoned: Vec<(Tenure, Held, Charge)>,
+    /// Of those in `by_holder`.
     count: usize,
-}
-
-#[derive(Default)]
-struct Held {
-    watches: BTreeSet<(Mode, Arc<str>)>,
-    bytes: usize,
 }
 
 impl Watches {
@@ -49,78 +52,103 @@ impl Watches {
         self.count
     }
 
-    /// Says how much memory the session's watches now take.
-    pub fn add(&mut self, session: SessionId, mode: Mode, path: &str) -> usize {
+    /// Says whether the watch is new.
+    pub fn add(&mut self, holder: Tenure, mode: Mode, path: &str) -> bool {
         let table = &mut self.by_path[mode as usize];
         let path = table.get_key_value(path).map_or_else(|| path.into(), |(path, _)| path.clone());
-        let held = self.by_session.entry(session).or_default();
-        if table.entry(path.clone()).or_default().insert(session) {
-            held.bytes += WATCH_BYTES + path.len();
-            held.watches.insert((mode, path));
+        let is_new = table.entry(path.clone()).or_default().insert(holder);
+        if is_new {
+            self.by_holder.entry(holder).or_default().insert((mode, path));
             self.count += 1;
         }
-        held.bytes
+        is_new
     }
 
-    pub fn has(&self, session: SessionId, mode: Mode, path: &str) -> bool {
-        self.by_path[mode as usize].get(path).is_some_and(|sessions| sessions.contains(&session))
+    pub fn has(&self, holder: Tenure, mode: Mode, path: &str) -> bool {
+        self.by_path[mode as usize].get(path).is_some_and(|holders| holders.contains(&holder))
     }
 
-    pub fn remove(&mut self, session: SessionId, mode: Mode, path: &str) {
-        let table = &mut self.by_path[mode as usize];
-        let Some(sessions) = table.get_mut(path) else { return };
-        if sessions.remove(&session) {
-            if sessions.is_empty() {
-                table.remove(path);
+    /// Says whether there was such a watch.
+    pub fn remove(&mut self, holder: Tenure, mode: Mode, path: &str) -> bool {
+        let was_there = self.unlist(holder, mode, path);
+        if was_there {
+            self.release(holder, &(mode, path.into()));
+        }
+        was_there
+    }
+
+    /// A connection may have too many to free in one turn. Until they are freed, they may fire.
+    pub fn abandon(&mut self, holder: Tenure, charge: Charge) {
+        if let Some(held) = self.by_holder.remove(&holder) {
+            self.count -= held.len();
+            self.abandoned.push((holder, held, charge));
+        }
+    }
+
+    pub fn has_abandoned(&self) -> bool {
+        !self.abandoned.is_empty()
+    }
+
+    pub fn free_abandoned(&mut self, count: usize) {
+        for _ in 0..count {
+            let Some(&mut (holder, ref mut held, _)) = self.abandoned.last_mut() else { return };
+            match held.pop_last() {
+                Some((mode, path)) => _ = self.unlist(holder, mode, &path),
+                None => _ = self.abandoned.pop(),
             }
-            self.release(session, &(mode, path.into()));
         }
     }
 
-    pub fn remove_all(&mut self, session: SessionId) {
-        for (mode, path) in self.by_session.remove(&session).unwrap_or_default().watches {
-            self.remove(session, mode, &path);
-        }
-    }
-
-    /// Who is to hear of a change, each once. It uses up their one-time watches.
-    pub fn fire(&mut self, change: Change, path: &str) -> Vec<SessionId> {
+    /// Who is to hear of a change, each once, and how many of their one-time watches it uses up.
+    pub fn fire(&mut self, change: Change, path: &str) -> Vec<(Tenure, usize)> {
         let modes = match change {
             Change::Created | Change::Data => Mode::OF_DATA,
             Change::Children => Mode::OF_CHILDREN,
             Change::Deleted => Mode::ALL,
         };
-        let mut hearers = Vec::new();
+        let (mut hearers, lasting) = (Vec::new(), |&holder: &Tenure| (holder, 0));
         for &mode in modes {
             let table = &mut self.by_path[mode as usize];
             match mode {
                 _ if table.is_empty() => {}
                 Mode::Data | Mode::Children => {
-                    let Some((path, sessions)) = table.remove_entry(path) else { continue };
+                    let Some((path, holders)) = table.remove_entry(path) else { continue };
                     let watch = (mode, path);
-                    sessions.iter().for_each(|&session| self.release(session, &watch));
-                    hearers.extend(sessions);
+                    holders.iter().for_each(|&holder| self.release(holder, &watch));
+                    hearers.extend(holders.into_iter().map(|holder| (holder, 1)));
                 }
                 Mode::LastingData | Mode::LastingChildren => {
-                    hearers.extend(table.get(path).into_iter().flatten());
+                    hearers.extend(table.get(path).into_iter().flatten().map(lasting));
                 }
                 Mode::Recursive => {
-                    hearers
-                        .extend(path::lineage(path).filter_map(|path| table.get(path)).flatten());
+                    let holders = path::lineage(path).filter_map(|path| table.get(path));
+                    hearers.extend(holders.flatten().map(lasting));
                 }
             }
         }
         hearers.sort_unstable();
-        hearers.dedup();
+        hearers.dedup_by(|(holder, used_up), (first, total)| {
+            *total += if holder == first { *used_up } else { 0 };
+            holder == first
+        });
         hearers
     }
 
+    /// Takes a watch out of `by_path`, and says whether it was there.
+    fn unlist(&mut self, holder: Tenure, mode: Mode, path: &str) -> bool {
+        let table = &mut self.by_path[mode as usize];
+        let Some(holders) = table.get_mut(path) else { return false };
+        let was_there = holders.remove(&holder);
+        if holders.is_empty() {
+            table.remove(path);
+        }
+        was_there
+    }
+
     /// Accounts for a watch that has left `by_path`.
-    fn release(&mut self, session: SessionId, watch: &(Mode, Arc<str>)) {
-        self.count -= 1;
-        if let Some(held) = self.by_session.get_mut(&session) {
-            held.watches.remove(watch);
-            held.bytes -= WATCH_BYTES + watch.1.len();
+    fn release(&mut self, holder: Tenure, watch: &(Mode, Arc<str>)) {
+        if let Some(held) = self.by_holder.get_mut(&holder) {
+            self.count -= usize::from(held.remove(watch));
         }
     }
 }

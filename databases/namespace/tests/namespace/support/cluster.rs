@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
+use stratum_access::{Budget, Entrance, MemoryLimits};
 use stratum_host::Task;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
@@ -67,6 +68,7 @@ impl Layer for Saboteur {
 pub struct Cluster {
     pub sim: Sim,
     pub shard: TestShard,
+    pub budgets: Vec<Budget>,
     _doors: Vec<Task>,
 }
 
@@ -76,9 +78,19 @@ pub fn simulate(test: impl AsyncFn(&Cluster)) {
 }
 
 pub fn simulate_with(settings: door::Settings, test: impl AsyncFn(&Cluster)) {
+    simulate_all(settings, MemoryLimits::default(), test);
+}
+
+/// All of a test's connections are one client's, since they come from one address.
+pub fn simulate_within(client_bytes: usize, test: impl AsyncFn(&Cluster)) {
+    let limits = MemoryLimits { client_bytes, ..Default::default() };
+    simulate_all(door::Settings::default(), limits, test);
+}
+
+fn simulate_all(settings: door::Settings, limits: MemoryLimits, test: impl AsyncFn(&Cluster)) {
     for seed in 0..SEEDS {
         let sim = Sim::new(seed);
-        sim.run(async { test(&Cluster::start(&sim, settings).await).await });
+        sim.run(async { test(&Cluster::start(&sim, settings, limits).await).await });
     }
 }
 
@@ -87,17 +99,21 @@ pub fn address(node: u32) -> String {
 }
 
 impl Cluster {
-    async fn start(sim: &Sim, settings: door::Settings) -> Self {
+    async fn start(sim: &Sim, settings: door::Settings, limits: MemoryLimits) -> Self {
         let (shard, mut doors) = (TestShard::start(sim, NODES, stack).await, Vec::new());
+        let mut budgets = Vec::new();
         for node in 1..=NODES {
             let handle = shard.database::<Namespace>(node);
             let host = handle.host().clone();
             let listener = host.network().listen(&address(node)).await.unwrap();
-            doors.push(host.spawn(door::serve(handle, listener, settings)));
+            let mut entrance = Entrance::from(listener);
+            entrance.budget = Budget::new(limits);
+            budgets.push(entrance.budget.clone());
+            doors.push(host.spawn(door::serve(handle, entrance, settings)));
         }
         // Until the nodes have compared their calendars, log time stands still.
         sim.sleep(Duration::from_secs(1)).await;
-        Self { sim: sim.clone(), shard, _doors: doors }
+        Self { sim: sim.clone(), shard, budgets, _doors: doors }
     }
 
     pub async fn client(&self, node: u32) -> Client {

@@ -17,18 +17,19 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
-use stratum_door::Budget;
+use stratum_access::{Account, Charge};
 use stratum_host::Host;
 use stratum_stack::{Dataset, DatasetId, Directory, HashRange};
 use stratum_table_api::limits::PAGE_BYTES_MAX;
 use stratum_table_api::pb::{Code, Failure};
 use stratum_types::{LogId, wire};
+use tokio::sync::oneshot;
 
 use self::jobs::{Done, Job, Outcome, Work};
 use self::waiters::Waiters;
 use super::exchange::is_fit;
 use super::refreshes::Refreshes;
-use super::{PATIENCE, checks, no_such_table, patiently};
+use super::{PATIENCE, checks, no_such_table, over_budget, patiently};
 use crate::Table;
 use crate::state::keys::Hashes;
 
@@ -40,15 +41,15 @@ pub type Relay =
     Box<dyn Fn(LogId, Bytes) -> BoxFuture<'static, Result<Bytes, Failure>> + Send + Sync>;
 
 /// It has no sockets of its own, so that it runs in simulations too.
+#[derive(Clone)]
 pub struct Across {
     host: Host,
     directory: Arc<dyn Directory<Table>>,
-    refreshes: Refreshes,
-    relay: Relay,
-    waiters: Waiters,
-    /// For pages and changes. It is not that of gets and writes, since a client that never reads can
-    /// keep its part for as long as its connection lasts.
-    pub(super) budget: Budget,
+    refreshes: Arc<Refreshes>,
+    relay: Arc<Relay>,
+    waiters: Arc<Waiters>,
+    /// Pays for the pages and changes that a call gathers.
+    account: Account,
 }
 
 /// A table, as this node knew it when a call began.
@@ -73,15 +74,14 @@ impl From<Failure> for Stop {
 
 impl Across {
     pub fn new(host: Host, directory: Arc<dyn Directory<Table>>, relay: Relay) -> Arc<Self> {
-        let refreshes = Refreshes::start(host.clone(), directory.clone());
-        Arc::new(Self {
-            host,
-            directory,
-            refreshes,
-            relay,
-            waiters: Waiters::default(),
-            budget: Budget::default(),
-        })
+        let refreshes = Arc::new(Refreshes::start(host.clone(), directory.clone()));
+        let (relay, waiters, account) = (Arc::new(relay), Arc::default(), Account::UNLIMITED);
+        Arc::new(Self { host, directory, refreshes, relay, waiters, account })
+    }
+
+    /// The same, for the calls of one client.
+    pub(super) fn charging(&self, account: &Account) -> Arc<Self> {
+        Arc::new(Self { account: account.clone(), ..self.clone() })
     }
 
     /// The other end of a [`Relay`].
@@ -92,9 +92,23 @@ impl Across {
         Ok(wire::encode(&self.perform(&replica, &work).await?))
     }
 
-    pub(super) fn check_room_for(&self, bytes: usize) -> Result<(), Failure> {
-        let why = "the node holds too many unread pages; back off, or ask for fewer rows at once";
-        self.budget.allows(bytes).then_some(()).ok_or_else(|| Code::Overloaded.because(why))
+    fn hold(&self, bytes: usize) -> Result<Charge, Failure> {
+        self.account.try_hold(bytes).map_err(over_budget)
+    }
+
+    /// In a task, so that the reply is charged even if a watch that goes unread never takes it.
+    async fn relayed(&self, work: &Work) -> Result<Outcome, Failure> {
+        let (relaying, account) =
+            ((self.relay)(work.shard, wire::encode(work)), self.account.clone());
+        let (answer, answered) = oneshot::channel();
+        let _receiving = self.host.spawn(async move {
+            let charge =
+                |reply: Bytes| Ok((account.try_hold(reply.len()).map_err(over_budget)?, reply));
+            let _ = answer.send(relaying.await.and_then(charge));
+        });
+        let stopping = |_| Code::Refused.because("the node is stopping; ask another");
+        let (_charge, reply) = answered.await.map_err(stopping)??;
+        wire::decode(&reply).map_err(garbled)
     }
 
     async fn refresh(&self) -> Result<(), Failure> {
@@ -143,14 +157,11 @@ impl Across {
                 Work { shard, table: id, hashes: first..=last.min(last_hash), job: job.clone() };
             let outcome = match self.directory.replica(work.shard).filter(is_fit) {
                 Some(replica) => self.perform(&replica, &work).await?,
-                None => {
-                    let reply = (self.relay)(work.shard, wire::encode(&work)).await?;
-                    wire::decode(&reply).map_err(garbled)?
-                }
+                None => self.relayed(&work).await?,
             };
             match outcome {
                 Outcome::Done { last_hash, done } => {
-                    self.check_room_for(done.bytes())?;
+                    self.account.check_room_for(done.bytes()).map_err(over_budget)?;
                     return Ok((last_hash, done));
                 }
                 Outcome::NotHere if self.host.now() >= deadline => {
@@ -176,9 +187,8 @@ impl Across {
             loop {
                 let (reached, done) = self.ask(table, first..=last, job.clone()).await?;
                 // It may have to wait for a slow shard's.
-                let mut share = self.budget.share();
-                share.hold(done.bytes());
-                all.push((done, share));
+                let charge = self.hold(done.bytes())?;
+                all.push((done, charge));
                 if reached >= last {
                     return Ok::<_, Stop>(all);
                 }

@@ -58,7 +58,7 @@ impl Across {
         };
         let shares = self.with_table(&query.table, ask).await?.into_iter().map(listing);
         let merged = merge(shares.collect::<Result<_, _>>()?, Room { rows, bytes: PAGE_BYTES_MAX });
-        self.check_room_for(merged.bytes())?;
+        self.hold(merged.bytes())?;
         page(merged)
     }
 }

@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, FuturesUnordered};
 use futures::{Stream, StreamExt};
 use prost::Message;
+use stratum_access::Charge;
 use stratum_host::Instant;
 use stratum_table_api::pb::{self, Code, Failure};
 
@@ -18,6 +19,9 @@ use crate::door::{checks, no_such_table};
 use crate::state::feed::Stretch;
 use crate::state::listing::Room;
 use crate::state::page_rows;
+
+/// About what a job takes while it waits for a change.
+const JOB_BYTES: usize = 2 << 10;
 
 type Asked = Result<(u64, Done), Stop>;
 
@@ -32,6 +36,7 @@ struct Watch {
     behind: BTreeSet<u64>,
     /// When the last response was made, and whether it was synced.
     responded: Option<(Instant, bool)>,
+    _charge: Charge,
 }
 
 impl Across {
@@ -82,7 +87,9 @@ impl Across {
         }
         let behind = BTreeSet::from_iter(cursor.spans.keys().copied());
         let (across, jobs) = (self.clone(), FuturesUnordered::new());
-        let mut watch = Watch { across, table, cursor, limit, jobs, behind, responded: None };
+        let _charge = self.hold(cursor.spans.len() * JOB_BYTES)?;
+        let mut watch =
+            Watch { across, table, cursor, limit, jobs, behind, responded: None, _charge };
         watch.behind.clone().into_iter().for_each(|first| watch.ask(first));
         Ok((watch.next().await?, watch))
     }

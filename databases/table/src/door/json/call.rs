@@ -13,10 +13,13 @@ use stratum_table_api::pb::value::Kind;
 use super::failure::{Failed, invalid};
 use crate::door::service::Service;
 
+/// Parsed, an item of three bytes takes hundreds.
+const ITEMS_MAX: usize = 200_000;
+
 pub(super) struct Call {
     pub service: Service,
     pub table: String,
-    permit: Permit,
+    pub permit: Permit,
     /// Those that have not been taken yet.
     parameters: BTreeMap<String, Bytes>,
     taken: Vec<String>,
@@ -87,6 +90,9 @@ impl Call {
     }
 
     pub fn body<T: for<'a> Deserialize<'a>>(&mut self, example: &str) -> Result<T, Failed> {
+        if count_items(&self.body) > ITEMS_MAX {
+            return Err(invalid(format!("a body may have {ITEMS_MAX} items; split it")));
+        }
         serde_json::from_slice(&std::mem::take(&mut self.body))
             .map_err(|why| invalid(format!("{why}; send a body like {example}")))
     }
@@ -104,4 +110,18 @@ impl Call {
         request.extensions_mut().insert(self.permit.clone());
         Ok(request)
     }
+}
+
+/// The commas that are not within strings.
+fn count_items(json: &[u8]) -> usize {
+    let (mut bytes, mut is_in_string, mut items) = (json.iter(), false, 0);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => _ = bytes.next(),
+            b'"' => is_in_string = !is_in_string,
+            b',' if !is_in_string => items += 1,
+            _ => {}
+        }
+    }
+    items
 }

@@ -45,12 +45,10 @@ async fn serve(
     request: Request,
 ) -> Response {
     let (answering, answer) = oneshot::channel();
-    let budget = door.across.budget.clone();
     let _working = door.host.clone().spawn(async move {
         let _ = answering.send(dispatch(Service(door), permit, request).await.into_response());
     });
-    let response = answer.await.unwrap_or_else(|_| Failed::stopping().into_response());
-    response.map(|body| budget.count_unsent(body))
+    answer.await.unwrap_or_else(|_| Failed::stopping().into_response())
 }
 
 async fn dispatch(service: Service, permit: Permit, request: Request) -> Answer {

@@ -7,8 +7,8 @@ use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
 use serde_json::json;
 use stratum_table_api::json::row;
+use stratum_table_api::pb;
 use stratum_table_api::pb::row_change::Kind;
-use stratum_table_api::pb::{self, table_store_server::TableStore};
 use tokio::sync::mpsc;
 
 use super::{Answer, Call, Failed};
@@ -22,19 +22,20 @@ pub(super) async fn watch(mut call: Call) -> Answer {
         limit: call.number("limit")?.unwrap_or(0),
     };
     let once = call.flag("once")?;
-    let mut responses = call.service.watch(call.request(watch)?).await?.into_inner();
+    let mut responses = call.service.changes(call.request(watch)?).await?;
     // A watch that cannot begin gets a status. One that fails later gets a last line.
     let first = responses.next().await.ok_or_else(Failed::stopping)??;
     let mut responses = stream::iter([Ok(first)]).chain(responses);
     let (sender, mut receiver) = mpsc::channel(1);
+    let account = call.permit.account().clone();
     let reading = call.service.0.host.spawn(async move {
         while let Ok(room) = sender.reserve().await
             && let Some(response) = responses.next().await
         {
             let is_last = response.as_ref().map_or(true, |it| once && it.synced);
-            room.send(
-                response.map_or_else(|it| format!("{}\n", Failed::from(it).to_json()), lines),
-            );
+            let lines =
+                response.map_or_else(|it| format!("{}\n", Failed::from(it).to_json()), lines);
+            room.send((account.hold(lines.len()), lines));
             if is_last {
                 return;
             }
@@ -42,7 +43,7 @@ pub(super) async fn watch(mut call: Call) -> Answer {
     });
     let body = stream::poll_fn(move |context| {
         let _reading = &reading;
-        receiver.poll_recv(context).map(|lines| lines.map(Ok::<_, Infallible>))
+        receiver.poll_recv(context).map(|lines| lines.map(|(_, it)| Ok::<_, Infallible>(it)))
     });
     Ok(([("content-type", "application/x-ndjson")], Body::from_stream(body)).into_response())
 }

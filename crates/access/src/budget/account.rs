@@ -1,0 +1,189 @@
+//! What one connection holds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_host::Host;
+use tokio::sync::Notify;
+
+use super::Client;
+
+/// A charge up to this size is never refused.
+pub const SMALL_BYTES_MAX: usize = 64 << 10;
+/// The pools count whole steps, so that most changes touch nothing that threads share.
+const STEP_BYTES: usize = 4 << 10;
+/// How far a client's paced work may run ahead of the clock.
+const BURST: Duration = Duration::from_millis(20);
+
+/// Clones share it. Whoever serves the connection must close it once it [is
+/// evicted](Self::until_evicted), since from then on nothing counts what it holds.
+#[derive(Clone)]
+pub struct Account(Option<Arc<Connection>>);
+
+pub(super) struct Connection {
+    client: Arc<Client>,
+    /// In each of the client's pools.
+    numbers: [u64; 2],
+    balance: Mutex<Balance>,
+    evicted: Notify,
+}
+
+#[derive(Default)]
+struct Balance {
+    /// The sum of the connection's charges.
+    held: usize,
+    is_evicted: bool,
+}
+
+/// Memory that is held for a client, until this is dropped.
+pub struct Charge {
+    account: Account,
+    bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error(
+    "overloaded: this client holds too much of the node's memory; back off, read the replies \
+     that are waiting, or keep fewer watches"
+)]
+pub struct OverBudget;
+
+impl Account {
+    /// For what a node does of its own accord.
+    pub const UNLIMITED: Self = Self(None);
+
+    pub(super) fn open(client: Arc<Client>) -> Self {
+        Self(Some(Arc::new_cyclic(|connection| Connection {
+            numbers: client.pools().map(|pool| pool.join(connection.clone())),
+            client,
+            balance: Mutex::default(),
+            evicted: Notify::new(),
+        })))
+    }
+
+    /// A new charge, which is set as by [`Charge::set`].
+    pub fn hold(&self, bytes: usize) -> Charge {
+        let mut charge = Charge { account: self.clone(), bytes: 0 };
+        charge.set(bytes);
+        charge
+    }
+
+    pub fn try_hold(&self, bytes: usize) -> Result<Charge, OverBudget> {
+        self.check_room_for(bytes).map(|()| self.hold(bytes))
+    }
+
+    /// For a reply that may be refused, and that is charged as it is sent.
+    pub fn check_room_for(&self, bytes: usize) -> Result<(), OverBudget> {
+        (bytes <= SMALL_BYTES_MAX || self.has_room(bytes)).then_some(()).ok_or(OverBudget)
+    }
+
+    /// Waits for the client's turn to do `work` on a thread that others need. Call it before work
+    /// that is far above an ordinary request's, with an estimate. However many connections the
+    /// client has, such work then takes half of one thread at most.
+    pub async fn pace(&self, host: &Host, work: Duration) {
+        let Some(connection) = &self.0 else { return stratum_host::yield_now().await };
+        let now = host.now();
+        let start = {
+            let mut busy_until = connection.client.busy_until.lock();
+            let start = now.max(*busy_until);
+            *busy_until = start + 2 * work;
+            start
+        };
+        match (start - now).checked_sub(BURST) {
+            Some(wait) => host.sleep(wait).await,
+            None => stratum_host::yield_now().await,
+        }
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        self.0.as_ref().is_some_and(|connection| connection.balance.lock().is_evicted)
+    }
+
+    /// For one waiter.
+    pub async fn until_evicted(&self) {
+        match &self.0 {
+            Some(connection) => connection.evicted.notified().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    fn has_room(&self, more: usize) -> bool {
+        self.0.as_ref().is_none_or(|connection| {
+            let Balance { held, is_evicted } = *connection.balance.lock();
+            !is_evicted && connection.client.pools().iter().all(|pool| pool.has_room(held, more))
+        })
+    }
+}
+
+impl Charge {
+    pub fn account(&self) -> &Account {
+        &self.account
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Whether this may grow to `bytes`.
+    pub fn allows(&self, bytes: usize) -> bool {
+        bytes <= SMALL_BYTES_MAX.max(self.bytes) || self.account.has_room(bytes - self.bytes)
+    }
+
+    /// For memory that is still to be taken.
+    pub fn try_set(&mut self, bytes: usize) -> Result<(), OverBudget> {
+        self.allows(bytes).then(|| self.set(bytes)).ok_or(OverBudget)
+    }
+
+    /// For memory that is taken already. It may evict any connection, this one too.
+    pub fn set(&mut self, bytes: usize) {
+        let before = std::mem::replace(&mut self.bytes, bytes);
+        if let Some(connection) = self.account.0.as_ref().filter(|_| before != bytes)
+            && connection.update(|balance| balance.held = balance.held - before + bytes)
+        {
+            connection.client.pools().iter().for_each(|pool| pool.evict_if_overflowing());
+        }
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+impl Connection {
+    pub(super) fn counted(&self) -> usize {
+        self.balance.lock().counted()
+    }
+
+    pub(super) fn evict(&self) {
+        self.update(|balance| balance.is_evicted = true);
+        self.evicted.notify_one();
+    }
+
+    /// Says whether the pools have grown.
+    fn update(&self, change: impl FnOnce(&mut Balance)) -> bool {
+        let mut balance = self.balance.lock();
+        let before = balance.counted();
+        change(&mut balance);
+        let after = balance.counted();
+        if before != after {
+            self.client.pools().iter().for_each(|pool| pool.count(before, after));
+        }
+        after > before
+    }
+}
+
+impl Balance {
+    fn counted(&self) -> usize {
+        if self.is_evicted { 0 } else { self.held / STEP_BYTES * STEP_BYTES }
+    }
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        assert_eq!(self.balance.get_mut().held, 0, "a charge keeps its account open");
+        self.client.pools().iter().zip(self.numbers).for_each(|(pool, number)| pool.leave(number));
+    }
+}

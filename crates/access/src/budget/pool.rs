@@ -1,0 +1,80 @@
+//! The memory of one client, or of all clients of a node.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+
+use super::SMALL_BYTES_MAX;
+use super::account::Connection;
+
+pub(super) struct Pool {
+    bytes_max: usize,
+    /// The sum of what its connections are counted for.
+    bytes: AtomicUsize,
+    /// How many of them hold more than a small charge.
+    large: AtomicUsize,
+    connections: Mutex<BTreeMap<u64, Weak<Connection>>>,
+    opened: AtomicU64,
+    evicting: Mutex<()>,
+}
+
+impl Pool {
+    pub fn new(bytes_max: usize) -> Self {
+        let (bytes, large, connections, opened, evicting) = Default::default();
+        Self { bytes_max, bytes, large, connections, opened, evicting }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes.load(Relaxed)
+    }
+
+    /// Gives the number by which to [`leave`](Self::leave).
+    pub fn join(&self, connection: Weak<Connection>) -> u64 {
+        let number = self.opened.fetch_add(1, Relaxed);
+        self.connections.lock().insert(number, connection);
+        number
+    }
+
+    pub fn leave(&self, number: u64) {
+        self.connections.lock().remove(&number);
+    }
+
+    /// Whether a connection that holds `held` may have `more`.
+    pub fn has_room(&self, held: usize, more: usize) -> bool {
+        let fair_share = self.reserve() / (self.large.load(Relaxed) + 1);
+        self.bytes() + more <= self.bytes_max - self.reserve() || held + more <= fair_share
+    }
+
+    /// A connection that was counted for `before` now counts for `after`.
+    pub fn count(&self, before: usize, after: usize) {
+        self.bytes.fetch_add(after.wrapping_sub(before), Relaxed);
+        match (before > SMALL_BYTES_MAX, after > SMALL_BYTES_MAX) {
+            (false, true) => _ = self.large.fetch_add(1, Relaxed),
+            (true, false) => _ = self.large.fetch_sub(1, Relaxed),
+            _ => {}
+        }
+    }
+
+    /// It frees the whole reserve, so that its sorting is rare. The caller must not hold the lock
+    /// of any connection.
+    pub fn evict_if_overflowing(&self) {
+        if self.bytes() <= self.bytes_max {
+            return;
+        }
+        let Some(_alone) = self.evicting.try_lock() else { return };
+        let mut lightest_first: Vec<Arc<Connection>> =
+            self.connections.lock().values().filter_map(Weak::upgrade).collect();
+        lightest_first.sort_by_cached_key(|connection| connection.counted());
+        while self.bytes() > self.bytes_max - self.reserve()
+            && let Some(heaviest) = lightest_first.pop()
+        {
+            heaviest.evict();
+        }
+    }
+
+    fn reserve(&self) -> usize {
+        self.bytes_max / 4
+    }
+}

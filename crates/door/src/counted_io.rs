@@ -1,0 +1,54 @@
+//! A connection that reports what is read from it, since hyper does not say what it buffers.
+
+use std::io::{IoSlice, Result};
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use stratum_host::Connection;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+pub(crate) struct CountedIo<F> {
+    stream: Box<dyn Connection>,
+    on_read: F,
+}
+
+impl<F: Fn(usize)> CountedIo<F> {
+    pub fn new(stream: Box<dyn Connection>, on_read: F) -> Self {
+        Self { stream, on_read }
+    }
+}
+
+impl<F: Fn(usize) + Unpin> AsyncRead for CountedIo<F> {
+    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, to: &mut ReadBuf) -> Poll<Result<()>> {
+        let before = to.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(cx, to))?;
+        (self.on_read)(to.filled().len() - before);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl<F: Unpin> AsyncWrite for CountedIo<F> {
+    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, from: &[u8]) -> Poll<Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(cx, from)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        from: &[IoSlice],
+    ) -> Poll<Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(cx, from)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}

@@ -1,0 +1,153 @@
+//! Replies, from a method to the socket. They are charged to the caller until they have been sent.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use axum::body::{Body, Bytes, HttpBody};
+use axum::http::{HeaderMap, Response, header};
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt};
+use http_body_util::StreamBody;
+use hyper::body::Frame;
+use parking_lot::Mutex;
+use stratum_access::{Account, Charge};
+use stratum_host::Host;
+use tonic::Status;
+
+use crate::FIELD_BYTES;
+use crate::unread::ended_if_unread;
+
+/// Messages that are ready together share a frame, up to this size. A larger one is not copied.
+const FRAME_BYTES: usize = 256 << 10;
+
+/// In a response's extensions: the body to send in place of the one that tonic makes.
+#[derive(Clone)]
+struct Streamed(Arc<Mutex<Option<Body>>>);
+
+/// The response of a streaming method, given its messages as they are encoded. The stream is ended
+/// if its client takes no replies for long.
+pub fn send_replies(
+    host: &Host,
+    messages: impl Stream<Item = Result<Bytes, Status>> + Send + 'static,
+) -> Response<Body> {
+    framed(ended_if_unread(host, messages.boxed()).boxed())
+}
+
+pub fn send_reply(message: Bytes) -> Response<Body> {
+    framed(stream::iter([Ok(message)]).boxed())
+}
+
+/// [`send_replies`], for a method of a generated server. The messages go past tonic, which would
+/// keep a buffer the size of the largest for as long as the stream lasts.
+pub fn stream_replies<T: Send + 'static>(
+    host: &Host,
+    messages: impl Stream<Item = Result<Bytes, Status>> + Send + 'static,
+) -> tonic::Response<BoxStream<'static, Result<T, Status>>> {
+    let body = send_replies(host, messages).into_body();
+    let mut response = tonic::Response::new(stream::empty().boxed());
+    response.extensions_mut().insert(Streamed(Arc::new(Mutex::new(Some(body)))));
+    response
+}
+
+pub(crate) fn with_streamed_replies(mut response: Response<tonic::body::Body>) -> Response<Body> {
+    let streamed = response.extensions_mut().remove().and_then(|Streamed(body)| body.lock().take());
+    response.map(|body| streamed.unwrap_or_else(|| Body::new(body)))
+}
+
+fn framed(messages: BoxStream<'static, Result<Bytes, Status>>) -> Response<Body> {
+    let mut framer = Framer { messages: Some(messages), next: None };
+    let frames = stream::poll_fn(move |context| framer.poll_frame(context));
+    let mut response = Response::new(Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>))));
+    response.headers_mut().insert(header::CONTENT_TYPE, tonic::metadata::GRPC_CONTENT_TYPE);
+    response
+}
+
+struct Framer {
+    /// There are none once the trailers are made.
+    messages: Option<BoxStream<'static, Result<Bytes, Status>>>,
+    /// It follows the frame that was given last.
+    next: Option<Frame<Bytes>>,
+}
+
+impl Framer {
+    fn poll_frame(&mut self, context: &mut Context) -> Poll<Option<Frame<Bytes>>> {
+        let mut data = Vec::new();
+        while self.next.is_none()
+            && data.len() < FRAME_BYTES / 8
+            && let Some(messages) = &mut self.messages
+        {
+            match messages.poll_next_unpin(context) {
+                Poll::Pending if data.is_empty() => return Poll::Pending,
+                Poll::Pending => break,
+                Poll::Ready(Some(Ok(message))) => {
+                    data.push(0);
+                    data.extend((message.len() as u32).to_be_bytes());
+                    match message.len() < FRAME_BYTES {
+                        true => data.extend_from_slice(&message),
+                        false => self.next = Some(Frame::data(message)),
+                    }
+                }
+                Poll::Ready(end) => {
+                    let (status, mut trailers) = (end.and_then(Result::err), HeaderMap::new());
+                    let _ = status.unwrap_or_else(|| Status::ok("")).add_header(&mut trailers);
+                    (self.messages, self.next) = (None, Some(Frame::trailers(trailers)));
+                }
+            }
+        }
+        Poll::Ready(if data.is_empty() { self.next.take() } else { Some(Frame::data(data.into())) })
+    }
+}
+
+struct Unsent<T> {
+    bytes: Bytes,
+    _charge: Charge,
+    _held: Arc<T>,
+}
+
+impl<T> AsRef<[u8]> for Unsent<T> {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Charges for each part of a body until the connection lets go of it, and keeps `held` as long.
+pub(crate) fn charged_until_sent<T: Send + Sync + 'static>(
+    body: Body,
+    account: Account,
+    held: Arc<T>,
+) -> Body {
+    Body::new(Charged { body, account, held })
+}
+
+/// Unlike a mapped body it tells its length, so that HTTP/1.1 need not send it in chunks.
+struct Charged<T> {
+    body: Body,
+    account: Account,
+    held: Arc<T>,
+}
+
+impl<T: Send + Sync + 'static> HttpBody for Charged<T> {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: std::pin::Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let polled = std::pin::Pin::new(&mut self.body).poll_frame(context);
+        let charge = |bytes: Bytes| {
+            let charge = self.account.hold(bytes.len() + FIELD_BYTES);
+            Bytes::from_owner(Unsent { bytes, _charge: charge, _held: self.held.clone() })
+        };
+        polled.map_ok(|frame| frame.map_data(charge))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> hyper::body::SizeHint {
+        self.body.size_hint()
+    }
+}

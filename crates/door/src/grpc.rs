@@ -111,15 +111,16 @@ async fn serve_connection(
         let fixed_bytes = if Arc::strong_count(&open_calls) > CALLS_FREE { CALL_BYTES } else { 0 };
         let overhead = permit.account().hold(fixed_bytes + head_bytes(&head));
         let requests = Requests::new(&host, window.track(body), &permit, need);
-        // They last until the last reply has been sent.
-        let (account, held) =
-            (permit.account().clone(), Arc::new((overhead, requests.clone(), open_calls.clone())));
+        let (account, overhead) =
+            (permit.account().clone(), Arc::new((overhead, open_calls.clone())));
         head.extensions.insert(permit.clone());
         head.extensions.insert(requests.clone());
-        let answering = service.call(hyper::Request::from_parts(head, requests.into_body()));
+        let answering =
+            service.call(hyper::Request::from_parts(head, requests.clone().into_body()));
         Either::Left(answering.map_ok(move |response| {
-            with_streamed_replies(response)
-                .map(|body| tonic::body::Body::new(charged_until_sent(body, account, held)))
+            with_streamed_replies(response).map(|body| {
+                tonic::body::Body::new(charged_until_sent(body, account, overhead, Some(requests)))
+            })
         }))
     });
     let mut serving = pin!(http.serve_connection(stream, guarded));

@@ -71,7 +71,9 @@ async fn attend(host: Host, admission: Admission, needs: Needs, has_tls: bool, r
             Err(refusal) => refusal,
         };
         buffered.lock().set(0);
-        Ok::<_, Infallible>(response.map(|body| charged_until_sent(body, account, Arc::new(()))))
+        Ok::<_, Infallible>(
+            response.map(|body| charged_until_sent(body, account, Arc::new(()), None)),
+        )
     });
     let mut http = http1::Builder::new();
     tokio::select! {

@@ -15,8 +15,8 @@ use stratum_access::{Account, Charge};
 use stratum_host::Host;
 use tonic::Status;
 
-use crate::FIELD_BYTES;
 use crate::unread::ended_if_unread;
+use crate::{FIELD_BYTES, Requests};
 
 /// Messages that are ready together share a frame, up to this size. A larger one is not copied.
 const FRAME_BYTES: usize = 256 << 10;
@@ -112,12 +112,15 @@ impl<T> AsRef<[u8]> for Unsent<T> {
 }
 
 /// Charges for each part of a body until the connection lets go of it, and keeps `held` as long.
+/// It keeps the `requests` only until the last part is made: HTTP/2 lets go of a part under its own
+/// lock, which dropping a request's body would take again.
 pub(crate) fn charged_until_sent<T: Send + Sync + 'static>(
     body: Body,
     account: Account,
     held: Arc<T>,
+    requests: Option<Requests>,
 ) -> Body {
-    Body::new(Charged { body, account, held })
+    Body::new(Charged { body, account, held, _requests: requests })
 }
 
 /// Unlike a mapped body it tells its length, so that HTTP/1.1 need not send it in chunks.
@@ -125,6 +128,7 @@ struct Charged<T> {
     body: Body,
     account: Account,
     held: Arc<T>,
+    _requests: Option<Requests>,
 }
 
 impl<T: Send + Sync + 'static> HttpBody for Charged<T> {

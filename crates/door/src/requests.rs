@@ -31,7 +31,7 @@ const ROOM_PAUSES_MAX: u32 = 300;
 const TURN_MESSAGES_MAX: u32 = 256;
 
 /// A stream of encoded messages. Each is charged to the caller until the next is asked for, or the
-/// call's last reply has been sent. Whoever keeps one for longer must charge for it.
+/// call's last reply has been made. Whoever keeps one for longer must charge for it.
 #[derive(Clone)]
 pub struct Requests(Arc<Mutex<Reader>>);
 

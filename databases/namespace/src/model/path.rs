@@ -4,23 +4,21 @@ use super::Code;
 
 pub const ROOT: &str = "/";
 
-/// Each change is matched against the watches on all of its node's ancestors, which takes the
-/// product of these two. ZooKeeper has no such limits.
-pub const BYTES_MAX: usize = 16 << 10;
+/// Each change is matched against the watches on all of its node's ancestors, which takes this many
+/// passes over its path. ZooKeeper has no such limit.
 pub const DEPTH_MAX: usize = 128;
 
-/// Accepts what ZooKeeper accepts, within the limits.
+/// Accepts what ZooKeeper accepts, up to that depth.
 pub fn validate(path: &str) -> Result<(), Code> {
     let is_name = |name: &str| !matches!(name, "" | "." | "..") && !name.contains(is_forbidden);
     let is_valid =
         path == ROOT || path.strip_prefix('/').is_some_and(|rest| rest.split('/').all(is_name));
-    if is_within_limits(path) && is_valid { Ok(()) } else { Err(Code::BadArguments) }
+    if !is_too_deep(path) && is_valid { Ok(()) } else { Err(Code::BadArguments) }
 }
 
-/// No node can have a path that is not, so a watch on one would never fire.
-pub fn is_within_limits(path: &str) -> bool {
-    path.len() <= DEPTH_MAX
-        || (path.len() <= BYTES_MAX && path.bytes().filter(|&it| it == b'/').count() <= DEPTH_MAX)
+/// No node can have such a path, so a watch on one would never fire.
+pub fn is_too_deep(path: &str) -> bool {
+    path.len() > DEPTH_MAX && path.matches('/').nth(DEPTH_MAX).is_some()
 }
 
 /// Controls, private use, and whatever Java would write as a surrogate pair.

@@ -145,18 +145,16 @@ fn one_client_cannot_fill_memory_with_watches_on_however_many_connections() {
 }
 
 #[test]
-fn a_path_that_is_too_deep_or_too_long_can_be_neither_made_nor_watched() {
+fn a_path_that_is_too_deep_can_be_neither_made_nor_watched() {
     simulate(async |cluster| {
         let mut client = cluster.client(1).await;
         for depth in 1..=path::DEPTH_MAX {
             client.ok(create(&"/a".repeat(depth), PERSISTENT)).await;
         }
-        let long = format!("/{}", "x".repeat(path::BYTES_MAX));
-        for path in [&"/a".repeat(path::DEPTH_MAX + 1), &long] {
-            assert_eq!(client.ask(create(path, PERSISTENT)).await, refused(Code::BadArguments));
-            assert_eq!(client.ask(watch_recursively(path)).await, refused(Code::BadArguments));
-            client.ok(set_lasting_watches(Zxid(-1), &[path], &[path])).await;
-        }
+        let deep = &"/a".repeat(path::DEPTH_MAX + 1);
+        assert_eq!(client.ask(create(deep, PERSISTENT)).await, refused(Code::BadArguments));
+        assert_eq!(client.ask(watch_recursively(deep)).await, refused(Code::BadArguments));
+        client.ok(set_lasting_watches(Zxid(-1), &[deep], &[deep])).await;
         assert_eq!(client.take_events().await, []);
     });
 }

@@ -1,6 +1,6 @@
 //! The requests that are only about watches.
 
-use super::{Connection, ITEM_TIME};
+use super::{BYTE_TIME, Connection, ITEM_TIME};
 use crate::door::hangup::Hangup;
 use crate::door::hub::{Clients, Mode, Moment};
 use crate::door::missed::Absence;
@@ -27,7 +27,7 @@ impl Connection<'_> {
         let (hub, tenure) = (&self.door.hub, self.tenure);
         let (moment, found) = match request {
             WatchRequest::Restore(watches) => return Box::pin(self.restore(xid, *watches)).await,
-            WatchRequest::Add(path, _) if !path::is_within_limits(&path) => {
+            WatchRequest::Add(path, _) if path::is_too_deep(&path) => {
                 return self.reply(xid, hub.moment()?.zxid, Err::<(), _>(Code::BadArguments));
             }
             WatchRequest::Add(path, mode) => {
@@ -58,9 +58,10 @@ impl Connection<'_> {
             }
         }
         for (mode, paths) in [(AddMode::Persistent, persistent), (AddMode::Recursive, recursive)] {
-            for path in paths.into_iter().filter(|path| path::is_within_limits(path)) {
+            for path in paths.into_iter().filter(|path| !path::is_too_deep(path)) {
                 // It may have to look for the nearest node above.
-                self.unpaced += ITEM_TIME * (8 + path::lineage(&path).count() as u32);
+                let look_up = |above: &str| ITEM_TIME + BYTE_TIME * above.len() as u32;
+                self.unpaced += 8 * ITEM_TIME + path::lineage(&path).map(look_up).sum();
                 self.pace().await?;
                 self.restore_lasting(path, mode, last_seen).await?;
             }

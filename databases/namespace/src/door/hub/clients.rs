@@ -40,7 +40,7 @@ impl Clients {
     pub fn watch(&mut self, tenure: Tenure, mode: Mode, path: &str) -> Result<(), Hangup> {
         let client = self.by_session.get_mut(&tenure.session).filter(|it| it.tenure == tenure);
         if let Some(Client { watches: charge, .. }) = client
-            && path::is_within_limits(path)
+            && !path::is_too_deep(path)
             && self.watches.add(tenure, mode, path)
         {
             let bytes = charge.bytes() + watch_bytes(path);

@@ -35,38 +35,34 @@ pub(super) struct Absence {
 }
 
 impl Absence {
-    /// Whether [`missed`](Self::missed) may take many rows.
-    pub fn is_long(&self, view: &View) -> Result<bool, Fault> {
-        let has_children = Node::load(view, &self.path)?.is_some_and(|it| it.child_count() > 0);
-        Ok(self.deletions.len() > 1 || (has_children && self.is_recursive()))
-    }
-
     /// In the order of the changes, so a parent is made before its child, and deleted after it.
-    pub fn missed(&self, view: &View) -> Result<Vec<(Change, String)>, Fault> {
-        let mut missed = self.deleted(view)?;
+    /// It also says how many nodes it compared.
+    pub fn missed(&self, view: &View) -> Result<(Vec<(Change, String)>, usize), Fault> {
+        let (mut missed, mut compared) = (self.deleted(view)?, self.deletions.len());
         match Node::load(view, &self.path)? {
             Some(node) => {
                 missed.extend(self.written(&self.path, &node));
                 missed.extend(self.new_children(&node));
                 missed.extend(self.perhaps_lost_children(&self.path, &node));
                 if self.is_recursive() && self.may_read(&node) {
-                    self.compare_below(view, &mut missed)?;
+                    compared += self.compare_below(view, &mut missed)?;
                 }
             }
             None if self.deletions.iter().any(|deletion| deletion.path == self.path) => {}
             None => missed.extend(self.perhaps_deleted(view)?),
         }
         missed.sort_by_key(|(zxid, ..)| *zxid);
-        Ok(missed.into_iter().map(|(_, change, path)| (change, path)).collect())
+        Ok((missed.into_iter().map(|(_, change, path)| (change, path)).collect(), compared))
     }
 
-    fn compare_below(&self, view: &View, missed: &mut Vec<Missed>) -> Result<(), Fault> {
-        let (mut unlistable, mut bytes) = (BTreeSet::new(), 0);
+    fn compare_below(&self, view: &View, missed: &mut Vec<Missed>) -> Result<usize, Fault> {
+        let (mut unlistable, mut count, mut bytes) = (BTreeSet::new(), 0, 0);
         // A parent comes before its children.
-        for (count, row) in Node::all_below(view, &self.path).enumerate() {
+        for row in Node::all_below(view, &self.path) {
             let (path, node) = row?;
+            count += 1;
             bytes += path.len() + 32 * node.acl.entries();
-            if count == COMPARED_MAX || bytes > COMPARED_BYTES_MAX {
+            if count > COMPARED_MAX || bytes > COMPARED_BYTES_MAX {
                 missed.push((Zxid(i64::MAX), Change::Children, self.path.clone()));
                 break;
             }
@@ -78,7 +74,7 @@ impl Absence {
                 missed.extend(self.perhaps_lost_children(&path, &node));
             }
         }
-        Ok(())
+        Ok(count)
     }
 
     fn deleted(&self, view: &View) -> Result<Vec<Missed>, Fault> {

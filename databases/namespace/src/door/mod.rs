@@ -29,7 +29,6 @@ use stratum_access::{Entrance, Resource};
 use stratum_host::Host;
 use stratum_layers::liveness::Liveness;
 use stratum_stack::{Database, Handle};
-use tokio::sync::Semaphore;
 
 use self::barriers::Barriers;
 pub use self::browse::{Sight, browse};
@@ -40,8 +39,6 @@ use crate::model::SessionId;
 
 /// Rights are to the namespace as a whole. Within it, ACLs decide.
 const WHOLE: Resource = Resource::all_of(Namespace::NAME);
-/// How many reads of many rows may run at once, each on a thread of its own.
-const LONG_READS_MAX: usize = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -74,7 +71,6 @@ pub async fn serve(handle: Handle<Namespace>, entrance: impl Into<Entrance>, set
         liveness: handle.layer().expect("the namespace needs the liveness layer"),
         hub: Hub::new(handle.clone(), settings),
         barriers: Barriers::default(),
-        long_reads: Arc::new(Semaphore::new(LONG_READS_MAX)),
         traffic: Traffic::new(handle.host().metrics().labelled("shard", handle.replica().shard())),
         handle,
         settings,
@@ -95,7 +91,6 @@ struct Door {
     liveness: Arc<Liveness>,
     hub: Hub,
     barriers: Barriers,
-    long_reads: Arc<Semaphore>,
     traffic: Traffic,
     settings: Settings,
 }

@@ -9,13 +9,6 @@ use crate::protocol::Query;
 use crate::protocol::reply::Found;
 use crate::tree::{Node, Totals, children, ephemerals};
 
-/// Reading more rows than this would keep other clients waiting for a millisecond or so.
-const LISTED_AT_ONCE_MAX: u64 = 2000;
-const PARTS_AT_ONCE_MAX: usize = 32;
-/// A small multiRead could otherwise ask for the same large node until memory ran out.
-const MULTI_BYTES_MAX: usize = 16 << 20;
-const PARTS_MAX: usize = 16 << 10;
-
 pub(super) struct Reader<'a> {
     pub view: &'a View,
     pub session: SessionId,
@@ -23,23 +16,6 @@ pub(super) struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    /// Whether the answer takes many rows. A listing that does is sure to succeed.
-    pub fn is_long(&self, query: &Query) -> bool {
-        match query {
-            Query::Descendants(_) | Query::Ephemerals { .. } => true,
-            Query::Multi(parts) => {
-                parts.len() > PARTS_AT_ONCE_MAX
-                    || parts.iter().map(|part| self.listed(part)).sum::<u64>() > LISTED_AT_ONCE_MAX
-            }
-            _ => self.listed(query) > LISTED_AT_ONCE_MAX,
-        }
-    }
-
-    fn listed(&self, query: &Query) -> u64 {
-        let Query::Children { path, .. } = query else { return 0 };
-        self.open(path).map_or(0, |node| node.child_count().into())
-    }
-
     pub fn answer(&self, query: &Query) -> Checked<Found> {
         let view = self.view;
         Ok(match query {
@@ -82,21 +58,12 @@ impl Reader<'_> {
     }
 
     fn answer_each(&self, parts: &[Query]) -> Checked<Vec<Result<Found, Code>>> {
-        let (mut answers, mut bytes) = (Vec::new(), 0);
-        for part in parts {
-            answers.push(match self.answer(part) {
-                Err(Abort::Fault(fault)) => return Err(fault.into()),
-                Err(Abort::Rejected(code)) => Err(code),
-                Ok(found) => {
-                    bytes += weight(&found);
-                    Ok(found)
-                }
-            });
-            if bytes > MULTI_BYTES_MAX || parts.len() > PARTS_MAX {
-                return Err(Code::MarshallingError.into());
-            }
-        }
-        Ok(answers)
+        let answer = |part| match self.answer(part) {
+            Err(Abort::Fault(fault)) => Err(fault.into()),
+            Err(Abort::Rejected(code)) => Ok(Err(code)),
+            Ok(found) => Ok(Ok(found)),
+        };
+        parts.iter().map(answer).collect()
     }
 }
 
@@ -105,6 +72,7 @@ pub(super) fn weight(found: &Found) -> usize {
     match found {
         Found::Data(_, stat) => stat.data_length as usize,
         Found::Children(names, _) => names.iter().map(|name| size_of_val(name) + name.len()).sum(),
+        Found::Paths(paths) => paths.iter().map(|path| size_of_val(path) + path.len()).sum(),
         Found::Multi(parts) => parts.iter().flatten().map(weight).sum(),
         _ => 0,
     }

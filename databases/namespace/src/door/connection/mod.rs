@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use stratum_access::{Permit, Right};
 use stratum_host::Instant;
+use stratum_stack::Client;
 
 use self::writes::Writes;
 use super::hangup::Hangup;
@@ -25,6 +26,7 @@ use crate::machine::Command;
 use crate::model::acl::Credentials;
 use crate::model::{Code, Tenure, Zxid};
 use crate::protocol::{Request, Shape, Tagged, opcode};
+use crate::tree::Session;
 
 /// A client that pipelines leaves other tasks a turn after this many requests.
 const STEPS_PER_TURN: u64 = 128;
@@ -59,6 +61,8 @@ pub(super) struct Connection<'a> {
     /// The work beyond the ordinary that has not been paced yet.
     unpaced: Duration,
     is_closing: bool,
+    /// The session has been closed, and its client has yet to be told.
+    closed_at: Option<Zxid>,
 }
 
 impl<'a> Connection<'a> {
@@ -87,6 +91,7 @@ impl<'a> Connection<'a> {
             steps: 0,
             unpaced: Duration::ZERO,
             is_closing: false,
+            closed_at: None,
         }
     }
 
@@ -114,6 +119,10 @@ impl<'a> Connection<'a> {
         }
     }
 
+    fn client(&self) -> Client {
+        Client(self.tenure.session.number())
+    }
+
     /// The node is stopping, and the client is owed nothing, so it loses nothing by moving now.
     fn should_move(&self) -> bool {
         self.answered == self.received && self.door.handle.replica().is_leaving()
@@ -138,6 +147,10 @@ impl<'a> Connection<'a> {
                 let shape = Shape::Single(opcode::CLOSE_SESSION);
                 self.write(xid, Command::Close(self.tenure), shape, bytes).await?;
                 self.until(|this| this.writes.is_empty()).await?;
+                if let Some(zxid) = self.closed_at {
+                    Box::pin(self.until_cleared()).await?;
+                    self.reply(xid, zxid, Ok(()))?;
+                }
                 Err(Hangup::Finished)
             }
             Request::Refused(code) => self.acknowledge(xid, Err(code)).await,
@@ -146,6 +159,17 @@ impl<'a> Connection<'a> {
                 Err(Hangup::Finished)
             }
         }
+    }
+
+    /// A session of very many ephemeral nodes loses them in steps, and its close is answered after.
+    async fn until_cleared(&mut self) -> Result<(), Hangup> {
+        let (door, session) = (self.door, self.tenure.session);
+        while Session::is_ending(&door.handle.read_stale()?, session)
+            .map_err(|fault| door.handle.report(fault))?
+        {
+            self.meanwhile(door.back_off()).await?;
+        }
+        Ok(())
     }
 
     /// Replies in turn, but with no zxid: a client that logs in on a new connection has yet to

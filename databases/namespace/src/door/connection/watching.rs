@@ -9,6 +9,9 @@ use crate::protocol::reply::{self, Found};
 use crate::protocol::{AddMode, SetWatches, WatchKind, WatchRequest};
 use crate::tree::Node;
 
+/// With more nodes than about this, a comparison leaves the thread.
+const COMPARED_HERE_MAX: usize = 1000;
+
 /// What a one-time watch was set on.
 #[derive(Clone, Copy)]
 enum Watched {
@@ -106,15 +109,15 @@ impl Connection<'_> {
             Ok((Absence { path, mode, since, who, deletions, has_all_deletions }, seen))
         })?;
         self.unpaced += ITEM_TIME * seen as u32 / 16;
-        let missed = match absence.is_long(&view) {
-            Ok(true) => self.read_elsewhere(move || absence.missed(&view)).await?,
-            _ => absence.missed(&view),
-        };
+        // If there is too much to compare, it is told no more than that something has changed.
+        let in_short = vec![(Change::Children, absence.path.clone())];
+        let comparing = self.query(view, move |view| absence.missed(view));
+        let missed = comparing.await?.unwrap_or(Ok((in_short, COMPARED_HERE_MAX)));
         self.notify_up_to(zxid)?;
-        let missed = missed.map_err(|fault| door.handle.report(fault))?;
+        let (missed, compared) = missed.map_err(|fault| door.handle.report(fault))?;
         let bytes = missed.iter().map(|(_, path)| path.len() + size_of_val(path)).sum();
         self.socket.account().check_room_for(bytes)?;
-        self.unpaced += ITEM_TIME * missed.len() as u32 / 8;
+        self.unpaced += ITEM_TIME * (compared.min(COMPARED_HERE_MAX) + missed.len() / 8) as u32;
         for (change, path) in missed {
             door.host().mark("namespace.missed_by_lasting_watch");
             reply::notification(self.socket.output(), change, &path);

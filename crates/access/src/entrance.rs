@@ -42,10 +42,10 @@ impl Entrance {
                 None => None,
             };
             let permit = permit.ok_or(ErrorKind::PermissionDenied)?;
-            let account = budget.open_account(&match principal {
-                Principal::Anyone => machine,
-                named => named.to_string(),
-            });
+            let account = match principal {
+                Principal::Anyone => budget.open_anonymous_account(&machine),
+                named => budget.open_account(&named.to_string()),
+            };
             Ok((stream, permit.charging(account)))
         };
         Ok((Box::pin(admission), from))

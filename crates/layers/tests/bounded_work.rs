@@ -14,7 +14,7 @@ use stratum_layers::time::{Time, Timer};
 use stratum_stack::FailureKind::{self, OverBudget, Overloaded};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{
-    Abort, Addressed, Client, Database, Direction, Fault, Position, Read, Stack, Txn, View,
+    Abort, Addressed, ClientId, Database, Direction, Fault, Position, Read, Stack, Txn, View,
 };
 use stratum_types::NodeId;
 
@@ -105,7 +105,7 @@ fn send(
     (node, client): (u32, u64),
     command: Command,
 ) -> impl Future<Output = Result<Done, FailureKind>> + use<> {
-    let sent = shard.database::<Toil>(node).propose(&command).by(Client(client)).into_future();
+    let sent = shard.database::<Toil>(node).propose(&command).by(ClientId(client)).into_future();
     async { sent.await.map(Result::unwrap).map_err(|failure| failure.kind) }
 }
 
@@ -212,7 +212,7 @@ fn a_query_is_answered_at_any_length_up_to_its_budget() {
         send(shard, (1, 1), Command::Put(COSTLY)).await.unwrap();
         let counting = async |times| {
             let read = move |view: &View| (0..times).map(|_| count(view)).sum::<Result<usize, _>>();
-            toil.query(Client(1), toil.read().await.unwrap(), read).await.map_err(|it| it.kind)
+            toil.query(ClientId(1), toil.read().await.unwrap(), read).await.map_err(|it| it.kind)
         };
         for times in [0, 1, 10] {
             assert_eq!(counting(times).await, Ok(Ok(times * COSTLY as usize)));
@@ -225,9 +225,10 @@ fn a_query_is_answered_at_any_length_up_to_its_budget() {
 fn a_query_that_nobody_waits_for_reads_no_more() {
     with_shard(async |sim, shard| {
         let (toil, counted) = (shard.database::<Toil>(2), Arc::new(AtomicU64::new(0)));
+        send(shard, (1, 1), Command::Put(COSTLY)).await.unwrap();
         let noted = counted.clone();
         let read = move |view: &View| count(view).map(|_| noted.fetch_add(1, Relaxed));
-        let query = toil.query(Client(1), toil.read().await.unwrap(), read);
+        let query = toil.query(ClientId(1), toil.read().await.unwrap(), read);
         assert!(futures::FutureExt::now_or_never(query).is_none());
         sim.sleep(Duration::from_secs(1)).await;
         assert_eq!(counted.load(Relaxed), 0);

@@ -65,6 +65,7 @@ impl From<StoreError> for Fault {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Damaged(_) => Self::Damaged(error.to_string()),
+            StoreError::Slow => Self::OverBudget,
             StoreError::Disk(_) => Self::Fatal(format!("{error}; mend the disk, then restart")),
         }
     }

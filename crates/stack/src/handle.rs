@@ -14,8 +14,8 @@ use crate::database::Response;
 use crate::feed::Feeds;
 use crate::replica::Shared;
 use crate::{
-    Answer, Client, Database, Failure, FailureKind, Fault, Feed, Layer, Proposal, Replica, ReplyTo,
-    Tag, View,
+    Answer, ClientId, Database, Failure, FailureKind, Fault, Feed, Layer, Proposal, Replica,
+    ReplyTo, Tag, View,
 };
 
 /// One database on one replica. Clones share it, and any thread may use it.
@@ -120,7 +120,7 @@ impl<D: Database> Proposing<'_, D> {
     }
 
     /// Says whose command it is. Those that do not say count as one client's.
-    pub fn by(mut self, client: Client) -> Self {
+    pub fn by(mut self, client: ClientId) -> Self {
         self.proposal.client = client;
         self
     }

@@ -8,14 +8,10 @@ use smallvec::SmallVec;
 use stratum_host::Instant;
 use stratum_types::wire;
 
-use crate::{FailureKind, Layer, Outcome, Tag};
+use crate::{ClientId, FailureKind, Layer, Outcome, Tag};
 
 /// Left free in front of a body, so that wrapping it does not move it.
 const HEADROOM: usize = 64;
-
-/// Whom work is done for. Clients take turns, so that none can make the rest wait for all its work.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Client(pub u64);
 
 pub struct Proposal {
     /// The entry so far is `buffer[start..]`.
@@ -23,7 +19,7 @@ pub struct Proposal {
     start: usize,
     attachments: SmallVec<[Box<dyn Attachment>; 1]>,
     reply_to: ReplyTo,
-    pub(crate) client: Client,
+    pub(crate) client: ClientId,
     /// When the command was first proposed.
     pub(crate) made: Instant,
 }

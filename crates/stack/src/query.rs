@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
 use crate::state::{Length, ReadMeter};
-use crate::{Client, Database, Failure, FailureKind, Handle, View};
+use crate::{ClientId, Database, Failure, FailureKind, Handle, View};
 
 impl View {
     /// Runs `read` on this thread, unless it proves to be more than a few rows.
@@ -28,24 +28,39 @@ impl<D: Database> Handle<D> {
     /// deadline: dropping this ends the read.
     pub async fn query<T: Send + 'static>(
         &self,
-        client: Client,
+        client: ClientId,
         view: View,
         read: impl Fn(&View) -> T + Send + Sync + 'static,
     ) -> Result<T, Failure> {
         if let Some(found) = view.briefly(&read) {
             return Ok(found);
         }
+        // In a task, so that a caller which is not being polled keeps no turn.
+        let (handle, (answer, answered)) = (self.clone(), oneshot::channel());
+        let reading =
+            async move { drop(answer.send(handle.query_aside(client, view, read).await)) };
+        let _task = self.host().spawn(reading);
+        let stopping = |_| FailureKind::Unavailable.because("the node is stopping; try another");
+        answered.await.map_err(stopping)?
+    }
+
+    async fn query_aside<T: Send + 'static>(
+        &self,
+        client: ClientId,
+        view: View,
+        read: impl Fn(&View) -> T + Send + Sync + 'static,
+    ) -> Result<T, Failure> {
         let (read, turns) = (Arc::new(read), &self.replica.shared().read_turns);
         for (length, turns) in [(Length::Short, &turns.short), (Length::Long, &turns.long)] {
             let turn = turns.take(client).await;
             let meter = StopsWhenDropped(Arc::new(ReadMeter::new(length)));
             let (view, read, shared_meter) = (view.clone(), read.clone(), meter.0.clone());
             let reading = move || (view.read_within(shared_meter, &*read), drop(turn)).0;
+            self.host().mark("stack.read_aside");
             if let Some(found) = self.host().isolate(reading).await {
                 return Ok(found);
             }
         }
-        self.host().mark("stack.read_over_budget");
         Err(FailureKind::OverBudget.because("the read is too large; ask for a part at a time"))
     }
 }
@@ -73,7 +88,7 @@ impl Default for ReadTurns {
 struct Turns {
     all: Arc<Semaphore>,
     each_max: usize,
-    by_client: Mutex<BTreeMap<Client, Arc<Semaphore>>>,
+    by_client: Mutex<BTreeMap<ClientId, Arc<Semaphore>>>,
 }
 
 impl Turns {
@@ -81,13 +96,13 @@ impl Turns {
         Self { all: Arc::new(Semaphore::new(all_max)), each_max, by_client: Mutex::default() }
     }
 
-    async fn take(&self, client: Client) -> [OwnedSemaphorePermit; 2] {
+    async fn take(&self, client: ClientId) -> [OwnedSemaphorePermit; 2] {
         let never_closed = "the semaphore is never closed";
         let own = self.of(client).acquire_owned().await.expect(never_closed);
         [own, self.all.clone().acquire_owned().await.expect(never_closed)]
     }
 
-    fn of(&self, client: Client) -> Arc<Semaphore> {
+    fn of(&self, client: ClientId) -> Arc<Semaphore> {
         let mut by_client = self.by_client.lock();
         if !by_client.contains_key(&client) && by_client.len().is_power_of_two() {
             by_client.retain(|_, turns| Arc::strong_count(turns) > 1);

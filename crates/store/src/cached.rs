@@ -200,4 +200,8 @@ impl Snapshot for CachedSnapshot {
     fn range(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
         self.below.range(from, until, direction)
     }
+
+    fn range_at_once(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
+        self.below.range_at_once(from, until, direction)
+    }
 }

@@ -14,6 +14,9 @@ pub enum StoreError {
     /// The disk is full or failing. What was flushed before is still good.
     #[error("the local store cannot use its disk: {0}")]
     Disk(String),
+    /// Only from [`Snapshot::range_at_once`].
+    #[error("a range has met too many deleted rows")]
+    Slow,
 }
 
 impl From<std::io::Error> for StoreError {
@@ -82,6 +85,8 @@ pub trait Store: Any + Send + Sync {
 /// out of the caches.
 pub const END_OF_KEYS: &[u8] = &[0xff];
 
+pub(crate) const PASSED_AT_ONCE_MAX: usize = 128;
+
 /// What a read finds without waiting.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Lookup<T> {
@@ -101,6 +106,12 @@ pub trait Snapshot: Send + Sync {
 
     /// The rows with `from <= key < until`.
     fn range(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_>;
+
+    /// A `range` for a thread that others wait for. It gives up as [`StoreError::Slow`] where more
+    /// than about a hundred deleted rows lie between two live ones.
+    fn range_at_once(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
+        self.range(from, until, direction)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -4,11 +4,21 @@ use std::cmp::Ordering;
 
 use bytes::Bytes;
 
-use crate::{Direction, Rows};
+use crate::{Direction, Rows, StoreError};
 
 /// Both inputs run in `direction`. Where they have the same key, the change wins, and a change to
 /// `None` hides the row.
 pub fn merge<'a>(
+    stored: Rows<'a>,
+    changes: impl Iterator<Item = (Bytes, Option<Bytes>)> + 'a,
+    direction: Direction,
+) -> Rows<'a> {
+    merge_passing(usize::MAX, stored, changes, direction)
+}
+
+/// The same, but it gives up where more than `passed_max` deletions come one after another.
+pub(crate) fn merge_passing<'a>(
+    passed_max: usize,
     stored: Rows<'a>,
     changes: impl Iterator<Item = (Bytes, Option<Bytes>)> + 'a,
     direction: Direction,
@@ -19,7 +29,7 @@ pub fn merge<'a>(
     }
     let mut stored = stored.peekable();
     Box::new(std::iter::from_fn(move || {
-        loop {
+        for _ in 0..passed_max {
             let stored_comes = match (stored.peek(), changes.peek()) {
                 (Some(Err(_)), _) | (_, None) => Ordering::Less,
                 (None, Some(_)) => Ordering::Greater,
@@ -37,5 +47,6 @@ pub fn merge<'a>(
                 return Some(Ok((key, value)));
             }
         }
+        Some(Err(StoreError::Slow))
     }))
 }

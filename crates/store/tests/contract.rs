@@ -273,3 +273,28 @@ fn a_fork_has_its_origin_as_it_was_and_then_each_goes_its_own_way() {
         assert_eq!(all(&*open("heir")), "a1c5d4");
     });
 }
+
+#[test]
+fn a_range_that_must_not_wait_gives_up_at_many_tombstones() {
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let _entered = runtime.enter();
+    let folder = tempfile::tempdir().unwrap();
+    let host = stratum_host::real::host(folder.path(), None).unwrap();
+    let rocks = RocksStore::open(&RocksEngine::new(1 << 20), &folder.path().join("a")).unwrap();
+    let store = Buffered::new(host, rocks, 1 << 20);
+    let keys = Vec::from_iter((1000..2000).map(|n| format!("k{n}")));
+    write(&store, &Vec::from_iter(keys.iter().map(|key| (&**key, Some("")))));
+    store.flush().unwrap();
+    write(&store, &Vec::from_iter(keys[1..999].iter().map(|key| (&**key, None))));
+    for _buffered_and_then_flushed in 0..2 {
+        let snapshot = store.snapshot();
+        for direction in [Direction::Forward, Direction::Backward] {
+            let mut rows = snapshot.range_at_once(b"k", b"l", direction);
+            assert!(rows.next().unwrap().is_ok());
+            assert_eq!(rows.next(), Some(Err(StoreError::Slow)));
+        }
+        assert_eq!(snapshot.range_at_once(b"k", b"k1050", Direction::Forward).flatten().count(), 1);
+        assert_eq!(all(&store), "k1000k1999");
+        store.flush().unwrap();
+    }
+}

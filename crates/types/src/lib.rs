@@ -8,4 +8,4 @@ pub mod wire;
 
 pub use ids::{BootId, DiskId, Incarnation, LogId, NodeId, ParseIdError};
 pub use position::Position;
-pub use principal::Principal;
+pub use principal::{ClientId, Principal};

@@ -33,3 +33,8 @@ impl fmt::Display for Principal {
         }
     }
 }
+
+/// Whom a node does some work for. Clients take turns, so that none can make the rest wait for all
+/// of its own. It means nothing on another node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClientId(pub u64);

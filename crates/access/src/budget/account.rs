@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stratum_host::Host;
+use stratum_types::ClientId;
 use tokio::sync::Notify;
 
 use super::Client;
@@ -23,6 +24,7 @@ pub struct Account(Option<Arc<Connection>>);
 
 pub(super) struct Connection {
     client: Arc<Client>,
+    client_id: ClientId,
     /// In each of the client's pools.
     numbers: [u64; 2],
     balance: Mutex<Balance>,
@@ -53,13 +55,19 @@ impl Account {
     /// For what a node does of its own accord.
     pub const UNLIMITED: Self = Self(None);
 
-    pub(super) fn open(client: Arc<Client>) -> Self {
+    pub(super) fn open(client_id: ClientId, client: Arc<Client>) -> Self {
         Self(Some(Arc::new_cyclic(|connection| Connection {
             numbers: client.pools().map(|pool| pool.join(connection.clone())),
             client,
+            client_id,
             balance: Mutex::default(),
             evicted: Notify::new(),
         })))
+    }
+
+    /// For taking turns at a replica.
+    pub fn client(&self) -> ClientId {
+        self.0.as_ref().map_or(ClientId::default(), |connection| connection.client_id)
     }
 
     /// A new charge, which is set as by [`Charge::set`].

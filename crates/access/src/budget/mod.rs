@@ -15,10 +15,12 @@ mod account;
 mod pool;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use stratum_host::Instant;
+use stratum_types::ClientId;
 
 pub use self::account::{Account, Charge, OverBudget, SMALL_BYTES_MAX};
 use self::pool::Pool;
@@ -43,11 +45,13 @@ pub struct Budget(Arc<Node>);
 struct Node {
     pool: Pool,
     client_bytes: usize,
+    ids_issued: AtomicU64,
     /// Those that have a connection, or something still held for one.
     clients: Mutex<BTreeMap<String, Weak<Client>>>,
 }
 
 struct Client {
+    id: ClientId,
     name: String,
     node: Arc<Node>,
     pool: Pool,
@@ -66,15 +70,32 @@ impl Budget {
         Self(Arc::new(Node {
             pool: Pool::new(node_bytes),
             client_bytes,
+            ids_issued: AtomicU64::new(0),
             clients: Mutex::default(),
         }))
     }
 
     /// For a new connection of the client with this name.
     pub fn open_account(&self, name: &str) -> Account {
+        let client = self.client(name);
+        Account::open(client.id, client)
+    }
+
+    /// For a connection without a name. Those from one address share its memory, but take turns
+    /// apart, since behind one address there may be many programs.
+    pub fn open_anonymous_account(&self, address: &str) -> Account {
+        Account::open(self.next_id(), self.client(address))
+    }
+
+    fn next_id(&self) -> ClientId {
+        ClientId(self.0.ids_issued.fetch_add(1, Relaxed) + 1)
+    }
+
+    fn client(&self, name: &str) -> Arc<Client> {
         let mut clients = self.0.clients.lock();
-        let client = clients.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
+        clients.get(name).and_then(Weak::upgrade).unwrap_or_else(|| {
             let client = Arc::new(Client {
+                id: self.next_id(),
                 name: name.into(),
                 node: self.0.clone(),
                 pool: Pool::new(self.0.client_bytes),
@@ -82,9 +103,7 @@ impl Budget {
             });
             clients.insert(name.into(), Arc::downgrade(&client));
             client
-        });
-        drop(clients);
-        Account::open(client)
+        })
     }
 
     /// What all clients hold now.

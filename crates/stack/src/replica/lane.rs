@@ -8,7 +8,7 @@ use std::time::Duration;
 use stratum_host::{Congestion, Instant, Wait};
 
 use super::round_size;
-use crate::{Client, Proposal};
+use crate::{ClientId, Proposal};
 
 const WAIT_TOLERATED: Duration = Duration::from_millis(20);
 /// A round that began so promptly found no queue. Behind a slow disk or network some rounds are
@@ -32,7 +32,7 @@ type Place = (u64, u64);
 pub(super) struct Lane {
     commands: BTreeMap<Place, Waiting>,
     /// For each client that waits, the virtual time at which all its commands will have been served.
-    served_by: BTreeMap<Client, u64>,
+    served_by: BTreeMap<ClientId, u64>,
     virtual_now: u64,
     arrivals: u64,
     bytes: usize,
@@ -56,7 +56,7 @@ impl Lane {
 
     /// It is the newcomer that is refused, since nothing has been spent on it yet. A client is
     /// spared if the queue is the doing of a few others.
-    pub fn must_refuse(&mut self, client: Client, round_weight: usize, now: Instant) -> bool {
+    pub fn must_refuse(&mut self, client: ClientId, round_weight: usize, now: Instant) -> bool {
         let is_long = self.weight() >= OVERLOADED_ROUNDS_MAX * round_weight;
         let must_shed = is_long && self.congestion.is_overloaded();
         if must_shed {
@@ -116,7 +116,7 @@ mod tests {
 
     fn command(client: u64, byte: u8) -> Proposal {
         let mut proposal = Proposal::joining([&[byte][..]].into_iter());
-        proposal.client = Client(client);
+        proposal.client = ClientId(client);
         proposal
     }
 
@@ -127,7 +127,7 @@ mod tests {
         for millis in 0..4000 {
             let now = Instant::after_boot(Duration::from_millis(millis));
             for _ in 0..commands(millis) {
-                if lane.must_refuse(Client(0), ROUND, now) {
+                if lane.must_refuse(ClientId(0), ROUND, now) {
                     refused.push(millis);
                 } else {
                     lane.push(command(0, 0), now);
@@ -162,12 +162,12 @@ mod tests {
     #[test]
     fn a_client_that_fills_the_lane_neither_shuts_out_another_nor_makes_it_wait() {
         let (mut lane, now) = (Lane::default(), Instant::default());
-        while !lane.must_refuse(Client(1), ROUND, now) {
+        while !lane.must_refuse(ClientId(1), ROUND, now) {
             lane.push(command(1, 0), now);
         }
         drop(lane.take_round(ROUND, now));
         for byte in 1..=3 {
-            assert!(!lane.must_refuse(Client(2), ROUND, now));
+            assert!(!lane.must_refuse(ClientId(2), ROUND, now));
             lane.push(command(2, byte), now);
         }
         let round = Vec::from_iter(lane.take_round(ROUND, now).iter().map(|it| it.bytes()[0]));

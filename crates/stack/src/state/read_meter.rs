@@ -12,8 +12,7 @@ const MEMORY_MAX: u64 = 64 << 20;
 /// How long a read may take.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Length {
-    /// For a thread that others need. It may open no range, since any range may have to pass a
-    /// great many tombstones.
+    /// For a thread that others need. It also gives up at a long run of tombstones.
     Brief,
     Short,
     Long,
@@ -34,7 +33,7 @@ impl ReadMeter {
     /// It fails only if the work was used up before, so that one row of any size can be read.
     pub fn spend(&self, work: Work) -> Result<(), Fault> {
         let work_max = match self.length {
-            Length::Brief => 256 << 10,
+            Length::Brief => 512 << 10,
             Length::Short => 8 << 20,
             Length::Long => 2 << 30,
         };
@@ -46,8 +45,8 @@ impl ReadMeter {
         self.go_on_if(self.memory.fetch_add(bytes, Relaxed) + bytes <= MEMORY_MAX)
     }
 
-    pub fn allow_range(&self) -> Result<(), Fault> {
-        self.go_on_if(self.length != Length::Brief)
+    pub fn is_brief(&self) -> bool {
+        self.length == Length::Brief
     }
 
     /// Makes all that the read does from now on fail.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_store::{Direction, END_OF_KEYS, Lookup, Rows, Snapshot};
+use stratum_store::{Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
 use stratum_types::{Position, wire};
 
 use super::read::{store_key, store_range, untag};
@@ -82,11 +82,16 @@ impl View {
         until: Option<&[u8]>,
         direction: Direction,
     ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
-        let allowed = self.meter.as_ref().map_or(Ok(()), |meter| meter.allow_range());
-        let refusal = allowed.and_then(|()| self.spend(work::RANGE_OPENED)).err();
+        let (refusal, meter) = (self.spend(work::RANGE_OPENED).err(), self.meter.as_deref());
         let (from, until) = store_range(self.owner, from, until);
-        let rows = refusal.is_none().then(|| self.snapshot.range(&from, &until, direction));
-        let rows = rows.into_iter().flatten().map(|row| {
+        let rows = refusal.is_none().then(|| match meter.is_some_and(ReadMeter::is_brief) {
+            true => self.snapshot.range_at_once(&from, &until, direction),
+            false => self.snapshot.range(&from, &until, direction),
+        });
+        let rows = rows.into_iter().flatten().map(move |row| {
+            if let (Err(StoreError::Slow), Some(meter)) = (&row, meter) {
+                meter.stop();
+            }
             let (key, value) = untag(row)?;
             self.spend(work::of_scan(key.len() + value.len())).map(|()| (key, value))
         });

@@ -8,7 +8,9 @@ use parking_lot::RwLock;
 use stratum_host::Host;
 
 use super::buffer::{Buffer, Serial};
-use crate::{Direction, Lookup, Rows, Snapshot, StoreError, merge};
+use crate::contract::PASSED_AT_ONCE_MAX;
+use crate::merge::merge_passing;
+use crate::{Direction, Lookup, Rows, Snapshot, StoreError};
 
 /// How many changes a range copies each time it takes a buffer's lock, at first and at most.
 const STRIDE_MIN: usize = 32;
@@ -77,6 +79,23 @@ impl Strata {
         self.buffers().find_map(|shared| shared.buffer.read().get(self.serial, key))
     }
 
+    /// Lays the buffers' changes over the rows from `below`.
+    fn over<'a>(
+        &'a self,
+        below: Rows<'a>,
+        passed_max: usize,
+        (from, until): (&[u8], &[u8]),
+        direction: Direction,
+    ) -> Rows<'a> {
+        if from >= until {
+            return Box::new(std::iter::empty());
+        }
+        self.buffers().rev().fold(below, |older, shared| {
+            let changes = shared.changes(self.serial, (from, until), direction);
+            merge_passing(passed_max, older, changes, direction)
+        })
+    }
+
     /// Newest first.
     pub fn buffers(&self) -> impl DoubleEndedIterator<Item = &Arc<SharedBuffer>> {
         std::iter::once(&self.filling).chain(&self.draining)
@@ -93,11 +112,11 @@ impl Snapshot for Strata {
     }
 
     fn range(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
-        if from >= until {
-            return Box::new(std::iter::empty());
-        }
-        self.buffers().rev().fold(self.below.range(from, until, direction), |older, shared| {
-            merge(older, shared.changes(self.serial, (from, until), direction), direction)
-        })
+        self.over(self.below.range(from, until, direction), usize::MAX, (from, until), direction)
+    }
+
+    fn range_at_once(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
+        let below = self.below.range_at_once(from, until, direction);
+        self.over(below, PASSED_AT_ONCE_MAX, (from, until), direction)
     }
 }

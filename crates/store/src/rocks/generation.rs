@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use bytes::Bytes;
 use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions};
 
+use crate::contract::PASSED_AT_ONCE_MAX;
 use crate::{Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
 
 pub(super) struct Generation {
@@ -90,10 +91,27 @@ impl Snapshot for Frozen {
     }
 
     fn range(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
+        self.range_with(ReadOptions::default(), from, until, direction)
+    }
+
+    fn range_at_once(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
+        let mut options = ReadOptions::default();
+        options.set_max_skippable_internal_keys(PASSED_AT_ONCE_MAX as u64);
+        self.range_with(options, from, until, direction)
+    }
+}
+
+impl Frozen {
+    fn range_with(
+        &self,
+        mut options: ReadOptions,
+        from: &[u8],
+        until: &[u8],
+        direction: Direction,
+    ) -> Rows<'_> {
         if from >= until {
             return Box::new(std::iter::empty());
         }
-        let mut options = ReadOptions::default();
         options.set_iterate_range(from..until);
         options.fill_cache(until != END_OF_KEYS);
         let start = match direction {
@@ -110,6 +128,7 @@ impl From<rocksdb::Error> for StoreError {
         let is_missing = error.as_ref().contains("No such file");
         match error.kind() {
             ErrorKind::IOError if !is_missing => Self::Disk(error.into_string()),
+            ErrorKind::Incomplete if error.as_ref().contains("skipped") => Self::Slow,
             _ => Self::Damaged(error.into_string()),
         }
     }

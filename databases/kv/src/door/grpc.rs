@@ -36,12 +36,13 @@ impl Door {
 
 async fn dispatch(State(door): State<Arc<Door>>, request: Request) -> Response {
     door.calls.inc();
-    let (uri, door) = (request.uri().clone(), &door);
+    let uri = request.uri().clone();
     let wants_leader = request.headers().get("hasleader").is_some_and(|it| it == "true");
     let request = tonic::Request::from_http(request);
     let (permit, requests) =
         (&permit_of(&request).clone(), requests_of(&request, MESSAGE_BYTES_MAX));
     drop(request);
+    let door = &door.for_client(permit.account().client());
     let call = Call { door, permit, requests };
     match uri.path() {
         "/etcdserverpb.KV/Range" => call.read(|it| door.range(it)).await,

@@ -3,8 +3,8 @@
 use stratum_stack::View;
 use tonic::Status;
 
-use super::{Door, PATIENCE, STEPS_CHECK};
 use super::checks::{check, check_range, operations, writes};
+use super::{Door, PATIENCE, STEPS_CHECK};
 use crate::history::{Deletion, Revision, Totals};
 use crate::machine::{self, Command, Proto};
 use crate::pb;
@@ -33,7 +33,8 @@ impl Door {
             return Err(mismatch());
         };
         // Large deletions go one at a time, so this client's next must not meet its last.
-        let is_this = |it: Deletion| Some(it.next.revision) == header.as_ref().map(|it| it.revision);
+        let is_this =
+            |it: Deletion| Some(it.next.revision) == header.as_ref().map(|it| it.revision);
         let stored = || Deletion::load(&self.handle.read_stale().ok()?).ok()?;
         let recording = async {
             while stored().is_some_and(is_this) {

@@ -88,7 +88,8 @@ impl Door {
                     answer.keys = Lease::keys(view, id, &[]).collect::<Result<_, _>>()?;
                     if let Some(deletion) = Deletion::load(view)? {
                         let is_hidden = |key: &Bytes| {
-                            deletion.span.contains(key) && matches!(Version::current(view, key), Ok(None))
+                            deletion.span.contains(key)
+                                && matches!(Version::current(view, key), Ok(None))
                         };
                         answer.keys.retain(|key| !is_hidden(key));
                     }

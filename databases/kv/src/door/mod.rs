@@ -21,7 +21,7 @@ use std::time::Duration;
 use futures::stream::BoxStream;
 use stratum_host::{Counter, Host, Task};
 use stratum_layers::liveness::Liveness;
-use stratum_stack::{Abort, Client, Failure, FailureKind, Fault, Handle, View};
+use stratum_stack::{Abort, ClientId, Failure, FailureKind, Fault, Handle, View};
 use stratum_types::NodeId;
 use tonic::Status;
 
@@ -51,8 +51,22 @@ pub struct Settings {
     pub url_of: Box<dyn Fn(NodeId) -> Option<String> + Send + Sync>,
 }
 
-/// What all of a node's calls share.
+/// The API, as one client has it.
 pub struct Door {
+    shared: Arc<Shared>,
+    client: ClientId,
+}
+
+impl std::ops::Deref for Door {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.shared
+    }
+}
+
+/// What all of a node's calls share.
+pub struct Shared {
     host: Host,
     handle: Handle<Kv>,
     liveness: Arc<Liveness>,
@@ -70,7 +84,7 @@ impl Door {
     /// If the stack has no liveness layer.
     pub fn open(host: Host, handle: Handle<Kv>, settings: Settings) -> (Arc<Self>, Task) {
         let (cutting_off, cut_off) = tokio::sync::watch::channel(());
-        let door = Arc::new(Self {
+        let shared = Arc::new(Shared {
             liveness: handle.layer().expect("the key-value store needs the liveness layer"),
             hub: Hub::new(handle.clone()),
             cut_off,
@@ -79,7 +93,12 @@ impl Door {
             handle,
             settings,
         });
+        let door = Arc::new(Self { shared, client: ClientId::default() });
         (door.clone(), door.host.spawn(door.clone().keep_up(cutting_off)))
+    }
+
+    fn for_client(&self, client: ClientId) -> Arc<Self> {
+        Arc::new(Self { shared: self.shared.clone(), client })
     }
 
     fn header(&self, revision: Revision) -> Option<pb::Header> {
@@ -88,7 +107,8 @@ impl Door {
     }
 
     async fn propose(&self, command: Command) -> Result<Reply, Status> {
-        let proposing = self.handle.propose(&command).giving_way_above(SMALL_BYTES_MAX);
+        let proposing =
+            self.handle.propose(&command).by(self.client).giving_way_above(SMALL_BYTES_MAX);
         Ok(self.patiently(proposing.into_future()).await??)
     }
 
@@ -114,7 +134,7 @@ impl Door {
         read: impl Fn(&View, &Totals) -> Checked<T> + Send + Sync + 'static,
     ) -> Result<(Revision, T), Status> {
         let totals = self.sound(Totals::load(&view))?;
-        let reading = self.handle.query(Client::default(), view, move |view| read(view, &totals));
+        let reading = self.handle.query(self.client, view, move |view| read(view, &totals));
         let found = self.patiently(reading).await?;
         match found {
             Ok(found) => Ok((totals.revision, found)),

@@ -23,7 +23,8 @@ pub fn scan(
         let existed = past.is_none_or(|past| version.modified.revision <= past);
         if existed { visit(key, version) } else { Ok(()) }
     };
-    let deletion = Deletion::load(state)?.filter(|it| past.is_none_or(|past| past >= it.next.revision));
+    let deletion =
+        Deletion::load(state)?.filter(|it| past.is_none_or(|past| past >= it.next.revision));
     let mut offer_stored = |(key, version): (Bytes, Version)| {
         let is_hidden = deletion.as_ref().is_some_and(|it| it.hides(&key, &version));
         if is_hidden { Ok(()) } else { offer(key, version) }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_stack::{FailureKind, Fault, View};
+use stratum_stack::{ClientId, FailureKind, Fault, View};
 
 use super::Door;
 use super::connection::Connection;
@@ -60,7 +60,9 @@ impl Door {
         let (shortest, longest) =
             (self.settings.session_timeout_min, self.settings.session_timeout_max);
         let (timeout, renewed) = (hello.timeout.max(shortest).min(longest), self.host().now());
-        let joining = self.host().timeout(patience(timeout), self.join(&hello, timeout));
+        let joining = self
+            .host()
+            .timeout(patience(timeout), self.join(socket.account().client(), &hello, timeout));
         // A node that wakes from a pause finds hellos whose clients have long since gone elsewhere.
         // Acting on those would take their sessions from them.
         let joined = tokio::select! {
@@ -85,6 +87,7 @@ impl Door {
     /// Opens or resumes the session in the log. There is none if it is over, or not this client's.
     async fn join(
         &self,
+        client: ClientId,
         hello: &Hello,
         timeout: Duration,
     ) -> Result<Option<(Tenure, Password)>, Hangup> {
@@ -102,7 +105,7 @@ impl Door {
         self.reach(hello.last_seen).await?;
         let connect = Connect { resume: hello.resume, password, timeout };
         loop {
-            match self.handle.propose(&Command::Connect(connect.clone())).await {
+            match self.handle.propose(&Command::Connect(connect.clone())).by(client).await {
                 Err(failure) if failure.kind == FailureKind::Overloaded => self.back_off().await,
                 answer => {
                     return Ok(answer?.ok().map(|done| (connect.tenure(done.zxid), password)));

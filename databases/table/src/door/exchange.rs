@@ -27,7 +27,7 @@ use super::ready::Ready;
 use super::warming::Warmed;
 use super::writes::{Misrouted, Prepared, Writes};
 use super::{Door, checks, no_such_table, over_budget, patiently, rights, translate};
-use crate::Table;
+use crate::{Page, Table};
 
 /// Their replies come whether or not the client is reading, and have to be kept.
 const FORWARDED_READS_MAX: usize = 512;
@@ -58,6 +58,7 @@ struct Call {
 enum Resumed {
     Barrier(Handle<Table>, Vec<Read>, Result<View, Failure>),
     Warmed(Warmed),
+    Scanned(Read, Result<Page, Failure>),
     Refresh(Vec<Call>, Result<(), Failure>),
     Forward(Owed, Response, Option<(OwnedSemaphorePermit, Charge)>),
     /// After a split, the replica that has taken a call's place over.
@@ -76,13 +77,13 @@ impl Exchange {
     pub fn new(door: Arc<Door>, caller: Caller, permit: Permit) -> Self {
         Self {
             outbox: Outbox::new(door.clone(), permit.account().hold(0)),
+            writes: Writes::of(permit.account().client()),
             caller,
             permit,
             arrived: Vec::new(),
             waits: FuturesUnordered::new(),
             forwarded_reads: Arc::new(Semaphore::new(FORWARDED_READS_MAX)),
             ready: Ready::default(),
-            writes: Writes::default(),
             door,
         }
     }
@@ -135,7 +136,7 @@ impl Exchange {
         self.writes.collect(&self.door, &mut self.outbox, context);
         self.ready.answer(&mut self.outbox, self.door.host.now());
         self.outbox.account();
-        if self.reroute() | self.warm() {
+        if self.reroute() | self.warm() | self.scan_aside() {
             context.waker().wake_by_ref();
         }
         self.ready.is_empty() && !self.outbox.is_full()
@@ -151,6 +152,17 @@ impl Exchange {
             self.wait(async move { Resumed::Warmed(warming.await) });
         }
         is_any
+    }
+
+    /// Starts the scan that was too long for this thread, and says whether there was one.
+    fn scan_aside(&mut self) -> bool {
+        let Some((replica, view, read)) = self.ready.long_scan.take() else { return false };
+        let client = self.permit.account().client();
+        self.wait(async move {
+            let page = patiently(replica.host(), read.scan_aside(&replica, client, view)).await;
+            Resumed::Scanned(read, page)
+        });
+        true
     }
 
     /// Sends on the calls that a split has overtaken, and says whether there were any.
@@ -294,6 +306,10 @@ impl Exchange {
             }
             Resumed::Warmed(warmed) => {
                 self.ready.add_warmed(warmed, &mut self.outbox, self.door.host.now());
+            }
+            Resumed::Scanned(read, page) => {
+                self.ready.awaits_long_scan = false;
+                read.finish_scan(page, &mut self.outbox);
             }
             Resumed::Refresh(calls, Ok(())) => {
                 for Call { owed, request } in self.dispatch(calls) {

@@ -1,6 +1,6 @@
 //! Answering gets and scans from a view, without decoding a row.
 
-use stratum_stack::{DatasetId, Direction, Handle, Lookup, Place, View};
+use stratum_stack::{ClientId, DatasetId, Direction, Failure, Fault, Handle, Lookup, Place, View};
 use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::{fields, partition_hash, pb};
 
@@ -67,29 +67,55 @@ impl Read {
         None
     }
 
-    pub fn answer(self, replica: &Handle<Table>, view: &View, outbox: &mut Outbox) {
-        let Self { owed, table, query } = self;
-        match query {
-            Query::Get(key) => match Partition::new(table, &key.partition).get(view, &key.sort) {
-                Ok(row) => reply_to_get(owed, &key, row, outbox),
-                Err(fault) => outbox.fail(owed, translate(replica.report(fault))),
-            },
-            Query::Scan(scan) => {
-                let partition = Partition::new(table, &scan.partition);
-                let direction =
-                    if scan.backward { Direction::Backward } else { Direction::Forward };
-                match partition.scan_in(
-                    direction,
-                    view,
-                    (&scan.from, &scan.to),
-                    scan.limit as usize,
-                ) {
-                    Ok(page) => reply_to_scan(owed, partition.name, &page, outbox),
-                    Err(fault) => outbox.fail(owed, translate(replica.report(fault))),
+    /// Gives back a scan that proves too long for this thread.
+    pub fn answer(self, replica: &Handle<Table>, view: &View, outbox: &mut Outbox) -> Option<Self> {
+        match &self.query {
+            Query::Get(key) => {
+                match Partition::new(self.table, &key.partition).get(view, &key.sort) {
+                    Ok(row) => reply_to_get(self.owed, key, row, outbox),
+                    Err(fault) => outbox.fail(self.owed, translate(replica.report(fault))),
                 }
             }
+            Query::Scan(request) => match view.briefly(|view| scan(view, self.table, request)) {
+                Some(page) => {
+                    self.finish_scan(page.map_err(|fault| translate(replica.report(fault))), outbox)
+                }
+                None => return Some(self),
+            },
+        }
+        None
+    }
+
+    /// Finds the page of a scan that [`answer`](Self::answer) gave back.
+    pub async fn scan_aside(
+        &self,
+        replica: &Handle<Table>,
+        client: ClientId,
+        view: View,
+    ) -> Result<Page, Failure> {
+        let (table, request) = (self.table, self.scan_request().clone());
+        let page = replica.query(client, view, move |view| scan(view, table, &request)).await?;
+        page.map_err(|fault| replica.report(fault))
+    }
+
+    pub fn finish_scan(self, page: Result<Page, pb::Failure>, outbox: &mut Outbox) {
+        let partition = self.scan_request().partition.clone();
+        match page {
+            Ok(page) => reply_to_scan(self.owed, &partition, &page, outbox),
+            Err(failure) => outbox.fail(self.owed, failure),
         }
     }
+
+    fn scan_request(&self) -> &pb::ScanRequest {
+        let Query::Scan(request) = &self.query else { unreachable!("only a scan is given back") };
+        request
+    }
+}
+
+fn scan(view: &View, table: DatasetId, scan: &pb::ScanRequest) -> Result<Page, Fault> {
+    let direction = if scan.backward { Direction::Backward } else { Direction::Forward };
+    let partition = Partition::new(table, &scan.partition);
+    partition.scan_in(direction, view, (&scan.from, &scan.to), scan.limit as usize)
 }
 
 fn reply_to_get(owed: Owed, key: &pb::Key, row: Option<StoredRow>, outbox: &mut Outbox) {

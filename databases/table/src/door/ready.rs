@@ -31,6 +31,9 @@ pub(super) struct Ready {
     pub cold: Vec<Group>,
     /// Those, and the ones that it has not given back yet.
     cold_waiting: usize,
+    /// A scan for the exchange to run on another thread. Large reads wait until it is answered.
+    pub long_scan: Option<(Handle<Table>, View, Read)>,
+    pub awaits_long_scan: bool,
     /// Reads whose shard has given their place away, for the exchange to send on.
     pub misrouted: Vec<(LogId, Read)>,
 }
@@ -67,7 +70,7 @@ impl Ready {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.small.is_empty() && self.large.is_empty()
+        self.small.is_empty() && (self.large.is_empty() || self.awaits_long_scan)
     }
 
     /// Fills the outbox with small replies, and adds as much again of large ones.
@@ -91,7 +94,8 @@ impl Ready {
 
     fn answer_large(&mut self, outbox: &mut Outbox, now: Instant) {
         let (bytes_max, mut left) = (outbox.bytes() + BATCH_BYTES_MAX, LARGE_A_TURN_MAX);
-        while let Some((group, arrived)) = self.large.front_mut() {
+        while let Some((group, arrived)) = self.large.front_mut().filter(|_| !self.awaits_long_scan)
+        {
             self.large_waiting -= group.reads.len();
             if self.congestion.must_shed(Wait { arrived: *arrived, now }, LARGE_WAIT_TOLERATED) {
                 group.reads.drain(..).for_each(|read| outbox.shed_owed(read.owed));
@@ -101,7 +105,11 @@ impl Ready {
                     && let Some(read) = group.reads.pop_front()
                 {
                     left -= 1;
-                    read.answer(&group.replica, &view, outbox);
+                    if let Some(scan) = read.answer(&group.replica, &view, outbox) {
+                        self.long_scan = Some((group.replica.clone(), view.clone(), scan));
+                        self.awaits_long_scan = true;
+                        break;
+                    }
                 }
             }
             self.large_waiting += group.reads.len();

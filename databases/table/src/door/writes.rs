@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use stratum_host::Instant;
 use stratum_layers::fencing::Fence;
 use stratum_layers::sessions::{SessionId, WriteId};
-use stratum_stack::{Answer, Database, Dataset, DatasetId, Failure, FailureKind, Handle, Place};
+use stratum_stack::{
+    Answer, ClientId, Database, Dataset, DatasetId, Failure, FailureKind, Handle, Place,
+};
 use stratum_table_api::fields;
 use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::pb::reply::Response;
@@ -98,6 +100,7 @@ fn mutation(
 
 #[derive(Default)]
 pub(super) struct Writes {
+    client: ClientId,
     /// By the order of proposal, which is also that of their deadlines.
     in_flight: BTreeMap<u64, InFlight>,
     proposed: u64,
@@ -123,10 +126,15 @@ struct Mailbox {
 }
 
 impl Writes {
+    pub fn of(client: ClientId) -> Self {
+        Self { client, ..Self::default() }
+    }
+
     pub fn propose(&mut self, replica: &Handle<Table>, owed: Owed, write: Prepared, now: Instant) {
         self.proposed += 1;
         let (number, mailbox) = (self.proposed, self.mailbox.clone());
-        let mut proposing = replica.propose(&write.command).giving_way_above(SMALL_BYTES_MAX);
+        let mut proposing =
+            replica.propose(&write.command).by(self.client).giving_way_above(SMALL_BYTES_MAX);
         if let Some(id) = write.id {
             proposing = proposing.with(id);
         }

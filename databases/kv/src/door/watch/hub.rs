@@ -134,6 +134,9 @@ impl Hub {
                     self.handle.host().mark("kv.dealing_cut_short");
                     state.unsubscribe_all(revision - 1);
                 }
+                if event.is_large_deletion() {
+                    state.unsubscribe_all(revision - 1);
+                }
                 steps += state.post(event);
                 state.revision = revision;
             }

@@ -25,12 +25,13 @@ pub(super) use self::hub::Hub;
 use self::hub::Mailbox;
 use self::page::Page;
 use super::{Door, Streaming, no_leader};
-use crate::history::{Change, Revision, Span, Stamp, Totals};
+use crate::history::{Change, Deletion, Revision, Span, Stamp, Totals};
 use crate::machine::Event;
 use crate::pb;
 
 const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
-/// For a watcher that is behind and cannot go on: the replica is rebuilding, or memory is short.
+/// For a watcher that is behind and cannot go on: the replica is rebuilding, memory is short, or a large
+/// deletion is still being recorded.
 const STALL_PAUSE: Duration = Duration::from_millis(50);
 const PAGE_BYTES_MIN: usize = 16 << 10;
 /// Pages grow beyond this only for a revision that needs it.
@@ -215,6 +216,12 @@ impl Stream {
         } else if !posted.is_empty() {
             let changes = posted.iter().map(|it| Ok((it.change.clone(), it.value.clone())));
             (Page::fill(watcher, &view, changes, page_bytes).map(Some), self.heard)
+        } else if self
+            .door
+            .sound(Deletion::load(&view))?
+            .is_some_and(|it| it.holds_up(&watcher.span, watcher.next))
+        {
+            (Ok(None), self.heard)
         } else if watcher.next >= totals.compacted {
             let changes = Change::since(&view, Stamp::first_of(watcher.next));
             let changes = changes.map(|it| Ok((it?, None)));

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use stratum_access::{Permit, Right};
 use stratum_host::Instant;
-use stratum_stack::Client;
+use stratum_stack::ClientId;
 
 use self::writes::Writes;
 use super::hangup::Hangup;
@@ -119,8 +119,8 @@ impl<'a> Connection<'a> {
         }
     }
 
-    fn client(&self) -> Client {
-        Client(self.tenure.session.number())
+    fn client(&self) -> ClientId {
+        self.socket.account().client()
     }
 
     /// The node is stopping, and the client is owed nothing, so it loses nothing by moving now.

@@ -21,7 +21,7 @@ use crate::{Command, Settings, Table};
 /// How long a job waits for a change. It is within the time for which a relay waits for the job.
 pub(super) const WAIT_MAX: Duration = Duration::from_secs(2);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Work {
     pub shard: LogId,
     pub table: DatasetId,
@@ -86,7 +86,11 @@ impl Across {
 
     async fn read(&self, replica: &Handle<Table>, work: &Work) -> Result<Outcome, Failure> {
         let view = patiently(&self.host, replica.read()).await?;
-        work.read(&view).unwrap_or_else(|fault| Err(translate(replica.report(fault))))
+        let work = work.clone();
+        let reading = replica.query(self.account.client(), view, move |view| work.read(view));
+        patiently(&self.host, reading)
+            .await?
+            .unwrap_or_else(|fault| Err(translate(replica.report(fault))))
     }
 }
 

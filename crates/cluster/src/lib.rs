@@ -9,6 +9,7 @@
 //! controller moves shards there: repair, drains and balance
 //! bare       logs with no stack on them, for clients to use by name
 //! split      dividing a shard while it serves
+//! stamps     whose data folder and stores these are
 //! access     clients' grants
 //! admin      founding, status, and what an operator can do to a shard
 //! backup     copies of it all outside the cluster, and founding a cluster on one
@@ -27,6 +28,7 @@ mod placement;
 mod register;
 mod shard;
 mod split;
+mod stamps;
 
 pub use admin::{
     AdminError, Admission, Applicant, Founding, LevelFigures, Member, MemberState, NodeStatus,

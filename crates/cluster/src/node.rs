@@ -11,7 +11,7 @@ use stratum_log::Versioned;
 use stratum_loglets::Loglets;
 use stratum_loglets::storage::{self, Storage};
 use stratum_meta::{Meta, PrefixWatch};
-use stratum_net::{Identity, Peers};
+use stratum_net::{Affiliation, Identity, Peers};
 use stratum_stack::{Parts, Stack};
 use stratum_types::{BootId, Incarnation, LogId, NodeId};
 use tokio::sync::watch;
@@ -23,6 +23,8 @@ use crate::{ControllerSettings, Stores};
 
 pub struct Settings {
     pub cluster: String,
+    /// Nodes that differ in this refuse to talk.
+    pub secret: Vec<u8>,
     pub id: NodeId,
     pub record: NodeRecord,
     /// Where to listen for peers; `record.peer_address` must lead there.
@@ -67,14 +69,17 @@ impl Node {
     /// Recovers what is on the disk, and waits for no other node. The node runs for as long as the
     /// task is kept.
     pub async fn start(host: Host, settings: Settings) -> io::Result<(Self, Task)> {
-        let storage = Storage::open(host.clone(), settings.storage.clone()).await?;
+        let owner = crate::stamps::check_all(&host, &settings).await?;
+        let storage =
+            Storage::open_as(host.clone(), owner.clone(), settings.storage.clone()).await?;
         let identity = Identity {
             cluster: settings.cluster.clone(),
             node: settings.id,
             incarnation: Incarnation { disk: storage.disk_id(), boot: BootId(host.random()) },
             address: settings.record.peer_address.clone(),
         };
-        let peers = Peers::start(host.clone(), identity, &settings.listen).await?;
+        let affiliation = Affiliation::new(owner, &settings.secret);
+        let peers = Peers::start_as(host.clone(), identity, affiliation, &settings.listen).await?;
         for (&seed, address) in &settings.seeds {
             peers.set_address(seed, address.clone());
         }
@@ -105,6 +110,7 @@ impl Node {
         futures::join!(
             self.follow_map(),
             self.follow_grants(),
+            self.stamp_folder(),
             self.register(),
             self.measure_loads(),
             self.host_shards(),

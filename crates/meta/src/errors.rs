@@ -15,7 +15,7 @@ pub enum AdminError {
     UnknownNode(NodeId),
     #[error("{0}; every named member must be running")]
     Absent(#[from] CallError),
-    #[error("{0} already holds a MetaStore, and a cluster is founded only on empty nodes")]
+    #[error("{0} is already in a cluster, and a cluster is founded only on empty nodes")]
     AlreadyFounded(NodeId),
     #[error("not all the members have joined yet; the change goes on once they can")]
     Unfinished,

@@ -11,14 +11,14 @@ use bytes::Bytes;
 use futures::future::join_all;
 use stratum_host::Task;
 use stratum_log::{MetaError, MetaStore, Swap, Version, Versioned};
-use stratum_net::{CallError, Handler, Peers};
+use stratum_net::{CallError, Handler, Peers, Request};
 use stratum_types::{NodeId, wire};
 use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::client::{Client, PrefixWatch, Relay, Watches, keep_polling};
 use crate::inquest::{self, Inquest};
-use crate::member::{Enquire, Found, Occupancy, Seat};
+use crate::member::{AskCluster, Enquire, Found, Occupancy, Seat};
 use crate::protocol::{Answer, Operation};
 use crate::registers::{Keys, REGISTER_BYTES_MAX, Roster, Write};
 use crate::status::{self, Status};
@@ -68,13 +68,21 @@ impl Meta {
         let (peers, roster) = (&self.client.peers, self.roster(members)?);
         initial.iter().try_for_each(|(key, value)| check_size(key, value))?;
         let request = xxh3_64(&wire::encode(&(Vec::from_iter(roster.keys()), &initial)));
-        let mut empty = Vec::new();
-        for (node, occupancy) in self.enquire(&roster).await? {
+        // In this order, so that a cluster that an earlier call began shows in its founder's seat.
+        let mut joined = self.enquire(&roster, AskCluster).await?;
+        joined.push((peers.me(), peers.owner().cluster()));
+        let (mut empty, mut begun) = (Vec::new(), None);
+        for (node, occupancy) in self.enquire(&roster, Enquire).await? {
             match occupancy {
                 Occupancy::Empty(id) => empty.push(id),
-                Occupancy::Taken(founding, _) if founding.request == request => {}
+                Occupancy::Taken(founding, _) if founding.request == request => {
+                    begun = Some(founding.cluster())
+                }
                 Occupancy::Taken(..) => return Err(AdminError::AlreadyFounded(node)),
             }
+        }
+        if let Some(&(node, _)) = joined.iter().find(|(_, it)| it.is_some() && *it != begun) {
+            return Err(AdminError::AlreadyFounded(node));
         }
         let client = Client { seeds: roster.keys().copied().collect(), ..self.client.clone() };
         if empty.len() == roster.len() {
@@ -177,11 +185,16 @@ impl Meta {
         Ok(roster)
     }
 
-    async fn enquire(&self, roster: &Roster) -> Result<Vec<(NodeId, Occupancy)>, CallError> {
-        let enquiries = roster.keys().map(|&node| async move {
-            Ok((node, self.client.peers.call(node, &Enquire, ENQUIRY_TIME_MAX).await?))
+    async fn enquire<R: Request>(
+        &self,
+        roster: &Roster,
+        question: R,
+    ) -> Result<Vec<(NodeId, R::Reply)>, CallError> {
+        let enquiries = roster.keys().map(|&node| {
+            let answer = self.client.peers.call(node, &question, ENQUIRY_TIME_MAX);
+            async move { Ok((node, answer.await?)) }
         });
-        join_all(enquiries).await.into_iter().collect()
+        join_all(Vec::from_iter(enquiries)).await.into_iter().collect()
     }
 }
 

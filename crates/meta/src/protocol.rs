@@ -16,6 +16,8 @@ macro_rules! request {
     ($request:ty, $name:literal, $reply:ty $(, $lane:expr)?) => {
         impl stratum_net::Message for $request {
             const NAME: &'static str = $name;
+            // A seat is taken, and an answer believed, only by way of `Directory::join`.
+            const REACHES_BLANK_NODES: bool = true;
             $(const LANE: stratum_net::Lane = $lane;)?
         }
 

@@ -5,14 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use stratum_net::Peers;
-use stratum_types::NodeId;
+use stratum_types::{ClusterId, NodeId};
 use tokio::sync::watch;
 
+use crate::protocol::Reply;
 use crate::raft::{Address, Ballot, MemberId, Membership};
 use crate::reach::Reach;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct View {
+    /// Whose MetaStore this is. A blank node's view is of whichever it heard of last.
+    pub cluster: Option<ClusterId>,
     /// The highest ballot known to have won.
     pub winner: Option<Ballot>,
     /// The voters of the newest membership known to be committed, and its place in the log.
@@ -26,9 +29,10 @@ pub struct View {
 pub type Recency = (Option<Ballot>, Option<u64>);
 
 impl View {
-    pub fn of(winner: Ballot, committed: &Membership) -> Self {
+    pub fn of(cluster: Option<ClusterId>, winner: Ballot, committed: &Membership) -> Self {
         let with_address = |id| Some((id, committed.get_node(&id)?.clone()));
         Self {
+            cluster,
             winner: Some(winner),
             voters: committed.voter_ids().filter_map(with_address).collect(),
             voters_since: committed.log_id().map(|id| id.index),
@@ -53,7 +57,7 @@ impl View {
     }
 }
 
-/// This node's view. It only moves forward.
+/// This node's view. Once the node has joined a cluster, it only moves forward.
 #[derive(Clone)]
 pub struct Directory {
     peers: Peers,
@@ -62,7 +66,24 @@ pub struct Directory {
 
 impl Directory {
     pub fn new(peers: Peers) -> Self {
-        Self { peers, view: watch::Sender::default() }
+        let view = View { cluster: peers.owner().cluster(), ..View::default() };
+        Self { peers, view: watch::Sender::new(view) }
+    }
+
+    /// Has a blank node join `cluster`. Returns whether this node is now in that one.
+    #[must_use]
+    pub fn join(&self, cluster: ClusterId) -> bool {
+        let has_joined = self.peers.owner().join(cluster);
+        self.learn(View { cluster: Some(cluster), ..View::default() });
+        has_joined
+    }
+
+    /// Only a store that has a leader gives answers. A blank node joins the first that does, so
+    /// that a stray node of another cluster cannot draw it away.
+    pub fn hear<T>(&self, Reply { answer, view }: Reply<T>) -> Option<T> {
+        let answer = answer.filter(|_| view.cluster.is_some_and(|cluster| self.join(cluster)));
+        self.learn(view);
+        answer
     }
 
     pub fn view(&self) -> View {
@@ -75,6 +96,12 @@ impl Directory {
 
     pub fn learn(&self, heard: View) {
         self.view.send_if_modified(|view| {
+            let own = self.peers.owner().cluster();
+            if heard.cluster.is_none() || own.is_some_and(|own| heard.cluster != Some(own)) {
+                return false;
+            } else if heard.cluster != view.cluster {
+                *view = View { cluster: heard.cluster, ..View::default() };
+            }
             let is_news = heard.has_news_for(view.recency());
             view.winner = view.winner.max(heard.winner);
             if heard.voters_since > view.voters_since {

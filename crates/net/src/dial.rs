@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::select_all;
 use stratum_host::{Connection, Handshake, Host};
-use stratum_types::NodeId;
+use stratum_types::{ClusterId, NodeId};
 
 use crate::Peers;
 use crate::frame::garbage;
@@ -17,13 +17,14 @@ use crate::strand::Strand;
 const ATTEMPT_GAP: Duration = Duration::from_millis(200);
 const ATTEMPTS: u32 = 5;
 
-pub(crate) async fn dial(
-    peers: &Peers,
-    to: NodeId,
-    strand: Strand,
-) -> io::Result<Box<dyn Connection>> {
+/// With the cluster that this node said it was in.
+pub(crate) type Dialled = (Box<dyn Connection>, Option<ClusterId>);
+
+pub(crate) async fn dial(peers: &Peers, to: NodeId, strand: Strand) -> io::Result<Dialled> {
     let address = peers.address(to).ok_or(ErrorKind::AddrNotAvailable)?;
-    dial_at(peers, to, &address, strand).await
+    let dialled = dial_at(peers, to, &address, strand).await;
+    peers.note_dial(to, dialled.as_ref().err());
+    dialled
 }
 
 pub(crate) async fn dial_at(
@@ -31,8 +32,9 @@ pub(crate) async fn dial_at(
     to: NodeId,
     address: &str,
     strand: Strand,
-) -> io::Result<Box<dyn Connection>> {
-    let hello = Hello { from: peers.identity().clone(), to, strand };
+) -> io::Result<Dialled> {
+    let (from, cluster) = (peers.identity().clone(), peers.owner().cluster());
+    let hello = Hello { signature: peers.affiliation().sign(&from), from, cluster, to, strand };
     let dialling = async {
         let (mut stream, callee) = connect(peers.host(), address).await?.await?;
         if !callee.may_be(to) {
@@ -43,7 +45,7 @@ pub(crate) async fn dial_at(
     };
     let start = peers.host().now();
     match peers.host().timeout(HANDSHAKE_TIME_MAX, dialling).await {
-        Ok(Ok(stream)) => Ok(stream),
+        Ok(Ok(stream)) => Ok((stream, cluster)),
         // A late failure says nothing about the node: if we were paused, it gave up on us.
         Ok(Err(error)) if peers.host().now() - start < HANDSHAKE_TIME_MAX * 9 / 10 => Err(error),
         Ok(Err(_)) | Err(_) => Err(ErrorKind::TimedOut.into()),

@@ -4,7 +4,7 @@ use std::io;
 
 use bytes::{Buf, BufMut, BytesMut};
 use serde::{Deserialize, Serialize};
-use stratum_types::wire;
+use stratum_types::{ClusterId, wire};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -42,6 +42,8 @@ pub(crate) enum Envelope {
     Reply(CallId),
     /// The request had no handler, or its handler dropped it.
     Unanswered(CallId),
+    /// The sender was blank when it opened this connection, and has now joined this cluster.
+    Joined(ClusterId),
 }
 
 /// Appends one frame to `buffer`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_host::Connection;
-use stratum_types::{Incarnation, NodeId, Principal, wire};
+use stratum_types::{ClusterId, Incarnation, NodeId, Principal, wire};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::Peers;
@@ -37,6 +37,10 @@ pub struct Identity {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hello {
     pub from: Identity,
+    /// `None` from a blank node.
+    pub cluster: Option<ClusterId>,
+    /// Of `from`, with the cluster's secret.
+    pub signature: Vec<u8>,
     pub to: NodeId,
     pub strand: Strand,
 }
@@ -108,6 +112,8 @@ fn check(hello: Hello, caller: &Principal, peers: &Peers) -> io::Result<Hello> {
             hello.from.node, hello.from.cluster, me.node, me.cluster
         )));
     }
+    peers.check_secret(&hello.from, &hello.signature).map_err(garbage)?;
+    peers.check_cluster(hello.from.node, hello.cluster).map_err(garbage)?;
     if hello.to != me.node {
         return Err(garbage(format!(
             "{} expects {} at {}, which is {}; check the addresses in its config",

@@ -8,21 +8,26 @@ use bytes::{Buf, BytesMut};
 use parking_lot::RwLock;
 use stratum_host::{Connection, Handshake, Listener};
 use stratum_types::wire::{self, Malformed};
-use stratum_types::{Incarnation, NodeId};
+use stratum_types::{ClusterId, Incarnation, NodeId};
 
 use crate::calls::CallId;
 use crate::frame::{Envelope, FRAME_BYTES_MAX, Reader, Route};
 use crate::handshake::{self, HANDSHAKE_TIME_MAX, Hello};
 use crate::strand::{STRANDS, Strand};
-use crate::{CallError, Peers};
+use crate::{CallError, Message, Peers};
 
 /// Accepting fails when the process is out of files; this lets some close.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
 type Handle = dyn Fn(NodeId, Option<CallId>, &[u8]) -> Result<(), Malformed> + Send + Sync;
 
+struct Listening {
+    handle: Arc<Handle>,
+    reaches_blank_nodes: bool,
+}
+
 #[derive(Clone, Default)]
-pub(crate) struct Handlers(Arc<RwLock<foldhash::HashMap<Route, Arc<Handle>>>>);
+pub(crate) struct Handlers(Arc<RwLock<foldhash::HashMap<Route, Listening>>>);
 
 /// Messages reach a handler for as long as this is kept, or until another takes its place.
 #[must_use = "dropping a handler stops its messages"]
@@ -33,21 +38,24 @@ pub struct Handler {
 }
 
 impl Handlers {
-    pub fn add(&self, route: Route, handle: Arc<Handle>) -> Handler {
+    pub fn add<M: Message>(&self, topic: u32, handle: Arc<Handle>) -> Handler {
+        let (route, reaches_blank_nodes) = (Route::of::<M>(topic), M::REACHES_BLANK_NODES);
         let handler = Handler { handlers: self.clone(), route, handle: Arc::downgrade(&handle) };
-        let _replaced = self.0.write().insert(route, handle);
+        let _replaced = self.0.write().insert(route, Listening { handle, reaches_blank_nodes });
         handler
     }
 
-    fn find(&self, route: Route) -> Option<Arc<Handle>> {
-        self.0.read().get(&route).cloned()
+    fn find(&self, route: Route, is_outsider: bool) -> Option<Arc<Handle>> {
+        let handlers = self.0.read();
+        let found = handlers.get(&route).filter(|it| it.reaches_blank_nodes || !is_outsider);
+        found.map(|it| it.handle.clone())
     }
 }
 
 impl Drop for Handler {
     fn drop(&mut self) {
         let mut handlers = self.handlers.0.write();
-        let current = handlers.get(&self.route).map(Arc::downgrade);
+        let current = handlers.get(&self.route).map(|it| Arc::downgrade(&it.handle));
         if current.is_some_and(|current| current.ptr_eq(&self.handle)) {
             // The closure may own other handlers, whose drops take the lock.
             let _removed = handlers.remove(&self.route);
@@ -82,11 +90,12 @@ impl Peers {
             handshake::admit(&mut stream, &caller, &self).await.map(|hello| (stream, hello))
         };
         match self.host().timeout(HANDSHAKE_TIME_MAX, admitting).await {
-            Ok(Ok((stream, Hello { from, strand, .. }))) => {
+            Ok(Ok((stream, Hello { from, cluster, strand, .. }))) => {
                 self.set_address(from.node, from.address);
                 self.note_caller(from.node);
                 let link = self.link(from.node);
-                let reader = self.host().spawn(self.clone().read(stream, from.node, strand));
+                let reader =
+                    self.host().spawn(self.clone().read(stream, from.node, cluster, strand));
                 let _replaced = link.readers.lock()[strand.index()].replace(reader);
                 // It may have just come back, and somebody may be waiting for that.
                 link.ping();
@@ -100,14 +109,24 @@ impl Peers {
         }
     }
 
-    async fn read(self, mut stream: Box<dyn Connection>, from: NodeId, strand: Strand) {
+    async fn read(
+        self,
+        mut stream: Box<dyn Connection>,
+        from: NodeId,
+        mut cluster: Option<ClusterId>,
+        strand: Strand,
+    ) {
         let mut reader = Reader::default();
         let complaint = loop {
             match reader.next(&mut stream, FRAME_BYTES_MAX).await {
-                Ok(frame) => match self.deliver(from, strand, frame) {
-                    Ok(()) => {}
-                    Err(error) => break error.to_string(),
-                },
+                Ok(frame) => {
+                    // Either end may have joined a cluster since the handshake.
+                    if let Err(why) = self.check_cluster(from, cluster) {
+                        break why;
+                    } else if let Err(error) = self.deliver(from, &mut cluster, strand, frame) {
+                        break error.to_string();
+                    }
+                }
                 Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                     break error.to_string();
                 }
@@ -117,14 +136,18 @@ impl Peers {
         tracing::warn!("closed a connection from {from}: {complaint}");
     }
 
+    /// `cluster` is the one that the sender has said it is in.
     pub(crate) fn deliver(
         &self,
         from: NodeId,
+        cluster: &mut Option<ClusterId>,
         strand: Strand,
         mut frame: BytesMut,
     ) -> Result<(), Malformed> {
         let (envelope, body) = wire::decode_prefix(&frame)?;
+        let is_outsider = cluster.is_some() && *cluster != self.owner().cluster();
         match envelope {
+            Envelope::Joined(joined) => *cluster = Some(joined),
             Envelope::Ping => {
                 let link = self.link(from);
                 let in_doubt = link.callee.lock().map(|callee| callee.last_in_doubt);
@@ -136,14 +159,14 @@ impl Peers {
             }
             Envelope::Pong => self.hear_pong(from, wire::decode(body)?),
             Envelope::Message(route) => {
-                if let Some(handle) = self.handlers().find(route) {
+                if let Some(handle) = self.handlers().find(route, is_outsider) {
                     handle(from, None, body)?;
                 }
             }
             Envelope::Request(route, id) => {
                 let link = self.link(from);
                 link.callee.lock()[strand.index()].last_heard = Some(id);
-                match self.handlers().find(route) {
+                match self.handlers().find(route, is_outsider) {
                     Some(handle) => handle(from, Some(id), body)?,
                     None => {
                         self.note_use(&link);

@@ -14,6 +14,7 @@ mod link;
 mod message;
 mod peers;
 mod strand;
+mod strangers;
 mod twins;
 
 pub use calls::{CallError, Responder};
@@ -22,3 +23,4 @@ pub use health::Health;
 pub use inbound::Handler;
 pub use message::{Lane, Message, Request};
 pub use peers::Peers;
+pub use strangers::Affiliation;

@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
-use stratum_host::{Connection, Host, Task};
+use stratum_host::{Host, Task};
 use stratum_types::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Notify;
 
 use crate::calls::Callee;
+use crate::dial::Dialled;
 use crate::frame::{self, Envelope, FRAME_BYTES_MAX, Reader, SPARE_BYTES_MAX};
 use crate::health::Vitals;
 use crate::strand::{STRANDS, Strand};
@@ -144,10 +145,10 @@ impl Link {
     /// Fails if it cannot connect.
     async fn connect_and_pour(&self, peers: &Peers, strand: Strand) -> io::Result<()> {
         let outbox = &self.outboxes[strand.index()];
-        let stream = dial::dial(peers, self.node, strand).await?;
+        let dialled = dial::dial(peers, self.node, strand).await?;
         tokio::select! {
             biased;
-            () = outbox.pour_into(peers.host(), stream) => {
+            () = outbox.pour_into(peers, dialled) => {
                 self.drop_queue(peers, strand);
                 // If the node died, dialling again will say so at once.
                 self.ping();
@@ -196,16 +197,23 @@ impl Outbox {
     }
 
     /// Writes until the connection is closed, broken or reset.
-    async fn pour_into(&self, host: &Host, stream: Box<dyn Connection>) {
+    async fn pour_into(&self, peers: &Peers, (stream, mut announced): Dialled) {
         let (mut from_peer, mut to_peer) = tokio::io::split(stream);
         let writing = async {
             let mut batch = Vec::new();
             while to_peer.write_all(&batch).await.is_ok() {
                 self.take(&mut batch).await;
+                // This must come before all that was sent since the node joined.
+                if let (None, Some(cluster)) = (announced, peers.owner().cluster()) {
+                    let mut joined = Vec::new();
+                    frame::write(&mut joined, &Envelope::Joined(cluster));
+                    batch.splice(..0, joined);
+                    announced = Some(cluster);
+                }
             }
         };
         let reset = async {
-            host.sleep(YOUTH).await;
+            peers.host().sleep(YOUTH).await;
             self.reset.notified().await;
         };
         tokio::select! {
@@ -223,7 +231,8 @@ impl Outbox {
             self.take(&mut batch).await;
             let mut frames = &batch[..];
             while let Ok(frame) = reader.next(&mut frames, FRAME_BYTES_MAX).await {
-                peers.deliver(peers.me(), strand, frame).expect("a node can read its own messages");
+                let delivered = peers.deliver(peers.me(), &mut None, strand, frame);
+                delivered.expect("a node can read its own messages");
             }
             stratum_host::yield_now().await;
         }

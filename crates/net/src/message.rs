@@ -22,6 +22,9 @@ pub trait Message: Wire {
     /// Sent every few seconds with no client waiting, so that neither it nor a reply to it makes a
     /// link count as busy.
     const IS_ROUTINE: bool = false;
+    /// Whether a node that has joined no cluster takes this from one that has. Its handler must
+    /// then keep nothing, or have the node join the sender's cluster first.
+    const REACHES_BLANK_NODES: bool = false;
 }
 
 /// A message that is answered, on the same lane.

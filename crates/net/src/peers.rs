@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use stratum_host::Host;
-use stratum_types::{LogId, NodeId, wire};
+use stratum_types::{DataOwner, LogId, NodeId, wire};
 use tokio::sync::{Notify, watch};
 
 use crate::calls::{CallId, Calls};
@@ -16,7 +16,7 @@ use crate::frame::{Envelope, Route};
 use crate::inbound::Handlers;
 use crate::link::Link;
 use crate::strand::Strand;
-use crate::{CallError, Handler, Identity, Message, Request, Responder};
+use crate::{Affiliation, CallError, Handler, Identity, Message, Request, Responder};
 
 const RECENT_CALLERS_MAX: usize = 4;
 
@@ -31,6 +31,7 @@ pub struct Peers {
 struct Shared {
     host: Host,
     identity: Identity,
+    affiliation: Affiliation,
     addresses: RwLock<BTreeMap<NodeId, String>>,
     links: RwLock<BTreeMap<NodeId, Arc<Link>>>,
     /// Those to other nodes that are not dormant.
@@ -40,6 +41,8 @@ struct Shared {
     health_changes: watch::Sender<()>,
     last_complaint: Mutex<String>,
     twin_refusals: watch::Sender<String>,
+    /// By the node that turned this one away as a stranger.
+    refusals: Mutex<BTreeMap<NodeId, String>>,
     /// Newest first.
     recent_callers: Mutex<Vec<NodeId>>,
     /// Wakes the watch on health when a quiet link is used.
@@ -47,13 +50,25 @@ struct Shared {
 }
 
 impl Peers {
-    /// Starts listening on `listen`, which is where `identity.address` leads.
+    /// Starts a node that is blank, and has no secret.
     pub async fn start(host: Host, identity: Identity, listen: &str) -> io::Result<Self> {
+        let affiliation = Affiliation::new(DataOwner::blank(identity.node), b"");
+        Self::start_as(host, identity, affiliation, listen).await
+    }
+
+    /// Starts listening on `listen`, which is where `identity.address` leads.
+    pub async fn start_as(
+        host: Host,
+        identity: Identity,
+        affiliation: Affiliation,
+        listen: &str,
+    ) -> io::Result<Self> {
         let listener = host.network().listen(listen).await?;
         let shared = Shared {
             calls: Calls::new(host.random()),
             host: host.clone(),
             identity,
+            affiliation,
             addresses: RwLock::default(),
             links: RwLock::default(),
             active_links: Mutex::default(),
@@ -61,6 +76,7 @@ impl Peers {
             health_changes: watch::Sender::new(()),
             last_complaint: Mutex::default(),
             twin_refusals: watch::Sender::default(),
+            refusals: Mutex::default(),
             recent_callers: Mutex::default(),
             link_used: Notify::new(),
         };
@@ -109,6 +125,14 @@ impl Peers {
         callers.truncate(RECENT_CALLERS_MAX);
     }
 
+    pub(crate) fn affiliation(&self) -> &Affiliation {
+        &self.shared.affiliation
+    }
+
+    pub(crate) fn refusals(&self) -> &Mutex<BTreeMap<NodeId, String>> {
+        &self.shared.refusals
+    }
+
     pub(crate) fn twin_refusals(&self) -> &watch::Sender<String> {
         &self.shared.twin_refusals
     }
@@ -147,8 +171,8 @@ impl Peers {
 
     /// Handles every `M`. The handler runs on the connection's task, so it must be brief.
     pub fn on<M: Message>(&self, handle: impl Fn(NodeId, M) + Send + Sync + 'static) -> Handler {
-        self.handlers().add(
-            Route::of::<M>(self.topic),
+        self.handlers().add::<M>(
+            self.topic,
             Arc::new(move |from, _, body| wire::decode(body).map(|message| handle(from, message))),
         )
     }
@@ -159,8 +183,8 @@ impl Peers {
         handle: impl Fn(NodeId, R, Responder<R>) + Send + Sync + 'static,
     ) -> Handler {
         let peers = self.clone();
-        self.handlers().add(
-            Route::of::<R>(self.topic),
+        self.handlers().add::<R>(
+            self.topic,
             Arc::new(move |from, id, body| {
                 if let Some(id) = id {
                     handle(from, wire::decode(body)?, Responder::new(peers.clone(), from, id));

@@ -2,10 +2,12 @@
 
 pub mod decoders;
 mod ids;
+mod owner;
 mod position;
 mod principal;
 pub mod wire;
 
 pub use ids::{BootId, DiskId, Incarnation, LogId, NodeId, ParseIdError};
+pub use owner::{ClusterId, DataOwner, DataStamp};
 pub use position::Position;
 pub use principal::Principal;

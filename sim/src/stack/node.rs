@@ -92,6 +92,7 @@ impl StackSystem {
         let system = self.clone();
         Settings {
             cluster: "sim".into(),
+            secret: b"secret".into(),
             id,
             record: NodeRecord {
                 peer_address: address(id),

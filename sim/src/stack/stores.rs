@@ -1,7 +1,7 @@
 //! A simulated node's stores, a file each.
 
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -39,6 +39,10 @@ impl Stores for MemoryStores {
         let store: Arc<dyn Store> = Arc::new(Buffered::new(self.host.clone(), cached, 8 << 10));
         self.opened.lock().insert(shard, Arc::downgrade(&store));
         Ok(store)
+    }
+
+    fn stamp_path(&self, shard: LogId) -> PathBuf {
+        format!("stamp-{shard}").into()
     }
 
     fn list(&self) -> Result<Vec<LogId>, StoreError> {

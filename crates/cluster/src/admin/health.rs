@@ -19,8 +19,10 @@ impl Node {
             return Err(failure.to_string());
         }
         if let Some(awaited) = self.meta().status().awaiting {
-            return Err(format!("the MetaStore awaits {awaited}"));
+            let refusal = self.refusals_by_seeds().next().map(|why| format!("; {why}"));
+            return Err(format!("the MetaStore awaits {awaited}{}", refusal.unwrap_or_default()));
         }
+        self.check_seeds(&self.map())?;
         if self.map().shards.is_empty() {
             return Err("it has not yet heard of any shard".into());
         }

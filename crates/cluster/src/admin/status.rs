@@ -30,6 +30,8 @@ pub struct NodeStatus {
     #[serde(flatten)]
     pub member: Member,
     pub answers: bool,
+    /// Why it will not talk to the node that was asked, if it has another secret or cluster.
+    pub refusal: Option<String>,
     pub disk: DiskHealth,
 }
 
@@ -108,7 +110,8 @@ impl Node {
         let shards = map.shards.iter().filter_map(describe).collect();
         let nodes = members_of(map, &meta_store.members).into_iter().map(|member| {
             let disk = census.disk_of(member.id).cloned();
-            NodeStatus { member, answers: disk.is_some(), disk: disk.unwrap_or_default() }
+            let refusal = self.peers().refusal_by(member.id);
+            NodeStatus { member, answers: disk.is_some(), refusal, disk: disk.unwrap_or_default() }
         });
         Overview { nodes: nodes.collect(), meta_store, meta_store_down, shards }
     }

@@ -18,6 +18,7 @@ pub(super) struct AskReports;
 impl Message for AskReports {
     const NAME: &'static str = "cluster.reports";
     const IS_ROUTINE: bool = true;
+    const REACHES_BLANK_NODES: bool = true;
 }
 
 impl Request for AskReports {

@@ -87,6 +87,7 @@ impl Node {
         self.loglets().avoid_sequencing_while(move || {
             *departure.borrow() || hosted.borrow().values().any(Hosted::is_rebuilding)
         });
+        self.until_map(|map| self.check_seeds(map).is_ok()).await;
         let mut changes = self.map_changes();
         let mut running = BTreeMap::new();
         loop {
@@ -150,8 +151,12 @@ impl Node {
     async fn open_store(&self, shard: LogId, complain: impl Fn(String)) -> Arc<dyn Store> {
         let mut last_error = None;
         loop {
-            let stores = self.settings().stores.clone();
-            let error = match self.host().unblock(move || stores.open(shard)).await {
+            let node = self.clone();
+            let opening = move || {
+                let store = node.settings().stores.open(shard)?;
+                node.claim_store(shard, &*store).map(|()| store)
+            };
+            let error = match self.host().unblock(opening).await {
                 Ok(store) => return store,
                 Err(error) => error,
             };

@@ -1,6 +1,7 @@
 //! Where a node keeps its shards' stores, and deleting those of shards that have left it.
 
 use std::collections::BTreeSet;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +19,10 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 pub trait Stores: Send + Sync {
     /// Makes an empty one if there is none. It fails while anything still holds the store open.
     fn open(&self, shard: LogId) -> Result<Arc<dyn Store>, StoreError>;
+
+    /// Where on the host's disk to keep the stamp of a store that is open. Whoever moves the store
+    /// should be moving this too.
+    fn stamp_path(&self, shard: LogId) -> PathBuf;
 
     /// The shards that have a store on this disk.
     fn list(&self) -> Result<Vec<LogId>, StoreError>;

@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use stratum_host::{Host, Task};
 use stratum_log::{LogletId, Offset, Record, SegmentNumber};
-use stratum_types::{DiskId, LogId};
+use stratum_types::{DataOwner, DiskId, LogId, NodeId};
 use tokio::sync::watch;
 
 pub use settings::Settings;
@@ -85,9 +85,15 @@ pub struct Storage {
 }
 
 impl Storage {
-    /// Recovers what the disk holds. All that it then reports is durable.
+    /// For files that are no cluster's, and so have no stamp.
     pub async fn open(host: Host, settings: Settings) -> io::Result<Self> {
-        let recovered = recovery::recover(&host).await?;
+        Self::open_as(host, DataOwner::blank(NodeId(0)), settings).await
+    }
+
+    /// Recovers what the disk holds, unless any of it has a stamp other than `owner`'s. All that
+    /// it then reports is durable.
+    pub async fn open_as(host: Host, owner: DataOwner, settings: Settings) -> io::Result<Self> {
+        let recovered = recovery::recover(&host, owner).await?;
         let shared = Arc::new(Shared::new(host.clone(), settings, recovered));
         let rotation = upkeep::Rotation::start(shared.clone()).await?;
         let tasks = [

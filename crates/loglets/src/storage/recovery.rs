@@ -7,27 +7,30 @@
 //! | in a chunk                    | a hole, below the same tail | torn: dropped   |
 //! | in a header or a directory    | a new `DiskId`              | torn: dropped   |
 //!
-//! A missing file, or a missing or damaged manifest, means a new `DiskId` too.
+//! A missing file, or a missing or damaged manifest, means a new `DiskId` too. A file with
+//! another's stamp is no damage but an operator's mistake, so it is refused and left as it is.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
 use stratum_host::{Disk, Host};
-use stratum_types::DiskId;
+use stratum_types::{DataOwner, DiskId};
 
 use super::format::{self, FileNumber, Found, Listed, Manifest, Salt};
 use super::state::{Files, LogFile, State};
 
 /// Nothing of this may be shown until a new manifest is saved, since the ID may be new.
 pub struct Recovered {
+    pub owner: DataOwner,
     pub disk_id: DiskId,
     pub state: State,
 }
 
-pub async fn recover(host: &Host) -> io::Result<Recovered> {
+pub async fn recover(host: &Host, owner: DataOwner) -> io::Result<Recovered> {
     let recovery = Recovery {
         host: host.clone(),
+        owner,
         state: State::default(),
         files: BTreeMap::new(),
         latest: None,
@@ -37,6 +40,7 @@ pub async fn recover(host: &Host) -> io::Result<Recovered> {
 
 struct Recovery {
     host: Host,
+    owner: DataOwner,
     state: State,
     files: BTreeMap<FileNumber, Scanned>,
     /// Held back until it is known whether a later commit vouches for it.
@@ -56,6 +60,7 @@ impl Recovery {
         let manifest = Manifest::load(disk)?;
         let listed = manifest.as_ref().map(|manifest| &manifest.files);
         if let Some(manifest) = &manifest {
+            manifest.stamp.map_or(Ok(()), |stamp| self.owner.check("log/manifest", stamp))?;
             self.state.ledger = manifest.ledger.clone();
         }
         for &number in &present {
@@ -80,7 +85,7 @@ impl Recovery {
         let next = used.max().map_or(FileNumber(1), |&last| last + 1);
         let files = self.files.into_iter().map(|(number, scanned)| (number, scanned.file));
         self.state.files = Files::recovered(files.collect(), next);
-        Ok(Recovered { disk_id, state: self.state })
+        Ok(Recovered { owner: self.owner, disk_id, state: self.state })
     }
 
     fn replay_file(
@@ -93,15 +98,21 @@ impl Recovery {
         let capacity = handle.size()?;
         let mut contents = vec![0; capacity as usize];
         handle.read_at(0, &mut contents)?;
-        let listed = listed.unwrap_or_else(|| {
-            // Zero would match at every byte of an unused file.
-            let shown = Salt::at_start_of(&contents).filter(|salt| salt.0 != 0);
-            Listed::unused(shown.unwrap_or_else(|| Salt(self.host.random())))
-        });
+        let contents = Bytes::from(contents);
+        // Zero would match at every byte of an unused file.
+        let shown = Salt::at_start_of(&contents).filter(|salt| salt.0 != 0);
+        // By the file's own salt, for under the manifest's another's file would pass for damage.
+        if let Some(first) = shown.and_then(|it| format::scan(number, it, contents.clone()).next())
+            && let Some(stamp) = first.directory.stamp
+        {
+            self.owner.check(&number.path().to_string_lossy(), stamp)?;
+        }
+        let listed = listed
+            .unwrap_or_else(|| Listed::unused(shown.unwrap_or_else(|| Salt(self.host.random()))));
         let file = LogFile { handle, listed, capacity };
         self.files.insert(number, Scanned { file, accepted_bytes: 0 });
 
-        for commit in format::scan(number, listed.salt, Bytes::from(contents)) {
+        for commit in format::scan(number, listed.salt, contents) {
             let vouched = commit.directory.previous_end;
             if let Some(Scanned { file, .. }) = self.files.get_mut(&vouched.file) {
                 file.listed.end = file.listed.end.max(vouched.byte);

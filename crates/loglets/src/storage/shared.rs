@@ -4,7 +4,7 @@ use std::io;
 
 use parking_lot::Mutex;
 use stratum_host::{Counter, Gauge, Histogram, Host};
-use stratum_types::DiskId;
+use stratum_types::{DataOwner, DiskId};
 use tokio::sync::{Notify, watch};
 
 use super::recovery::Recovered;
@@ -14,6 +14,7 @@ use super::{Failed, Settings};
 pub struct Shared {
     pub host: Host,
     pub settings: Settings,
+    pub owner: DataOwner,
     pub disk_id: DiskId,
     /// Never held across I/O or a callback.
     pub state: Mutex<State>,
@@ -47,6 +48,7 @@ impl Shared {
         Self {
             host,
             settings,
+            owner: recovered.owner,
             disk_id: recovered.disk_id,
             state: Mutex::new(recovered.state),
             wake_writer: Notify::new(),

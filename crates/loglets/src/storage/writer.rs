@@ -84,8 +84,9 @@ fn plan_commit(shared: &Shared, writes: &[Queued]) -> impl FnOnce() -> io::Resul
     }
     let (file, salt) = (files.active().handle.clone(), files.active().listed.salt);
     let address = files.next_commit_address();
+    let (stamp, previous_end) = (shared.owner.stamp(), files.last_commit_end());
     let mut commit =
-        CommitBuilder::new(address, files.last_commit_end(), shared.settings.chunk_bytes_max);
+        CommitBuilder::new(stamp, address, previous_end, shared.settings.chunk_bytes_max);
     move || {
         // With room for the directory.
         commit.reserve(bytes + bytes / 64);

@@ -68,11 +68,10 @@ impl Client {
         loop {
             for node in self.contacts(self.directory.view().leader()) {
                 let ask = Ask { operation: operation.clone(), relay: true };
-                if let Ok(reply) = self.peers.call_unless_down(node, ask, ATTEMPT_TIME_MAX).await {
-                    self.directory.learn(reply.view);
-                    if let Some(answer) = reply.answer {
-                        return answer;
-                    }
+                if let Ok(reply) = self.peers.call_unless_down(node, ask, ATTEMPT_TIME_MAX).await
+                    && let Some(answer) = self.directory.hear(reply)
+                {
+                    return answer;
                 }
             }
             self.pause(rounds).await;

@@ -123,8 +123,7 @@ impl Poller {
             };
             match reply {
                 Ok(reply) => {
-                    directory.learn(reply.view);
-                    let Some(changes) = reply.answer else { return };
+                    let Some(changes) = directory.hear(reply) else { return };
                     watches.absorb(&seen, changes);
                     watches.is_fed.store(true, Relaxed);
                     relay.pass_on(true);

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stratum_log::Versioned;
 use stratum_net::{Handler, Lane, Peers};
-use stratum_types::NodeId;
+use stratum_types::{ClusterId, NodeId};
 
 use self::remains::Remains;
 use crate::client::{Client, Watches};
@@ -28,6 +28,7 @@ request!(Summons, "meta.summons", Testimony, Lane::Data);
 
 #[derive(Serialize, Deserialize)]
 struct Testimony {
+    cluster: Option<ClusterId>,
     occupancy: Occupancy,
     has_leader: bool,
     remains: Option<Remains>,
@@ -36,10 +37,12 @@ struct Testimony {
 }
 
 pub fn testify(peers: &Peers, seat: Arc<Seat>, watches: Arc<Watches>) -> Handler {
+    let owner = peers.owner().clone();
     peers.serve(move |_, Summons, responder| {
         let standing = seat.standing().borrow().clone();
         if !matches!(standing, Standing::Failed(_)) {
             responder.reply(&Testimony {
+                cluster: owner.cluster(),
                 occupancy: seat.occupancy(),
                 has_leader: standing.is_current(),
                 remains: seat.contents().and_then(Remains::of),
@@ -104,6 +107,14 @@ impl Inquest {
     /// The nodes that should be members.
     pub fn members(&self) -> impl Iterator<Item = NodeId> {
         self.best().into_iter().flat_map(|best| best.registers.roster.keys().copied())
+    }
+
+    /// Two nodes that answered from different clusters. Only a blank node can hear from both.
+    fn strangers(&self) -> Option<(NodeId, NodeId)> {
+        let answers = self.testimonies.iter();
+        let mut joined = answers.filter_map(|(&node, it)| Some((node, it.as_ref()?.cluster?)));
+        let (first, cluster) = joined.next()?;
+        joined.find(|(_, other)| *other != cluster).map(|(second, _)| (first, second))
     }
 
     fn absent(&self) -> impl Iterator<Item = NodeId> {

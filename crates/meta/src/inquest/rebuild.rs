@@ -27,6 +27,12 @@ impl Inquest {
     /// found, amended as the caller sees fit. Whatever only the lost disks held is gone.
     pub async fn rebuild(&self, values: BTreeMap<String, Versioned>) -> Result<(), AdminError> {
         let refuse = |why: String| Err(AdminError::NotRebuilt(why));
+        if let Some((one, other)) = self.strangers() {
+            return refuse(format!(
+                "{one} and {other} have the data folders of different clusters; stop the one that \
+                 does not belong"
+            ));
+        }
         let Some(best) = self.best().filter(|_| self.outage().is_some()) else {
             return refuse("it has a leader, or no node that answers holds any of it".into());
         };

@@ -34,7 +34,7 @@ use openraft::errors::Fatal;
 use openraft::metrics::RaftServerMetrics;
 use parking_lot::Mutex;
 pub use seat::Seat;
-pub use seating::{Enquire, Found, Occupancy, Reseat};
+pub use seating::{AskCluster, Enquire, Found, Occupancy, Reseat};
 use stratum_host::Host;
 use stratum_net::{Handler, Peers, Request};
 use stratum_types::NodeId;
@@ -210,7 +210,8 @@ impl Member {
 
     /// Tells this node, and those that poll it, that `ballot` leads.
     fn announce(&self, ballot: Ballot) {
-        self.node.directory.learn(View::of(ballot, &self.server().committed_membership_config));
+        let committed = self.server().committed_membership_config;
+        self.node.directory.learn(View::of(self.peers().owner().cluster(), ballot, &committed));
     }
 
     fn learn_addresses(&self, membership: &Membership) {

@@ -8,10 +8,11 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use stratum_host::Task;
 use stratum_net::{Handler, Peers, Responder};
+use stratum_types::DataStamp;
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::gate::{Admission, Gate};
-use super::seating::{Enlist, Enquire, Found, Occupancy, Reseat, first_log};
+use super::seating::{AskCluster, Enlist, Enquire, Found, Occupancy, Reseat, first_log};
 use super::{Feed, Member, Shared, Standing};
 use crate::Settings;
 use crate::protocol::{Ask, Reply};
@@ -97,7 +98,9 @@ impl Seat {
     pub fn listen(self: &Arc<Self>) -> Vec<Handler> {
         let peers = &self.node.peers;
         let [a, b, c, d, e, f] = std::array::from_fn(|_| self.clone());
+        let owner = peers.owner().clone();
         vec![
+            peers.serve(move |_, AskCluster, responder| responder.reply(&owner.cluster())),
             peers.serve(move |_, Enquire, responder| responder.reply(&a.occupancy())),
             peers.serve(move |_, found, responder| b.found(found, responder)),
             peers.serve(move |_, enlist, responder| c.enlist(enlist, responder)),
@@ -113,23 +116,24 @@ impl Seat {
     }
 
     fn found(self: &Arc<Self>, found: Found, responder: Responder<Found>) {
-        if found.founder == self.fresh {
-            responder.reply(&self.take(first_log(found), Admission::Full).founding);
+        if found.founder == self.fresh
+            && let Some(taken) = self.take(first_log(found), Admission::Full).or(self.taken.get())
+        {
+            responder.reply(&taken.founding);
         }
     }
 
     fn enlist(self: &Arc<Self>, Enlist(founding): Enlist, responder: Responder<Enlist>) {
-        let taken = self.take(Contents::blank(founding, self.fresh), Admission::Full);
-        if taken.founding != founding {
-            tracing::error!("meta/ belongs to another MetaStore; empty it for this node to join");
-        } else if !matches!(*self.node.standing.borrow(), Standing::Failed(_)) {
+        if let Some(taken) = self.take(Contents::blank(founding, self.fresh), Admission::Full)
+            && !matches!(*self.node.standing.borrow(), Standing::Failed(_))
+        {
             responder.reply(&taken.id);
         }
     }
 
     fn reseat(self: &Arc<Self>, Reseat(contents): Reseat, responder: Responder<Reseat>) {
         let taken = self.take(Contents::blank(contents.founding, self.fresh), Admission::Full);
-        if (taken.founding, taken.id) == (contents.founding, contents.me) {
+        if let Some(taken) = taken.filter(|taken| taken.id == contents.me) {
             let _ = taken.reseat.try_send((contents, responder));
         }
     }
@@ -148,15 +152,19 @@ impl Seat {
         self.node.peers.host().spawn(answering).detach();
     }
 
-    /// Starts a member on `contents`, unless the seat is taken. Returns who has it.
-    fn take(self: &Arc<Self>, contents: Contents, admission: Admission) -> &Taken {
-        self.taken.get_or_init(|| {
+    /// Starts a member on `contents`, unless the seat is taken. Returns who has it, unless this
+    /// node is in another cluster.
+    fn take(self: &Arc<Self>, contents: Contents, admission: Admission) -> Option<&Taken> {
+        if !self.node.directory.join(contents.founding.cluster()) {
+            return None;
+        }
+        Some(self.taken.get_or_init(|| {
             let (founding, id, storage) = (contents.founding, contents.me, Storage::new(contents));
             let (reseat, reseatings) = mpsc::channel(1);
             let sitting = self.clone().sit(storage.clone(), admission, reseatings);
             *self.running.lock() = Some(self.node.peers.host().spawn(sitting));
             Taken { founding, id, storage, reseat }
-        })
+        }))
     }
 
     async fn sit(
@@ -223,14 +231,9 @@ async fn load(peers: &Peers) -> io::Result<Option<Contents>> {
             host.mark("meta.corrupt_file");
             Ok(None)
         }
-        Loaded::Found { contents, .. } if contents.me.node != peers.me() => {
-            Err(io::Error::other(format!(
-                "meta/log belongs to {}, not {}; give this node its own data folder",
-                contents.me.node,
-                peers.me()
-            )))
-        }
         Loaded::Found { contents, torn_tail } => {
+            let (cluster, node) = (contents.founding.cluster(), contents.me.node);
+            peers.owner().check("meta/log", DataStamp { cluster, node })?;
             if torn_tail {
                 host.mark("meta.torn_tail");
             }

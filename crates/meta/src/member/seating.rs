@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
+use stratum_types::ClusterId;
 
 use crate::protocol::request;
 use crate::raft::{Entry, LogId, MemberId, Vote};
@@ -14,6 +15,11 @@ use crate::storage::{Change, Contents, Founding};
 #[derive(Serialize, Deserialize)]
 pub struct Enquire;
 request!(Enquire, "meta.enquire", Occupancy);
+
+/// A node with an empty seat may still hold the logs and stores of a cluster.
+#[derive(Serialize, Deserialize)]
+pub struct AskCluster;
+request!(AskCluster, "meta.ask_cluster", Option<ClusterId>);
 
 #[derive(Serialize, Deserialize)]
 pub enum Occupancy {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
+use stratum_types::ClusterId;
 
 use crate::raft::{Entry, LogId, MemberId, SnapshotMeta, Vote};
 
@@ -14,6 +15,12 @@ pub struct Founding {
     pub random: u64,
     /// A hash of what the operator asked for, by which a retry is recognised.
     pub request: u64,
+}
+
+impl Founding {
+    pub fn cluster(self) -> ClusterId {
+        ClusterId(self.random)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

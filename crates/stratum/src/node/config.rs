@@ -35,7 +35,8 @@ pub enum Port {
 pub struct Config {
     /// The same on every node. Nodes of different clusters refuse to talk.
     pub cluster: String,
-    /// The same on every node, and kept from clients. It signs their sessions.
+    /// The same on every node, and kept from clients. It signs their sessions, and a node with
+    /// another is turned away.
     pub secret: Secret,
     pub node: NodeId,
     pub data: PathBuf,

@@ -138,6 +138,7 @@ fn settings(
     let (layers, rollbacks_tolerated) = (config.tuning.layers(), config.tuning.rollbacks_tolerated);
     Ok(Settings {
         cluster: config.cluster.clone(),
+        secret: config.secret.0.clone().into(),
         id: config.node,
         record: record(config),
         listen: config.listen_address(Port::Peer),

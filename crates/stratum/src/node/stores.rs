@@ -53,6 +53,10 @@ impl Stores for RocksStores {
         Ok(Arc::new(Buffered::new(self.host.clone(), cached, self.buffer_bytes)))
     }
 
+    fn stamp_path(&self, shard: LogId) -> PathBuf {
+        [STORES, &shard.to_string(), "stamp"].iter().collect()
+    }
+
     fn list(&self) -> Result<Vec<LogId>, StoreError> {
         let names = self.host.disk().list(STORES.as_ref())?;
         Ok(names.iter().filter_map(|name| name.parse().ok()).collect())

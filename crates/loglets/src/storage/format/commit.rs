@@ -10,7 +10,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use stratum_log::{LogletId, Offset, Record};
-use stratum_types::wire;
+use stratum_types::{DataStamp, wire};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Address, Chunk, FileNumber, Salt, VERSION};
@@ -20,6 +20,8 @@ const HEADER_BYTES: usize = 32;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Directory {
+    /// In every commit, so that whatever is left of a file says whose it is.
+    pub stamp: Option<DataStamp>,
     /// Where the commit before this one ended. That one was synced before this one was begun,
     /// so this *vouches* for it: any flaw in it is damage, not a torn write.
     pub previous_end: Address,
@@ -35,8 +37,13 @@ pub struct CommitBuilder {
 }
 
 impl CommitBuilder {
-    pub fn new(address: Address, previous_end: Address, chunk_bytes_max: usize) -> Self {
-        let directory = Directory { previous_end, changes: Vec::new(), chunks: Vec::new() };
+    pub fn new(
+        stamp: Option<DataStamp>,
+        address: Address,
+        previous_end: Address,
+        chunk_bytes_max: usize,
+    ) -> Self {
+        let directory = Directory { stamp, previous_end, changes: Vec::new(), chunks: Vec::new() };
         Self { address, chunk_bytes_max, directory, buffer: vec![0; HEADER_BYTES] }
     }
 

@@ -10,7 +10,7 @@ use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use stratum_host::Disk;
-use stratum_types::{DiskId, wire};
+use stratum_types::{DataStamp, DiskId, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{FileNumber, Salt, VERSION, folder};
@@ -20,6 +20,8 @@ use crate::storage::state::Ledger;
 /// removed. So a listed file that is not there was lost, and an unlisted one holds nothing.
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
+    /// `None` while the node is blank.
+    pub stamp: Option<DataStamp>,
     pub disk_id: DiskId,
     pub files: BTreeMap<FileNumber, Listed>,
     /// Includes every change in the files that are no longer listed.
@@ -58,6 +60,10 @@ impl Manifest {
         match verify(&stored) {
             None => Ok(None),
             Some((VERSION, contents)) => wire::decode(contents).map(Some).map_err(io::Error::other),
+            Some((1, _)) => Err(io::Error::other(
+                "the log files are from before they were stamped with their cluster; restore a \
+                 backup onto empty data folders, or run the release that wrote them",
+            )),
             Some((version, _)) => Err(io::Error::other(format!(
                 "the log files are in format {version} and this program reads format {VERSION}; \
                  run the release that wrote them, or a newer one"

@@ -93,7 +93,8 @@ impl Rotation {
         let retired = emptied.map(|number| (number, state.files.remove(number).bytes())).collect();
         state.manifest_is_behind = false;
         let files = state.files.iter().map(|(number, file)| (number, file.listed)).collect();
-        (Manifest { disk_id: self.shared.disk_id, files, ledger: state.ledger.clone() }, retired)
+        let (stamp, disk_id) = (self.shared.owner.stamp(), self.shared.disk_id);
+        (Manifest { stamp, disk_id, files, ledger: state.ledger.clone() }, retired)
     }
 }
 

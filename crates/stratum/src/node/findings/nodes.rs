@@ -23,7 +23,8 @@ pub(super) fn of(Overview { nodes, .. }: &Overview) -> Vec<Finding> {
         over after `replace_after`. For a machine that is gone, see docs/runbook.md.";
     let silent =
         Warning.about("nodes", &ids(is_silent), ["does not answer", "do not answer"], advice);
-    let silent = silent.map(|it| it.with(silent_domains(nodes)));
+    let refusals = those(is_silent).filter_map(|it| it.refusal.clone());
+    let silent = silent.map(|it| it.with(refusals.chain(silent_domains(nodes))));
 
     let has_failed: Test = |it| it.disk.failure.is_some();
     let why = those(has_failed)

@@ -1,0 +1,124 @@
+//! The stamps of the data folder and of its stores. The log's files and the MetaStore's hold their
+//! own. Each is one line: the cluster, the node, and a checksum.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use stratum_host::{Disk, Host};
+use stratum_store::{Direction, END_OF_KEYS, Store, StoreError};
+use stratum_types::{ClusterId, DataOwner, DataStamp, LogId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Node, Settings, Stores};
+
+const FOLDER_STAMP: &str = "stamp";
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+/// What one stamp is on, and where it is kept.
+struct Stamped {
+    path: PathBuf,
+    /// The shard, for a store.
+    subject: String,
+}
+
+enum Found {
+    Missing,
+    /// It is written again, since to be both damaged and foreign takes two accidents.
+    Damaged,
+    Sound,
+}
+
+impl Stamped {
+    fn folder() -> Self {
+        Self { path: FOLDER_STAMP.into(), subject: "data".into() }
+    }
+
+    fn store(stores: &dyn Stores, shard: LogId) -> Self {
+        Self { path: stores.stamp_path(shard), subject: shard.to_string() }
+    }
+
+    fn check(&self, disk: &dyn Disk, owner: &DataOwner) -> io::Result<Found> {
+        let Some(bytes) = disk.read_whole(&self.path)? else { return Ok(Found::Missing) };
+        let (line, path) = (String::from_utf8_lossy(&bytes), self.path.display().to_string());
+        let Some((subject, stamp)) = parse(&line) else { return Ok(Found::Damaged) };
+        owner.check(&path, stamp)?;
+        if subject != self.subject {
+            return Err(misplaced(&self.path, &format!("is that of {subject}")));
+        }
+        Ok(Found::Sound)
+    }
+
+    fn write(&self, disk: &dyn Disk, owner: &DataOwner) -> io::Result<()> {
+        let stamp = owner.stamp().expect("only a node that has joined hears the map");
+        disk.replace_whole(&self.path, line(&self.subject, stamp).as_bytes())
+    }
+}
+
+fn line(subject: &str, DataStamp { cluster, node }: DataStamp) -> String {
+    let words = format!("{subject} of {node} in cluster {cluster}");
+    format!("{words} checksum {:016x}\n", xxh3_64(words.as_bytes()))
+}
+
+fn parse(text: &str) -> Option<(&str, DataStamp)> {
+    let [subject, _, node, _, _, cluster, ..] = Vec::from_iter(text.split(' '))[..] else {
+        return None;
+    };
+    let cluster = ClusterId(u64::from_str_radix(cluster, 16).ok()?);
+    let stamp = DataStamp { cluster, node: node.parse().ok()? };
+    (line(subject, stamp) == text).then_some((subject, stamp))
+}
+
+fn misplaced(stamp: &Path, flaw: &str) -> io::Error {
+    io::Error::other(format!(
+        "the stamp `{}` in the data folder {flaw}, so that store may not be this shard's; move the \
+         store away, and it will be copied from another replica",
+        stamp.display()
+    ))
+}
+
+/// Learns from the stamps which cluster this node is in, and refuses any that is not its own.
+pub(crate) async fn check_all(host: &Host, settings: &Settings) -> io::Result<DataOwner> {
+    let (disk, stores, owner) =
+        (host.disk(), settings.stores.clone(), DataOwner::blank(settings.id));
+    let checking = move || {
+        Stamped::folder().check(&*disk, &owner)?;
+        for shard in stores.list().map_err(io::Error::other)? {
+            Stamped::store(&*stores, shard).check(&*disk, &owner)?;
+        }
+        Ok(owner)
+    };
+    host.unblock(checking).await
+}
+
+impl Node {
+    /// It waits for the map, since a founding that is cut short may yet leave this node blank.
+    pub(crate) async fn stamp_folder(&self) {
+        self.until_map(|map| map.cluster.is_some()).await;
+        loop {
+            let (disk, owner) = (self.host().disk(), self.peers().owner().clone());
+            let stamping = move || match Stamped::folder().check(&*disk, &owner)? {
+                Found::Sound => Ok(()),
+                Found::Missing | Found::Damaged => Stamped::folder().write(&*disk, &owner),
+            };
+            if self.host().unblock(stamping).await.is_ok() {
+                return;
+            }
+            self.host().sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// Refuses a store that has just been opened unless it is this node's, and stamps a new one.
+    /// It may block.
+    pub(crate) fn claim_store(&self, shard: LogId, store: &dyn Store) -> Result<(), StoreError> {
+        let (disk, owner) = (self.host().disk(), self.peers().owner());
+        let stamped = Stamped::store(&*self.settings().stores, shard);
+        let is_empty =
+            || store.snapshot().range(&[], END_OF_KEYS, Direction::Forward).next().is_none();
+        Ok(match stamped.check(&*disk, owner)? {
+            Found::Sound => Ok(()),
+            Found::Missing if !is_empty() => Err(misplaced(&stamped.path, "is missing")),
+            Found::Missing | Found::Damaged => stamped.write(&*disk, owner),
+        }?)
+    }
+}

@@ -1,0 +1,75 @@
+//! Keeping apart nodes that agree in their cluster's name, and are not of one cluster.
+//!
+//! Nodes with different secrets or [`ClusterId`]s get no connection. A blank node has no such ID
+//! yet, so it may be connected to several clusters. Until it joins one it takes only the messages
+//! that [say so](crate::Message::REACHES_BLANK_NODES), and then it drops the other clusters.
+
+use std::io;
+
+use ring::hmac;
+use stratum_types::{ClusterId, DataOwner, NodeId, wire};
+
+use crate::{Identity, Peers};
+
+/// Ends every refusal that is given here.
+const ADVICE: &str = "see \"A node that does not belong\" in docs/runbook.md";
+
+/// What a node must have in common with its peers, besides the cluster's name.
+#[derive(Clone)]
+pub struct Affiliation {
+    owner: DataOwner,
+    key: hmac::Key,
+}
+
+impl Affiliation {
+    pub fn new(owner: DataOwner, secret: &[u8]) -> Self {
+        Self { owner, key: hmac::Key::new(hmac::HMAC_SHA256, secret) }
+    }
+
+    /// Shows that the caller has the secret, as a check of configs: it is TLS that keeps attackers
+    /// out. The boot's random ID salts it, and a guess costs more to test against this than against
+    /// any client's session.
+    pub(crate) fn sign(&self, caller: &Identity) -> Vec<u8> {
+        hmac::sign(&self.key, &wire::encode(caller)).as_ref().into()
+    }
+}
+
+impl Peers {
+    pub fn owner(&self) -> &DataOwner {
+        &self.affiliation().owner
+    }
+
+    /// Why `node` turned this one away as a stranger, if it did when it was last dialled.
+    pub fn refusal_by(&self, node: NodeId) -> Option<String> {
+        self.refusals().lock().get(&node).cloned()
+    }
+
+    pub(crate) fn note_dial(&self, node: NodeId, error: Option<&io::Error>) {
+        match error.map(ToString::to_string).filter(|why| why.ends_with(ADVICE)) {
+            Some(why) => self.refusals().lock().insert(node, why),
+            None => self.refusals().lock().remove(&node),
+        };
+    }
+
+    pub(crate) fn check_secret(&self, caller: &Identity, signature: &[u8]) -> Result<(), String> {
+        hmac::verify(&self.affiliation().key, &wire::encode(caller), signature).map_err(|_| {
+            let (caller, me) = (caller.node, self.me());
+            format!("the configs of {caller} and {me} differ in their `secret`; {ADVICE}")
+        })
+    }
+
+    pub(crate) fn check_cluster(
+        &self,
+        caller: NodeId,
+        theirs: Option<ClusterId>,
+    ) -> Result<(), String> {
+        match (theirs, self.owner().cluster()) {
+            (Some(theirs), Some(ours)) if theirs != ours => Err(format!(
+                "{caller} has the data folder of cluster {theirs}, and {} that of cluster {ours}; \
+                 {ADVICE}",
+                self.me()
+            )),
+            _ => Ok(()),
+        }
+    }
+}

@@ -29,6 +29,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write its log"
           description: "See docs/runbook.md#a-full-disk."
+      - alert: StratumEntriesLost
+        expr: stratum_shards_with_lost_entries > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} holds acknowledged writes that the cluster has lost"
+          description: "See docs/runbook.md#lost-entries."
       - alert: StratumNodesDown
         expr: count by (cluster) (up{job="stratum"} == 0)
         for: 3m

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stratum_host::sim::{Sim, SimMachine};
+use stratum_host::sim::{DiskCopy, Sim, SimMachine};
 use stratum_host::{Host, Task};
 use stratum_types::NodeId;
 
@@ -29,6 +29,11 @@ pub trait System: Send + Sync + 'static {
 
     /// The sets of nodes that vote or keep copies together, as far as any node knows.
     fn groups(&self) -> Vec<Vec<NodeId>>;
+
+    /// The disk of this node's namesake in another cluster, if there is one.
+    fn foreign_disk(&self, _node: NodeId) -> Option<DiskCopy> {
+        None
+    }
 }
 
 #[derive(Clone)]

@@ -52,7 +52,7 @@ fn the_whole_stack_keeps_its_promises() {
     let report = run(stratum_sim::stack::simulate, 96);
     assert_reached(&report, "fault", FAULTS);
     assert_reached(&report, "fault", "freeze divergence donor_died receiver_died");
-    assert_reached(&report, "fault", "holder_paused reader_paused");
+    assert_reached(&report, "fault", "holder_paused reader_paused foreign_disk");
     assert_reached(&report, "operator", "sealed moved switched verified");
     assert_reached(&report, "client", "lease_read lock_taken notified");
     assert_reached(&report, "client", "session_abandoned write_refused");

@@ -142,6 +142,10 @@ impl Node {
                 && let Some(record) = map.nodes.get(&id)
             {
                 self.peers().set_address(id, record.peer_address.clone());
+            } else if let Some(Key::Chain(id)) = Key::parse(&key)
+                && let Some(chain) = map.chains.get(&id)
+            {
+                self.loglets().audit(id, chain);
             }
         }
         self.meta().prefer_relays(relays_for(self.id(), &map.nodes));

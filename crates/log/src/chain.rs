@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_types::wire::{self, Malformed};
 use stratum_types::{LogId, Position};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{LogletConfig, Offset, SegmentNumber};
 
@@ -25,7 +26,12 @@ pub struct Chain {
     trimmed: Position,
     /// Set by [`doubt`](Self::doubt) until the live segment ends.
     gap: Option<u64>,
+    /// The last segments to end, whether or not they are trimmed, since a loss was last accepted.
+    ended: Vec<Outline>,
 }
+
+/// Each adds about ten bytes to the chain. A node that misses more seals cannot audit its disk.
+const ENDED_MAX: usize = 32;
 
 /// More segments than lost disks can have known and the others not.
 const SEGMENTS_SKIPPED: u64 = 1_000_000;
@@ -40,7 +46,25 @@ pub struct Segment {
     pub reason: String,
 }
 
+/// Enough of a segment for a node to tell whether its own copy is a part of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outline {
+    pub number: SegmentNumber,
+    pub fingerprint: u32,
+    /// [`Offset::MAX`] for the live one.
+    pub end: Offset,
+}
+
 impl Segment {
+    /// Tells it from another of the same number, which only a MetaStore that went back can make.
+    pub fn fingerprint(&self) -> u32 {
+        xxh3_64(&wire::encode(&(self.start, &self.config))) as u32
+    }
+
+    fn outline(&self, end: Offset) -> Outline {
+        Outline { number: self.number, fingerprint: self.fingerprint(), end }
+    }
+
     pub fn position(&self, offset: Offset) -> Position {
         self.start + offset.0
     }
@@ -61,7 +85,7 @@ impl Chain {
     pub fn starting_at(start: Position, config: LogletConfig) -> Self {
         let number = SegmentNumber::ZERO;
         let first = Segment { number, start, config, reason: "the log was founded".into() };
-        Self { segments: vec![first], trimmed: start, gap: None }
+        Self { segments: vec![first], trimmed: start, gap: None, ended: Vec::new() }
     }
 
     pub fn encode(&self) -> Bytes {
@@ -120,6 +144,17 @@ impl Chain {
         self.gap = Some(gap);
     }
 
+    /// The segments that this chain vouches for, oldest first: no disk should contradict them.
+    pub fn outlines(&self) -> impl Iterator<Item = Outline> {
+        let all = self.ended.iter().copied().chain([self.live().outline(Offset::MAX)]);
+        all.filter(|_| !self.is_doubted())
+    }
+
+    /// This chain, vouching for none of the segments that have ended.
+    pub(crate) fn with_loss_accepted(self) -> Self {
+        Self { ended: Vec::new(), ..self }
+    }
+
     pub fn is_doubted(&self) -> bool {
         self.gap.is_some()
     }
@@ -136,7 +171,10 @@ impl Chain {
         }
         let (number, start) = (ended.number + step, ended.position(end));
         segments.push(Segment { number, start, config, reason: reason.into() });
-        Self { segments, gap: None, ..*self }.trimmed_to(self.trimmed)
+        let recent = &self.ended[self.ended.len().saturating_sub(ENDED_MAX - 1)..];
+        let ended = [recent, &[ended.outline(end)]].concat();
+        let chain = Self { segments, gap: None, ended, ..*self }.trimmed_to(self.trimmed);
+        if self.is_doubted() { chain.with_loss_accepted() } else { chain }
     }
 
     /// This chain without the positions below `before`, which must be committed.

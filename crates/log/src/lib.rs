@@ -19,7 +19,7 @@ mod provider;
 mod record;
 mod virtual_log;
 
-pub use chain::{Chain, Segment, chain_key};
+pub use chain::{Chain, Outline, Segment, chain_key};
 pub use errors::{AppendError, Trimmed, Unavailable};
 pub use loglet::{Condition, Loglet};
 pub use memory_meta_store::MemoryMetaStore;

@@ -65,8 +65,8 @@ pub trait LogletProvider: Send + Sync {
     ) -> Result<LogletConfig, Unavailable>;
 
     /// Is told of each newer chain, so that it can restore the copies of what the chain keeps and
-    /// free the rest.
-    fn adopt(&self, log: LogId, chain: Arc<Chain>);
+    /// free the rest. It fails for good if this node holds committed entries that the chain lacks.
+    fn adopt(&self, log: LogId, chain: Arc<Chain>) -> Result<(), Unavailable>;
 
     /// What this node must still do, in words, before it plays its full part in the log.
     fn backlog(&self, log: LogId) -> Option<String>;

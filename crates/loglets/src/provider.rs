@@ -1,5 +1,6 @@
 //! A node's loglets, of every kind.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,9 +8,10 @@ use async_trait::async_trait;
 use stratum_log::{Chain, Change, Loglet, LogletConfig, LogletId, LogletProvider, Unavailable};
 use stratum_net::{Handler, Peers};
 use stratum_types::{LogId, NodeId};
+use tokio::sync::watch;
 
 use crate::copies::Copies;
-use crate::storage::Storage;
+use crate::storage::{Loss, Storage};
 use crate::{etcd, local, native};
 
 #[derive(Clone, Debug)]
@@ -61,6 +63,17 @@ impl Loglets {
     pub fn avoid_sequencing_while(&self, is_busy: impl Fn() -> bool + Send + Sync + 'static) {
         let _ = self.native.is_busy.set(Box::new(is_busy));
     }
+
+    /// Quarantines `log` if `chain` lacks entries that this node holds as committed. A log that is
+    /// open is audited anyway, so this is for those that have left the node while it was away.
+    pub fn audit(&self, log: LogId, chain: &Chain) {
+        let _ = self.copies.audit(log, chain);
+    }
+
+    /// The logs that are quarantined here, and why. None ever leaves this.
+    pub fn losses(&self) -> watch::Receiver<BTreeMap<LogId, Loss>> {
+        self.copies.losses()
+    }
 }
 
 #[async_trait]
@@ -94,14 +107,19 @@ impl LogletProvider for Loglets {
         }
     }
 
-    fn adopt(&self, log: LogId, chain: Arc<Chain>) {
+    fn adopt(&self, log: LogId, chain: Arc<Chain>) -> Result<(), Unavailable> {
+        self.copies.audit(log, &chain)?;
         if let Some(earlier) = self.copies.chain(log) {
             self.etcd.erase_dropped(&earlier, &chain);
         }
         self.copies.adopt(log, chain);
+        Ok(())
     }
 
     fn backlog(&self, log: LogId) -> Option<String> {
+        if let Some(loss) = self.losses().borrow().get(&log) {
+            return Some(loss.to_string());
+        }
         let chain = self.copies.chain(log)?;
         native::backlog(&self.copies.peers, &chain.live().config).or(self.copies.backlog(log))
     }

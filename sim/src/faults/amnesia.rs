@@ -18,6 +18,8 @@ use crate::ms;
 pub(super) struct Ration {
     spent: bool,
     copies: BTreeMap<NodeId, Vec<DiskCopy>>,
+    /// The own disk of the node that has another's just now.
+    pub displaced: Option<(NodeId, DiskCopy)>,
 }
 
 /// When each disk last lost something, for checkers that count copies.
@@ -34,7 +36,7 @@ impl Nemesis {
     pub(super) async fn keep_disk_copies(self) {
         loop {
             for &node in self.cluster.nodes.iter() {
-                let copy = self.cluster.machine(node).copy_disk();
+                let copy = self.copy_own_disk(node);
                 self.amnesia.lock().copies.entry(node).or_default().push(copy);
             }
             self.sim().sleep(self.up_to(ms(3000))).await;
@@ -51,7 +53,7 @@ impl Nemesis {
     pub(super) async fn roll_disk_back(&self) {
         // A copy from a moment ago loses just the promises that others are about to rely on.
         let node = self.victim();
-        let mut copy = self.cluster.machine(node).copy_disk();
+        let mut copy = self.copy_own_disk(node);
         self.sim().sleep(self.span(ms(1), ms(1000))).await;
         if let Some(older) =
             self.amnesia.lock().copies.get(&node).filter(|_| self.sim().chance(0.5))

@@ -8,6 +8,7 @@
 mod ambush;
 mod amnesia;
 mod disk;
+mod foreign;
 mod network;
 mod process;
 mod timed;
@@ -49,6 +50,8 @@ pub enum Fault {
     Freeze,
     /// Outlasts a client's session. It is not among `ALL`, since a bare log has none.
     LongIsolation,
+    /// It is not among `ALL`, since only a whole node stamps its disk.
+    ForeignDisk,
 }
 
 impl Fault {
@@ -151,6 +154,7 @@ impl Nemesis {
             Fault::FailingSync => self.fail_syncs().await,
             Fault::EmptyDisk => self.empty_disk().await,
             Fault::OldDisk => self.roll_disk_back().await,
+            Fault::ForeignDisk => self.swap_in_foreign_disk().await,
             Fault::BitFlips => self.flip_bits().await,
             Fault::Ambush => self.ambush().await,
         }
@@ -184,6 +188,7 @@ impl Nemesis {
     fn put_right(&self) {
         tracing::info!("faults end");
         self.sim().heal_all();
+        self.remove_foreign_disk();
         self.sim().set_delay_spikes(0.0, Duration::ZERO);
         for &node in self.cluster.nodes.iter() {
             self.cluster.machine(node).spare();

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! node       one node's program, with settings that make rare things common
+//! namesake   another cluster, whose disks find their way into this one
 //! inspector  a layer that checks that replicas agree
 //! operator   seals, moves, layer switches and audits
 //! workload   what a database brings: its clients, and the checks of its promises
@@ -24,6 +25,7 @@ mod history;
 mod inspector;
 pub mod kit;
 mod kv;
+mod namesake;
 mod namespace;
 mod node;
 mod operator;
@@ -38,7 +40,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_cluster::{Founding, LayerSettings};
-use stratum_host::sim::Sim;
+use stratum_host::sim::{DiskCopy, Sim};
 use stratum_host::{Host, Task};
 use stratum_layers::lease::Lease;
 use stratum_log::MetaStore;
@@ -134,6 +136,7 @@ pub fn simulate_tables(sim: &Sim) -> Result<(), String> {
 }
 
 fn run(sim: &Sim, draw: impl Fn(&Sim) -> StackSystem) -> Result<(), String> {
+    namesake::disks();
     sim.try_run(async {
         let system = Arc::new(draw(sim));
         let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
@@ -170,6 +173,10 @@ impl System for StackSystem {
             leaders.chain(process.node.meta().leader()).collect::<Vec<_>>()
         };
         self.stage.nodes.all().iter().flat_map(of_node).collect()
+    }
+
+    fn foreign_disk(&self, node: NodeId) -> Option<DiskCopy> {
+        namesake::disks().get(&node).cloned()
     }
 
     fn groups(&self) -> Vec<Vec<NodeId>> {
@@ -241,6 +248,7 @@ impl StackSystem {
             Hazard::Divergence => Fault::without_amnesia(),
         };
         faults.push(Fault::LongIsolation);
+        faults.extend((self.hazard != Hazard::Divergence).then_some(Fault::ForeignDisk));
         let _operator = self.site.sim.host().spawn(self.clone().operate());
         let _drainer =
             self.upkeep.map(|_| self.site.sim.host().spawn(self.clone().keep_draining()));

@@ -22,6 +22,8 @@ impl Node {
         set("backup_delay_seconds", "How far behind their schedule its backups are", delay);
         set("store_bytes", "Size of its replicas' stores", bytes);
         set("storage_failed", "1 if it cannot write its log", own.disk.failure.is_some().into());
+        let lost = own.disk.lost_entries.len() as u64;
+        set("shards_with_lost_entries", "Shards that lost committed entries which it holds", lost);
         set("meta_caught_up", "1 if it hears the MetaStore", meta.caught_up.into());
         set("meta_term", "The MetaStore's term, which grows with each election", meta.term);
 

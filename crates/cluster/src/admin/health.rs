@@ -15,6 +15,9 @@ impl Node {
         if self.is_leaving() {
             return Err("it is stopping".into());
         }
+        if let Some(loss) = self.loglets().losses().borrow().values().next() {
+            return Err(loss.to_string());
+        }
         if let Some(failure) = &*self.storage().failure().borrow() {
             return Err(failure.to_string());
         }

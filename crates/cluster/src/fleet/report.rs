@@ -38,6 +38,9 @@ pub struct DiskHealth {
     pub used_percent: Option<u8>,
     /// Why the node can no longer write its log, if it cannot.
     pub failure: Option<String>,
+    /// The committed entries that it holds and their logs have lost.
+    #[serde(default)]
+    pub lost_entries: Vec<String>,
 }
 
 /// One node's word on one shard. It is passed on only when it changes, so an idle shard's must not.
@@ -71,8 +74,14 @@ impl Node {
         let hosted = self.hosted().borrow().clone();
         let failure = self.storage().failure().borrow().as_ref().map(ToString::to_string);
         let has_failed = failure.is_some();
+        let lost_entries =
+            self.loglets().losses().borrow().values().map(ToString::to_string).collect();
         Reports {
-            disk: DiskHealth { used_percent: *self.disk_used_percent().lock(), failure },
+            disk: DiskHealth {
+                used_percent: *self.disk_used_percent().lock(),
+                failure,
+                lost_entries,
+            },
             shards: hosted
                 .into_iter()
                 .map(|(shard, hosted)| (shard, report(hosted, has_failed)))

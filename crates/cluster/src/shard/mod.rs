@@ -84,8 +84,11 @@ impl Node {
         let _closing = CloseAll(self);
         // Clients and the lease follow the sequencer, and a replica that is not playing serves neither.
         let (hosted, departure) = (self.hosted().subscribe(), self.departure().subscribe());
+        let (lost, mut losses) = (self.loglets().losses(), self.loglets().losses());
         self.loglets().avoid_sequencing_while(move || {
-            *departure.borrow() || hosted.borrow().values().any(Hosted::is_rebuilding)
+            *departure.borrow()
+                || !lost.borrow().is_empty()
+                || hosted.borrow().values().any(Hosted::is_rebuilding)
         });
         self.until_map(|map| self.check_seeds(map).is_ok()).await;
         let mut changes = self.map_changes();
@@ -102,14 +105,25 @@ impl Node {
                 });
                 told.send_replace(replicas);
             }
-            let _ = changes.changed().await;
+            tokio::select! {
+                biased;
+                _ = changes.changed() => {}
+                _ = losses.changed() => {}
+            }
         }
+    }
+
+    /// Whether this node keeps its copies of a shard as evidence of a loss, and runs none of it.
+    fn is_quarantined(&self, shard: LogId) -> bool {
+        self.loglets().losses().borrow().contains_key(&shard)
     }
 
     /// The shards whose logs belong here, each with the nodes that run its stack.
     pub(crate) fn wanted_shards(&self) -> BTreeMap<LogId, Vec<NodeId>> {
         let map = self.map();
-        let here = map.shards.iter().filter(|&(&shard, _)| map.puts_log_on(shard, self.id()));
+        let here = map.shards.iter().filter(|&(&shard, _)| {
+            map.puts_log_on(shard, self.id()) && !self.is_quarantined(shard)
+        });
         here.map(|(&shard, record)| match record.purpose {
             Purpose::Databases(_) => (shard, record.replicas.clone()),
             Purpose::Bare(_) => (shard, Vec::new()),

@@ -62,10 +62,10 @@ impl Node {
         self.host().unblock(move || stores.list()).await
     }
 
-    /// The record of a shard that is at rest, with no replica here.
+    /// The record of a shard that is at rest, with no replica here and no evidence to keep.
     fn record_if_gone(&self, shard: LogId) -> Option<ShardRecord> {
         let map = self.map();
-        let record = map.shards.get(&shard)?;
+        let record = map.shards.get(&shard).filter(|_| !self.is_quarantined(shard))?;
         (record.moving.is_none() && !record.replicas.contains(&self.id())).then(|| record.clone())
     }
 

@@ -65,7 +65,8 @@ impl Shared {
         let end = sealing.await?;
         self.update_chain(|chain| {
             let still_live = chain.live().number == sealed.number;
-            still_live.then(|| chain.extended(end, successor.clone(), reason))
+            let next = still_live.then(|| chain.extended(end, successor.clone(), reason))?;
+            Some(if change.accept_loss { next.with_loss_accepted() } else { next })
         })
         .await
     }

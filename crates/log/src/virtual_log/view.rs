@@ -38,7 +38,7 @@ impl View {
         }
         let condition = loglets[&chain.live().number].condition();
         let view = Self { version: register.version, chain: Arc::new(chain), condition, loglets };
-        provider.adopt(log, view.chain.clone());
+        provider.adopt(log, view.chain.clone())?;
         Ok(Arc::new(view))
     }
 

@@ -70,7 +70,7 @@ impl Copies {
         }
     }
 
-    fn is_keeper(&self, chain: &Chain) -> bool {
+    pub(super) fn is_keeper(&self, chain: &Chain) -> bool {
         home(chain).config.servers.contains(&self.peers.me())
     }
 

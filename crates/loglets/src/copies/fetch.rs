@@ -39,7 +39,11 @@ impl<const BULK: bool> Request for Fetch<BULK> {
 impl Copies {
     pub(super) fn serve_fetches<const BULK: bool>(self: &Arc<Self>) -> Handler {
         let (host, storage) = (self.host().clone(), self.storage.clone());
+        let losses = self.losses();
         self.peers.serve(move |_, Fetch::<BULK> { loglet, range, bytes_max }, responder| {
+            if losses.borrow().contains_key(&loglet.log) {
+                return responder.reply(&Vec::new());
+            }
             let (storage, bytes_max) = (storage.clone(), bytes_max.min(FETCH_BYTES_MAX));
             let reading = async move {
                 responder.reply(&storage.read(loglet, range.start, range.end, bytes_max).await);

@@ -6,6 +6,7 @@
 
 mod backfill;
 mod fetch;
+mod losses;
 mod release;
 mod segment;
 
@@ -17,16 +18,18 @@ use stratum_host::Host;
 use stratum_log::{Chain, LogletId, Offset, SegmentNumber};
 use stratum_net::{Handler, Peers};
 use stratum_types::LogId;
+use tokio::sync::watch;
 
 use self::backfill::{Keeper, Throttle};
 pub(crate) use self::segment::{Phase, Progress, Refusal, SegmentCopy};
-use crate::storage::{Storage, Write};
+use crate::storage::{Loss, Storage, Write};
 
 pub(crate) struct Copies {
     pub peers: Peers,
     pub storage: Storage,
     throttle: Throttle,
     logs: Mutex<BTreeMap<LogId, LogCopies>>,
+    losses: watch::Sender<BTreeMap<LogId, Loss>>,
 }
 
 #[derive(Default)]
@@ -40,7 +43,8 @@ struct LogCopies {
 impl Copies {
     pub fn new(peers: Peers, storage: Storage, backfill_bytes_per_second: u64) -> Arc<Self> {
         let throttle = Throttle::new(peers.host(), backfill_bytes_per_second);
-        Arc::new(Self { peers, storage, throttle, logs: Mutex::default() })
+        let losses = watch::Sender::new(storage.losses());
+        Arc::new(Self { peers, storage, throttle, logs: Mutex::default(), losses })
     }
 
     pub fn serve(self: &Arc<Self>) -> [Handler; 3] {
@@ -62,6 +66,9 @@ impl Copies {
         let load = || {
             let copy = SegmentCopy::load(id, self.storage.clone(), keeper.clone());
             chain.iter().for_each(|chain| copy.follow(chain));
+            if self.is_quarantined(id.log) {
+                copy.close();
+            }
             Arc::new(copy)
         };
         segments.entry(id.segment).or_insert_with(load).clone()
@@ -73,6 +80,9 @@ impl Copies {
         let rank = |chain: &Chain| (chain.live().number, chain.trimmed());
         if copies.chain.as_ref().is_some_and(|known| rank(known) >= rank(&chain)) {
             return;
+        }
+        if self.is_keeper(&chain) {
+            self.identify_segments(log, &chain);
         }
         let earlier = copies.chain.replace(chain.clone());
         copies.segments.values().for_each(|copy| copy.follow(&chain));

@@ -33,7 +33,7 @@ pub(crate) enum Phase {
     Open,
     /// From the moment a seal is received, though it may not be durable yet.
     Sealed,
-    /// The chain has recorded its end.
+    /// The chain has recorded its end, or the log is quarantined.
     Ended,
 }
 
@@ -207,6 +207,12 @@ impl SegmentCopy {
         if let Some(segment) = chain.segment(self.id.segment) {
             self.raise_committed(&mut received, chain.kept(segment).end);
         }
+    }
+
+    /// Takes no more records, from a sequencer or a repair.
+    pub(super) fn close(&self) {
+        let _unchanging = self.received.lock();
+        self.enter(Phase::Ended);
     }
 
     fn progress(&self) -> Progress {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use stratum_types::NodeId;
 
@@ -36,19 +37,25 @@ impl Native {
             && !self.is_down(self.roster.sequencer)
     }
 
-    /// Asks the sequencer's node, which knows first, or failing that whoever can be reached.
+    /// Asks the sequencer's node, which knows first, or failing that whoever can be reached and is
+    /// no stranger.
     async fn await_commit(&self) {
+        let is_known = |node, life| self.roster.standing(node, life) != Standing::Stranger;
         let mut sources: Vec<NodeId> = self.reachable_peers().collect();
+        sources.retain(|&node| self.peers().incarnation(node).is_none_or(|it| is_known(node, it)));
         if sources.is_empty() {
             return std::future::pending().await;
         } else if sources.contains(&self.roster.sequencer) {
             sources = vec![self.roster.sequencer];
         }
         let request = AwaitCommit { loglet: self.copy.id, known: self.copy.committed() };
-        let ask = |source| self.peers().call(source, &request, 2 * AWAIT_TIME_MAX);
+        let ask =
+            |node| self.peers().call(node, &request, 2 * AWAIT_TIME_MAX).map(move |it| (node, it));
         let mut replies: FuturesUnordered<_> = sources.into_iter().map(ask).collect();
-        while let Some(reply) = replies.next().await {
-            if let Ok(committed) = reply {
+        while let Some((node, reply)) = replies.next().await {
+            if let Ok((life, committed)) = reply
+                && is_known(node, life)
+            {
                 self.host().mark("native.commit_polled");
                 return self.copy.learn_committed(committed);
             }

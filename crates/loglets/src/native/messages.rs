@@ -26,7 +26,7 @@ message!(Forward, "native.forward", Data, replied with Forwarded);
 message!(Store, "native.store", Data);
 message!(Relayed, "native.relayed", Data);
 message!(Ack, "native.ack", Control);
-message!(AwaitCommit, "native.await_commit", Control, replied with Offset);
+message!(AwaitCommit, "native.await_commit", Control, replied with (Incarnation, Offset));
 message!(CheckTail, "native.check_tail", Control, replied with (Incarnation, Option<Progress>));
 message!(Survey, "native.survey", Control, replied with Outlook);
 message!(Seal, "native.seal", Control, replied with (Incarnation, Progress));

@@ -10,6 +10,7 @@ use stratum_types::{Incarnation, NodeId};
 
 use super::handle::Native;
 use super::messages::{Repair, Seal};
+use super::roster::Standing;
 use super::survey::Outlooks;
 use crate::copies::Progress;
 use crate::words::list;
@@ -51,7 +52,16 @@ impl Native {
         let request = Seal(self.copy.id);
         let ask = |node| self.peers().call(node, &request, CALL_TIME_MAX).map(move |it| (node, it));
         let mut replies: FuturesUnordered<_> = self.roster.nodes().map(ask).collect();
-        let (mut sealed, mut answers, mut committed) = (Sealed::new(), 0, self.copy.committed());
+        let (mut sealed, mut answers, mut committed) = (Sealed::new(), 0, Offset::ZERO);
+        // A disk that the segment did not record has no say in its end, even if it is this node's.
+        let is_believed = |node, life| {
+            matches!(evidence, Evidence::WhateverIsLeft)
+                || self.roster.standing(node, life) != Standing::Stranger
+        };
+        let me = self.peers().identity();
+        if !self.roster.contains(me.node) || is_believed(me.node, me.incarnation) {
+            committed = self.copy.committed();
+        }
         loop {
             let witnesses = sealed.iter().map(|(node, (life, _))| (*node, *life));
             let enough = match evidence {
@@ -75,6 +85,8 @@ impl Native {
             }
             match replies.next().await {
                 Some((node, Ok((life, progress)))) => {
+                    let nothing = Progress { tail: Offset::ZERO, committed: Offset::ZERO };
+                    let progress = if is_believed(node, life) { progress } else { nothing };
                     committed = committed.max(progress.committed);
                     answers += 1;
                     sealed.insert(node, (life, progress));

@@ -118,11 +118,12 @@ impl Service {
 
     fn await_commit(&self, request: AwaitCommit, responder: Responder<AwaitCommit>) {
         let (host, copy) = (self.copies.host().clone(), self.copies.of(request.loglet));
+        let life = self.life();
         self.reply_later(responder, async move {
             let mut committed = copy.watch_committed();
             let _ =
                 host.timeout(AWAIT_TIME_MAX, committed.wait_for(|it| *it > request.known)).await;
-            Some(copy.committed())
+            Some((life, copy.committed()))
         });
     }
 

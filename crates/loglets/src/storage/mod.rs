@@ -18,10 +18,12 @@ mod state;
 mod upkeep;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use stratum_host::{Host, Task};
 use stratum_log::{LogletId, Offset, Record, SegmentNumber};
 use stratum_types::{DataOwner, DiskId, LogId, NodeId};
@@ -43,6 +45,29 @@ pub enum Write {
     /// Drops the records written so far to this log's segments before `before`. Unlike trimmed
     /// ones they count as missing and may be written again. Summaries stay as they are.
     Forget { log: LogId, before: SegmentNumber },
+    /// Says which of the chain's segments this loglet is.
+    Identify { loglet: LogletId, fingerprint: u32 },
+    /// Is kept for as long as the disk is.
+    Quarantine(Loss),
+}
+
+/// Records that were committed, and that the chain does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Loss {
+    pub loglet: LogletId,
+    pub from: Offset,
+    pub until: Offset,
+}
+
+impl std::fmt::Display for Loss {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { loglet: LogletId { log, segment }, from, until } = self;
+        write!(
+            f,
+            "{log} has lost entries that were committed: {from} to {until} of segment {segment}; \
+             see \"Lost entries\" in docs/runbook.md"
+        )
+    }
 }
 
 /// What is durable of one loglet. No field goes back while the [`DiskId`] stays the same.
@@ -130,6 +155,14 @@ impl Storage {
 
     pub fn summary(&self, loglet: LogletId) -> Summary {
         self.shared.state.lock().ledger.summary(loglet)
+    }
+
+    pub fn fingerprint(&self, loglet: LogletId) -> Option<u32> {
+        self.shared.state.lock().ledger.fingerprint(loglet)
+    }
+
+    pub fn losses(&self) -> BTreeMap<LogId, Loss> {
+        self.shared.state.lock().ledger.losses()
     }
 
     /// The records from `from` up to `until`, the first that is not held, or `bytes_max`; but at

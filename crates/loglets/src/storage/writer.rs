@@ -23,6 +23,8 @@ pub fn submit(shared: &Shared, write: Write, on_durable: OnDurable) {
         }
         Write::Seal { loglet } => (Change::Seal { loglet }, None),
         Write::Trim { loglet, before } => (Change::Trim { loglet, before }, None),
+        Write::Identify { loglet, fingerprint } => (Change::Identify { loglet, fingerprint }, None),
+        Write::Quarantine(loss) => (Change::Quarantine(loss), None),
         Write::Forget { log, before } => {
             let loglet = LogletId { log, segment: before };
             (Change::Forget { loglet, written_before: Address::default() }, None)

@@ -9,5 +9,6 @@ mod disks;
 mod distant;
 mod etcd;
 mod failover;
+mod losses;
 mod relays;
 mod seals;

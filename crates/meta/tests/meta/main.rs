@@ -11,3 +11,4 @@ mod registers;
 mod relays;
 mod restarts;
 mod sockets;
+mod strangers;

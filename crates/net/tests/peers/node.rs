@@ -8,8 +8,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Host;
 use stratum_host::sim::Sim;
-use stratum_net::{CallError, Handler, Health, Identity, Lane, Message, Peers, Request};
-use stratum_types::{BootId, DiskId, Incarnation, NodeId};
+use stratum_net::{
+    Affiliation, CallError, Handler, Health, Identity, Lane, Message, Peers, Request,
+};
+use stratum_types::{BootId, DataOwner, DiskId, Incarnation, NodeId};
 
 pub const N1: NodeId = NodeId(1);
 pub const N2: NodeId = NodeId(2);
@@ -53,10 +55,21 @@ pub struct Node {
 
 impl Node {
     pub async fn start(host: Host, cluster: &str, node: NodeId, address: &str) -> Self {
+        Self::start_with(host, cluster, "secret", node, address).await
+    }
+
+    pub async fn start_with(
+        host: Host,
+        cluster: &str,
+        secret: &str,
+        node: NodeId,
+        address: &str,
+    ) -> Self {
+        let affiliation = Affiliation::new(DataOwner::blank(node), secret.as_bytes());
         let incarnation = Incarnation { disk: DiskId(0), boot: BootId(host.random()) };
         let identity =
             Identity { cluster: cluster.into(), node, incarnation, address: address.into() };
-        let peers = Peers::start(host, identity, address).await.unwrap();
+        let peers = Peers::start_as(host, identity, affiliation, address).await.unwrap();
         let parcels = Arc::new(Mutex::new(Vec::new()));
         let arrived = parcels.clone();
         let echo = peers.serve(|_, Echo(number), responder| responder.reply(&number));

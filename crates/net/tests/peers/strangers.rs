@@ -1,6 +1,7 @@
 //! Callers that have no business here.
 
 use stratum_net::{CallError, Health};
+use stratum_types::ClusterId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::node::{N1, N2, N3, Node, Parcel, ms, pair};
@@ -36,6 +37,34 @@ fn a_node_of_another_cluster_is_neither_heard_nor_believed() {
         stranger.until(N2, Health::Silent).await;
         assert!(n2.parcels.lock().is_empty());
         n1.echo(N2).await.unwrap();
+    });
+}
+
+#[test]
+fn a_node_with_another_secret_is_told_so() {
+    pair(async |sim, _n1, _n2| {
+        let n3 = Node::start_with(sim.machine("n3").boot(), "ours", "typo", N3, "n3:7000").await;
+        n3.peers.set_address(N2, "n2:7000".into());
+        assert_eq!(n3.echo(N2).await, Err(CallError::Unreachable(N2)));
+        assert!(n3.peers.refusal_by(N2).unwrap().contains("`secret`"));
+    });
+}
+
+#[test]
+fn a_connection_between_blank_nodes_goes_on_only_if_they_join_the_same_cluster() {
+    pair(async |sim, n1, n2| {
+        n1.echo(N2).await.unwrap();
+        assert!(n1.peers.owner().join(ClusterId(1)));
+        assert_eq!(n1.echo(N2).await, Err(CallError::Unanswered(N2)));
+
+        let is_same = sim.chance(0.5);
+        assert!(n2.peers.owner().join(ClusterId(if is_same { 1 } else { 2 })));
+        n1.peers.send(N2, &Parcel::new(1, 1));
+        n2.peers.send(N1, &Parcel::new(1, 1));
+        assert_eq!(n1.echo(N2).await.is_ok(), is_same);
+        sim.sleep(ms(2000)).await;
+        assert_eq!([&n1, &n2].map(|it| it.parcels.lock().len()), [usize::from(is_same); 2]);
+        assert_eq!(n1.peers.refusal_by(N2).is_none(), is_same);
     });
 }
 

@@ -8,6 +8,7 @@ mod documents;
 mod fencing;
 mod fuzz;
 mod hot_key;
+mod identity;
 mod import;
 mod java;
 mod json;

@@ -146,6 +146,18 @@ impl FileSystem {
         }
     }
 
+    pub(super) fn with_files_of(&self, other: &Self, is_swapped: impl Fn(&Path) -> bool) -> Self {
+        let mut mixed = self.clone();
+        mixed.folders.extend(other.folders.iter().cloned());
+        mixed.names.retain(|path, _| !is_swapped(path));
+        for (path, id) in other.names.iter().filter(|(path, _)| is_swapped(path)) {
+            mixed.last_id += 1;
+            mixed.inodes.insert(mixed.last_id, other.inodes[id].clone());
+            mixed.names.insert(path.clone(), mixed.last_id);
+        }
+        mixed.settled()
+    }
+
     pub fn sizes(&self) -> Vec<(PathBuf, u64)> {
         self.names.iter().map(|(path, id)| (path.clone(), self.inodes[id].cached.size())).collect()
     }

@@ -22,6 +22,13 @@ use crate::{Disk, File};
 #[derive(Clone, Default)]
 pub struct DiskCopy(pub(super) FileSystem);
 
+impl DiskCopy {
+    /// This copy with the files of `other` in place of its own, wherever `is_swapped`.
+    pub fn with_files_of(&self, other: &Self, is_swapped: impl Fn(&Path) -> bool) -> Self {
+        Self(self.0.with_files_of(&other.0, is_swapped))
+    }
+}
+
 /// A machine's files, and the faults set on them.
 pub(super) struct Drive {
     pub files: FileSystem,

@@ -7,8 +7,8 @@ use stratum_log::{LogletId, Offset, SegmentNumber};
 use stratum_types::LogId;
 
 use super::earlier_than;
-use crate::storage::Summary;
 use crate::storage::format::Address;
+use crate::storage::{Loss, Summary};
 
 /// What a write does to the ledger.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -30,6 +30,11 @@ pub enum Change {
         loglet: LogletId,
         written_before: Address,
     },
+    Identify {
+        loglet: LogletId,
+        fingerprint: u32,
+    },
+    Quarantine(Loss),
 }
 
 impl Change {
@@ -37,7 +42,9 @@ impl Change {
         let (Self::Advance { loglet, .. }
         | Self::Seal { loglet }
         | Self::Trim { loglet, .. }
-        | Self::Forget { loglet, .. }) = self;
+        | Self::Forget { loglet, .. }
+        | Self::Identify { loglet, .. }
+        | Self::Quarantine(Loss { loglet, .. })) = self;
         *loglet
     }
 }
@@ -56,12 +63,14 @@ struct Progress {
     committed: Offset,
     /// Chunks before this address are dead, though they may still lie in a file that is in use.
     forgotten_before: Address,
+    fingerprint: Option<u32>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Bounds {
     sealed_through: Option<SegmentNumber>,
     trimmed_before: (SegmentNumber, Offset),
+    loss: Option<Loss>,
 }
 
 impl Bounds {
@@ -95,6 +104,14 @@ impl Ledger {
                     progress.forgotten_before = progress.forgotten_before.max(written_before);
                 }
             }
+            Change::Identify { loglet, fingerprint } => {
+                let progress = self.loglets.entry(loglet).or_default();
+                progress.fingerprint = progress.fingerprint.max(Some(fingerprint));
+            }
+            Change::Quarantine(loss) => {
+                let bounds = self.logs.entry(loss.loglet.log).or_default();
+                bounds.loss = bounds.loss.max(Some(loss));
+            }
         }
     }
 
@@ -107,6 +124,14 @@ impl Ledger {
 
     pub fn trimmed(&self, loglet: LogletId) -> Offset {
         self.bounds(loglet.log).trimmed(loglet.segment)
+    }
+
+    pub fn fingerprint(&self, loglet: LogletId) -> Option<u32> {
+        self.progress(loglet).fingerprint
+    }
+
+    pub fn losses(&self) -> BTreeMap<LogId, Loss> {
+        self.logs.iter().filter_map(|(&log, bounds)| Some((log, bounds.loss?))).collect()
     }
 
     pub fn forgotten_before(&self, loglet: LogletId) -> Address {

@@ -47,7 +47,10 @@ impl State {
                 self.index.remove_loglets(earlier_than(loglet), written_before);
                 self.cache.forget_durable_loglets(earlier_than(loglet));
             }
-            Change::Advance { .. } | Change::Seal { .. } => {}
+            Change::Advance { .. }
+            | Change::Seal { .. }
+            | Change::Identify { .. }
+            | Change::Quarantine(_) => {}
         }
         self.ledger.summary(change.loglet())
     }

@@ -51,9 +51,20 @@ pub(super) fn of(Overview { nodes, .. }: &Overview) -> Vec<Finding> {
         advice,
     );
 
+    let has_lost: Test = |it| !it.disk.lost_entries.is_empty();
+    let losses = those(has_lost)
+        .flat_map(|it| it.disk.lost_entries.iter().map(|loss| format!("{}: {loss}", it.member.id)));
+    let lost = Warning.about(
+        "nodes",
+        &ids(has_lost),
+        ["holds acknowledged writes that the cluster has LOST", "hold acknowledged writes that the cluster has LOST"],
+        "More disks went back than `rollbacks_tolerated`. Copy its data folder before you empty it.",
+    );
+
     let is_replaced: Test = |it| it.member.state == MemberState::Lost && is_idle(it);
     let is_draining: Test = |it| it.member.state == MemberState::Draining;
     let findings = [
+        lost.map(|it| it.with(losses)),
         silent,
         failed.map(|it| it.with(why)),
         filling.map(|it| it.with(fullest.iter().map(|(used, node)| format!("{node}: {used}% used")))),

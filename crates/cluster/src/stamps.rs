@@ -18,13 +18,14 @@ const RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// What one stamp is on, and where it is kept.
 struct Stamped {
     path: PathBuf,
-    /// The shard, for a store.
+    /// "data" for the folder, and the shard for a store.
     subject: String,
 }
 
 enum Found {
     Missing,
-    /// It is written again, since to be both damaged and foreign takes two accidents.
+    /// It is written again, since to be both damaged and foreign takes two accidents. An
+    /// operator empties a stamp to vouch for a store.
     Damaged,
     Sound,
 }

@@ -109,7 +109,7 @@ fn a_node_that_returns_with_writes_that_were_lost_raises_an_alarm_until_it_is_em
         await_in_status(&cluster, N2, "n1 holds acknowledged writes that the cluster has LOST");
         let says = |path| format!("{:?}", cluster.admin_at(N1).get_text(path));
         assert!(comes_true(|| says("/healthz").contains("s1 has lost entries")));
-        assert!(says("/metrics").contains("stratum_shards_with_lost_entries 1"));
+        assert!(says("/metrics").contains("stratum_shards_with_lost_entries{} 1"));
     }
     cluster.wipe(N1).unwrap();
     cluster.restart(N1).unwrap();

@@ -225,6 +225,8 @@ fn a_split_that_is_caught_half_way_loses_no_rows_and_holds_no_log() {
     cluster.kill(replicas[1]);
     let kept = cluster.folder().join("kept");
     copy(&store(&cluster, replicas[1]), &kept);
+    // Or else only the node that it came from would take it.
+    fs::write(kept.join("stamp"), "").unwrap();
     restart(&mut cluster, &replicas[..2]);
     eventually(|| {
         ensure!(

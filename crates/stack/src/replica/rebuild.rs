@@ -100,7 +100,8 @@ impl Rebuild<'_> {
         }
         let replaying =
             move |replica: &Replica| replica.replay(view, &entries[(at - from) as usize..], until);
-        self.loaded = self.unblock(replaying).await?.map(|view| (view, earlier + bytes));
+        let replayed = self.replica.isolate(replaying).await?;
+        self.loaded = replayed.map(|view| (view, earlier + bytes));
         Ok(self.loaded.is_some())
     }
 

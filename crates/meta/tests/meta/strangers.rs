@@ -5,7 +5,7 @@ use stratum_meta::AdminError;
 
 use crate::cluster::{Cluster, for_seeds, ids, millis};
 
-/// Founds a store that has had many leaders, and empties every node. Returns the disk that n5 had.
+/// Founds a store that has had many leaders, and empties n1 to n6. Returns the disk that n5 had.
 async fn found_and_wipe(cluster: &Cluster) -> DiskCopy {
     cluster.found(5).await;
     for heir in ids(1..=5) {
@@ -13,8 +13,8 @@ async fn found_and_wipe(cluster: &Cluster) -> DiskCopy {
     }
     cluster.put(5, "k", "theirs").await.unwrap();
     let disk = cluster.machine(5).copy_disk();
-    (1..=cluster.size).for_each(|node| cluster.machine(node).wipe());
-    for node in 1..=cluster.size {
+    (1..=cluster.size.min(6)).for_each(|node| cluster.machine(node).wipe());
+    for node in 1..=cluster.size.min(6) {
         cluster.boot(node).await;
     }
     disk
@@ -38,6 +38,18 @@ fn a_stranger_that_starts_first_leads_no_blank_node_astray() {
         cluster.until_caught_up([1, 2, 3, 4, 6]).await;
         assert_eq!(cluster.read(6, "k").await.unwrap().value, "ours");
         assert!(cluster.read(5, "k").await.is_err());
+    });
+}
+
+#[test]
+fn a_cluster_is_founded_again_while_a_node_of_the_last_runs_on() {
+    for_seeds(0..10, 7, async |cluster| {
+        found_and_wipe(&cluster).await;
+        cluster.sim.sleep(millis(3000)).await;
+        cluster.on(1, async |meta| meta.found(ids(1..=5), vec![]).await).await.unwrap();
+        cluster.until_caught_up(1..=6).await;
+        cluster.put(6, "k", "ours").await.unwrap();
+        assert!(cluster.read(7, "k").await.is_err());
     });
 }
 

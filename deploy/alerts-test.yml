@@ -22,3 +22,18 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: a has 10% of its disk left, description: "See docs/runbook.md#a-full-disk."}
+  - interval: 1m
+    input_series: # s1 moves from a to b; s2 stalls; the only node of s3 dies
+      - {series: 'stratum_cluster_shards{cluster="k", instance="a"}', values: 3x20}
+      - {series: 'stratum_shard_serving{cluster="k", instance="a", shard="s1"}', values: 1x4 0x15}
+      - {series: 'stratum_shard_serving{cluster="k", instance="b", shard="s1"}', values: 0x3 1x16}
+      - {series: 'stratum_shard_serving{cluster="k", instance="a", shard="s2"}', values: 1x9 0x10}
+      - {series: 'stratum_shard_serving{cluster="k", instance="c", shard="s3"}', values: 1x9 stale}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: StratumShardDown}
+      - {eval_time: 8m, alertname: StratumShardDown}
+      - eval_time: 12m
+        alertname: StratumShardDown
+        exp_alerts:
+          - exp_labels: {cluster: k, severity: critical}
+            exp_annotations: {summary: 2 shards are served by no node, description: "`stratum status` says why. See docs/runbook.md#a-shard-that-has-stalled."}

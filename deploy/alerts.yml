@@ -3,12 +3,12 @@ groups:
   - name: stratum
     rules:
       - alert: StratumShardDown
-        expr: count by (cluster) (stratum_shards_down > 0)
+        expr: max by (cluster) (stratum_cluster_shards) - sum by (cluster) (max by (cluster, shard) (stratum_shard_serving)) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} nodes have a shard that they cannot use"
-          description: "`stratum status` says whether it is down for all, and what is awaited. See docs/runbook.md#a-lost-majority."
+          summary: "{{ $value }} shards are served by no node"
+          description: "`stratum status` says why. See docs/runbook.md#a-shard-that-has-stalled."
       - alert: StratumMetaStoreDown
         expr: max by (cluster) (stratum_meta_caught_up) == 0
         for: 1m

@@ -51,9 +51,7 @@ impl<D: Database> Directory<D> for Node {
     }
 
     async fn remove(&self, name: &str, id: DatasetId) -> Result<(), Failure> {
-        let erase = |record: Option<Option<Dataset>>| (record??.id == id).then_some(None);
-        let key = Key::Dataset { database: D::NAME, name };
-        self.update(key, erase).await.map(drop).map_err(unavailable)
+        self.remove_dataset(D::NAME, name, id).await.map_err(unavailable)
     }
 
     async fn refresh(&self) -> Result<(), Failure> {

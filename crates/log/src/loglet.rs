@@ -22,6 +22,11 @@ pub trait Loglet: Send + Sync {
     /// `seal` can return. It keeps up with the loglet by itself.
     fn committed(&self) -> watch::Receiver<Offset>;
 
+    /// Whether this node has received records beyond that.
+    fn has_uncommitted(&self) -> bool {
+        false
+    }
+
     /// One or more records from the start of `range`, about `bytes_max` of them at most. The
     /// range must be committed, or lie inside the end that the chain records.
     async fn read(

@@ -2,7 +2,7 @@
 
 use stratum_types::wire::Wire;
 
-use crate::{DatasetId, Fault, Place, Txn};
+use crate::{DatasetId, DatasetState, Fault, Place, Txn, View};
 
 /// A deterministic state machine, and nothing more: it knows of no log, peer, disk or crash.
 ///
@@ -10,7 +10,8 @@ use crate::{DatasetId, Fault, Place, Txn};
 pub trait Database: Send + Sync + 'static {
     /// Marks this database's entries and keys, so it never changes.
     const NAME: &'static str;
-    /// Whether it is spread over shards by hash. If so, the last three methods let those split.
+    /// Whether it is spread over shards by hash. If so, the last four methods let those split, and
+    /// be restored.
     const IS_SHARDED: bool = false;
 
     type Command: Wire;
@@ -56,6 +57,13 @@ pub trait Database: Send + Sync + 'static {
     /// halves, and later deletes these from the half that does not own them.
     fn hash_in_key(_key: &[u8]) -> Option<(DatasetId, usize)> {
         None
+    }
+
+    /// A restore lists a dataset as its restored shards describe it here. A database that
+    /// [annotates](crate::Directory::annotate) or [removes](crate::Directory::remove) datasets
+    /// needs this, or it may get notes and datasets from shortly before or after the moment.
+    fn dataset_state(_view: &View, _dataset: DatasetId) -> Result<DatasetState, Fault> {
+        Ok(DatasetState::default())
     }
 }
 

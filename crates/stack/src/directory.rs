@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use stratum_types::LogId;
 
-use crate::{Condition, Database, Failure, FailureKind, Handle, Place};
+use crate::{Condition, Database, Failure, FailureKind, Handle, Place, WallTime};
 
 /// An heir begins within moments of its parent's refusing, unless it needs a snapshot.
 const HEIR_WAIT_MAX: Duration = Duration::from_millis(200);
@@ -83,9 +83,23 @@ pub struct Dataset {
     /// An earlier one had this name. That was removed before this one's ID was given out.
     #[serde(default)]
     pub is_successor: bool,
+    #[serde(default)]
+    pub created_at: WallTime,
     /// The database's own.
     #[serde(default)]
     pub notes: Vec<u8>,
+}
+
+/// What one shard's own state says of a dataset. Where shards differ, the greatest is the newest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DatasetState {
+    pub is_dropped: bool,
+    /// Grows with each change of the notes.
+    pub revision: u64,
+    /// No command for the dataset has changed anything here, so it may not have existed yet.
+    pub is_untouched: bool,
+    /// The [`Dataset::notes`] that go with this state, unless any do.
+    pub notes: Option<Vec<u8>>,
 }
 
 /// The part of a dataset whose hashes lie in `first_hash..=last_hash`.
@@ -115,7 +129,8 @@ impl Dataset {
             last_hash: (boundary(index + 1) - 1) as u64,
             shard,
         });
-        Self { id, ranges: ranges.collect(), is_successor: false, notes: Vec::new() }
+        let (is_successor, created_at, notes) = Default::default();
+        Self { id, ranges: ranges.collect(), is_successor, created_at, notes }
     }
 
     /// With the hashes of `parent` from `first_hash` up given to `heir`, if it still has them.

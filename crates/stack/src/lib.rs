@@ -25,7 +25,7 @@ pub mod testing;
 
 pub use context::{Context, TrimPin};
 pub use database::{Abort, Answer, Database};
-pub use directory::{Dataset, DatasetId, Directory, Doors, HashRange};
+pub use directory::{Dataset, DatasetId, DatasetState, Directory, Doors, HashRange};
 pub use entry::{Addressed, Entry, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};
 pub use feed::{Feed, Played};

@@ -168,7 +168,8 @@ impl ScratchCluster {
     /// Fails unless every replica of every shard answers with the same digest.
     pub fn verify(&self) -> anyhow::Result<()> {
         let verified: Verified = self.admin().post("/v1/verify", &())?;
-        ensure!(verified.ok, "the replicas were not seen to agree: {:?}", verified.shards);
+        let is_unanimous = verified.ok && verified.shards.iter().all(|it| it.is_unanimous());
+        ensure!(is_unanimous, "the replicas were not seen to agree: {:?}", verified.shards);
         Ok(())
     }
 

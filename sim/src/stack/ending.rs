@@ -73,7 +73,8 @@ impl StackSystem {
     async fn verify(&self) -> Result<(), String> {
         let node =
             self.stage.node(*self.site.sim.pick(&self.site.nodes)).ok_or("a node is down")?;
-        let failed = node.verify().await.into_iter().find(|it| !it.ok && !self.is_tie(it));
+        let failed =
+            node.verify().await.into_iter().find(|it| !it.is_unanimous() && !self.is_tie(it));
         failed.map_or(Ok(()), |verification| Err(format!("{verification:?}")))
     }
 

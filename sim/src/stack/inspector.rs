@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use stratum_host::Instant;
 use stratum_stack::{Context, Fault, Layer, Position, Tag, View};
 use stratum_types::{LogId, NodeId};
 
@@ -21,6 +22,8 @@ pub struct Inspector {
     pub context: Context<Self>,
     pub shard: LogId,
     pub digests: Digests,
+    /// Until then the replica applies nothing, as if one entry took that long.
+    pub stuck_until: Mutex<Instant>,
 }
 
 impl Inspector {
@@ -56,6 +59,10 @@ impl Layer for Inspector {
     fn load(&self, view: &View) -> Result<(), Fault> {
         self.compare(view);
         Ok(())
+    }
+
+    fn hold(&self, _: Position) -> Option<Instant> {
+        Some(*self.stuck_until.lock()).filter(|&until| self.context.host().now() < until)
     }
 
     fn played(&self, view: &View) {

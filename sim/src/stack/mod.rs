@@ -14,6 +14,7 @@
 //! splits     an operator who splits shards, in runs of their own
 //! tables     a table with a feed, an index and rows that expire, in runs of their own
 //! upkeep     repairs, drains and a controller that is struck at each step, in runs of their own
+//! status     what an operator is told of a quiet cluster in trouble, in runs of their own
 //! ending     what must hold once the faults stop
 //! ```
 
@@ -28,6 +29,7 @@ mod namespace;
 mod node;
 mod operator;
 mod splits;
+pub mod status;
 mod stores;
 mod table;
 mod tables;

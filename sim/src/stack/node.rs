@@ -116,6 +116,7 @@ impl StackSystem {
             context,
             shard,
             digests,
+            stuck_until: Mutex::default(),
         });
         if self.has_splits {
             return Splits::serve_all(layers);

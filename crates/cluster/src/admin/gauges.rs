@@ -1,13 +1,25 @@
 //! The metrics that say how a node is, and not what it has done. They are what alerts look at.
 
+use stratum_host::Gauge;
+use stratum_types::LogId;
+
 use crate::Node;
 
 impl Node {
+    /// A shard serves if this is 1 on any node. It stays at 0 once the shard has left this one.
+    pub(crate) fn serving_gauge(&self, shard: LogId) -> Gauge {
+        let help = "1 if this node can serve the shard, which has not stalled";
+        self.host().metrics().labelled("shard", shard).gauge("shard_serving", help)
+    }
+
     /// Call it before each scrape. It asks no other node.
     pub fn set_gauges(&self) {
         let set =
             |name, help, value: u64| _ = self.host().metrics().gauge(name, help).set(value as i64);
         let (own, meta) = (self.reports(), self.meta().status());
+        for (&shard, report) in &own.shards {
+            self.serving_gauge(shard).set(report.is_serving(self.runs_stack(shard)).into());
+        }
         let shards = || own.shards.values();
         let playing = || shards().filter_map(|it| it.playing.as_ref());
         let down = shards().filter(|it| it.outage.is_some()).count();

@@ -26,15 +26,17 @@ impl Node {
         }
         try_join_all(self.wanted_shards().into_iter().map(|(shard, replicas)| async move {
             let checked = self.check_shard(shard, replicas.contains(&self.id())).await;
-            checked.map_err(|why| format!("{shard}: {why}"))
+            let outage = || self.hosted_shard(shard)?.outage();
+            checked
+                .and_then(|()| outage().map_or(Ok(()), Err))
+                .map_err(|why| format!("{shard}: {why}"))
         }))
         .await
         .map(drop)
     }
 
     pub(super) async fn check_shard(&self, shard: LogId, is_replica: bool) -> Result<(), String> {
-        let hosted =
-            self.hosted().borrow().get(&shard).cloned().ok_or("its log is being opened")?;
+        let hosted = self.hosted_shard(shard).ok_or("its log is being opened")?;
         let status = hosted.log.status();
         if !status.current {
             return Err(status.awaiting.unwrap_or_default());

@@ -64,7 +64,7 @@ impl Node {
     }
 
     fn figures(&self, shard: LogId) -> Option<ReplicaFigures> {
-        let hosted = self.hosted().borrow().get(&shard)?.clone();
+        let hosted = self.hosted_shard(shard)?;
         let replica = hosted.replica.ok()??;
         let applied = replica.condition().borrow().view().ok()?.position();
         let observer = replica.layer::<Observe>();

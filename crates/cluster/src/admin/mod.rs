@@ -11,6 +11,7 @@ mod orders;
 mod recovery;
 mod status;
 mod switching;
+mod verification;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -19,10 +20,10 @@ use stratum_net::Handler;
 pub use self::founding::Founding;
 pub use self::inspection::{LevelFigures, ReplicaFigures};
 pub use self::membership::{Admission, Applicant, Member, MemberState};
-pub use self::orders::Verification;
-pub(crate) use self::orders::{Order, Task};
+pub(crate) use self::orders::{Done, Order, Task};
 pub use self::recovery::Recovered;
 pub use self::status::{NodeStatus, Overview, ReplicaStatus, ShardStatus};
+pub use self::verification::Verification;
 use crate::Node;
 use crate::map::{Key, Map};
 

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stratum_layers::checksum::Checksum;
 use stratum_log::{Change, SegmentNumber};
 use stratum_net::{Handler, Message, Request};
-use stratum_stack::FailureKind;
+use stratum_stack::{DatasetId, DatasetState, FailureKind};
 use stratum_types::{LogId, NodeId, Position};
 
+use super::recovery::PROBE_WAIT;
 use super::{AdminError, unavailable};
+use crate::Node;
 use crate::split::Errand;
-use crate::{Node, Purpose};
 
 /// Long enough to digest a large store. A node that dies is given up on much sooner.
 const ORDER_WAIT: Duration = Duration::from_secs(600);
@@ -35,19 +35,23 @@ pub(crate) enum Task {
         /// Its word counts only if it has heard of this segment.
         since: SegmentNumber,
     },
-    /// Succeeds if the node could answer a linearizable read.
+    /// Succeeds if the node could answer a linearizable read, and its replica has taken a write.
     Probe,
     /// The steps of [`super::recovery`].
     PlayOut,
     SkipGap,
     Split(Errand),
+    /// Of the database with this name.
+    DescribeDatasets(String, Vec<DatasetId>),
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Done {
     Plainly,
-    Verified(Verification),
+    /// Each replica's digest at that position, if it gave one.
+    Verified(Position, BTreeMap<NodeId, Option<String>>),
     At(Position),
+    Datasets(Vec<DatasetState>),
 }
 
 impl Message for Order {
@@ -56,17 +60,6 @@ impl Message for Order {
 
 impl Request for Order {
     type Reply = Result<Done, AdminError>;
-}
-
-/// Each replica's digest of its state at one position.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Verification {
-    pub id: LogId,
-    pub ok: bool,
-    pub position: Position,
-    /// A replica that did not answer is left out.
-    pub digests: BTreeMap<NodeId, String>,
-    pub problem: Option<String>,
 }
 
 impl Node {
@@ -82,23 +75,6 @@ impl Node {
         on: bool,
     ) -> Result<(), AdminError> {
         self.delegate(shard, Task::Switch { layer, on }).await.map(drop)
-    }
-
-    /// Has the replicas of every shard compare their states.
-    pub async fn verify(&self) -> Vec<Verification> {
-        let has_replicas = |(&id, record): (_, &crate::map::ShardRecord)| {
-            matches!(record.purpose, Purpose::Databases(_)).then_some(id)
-        };
-        let shards: Vec<_> = self.map().shards.iter().filter_map(has_replicas).collect();
-        join_all(shards.into_iter().map(|id| async move {
-            let problem = match self.delegate(id, Task::Verify).await {
-                Ok(Done::Verified(verification)) => return verification,
-                other => other.err().map(|why| why.to_string()),
-            };
-            let (position, digests) = Default::default();
-            Verification { id, ok: false, position, digests, problem }
-        }))
-        .await
     }
 
     /// Tries the shard's nodes in turn, this one first, until one is able to answer.
@@ -151,22 +127,12 @@ impl Node {
                 })?;
             }
             Task::Verify => {
+                // One that is still being filled leaves it to the next.
+                replica()?.catch_up().await.map_err(unavailable)?;
                 let checksum =
                     replica()?.layer::<Checksum>().ok_or_else(|| not_here("checksum layer"))?;
                 let verdict = checksum.verify().await;
-                let (ok, position) = (verdict.ok(), verdict.position);
-                let digests = verdict
-                    .digests
-                    .into_iter()
-                    .filter_map(|(node, it)| Some((node, it?)))
-                    .collect();
-                return Ok(Done::Verified(Verification {
-                    id: shard,
-                    ok,
-                    position,
-                    digests,
-                    problem: None,
-                }));
+                return Ok(Done::Verified(verdict.position, verdict.digests));
             }
             Task::Settle { is_replica, since } => {
                 if log()?.chain().live().number < since {
@@ -177,15 +143,22 @@ impl Node {
                     replica()?.flush().await.map_err(unavailable)?;
                 }
             }
-            Task::Probe if self.runs_stack(shard) => {
-                _ = replica()?.catch_up().await.map_err(unavailable)?
+            Task::Probe => {
+                let hosted = self.hosted_shard(shard).ok_or_else(|| not_here("log"))?;
+                let writer = self.runs_stack(shard).then(replica).transpose()?;
+                let probed = self.host().timeout(PROBE_WAIT, hosted.probe(writer.as_ref())).await;
+                let late = |_| Err(hosted.outage().unwrap_or("a probe gets no answer".into()));
+                probed.unwrap_or_else(late).map_err(unavailable)?;
             }
-            Task::Probe => _ = log()?.barrier().await.map_err(unavailable)?,
             Task::PlayOut => {
                 log()?.barrier().await.map_err(unavailable)?;
                 return Ok(replica()?.play_out().await.map_or(Done::Plainly, Done::At));
             }
             Task::Split(errand) => self.run_errand(shard, errand).await?,
+            Task::DescribeDatasets(database, datasets) => {
+                let states = replica()?.dataset_states(&database, datasets).await;
+                return states.map(Done::Datasets).map_err(unavailable);
+            }
             Task::SkipGap => {
                 let start = log()?.chain().live().start;
                 log()?.trim(start).await.map_err(unavailable)?;

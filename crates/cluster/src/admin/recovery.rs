@@ -13,16 +13,17 @@
 //!
 //! If this is cut short the shard is still down, and the same command starts it over.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
 use stratum_log::{Chain, Change, MetaStore, Swap, Versioned};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::orders::{Done, Order, Task};
-use super::{AdminError, Overview, unavailable};
+use super::{AdminError, Overview, ShardStatus, unavailable};
 use crate::map::{Key, Roll, SplitPlan};
 use crate::split::Errand;
 use crate::{Node, Purpose};
@@ -31,7 +32,9 @@ use crate::{Node, Purpose};
 pub(super) const GAP: u64 = 1_000_000_000_000;
 
 /// How long a shard is given to show that it works, so that a failover does not pass for a loss.
-const PROBE_WAIT: Duration = Duration::from_secs(5);
+pub(super) const PROBE_WAIT: Duration = Duration::from_secs(5);
+/// The same, once the others have been recovered.
+const SERVE_WAIT: Duration = Duration::from_secs(20);
 const INQUEST_WAIT: Duration = Duration::from_secs(5);
 /// For nodes to open their logs and stores, once there is a MetaStore again.
 const START_WAIT: Duration = Duration::from_secs(60);
@@ -53,17 +56,17 @@ impl Node {
             self.host().sleep(PROBE_WAIT).await;
             overview = self.overview().await;
         }
-        if overview.meta_store_down.is_none() {
-            let probes = overview.shards.iter_mut().map(async |shard| {
-                shard.down = self.probe(shard.id).await.err().map(|why| why.to_string());
-            });
-            join_all(probes).await;
-        }
+        let probes = overview.shards.iter_mut().map(async |shard| {
+            let failure = self.probe(shard, PROBE_WAIT).await.err();
+            shard.down = failure.map(|why| shard.down.take().unwrap_or(why.to_string()));
+        });
+        join_all(probes).await;
         overview.shards.retain(|shard| shard.down.is_some());
         overview
     }
 
     /// Goes on without whatever is awaited. Acknowledged writes that only it holds are lost.
+    /// It succeeds only once every shard has shown that it serves.
     pub async fn recover(&self) -> Result<Recovered, AdminError> {
         let Overview { meta_store_down, shards, .. } = self.assess_losses().await;
         let gap = |purpose: &Purpose| if matches!(purpose, Purpose::Bare(_)) { 0 } else { GAP };
@@ -82,14 +85,37 @@ impl Node {
             let recovered = join_all(recoveries).await.into_iter();
             shards.extend(recovered.collect::<Result<Vec<_>, AdminError>>()?);
         }
+        self.until_all_serve().await?;
         Ok(Recovered { meta_store: meta_store_down.is_some(), shards })
     }
 
-    async fn probe(&self, shard: LogId) -> Result<(), AdminError> {
-        if self.chain(shard).await?.is_doubted() {
+    async fn until_all_serve(&self) -> Result<(), AdminError> {
+        let shards = self.overview().await.shards;
+        let probes = shards.iter().map(async |shard| {
+            let failure = |why| format!("{} does not serve: {why}; give this again", shard.id);
+            self.probe(shard, SERVE_WAIT).await.map_err(|why| unavailable(failure(why)))
+        });
+        try_join_all(probes).await.map(drop)
+    }
+
+    /// It needs no MetaStore, and succeeds if any of the shard's nodes can serve it.
+    async fn probe(&self, shard: &ShardStatus, patience: Duration) -> Result<(), AdminError> {
+        if self.map().chains.get(&shard.id).is_some_and(Chain::is_doubted) {
             return Err(unavailable("an earlier recovery was cut short"));
         }
-        self.retry_for(PROBE_WAIT, || self.delegate(shard, Task::Probe)).await.map(drop)
+        let mut nodes = BTreeSet::from_iter(shard.replicas.iter().map(|replica| replica.node));
+        nodes.extend(&shard.log_servers);
+        nodes.extend(self.map().shards.get(&shard.id).into_iter().flat_map(|it| &it.replicas));
+        let through_any = || async {
+            let orders = nodes.iter().map(|&node| self.order(node, Order(shard.id, Task::Probe)));
+            let (mut answers, mut first_error) = (FuturesUnordered::from_iter(orders), None);
+            while let Some(answer) = answers.next().await {
+                let Err(why) = answer else { return Ok(()) };
+                first_error.get_or_insert(why);
+            }
+            Err(first_error.unwrap_or_else(|| unavailable("none of its nodes answers")))
+        };
+        self.retry_for(patience, through_any).await
     }
 
     /// The chain of a shard that is down may be an old one, so it is doubted from the start.

@@ -10,11 +10,13 @@ use stratum_types::{LogId, NodeId, Position};
 use super::membership::members_of;
 use super::recovery::GAP;
 use super::{AdminError, unavailable};
-use crate::fleet::{Census, Report};
+use crate::fleet::{Census, Playing, Report};
 use crate::map::{Map, ShardRecord};
 use crate::{DiskHealth, Member, Move, Node, Purpose, ShardLoad};
 
 const REPORT_WAIT: Duration = Duration::from_millis(150);
+/// For a shard that is down. What each of its nodes says is among its problems.
+const REASONS_MAX: usize = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Overview {
@@ -185,15 +187,28 @@ fn why_down(
     reports: &Reports,
     meta_store_down: Option<&str>,
 ) -> Option<String> {
-    let heard = || reports.values();
-    if heard().all(|report| report.outage.is_some()) {
-        let outage = heard().find_map(|report| report.outage.as_deref());
-        let reasons = [outage.unwrap_or("no node has its log open")].into_iter();
-        return Some(reasons.chain(meta_store_down).collect::<Vec<_>>().join("; "));
+    let runs_stack = matches!(shard.purpose, Purpose::Databases(_));
+    // A recovery that was cut short leaves a gap, which only some nodes may have heard of.
+    let is_before_gap = |it: &Playing| it.applied + GAP / 2 <= shard.committed;
+    let serves =
+        |it: &&Report| it.is_serving(runs_stack) && !it.playing.as_ref().is_some_and(is_before_gap);
+    if reports.values().any(serves) {
+        return None;
     }
-    let is_playing = |replica: &ReplicaStatus| shard.committed < replica.applied + GAP / 2;
-    (matches!(shard.purpose, Purpose::Databases(_)) && !shard.replicas.iter().any(is_playing))
-        .then(|| "no replica has a store from which it can play the log".into())
+    let mut reasons = Vec::new();
+    for outage in reports.values().filter_map(|report| report.outage.as_deref()) {
+        if reasons.len() < REASONS_MAX && !reasons.contains(&outage) {
+            reasons.push(outage);
+        }
+    }
+    if reasons.is_empty() {
+        reasons.push(match reports.is_empty() {
+            true => "no node that answers has its log open",
+            false => "no replica that answers has a store from which it can play the log",
+        });
+    }
+    reasons.extend(meta_store_down);
+    Some(reasons.join("; "))
 }
 
 fn datasets_by_shard(map: &Map) -> BTreeMap<LogId, BTreeMap<String, Vec<String>>> {

@@ -9,7 +9,8 @@ use stratum_layers::backup::{Archive, BackupError, Catalog, Recipe, Vault};
 use stratum_stack::WallTime;
 use stratum_types::LogId;
 
-use super::map_copies::{MapCopy, MapHistory, SavedMap};
+use super::datasets::Candidates;
+use super::map_copies::{Epoch, MapCopy, MapHistory, SavedMap};
 
 const SHARDS_AT_ONCE: usize = 4;
 
@@ -17,7 +18,7 @@ type Span = RangeInclusive<WallTime>;
 
 pub struct Contents {
     vault: Vault,
-    maps: Vec<(Span, SavedMap)>,
+    epochs: Vec<Epoch>,
     newest_map_loss: Option<BackupError>,
     shards: BTreeMap<LogId, Catalog>,
 }
@@ -25,31 +26,35 @@ pub struct Contents {
 /// All that it takes to restore one moment.
 pub struct RestorePoint {
     pub(super) vault: Vault,
+    /// Its datasets are not those of the moment, which are among the `candidates`.
     pub(super) map: SavedMap,
+    pub(super) candidates: Candidates,
     pub(super) recipes: BTreeMap<LogId, Recipe>,
 }
 
 impl Contents {
     pub async fn read(archive: Arc<dyn Archive>) -> Result<Self, BackupError> {
         let vault = Vault::find(archive).await?;
-        let MapHistory { maps, loss: newest_map_loss } = MapCopy::history(&vault).await?;
-        let ids = BTreeSet::from_iter(maps.iter().flat_map(|(_, map)| map.shards.keys().copied()));
+        let MapHistory { epochs, loss: newest_map_loss } = MapCopy::history(&vault).await?;
+        let ids =
+            BTreeSet::from_iter(epochs.iter().flat_map(|it| it.last_map().shards.keys().copied()));
         let read = |id: LogId| {
             let vault = vault.clone();
             async move { Ok::<_, BackupError>((id, Catalog::read(&vault, id).await?)) }
         };
         let shards = stream::iter(ids).map(read).buffered(SHARDS_AT_ONCE).try_collect().await?;
-        Ok(Self { vault, maps, newest_map_loss, shards })
+        Ok(Self { vault, epochs, newest_map_loss, shards })
     }
 
     /// The moments for which the map and every shard in it are there, in order.
     pub fn windows(&self) -> Vec<Span> {
         let of_shards =
             BTreeMap::from_iter(self.shards.iter().map(|(id, it)| (id, joined(it.windows()))));
-        let of_map = |(span, map): &(Span, SavedMap)| {
-            map.shards.keys().fold(vec![span.clone()], |spans, id| common(&spans, &of_shards[id]))
+        let of_epoch = |epoch: &Epoch| {
+            let shards = epoch.last_map().shards.keys();
+            shards.fold(vec![epoch.span.clone()], |spans, id| common(&spans, &of_shards[id]))
         };
-        joined(self.maps.iter().flat_map(of_map).collect())
+        joined(self.epochs.iter().flat_map(of_epoch).collect())
     }
 
     /// The last moment that can be restored. It fails, and does not settle for an earlier one, if
@@ -62,18 +67,19 @@ impl Contents {
     }
 
     pub fn at(&self, time: WallTime) -> Result<RestorePoint, BackupError> {
-        let (_, map) =
-            self.maps.iter().find(|(span, _)| span.contains(&time)).ok_or_else(|| {
+        let epoch =
+            self.epochs.iter().find(|epoch| epoch.span.contains(&time)).ok_or_else(|| {
                 BackupError::Refused("the map of shards and tables was not saved for then".into())
             })?;
+        let (map, candidates) = (epoch.last_map(), Candidates::at(time, &epoch.copies));
         let recipes = map.shards.keys().map(|&id| Ok((id, self.shards[&id].recipe(time)?)));
         let recipes = recipes.collect::<Result<_, BackupError>>()?;
         // No ID may be given out twice, and no right that was taken away may come back.
-        let newest = self.maps.last().map_or(map, |(_, newest)| newest);
+        let newest = self.epochs.last().map_or(map, Epoch::last_map);
         let grants = self.newest_map_loss.is_none().then(|| newest.grants.clone());
         let (last_dataset_id, grants) = (newest.last_dataset_id, grants.unwrap_or_default());
         let map = SavedMap { last_dataset_id, grants, ..map.clone() };
-        Ok(RestorePoint { vault: self.vault.clone(), map, recipes })
+        Ok(RestorePoint { vault: self.vault.clone(), map, candidates, recipes })
     }
 }
 

@@ -1,7 +1,8 @@
 //! The map, as far as a restored cluster needs it, at each time that it changed.
 //!
 //! The leader of the home shard looks at it as often as logs are shipped. So each copy is known
-//! to have held for a span of time, and between two copies lies a time of doubt.
+//! to have held for a span of time, and between two copies lies a time of doubt. That can be
+//! restored if the shards stayed the same, and every dataset that may have existed is known.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -10,19 +11,18 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_access::Grant;
 use stratum_layers::backup::{BackupError, Schedule, Vault};
-use stratum_log::MetaStore;
 use stratum_stack::{Dataset, WallTime};
 use stratum_types::LogId;
 
 use super::{Backups, clock_of};
 use crate::Purpose;
-use crate::map::{ClusterRecord, Key, Lineage, ShardRecord};
+use crate::map::{ClusterRecord, Dropped, Key, Lineage, ShardRecord};
 
 const FOLDER: &str = "map";
 /// Holds the newest copy's number, so that its loss shows.
 const HEAD: &str = "map-head";
-/// Shards' clocks may differ, so no moment this close to a split or a drop is restored.
-const MARGIN: Duration = Duration::from_millis(500);
+/// How far shards' clocks may be from the one that timed a look.
+pub(super) const MARGIN: Duration = Duration::from_millis(500);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct SavedMap {
@@ -31,6 +31,7 @@ pub(super) struct SavedMap {
     pub shards: BTreeMap<LogId, SavedShard>,
     /// By database, then by name.
     pub datasets: BTreeMap<String, BTreeMap<String, Dataset>>,
+    pub dropped: Dropped,
     pub last_dataset_id: u32,
     /// By client.
     pub grants: BTreeMap<String, Vec<Grant>>,
@@ -51,9 +52,17 @@ pub(super) struct MapCopy {
     pub map: SavedMap,
 }
 
+/// Consecutive copies with the same shards, between which no dataset came and went unseen.
+pub(super) struct Epoch {
+    /// The moments that may be restored from them.
+    pub span: RangeInclusive<WallTime>,
+    /// There is one at least.
+    pub copies: Vec<MapCopy>,
+}
+
 pub(super) struct MapHistory {
-    /// Each with the moments for which it may be restored, in order.
-    pub maps: Vec<(RangeInclusive<WallTime>, SavedMap)>,
+    /// In order.
+    pub epochs: Vec<Epoch>,
     /// What became of the newest copy, if it is not among them.
     pub loss: Option<BackupError>,
 }
@@ -65,14 +74,14 @@ impl SavedShard {
     }
 }
 
-impl SavedMap {
-    /// Whether all that happened to the data since `earlier` is that datasets were made.
-    fn only_adds_to(&self, earlier: &Self) -> bool {
-        let is_kept = |(database, datasets): (&String, &BTreeMap<String, Dataset>)| {
-            let now = |name| self.datasets.get(database)?.get(name);
-            datasets.iter().all(|(name, dataset)| now(name) == Some(dataset))
-        };
-        self.shards == earlier.shards && earlier.datasets.iter().all(is_kept)
+impl Epoch {
+    pub fn last_map(&self) -> &SavedMap {
+        &self.copies.last().expect("an epoch has a copy").map
+    }
+
+    fn goes_on_with(&self, next: &SavedMap) -> bool {
+        let last = self.last_map();
+        next.shards == last.shards && next.dropped.since(&last.dropped).is_some()
     }
 }
 
@@ -86,23 +95,25 @@ impl MapCopy {
 
     /// A damaged copy costs only its own moments.
     pub async fn history(vault: &Vault) -> Result<MapHistory, BackupError> {
-        let mut history: Vec<(RangeInclusive<WallTime>, SavedMap)> = Vec::new();
+        let mut epochs: Vec<Epoch> = Vec::new();
         let head = unless_damaged(vault.try_get::<u64>(HEAD).await)?.flatten();
         let (numbers, mut next) = (vault.list(FOLDER).await?, None);
         for &[number] in &numbers {
             let copy = unless_damaged(Self::read(vault, number).await)?;
-            let Some(Self { mut from, until, map }) = copy else { continue };
+            let Some(copy) = copy else { continue };
             let follows = next.replace(number + 1) == Some(number);
-            match history.last_mut() {
-                // A dataset that is made a moment later is still empty.
-                Some((span, earlier)) if follows && map.only_adds_to(earlier) => from = *span.end(),
-                Some((span, _)) => {
-                    let end = WallTime(span.end().0.saturating_sub(MARGIN.as_millis() as u64));
-                    (*span, from) = (*span.start()..=end, from + MARGIN);
+            let mut from = copy.from;
+            if let Some(epoch) = epochs.last_mut() {
+                let (start, end) = epoch.span.clone().into_inner();
+                if follows && epoch.goes_on_with(&copy.map) {
+                    epoch.span = start..=end.max(copy.until);
+                    epoch.copies.push(copy);
+                    continue;
                 }
-                None => {}
+                epoch.span = start..=WallTime(end.0.saturating_sub(MARGIN.as_millis() as u64));
+                from = from + MARGIN;
             }
-            history.push((from..=until, map));
+            epochs.push(Epoch { span: from..=copy.until, copies: vec![copy] });
         }
         let listed = numbers.last().map(|&[number]| number);
         let loss = head.max(listed).filter(|&newest| next <= Some(newest)).map(|newest| {
@@ -113,7 +124,7 @@ impl MapCopy {
                 BackupError::Incomplete(name)
             }
         });
-        Ok(MapHistory { maps: history, loss })
+        Ok(MapHistory { epochs, loss })
     }
 
     /// In JSON, as in the MetaStore, so that records can gain fields.
@@ -183,13 +194,13 @@ impl Backups {
             map.cluster.clone().zip(shards).zip(Some(datasets.collect()))
         };
         let Some(((cluster, shards), datasets)) = saved else { return Ok(None) };
-        // Read last, so that it covers every dataset above.
-        let last = self.node.meta().read(&Key::LastDatasetId.to_string()).await;
-        let last_dataset_id =
-            serde_json::from_slice(&last.map_err(unavailable)?.value).unwrap_or(0);
+        // These are read last, so that they cover every dataset that is or was above.
+        let dropped = self.node.read_record(Key::Dropped).await.map_err(unavailable)?;
+        let last_id = self.node.read_record(Key::LastDatasetId).await.map_err(unavailable)?;
+        let (dropped, last_dataset_id) = (dropped.unwrap_or_default(), last_id.unwrap_or(0));
         let grants = self.node.grants().await;
         let grants = grants.map_err(|why| BackupError::Unavailable(why.to_string()))?;
-        Ok(Some(SavedMap { cluster, shards, datasets, last_dataset_id, grants }))
+        Ok(Some(SavedMap { cluster, shards, datasets, dropped, last_dataset_id, grants }))
     }
 }
 

@@ -1,8 +1,9 @@
 //! Backups of the whole cluster. Each shard's layer ships the shard. This tells them where to
 //! (`plan`), saves the map beside them (`map_copies`), works out to which moments all of that can
-//! be restored together (`contents`), and founds a cluster on it (`restore`).
+//! be restored together (`contents`), and founds a cluster on it (`restore`, `datasets`).
 
 mod contents;
+mod datasets;
 mod map_copies;
 mod plan;
 mod restore;

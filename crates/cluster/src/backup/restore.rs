@@ -60,17 +60,11 @@ impl Backups {
         let Restoration { source, time, nodes } = restoration;
         let point = Contents::read(self.archive(&source)?).await?.at(time)?;
         let map = &point.map;
-        let mut registers = vec![
+        let registers = vec![
             (RESTORED.to_owned(), to_json(&(point.vault.id(), time))),
             (Key::Cluster.to_string(), to_json(&map.cluster)),
             (Key::LastDatasetId.to_string(), to_json(&(map.last_dataset_id + DATASET_IDS_SKIPPED))),
         ];
-        for (database, datasets) in &map.datasets {
-            let register = |(name, dataset): (&String, _)| {
-                (Key::Dataset { database, name }.to_string(), to_json(dataset))
-            };
-            registers.extend(datasets.iter().map(register));
-        }
         self.node.found_with(registers, nodes).await?;
 
         for (client, grants) in &map.grants {
@@ -89,7 +83,8 @@ impl Backups {
                 self.node.until_settled(shard, &replicas).await
             });
         }
-        join_all(rebuilds).await.into_iter().collect()
+        join_all(rebuilds).await.into_iter().collect::<Result<(), _>>()?;
+        self.restore_datasets(&point.candidates, time).await
     }
 
     /// Returns where its log begins, and its replicas, which an earlier attempt may have chosen.

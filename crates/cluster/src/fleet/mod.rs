@@ -11,4 +11,4 @@ mod report;
 pub(crate) use self::census::Census;
 pub(crate) use self::groups::relays_for;
 pub use self::report::DiskHealth;
-pub(crate) use self::report::Report;
+pub(crate) use self::report::{Playing, Report};

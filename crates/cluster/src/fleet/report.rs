@@ -44,6 +44,7 @@ pub struct DiskHealth {
 pub(crate) struct Report {
     pub committed: Position,
     pub problem: Option<String>,
+    /// Why this node cannot do its part in serving the shard, if it cannot.
     pub outage: Option<String>,
     pub playing: Option<Playing>,
     pub has_disk_failed: bool,
@@ -85,12 +86,20 @@ impl Node {
     }
 }
 
-fn report(Hosted { log, replica, load }: Hosted, has_disk_failed: bool) -> Report {
+impl Report {
+    /// A mere log server can vouch only for a bare log.
+    pub fn is_serving(&self, runs_stack: bool) -> bool {
+        self.outage.is_none() && (self.playing.is_some() || !runs_stack)
+    }
+}
+
+fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
+    let outage = hosted.outage();
+    let Hosted { log, replica, load, stall } = hosted;
     let status = log.status();
     let playing =
         replica.and_then(|replica| replica.as_ref().map(|it| playing(it, load)).transpose());
-    let problem = status.awaiting.or(playing.as_ref().err().cloned());
-    let outage = log.outage().map(|why| why.0);
+    let problem = status.awaiting.or(playing.as_ref().err().cloned()).or(stall);
     Report {
         committed: status.committed,
         problem,

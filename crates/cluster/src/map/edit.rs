@@ -4,13 +4,15 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use stratum_layers::time::Time;
 use stratum_log::{Chain, MetaError, MetaStore, Swap, Version};
 use stratum_net::Health;
-use stratum_stack::{Dataset, DatasetId};
+use stratum_stack::{Dataset, DatasetId, WallTime};
 use stratum_types::LogId;
 
-use super::{Key, Purpose, RECORDS, ShardRecord};
+use super::{Dropped, DroppedDataset, Key, Purpose, RECORDS, ShardRecord};
 use crate::Node;
+use crate::shard::Hosted;
 
 const CHAINS_AT_ONCE: usize = 64;
 
@@ -49,6 +51,19 @@ impl Node {
         }
         self.absorb([(key, register)]);
         Ok(is_written)
+    }
+
+    /// A record as it is now.
+    pub(crate) async fn read_record<R: Serialize + DeserializeOwned>(
+        &self,
+        key: Key<'_>,
+    ) -> Result<Option<R>, MetaError> {
+        let mut found = None;
+        let note = |record| {
+            found = record;
+            None
+        };
+        self.update(key, note).await.map(|_| found)
     }
 
     /// A shard's record as it is now.
@@ -150,7 +165,8 @@ impl Node {
             })
             .await?;
             let is_successor = register.version > Version::ZERO;
-            let dataset = Dataset { is_successor, ..Dataset::spread(DatasetId(id), &shards) };
+            let spread = Dataset::spread(DatasetId(id), &shards);
+            let dataset = Dataset { is_successor, created_at: self.log_time(), ..spread };
             (register, is_created) =
                 match self.meta().swap(&key, register.version, to_json(&dataset)).await? {
                     Swap::Done(register) => (register, true),
@@ -159,5 +175,30 @@ impl Node {
         }
         self.absorb([(key, register)]);
         Ok(is_created)
+    }
+
+    /// Frees a name, if the dataset with this ID still has it.
+    pub(crate) async fn remove_dataset(
+        &self,
+        database: &str,
+        name: &str,
+        id: DatasetId,
+    ) -> Result<(), MetaError> {
+        let key = Key::Dataset { database, name };
+        let found = self.read_record::<Dataset>(key).await?;
+        let Some(dataset) = found.filter(|it| it.id == id) else { return Ok(()) };
+        // First, so that whoever misses it on the map finds it there.
+        let dropped = DroppedDataset { database: database.into(), name: name.into(), dataset };
+        let list = |all: Option<Dropped>| all.unwrap_or_default().with(dropped.clone());
+        self.update(Key::Dropped, list).await?;
+        let erase = |record: Option<Option<Dataset>>| (record??.id == id).then_some(None);
+        self.update(key, erase).await.map(drop)
+    }
+
+    /// The time by a shard's clock, which one wrong wall clock cannot move, if this node has one.
+    fn log_time(&self) -> WallTime {
+        let of_shard = |hosted: &Hosted| hosted.replica.clone().ok()??.layer::<Time>()?.stamp();
+        let time = self.hosted().borrow().values().find_map(of_shard);
+        time.unwrap_or_else(|| self.host().wall_time())
     }
 }

@@ -1,6 +1,7 @@
 //! What there is in the cluster, and where. Each record is one MetaStore register, in JSON so that
 //! it can gain fields. A node's copy may lag, and that may cost a hop but never an answer.
 
+mod dropped;
 mod edit;
 mod history;
 mod lineage;
@@ -14,6 +15,7 @@ use stratum_log::{Chain, Version, Versioned};
 use stratum_stack::Dataset;
 use stratum_types::{LogId, NodeId};
 
+pub(crate) use self::dropped::{Dropped, DroppedDataset};
 pub(crate) use self::edit::to_json;
 pub use self::history::Event;
 use self::history::History;
@@ -78,7 +80,7 @@ impl Map {
                     None => datasets.remove(name),
                 };
             }
-            Some(Key::LastDatasetId) | None => {}
+            Some(Key::LastDatasetId | Key::Dropped) | None => {}
         }
         Ok(())
     }

@@ -89,8 +89,13 @@ pub(crate) enum Key<'a> {
     Shard(LogId),
     Chain(LogId),
     Hot(LogId),
-    Dataset { database: &'a str, name: &'a str },
+    Dataset {
+        database: &'a str,
+        name: &'a str,
+    },
     LastDatasetId,
+    /// It lies outside [`RECORDS`], so that it is not sent to every node.
+    Dropped,
 }
 
 impl<'a> Key<'a> {
@@ -122,6 +127,7 @@ impl fmt::Display for Key<'_> {
             Self::Chain(id) => f.write_str(&chain_key(*id)),
             Self::Dataset { database, name } => write!(f, "{RECORDS}dataset/{database}/{name}"),
             Self::LastDatasetId => write!(f, "{RECORDS}last-dataset-id"),
+            Self::Dropped => f.write_str("dropped-datasets"),
         }
     }
 }

@@ -4,11 +4,13 @@ mod layers;
 mod load;
 mod log;
 mod stores;
+mod watchdog;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stratum_host::Task;
 use stratum_log::VirtualLog;
 use stratum_stack::{Parts, Replica};
 use stratum_store::Store;
@@ -31,6 +33,8 @@ pub(crate) struct Hosted {
     pub replica: Result<Option<Replica>, String>,
     /// As of the last second.
     pub load: ShardLoad,
+    /// Why the [watchdog] holds that it has stopped making progress, if it does.
+    pub stall: Option<String>,
 }
 
 impl Hosted {
@@ -40,6 +44,10 @@ impl Hosted {
 }
 
 impl Node {
+    pub(crate) fn hosted_shard(&self, shard: LogId) -> Option<Hosted> {
+        self.hosted().borrow().get(&shard).cloned()
+    }
+
     pub fn log(&self, shard: LogId) -> Option<VirtualLog> {
         self.hosted().borrow().get(&shard).map(|hosted| hosted.log.clone())
     }
@@ -121,10 +129,14 @@ impl Node {
         let log =
             VirtualLog::open(self.host().clone(), shard, meta, loglets, Default::default()).await;
         let show = |replica| {
-            let hosted = Hosted { log: log.clone(), replica, load: ShardLoad::default() };
+            let hosted =
+                Hosted { log: log.clone(), replica, load: ShardLoad::default(), stall: None };
             self.hosted().send_modify(|all| _ = all.insert(shard, hosted));
         };
         show(Ok(None));
+        let _watching = self.host().spawn(self.clone().watch_progress(shard));
+        let gauge = self.serving_gauge(shard);
+        let _zeroing = Task::stopped_by(move || _ = gauge.set(0));
         while replicas.wait_for(|replicas| replicas.contains(&self.id())).await.is_ok() {
             let store = self.open_store(shard, |why| show(Err(why))).await;
             let log = Arc::new(ShardLog {

@@ -75,6 +75,10 @@ impl Appender {
         self.enqueue(payload, on_outcome, self.pending_bytes_max + URGENT_BYTES_MAX);
     }
 
+    pub fn has_pending(&self) -> bool {
+        !self.queue.lock().pending.is_empty()
+    }
+
     fn enqueue(&self, payload: Bytes, on_outcome: OnOutcome, pending_bytes_max: usize) {
         if payload.len() > PAYLOAD_BYTES_MAX {
             return self.refuse(on_outcome, AppendError::TooLarge(payload.len()));

@@ -107,6 +107,11 @@ impl VirtualLog {
         async { outcome.await.unwrap_or(Err(AppendError::OutcomeUnknown)) }
     }
 
+    /// Whether this node has appended or received an entry that it does not know to be committed.
+    pub fn has_uncommitted(&self) -> bool {
+        self.appender.has_pending() || self.shared.view().live().1.has_uncommitted()
+    }
+
     /// Waits until the entry at `from` is committed, and returns it with about `bytes_max` of
     /// those that follow. Safe to cancel.
     pub async fn read(&self, from: Position, bytes_max: usize) -> Result<Vec<Bytes>, Trimmed> {

@@ -116,6 +116,10 @@ impl Loglet for Handle {
         self.native.copy.watch_committed()
     }
 
+    fn has_uncommitted(&self) -> bool {
+        self.native.copy.received() > self.native.copy.committed()
+    }
+
     async fn read(
         &self,
         range: Range<Offset>,

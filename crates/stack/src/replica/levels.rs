@@ -16,8 +16,8 @@ use super::switches::Switches;
 use crate::entry::unreadable;
 use crate::feed::Feeds;
 use crate::{
-    Abort, Answer, Database, Entry, FailureKind, Fault, Layer, Outcome, Ownership, Proposal, Tag,
-    Txn, View,
+    Abort, Answer, Database, DatasetId, DatasetState, Entry, FailureKind, Fault, Layer, Outcome,
+    Ownership, Proposal, Tag, Txn, View,
 };
 
 /// Bottom up: the switches, the layers, the databases.
@@ -149,6 +149,9 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn judge_key(&self, ownership: &Ownership, key: &[u8]) -> Finding {
         Finding::Own
     }
+    fn dataset_state(&self, view: &View, dataset: DatasetId) -> Result<DatasetState, Fault> {
+        Ok(DatasetState::default())
+    }
     fn hold(&self, position: Position) -> Option<Instant> {
         None
     }
@@ -257,6 +260,10 @@ impl<D: Database> Machine for Served<D> {
 
     fn judge_key(&self, ownership: &Ownership, key: &[u8]) -> Finding {
         Finding::of::<D>(ownership, key)
+    }
+
+    fn dataset_state(&self, view: &View, dataset: DatasetId) -> Result<DatasetState, Fault> {
+        D::dataset_state(view, dataset)
     }
 
     fn announce(&self, view: &View) {

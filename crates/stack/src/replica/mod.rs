@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use stratum_host::Task;
 use stratum_types::{LogId, NodeId};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 pub(crate) use self::levels::Levels;
 use self::levels::Served;
@@ -32,7 +32,7 @@ pub use self::rebuild::Rebuild;
 pub use self::shared::Condition;
 pub(crate) use self::shared::Shared;
 pub use self::sweep::Sweep;
-use crate::{Database, Failure, Fault, Handle, Layer, Members, Position};
+use crate::{Database, Failure, Fault, Handle, Layer, Members, Position, Proposal, ReplyTo};
 
 /// One node's copy of one shard. Clones share it.
 #[derive(Clone)]
@@ -89,6 +89,20 @@ impl Replica {
     /// Waits until this replica has applied all that was committed before the call.
     pub async fn catch_up(&self) -> Result<Position, Failure> {
         Ok(self.shared.barrier().await?.position())
+    }
+
+    /// Sends an empty command the way that every command goes, and waits until it is applied here.
+    pub async fn probe(&self) -> Result<(), Failure> {
+        let (outcome, told) = oneshot::channel();
+        let mut proposal = Proposal::joining(std::iter::empty());
+        proposal.redirect(|_| ReplyTo::new(move |result| drop(outcome.send(result))));
+        self.shared.inbox.push(proposal, false, self.shared.peers.host().now());
+        told.await.expect("a proposer is always told").map(drop)
+    }
+
+    /// Whether any command that was proposed here has yet to be answered.
+    pub fn has_commands(&self) -> bool {
+        self.shared.inbox.has_commands()
     }
 
     /// Makes all that this replica has applied durable in its store.

@@ -6,7 +6,7 @@ use tokio::sync::MutexGuard;
 
 use super::{Condition, Replica};
 use crate::state::PLAYER;
-use crate::{Fault, Txn, View, WallTime};
+use crate::{DatasetId, DatasetState, Failure, Fault, Tag, Txn, View, WallTime};
 
 /// Databases' events gather until layers reload, and nobody is to hear these.
 const RELOAD_EVERY_BYTES: usize = 256 << 20;
@@ -38,6 +38,20 @@ impl Replica {
             self.shared.peers.host().unblock(move || store.clear()).await?;
             return Ok(Some(Rebuild { replica: self, start, loaded: None, _alone }));
         }
+    }
+
+    /// What the database of this name says of each of `datasets`, as of now.
+    pub async fn dataset_states(
+        &self,
+        database: &str,
+        datasets: Vec<DatasetId>,
+    ) -> Result<Vec<DatasetState>, Failure> {
+        let (_, level) = self.levels.find(Tag::of(database))?;
+        let (machine, view) = (level.machine.clone(), self.shared.barrier().await?.of(level.tag));
+        let reading = move || -> Result<_, Fault> {
+            datasets.into_iter().map(|dataset| machine.dataset_state(&view, dataset)).collect()
+        };
+        Ok(self.shared.peers.host().unblock(reading).await?)
     }
 
     /// Each entry is a run of its own, since its time is known only once it has been applied.

@@ -76,12 +76,14 @@ fn verify(admin: &AdminClient) -> anyhow::Result<()> {
         let (id, position) = (shard.id, shard.position);
         match shard.problem {
             Some(problem) => println!("{id}: {problem}"),
-            None if shard.ok => {
-                println!("{id}: {} agree at {position}", listed(shard.digests.keys()))
-            }
-            None => {
-                println!("{id}: at {position} some differ or did not answer: {:?}", shard.digests)
-            }
+            None if shard.diverged => println!("{id}: DIVERGED at {position}: {:?}", shard.digests),
+            None => println!("{id}: {} agree at {position}", listed(shard.digests.keys())),
+        }
+        if !shard.missing.is_empty() {
+            println!("  {} gave no digest", listed(shard.missing));
+        }
+        if !shard.moving.is_empty() {
+            println!("  not compared, since the shard is moving: {}", listed(shard.moving));
         }
     }
     ensure!(ok, "not every replica was seen to agree");

@@ -1,6 +1,7 @@
 //! `stratum table import`, and a split of what it loaded.
 
 use std::fs;
+use std::io::Write;
 use std::process::Stdio;
 
 use serde_json::{Value, json};
@@ -53,6 +54,49 @@ fn a_malformed_line_is_named_and_the_import_goes_on_from_there_once_it_is_mended
     assert_eq!(printed(&cluster, &import), "imported 5 rows\n");
     let after = rows(&cluster, "t");
     assert!(after.len() == 4 && before.iter().all(|row| after.contains(row)), "{after:?}");
+}
+
+#[test]
+fn an_import_does_not_resume_unless_the_rows_that_it_would_skip_are_there() {
+    let [cluster, other] = [(); 2].map(|()| start(1, &[]));
+    let path = cluster.folder().join("rows.jsonl");
+    let import = arguments(&["import", "t", path.to_str().unwrap()]);
+    // More than one chunk.
+    let head = String::from_iter((0..20).map(|index| line(index, 500_000)));
+    fs::write(&path, format!("{head}oops\n")).unwrap();
+    for cluster in [&cluster, &other] {
+        printed(cluster, &arguments(&["create", "t"]));
+    }
+    assert!(complaint(&cluster, &import).contains("line 21"));
+
+    fs::write(&path, head.replacen("xxx", "yyy", 1) + &line(20, 0)).unwrap();
+    assert!(complaint(&cluster, &import).contains("has changed before line 21"));
+    fs::write(&path, head + &line(20, 0)).unwrap();
+    assert!(complaint(&other, &import).contains("lacks rows"));
+    for verb in ["drop", "create"] {
+        printed(&cluster, &arguments(&[verb, "t"]));
+    }
+    assert!(complaint(&cluster, &import).contains("an earlier table"));
+    assert_eq!(printed(&cluster, &[&import[..], &["--restart"]].concat()), "imported 21 rows\n");
+    assert_eq!(rows(&cluster, "t").len(), 21);
+}
+
+#[test]
+fn an_import_fails_if_its_table_is_dropped_and_made_again_meanwhile() {
+    let cluster = start(1, &[]);
+    printed(&cluster, &arguments(&["create", "t"]));
+    let mut importer = stratum(&cluster, &arguments(&["import", "t", "-"]));
+    let mut importer = importer.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut input = importer.stdin.take().unwrap();
+    (0..20).for_each(|index| input.write_all(line(index, 500_000).as_bytes()).unwrap());
+    assert!(comes_true(|| !rows(&cluster, "t").is_empty()));
+    for verb in ["drop", "create"] {
+        printed(&cluster, &arguments(&[verb, "t"]));
+    }
+    drop(input);
+    let output = importer.wait_with_output().unwrap();
+    let why = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && why.contains("dropped during the import"), "{why}");
 }
 
 #[test]

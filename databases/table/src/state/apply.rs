@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratum_stack::{Abort, Database, DatasetId, Place, Txn, WallTime};
+use stratum_stack::{Abort, Database, DatasetId, DatasetState, Fault, Place, Txn, View, WallTime};
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX, WRITE_READ_BYTES_MAX};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::{Value, value::Kind};
@@ -50,6 +50,10 @@ impl Database for Table {
 
     fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
         super::keys::hash_in_key(key)
+    }
+
+    fn dataset_state(view: &View, table: DatasetId) -> Result<DatasetState, Fault> {
+        features::dataset_state(view, table)
     }
 }
 

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{DatasetId, Fault, Read, Txn};
+use stratum_stack::{DatasetId, DatasetState, Fault, Read, Txn, View};
 use stratum_table_api::pb::row_change::Kind;
+use stratum_types::wire;
 
 use super::apply::Step;
 use super::chores::Chores;
@@ -25,6 +26,14 @@ pub struct Settings {
     /// Zero for no feed.
     pub feed_retention_ms: u64,
     pub is_dropped: bool,
+}
+
+/// What the map keeps with a table.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Notes {
+    pub settings: Settings,
+    /// Some shard may not have them yet.
+    pub is_unsettled: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -55,6 +64,15 @@ impl Settings {
     pub fn outrank(&self, other: &Self) -> bool {
         (self.is_dropped, self.revision) >= (other.is_dropped, other.revision)
     }
+}
+
+/// The notes are unsettled, so a change that had reached only some shards is finished.
+pub(super) fn dataset_state(view: &View, table: DatasetId) -> Result<DatasetState, Fault> {
+    let settings = Features::read(view, table)?.settings;
+    let (is_dropped, revision) = (settings.is_dropped, settings.revision);
+    let is_untouched = revision == 0 && Head::read(view, table)?.last_version == 0;
+    let notes = wire::encode(&Notes { settings, is_unsettled: revision > 0 });
+    Ok(DatasetState { is_dropped, revision, is_untouched, notes: Some(notes.into()) })
 }
 
 pub(super) fn configure(txn: &mut Txn, table: DatasetId, new: Settings) -> Result<(), Fault> {

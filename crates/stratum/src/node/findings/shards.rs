@@ -17,8 +17,9 @@ pub(super) fn of(Overview { nodes, shards, .. }: &Overview) -> Vec<Finding> {
     let working =
         BTreeSet::from_iter(nodes.iter().filter(|it| nodes::works(it)).map(|it| it.member.id));
     let serving = Vec::from_iter(shards.iter().filter(|shard| shard.down.is_none()));
+    let advice = format!("If it has stalled, look at its nodes' disks and logs. {LOST_MAJORITY}");
     let findings = [
-        gather(Down, &Vec::from_iter(shards), ["is down", "are down"], LOST_MAJORITY, |it| {
+        gather(Down, &Vec::from_iter(shards), ["is down", "are down"], &advice, |it| {
             it.down.clone()
         }),
         gather(

@@ -1,5 +1,8 @@
-//! A table's indexes, times to live and feed, across a restore.
+//! Tables, and their indexes, times to live and feeds, across a restore.
 
+use std::time::{Duration, SystemTime};
+
+use humantime_serde::re::humantime::format_rfc3339_millis;
 use serde_json::json;
 use stratum::scratch_cluster::comes_true;
 use tempfile::TempDir;
@@ -51,4 +54,56 @@ fn indexes_expiry_and_the_feed_come_back_and_an_old_cursor_is_refused() {
     assert_eq!(curl.ok("GET tables/t")["indexes"], json!([{"column": "b", "ready": true}]));
     restored.verify().unwrap();
     curl.fails(&watch(&cursor), 410, "cursor_too_old");
+}
+
+/// The backup looks at the map when it starts, and not again until all of this is over.
+#[test]
+fn tables_come_back_as_they_were_between_two_looks_at_the_map() {
+    let (scratch, cluster) = (TempDir::new().unwrap(), launch("up --shards 2", 1));
+    let (place, curl) = (scratch.path().display(), Curl::new(&cluster, "root"));
+    let ship_every =
+        |time| printed(&cluster, &words(&format!("backup start {place} --ship-every {time}")));
+    let send = |requests: &[&str]| requests.iter().for_each(|request| _ = curl.ok(request));
+    let moment = || {
+        std::thread::sleep(Duration::from_millis(200));
+        let now = format_rfc3339_millis(SystemTime::now());
+        std::thread::sleep(Duration::from_millis(200));
+        now
+    };
+    send(&["PUT tables/old", "PUT tables/old/indexes/a", "PUT tables/old/feed?retention_ms=60000"]);
+    ship_every("200ms");
+    wait(&cluster);
+    ship_every("1m");
+
+    send(&["PUT tables/t", "PUT tables/empty", "PUT tables/t/indexes/a"]);
+    put(&curl, 1, "");
+    let first = moment();
+    send(&[
+        "DELETE tables/t",
+        "DELETE tables/empty",
+        "DELETE tables/old/indexes/a",
+        "PUT tables/t",
+    ]);
+    put(&curl, 2, "");
+    let second = moment();
+    send(&["PUT tables/t/indexes/b", "PUT tables/t/feed?retention_ms=60000", "PUT tables/later"]);
+    send(&["PUT tables/old/indexes/a"]);
+    ship_every("200ms");
+    wait(&cluster);
+    drop(cluster);
+
+    let index = json!([{"column": "a", "ready": true}]);
+    for (time, tables, row, indexes) in
+        [(first, "empty\nold\nt\n", "1", index), (second, "old\nt\n", "2", json!([]))]
+    {
+        let restored = launch(&format!("restore {place} --at {time}"), 1);
+        let curl = Curl::new(&restored, "root");
+        assert_eq!(printed(&restored, &words("table list")), tables);
+        assert_eq!(curl.sorts("tables/t/rows?limit=9"), [row]);
+        for table in ["GET tables/t", "GET tables/old"] {
+            assert!(comes_true(|| curl.ok(table)["indexes"] == indexes), "{}", curl.ok(table));
+        }
+        assert_eq!(curl.ok("GET tables/t")["feed_retention_ms"], 0);
+        curl.ok("GET tables/old/watch?once");
+    }
 }

@@ -7,7 +7,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use stratum_stack::Dataset;
 use stratum_table_api::limits::INDEXES_MAX;
 use stratum_table_api::pb::{self, Code, Failure};
@@ -17,16 +16,9 @@ use super::jobs::{Done, Job};
 use super::{Across, Found, Stop, garbled};
 use crate::Settings;
 use crate::door::{checks, patiently};
+use crate::state::features::Notes;
 
 const LOOK_PAUSE: Duration = Duration::from_secs(2);
-
-/// What the map keeps with a table.
-#[derive(Default, Serialize, Deserialize)]
-struct Notes {
-    settings: Settings,
-    /// Some shard may not have them yet.
-    is_unsettled: bool,
-}
 
 impl Notes {
     fn of(dataset: &Dataset) -> Result<Self, Failure> {
@@ -125,7 +117,7 @@ impl Across {
                 self.settle(&table, settings).await.map_err(in_doubt)?;
                 return Err(Stop::Gone);
             }
-            // A map that was restored from a backup may be behind its shards. Time gets it ahead.
+            // After `stratum recover` the map may be behind its shards. Time gets it ahead.
             settings.revision = (settings.revision + 1).max(self.host.wall_time().0);
             let said = edit(&mut settings)?;
             let notes = Notes { settings, is_unsettled: true };

@@ -6,7 +6,6 @@ pub mod disks;
 mod faults;
 mod root;
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
 use std::time::Duration;
@@ -78,10 +77,11 @@ impl Stage<'_> {
     pub fn await_agreement(&self) -> anyhow::Result<()> {
         eventually(|| {
             let Verified { ok, shards } = self.cluster.admin().post("/v1/verify", &())?;
-            if shards.iter().any(|shard| BTreeSet::from_iter(shard.digests.values()).len() > 1) {
+            if shards.iter().any(|shard| shard.diverged) {
                 return Ok(Err(anyhow::anyhow!("the replicas differ: {shards:?}")));
             }
-            ensure!(ok, "not every replica gives a digest: {shards:?}");
+            let is_unanimous = ok && shards.iter().all(|shard| shard.is_unanimous());
+            ensure!(is_unanimous, "not every replica gives a digest: {shards:?}");
             Ok(Ok(()))
         })?
     }

@@ -1,56 +1,91 @@
-//! How far an import has come. Writing a row twice does no harm, so it need not be synced.
+//! How far an import has come. Writing a row twice does no harm, so it need not be synced, and one
+//! that cannot be read means starting over.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom};
+use std::io::{self, Read};
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::Xxh3Default;
 
+use super::Destination;
 use super::chunk::Chunk;
+use super::samples::Samples;
 
+#[derive(Default)]
 pub struct Bookmark {
     /// `None` if the input cannot be read again.
     path: Option<PathBuf>,
     place: Place,
+    /// It has taken in the input up to the place.
+    hasher: Xxh3Default,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Place {
     table: String,
+    table_id: u32,
     /// Every line before this is saved.
     offset: u64,
     lines: u64,
     rows: u64,
-    /// The length and the digest of the last chunk, to tell if the file is still the same. What
-    /// comes after it may change, as when a bad line is mended.
-    last_chunk: Option<(u64, u64)>,
+    /// Of those lines. What comes after them may change, as when a bad line is mended.
+    digest: u64,
+    samples: Samples,
 }
 
 impl Bookmark {
-    pub fn none() -> Self {
-        Self { path: None, place: Place::default() }
-    }
-
-    /// Leaves `input` where the import is to go on.
-    pub fn open(
+    /// Leaves `input` where the import is to go on. It fails unless the lines before that are still
+    /// the same, and still in the table.
+    pub async fn open(
         path: PathBuf,
-        table: &str,
+        destination: &Destination,
         input: &mut File,
         restart: bool,
     ) -> anyhow::Result<Self> {
-        let place = match fs::read(&path) {
-            Ok(saved) if !restart => resume(&saved, table, input).with_context(|| {
-                format!("{} does not fit this import; use --restart", path.display())
-            })?,
+        let mut bookmark = Self { path: Some(path.clone()), ..Self::default() };
+        match fs::read(&path) {
+            Ok(saved) if !restart => {
+                bookmark.place = serde_json::from_slice(&saved).unwrap_or_default()
+            }
             Err(error) if error.kind() != io::ErrorKind::NotFound => {
                 return Err(error).with_context(|| format!("cannot read {}", path.display()));
             }
-            _ => Place { table: table.into(), ..Place::default() },
-        };
-        let bookmark = Self { path: Some(path), place };
+            _ => {}
+        }
+        if bookmark.offset() == 0 {
+            (bookmark.place.table, bookmark.place.table_id) =
+                (destination.name.clone(), destination.id);
+        } else if let Some(why) = bookmark.find_mismatch(destination, input).await? {
+            bail!("{} does not fit this import, since {why}; use --restart", path.display());
+        } else {
+            eprintln!("going on from line {}", bookmark.lines() + 1);
+        }
         bookmark.save().map(|()| bookmark)
+    }
+
+    async fn find_mismatch(
+        &mut self,
+        destination: &Destination,
+        input: &mut File,
+    ) -> anyhow::Result<Option<String>> {
+        let Self { place, hasher, .. } = self;
+        if place.table != destination.name {
+            return Ok(Some(format!("it is for the table {}", place.table)));
+        }
+        if place.table_id != destination.id {
+            return Ok(Some("it is for an earlier table of this name".into()));
+        }
+        let (mut imported, mut buffer) = (input.take(place.offset), vec![0; 1 << 20]);
+        while let length @ 1.. = imported.read(&mut buffer)? {
+            hasher.update(&buffer[..length]);
+        }
+        if hasher.digest() != place.digest {
+            return Ok(Some(format!("the file has changed before line {}", place.lines + 1)));
+        }
+        let are_there = place.samples.are_in(&destination.lanes[0]).await?;
+        Ok((!are_there).then(|| "the table lacks rows that it counts as imported".into()))
     }
 
     pub fn offset(&self) -> u64 {
@@ -65,14 +100,14 @@ impl Bookmark {
         self.place.rows
     }
 
-    pub fn pass(&mut self, chunk: &Chunk, rows: u64) -> anyhow::Result<()> {
-        let (place, length) = (&mut self.place, chunk.bytes.len() as u64);
-        place.offset += length;
+    pub fn pass(&mut self, chunk: &Chunk, rows: u64, samples: Samples) -> anyhow::Result<()> {
+        let Self { place, hasher, .. } = self;
+        hasher.update(&chunk.bytes);
+        place.digest = hasher.digest();
+        place.offset += chunk.bytes.len() as u64;
         place.lines += chunk.lines();
         place.rows += rows;
-        if length > 0 {
-            place.last_chunk = Some((length, xxh3_64(&chunk.bytes)));
-        }
+        place.samples.merge(samples);
         self.save()
     }
 
@@ -98,17 +133,4 @@ impl Bookmark {
             .and_then(|()| fs::rename(&draft, path))
             .with_context(|| format!("cannot write {}; use --bookmark", path.display()))
     }
-}
-
-fn resume(saved: &[u8], table: &str, input: &mut File) -> anyhow::Result<Place> {
-    let place: Place = serde_json::from_slice(saved)?;
-    ensure!(place.table == table, "it is for the table {}", place.table);
-    if let Some((length, digest)) = place.last_chunk {
-        let mut bytes = Vec::new();
-        input.seek(SeekFrom::Start(place.offset.saturating_sub(length)))?;
-        input.take(length).read_to_end(&mut bytes)?;
-        ensure!(xxh3_64(&bytes) == digest, "the file has changed before line {}", place.lines + 1);
-        eprintln!("going on from line {}", place.lines + 1);
-    }
-    Ok(place)
 }

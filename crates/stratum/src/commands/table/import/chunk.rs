@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io::{self, BufRead, Read};
 
 use bytes::Bytes;
-use stratum_client::Mutation;
+use stratum_client::{Key, Mutation};
 use stratum_table_api::limits::{MUTATIONS_MAX, ROW_BYTES_MAX};
 
 use super::line::{self, Line};
@@ -26,6 +26,8 @@ pub struct Write {
     pub partition: Bytes,
     pub mutations: Vec<Mutation>,
     pub first_line: u64,
+    /// One of its rows that never expires, if it has any.
+    pub lasting: Option<Key>,
 }
 
 pub struct Parsed {
@@ -80,15 +82,19 @@ fn gather(lines: Vec<Line>) -> Vec<Write> {
     // For each partition, the write that is being filled, and its size.
     let (mut writes, mut filling) = (Vec::<Write>::new(), HashMap::new());
     for line in lines.into_iter().filter(|line| last[&line.key] == line.number) {
-        let partition = line.key.partition;
+        let partition = line.key.partition.clone();
         let (index, bytes) = filling.entry(partition.clone()).or_insert((writes.len(), 0));
         let is_full =
             |write: &Write| *bytes >= WRITE_BYTES || write.mutations.len() == MUTATIONS_MAX;
         if writes.get(*index).is_none_or(is_full) {
             (*index, *bytes) = (writes.len(), 0);
-            writes.push(Write { partition, mutations: Vec::new(), first_line: line.number });
+            let (mutations, first_line) = (Vec::new(), line.number);
+            writes.push(Write { partition, mutations, first_line, lasting: None });
         }
         writes[*index].mutations.push(line.put);
+        if !line.expires {
+            writes[*index].lasting = Some(line.key);
+        }
         *bytes += line.bytes;
     }
     writes

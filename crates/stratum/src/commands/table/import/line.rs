@@ -20,6 +20,7 @@ pub struct Line {
     pub number: u64,
     pub key: Key,
     pub put: Mutation,
+    pub expires: bool,
     /// No less than it takes in a write.
     pub bytes: usize,
 }
@@ -63,7 +64,8 @@ pub fn parse(text: &[u8], number: u64) -> Result<Option<Line>, String> {
     }
     let put = Mutation::put(sort.clone(), columns).ttl(row.expires_at_ms.map(time_left));
     let bytes = bytes + COLUMN_OVERHEAD_MAX + partition.len() + sort.len();
-    Ok(Some(Line { number, key: Key { partition, sort }, put, bytes }))
+    let expires = row.expires_at_ms.is_some();
+    Ok(Some(Line { number, key: Key { partition, sort }, put, expires, bytes }))
 }
 
 fn key(which: &str, json: &RawValue) -> Result<Bytes, String> {

@@ -6,6 +6,7 @@
 mod bookmark;
 mod chunk;
 mod line;
+mod samples;
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader};
@@ -16,11 +17,12 @@ use std::thread;
 use anyhow::{Context, bail};
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use stratum_client::{Settings, Table};
+use stratum_client::{Error, Settings, Table};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use self::bookmark::Bookmark;
 use self::chunk::{Chunk, Parsed, Write};
+use self::samples::Samples;
 use crate::cluster_file::Target;
 
 /// Each has a client and connections of its own, and so a thread here and one on each node.
@@ -45,6 +47,13 @@ pub struct Import {
     restart: bool,
 }
 
+/// The table, as it was when the import began.
+struct Destination {
+    name: String,
+    id: u32,
+    lanes: Vec<Table>,
+}
+
 impl Import {
     /// Returns how many rows there were, with those of earlier runs.
     pub async fn run(&self, target: &Target, settings: Settings) -> anyhow::Result<u64> {
@@ -52,14 +61,25 @@ impl Import {
         let settings = Settings { backing_off_max: usize::MAX, ..settings };
         let lanes = (0..LANES).map(|_| Ok(target.client(settings)?.table(&self.table)));
         let lanes = lanes.collect::<anyhow::Result<Vec<_>>>()?;
-        lanes[0].describe().await?;
-        let (input, size, mut bookmark) = self.open()?;
+        let id = lanes[0].describe().await?.id;
+        let destination = Destination { name: self.table.clone(), id, lanes };
+        let (input, size, mut bookmark) = self.open(&destination).await?;
         let bar = progress_bar(size, bookmark.offset());
         let mut chunks = read_ahead(input, bookmark.lines() + 1);
         while let Some(parsed) = chunks.next().await {
             let Parsed { chunk, writes, rows, malformed } = parsed?;
-            write_in_lanes(&lanes, writes).await.with_context(|| bookmark.advice())?;
-            bookmark.pass(&chunk, rows)?;
+            let written = write_in_lanes(&destination.lanes, writes).await;
+            // Writes go by name. IDs are never used twice, so if this one stands they all went to it.
+            let described = destination.lanes[0].describe().await.map(|table| table.id);
+            if matches!(described, Err(Error::NoSuchTable(_)))
+                || described.as_ref().is_ok_and(|&now| now != id)
+            {
+                bail!(
+                    "the table was dropped during the import, with its rows; import all of them again"
+                );
+            }
+            let samples = written.and_then(|samples| Ok(described.map(|_| samples)?));
+            bookmark.pass(&chunk, rows, samples.with_context(|| bookmark.advice())?)?;
             bar.set_position(bookmark.offset());
             bar.set_message(format!("{} rows", bookmark.rows()));
             if let Some(why) = malformed {
@@ -71,19 +91,22 @@ impl Import {
     }
 
     /// Gives the input from where it is to go on, and its whole size if that is known.
-    fn open(&self) -> anyhow::Result<(Box<dyn BufRead + Send>, Option<u64>, Bookmark)> {
+    async fn open(
+        &self,
+        destination: &Destination,
+    ) -> anyhow::Result<(Box<dyn BufRead + Send>, Option<u64>, Bookmark)> {
         if self.file == Path::new("-") {
-            return Ok((Box::new(BufReader::new(io::stdin())), None, Bookmark::none()));
+            return Ok((Box::new(BufReader::new(io::stdin())), None, Bookmark::default()));
         }
         let name = self.file.display();
         let mut file = File::open(&self.file).with_context(|| format!("cannot read {name}"))?;
         let metadata = file.metadata()?;
         if !metadata.is_file() {
-            return Ok((Box::new(BufReader::new(file)), None, Bookmark::none()));
+            return Ok((Box::new(BufReader::new(file)), None, Bookmark::default()));
         }
         let usual = || format!("{name}.{}.bookmark", self.table.replace('/', "_")).into();
         let path = self.bookmark.clone().unwrap_or_else(usual);
-        let bookmark = Bookmark::open(path, &self.table, &mut file, self.restart)?;
+        let bookmark = Bookmark::open(path, destination, &mut file, self.restart).await?;
         Ok((Box::new(BufReader::new(file)), Some(metadata.len()), bookmark))
     }
 }
@@ -110,22 +133,31 @@ fn read_ahead(
     stream::unfold(parsing, next).boxed()
 }
 
-async fn write_in_lanes(lanes: &[Table], mut writes: Vec<Write>) -> anyhow::Result<()> {
+async fn write_in_lanes(lanes: &[Table], mut writes: Vec<Write>) -> anyhow::Result<Samples> {
     let (share, mut writing) = (writes.len().div_ceil(lanes.len()), JoinSet::new());
     for table in lanes {
         let own = writes.split_off(writes.len().saturating_sub(share));
         writing.spawn(write_all(table.clone(), own));
     }
-    writing.join_all().await.into_iter().collect()
+    let mut samples = Samples::default();
+    for written in writing.join_all().await {
+        samples.merge(written?);
+    }
+    Ok(samples)
 }
 
-async fn write_all(table: Table, writes: Vec<Write>) -> anyhow::Result<()> {
+async fn write_all(table: Table, writes: Vec<Write>) -> anyhow::Result<Samples> {
     let table = &table;
-    let write = |Write { partition, mutations, first_line }| async move {
-        let written = table.write(partition, mutations).await.map(drop);
+    let write = |Write { partition, mutations, first_line, lasting }| async move {
+        let written = table.write(partition, mutations).await.map(|it| (lasting, it.version));
         written.with_context(|| format!("cannot write the partition of line {first_line}"))
     };
-    stream::iter(writes).map(Ok).try_for_each_concurrent(WRITES_IN_FLIGHT, write).await
+    let mut writing = stream::iter(writes).map(write).buffer_unordered(WRITES_IN_FLIGHT);
+    let mut samples = Samples::default();
+    while let Some((lasting, version)) = writing.try_next().await? {
+        lasting.into_iter().for_each(|key| samples.note(key, version));
+    }
+    Ok(samples)
 }
 
 /// It draws only on a terminal.

@@ -1,0 +1,119 @@
+//! Which datasets a restored cluster has, and with which notes.
+//!
+//! Copies of the map are seconds apart, and so they give only candidates. The restored shards are
+//! exact, and decide: the map cannot then claim what they lack, or lack what they have.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use stratum_stack::{Dataset, DatasetId, DatasetState, WallTime};
+use stratum_types::LogId;
+
+use super::Backups;
+use super::map_copies::{MARGIN, MapCopy};
+use crate::AdminError;
+use crate::admin::{Done, Task, unavailable};
+use crate::map::Key;
+
+const CALLS_AT_ONCE: usize = 32;
+
+/// The datasets that had one name in turn, since IDs grow.
+type Namesakes = BTreeMap<DatasetId, Dataset>;
+/// What each of a dataset's shards says of it.
+type States = BTreeMap<DatasetId, Vec<DatasetState>>;
+
+/// Every dataset that may have existed at one moment, by database and then by name.
+#[derive(Default)]
+pub(super) struct Candidates(BTreeMap<String, BTreeMap<String, Namesakes>>);
+
+impl Candidates {
+    /// `copies` are those of one epoch.
+    pub fn at(time: WallTime, copies: &[MapCopy]) -> Self {
+        let mut candidates = Self::default();
+        for (index, copy) in copies.iter().enumerate() {
+            let (previous, next) = (copies[..index].last(), copies.get(index + 1));
+            if previous.is_some_and(|previous| time + MARGIN < previous.until)
+                || next.is_some_and(|next| next.from + MARGIN < time)
+            {
+                continue;
+            }
+            for (database, datasets) in &copy.map.datasets {
+                datasets.iter().for_each(|(name, it)| candidates.add(database, name, it, copy));
+            }
+            let previous = previous.filter(|_| time <= copy.from + MARGIN);
+            let dropped = previous.and_then(|it| copy.map.dropped.since(&it.map.dropped));
+            for it in dropped.into_iter().flatten() {
+                candidates.add(&it.database, &it.name, &it.dataset, copy);
+            }
+        }
+        candidates
+    }
+
+    fn add(&mut self, database: &str, name: &str, dataset: &Dataset, seen_in: &MapCopy) {
+        let namesakes = self.0.entry(database.into()).or_default().entry(name.into()).or_default();
+        // Its creator's clock may have been ahead.
+        let created_at = dataset.created_at.min(seen_in.from);
+        namesakes.entry(dataset.id).or_insert_with(|| Dataset { created_at, ..dataset.clone() });
+    }
+}
+
+impl Backups {
+    /// Puts on the map those of the candidates that the shards, as restored to `time`, bear out.
+    pub(super) async fn restore_datasets(
+        &self,
+        candidates: &Candidates,
+        time: WallTime,
+    ) -> Result<(), AdminError> {
+        for (database, names) in &candidates.0 {
+            let states = self.ask_shards(database, names).await?;
+            let list = async |(name, namesakes): (&String, &Namesakes)| {
+                let Some(dataset) = choose(namesakes, &states, time) else { return Ok(()) };
+                let claim = |taken: Option<Dataset>| taken.is_none().then(|| dataset.clone());
+                self.node.update(Key::Dataset { database, name }, claim).await.map(drop)
+            };
+            let listing = stream::iter(Vec::from_iter(names.iter().map(list)));
+            listing.buffered(CALLS_AT_ONCE).try_collect::<()>().await.map_err(unavailable)?;
+        }
+        Ok(())
+    }
+
+    async fn ask_shards(
+        &self,
+        database: &str,
+        names: &BTreeMap<String, Namesakes>,
+    ) -> Result<States, AdminError> {
+        let mut by_shard = BTreeMap::<LogId, BTreeSet<DatasetId>>::new();
+        for dataset in names.values().flat_map(Namesakes::values) {
+            for range in &dataset.ranges {
+                by_shard.entry(range.shard).or_default().insert(dataset.id);
+            }
+        }
+        let ask = async |(shard, ids): (LogId, BTreeSet<DatasetId>)| {
+            let task = Task::DescribeDatasets(database.into(), ids.iter().copied().collect());
+            match self.node.delegate(shard, task).await? {
+                Done::Datasets(states) => Ok(ids.into_iter().zip(states)),
+                _ => Err(unavailable(format!("{shard} did not describe its datasets"))),
+            }
+        };
+        let asking = stream::iter(Vec::from_iter(by_shard.into_iter().map(ask)));
+        let answers: Vec<_> = asking.buffered(CALLS_AT_ONCE).try_collect().await?;
+        let mut states = States::new();
+        for (id, state) in answers.into_iter().flatten() {
+            states.entry(id).or_default().push(state);
+        }
+        Ok(states)
+    }
+}
+
+/// A name is freed only once every shard has dropped its dataset. One that only some have dropped
+/// keeps the name, with notes by which its database finishes the drop.
+fn choose(namesakes: &Namesakes, states: &States, time: WallTime) -> Option<Dataset> {
+    let on_all =
+        |dataset: &Dataset, holds: fn(&DatasetState) -> bool| states[&dataset.id].iter().all(holds);
+    let dataset = namesakes.values().find(|dataset| !on_all(dataset, |it| it.is_dropped))?;
+    if dataset.created_at > time && on_all(dataset, |it| it.is_untouched) {
+        return None;
+    }
+    let notes = states[&dataset.id].iter().max()?.notes.as_ref().unwrap_or(&dataset.notes);
+    Some(Dataset { notes: notes.clone(), ..dataset.clone() })
+}

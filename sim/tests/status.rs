@@ -1,0 +1,22 @@
+//! An operator is told that a shard serves only if it does.
+
+use stratum_sim::runner;
+
+macro_rules! stories {
+    ($($name:ident),+ $(,)?) => {$(
+        #[test]
+        fn $name() {
+            let report = runner::run(stratum_sim::stack::status::$name, 0..6, 2, |_, _| {});
+            assert!(report.failures.is_empty(), "{:#?}", report.failures);
+        }
+    )+};
+}
+
+stories!(
+    an_idle_shard_serves_with_no_entry,
+    a_shard_that_cannot_commit_is_down,
+    a_shard_is_down_once_every_replica_is_stuck,
+    a_shard_is_down_once_every_replica_has_halted,
+    recover_revives_an_idle_shard_that_lost_its_majority,
+    verify_tells_a_move_from_a_loss_and_from_divergence,
+);

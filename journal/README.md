@@ -36,7 +36,9 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A controller with nothing to remember](controller.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [TLS and rights](tls-and-rights.md)
-- [Backup as rows and log](backup.md)
+- [Backup as rows and log](backup.md), and [restoring tables from their shards](restoring-tables-from-their-shards.md)
+- [When an import may resume](resuming-an-import.md)
+- [Serving, by evidence of progress](serving-by-evidence.md)
 - [Stopping politely, and formats that can change](stopping-politely.md)
 - [The console, and status in words](console.md)
 - [Going on after too many disks are lost](going-on-after-lost-disks.md)

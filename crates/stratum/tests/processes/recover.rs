@@ -167,6 +167,28 @@ fn stores_that_are_all_behind_the_trim_point_go_on_from_the_best() {
     is_whole_with(&cluster, &["new", "old"]);
 }
 
+#[test]
+fn a_shard_that_goes_back_to_before_an_index_builds_it_again() {
+    let mut cluster = start(1, &["--tune", "flush_every='200ms'"]);
+    let (stores, kept) = (cluster.node(N[1]).data.join("stores"), cluster.folder().join("kept"));
+    table(&cluster, "create t");
+    put(&cluster, "old");
+    await_trim(&cluster);
+    cluster.kill(N[1]);
+    copy(&stores, &kept);
+    restart(&mut cluster, &[N[1]]);
+    table(&cluster, "index t a");
+    await_trim(&cluster);
+    cluster.kill(N[1]);
+    fs::remove_dir_all(&stores).and_then(|()| fs::rename(kept, &stores)).unwrap();
+    restart(&mut cluster, &[N[1]]);
+    await_down(&cluster, N[1], "replica");
+    recover(&cluster);
+    let curl = Curl::new(&cluster, "root");
+    assert!(comes_true(|| curl.ok("GET tables/t")["indexes"][0]["ready"] == true));
+    assert_eq!(curl.sorts("tables/t/indexes/a/rows?limit=9"), ["new", "old"]);
+}
+
 /// The versions that were lost are given out again, to writes that the cursor would skip.
 #[test]
 fn a_watch_cannot_go_on_across_a_loss() {

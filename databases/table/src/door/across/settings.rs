@@ -7,16 +7,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_stack::Dataset;
+use stratum_stack::{Dataset, Era, Handle};
 use stratum_table_api::limits::INDEXES_MAX;
 use stratum_table_api::pb::{self, Code, Failure};
-use stratum_types::wire;
+use stratum_types::{LogId, wire};
 
 use super::jobs::{Done, Job};
 use super::{Across, Found, Stop, garbled};
-use crate::Settings;
 use crate::door::{checks, patiently};
-use crate::state::features::Notes;
+use crate::state::features::{Features, Notes};
+use crate::{Settings, Table};
 
 const LOOK_PAUSE: Duration = Duration::from_secs(2);
 
@@ -151,17 +151,34 @@ impl Across {
         loop {
             self.host.sleep(LOOK_PAUSE).await;
             for (name, dataset) in self.directory.list() {
-                let Ok(Notes { settings, is_unsettled: true }) = Notes::of(&dataset) else {
-                    continue;
-                };
-                let first = self.directory.replica(dataset.shard_of(0));
-                if first.is_some_and(|it| it.replica().members().leader == it.replica().node()) {
+                let Ok(Notes { settings, is_unsettled }) = Notes::of(&dataset) else { continue };
+                let table = Found { name: name.into(), dataset };
+                if is_unsettled && self.led_replica(table.dataset.shard_of(0)).is_some() {
                     self.host.mark("table.change_finished_by_another");
-                    let _again_later =
-                        self.settle(&Found { name: name.into(), dataset }, settings).await;
+                    let _again_later = self.settle(&table, settings).await;
+                } else if !is_unsettled && let Some(settings) = self.after_loss(&table, settings) {
+                    let notes = Notes { settings, is_unsettled: true };
+                    let _again_later = self.annotate(&table, &table.dataset.notes, &notes).await;
                 }
             }
         }
+    }
+
+    /// An accepted loss may take a shard or the map back to before a change. If a shard that this
+    /// node leads has had one, and differs from the map, this gives the newer settings of the two.
+    fn after_loss(&self, table: &Found, noted: Settings) -> Option<Settings> {
+        let held = table.dataset.ranges.iter().find_map(|range| {
+            let view = self.led_replica(range.shard)?.read_stale().ok()?;
+            view.era().ok().filter(|era| *era != Era::default())?;
+            Some(Features::read(&view, table.dataset.id).ok()?.settings).filter(|it| *it != noted)
+        })?;
+        Some(if noted.outrank(&held) { noted } else { held })
+    }
+
+    fn led_replica(&self, shard: LogId) -> Option<Handle<Table>> {
+        self.directory
+            .replica(shard)
+            .filter(|it| it.replica().members().leader == it.replica().node())
     }
 }
 

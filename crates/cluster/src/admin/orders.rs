@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::checksum::Checksum;
 use stratum_log::{Change, SegmentNumber};
 use stratum_net::{Handler, Message, Request};
-use stratum_stack::{DatasetId, DatasetState, FailureKind};
+use stratum_stack::{DatasetId, DatasetState, FailureKind, StuckEntry};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::recovery::PROBE_WAIT;
@@ -43,6 +43,8 @@ pub(crate) enum Task {
     Split(Errand),
     /// Of the database with this name.
     DescribeDatasets(String, Vec<DatasetId>),
+    /// Asks which entry has halted the node's replica, if any.
+    Stuck,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +54,10 @@ pub(crate) enum Done {
     Verified(Position, BTreeMap<NodeId, Option<String>>),
     At(Position),
     Datasets(Vec<DatasetState>),
+    Stuck {
+        entry: Option<StuckEntry>,
+        applied: Position,
+    },
 }
 
 impl Message for Order {
@@ -158,6 +164,11 @@ impl Node {
             Task::DescribeDatasets(database, datasets) => {
                 let states = replica()?.dataset_states(&database, datasets).await;
                 return states.map(Done::Datasets).map_err(unavailable);
+            }
+            Task::Stuck => {
+                let replica = replica()?;
+                let (entry, applied) = (replica.stuck_entry(), replica.furthest_applied());
+                return Ok(Done::Stuck { entry, applied });
             }
             Task::SkipGap => {
                 let start = log()?.chain().live().start;

@@ -70,10 +70,13 @@ impl Node {
     pub async fn recover(&self) -> Result<Recovered, AdminError> {
         let Overview { meta_store_down, shards, .. } = self.assess_losses().await;
         let gap = |purpose: &Purpose| if matches!(purpose, Purpose::Bare(_)) { 0 } else { GAP };
-        let gaps: BTreeMap<_, _> = shards.iter().map(|it| (it.id, gap(&it.purpose))).collect();
+        let mut gaps: BTreeMap<_, _> = shards.iter().map(|it| (it.id, gap(&it.purpose))).collect();
         if meta_store_down.is_some() {
             self.rebuild_meta_store(&gaps).await?;
         }
+        // No replica could play such a shard out, and skipping its entry loses far less.
+        let is_stuck = |it: &&ShardStatus| !it.stuck.is_empty() && it.replicas.is_empty();
+        shards.iter().filter(is_stuck).for_each(|stuck| _ = gaps.remove(&stuck.id));
         let (children, others): (Vec<_>, Vec<_>) =
             gaps.into_iter().partition(|&(shard, _)| self.map().split_making(shard).is_some());
         let mut shards = BTreeMap::new();
@@ -92,7 +95,7 @@ impl Node {
     async fn until_all_serve(&self) -> Result<(), AdminError> {
         let shards = self.overview().await.shards;
         let probes = shards.iter().map(async |shard| {
-            let failure = |why| format!("{} does not serve: {why}; give this again", shard.id);
+            let failure = |why| format!("{} does not serve: {why}; see `stratum status`", shard.id);
             self.probe(shard, SERVE_WAIT).await.map_err(|why| unavailable(failure(why)))
         });
         try_join_all(probes).await.map(drop)

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::backup::Backup;
 use stratum_layers::lease::Lease;
 use stratum_net::{Handler, Message, Request};
-use stratum_stack::Replica;
+use stratum_stack::{Replica, StuckEntry};
 use stratum_types::{LogId, NodeId, Position};
 
 use crate::Node;
@@ -47,6 +47,7 @@ pub(crate) struct Report {
     /// Why this node cannot do its part in serving the shard, if it cannot.
     pub outage: Option<String>,
     pub playing: Option<Playing>,
+    pub stuck: Option<StuckEntry>,
     pub has_disk_failed: bool,
 }
 
@@ -97,6 +98,7 @@ fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
     let outage = hosted.outage();
     let Hosted { log, replica, load, stall } = hosted;
     let status = log.status();
+    let stuck = replica.as_ref().ok().and_then(|replica| replica.as_ref()?.stuck_entry());
     let playing =
         replica.and_then(|replica| replica.as_ref().map(|it| playing(it, load)).transpose());
     let problem = status.awaiting.or(playing.as_ref().err().cloned()).or(stall);
@@ -105,6 +107,7 @@ fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
         problem,
         outage,
         playing: playing.ok().flatten(),
+        stuck,
         has_disk_failed,
     }
 }

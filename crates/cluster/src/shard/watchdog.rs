@@ -86,7 +86,7 @@ impl Hosted {
 
     fn describe_stall(&self) -> String {
         match (self.has_unapplied(), self.log.status().awaiting) {
-            (true, _) => format!("its replica is stuck at entry {}", self.progress()),
+            (true, _) => format!("its replica does not get past entry {}", self.progress()),
             (false, Some(awaited)) => format!("its log commits nothing: {awaited}"),
             (false, None) => "its log commits nothing".into(),
         }

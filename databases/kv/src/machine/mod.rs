@@ -18,8 +18,7 @@ use stratum_stack::{Database, Txn};
 pub use self::command::{Command, Event, Proto, Reply};
 pub(crate) use self::plan::read_only;
 pub(crate) use self::range::range;
-use crate::history::{Change, Lease, Meter, Revision, Stamp, Totals, Version};
-use crate::pb::request_op::Request;
+use crate::history::{Change, Lease, Revision, Stamp, Totals, Version};
 use crate::refusal::Checked;
 use crate::{Refusal, pb};
 
@@ -34,14 +33,6 @@ impl Database for Kv {
     type Rejection = Refusal;
     type Event = Arc<Event>;
 
-    fn is_heavy(command: &Command) -> bool {
-        match command {
-            Command::Write(Proto(op)) => spans_keys(op),
-            Command::Revoke(_) => true,
-            Command::Grant { .. } | Command::Compact(_) | Command::Sweep => false,
-        }
-    }
-
     fn apply(
         &self,
         txn: &mut Txn,
@@ -50,7 +41,7 @@ impl Database for Kv {
     ) -> Checked<Reply> {
         let before = Totals::load(txn)?;
         let next = Stamp::first_of(before.revision + 1);
-        let mut edit = Edit { txn, events, totals: before, next, meter: Meter::COMMAND };
+        let mut edit = Edit { txn, events, totals: before, next };
         let mut response = None;
         match command {
             Command::Write(Proto(op)) => response = Some(edit.write(&op)?),
@@ -58,23 +49,12 @@ impl Database for Kv {
             Command::Revoke(id) => edit.revoke(id)?,
             Command::Compact(revision) => edit.compact(revision)?,
             Command::Sweep => edit.sweep()?,
+            Command::Detach { id, from } => edit.detach(id, from)?,
         }
         if edit.totals != before {
             edit.totals.save(edit.txn);
         }
         Ok(Reply { revision: edit.totals.revision, op: Proto(pb::ResponseOp { response }) })
-    }
-}
-
-fn spans_keys(op: &pb::RequestOp) -> bool {
-    match &op.request {
-        Some(Request::Range(it)) => !it.range_end.is_empty(),
-        Some(Request::Delete(it)) => !it.range_end.is_empty(),
-        Some(Request::Txn(it)) => {
-            it.compare.iter().any(|compare| !compare.range_end.is_empty())
-                || it.success.iter().chain(&it.failure).any(spans_keys)
-        }
-        Some(Request::Put(_)) | None => false,
     }
 }
 
@@ -85,25 +65,18 @@ struct Edit<'a> {
     totals: Totals,
     /// For the next change. All of one command's have the same revision.
     next: Stamp,
-    meter: Meter,
 }
 
 impl Edit<'_> {
-    fn change(
-        &mut self,
-        key: Bytes,
-        before: Option<Version>,
-        after: Option<(Version, Bytes)>,
-    ) -> Checked {
+    fn change(&mut self, key: Bytes, before: Option<Version>, after: Option<(Version, Bytes)>) {
         let (after, value) = after.unzip();
         let lease = |version: Option<Version>| version.map_or(0, |version| version.lease);
-        Lease::move_key(self.txn, &key, lease(before), lease(after))?;
+        Lease::move_key(self.txn, &key, lease(before), lease(after));
         let change = Change { stamp: self.next, key, before, after };
         change.record(self.txn, &mut self.totals, value.clone().unwrap_or_default());
         self.events.push(Arc::new(Event { change, value }));
         self.totals.revision = self.next.revision;
         self.next.index += 1;
-        Ok(())
     }
 }
 

@@ -10,7 +10,7 @@ use axum::body::{Body, Bytes};
 use futures::future::BoxFuture;
 use futures::{FutureExt, Stream, stream};
 use parking_lot::Mutex;
-use stratum_access::{Charge, Need, Permit, SMALL_BYTES_MAX};
+use stratum_access::{Charge, Need, OverBudget, Permit, SMALL_BYTES_MAX};
 use stratum_host::Host;
 use tonic::Status;
 
@@ -175,6 +175,9 @@ impl Reader {
             Err(Status::out_of_range(format!(
                 "the message has {length} bytes, and may have {max}"
             )))?;
+        }
+        if self.permit.account().is_evicted() {
+            Err(over_budget(OverBudget))?;
         }
         let bytes = self.charge.bytes().max(COPIES * length);
         loop {

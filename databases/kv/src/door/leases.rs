@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt};
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use stratum_access::Account;
 use tonic::Status;
 
@@ -19,8 +20,11 @@ const TTL_SECONDS_MAX: i64 = 9_000_000_000;
 const RENEWAL_WAIT_MAX: Duration = Duration::from_secs(2);
 const ENDING_CHECK: Duration = Duration::from_millis(20);
 const RENEWALS_AT_ONCE: usize = 256;
-/// About what one takes while it waits.
-const RENEWAL_BYTES: usize = 1 << 10;
+/// More at once than this wait for their client's turn.
+const RENEWALS_USUAL: usize = 2;
+/// About what one takes.
+const RENEWAL_BYTES: usize = 2 << 10;
+const RENEWAL_TIME: Duration = Duration::from_micros(2);
 
 impl Door {
     pub async fn grant(&self, request: pb::GrantRequest) -> Result<pb::LeaseResponse, Status> {
@@ -49,11 +53,19 @@ impl Door {
         account: Account,
         requests: Streaming<pb::LeaseId>,
     ) -> Streaming<pb::LeaseResponse> {
-        let renew = move |request| {
-            let (door, charge) = (self.clone(), account.hold(RENEWAL_BYTES));
-            async move { Ok((door.renew(request).await?, charge)) }
+        let renew_all = move |leases: Vec<pb::LeaseId>| {
+            let (door, account) = (self.clone(), account.clone());
+            async move {
+                if leases.len() > RENEWALS_USUAL {
+                    account.pace(&door.host, RENEWAL_TIME * leases.len() as u32).await;
+                }
+                let _charge = account.hold(RENEWAL_BYTES * leases.len());
+                let renewed = join_all(leases.into_iter().map(|it| door.renew(it))).await;
+                Ok(stream::iter(renewed))
+            }
         };
-        requests.map_ok(renew).try_buffered(RENEWALS_AT_ONCE).map_ok(|(it, _)| it).boxed()
+        let batches = requests.try_ready_chunks(RENEWALS_AT_ONCE).map_err(|failed| failed.1);
+        batches.and_then(renew_all).try_flatten().boxed()
     }
 
     /// The lease lasts for the TTL in the answer, from this call. It is zero if there is no lease.

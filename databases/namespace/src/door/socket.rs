@@ -13,6 +13,8 @@ use super::hangup::Hangup;
 use crate::protocol::jute::{Decode, Input};
 
 const READ_BYTES_MAX: usize = 32 << 10;
+/// With TLS, one read may give no more.
+const TLS_RECORD_BYTES: usize = 16 << 10;
 /// While this much waits to be sent, the client gets no more work done.
 const CONGESTED_BYTES: usize = 256 << 10;
 /// An emptied buffer is freed if it is larger.
@@ -27,6 +29,7 @@ pub(super) struct Socket {
     charge: Charge,
     /// The length of the frame that is arriving, once there has been found room for it.
     admitted: usize,
+    was_read_full: bool,
 }
 
 /// Bytes are added at the end, and used from the front.
@@ -55,7 +58,7 @@ impl Buffer {
 impl Socket {
     pub fn new(stream: Box<dyn Connection>, account: &Account) -> Self {
         let (input, output) = Default::default();
-        Self { stream, input, output, charge: account.hold(0), admitted: 0 }
+        Self { stream, input, output, charge: account.hold(0), admitted: 0, was_read_full: false }
     }
 
     pub fn account(&self) -> &Account {
@@ -76,9 +79,15 @@ impl Socket {
 
     /// Reads once. The buffer grows by what really arrives, never by what a length promises.
     pub fn poll_receive(&mut self, context: &mut Context) -> Poll<Result<(), Hangup>> {
+        // A client that keeps its socket full leaves other tasks a turn after each read.
+        if std::mem::take(&mut self.was_read_full) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let mut space = [MaybeUninit::uninit(); READ_BYTES_MAX];
         let mut chunk = ReadBuf::uninit(&mut space);
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut chunk))?;
+        self.was_read_full = chunk.filled().len() >= TLS_RECORD_BYTES;
         self.input.bytes.extend_from_slice(chunk.filled());
         Poll::Ready(if chunk.filled().is_empty() { Err(Hangup::ClientLeft) } else { Ok(()) })
     }

@@ -16,6 +16,8 @@ pub(crate) trait Payload: Sized + Send + 'static {
 
 impl<M: prost::Message + Default + 'static> Payload for M {
     fn write(self, out: &mut EncodeBuf) -> Result<(), Status> {
+        // Or a large message would leave the buffer with twice its size.
+        out.reserve(self.encoded_len());
         self.encode(out).map_err(|error| Status::internal(error.to_string()))
     }
 

@@ -32,7 +32,7 @@ use crate::pb;
 const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
 /// For a watcher that is behind and cannot go on: the replica is rebuilding, or memory is short.
 const STALL_PAUSE: Duration = Duration::from_millis(50);
-const PAGE_BYTES_MIN: usize = 16 << 10;
+const PAGE_BYTES_MIN: usize = 4 << 10;
 /// Pages grow beyond this only for a revision that needs it.
 const PAGE_BYTES: usize = 1 << 20;
 /// A revision with twice this in events ends the watch.
@@ -40,8 +40,8 @@ const PAGE_BYTES_MAX: usize = 32 << 20;
 /// About how long a byte of a page takes.
 const BYTE_TIME: Duration = Duration::from_nanos(2);
 /// Other tasks get a turn after this much work. A watcher's turn counts for `TURN_BYTES` at least.
-const YIELD_BYTES: usize = 128 << 10;
-const TURN_BYTES: usize = 1 << 10;
+const YIELD_BYTES: usize = 8 << 10;
+const TURN_BYTES: usize = 128;
 
 type WatchId = i64;
 /// In an answer that is about no one watch.
@@ -284,7 +284,7 @@ impl Stream {
         let progress = |watch_id| pb::WatchResponse { header, watch_id, ..Default::default() };
         let is_level =
             |id: &WatchId, it: &Watcher| !self.behind.contains(id) && it.next <= self.heard + 1;
-        self.work += usize::from(self.owes_progress) * self.watchers.len() * TURN_BYTES / 64;
+        self.work += usize::from(self.owes_progress) * self.watchers.len() * TURN_BYTES / 16;
         if self.owes_progress && self.watchers.iter().all(|(id, it)| is_level(id, it)) {
             self.owes_progress = false;
             self.outbox.push_back(progress(NO_WATCH));

@@ -10,7 +10,7 @@ use crate::model::{Change, Tenure, path};
 
 /// Roughly what a watch takes in the two indexes, if no other is on its path.
 pub(super) fn watch_bytes(path: &str) -> usize {
-    384 + path.len()
+    448 + path.len()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

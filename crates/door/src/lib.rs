@@ -13,7 +13,7 @@ mod window;
 pub use fields::count_fields;
 pub use grpc::{permit_of, refuse, serve_grpc};
 pub use http::serve_http;
-pub use replies::{send_replies, send_reply, stream_replies};
+pub use replies::{Encode, encode_protobuf, send_replies, send_reply, stream_replies};
 pub use requests::{Requests, requests_of};
 use stratum_access::Permit;
 use stratum_host::Host;

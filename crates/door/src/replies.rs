@@ -1,50 +1,64 @@
 //! Replies, from a method to the socket. They are charged to the caller until they have been sent.
 
 use std::convert::Infallible;
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::{HeaderMap, Response, header};
+use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use parking_lot::Mutex;
+use prost::Message;
 use stratum_access::{Account, Charge};
 use stratum_host::Host;
 use tonic::Status;
 
+use crate::requests::PREFIX_BYTES;
 use crate::unread::ended_if_unread;
 use crate::{FIELD_BYTES, Requests};
 
-/// Messages that are ready together share a frame, up to this size. A larger one is not copied.
-const FRAME_BYTES: usize = 256 << 10;
+/// Messages that are ready together share a frame, up to this size.
+const FRAME_BYTES: usize = 32 << 10;
+
+type Messages<T> = BoxStream<'static, Result<T, Status>>;
 
 /// In a response's extensions: the body to send in place of the one that tonic makes.
 #[derive(Clone)]
 struct Streamed(Arc<Mutex<Option<Body>>>);
 
-/// The response of a streaming method, given its messages as they are encoded. The stream is ended
-/// if its client takes no replies for long.
-pub fn send_replies(
-    host: &Host,
-    messages: impl Stream<Item = Result<Bytes, Status>> + Send + 'static,
-) -> Response<Body> {
-    framed(ended_if_unread(host, messages.boxed()).boxed())
+/// Appends a message to a frame.
+pub type Encode<T> = fn(T, &mut Vec<u8>);
+
+pub fn encode_protobuf<T: Message>(message: T, frame: &mut Vec<u8>) {
+    frame.reserve(message.encoded_len());
+    message.encode_raw(frame);
 }
 
-pub fn send_reply(message: Bytes) -> Response<Body> {
-    framed(stream::iter([Ok(message)]).boxed())
+/// The response of a streaming method. The stream is ended if its client takes no replies for long.
+pub fn send_replies<T: Send + 'static>(
+    host: &Host,
+    messages: Messages<T>,
+    encode: Encode<T>,
+) -> Response<Body> {
+    framed(ended_if_unread(host, messages).boxed(), encode)
+}
+
+pub fn send_reply(message: impl Message + 'static) -> Response<Body> {
+    framed(stream::iter([Ok(message)]).boxed(), encode_protobuf)
 }
 
 /// [`send_replies`], for a method of a generated server. The messages go past tonic, which would
 /// keep a buffer the size of the largest for as long as the stream lasts.
 pub fn stream_replies<T: Send + 'static>(
     host: &Host,
-    messages: impl Stream<Item = Result<Bytes, Status>> + Send + 'static,
-) -> tonic::Response<BoxStream<'static, Result<T, Status>>> {
-    let body = send_replies(host, messages).into_body();
+    messages: Messages<T>,
+    encode: Encode<T>,
+) -> tonic::Response<Messages<T>> {
+    let body = send_replies(host, messages, encode).into_body();
     let mut response = tonic::Response::new(stream::empty().boxed());
     response.extensions_mut().insert(Streamed(Arc::new(Mutex::new(Some(body)))));
     response
@@ -55,47 +69,49 @@ pub(crate) fn with_streamed_replies(mut response: Response<tonic::body::Body>) -
     response.map(|body| streamed.unwrap_or_else(|| Body::new(body)))
 }
 
-fn framed(messages: BoxStream<'static, Result<Bytes, Status>>) -> Response<Body> {
-    let mut framer = Framer { messages: Some(messages), next: None };
+fn framed<T: 'static>(messages: Messages<T>, encode: Encode<T>) -> Response<Body> {
+    let mut framer = Framer { messages: Some(messages), encode, trailers: None };
     let frames = stream::poll_fn(move |context| framer.poll_frame(context));
     let mut response = Response::new(Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>))));
     response.headers_mut().insert(header::CONTENT_TYPE, tonic::metadata::GRPC_CONTENT_TYPE);
     response
 }
 
-struct Framer {
+/// It keeps no message between polls, since only frames are charged for.
+struct Framer<T> {
     /// There are none once the trailers are made.
-    messages: Option<BoxStream<'static, Result<Bytes, Status>>>,
-    /// It follows the frame that was given last.
-    next: Option<Frame<Bytes>>,
+    messages: Option<Messages<T>>,
+    encode: Encode<T>,
+    trailers: Option<HeaderMap>,
 }
 
-impl Framer {
+impl<T> Framer<T> {
     fn poll_frame(&mut self, context: &mut Context) -> Poll<Option<Frame<Bytes>>> {
         let mut data = Vec::new();
-        while self.next.is_none()
-            && data.len() < FRAME_BYTES / 8
+        while data.len() < FRAME_BYTES
             && let Some(messages) = &mut self.messages
         {
             match messages.poll_next_unpin(context) {
                 Poll::Pending if data.is_empty() => return Poll::Pending,
                 Poll::Pending => break,
                 Poll::Ready(Some(Ok(message))) => {
-                    data.push(0);
-                    data.extend((message.len() as u32).to_be_bytes());
-                    match message.len() < FRAME_BYTES {
-                        true => data.extend_from_slice(&message),
-                        false => self.next = Some(Frame::data(message)),
-                    }
+                    data.extend([0; PREFIX_BYTES]);
+                    let start = data.len();
+                    (self.encode)(message, &mut data);
+                    let length = (data.len() - start) as u32;
+                    data[start - size_of::<u32>()..start].copy_from_slice(&length.to_be_bytes());
                 }
                 Poll::Ready(end) => {
-                    let (status, mut trailers) = (end.and_then(Result::err), HeaderMap::new());
-                    let _ = status.unwrap_or_else(|| Status::ok("")).add_header(&mut trailers);
-                    (self.messages, self.next) = (None, Some(Frame::trailers(trailers)));
+                    let status = end.and_then(Result::err).unwrap_or_else(|| Status::ok(""));
+                    let _ = status.add_header(self.trailers.insert(HeaderMap::new()));
+                    self.messages = None;
                 }
             }
         }
-        Poll::Ready(if data.is_empty() { self.next.take() } else { Some(Frame::data(data.into())) })
+        Poll::Ready(match data.is_empty() {
+            true => self.trailers.take().map(Frame::trailers),
+            false => Some(Frame::data(data.into())),
+        })
     }
 }
 
@@ -136,10 +152,10 @@ impl<T: Send + Sync + 'static> HttpBody for Charged<T> {
     type Error = axum::Error;
 
     fn poll_frame(
-        mut self: std::pin::Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
-        let polled = std::pin::Pin::new(&mut self.body).poll_frame(context);
+        let polled = Pin::new(&mut self.body).poll_frame(context);
         let charge = |bytes: Bytes| {
             let charge = self.account.hold(bytes.len() + FIELD_BYTES);
             Bytes::from_owner(Unsent { bytes, _charge: charge, _held: self.held.clone() })

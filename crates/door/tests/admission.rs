@@ -6,8 +6,8 @@ use axum::Router;
 use axum::body::Bytes;
 use axum::extract::Request;
 use axum::routing::post;
-use futures::FutureExt;
 use futures::future::{pending, poll_fn, ready};
+use futures::{FutureExt, StreamExt};
 use h2::client::{ResponseFuture, SendRequest};
 use h2::{RecvStream, SendStream};
 use stratum_access::{Budget, Entrance, Gate, Grant, MemoryLimits, Need, Right};
@@ -69,11 +69,15 @@ impl Server {
         }
         Self::start(|host, entrance| {
             let echoing = host.clone();
-            let echo = move |request| ready(send_replies(&echoing, requests(request)));
+            let echo = move |request| {
+                ready(send_replies(&echoing, requests(request).boxed(), |it, to| {
+                    to.extend_from_slice(&it)
+                }))
+            };
             let routes = Router::new()
                 .route("/echo", post(echo))
                 .route("/deaf", post(|_: Request| pending::<()>()))
-                .route("/large", post(|| ready(send_reply(vec![0; MB].into()))));
+                .route("/large", post(|| ready(send_reply(vec![0u8; MB]))));
             serve_grpc(host, entrance, routes.into())
         })
     }

@@ -9,7 +9,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use prost::Message;
 use stratum_access::{Account, Keys, Need, Permit, Resource, Right, SMALL_BYTES_MAX};
 use stratum_cluster::{AdminError, Node};
-use stratum_door::{permit_of, refuse, requests_of, stream_replies};
+use stratum_door::{encode_protobuf, permit_of, refuse, requests_of, stream_replies};
 use stratum_log::VirtualLog;
 use stratum_types::{LogId, Position};
 use tonic::{Request, Response, Status, Streaming};
@@ -162,7 +162,7 @@ impl Door {
             }
             answers.poll_next_unpin(context)
         });
-        stream_replies(self.node.host(), guarded.map_ok(|it| it.encode_to_vec().into()))
+        stream_replies(self.node.host(), guarded.boxed(), encode_protobuf)
     }
 }
 

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use prost::Message;
 use stratum_access::Permit;
-use stratum_door::{Requests, count_fields, permit_of, requests_of, send_replies, send_reply};
+use stratum_door::{
+    Requests, count_fields, encode_protobuf, permit_of, requests_of, send_replies, send_reply,
+};
 use stratum_stack::Replica;
 use tonic::service::Routes;
 use tonic::{Code, Status};
@@ -90,7 +92,10 @@ trait Payload: Message + Default + Guarded + 'static {}
 impl<M: Message + Default + Guarded + 'static> Payload for M {}
 
 impl Call<'_> {
-    async fn unary<In: Payload, Out: Message, F>(mut self, method: impl Fn(In) -> F) -> Answer
+    async fn unary<In: Payload, Out: Message + 'static, F>(
+        mut self,
+        method: impl Fn(In) -> F,
+    ) -> Answer
     where
         F: Future<Output = Result<Out, Status>>,
     {
@@ -98,7 +103,10 @@ impl Call<'_> {
         self.reply(method(request).await?, false)
     }
 
-    async fn read<In: Payload, Out: Message, F>(mut self, method: impl Fn(In) -> F) -> Answer
+    async fn read<In: Payload, Out: Message + 'static, F>(
+        mut self,
+        method: impl Fn(In) -> F,
+    ) -> Answer
     where
         F: Future<Output = Result<Out, Status>>,
     {
@@ -112,7 +120,10 @@ impl Call<'_> {
         self.reply(self.door.txn(txn).await?, is_read)
     }
 
-    async fn contend<Out: Message, F>(mut self, method: impl Fn(pb::CampaignRequest) -> F) -> Answer
+    async fn contend<Out: Message + 'static, F>(
+        mut self,
+        method: impl Fn(pb::CampaignRequest) -> F,
+    ) -> Answer
     where
         F: Future<Output = Result<Out, Status>>,
     {
@@ -150,16 +161,16 @@ impl Call<'_> {
     }
 
     /// Only a read's answer can be refused for want of room.
-    fn reply(&self, answer: impl Message, is_read: bool) -> Answer {
+    fn reply(&self, answer: impl Message + 'static, is_read: bool) -> Answer {
         if is_read {
             self.permit.account().check_room_for(answer.encoded_len()).map_err(|_| overloaded())?;
         }
-        Ok(send_reply(answer.encode_to_vec().into()))
+        Ok(send_reply(answer))
     }
 
     fn replies<Out: Message + 'static>(&self, answers: Streaming<Out>) -> Answer {
         let answers = ended_if_leaving(self.door.handle.replica().clone(), answers);
-        Ok(send_replies(&self.door.host, answers.map_ok(|it| it.encode_to_vec().into())))
+        Ok(send_replies(&self.door.host, answers, encode_protobuf))
     }
 }
 

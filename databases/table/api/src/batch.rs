@@ -27,6 +27,10 @@ impl Batch {
         self.0.len()
     }
 
+    pub fn append_to(self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.0);
+    }
+
     fn take_item(&mut self) -> Result<Option<Bytes>, DecodeError> {
         while !self.0.is_empty() {
             let (number, kind) = encoding::decode_key(&mut self.0)?;
@@ -44,12 +48,6 @@ impl Batch {
 impl From<Bytes> for Batch {
     fn from(encoded: Bytes) -> Self {
         Self(encoded)
-    }
-}
-
-impl From<Batch> for Bytes {
-    fn from(batch: Batch) -> Self {
-        batch.0
     }
 }
 

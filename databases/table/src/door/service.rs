@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use stratum_access::{Keys, Right};
-use stratum_door::{permit_of, stream_replies};
+use stratum_door::{encode_protobuf, permit_of, stream_replies};
 use stratum_layers::sessions::SessionId;
 use stratum_stack::{Dataset, DatasetId, Doors};
 use stratum_table_api::Batch;
@@ -90,7 +89,7 @@ impl TableStore for Service {
 
     async fn pipeline(&self, request: Request<Streaming<Batch>>) -> Answer<Self::PipelineStream> {
         let pipeline = Pipeline::new(self.0.clone(), request);
-        Ok(stream_replies(&self.0.host, pipeline.into_replies().map_ok(Bytes::from)))
+        Ok(stream_replies(&self.0.host, pipeline.into_replies().boxed(), Batch::append_to))
     }
 
     async fn list_tables(
@@ -173,8 +172,7 @@ impl TableStore for Service {
     type WatchStream = BoxStream<'static, Result<pb::WatchResponse, Status>>;
 
     async fn watch(&self, request: Request<pb::WatchRequest>) -> Answer<Self::WatchStream> {
-        let responses = self.changes(request).await?.map_ok(|it| it.encode_to_vec().into());
-        Ok(stream_replies(&self.0.host, responses))
+        Ok(stream_replies(&self.0.host, self.changes(request).await?, encode_protobuf))
     }
 }
 

@@ -21,6 +21,7 @@ mod bare;
 mod controller;
 mod directory;
 mod fleet;
+mod logical_time;
 mod map;
 mod node;
 mod placement;

@@ -107,6 +107,7 @@ impl Node {
             self.follow_grants(),
             self.register(),
             self.measure_loads(),
+            self.share_logical_time(),
             self.host_shards(),
             self.discard_old_stores(),
             self.control_while_leading()
@@ -138,6 +139,7 @@ impl Node {
                 self.peers().set_address(id, record.peer_address.clone());
             }
         }
+        self.host().advance_logical_time(map.logical_time);
         self.meta().prefer_relays(relays_for(self.id(), &map.nodes));
         drop(map);
         self.0.map_changes.send_replace(());

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -39,6 +40,8 @@ pub trait Machine: Send + Sync + 'static {
 pub struct Host {
     pub(crate) machine: Arc<dyn Machine>,
     metrics: Metrics,
+    /// The logical time, as it would have been when the steady clock began.
+    pub(crate) logical_base: Arc<AtomicU64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +49,7 @@ pub struct TimedOut;
 
 impl Host {
     pub fn new(machine: Arc<dyn Machine>) -> Self {
-        Self { machine, metrics: Metrics::default() }
+        Self { machine, metrics: Metrics::default(), logical_base: Arc::default() }
     }
 
     /// This host, metrics and all, on a machine that wraps its own.
@@ -54,7 +57,7 @@ impl Host {
         &self,
         wrap: impl FnOnce(Arc<dyn Machine>) -> Arc<dyn Machine>,
     ) -> Self {
-        Self { machine: wrap(self.machine.clone()), metrics: self.metrics.clone() }
+        Self { machine: wrap(self.machine.clone()), ..self.clone() }
     }
 
     /// The steady clock.

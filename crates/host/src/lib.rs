@@ -14,6 +14,7 @@ mod contain;
 mod current;
 mod disk;
 mod host;
+mod logical_time;
 mod metrics;
 mod network;
 mod pace;

@@ -6,9 +6,9 @@ use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::sessions::{Ended, InOrder, SessionId, Sessions, Settings, WriteId};
 use stratum_layers::time::Time;
-use stratum_stack::FailureKind::{self, Expired, Invalid, Overloaded};
+use stratum_stack::FailureKind::{self, Expired, Invalid};
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
-use stratum_stack::{Abort, Answer, Database, Stack, Txn};
+use stratum_stack::{Abort, Answer, Database, DatasetId, Stack, Txn};
 use stratum_types::NodeId;
 
 const SECRET: &[u8] = b"the cluster's secret";
@@ -18,7 +18,7 @@ const MINUTE: Duration = Duration::from_secs(60);
 type Told = Result<Answer<Counters>, FailureKind>;
 
 fn brief() -> Settings {
-    Settings { idle_max: MINUTE * 10, idle_min: MINUTE, ..Settings::default() }
+    Settings { idle_max: MINUTE * 10, ..Settings::default() }
 }
 
 fn with_shard(settings: Settings, test: impl AsyncFn(&Sim, TestShard)) {
@@ -34,6 +34,10 @@ fn with_shard(settings: Settings, test: impl AsyncFn(&Sim, TestShard)) {
 
 fn open(shard: &TestShard, node: u32) -> SessionId {
     SessionId::issue(shard.database::<Counters>(node).host(), SECRET)
+}
+
+fn open_as(client: &str, shard: &TestShard) -> SessionId {
+    SessionId::issue_to(client, shard.database::<Counters>(1).host(), SECRET, DatasetId(0))
 }
 
 fn id(session: SessionId, request: u64) -> WriteId {
@@ -165,16 +169,64 @@ fn a_session_from_the_far_future_does_not_raise_the_floor() {
 }
 
 #[test]
-fn a_full_shard_refuses_new_sessions_until_an_old_one_can_be_forgotten() {
-    with_shard(Settings { sessions_max: 1, ..brief() }, async |sim, shard| {
-        let old = open(&shard, 1);
-        assert_eq!(send(&shard, 1, ONE, id(old, 1)).await, Ok(Ok(1)));
-        sim.sleep(MINUTE / 2).await;
-        let new = open(&shard, 1);
-        assert_eq!(send(&shard, 1, ONE, id(new, 1)).await, Err(Overloaded));
-        sim.sleep(MINUTE * 2).await;
-        assert_eq!(send(&shard, 1, ONE, id(new, 1)).await, Ok(Ok(2)));
-        assert_eq!(send(&shard, 1, ONE, id(old, 1)).await, Err(Expired));
+fn a_flood_of_sessions_or_of_answers_costs_only_its_sender_and_nothing_applies_twice() {
+    let settings = Settings { sessions_max: 50, shard_bytes_max: 20_000, ..brief() };
+    for (sessions, answers_each) in [(200, 1), (20, 100)] {
+        with_shard(settings, async |sim, mut shard| {
+            let (modest, unused) = (open_as("modest", &shard), open_as("modest", &shard));
+            assert_eq!(send(&shard, 1, ONE, id(modest, 100)).await, Ok(Ok(1)));
+            let mut flood = Vec::new();
+            for _ in 0..sessions {
+                sim.sleep(Duration::from_millis(2)).await;
+                let session = open_as("greedy", &shard);
+                join_all((0..answers_each).map(|n| send(&shard, 1, ONE, id(session, n)))).await;
+                flood.push(session);
+            }
+            flush_and_restart(&mut shard, 2).await;
+            let before = count(&shard).await;
+            let retries = join_all(flood.iter().map(|&it| send(&shard, 2, ONE, id(it, 0)))).await;
+            assert_eq!((retries[0], count(&shard).await), (Err(Expired), before));
+
+            assert_eq!(send(&shard, 2, ONE, id(modest, 100)).await, Ok(Ok(1)));
+            let out_of_order = (0..100).rev().map(|request| id(modest, request));
+            let newcomers = [unused, open_as("new", &shard), open_as("greedy", &shard)];
+            for write in out_of_order.chain(newcomers.map(|session| id(session, 0))) {
+                assert!(send(&shard, 2, ONE, write).await.is_ok());
+            }
+        });
+    }
+}
+
+#[test]
+fn a_session_in_use_outlasts_its_own_clients_flood() {
+    with_shard(Settings { sessions_max: 10, ..brief() }, async |sim, shard| {
+        let busy = open(&shard, 1);
+        for request in 0..50 {
+            sim.sleep(Duration::from_millis(2)).await;
+            assert!(send(&shard, 1, ONE, id(busy, request)).await.is_ok());
+            assert!(send(&shard, 1, ONE, id(open(&shard, 1), 0)).await.is_ok());
+        }
+    });
+}
+
+#[test]
+fn new_sessions_work_after_all_wall_clocks_were_ahead_and_an_old_retry_does_not() {
+    const DAY_MS: i64 = 86_400_000;
+    with_shard(brief(), async |sim, mut shard| {
+        let mut sessions = Vec::new();
+        for step in [0, 30 * DAY_MS, DAY_MS, -31 * DAY_MS] {
+            (1..=3).for_each(|node| shard.machine(node).step_wall_clock(step));
+            for _ in 0..3 {
+                sessions.push(open(&shard, 1));
+                let told = send(&shard, 1, ONE, id(sessions[sessions.len() - 1], 1)).await;
+                assert_eq!(told, Ok(Ok(sessions.len() as u64)));
+                sim.sleep(MINUTE / 4).await;
+            }
+        }
+        flush_and_restart(&mut shard, 2).await;
+        assert_eq!(send(&shard, 2, ONE, id(open(&shard, 2), 1)).await, Ok(Ok(13)));
+        let retries = join_all(sessions.iter().map(|&it| send(&shard, 3, ONE, id(it, 1)))).await;
+        assert_eq!((retries[0], retries[4], count(&shard).await), (Err(Expired), Err(Expired), 13));
     });
 }
 
@@ -258,7 +310,8 @@ fn replicas_store_the_same_wherever_their_runs_end() {
         shard.log.set_cut_off(NodeId(3), true);
         let mut sessions = Vec::new();
         for round in 0..400 {
-            sessions.extend((0..4).map(|_| open(&shard, 1)));
+            sessions
+                .extend((0..4).map(|_| open_as(["a", "b", "c"][sim.below(3) as usize], &shard)));
             let writes = (0..8).map(|_| {
                 let (session, request) = (*sim.pick(&sessions), round + sim.below(20));
                 let once = WriteId { session, request, settled_below: round.saturating_sub(30) };

@@ -31,6 +31,8 @@ mod splits;
 mod stores;
 mod table;
 mod tables;
+#[cfg(test)]
+mod tests;
 mod upkeep;
 mod workload;
 

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stratum_log::{Chain, Version, Versioned};
-use stratum_stack::Dataset;
+use stratum_stack::{Dataset, WallTime};
 use stratum_types::{LogId, NodeId};
 
 pub(crate) use self::edit::to_json;
@@ -35,6 +35,8 @@ pub(crate) struct Map {
     /// By database, then by name.
     pub datasets: BTreeMap<String, BTreeMap<String, Arc<Dataset>>>,
     pub history: History,
+    /// Zero unless some shard's time has been ahead of the wall clocks.
+    pub logical_time: WallTime,
     versions: BTreeMap<String, Version>,
 }
 
@@ -78,6 +80,7 @@ impl Map {
                     None => datasets.remove(name),
                 };
             }
+            Some(Key::LogicalTime) => self.logical_time = serde_json::from_slice(value)?,
             Some(Key::LastDatasetId) | None => {}
         }
         Ok(())

@@ -100,6 +100,7 @@ pub(crate) enum Key<'a> {
     Hot(LogId),
     Dataset { database: &'a str, name: &'a str },
     LastDatasetId,
+    LogicalTime,
 }
 
 impl<'a> Key<'a> {
@@ -115,6 +116,7 @@ impl<'a> Key<'a> {
             ["hot", id] => id.parse().ok().map(Self::Hot),
             ["dataset", database, name] => Some(Self::Dataset { database, name }),
             ["last-dataset-id"] => Some(Self::LastDatasetId),
+            ["logical-time"] => Some(Self::LogicalTime),
             _ => None,
         }
     }
@@ -131,6 +133,7 @@ impl fmt::Display for Key<'_> {
             Self::Chain(id) => f.write_str(&chain_key(*id)),
             Self::Dataset { database, name } => write!(f, "{RECORDS}dataset/{database}/{name}"),
             Self::LastDatasetId => write!(f, "{RECORDS}last-dataset-id"),
+            Self::LogicalTime => write!(f, "{RECORDS}logical-time"),
         }
     }
 }

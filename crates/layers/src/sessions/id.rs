@@ -4,7 +4,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use siphasher::sip128::SipHasher24;
 use stratum_host::{Host, WallTime};
 use stratum_stack::{Dataset, DatasetId, Failure, FailureKind};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// Issuing one writes nothing, and it is good on every shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -14,22 +14,42 @@ pub struct SessionId {
     signature: [u8; 16],
 }
 
+/// Stands for the client that opened a session. Clients are hashed onto a fixed number of these, so
+/// that what is kept for each is bounded too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) struct Owner(u16);
+
+impl Owner {
+    const COUNT: u64 = 1024;
+
+    pub fn of(number: u64) -> Self {
+        Self((number % Self::COUNT) as u16)
+    }
+}
+
 /// The part that goes into the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub(super) struct Name {
     pub issued: WallTime,
+    /// Its lowest bits are the owner.
     random: u64,
 }
 
 impl SessionId {
-    /// `secret` is the cluster's: random, and the same on every node.
+    /// `secret` is the cluster's: random, and the same on every node. All sessions that are issued
+    /// this way count as one client's.
     pub fn issue(host: &Host, secret: &[u8]) -> Self {
-        Self::issue_knowing(host, secret, DatasetId(0))
+        Self::issue_to("", host, secret, DatasetId(0))
     }
 
-    /// For a database whose datasets can be removed, with the highest ID that this node knows.
-    pub fn issue_knowing(host: &Host, secret: &[u8], newest_dataset: DatasetId) -> Self {
-        let name = Name { issued: host.wall_time(), random: host.random() };
+    /// A full shard forgets the sessions of the `client` that has most. `newest_dataset` is the
+    /// highest ID that this node knows, for a database whose datasets can be removed.
+    pub fn issue_to(client: &str, host: &Host, secret: &[u8], newest_dataset: DatasetId) -> Self {
+        let owner = Owner::of(xxh3_64(client.as_bytes()));
+        let random = host.random() / Owner::COUNT * Owner::COUNT + u64::from(owner.0);
+        let name = Name { issued: host.logical_time(), random };
         Self::signed(name, newest_dataset, secret)
     }
 
@@ -71,6 +91,10 @@ impl SessionId {
 }
 
 impl Name {
+    pub fn owner(self) -> Owner {
+        Owner::of(self.random)
+    }
+
     fn to_bytes(self) -> [u8; 16] {
         (u128::from(self.issued.0) << 64 | u128::from(self.random)).to_be_bytes()
     }

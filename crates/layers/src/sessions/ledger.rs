@@ -4,12 +4,14 @@
 //! is a [`Record`], and one entry's records make one page. Now and then, at a point that the log
 //! alone decides, the pages are folded into rows. Loading reads the rows and replays the pages.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{Fault, Position, Read, Txn, View, WallTime};
 use stratum_types::wire;
 
-use super::id::{Name, Once};
+use super::id::{Name, Once, Owner};
 use super::roster::Roster;
 use super::window::{Kept, Window};
 
@@ -40,11 +42,20 @@ pub(super) struct Turn {
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Totals {
-    /// An unknown session that was issued before this may be a forgotten one.
-    pub issue_floor: WallTime,
-    /// The same for an ordered session and its epoch.
-    pub epoch_floor: u64,
+    pub shares: BTreeMap<Owner, Share>,
+    /// The sum of the shares'.
     pub weight: usize,
+    /// An unknown ordered session with an earlier epoch may be a forgotten one.
+    pub epoch_floor: u64,
+}
+
+/// What one owner has.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Share {
+    pub sessions: usize,
+    pub weight: usize,
+    /// An unknown session of this owner's that was issued before this may be a forgotten one.
+    pub issue_floor: WallTime,
 }
 
 #[derive(Default)]
@@ -62,7 +73,7 @@ pub(super) struct Ledger {
 
 impl Ledger {
     pub fn record(&mut self, txn: &Txn, record: Record) {
-        if self.pages.last() != Some(&txn.position()) {
+        if !self.has_page(txn.position()) {
             self.pages.push(txn.position());
             self.unsaved_starts.push((txn.position(), self.unsaved.len()));
             wire::encode_into(&txn.now(), &mut self.unsaved);
@@ -71,6 +82,10 @@ impl Ledger {
         wire::encode_into(&record, &mut self.unsaved);
         self.page_bytes += self.unsaved.len() - length;
         self.absorb(record, txn.now());
+    }
+
+    pub fn has_page(&self, entry: Position) -> bool {
+        self.pages.last() == Some(&entry)
     }
 
     pub fn should_fold(&self) -> bool {
@@ -84,15 +99,23 @@ impl Ledger {
             Record::Answered { once: Once { name, request, settled_below }, room, answer } => {
                 // A session from the future ages only once its time has come. Otherwise
                 // forgetting it would raise the floor over every honest one.
+                let sessions = self.windows.len();
                 let window = self.windows.touch(name, now.max(name.issued));
-                totals.weight -= window.weight;
+                let (share, before) =
+                    (totals.shares.entry(name.owner()).or_default(), window.weight);
                 window.keep(request, answer, settled_below, room);
-                totals.weight += window.weight;
+                share.weight = share.weight + window.weight - before;
+                totals.weight = totals.weight + window.weight - before;
+                share.sessions += self.windows.len() - sessions;
             }
             Record::Turned(session, turn) => *self.turns.touch(session, now) = turn,
             Record::ForgotWindow(name) => {
-                totals.weight -= self.windows.remove(name).weight;
-                totals.issue_floor.0 = totals.issue_floor.0.max(name.issued.0.saturating_add(1));
+                let weight = self.windows.remove(name).weight;
+                let share = totals.shares.entry(name.owner()).or_default();
+                share.sessions -= 1;
+                share.weight -= weight;
+                totals.weight -= weight;
+                share.issue_floor.0 = share.issue_floor.0.max(name.issued.0.saturating_add(1));
             }
             Record::Ended(session) => _ = self.turns.remove(session),
             Record::ForgotTurn(session) => {

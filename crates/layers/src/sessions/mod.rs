@@ -1,5 +1,8 @@
 //! Makes retries safe, with [`WriteId`], and keeps a connection's writes in order, with
 //! [`InOrder`]. Both are decided in log order, since a retry can race its original into the log.
+//!
+//! A full shard refuses nobody. It forgets the least recently used session of the client that has
+//! most, and a forgotten session is refused for good, so a flood costs only its sender.
 
 mod id;
 mod ledger;
@@ -11,14 +14,16 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Host;
-use stratum_stack::FailureKind::{Expired, Invalid, Overloaded};
-use stratum_stack::{
-    Context, Entry, Failure, Fault, Layer, Outcome, Proposal, Txn, View, WallTime,
-};
+use stratum_stack::FailureKind::{Expired, Invalid};
+use stratum_stack::{Context, Entry, Fault, Layer, Outcome, Proposal, Txn, View, WallTime};
 
 pub use self::id::SessionId;
-use self::id::{Name, Once};
+use self::id::{Name, Once, Owner};
 use self::ledger::{Ledger, Record, Turn};
+
+/// For one command. Only a large answer among very many small sessions needs more.
+const EVICTIONS_MAX: usize = 256;
+const ANY_TIME: WallTime = WallTime(u64::MAX);
 
 /// Attached to a command: it takes effect at most once, and every try gets the first answer.
 #[derive(Clone, Copy, Debug)]
@@ -51,13 +56,11 @@ pub struct Ended(pub u64);
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
     pub idle_max: Duration,
-    /// Even a full shard keeps a session for this long, so that the floor stays in the past.
-    pub idle_min: Duration,
     /// Of each kind. An ordered session that has not [`Ended`] goes only to make room.
     pub sessions_max: usize,
     /// For unsettled answers, each counted as 64 bytes more than it is, which caps their number.
     pub session_bytes_max: usize,
-    /// From half of this, each session gets only an equal share. At all of it, none may begin.
+    /// The same for all sessions together.
     pub shard_bytes_max: usize,
 }
 
@@ -65,7 +68,6 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             idle_max: Duration::from_secs(6 * 3600),
-            idle_min: Duration::from_secs(600),
             sessions_max: 250_000,
             session_bytes_max: 4 << 20,
             shard_bytes_max: 256 << 20,
@@ -96,39 +98,43 @@ impl Sessions {
         move |context| Self { host: context.host().clone(), settings, ledger: Mutex::default() }
     }
 
-    fn is_full(&self, ledger: &Ledger) -> bool {
-        ledger.windows.len() >= self.settings.sessions_max
-            || ledger.totals.weight >= self.settings.shard_bytes_max
+    /// The owner who has most of what the shard has too much of, if it has.
+    fn overdrawn(&self, ledger: &Ledger) -> Option<Owner> {
+        let shares = ledger.totals.shares.iter();
+        let largest = if ledger.totals.weight > self.settings.shard_bytes_max {
+            shares.max_by_key(|(_, share)| share.weight)
+        } else if ledger.windows.len() > self.settings.sessions_max {
+            shares.max_by_key(|(_, share)| share.sessions)
+        } else {
+            None
+        };
+        largest.map(|(&owner, _)| owner)
     }
 
-    /// One for each command keeps up, since each session was begun by a command.
-    fn forget_one_if_idle(&self, ledger: &mut Ledger, txn: &Txn) {
-        let idle =
-            if self.is_full(ledger) { self.settings.idle_min } else { self.settings.idle_max };
-        if let Some((used, stalest)) = ledger.windows.stalest()
-            && used + idle <= txn.now()
-        {
+    /// Forgets an owner's least recently used session, unless that was used after `used_by`.
+    fn forget_one(&self, ledger: &mut Ledger, txn: &Txn, owner: Owner, used_by: WallTime) {
+        if let Some(name) = ledger.windows.stalest(owner, used_by) {
             self.host.mark("sessions.forgot");
-            ledger.record(txn, Record::ForgotWindow(stalest));
+            ledger.record(txn, Record::ForgotWindow(name));
+            // The floor has risen to just past it, and the next sessions must be issued above that.
+            self.host.advance_logical_time(name.issued + Duration::from_millis(1));
         }
     }
 
-    /// Says whether a session that is not known may begin.
-    fn admit(&self, ledger: &Ledger, now: WallTime, name: Name) -> Result<(), Failure> {
-        let Settings { idle_min, sessions_max, .. } = self.settings;
-        if name.issued < ledger.totals.issue_floor {
-            return Err(Expired.because("the session is too old; open a new one"));
+    fn forget_one_if_idle(&self, ledger: &mut Ledger, txn: &Txn, owner: Owner) {
+        if let Some(since) = txn.now().0.checked_sub(self.settings.idle_max.as_millis() as u64) {
+            self.forget_one(ledger, txn, owner, WallTime(since));
         }
-        // Those from a clock that is ahead stay for long, so they may take only half of the room.
-        let is_early = name.issued > now + idle_min;
-        if self.is_full(ledger) || (is_early && ledger.windows.len() >= sessions_max / 2) {
-            return Err(Overloaded.because("there are too many sessions; share one, or back off"));
-        }
-        Ok(())
+    }
+
+    fn refuse_if_forgotten(ledger: &Ledger, name: Name) -> Option<Outcome> {
+        let share = ledger.totals.shares.get(&name.owner())?;
+        let why = "the session is too old, or this client has opened too many; open a new one";
+        (name.issued < share.issue_floor).then(|| Err(Expired.because(why)))
     }
 
     /// The outcome of a request that must not be applied now.
-    fn recall(&self, ledger: &Ledger, now: WallTime, once: Once) -> Option<Outcome> {
+    fn recall(ledger: &Ledger, once: Once) -> Option<Outcome> {
         let Once { name, request, .. } = once;
         if request == u64::MAX {
             return Some(
@@ -136,7 +142,7 @@ impl Sessions {
             );
         }
         match ledger.windows.get(name) {
-            None => self.admit(ledger, now, name).err().map(Err),
+            None => Self::refuse_if_forgotten(ledger, name),
             Some(window) if request < window.closed_below => Some(Err(Expired.because(
                 "the request was settled, or is too far behind; read to learn if it took effect",
             ))),
@@ -144,20 +150,23 @@ impl Sessions {
         }
     }
 
-    /// How much a session's answers may weigh.
-    fn room(&self, ledger: &Ledger) -> usize {
-        let (half, most) = (self.settings.shard_bytes_max / 2, self.settings.session_bytes_max);
-        if ledger.totals.weight < half { most } else { most.min(half / (ledger.windows.len() + 1)) }
-    }
-
     fn apply_once(&self, ledger: &mut Ledger, txn: &mut Txn, once: Once, rest: Entry) -> Applied {
-        if let Some(outcome) = self.recall(ledger, txn.now(), once) {
+        for _ in 0..EVICTIONS_MAX {
+            let Some(owner) = self.overdrawn(ledger) else { break };
+            self.forget_one(ledger, txn, owner, ANY_TIME);
+        }
+        if let Some(outcome) = Self::recall(ledger, once) {
             return Ok(outcome);
         }
         let outcome = rest.apply(txn)?;
         if let Ok(answer) = &outcome {
-            let (room, answer) = (self.room(ledger), answer.into());
-            ledger.record(txn, Record::Answered { once, room, answer });
+            let (owner, sessions) = (once.name.owner(), ledger.windows.len());
+            let has_room = self.overdrawn(ledger) != Some(owner);
+            let room = if has_room { self.settings.session_bytes_max } else { 0 };
+            ledger.record(txn, Record::Answered { once, room, answer: answer.into() });
+            if ledger.windows.len() > sessions {
+                self.forget_one_if_idle(ledger, txn, owner);
+            }
         }
         Ok(outcome)
     }
@@ -176,7 +185,7 @@ impl Sessions {
         }
         if known.is_none()
             && ledger.turns.len() >= self.settings.sessions_max
-            && let Some((_, stalest)) = ledger.turns.stalest()
+            && let Some(stalest) = ledger.turns.stalest(Owner::default(), ANY_TIME)
         {
             ledger.record(txn, Record::ForgotTurn(stalest));
         }
@@ -215,7 +224,12 @@ impl Layer for Sessions {
             self.host.mark("sessions.folded");
             ledger.fold(txn);
         }
-        self.forget_one_if_idle(ledger, txn);
+        // Owners take turns, an entry each, so that the sessions of those who have gone go too.
+        if !ledger.has_page(txn.position())
+            && let Some(owner) = ledger.windows.next_owner(Owner::of(txn.position().0))
+        {
+            self.forget_one_if_idle(ledger, txn, owner);
+        }
         match header {
             Header::Once(once) => self.apply_once(ledger, txn, once, rest),
             Header::InOrder(order) => self.apply_in_order(ledger, txn, order, rest),
@@ -233,7 +247,10 @@ impl Layer for Sessions {
     }
 
     fn load(&self, view: &View) -> Result<(), Fault> {
-        *self.ledger.lock() = Ledger::load(view)?;
+        let ledger = Ledger::load(view)?;
+        let floors = ledger.totals.shares.values().map(|share| share.issue_floor);
+        self.host.advance_logical_time(floors.max().unwrap_or_default());
+        *self.ledger.lock() = ledger;
         Ok(())
     }
 

@@ -96,6 +96,11 @@ impl Time {
         self.state.lock().clock.read(self.context.host().now())
     }
 
+    fn follow_log(&self, state: &mut State) {
+        state.clock.follow_log(state.now, self.context.host().now());
+        self.context.host().advance_logical_time(state.now);
+    }
+
     fn fire_due_timers(&self, txn: &mut Txn, tick: &Entry) -> Result<(), Fault> {
         for _ in 0..TIMERS_PER_TICK_MAX {
             let first = self.state.lock().timers.first().cloned();
@@ -225,7 +230,7 @@ impl Layer for Time {
         let now = view.get_value(NOW)?.unwrap_or_default();
         let mut state = self.state.lock();
         (state.now, state.saved, state.timers) = (now, now, timers);
-        state.clock.follow_log(now, self.context.host().now());
+        self.follow_log(&mut state);
         self.rescheduled.notify_one();
         Ok(())
     }
@@ -235,7 +240,7 @@ impl Layer for Time {
         if state.saved != state.now {
             txn.put_value(NOW, &state.now);
             state.saved = state.now;
-            state.clock.follow_log(state.now, self.context.host().now());
+            self.follow_log(state);
         }
     }
 

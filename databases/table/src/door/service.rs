@@ -51,7 +51,7 @@ impl TableStore for Service {
     ) -> Answer<pb::OpenSessionResponse> {
         let newest = self.0.directory.list().iter().map(|(_, table)| table.id).max();
         let session =
-            SessionId::issue_knowing(&self.0.host, &self.0.secret, newest.unwrap_or(DatasetId(0)));
+            SessionId::issue_to("", &self.0.host, &self.0.secret, newest.unwrap_or(DatasetId(0)));
         Ok(Response::new(pb::OpenSessionResponse { session: session.to_bytes().into() }))
     }
 

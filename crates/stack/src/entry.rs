@@ -35,11 +35,13 @@ pub struct Entry<'a> {
     /// A bit for each level that has taken a header, and is applying the rest.
     passed: u128,
     skips: &'a [Skip],
+    /// Somebody waits for its outcome, and can send it again.
+    pub(crate) has_proposer: bool,
 }
 
 impl<'a> Entry<'a> {
     pub(crate) fn new(bytes: &'a [u8], levels: &'a Levels, skips: &'a [Skip]) -> Self {
-        Self { bytes, levels, passed: 0, skips }
+        Self { bytes, levels, passed: 0, skips, has_proposer: true }
     }
 
     /// Hands the entry to whoever its next tag names. Nothing left gives an empty answer.
@@ -80,15 +82,19 @@ impl<'a> Entry<'a> {
         Ok(Self { bytes: first, ..*self })
     }
 
-    /// A command that a layer kept for later, as an entry to apply now.
+    /// A command that a layer kept for later, as an entry to apply now. The meter does not stop it.
     pub fn revive<'b>(&'b self, command: &'b Addressed) -> Entry<'b> {
-        Entry::new(&command.0, self.levels, self.skips)
+        Entry { has_proposer: false, ..Entry::new(&command.0, self.levels, self.skips) }
     }
 
     /// Deletes a few more of the databases' keys that this shard does not own. Returns how far it
     /// has come, unless it is done.
     pub fn sweep(&self, txn: &mut Txn, from: Sweep) -> Result<Option<Sweep>, Fault> {
         self.levels.sweep(txn, from)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.bytes.len()
     }
 
     /// Takes a command, which is all that may be left. More would be a field that a newer build

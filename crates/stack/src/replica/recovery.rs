@@ -43,7 +43,7 @@ impl Replica {
     async fn recover(&self, stop: Stop) -> Result<(), Fault> {
         let (host, store) = (self.shared.peers.host(), self.shared.store.clone());
         let why = match stop {
-            Stop::Fault(fatal @ Fault::Fatal(_)) => return Err(fatal),
+            Stop::Fault(fatal @ (Fault::Fatal(_) | Fault::OverBudget)) => return Err(fatal),
             Stop::AwaitsSkip(skips) => {
                 self.until_skips_differ(&skips).await;
                 self.shared.stop(Condition::Loading);

@@ -16,6 +16,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The order of the layers](order-of-the-layers.md)
 - [Mixing leases with follower reads](leases-and-follower-reads.md)
 - [Sessions](sessions.md), [time](replicated-time.md), [liveness](liveness.md) and [checksums](checksums.md)
+- [Sessions under a flood, and after a wrong clock](sessions-under-floods-and-wrong-clocks.md)
+- [Isolating apply, and skipping an entry](isolating-apply.md)
 - [Splitting a shard by forking its store](splitting-by-forking.md)
 
 **The databases**

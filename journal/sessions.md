@@ -21,6 +21,8 @@ one function absorbs, live and when loading, so the two cannot drift apart. That
 forgetting: deleting a row directly would let an older page bring the session back.
 
 ## Forgetting
+Floors and shares have [since changed](sessions-under-floods-and-wrong-clocks.md).
+
 - A session's ID holds its time of issue. Forgetting one raises a floor, and an unknown session
   below the floor is refused for good. So a client with a session that is hours old can be refused
   by a shard that it has never used, and opens a new one.

@@ -1,6 +1,7 @@
-//! `stratum`, with a counter that has two bugs. `docs/runbook.md#a-stuck-entry` is the way out.
+//! `stratum`, with a counter that has bugs. `docs/runbook.md#a-stuck-entry` is the way out.
 
 use std::process::ExitCode;
+use std::time::Duration;
 
 use axum::extract::State;
 use axum::{Json, Router, http::StatusCode, routing::get};
@@ -26,6 +27,8 @@ enum Command {
     Add,
     Panic,
     Hang,
+    /// Seems to hang, and then finishes.
+    Sleep,
 }
 
 fn count(state: &impl Read) -> Result<u64, Fault> {
@@ -47,6 +50,10 @@ impl Database for Faulty {
             Command::Hang if !self.is_mended => loop {
                 std::thread::park();
             },
+            Command::Sleep => {
+                std::thread::sleep(Duration::from_secs(8));
+                Ok(count)
+            }
             _ => Ok(count),
         }
     }

@@ -145,3 +145,13 @@ fn an_entry_that_one_replica_has_acknowledged_is_not_skipped() {
     }
     assert_count(&cluster, 2);
 }
+
+#[test]
+fn a_replica_that_was_only_slow_goes_on_by_itself() {
+    let cluster = start(&[]);
+    let _may_be_unknown = send(&cluster, NodeId(1), "sleep");
+    assert_count(&cluster, 2);
+    assert!(fs::read_to_string(cluster.log_path(NodeId(1))).unwrap().contains("hangs in"));
+    assert_eq!(eventually(|| send(&cluster, NodeId(2), "add")).unwrap(), 3);
+    assert!(comes_true(|| cluster.status().is_ok_and(|it| it.shards[0].status.stuck.is_empty())));
+}

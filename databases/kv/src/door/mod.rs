@@ -19,7 +19,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::BoxStream;
-use stratum_door::Budget;
 use stratum_host::{Counter, Host, Task};
 use stratum_layers::liveness::Liveness;
 use stratum_stack::{Abort, Client, Failure, FailureKind, Fault, Handle, View};
@@ -57,7 +56,6 @@ pub struct Door {
     liveness: Arc<Liveness>,
     settings: Settings,
     hub: Hub,
-    budget: Budget,
     /// Changes whenever the node is found unfit to serve watches, and closes with the door.
     cut_off: tokio::sync::watch::Receiver<()>,
     calls: Counter,
@@ -73,7 +71,6 @@ impl Door {
         let door = Arc::new(Self {
             liveness: handle.layer().expect("the key-value store needs the liveness layer"),
             hub: Hub::new(handle.clone()),
-            budget: Budget::default(),
             cut_off,
             calls: host.metrics().counter("kv_calls", "Calls to the etcd API"),
             host,

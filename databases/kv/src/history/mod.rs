@@ -31,9 +31,6 @@ const PAST: u8 = b'p';
 const CHANGE: u8 = b'c';
 const VALUE: u8 = b'v';
 
-/// For one revision's events.
-pub const ANSWER_BYTES_MAX: usize = 128 << 20;
-
 /// What a row counts for in memory, given the bytes in it.
 pub fn weight(bytes: usize) -> usize {
     bytes + 128

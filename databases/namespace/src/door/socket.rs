@@ -3,27 +3,33 @@
 use std::future::poll_fn;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
+use stratum_access::{Account, Charge};
 use stratum_host::Connection;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
-use super::budget::Share;
 use super::hangup::Hangup;
 use crate::protocol::jute::{Decode, Input};
 
 const READ_BYTES_MAX: usize = 32 << 10;
+/// With TLS, one read may give no more.
+const TLS_RECORD_BYTES: usize = 16 << 10;
 /// While this much waits to be sent, the client gets no more work done.
 const CONGESTED_BYTES: usize = 256 << 10;
 /// An emptied buffer is freed if it is larger.
 const IDLE_BYTES_MAX: usize = 1024;
+/// So that ordinary requests leave the account alone.
+const CHARGE_STEP_BYTES: usize = 4 << 10;
 
 pub(super) struct Socket {
     stream: Box<dyn Connection>,
     input: Buffer,
     output: Buffer,
-    share: Arc<Share>,
+    charge: Charge,
+    /// The length of the frame that is arriving, once there has been found room for it.
+    admitted: usize,
+    was_read_full: bool,
 }
 
 /// Bytes are added at the end, and used from the front.
@@ -50,24 +56,38 @@ impl Buffer {
 }
 
 impl Socket {
-    pub fn new(stream: Box<dyn Connection>, share: Arc<Share>) -> Self {
-        Self { stream, input: Buffer::default(), output: Buffer::default(), share }
+    pub fn new(stream: Box<dyn Connection>, account: &Account) -> Self {
+        let (input, output) = Default::default();
+        Self { stream, input, output, charge: account.hold(0), admitted: 0, was_read_full: false }
     }
 
-    pub fn share(&self) -> Arc<Share> {
-        self.share.clone()
+    pub fn account(&self) -> &Account {
+        self.charge.account()
     }
 
-    /// Charges the door's budget for these buffers, and for what else the connection holds.
-    pub fn account(&self, other_bytes: usize) -> Result<(), Hangup> {
-        self.share.set(self.input.bytes.capacity() + self.output.bytes.capacity() + other_bytes)
+    /// Charges the client for these buffers, and for what else the connection holds.
+    pub fn charge(&mut self, other_bytes: usize) {
+        let input = self.input.bytes.capacity().max(self.admitted);
+        let bytes = input + self.output.bytes.capacity() + other_bytes;
+        self.charge.set(bytes / CHARGE_STEP_BYTES * CHARGE_STEP_BYTES);
+    }
+
+    /// Whether the connection may take on more than it holds.
+    pub fn has_room(&self) -> bool {
+        self.charge.allows(self.charge.bytes() + CHARGE_STEP_BYTES)
     }
 
     /// Reads once. The buffer grows by what really arrives, never by what a length promises.
     pub fn poll_receive(&mut self, context: &mut Context) -> Poll<Result<(), Hangup>> {
+        // A client that keeps its socket full leaves other tasks a turn after each read.
+        if std::mem::take(&mut self.was_read_full) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let mut space = [MaybeUninit::uninit(); READ_BYTES_MAX];
         let mut chunk = ReadBuf::uninit(&mut space);
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut chunk))?;
+        self.was_read_full = chunk.filled().len() >= TLS_RECORD_BYTES;
         self.input.bytes.extend_from_slice(chunk.filled());
         Poll::Ready(if chunk.filled().is_empty() { Err(Hangup::ClientLeft) } else { Ok(()) })
     }
@@ -86,12 +106,19 @@ impl Socket {
         &mut self,
         bytes_max: usize,
     ) -> Result<Option<(T, usize)>, Hangup> {
-        let Some((prefix, rest)) = self.received().split_first_chunk() else { return Ok(None) };
+        let Some((prefix, rest)) = self.input.unused().split_first_chunk() else { return Ok(None) };
         let length = u32::from_be_bytes(*prefix) as usize;
         if length > bytes_max {
             return Err(Hangup::BadInput);
         }
-        let Some(frame) = rest.get(..length) else { return Ok(None) };
+        let Some(frame) = rest.get(..length) else {
+            if self.admitted == 0 {
+                self.charge.account().check_room_for(length)?;
+                self.admitted = length;
+            }
+            return Ok(None);
+        };
+        self.admitted = 0;
         let message = Input(frame).read()?;
         self.input.advance(prefix.len() + length);
         Ok(Some((message, length)))

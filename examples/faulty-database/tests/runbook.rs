@@ -63,7 +63,11 @@ fn until_stuck(cluster: &ScratchCluster, nodes: &[NodeId]) -> StuckEntry {
 fn a_panic_halts_one_shard_until_it_is_skipped_everywhere_and_in_the_backup() {
     let mut cluster = start(&["--shards", "2"]);
     let backup = cluster.folder().join("backup").display().to_string();
-    for words in ["table create t --shards 2", &format!("backup start {backup} --ship-every 200ms"), "backup wait"] {
+    for words in [
+        "table create t --shards 2",
+        &format!("backup start {backup} --ship-every 200ms"),
+        "backup wait",
+    ] {
         run(&cluster, words).unwrap();
     }
     assert!(refusal(send(&cluster, NodeId(1), "panic")).contains("OutcomeUnknown"));

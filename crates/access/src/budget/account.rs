@@ -62,6 +62,11 @@ impl Account {
         })))
     }
 
+    /// The client's name, or without TLS its address.
+    pub fn client(&self) -> &str {
+        self.0.as_ref().map_or("", |connection| &connection.client.name)
+    }
+
     /// A new charge, which is set as by [`Charge::set`].
     pub fn hold(&self, bytes: usize) -> Charge {
         let mut charge = Charge { account: self.clone(), bytes: 0 };

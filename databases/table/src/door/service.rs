@@ -47,11 +47,16 @@ impl TableStore for Service {
 
     async fn open_session(
         &self,
-        _: Request<pb::OpenSessionRequest>,
+        request: Request<pb::OpenSessionRequest>,
     ) -> Answer<pb::OpenSessionResponse> {
         let newest = self.0.directory.list().iter().map(|(_, table)| table.id).max();
-        let session =
-            SessionId::issue_to("", &self.0.host, &self.0.secret, newest.unwrap_or(DatasetId(0)));
+        let client = permit_of(&request).account().client();
+        let session = SessionId::issue_to(
+            client,
+            &self.0.host,
+            &self.0.secret,
+            newest.unwrap_or(DatasetId(0)),
+        );
         Ok(Response::new(pb::OpenSessionResponse { session: session.to_bytes().into() }))
     }
 

@@ -44,6 +44,8 @@ pub struct Cluster {
 
 pub struct Node {
     pub relay: Relay,
+    /// Behind the relay.
+    pub address: String,
     host: Host,
     directory: Arc<StaleDirectory>,
     /// Dropping these stops its replicas, and leaves its door open.
@@ -152,7 +154,8 @@ impl Cluster {
         let folder = tempfile::tempdir().unwrap();
         let host = stratum_host::real::host(folder.path(), None).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let relay = Relay::to(listener.local_addr().unwrap().to_string()).await;
+        let address = listener.local_addr().unwrap().to_string();
+        let relay = Relay::to(address.clone()).await;
         let (mut replicas, mut players) = (BTreeMap::new(), Vec::new());
         if node.0 != NO_REPLICA {
             self.map.doors.lock().push(relay.address.clone());
@@ -172,7 +175,7 @@ impl Cluster {
             Box::<dyn stratum_host::Listener>::from(listener),
             routes,
         ));
-        Node { relay, host, directory, players, _door: serving, _folder: folder }
+        Node { relay, address, host, directory, players, _door: serving, _folder: folder }
     }
 
     /// Gives these hashes of [`TABLE`] on the first shard to a new one, and leaves the map as it is.

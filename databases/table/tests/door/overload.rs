@@ -7,12 +7,14 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use stratum_client::{Client, Error, Settings};
+use stratum_layers::sessions;
+use stratum_table_api::Stub;
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::{self, Code};
 use stratum_types::NodeId;
 
 use crate::cluster::{Cluster, TABLE, partition_on};
-use crate::raw::{Pipeline, blob, code, get, put, scan, write};
+use crate::raw::{Pipeline, add, blob, code, get, numbered, open_session, put, scan, write};
 
 /// However fast the machine is, the door can serve only one call in four, since no more are read.
 #[tokio::test]
@@ -99,4 +101,24 @@ async fn calls_for_an_unknown_table_share_their_refreshes() {
     };
     futures::future::join_all((0..CALLS).map(ask)).await;
     assert!(cluster.map.refreshes.load(Relaxed) < CALLS / 4);
+}
+
+#[tokio::test]
+async fn a_flood_of_sessions_from_one_address_leaves_another_its_answers() {
+    let cluster =
+        Cluster::start_with(sessions::Settings { sessions_max: 5, ..Default::default() }).await;
+    let mut stub = cluster.stub(1).await;
+    let count = |session| numbered(write([add("p", "s", "v", 1)]), &session, 1, 1);
+    let modest = count(open_session(&mut stub).await);
+    let first = stub.write(modest.clone()).await.unwrap().into_inner();
+
+    let elsewhere = Some([127, 0, 0, 2].into());
+    let endpoint =
+        tonic::transport::Endpoint::from_shared(format!("http://{}", cluster.node(1).address));
+    let mut greedy = Stub::new(endpoint.unwrap().local_address(elsewhere).connect().await.unwrap());
+    for _ in 0..20 {
+        let session = open_session(&mut greedy).await;
+        let _may_have_expired = greedy.write(count(session)).await;
+    }
+    assert_eq!(stub.write(modest).await.unwrap().into_inner(), first);
 }

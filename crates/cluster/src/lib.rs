@@ -22,6 +22,7 @@ mod bare;
 mod controller;
 mod directory;
 mod fleet;
+mod logical_time;
 mod map;
 mod node;
 mod placement;

@@ -113,6 +113,7 @@ impl Node {
             self.stamp_folder(),
             self.register(),
             self.measure_loads(),
+            self.share_logical_time(),
             self.host_shards(),
             self.discard_old_stores(),
             self.control_while_leading()
@@ -148,6 +149,7 @@ impl Node {
                 self.loglets().audit(id, chain);
             }
         }
+        self.host().advance_logical_time(map.logical_time);
         self.meta().prefer_relays(relays_for(self.id(), &map.nodes));
         drop(map);
         self.0.map_changes.send_replace(());

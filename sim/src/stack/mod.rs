@@ -35,6 +35,8 @@ pub mod status;
 mod stores;
 mod table;
 mod tables;
+#[cfg(test)]
+mod tests;
 mod upkeep;
 mod workload;
 

@@ -30,6 +30,9 @@ struct Arguments {
     /// Stops at the first seed that fails.
     #[arg(long)]
     fail_fast: bool,
+    /// Runs each seed twice, and fails it unless both runs did exactly the same.
+    #[arg(long)]
+    replay: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -71,7 +74,7 @@ impl Subject {
 }
 
 fn main() -> ExitCode {
-    let Arguments { subject, seed, count, threads, marks, fail_fast } = Arguments::parse();
+    let Arguments { subject, seed, count, threads, marks, fail_fast, replay } = Arguments::parse();
     if count > 1 {
         // Each failure gets a line below. A replay shows where the panic was.
         std::panic::set_hook(Box::new(|_| {}));
@@ -79,8 +82,12 @@ fn main() -> ExitCode {
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     let (seeds, threads) = (seed..seed.saturating_add(count), threads.unwrap_or_else(cores));
     let start = Instant::now();
+    let simulation = |sim: &_| match replay {
+        true => runner::replay(subject.simulation(), sim),
+        false => subject.simulation()(sim),
+    };
     let report =
-        runner::run(subject.simulation(), seeds, threads.max(1), |seed, outcome| match outcome {
+        runner::run(simulation, seeds, threads.max(1), |seed, outcome| match outcome {
             Err(why) => {
                 println!("seed {seed} failed: {why}");
                 if fail_fast {

@@ -42,6 +42,19 @@ pub fn run(
     report.into_inner()
 }
 
+/// Runs `sim`, and then its seed again in a new world. Fails unless both did exactly the same.
+pub fn replay(simulation: impl Fn(&Sim) -> Result<(), String>, sim: &Sim) -> Result<(), String> {
+    let again = Sim::new(sim.seed());
+    let (first, second) = (simulation(sim), simulation(&again));
+    if (&first, sim.fingerprint()) != (&second, again.fingerprint()) {
+        return Err(format!(
+            "Replay: two runs differ, and ended in {first:?} and {second:?}; compare their \
+             RUST_LOG=debug output, and see the rules in `stratum_host`"
+        ));
+    }
+    first
+}
+
 impl Report {
     fn add(&mut self, sim: &Sim, outcome: Result<(), String>) {
         self.failures.extend(outcome.err().map(|why| (sim.seed(), why)));

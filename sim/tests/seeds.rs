@@ -1,12 +1,20 @@
 //! A few seeds of each simulation. The `stratum-sim` program runs many more.
 
+use stratum_host::sim::Sim;
 use stratum_sim::runner::{self, Report, Simulation};
 
 const FAULTS: &str = "kill power_loss power_loss_of_all crash_while_writing pause clock_change \
     partition one_way_cuts slow_links slow_disk full_disk failing_sync empty_disk old_disk \
     bit_flips ambush disk_recovered lasting_loss disk_replaced";
 
+/// So many seeds of each simulation run twice, and must do exactly the same.
+const REPLAYED_SEEDS: u64 = 8;
+
 fn run(simulation: Simulation, seeds: u64) -> Report {
+    let simulation = |sim: &Sim| match sim.seed() < REPLAYED_SEEDS {
+        true => runner::replay(simulation, sim),
+        false => simulation(sim),
+    };
     let report = runner::run(simulation, 0..seeds, 4, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
     assert_eq!(report.leaks, 0);
@@ -97,12 +105,4 @@ fn the_cluster_looks_after_itself() {
     assert_reached(&report, "operator", "drained resized");
     assert_reached(&report, "cluster", "store_discarded");
     assert_reached(&report, "upkeep", "seeds_replaced bad_disk_replaced");
-}
-
-#[test]
-fn a_seed_replays_exactly() {
-    use stratum_sim::{log, meta, stack};
-    for simulation in [log::simulate, meta::simulate, stack::simulate, stack::simulate_splits] {
-        assert_eq!(run(simulation, 8), run(simulation, 8));
-    }
 }

@@ -7,11 +7,13 @@
 //! - nothing depends on the order of a hash map, or on an address in memory.
 //!
 //! The channels and locks of `tokio::sync` need no runtime, and are fine. But a `watch` channel wakes
-//! its receivers in a random order, so do not wait on one twice within one `FuturesUnordered`.
+//! its receivers in a random order, so futures of one task that wait on the same one belong in a
+//! [`FutureSet`], and not in a `FuturesUnordered`. `stratum-sim --replay` finds a breach.
 
 mod congestion;
 mod current;
 mod disk;
+mod future_set;
 mod host;
 mod metrics;
 mod network;
@@ -24,6 +26,7 @@ mod time;
 
 pub use congestion::{Congestion, Wait};
 pub use disk::{Disk, File};
+pub use future_set::FutureSet;
 pub use host::{Host, Machine, TimedOut};
 pub use metrics::{Counter, Gauge, Histogram, Metrics};
 pub use network::{Connection, Handshake, Listener, Network, Spare, without_handshake};

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use stratum_host::sim::Sim;
-use stratum_host::{Host, yield_now};
+use stratum_host::{FutureSet, Host, yield_now};
 use tokio::sync::watch;
 
 use crate::ms;
@@ -49,6 +49,26 @@ fn count_milliseconds(host: &Host) -> Arc<AtomicU64> {
 fn a_seed_replays_exactly_and_seeds_differ() {
     assert!((0..50).all(|seed| race(seed) == race(seed)));
     assert!((0..50).map(|seed| race(seed).0).collect::<BTreeSet<_>>().len() > 40);
+}
+
+#[test]
+fn futures_of_a_set_that_wait_on_one_channel_end_in_order_and_none_starves() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let (start, mut set) = (tokio::sync::watch::Sender::new(()), FutureSet::default());
+        for index in 0..20 {
+            let mut started = start.subscribe();
+            set.push(async move { started.changed().await.ok().map(|()| index) });
+        }
+        assert!(sim.host().timeout(ms(1), set.next()).await.is_err());
+        start.send_replace(());
+        let mut order = Vec::new();
+        for _ in 0..40 {
+            set.push(async { None });
+            order.extend(set.next().await.flatten());
+        }
+        assert_eq!(order, Vec::from_iter(0..20));
+    });
 }
 
 #[test]

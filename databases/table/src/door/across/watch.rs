@@ -4,11 +4,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::future::BoxFuture;
-use futures::stream::{self, FuturesUnordered};
-use futures::{Stream, StreamExt};
+use futures::{Stream, StreamExt, stream};
 use prost::Message;
-use stratum_host::Instant;
+use stratum_host::{FutureSet, Instant};
 use stratum_table_api::pb::{self, Code, Failure};
 
 use super::cursor::{Cursor, Span};
@@ -27,7 +25,7 @@ struct Watch {
     cursor: Cursor,
     limit: usize,
     /// Each gives its span's first hash too.
-    jobs: FuturesUnordered<BoxFuture<'static, (u64, Asked)>>,
+    jobs: FutureSet<(u64, Asked)>,
     /// The spans that have not yet been read to their end in this call.
     behind: BTreeSet<u64>,
     /// When the last response was made, and whether it was synced.
@@ -81,7 +79,7 @@ impl Across {
             return Err(Code::CursorTooOld.because(why).into());
         }
         let behind = BTreeSet::from_iter(cursor.spans.keys().copied());
-        let (across, jobs) = (self.clone(), FuturesUnordered::new());
+        let (across, jobs) = (self.clone(), FutureSet::default());
         let mut watch = Watch { across, table, cursor, limit, jobs, behind, responded: None };
         watch.behind.clone().into_iter().for_each(|first| watch.ask(first));
         Ok((watch.next().await?, watch))
@@ -101,7 +99,7 @@ impl Watch {
         };
         let (across, table) = (self.across.clone(), self.table.clone());
         let asking = async move { (first, across.ask(&table, first..=last_hash, job).await) };
-        self.jobs.push(Box::pin(asking));
+        self.jobs.push(asking);
     }
 
     async fn next(&mut self) -> Result<pb::WatchResponse, Stop> {

@@ -191,9 +191,14 @@ fn verify_waits_for_a_slow_replica_and_names_a_silent_one() {
 fn no_digest_waits_for_an_earlier_audits_trial() {
     with_replicas(5, async |sim, shard, _| {
         shard.machine(5).pause();
-        let audits = futures::future::join_all((0..4).map(|_| verify(&shard, 1)));
+        // Apart, so that they do not share one audit.
+        let audits = futures::future::join_all((0..4).map(async |turn| {
+            sim.sleep(SECOND / 10 * turn).await;
+            verify(&shard, 1).await
+        }));
         let verdicts = sim.host().timeout(SECOND * 5, audits).await.expect("one wait for n5");
         assert!(verdicts.iter().all(|verdict| verdict.digests.values().flatten().count() == 4));
+        assert!(verdicts.is_sorted_by(|one, next| one.position < next.position));
     });
 }
 
@@ -217,4 +222,44 @@ fn a_large_state_is_digested_in_parts_that_leave_out_no_row() {
             assert_ne!(sim.marked("checksum.rested"), 0);
         });
     }
+}
+
+/// Each donor has its state audited, and a replica keeps only a few audits.
+#[test]
+fn many_replicas_that_need_a_snapshot_at_once_fetch_one_each() {
+    let stack = |parts: Parts| {
+        let flaky = Flaky { node: parts.peers.me(), victim: Arc::default() };
+        let snapshot = Snapshot::with(snapshot::Settings::default());
+        Stack::over(parts).layer(snapshot).layer(Checksum::new).serve(flaky)
+    };
+    for (donors, replicas) in [(1, 20), (5, 19), (20, 40)] {
+        let (sim, away) = (Sim::new(0), donors + 1..=replicas);
+        sim.run(async {
+            let mut shard = TestShard::start(&sim, replicas, stack).await;
+            away.clone().for_each(|node| shard.machine(node).wipe());
+            write(&shard, 1, 5).await;
+            sim.sleep(SECOND).await;
+            shard.log.trim(shard.log.tail());
+            (1..=donors).for_each(|node| shard.machine(node).set_disk_latency(SECOND..SECOND * 2));
+            for node in away.clone() {
+                shard.restart(node).await;
+            }
+            sim.sleep(SECOND * 120).await;
+        });
+        let counts = ["snapshot.chunk_received", "snapshot.installed"].map(|it| sim.marked(it));
+        assert_eq!(counts, [away.count() as u64; 2], "with {donors} donors");
+        assert_eq!(sim.marked("checksum.lone_witness") > 0, donors == 1);
+    }
+}
+
+#[test]
+fn many_verifications_at_once_all_get_every_digest() {
+    with_replicas(3, async |sim, shard, _| {
+        (1..=3).for_each(|node| shard.machine(node).set_disk_latency(SECOND..SECOND * 2));
+        let verifications = (0..20).map(async |turn| {
+            sim.sleep(SECOND / 20 * turn).await;
+            verify(&shard, 1 + turn % 3).await
+        });
+        assert!(futures::future::join_all(verifications).await.iter().all(Verdict::ok));
+    });
 }

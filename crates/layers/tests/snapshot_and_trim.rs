@@ -204,3 +204,26 @@ fn a_transfer_that_outlasts_the_time_for_catching_up_still_ends() {
         assert!(is_playing && installs(&sim) == 1, "{} installs, in vain", installs(&sim));
     });
 }
+
+#[test]
+fn receivers_take_turns_at_a_donor_and_those_that_stall_lose_theirs() {
+    let sim = Sim::new(0);
+    sim.clone().run(async move {
+        let mut shard = TestShard::start(&sim, 9, stack).await;
+        (2..=9).for_each(|node| shard.machine(node).wipe());
+        write_for(&sim, &shard, 20).await;
+        shard.log.trim(shard.log.tail());
+        for node in 2..=9 {
+            shard.restart(node).await;
+            sim.sleep(SECOND / 2).await;
+            if node <= 5 {
+                shard.machine(node).set_disk_latency(SECOND * 1000..SECOND * 1001);
+            }
+        }
+        let received = sim.marked("snapshot.chunk_received");
+        sim.sleep(SECOND * 3).await;
+        assert_eq!(sim.marked("snapshot.chunk_received"), received, "the first four have it");
+        sim.sleep(SECOND * 60).await;
+        assert_eq!(installs(&sim), 4);
+    });
+}

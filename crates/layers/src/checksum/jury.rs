@@ -45,14 +45,18 @@ impl Request for Question {
     type Reply = Testimony;
 }
 
+pub(super) async fn own_digest(context: &Context<Checksum>, question: Question) -> Option<u128> {
+    ask(context, context.me(), question, PATIENCE).await
+}
+
 /// Succeeds once any other replica has this one's digest: damage is not copied unless this has
 /// passed, so two do not share it. It also succeeds if no other has a digest at all, since the
 /// last copy of a shard must be passed on, whatever it is.
 pub(super) async fn seek_second_opinion(
     context: &Context<Checksum>,
     question: Question,
+    mine: u128,
 ) -> Result<(), String> {
-    let mine = ask(context, context.me(), question, PATIENCE).await.ok_or("it gave no digest")?;
     let others = context.log().members().replicas.into_iter().filter(|&node| node != context.me());
     // They have been waited for already, and the last copy is in danger until it is passed on.
     let is_dead = |node| context.log().is_given_up(node) && context.peers().health(node).is_down();

@@ -25,10 +25,13 @@ use self::jury::{Question, Testimony};
 use self::witness::{AUDITS_MAX, State, Witness};
 
 const ROLLING: &[u8] = b"rolling";
+/// The position of the latest audit.
+const AUDITED: &[u8] = b"audited";
 
 /// Rolling digests are kept for this many entries, for replicas that are a little behind.
 const HISTORY_MAX: usize = 4096;
 const PROPOSAL_WAIT_MAX: Duration = Duration::from_secs(10);
+const DIGEST_CHECK: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -62,8 +65,9 @@ impl Verdict {
 #[derive(Serialize, Deserialize)]
 pub enum Header {
     Roll,
-    /// Has every replica digest its state as of just after this entry.
-    Audit,
+    /// Has every replica digest its state as of just after this entry, unless the latest audit is
+    /// already past this position. The outcome is the position of whichever serves.
+    Audit(Position),
 }
 
 pub struct Checksum {
@@ -110,10 +114,30 @@ impl Checksum {
         Verdict { position, digests: digests.collect() }
     }
 
+    /// Gives the position of an audit that is later than all that was applied before the call.
+    ///
+    /// Each audit has every replica read all of its store, and only a few can wait. So callers sit
+    /// out the one that is under way and then share the next, on however many replicas they are.
     async fn begin_audit(&self) -> Option<Position> {
-        let context = &self.witness.context;
-        let outcome = context.host().timeout(PROPOSAL_WAIT_MAX, context.propose(&Header::Audit));
+        let (context, host) = (&self.witness.context, self.witness.context.host());
+        let after = host.timeout(PROPOSAL_WAIT_MAX, context.barrier()).await.ok()?.ok()?.position();
+        while self.witness.is_digesting_up_to(after) {
+            host.sleep(DIGEST_CHECK).await;
+        }
+        let outcome = host.timeout(PROPOSAL_WAIT_MAX, context.propose(&Header::Audit(after)));
         wire::decode(&outcome.await.ok()?.ok()?).ok()
+    }
+
+    fn apply_audit(&self, txn: &mut Txn, after: Position) -> Result<Position, Fault> {
+        if let Some(latest) = txn.get_value(AUDITED)?.filter(|&latest| latest > after) {
+            self.witness.context.host().mark("checksum.audit_shared");
+            return Ok(latest);
+        }
+        let position = txn.position() + 1;
+        txn.put_value(AUDITED, &position);
+        txn.end_run();
+        self.witness.state.lock().audit_at = Some(position);
+        Ok(position)
     }
 
     fn roll(&self, txn: &mut Txn, rest: Entry) -> Result<Outcome, Fault> {
@@ -157,7 +181,7 @@ impl Checksum {
         loop {
             context.host().sleep(context.host().jitter(self.settings.verify_every)).await;
             if context.log().members().leader == context.me() {
-                let _each_replica_judges_itself = context.propose(&Header::Audit).await;
+                let _each_replica_judges_itself = self.begin_audit().await;
             }
         }
     }
@@ -176,11 +200,7 @@ impl Layer for Checksum {
     fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
         match header {
             Header::Roll => self.roll(txn, rest),
-            Header::Audit => {
-                txn.end_run();
-                self.witness.state.lock().audit_at = Some(txn.position() + 1);
-                Ok(Ok(wire::encode(&(txn.position() + 1))))
-            }
+            Header::Audit(after) => Ok(Ok(wire::encode(&self.apply_audit(txn, after)?))),
         }
     }
 
@@ -222,11 +242,22 @@ impl Layer for Checksum {
     }
 
     async fn examine(&self) -> Result<(), String> {
-        let store = self.witness.state.lock().store;
-        let position = self.begin_audit().await.ok_or("it could not begin an audit")?;
-        jury::seek_second_opinion(&self.witness.context, Question::Whole(position)).await?;
-        let is_same_store = self.witness.state.lock().store == store;
-        is_same_store.then_some(()).ok_or_else(|| "it has rebuilt meanwhile".into())
+        let (context, store) = (&self.witness.context, self.witness.state.lock().store);
+        let check_store = || match self.witness.state.lock().store == store {
+            true => Ok(()),
+            false => Err("it has rebuilt meanwhile".to_owned()),
+        };
+        loop {
+            let position = self.begin_audit().await.ok_or("it could not begin an audit")?;
+            let question = Question::Whole(position);
+            if let Some(mine) = jury::own_digest(context, question).await {
+                jury::seek_second_opinion(context, question, mine).await?;
+                return check_store();
+            }
+            // Faster replicas' audits crowded it out. Any later one serves, and saves the transfer.
+            check_store()?;
+            context.host().mark("checksum.audit_repeated");
+        }
     }
 
     async fn run(self: Arc<Self>) {

@@ -52,6 +52,11 @@ impl Witness {
         known.unwrap_or(if applied <= position { Testimony::Behind } else { Testimony::Unknown })
     }
 
+    pub fn is_digesting_up_to(&self, position: Position) -> bool {
+        let state = self.state.lock();
+        state.audits.range(..=position).any(|(_, audit)| matches!(audit, Testimony::Working))
+    }
+
     /// Stops this replica if a majority agrees on another digest. `false` means that no majority
     /// agreed on any.
     pub async fn stand_trial(&self, store: u64, question: Question, mine: u128) -> bool {

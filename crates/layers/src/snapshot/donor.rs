@@ -14,18 +14,27 @@ use tokio::sync::Notify;
 use super::messages::{Borrow, IsSound, LoanId, Manifest, ReadChunk};
 use super::{Settings, Snapshot};
 
+/// Further receivers are turned away, and try another donor or wait. If all were served at once,
+/// their chunks would queue until they timed out, and every transfer would start over.
+const TRANSFERS_MAX: usize = 4;
+
 pub(super) struct Donor {
     context: Context<Snapshot>,
     settings: Settings,
     /// One for each receiver at most.
     loans: Mutex<BTreeMap<NodeId, Loan>>,
     lent: Notify,
+    /// Held while a checkpoint is made, which flushes the store.
+    lending: tokio::sync::Mutex<()>,
 }
 
 struct Loan {
     id: LoanId,
     checkpoint: Arc<dyn Checkpoint>,
     last_used: Instant,
+    last_read: Instant,
+    /// About how much the receiver has yet to ask for.
+    bytes_left: u64,
     /// The state is examined while the files travel, since each takes about as long.
     finding: Arc<OnceLock<Result<(), String>>>,
     _examining: Task,
@@ -33,7 +42,8 @@ struct Loan {
 
 impl Donor {
     pub fn new(context: Context<Snapshot>, settings: Settings) -> Arc<Self> {
-        Arc::new(Self { context, settings, loans: Mutex::default(), lent: Notify::new() })
+        let (loans, lent, lending) = Default::default();
+        Arc::new(Self { context, settings, loans, lent, lending })
     }
 
     pub async fn serve(self: Arc<Self>) {
@@ -61,26 +71,49 @@ impl Donor {
         if position < at_least {
             return Err("it is behind the trim point itself".into());
         }
+        let lending = self.lending.try_lock().ok();
+        let Some(_lending) = lending.filter(|_| self.transfers_besides(receiver) < TRANSFERS_MAX)
+        else {
+            host.mark("snapshot.donor_busy");
+            return Err("it is busy with other replicas' snapshots".into());
+        };
         let checkpoint = host.unblock(move || store.checkpoint()).await;
         let checkpoint: Arc<dyn Checkpoint> = checkpoint.map_err(|error| error.to_string())?.into();
         // The store may be a run ahead of what this replica shows, or have been found damaged.
         self.context.barrier().await.map_err(|why| why.message)?;
-        let files = checkpoint.files().into_iter().map(|file| (file.name, file.size)).collect();
+        let files = Vec::from_iter(checkpoint.files().into_iter().map(|it| (it.name, it.size)));
         let id = LoanId(host.random());
         let finding = Arc::new(OnceLock::new());
         let (context, found) = (self.context.clone(), finding.clone());
         let _examining = host.spawn(async move { _ = found.set(context.examine().await) });
-        let loan = Loan { id, checkpoint, last_used: host.now(), finding, _examining };
+        let (now, bytes_left) = (host.now(), files.iter().map(|(_, size)| size).sum());
+        let loan = Loan {
+            id,
+            checkpoint,
+            last_used: now,
+            last_read: now,
+            bytes_left,
+            finding,
+            _examining,
+        };
         self.loans.lock().insert(receiver, loan);
         self.lent.notify_one();
         Ok(Manifest { loan: id, position, files })
+    }
+
+    /// A receiver that has stopped reading may keep its checkpoint, but holds nobody up.
+    fn transfers_besides(&self, receiver: NodeId) -> usize {
+        let (now, loans) = (self.context.host().now(), self.loans.lock());
+        let is_reading =
+            |loan: &Loan| loan.bytes_left > 0 && now - loan.last_read < self.settings.patience;
+        loans.iter().filter(|&(&node, loan)| node != receiver && is_reading(loan)).count()
     }
 
     fn using<T>(
         &self,
         receiver: NodeId,
         id: LoanId,
-        look: impl FnOnce(&Loan) -> T,
+        look: impl FnOnce(&mut Loan) -> T,
     ) -> Result<T, String> {
         let mut loans = self.loans.lock();
         let loan = loans.get_mut(&receiver).filter(|loan| loan.id == id);
@@ -91,7 +124,12 @@ impl Donor {
 
     fn read(&self, receiver: NodeId, chunk: ReadChunk, responder: Responder<ReadChunk>) {
         let host = self.context.host();
-        let checkpoint = match self.using(receiver, chunk.loan, |loan| loan.checkpoint.clone()) {
+        let note_read = |loan: &mut Loan| {
+            loan.last_read = host.now();
+            loan.bytes_left = loan.bytes_left.saturating_sub(chunk.length.into());
+            loan.checkpoint.clone()
+        };
+        let checkpoint = match self.using(receiver, chunk.loan, note_read) {
             Ok(checkpoint) => checkpoint,
             Err(why) => return responder.reply(&Err(why)),
         };

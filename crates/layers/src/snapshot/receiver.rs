@@ -53,7 +53,9 @@ impl Snapshot {
             let trimmed = self.context.log().trimmed();
             let borrowing = self.context.peers().call(donor, &Borrow(trimmed), BORROW_WAIT);
             let result = match borrowing.await.unwrap_or_else(|error| Err(error.to_string())) {
-                Ok(manifest) => self.fetch(donor, manifest).await,
+                Ok(manifest) => self.fetch(donor, manifest).await.inspect_err(|_| {
+                    self.context.host().mark("snapshot.transfer_failed");
+                }),
                 Err(why) => Err(why),
             };
             match result {

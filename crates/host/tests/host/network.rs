@@ -27,6 +27,21 @@ async fn hangs<T>(sim: &Sim, work: impl Future<Output = T>) -> bool {
 }
 
 #[test]
+fn draining_waits_for_an_attempt_to_connect_that_a_delay_still_holds() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let (a, b) = (sim.machine("a").boot(), sim.machine("b").boot());
+        let mut listener = b.network().listen("b:1").await.unwrap();
+        sim.delay("a", "b", ms(1000));
+        let _dialling = a.clone().spawn(async move { _ = a.network().connect("b:1").await });
+        sim.sleep(ms(1)).await;
+        sim.heal_all();
+        sim.drain_network().await;
+        assert!(sim.host().timeout(ms(1), listener.accept()).await.is_ok());
+    });
+}
+
+#[test]
 fn bytes_keep_their_order_through_delay_spikes() {
     connected(async |sim, mut a, mut b| {
         sim.set_delay_spikes(0.3, ms(50));

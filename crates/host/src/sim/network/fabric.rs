@@ -41,6 +41,8 @@ pub(in crate::sim) struct Fabric {
     /// Both ends stay until both are closed.
     sockets: BTreeMap<SocketId, Socket>,
     opened: u64,
+    /// When the last step of any attempt to connect arrives. It has no socket to wait in.
+    pub(super) last_handshake: Duration,
 }
 
 #[derive(Default)]
@@ -83,6 +85,7 @@ impl Default for Fabric {
             ports: BTreeMap::new(),
             sockets: BTreeMap::new(),
             opened: 0,
+            last_handshake: Duration::ZERO,
         }
     }
 }
@@ -94,7 +97,7 @@ impl Fabric {
 
     pub fn last_arrival(&self) -> Duration {
         let packets = self.sockets.values().flat_map(|socket| &socket.inbound);
-        packets.map(|(arrival, _)| *arrival).max().unwrap_or_default()
+        packets.map(|(arrival, _)| *arrival).fold(self.last_handshake, Duration::max)
     }
 
     pub(super) fn is_cut(&self, route: Route) -> bool {

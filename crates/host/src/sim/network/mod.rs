@@ -68,7 +68,12 @@ impl Network for Process {
 
 impl Process {
     fn travel(&self, route: Route) -> Sleep {
-        let latency = self.world.lock().latency(route);
+        let latency = {
+            let world = &mut *self.world.lock();
+            let latency = world.latency(route);
+            world.network.last_handshake = world.network.last_handshake.max(world.now + latency);
+            latency
+        };
         Sleep::for_true_time(&self.world, latency)
     }
 

@@ -1,4 +1,6 @@
-//! Evens out what nodes have to do, one seat at a time.
+//! Evens out what nodes have to do, one shard at a time.
+
+use std::cmp::Reverse;
 
 use stratum_types::NodeId;
 
@@ -15,17 +17,34 @@ impl Layout {
     /// The log servers of a shard once its seat on `heavy` has gone to the first of `candidates`
     /// that is worth it. They come lightest first, and the layout must not count this shard.
     ///
-    /// The other node must be lighter by over half the shard's weight, even with the shard left
-    /// out. So every move makes the cluster more even, and load must change much to undo one.
+    /// Its other seats that are worth moving go along. The newcomers then copy side by side, from
+    /// different donors, where a move for each would take five times as long and seal five times.
     pub fn relieve(
         &self,
         heavy: NodeId,
         (now, weight): (&Placement, Weight),
+        candidates: impl Iterator<Item = NodeId> + Clone,
+    ) -> Option<Vec<NodeId>> {
+        let candidates = candidates.filter(|&node| !now.contains(node));
+        let swap =
+            |servers: &[NodeId], seat| self.swap(seat, (servers, weight), candidates.clone());
+        let servers = swap(&now.servers, heavy)?;
+        let mut others = without(&now.servers, &[heavy]);
+        others.sort_by_key(|&node| Reverse(self.burden(node)));
+        Some(others.into_iter().fold(servers, |it, seat| swap(&it, seat).unwrap_or(it)))
+    }
+
+    /// The other node must be lighter by over half the shard's weight, even with the shard left
+    /// out. So every swap makes the cluster more even, and load must change much to undo one.
+    fn swap(
+        &self,
+        heavy: NodeId,
+        (servers, weight): (&[NodeId], Weight),
         candidates: impl Iterator<Item = NodeId>,
     ) -> Option<Vec<NodeId>> {
-        let (rest, crowding) = (without(&now.servers, &[heavy]), self.crowding(&now.servers));
+        let (rest, crowding) = (without(servers, &[heavy]), self.crowding(servers));
         candidates
-            .filter(|&node| !now.contains(node))
+            .filter(|node| !servers.contains(node))
             .take_while(|&node| self.burden(node).0 + weight.0 / 2 < self.burden(heavy).0)
             .filter(|&node| self.has_room(&rest, node))
             .map(|node| union(&rest, &[node]))

@@ -3,7 +3,7 @@
 //! ```text
 //! layout   the nodes, their failure domains and their burdens; picks the best node for a group
 //! mend     where one shard should be, given who is leaving and how many copies it should have
-//! balance  which seat to move from a heavy node to a light one
+//! balance  which seats to move from heavy nodes to light ones
 //! ```
 
 mod balance;

@@ -91,9 +91,10 @@ fn a_grown_cluster_gets_five_copies_and_even_shares() {
     let mut shards = shards(vec![on([1]); 12]);
     settle(&plain(5), &mut shards);
     assert!(shards.iter().all(|shard| shard.placement == on(1..=5)));
-    let moves = settle(&plain(15), &mut shards).concat().len();
+    let moves = settle(&plain(15), &mut shards).concat();
     assert!((1..=15).all(|node| seats(&shards, node) == 4));
-    assert_eq!(moves, 40, "each new node takes four seats, and none moves twice");
+    // Eight moves of five seats at most, so each new node takes four seats and none moves twice.
+    assert_eq!(moves.len(), 8, "a shard takes all of its new seats in one move");
     assert_eq!(meta_members(&plain(7), &ids([1]), false), Some(ids(1..=5)));
 }
 

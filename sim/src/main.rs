@@ -47,6 +47,8 @@ enum Subject {
     Tables,
     /// The same, while the controller repairs, drains and balances.
     Upkeep,
+    /// As `stack`, with twenty replicas of each shard.
+    Wide,
     /// As `stack`, while log servers relay records as they do in a flood.
     StackRelayed,
     /// The virtual log, its loglets and the MetaStore.
@@ -65,6 +67,7 @@ impl Subject {
             Subject::Kv => stratum_sim::stack::simulate_kv,
             Subject::Tables => stratum_sim::stack::simulate_tables,
             Subject::Upkeep => stratum_sim::stack::simulate_upkeep,
+            Subject::Wide => stratum_sim::stack::simulate_wide,
             Subject::Log => stratum_sim::log::simulate,
             Subject::StackRelayed => stratum_sim::stack::simulate_relayed,
             Subject::LogRelayed => stratum_sim::log::simulate_relayed,
@@ -86,19 +89,18 @@ fn main() -> ExitCode {
         true => runner::replay(subject.simulation(), sim),
         false => subject.simulation()(sim),
     };
-    let report =
-        runner::run(simulation, seeds, threads.max(1), |seed, outcome| match outcome {
-            Err(why) => {
-                println!("seed {seed} failed: {why}");
-                if fail_fast {
-                    std::process::exit(1);
-                }
+    let report = runner::run(simulation, seeds, threads.max(1), |seed, outcome| match outcome {
+        Err(why) => {
+            println!("seed {seed} failed: {why}");
+            if fail_fast {
+                std::process::exit(1);
             }
-            Ok(()) if seed % 1000 == 999 => {
-                eprintln!("at seed {seed} after {:.0?}", start.elapsed())
-            }
-            Ok(()) => {}
-        });
+        }
+        Ok(()) if seed % 1000 == 999 => {
+            eprintln!("at seed {seed} after {:.0?}", start.elapsed())
+        }
+        Ok(()) => {}
+    });
     for (path, seeds) in report.marks.iter().filter(|_| marks) {
         println!("{seeds:>8} {path}");
     }

@@ -106,3 +106,11 @@ fn the_cluster_looks_after_itself() {
     assert_reached(&report, "cluster", "store_discarded");
     assert_reached(&report, "upkeep", "seeds_replaced bad_disk_replaced");
 }
+
+#[test]
+fn shards_of_twenty_replicas_keep_every_promise() {
+    let report = run(stratum_sim::stack::simulate_wide, 8);
+    assert_reached(&report, "wide", "caught_up");
+    assert_reached(&report, "checksum", "audit_shared");
+    assert_reached(&report, "snapshot", "donor_busy");
+}

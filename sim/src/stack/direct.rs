@@ -8,9 +8,7 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use stratum_host::{Task, yield_now};
 use stratum_layers::sessions::WriteId;
-use stratum_stack::{
-    Database, Dataset, Directory, Failure, FailureKind, Fault, Handle, Place, Stack, View,
-};
+use stratum_stack::{Database, Directory, Failure, FailureKind, Fault, Handle, Place, Stack, View};
 use stratum_types::{LogId, NodeId, wire};
 
 use super::calling::{BARRIER_READ, Ending, LEASE_READ, PATIENCE_MAX, Session};
@@ -65,8 +63,8 @@ impl<D: Registers> DirectClients<D> {
     pub fn following(layout: Layout<D>, stage: &Stage) -> Arc<Self> {
         let (_, place) = layout.place.expect("only what has a place moves");
         let history = History::new(&stage.sim, format!("the {} at {:x}", D::NAME, place.hash));
-        let first = Dataset::spread(place.dataset, &stage.shards).shard_of(place.hash);
-        let (stage, shards) = (stage.clone(), vec![first].into());
+        // They are found on the map, once their dataset has been made.
+        let (stage, shards) = (stage.clone(), Mutex::default());
         Arc::new(Self { stage, shards, history, database: None, layout: layout.into() })
     }
 
@@ -227,7 +225,7 @@ impl<D: Registers> Workload for DirectClients<D> {
             let news = newest.map(|it| it.shard_of(place.hash)).filter(|it| !shards.contains(it));
             shards.extend(news);
         }
-        *shards.last().expect("they begin somewhere")
+        *shards.last().expect("their dataset is made before they start")
     }
 
     fn serve(&self, layers: Stack) -> Stack {

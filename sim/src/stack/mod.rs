@@ -14,6 +14,8 @@
 //! splits     an operator who splits shards, in runs of their own
 //! tables     a table with a feed, an index and rows that expire, in runs of their own
 //! upkeep     repairs, drains and a controller that is struck at each step, in runs of their own
+//! wide       shards of twenty replicas, in runs of their own
+//! scenarios  tests that go straight to what few seeds would find
 //! ending     what must hold once the faults stop
 //! ```
 
@@ -27,11 +29,14 @@ mod kv;
 mod namespace;
 mod node;
 mod operator;
+#[cfg(test)]
+mod scenarios;
 mod splits;
 mod stores;
 mod table;
 mod tables;
 mod upkeep;
+mod wide;
 mod workload;
 
 use std::sync::Arc;
@@ -74,6 +79,7 @@ struct StackSystem {
     /// Whether the ending makes sure that one replica starts from its store while the others go on.
     restarts_one: bool,
     upkeep: Option<Upkeep>,
+    is_wide: bool,
 }
 
 /// The design rides out each of these, but not two at once.
@@ -107,11 +113,17 @@ pub fn simulate_relayed(sim: &Sim) -> Result<(), String> {
 /// As [`simulate`], on more nodes, while the controller repairs, drains and balances them.
 pub fn simulate_upkeep(sim: &Sim) -> Result<(), String> {
     run(sim, |sim| {
-        let site = Site::draw(sim).grown_to(upkeep::NODES);
-        let upkeep = Some(Upkeep::draw(sim));
-        tracing::info!(?upkeep);
-        let system = StackSystem { upkeep, hazard: Hazard::Amnesia, ..StackSystem::draw_on(site) };
+        let system = StackSystem::draw_with_upkeep(sim);
         if sim.chance(0.4) { system.with_splits() } else { system }
+    })
+}
+
+/// As [`simulate`], with twenty replicas of each shard.
+pub fn simulate_wide(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| {
+        let site = Site::draw(sim).grown_to(wide::NODES);
+        let system = StackSystem { is_wide: true, ..StackSystem::draw_on(site) };
+        if sim.chance(0.2) { system.with_splits() } else { system }
     })
 }
 
@@ -138,8 +150,7 @@ fn run(sim: &Sim, draw: impl Fn(&Sim) -> StackSystem) -> Result<(), String> {
         let system = Arc::new(draw(sim));
         let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
         system.found(&cluster).await;
-        let _clients: Vec<_> =
-            system.workloads.iter().flat_map(|it| it.clone().start_clients()).collect();
+        let _clients = system.start_clients();
 
         let nemesis = Nemesis::new(&cluster, HarmedDisks::default());
         system.site.call_operators();
@@ -147,6 +158,9 @@ fn run(sim: &Sim, draw: impl Fn(&Sim) -> StackSystem) -> Result<(), String> {
         system.site.dismiss_operators();
         if system.upkeep.is_some() {
             system.check_upkeep(&cluster).await;
+        }
+        if system.is_wide {
+            system.check_mass_catch_up(&cluster).await;
         }
         system.stage.stop_load();
         system.check_ending(&cluster, &nemesis).await;
@@ -187,6 +201,13 @@ impl StackSystem {
         Self::draw_on(Site::draw(sim))
     }
 
+    fn draw_with_upkeep(sim: &Sim) -> Self {
+        let site = Site::draw(sim).grown_to(upkeep::NODES);
+        let upkeep = Some(Upkeep::draw(sim));
+        tracing::info!(?upkeep);
+        Self { upkeep, hazard: Hazard::Amnesia, ..Self::draw_on(site) }
+    }
+
     fn with_splits(self) -> Self {
         let mut workloads = Splits::workloads(&self.stage);
         workloads.push(ZooKeeperClients::new(&self.stage));
@@ -215,6 +236,7 @@ impl StackSystem {
             has_splits: false,
             restarts_one: false,
             upkeep: None,
+            is_wide: false,
         }
     }
 
@@ -232,6 +254,13 @@ impl StackSystem {
         for workload in &self.workloads {
             workload.prepare().await;
         }
+        if self.is_wide {
+            self.widen(cluster).await;
+        }
+    }
+
+    fn start_clients(&self) -> Vec<Task> {
+        self.workloads.iter().flat_map(|it| it.clone().start_clients()).collect()
     }
 
     async fn inflict_faults(self: &Arc<Self>, nemesis: &Nemesis) {

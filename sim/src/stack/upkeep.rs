@@ -115,22 +115,20 @@ impl StackSystem {
         cluster.release_all();
         expect_whole("the dead come back empty", &self.site.nodes).await;
 
-        // Only a write shows that a disk has failed. Not after splits: to balance their shards
-        // again, one move at a time at the slowest pace of snapshots, outlasts the time allowed.
+        // Only a write shows that a disk has failed.
         let has_log = |&id: &NodeId| self.stage.replica(id, self.stage.shards[0]).is_some();
-        let victim = self.site.nodes.iter().copied().find(has_log);
-        if let Some(victim) = victim.filter(|_| !self.has_splits) {
-            cluster.machine(victim).set_sync_failing(true);
-            let others = Vec::from_iter(self.site.nodes.iter().copied().filter(|&it| it != victim));
-            expect_whole("a node that runs on with a failed disk is replaced", &others).await;
-            cluster.machine(victim).set_sync_failing(false);
-            cluster.machine(victim).kill();
-            expect_whole("it is used again once mended", &self.site.nodes).await;
-            sim.host().mark("upkeep.bad_disk_replaced");
-        }
+        let victim = self.site.nodes.iter().copied().find(has_log).expect("all is whole");
+        tracing::info!("fault.lasting_failed_disk {victim}");
+        cluster.machine(victim).set_sync_failing(true);
+        let others = Vec::from_iter(self.site.nodes.iter().copied().filter(|&it| it != victim));
+        expect_whole("a node that runs on with a failed disk is replaced", &others).await;
+        cluster.machine(victim).set_sync_failing(false);
+        cluster.machine(victim).kill();
+        expect_whole("it is used again once mended", &self.site.nodes).await;
+        sim.host().mark("upkeep.bad_disk_replaced");
     }
 
-    async fn reset(&self, replicas: usize) -> Result<(), String> {
+    pub(super) async fn reset(&self, replicas: usize) -> Result<(), String> {
         let node = self.stage.node(NodeId(NODES)).ok_or("a node is down")?;
         let resetting = async {
             for &other in &self.site.nodes {
@@ -147,7 +145,11 @@ impl StackSystem {
 
     /// Every log and the MetaStore have five members among `alive`, spread as well as they can be.
     /// Nothing is moving, no drained node holds anything, and no store is left behind.
-    async fn check_whole(&self, alive: &[NodeId], replicas: Option<usize>) -> Result<(), String> {
+    pub(super) async fn check_whole(
+        &self,
+        alive: &[NodeId],
+        replicas: Option<usize>,
+    ) -> Result<(), String> {
         let process = |&id: &NodeId| self.stage.nodes.get(id).ok_or(format!("{id} is down"));
         let node = process(self.site.sim.pick(alive))?.node.clone();
         let (overview, members) = (node.overview().await, node.members());

@@ -10,8 +10,8 @@ use stratum_types::LogId;
 pub(crate) struct Lineage {
     pub parent: Option<LogId>,
     pub children: Vec<LogId>,
-    /// In the records of both halves until it is finished. Meanwhile their replicas must not
-    /// change, since each of the child's gets its state from the parent's beside it.
+    /// In the records of both halves until it is finished. Meanwhile neither gives up a
+    /// replica, since each of the child's gets its state from the parent's beside it.
     pub split: Option<SplitPlan>,
 }
 

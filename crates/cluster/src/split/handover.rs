@@ -49,10 +49,10 @@ impl Node {
     /// Says whether the replica may go on. Until a split is finished, its store and log may be
     /// the only source of the heir's state, so it passes the heir by only after that.
     async fn hand_over(&self, replica: &Replica, fork: &Fork, position: Position) -> bool {
-        // The heir's replicas are the parent's until the split is finished, in every version.
         let Ok(replicas) = self.replicas_of(fork.heir).await else { return false };
         if !replicas.contains(&self.id()) {
-            return true;
+            // Until then the heir is wherever the parent is, so this node's map must be behind.
+            return has_its_own_stores(&self.map(), fork.heir);
         }
         let Some(heir) = self.replica(fork.heir) else { return false };
         if self.host().timeout(TRY_MAX, heir.until_stranded_or_at(fork.start)).await.is_err() {

@@ -5,12 +5,14 @@
 //! plan       chooses the child and its ranges, and writes them in the parent's record
 //! steps      carries a plan out. Each step can be repeated, by several nodes at once
 //! errands    the steps' work on a node of the shard
+//! stand_ins  replaces the replicas that a stalled split has lost
 //! handover   takes one replica across the fork
 //! ```
 
 mod errands;
 mod handover;
 mod plan;
+mod stand_ins;
 mod steps;
 
 use std::time::Duration;
@@ -61,7 +63,10 @@ impl Node {
             if unfinished().as_ref() == Some(&plan) {
                 match self.carry_out(&plan).await {
                     Ok(()) => self.host().mark("split.taken_over"),
-                    Err(why) => tracing::warn!("the split of {shard} is not finished yet: {why}"),
+                    Err(why) => {
+                        tracing::warn!("the split of {shard} is not finished yet: {why}");
+                        let _tried_again_next_time = self.add_stand_ins(&plan).await;
+                    }
                 }
             }
         }

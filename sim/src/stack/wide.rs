@@ -1,0 +1,61 @@
+//! Shards with a replica on each of twenty nodes, most of which come to need a snapshot at once.
+
+use futures::future::try_join_all;
+use stratum_types::NodeId;
+
+use super::{Hazard, StackSystem};
+use crate::cluster::RECOVERY_TIME_MAX;
+use crate::{Cluster, ms};
+
+pub const NODES: u32 = 20;
+
+impl StackSystem {
+    pub(super) async fn widen(&self, cluster: &Cluster) {
+        let node = self.stage.node(NodeId(1)).expect("nothing is wrong yet");
+        let widen = |shard| node.set_replicas(shard, Some(NODES as usize));
+        let widening = try_join_all(self.stage.known_shards().into_iter().map(widen));
+        let widened = self.site.sim.host().timeout(RECOVERY_TIME_MAX, widening).await;
+        widened.expect("Progress: every node gets a replica").expect("nothing is wrong yet");
+        cluster.expect_health("after widening").await;
+    }
+
+    /// Keeps all that are mere replicas away until the log is trimmed past them. They return
+    /// together, to donors whose disks are slow enough for the audits to overlap.
+    pub(super) async fn check_mass_catch_up(&self, cluster: &Cluster) {
+        let (sim, shard) = (&self.site.sim, self.stage.shards[0]);
+        self.stage.stop_splits();
+        cluster.expect_health("after the faults").await;
+        let node = self.stage.node(NodeId(1)).expect("it is healthy");
+        let at_rest = async || {
+            let overview = node.overview().await;
+            match overview.shards.iter().find(|it| it.moving.is_some()) {
+                Some(moving) => Err(format!("{moving:?}")),
+                None => Ok(overview),
+            }
+        };
+        let overview = cluster.expect_success("moves end", at_rest).await;
+        let mut staying = overview.meta_store.members;
+        staying.extend(overview.shards.into_iter().flat_map(|it| it.log_servers));
+        let away = Vec::from_iter(cluster.nodes.iter().filter(|node| !staying.contains(node)));
+        tracing::info!("fault.mass_absence {away:?}");
+        for &&node in &away {
+            cluster.hold_down(node, 2 * RECOVERY_TIME_MAX);
+            cluster.machine(node).kill();
+        }
+
+        let log = self.stage.node(staying[0]).and_then(|it| it.log(shard)).expect("it is healthy");
+        let left_at = log.committed() + 1;
+        let kept = || Vec::from_iter((log.trimmed() <= left_at).then(|| format!("{left_at}")));
+        cluster.expect_progress("the log is trimmed past those who are away", kept).await;
+
+        let failed_before = sim.marked("snapshot.transfer_failed");
+        staying.iter().for_each(|&it| cluster.machine(it).set_disk_latency(ms(5)..ms(20)));
+        cluster.release_all();
+        cluster.expect_health("after many returned at once").await;
+        // A donor that has diverged is rightly refused.
+        let failed = sim.marked("snapshot.transfer_failed") - failed_before;
+        let is_excused = self.hazard == Hazard::Divergence;
+        assert!(failed == 0 || is_excused, "OneTransferEach: {failed} failed, with no fault");
+        sim.host().mark("wide.caught_up");
+    }
+}

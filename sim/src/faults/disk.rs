@@ -8,7 +8,7 @@ use stratum_types::NodeId;
 use super::Nemesis;
 use crate::ms;
 
-const USUAL_LATENCY: Range<Duration> = Duration::from_micros(100)..ms(2);
+pub(crate) const USUAL_LATENCY: Range<Duration> = Duration::from_micros(100)..ms(2);
 
 impl Nemesis {
     pub(super) async fn slow_disk(&self) {

@@ -22,6 +22,7 @@ use stratum_host::sim::Sim;
 use stratum_types::NodeId;
 
 pub use self::amnesia::HarmedDisks;
+pub(crate) use self::disk::USUAL_LATENCY;
 use crate::cluster::RECOVERY_TIME_MAX;
 use crate::{Cluster, ms};
 

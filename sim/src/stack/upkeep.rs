@@ -144,7 +144,7 @@ impl StackSystem {
     }
 
     /// Every log and the MetaStore have five members among `alive`, spread as well as they can be.
-    /// Nothing is moving, no drained node holds anything, and no store is left behind.
+    /// Nothing moves or splits, no drained node holds anything, and no store is left behind.
     pub(super) async fn check_whole(
         &self,
         alive: &[NodeId],
@@ -163,6 +163,7 @@ impl StackSystem {
         for shard in &overview.shards {
             let playing = Vec::from_iter(shard.replicas.iter().map(|replica| replica.node));
             if shard.moving.is_some()
+                || shard.splitting.is_some()
                 || !shard.problems.is_empty()
                 || replicas.is_some_and(|count| count != playing.len())
                 || !playing.iter().all(is_active)

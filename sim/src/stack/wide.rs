@@ -3,8 +3,10 @@
 use futures::future::try_join_all;
 use stratum_types::NodeId;
 
-use super::{Hazard, StackSystem};
+use super::StackSystem;
 use crate::cluster::RECOVERY_TIME_MAX;
+use crate::faults::USUAL_LATENCY;
+use crate::meta::site::GROUP;
 use crate::{Cluster, ms};
 
 pub const NODES: u32 = 20;
@@ -34,8 +36,12 @@ impl StackSystem {
             }
         };
         let overview = cluster.expect_success("moves end", at_rest).await;
-        let mut staying = overview.meta_store.members;
-        staying.extend(overview.shards.into_iter().flat_map(|it| it.log_servers));
+        let staying = Vec::from_iter(overview.shards.into_iter().flat_map(|it| it.log_servers));
+        let members = staying[..GROUP].to_vec();
+        let gather =
+            async || node.meta().set_members(members.clone()).await.map_err(|why| why.to_string());
+        cluster.expect_success("the MetaStore joins the log servers", gather).await;
+        cluster.expect_health("once it has").await;
         let away = Vec::from_iter(cluster.nodes.iter().filter(|node| !staying.contains(node)));
         tracing::info!("fault.mass_absence {away:?}");
         for &&node in &away {
@@ -48,14 +54,19 @@ impl StackSystem {
         let kept = || Vec::from_iter((log.trimmed() <= left_at).then(|| format!("{left_at}")));
         cluster.expect_progress("the log is trimmed past those who are away", kept).await;
 
-        let failed_before = sim.marked("snapshot.transfer_failed");
-        staying.iter().for_each(|&it| cluster.machine(it).set_disk_latency(ms(5)..ms(20)));
+        let counts = || ["snapshot.transfer_failed", "checksum.diverged"].map(|it| sim.marked(it));
+        let [failed_before, diverged_before] = counts();
+        staying.iter().for_each(|&it| cluster.machine(it).set_disk_latency(ms(50)..ms(150)));
         cluster.release_all();
         cluster.expect_health("after many returned at once").await;
-        // A donor that has diverged is rightly refused.
-        let failed = sim.marked("snapshot.transfer_failed") - failed_before;
-        let is_excused = self.hazard == Hazard::Divergence;
-        assert!(failed == 0 || is_excused, "OneTransferEach: {failed} failed, with no fault");
+        staying.iter().for_each(|&it| cluster.machine(it).set_disk_latency(USUAL_LATENCY));
+        // The audits may find that a donor diverged earlier, and its snapshot is rightly refused.
+        let [failed, diverged] = counts();
+        assert!(
+            failed == failed_before || diverged > diverged_before,
+            "OneTransferEach: {} failed, with no fault",
+            failed - failed_before
+        );
         sim.host().mark("wide.caught_up");
     }
 }

@@ -17,6 +17,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Mixing leases with follower reads](leases-and-follower-reads.md)
 - [Sessions](sessions.md), [time](replicated-time.md), [liveness](liveness.md) and [checksums](checksums.md)
 - [Splitting a shard by forking its store](splitting-by-forking.md)
+- [Many snapshots at once](many-snapshots-at-once.md)
 
 **The databases**
 - [The table's keys and rows](table-keys-and-rows.md), and [its door](table-door.md)
@@ -34,6 +35,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 
 **Running a cluster**
 - [A controller with nothing to remember](controller.md)
+- [Stalled splits, and slow balancing](stalled-splits-and-slow-balancing.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [TLS and rights](tls-and-rights.md)
 - [Backup as rows and log](backup.md)
@@ -56,6 +58,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 **Testing**
 - [Protocol models](protocol-models.md)
 - [A simulator of our own](simulator.md), simulating [the log](simulating-the-log.md) and [the whole stack](whole-stack-simulation.md)
+- [Replaying exactly](replaying-exactly.md)
 - [Showing that the checks can fail](planted-traps.md)
 - [Tools for the tests on a fresh machine](a-fresh-machine.md)
 - [Chaos on real processes](chaos-on-real-processes.md)

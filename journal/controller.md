@@ -23,7 +23,7 @@ groups of 300 random layouts. Fixed copysets were the other option. They need a 
 death, while preferring old peers gives the same result with no table: 200 shards on 100 nodes fall into 20 groups.
 
 Count, size and load are one weight, so that two balancers cannot undo each other. A seat moves only if the other node
-is lighter by half the shard, with the shard left out. From 5 nodes to 15, twelve shards take 40 moves, the least possible.
+is lighter by half the shard, with the shard left out. From 5 nodes to 15, twelve shards change 40 seats, the least possible.
 
 ## Death or outage
 A tenth of the nodes must be replaced, and a zone of three should not be: the line is a quarter. An outage is waited

@@ -19,9 +19,7 @@ lets a kill drop exactly one process's tasks at a moment that we choose.
 - **The next task is drawn at random from those that are ready, sorted by ID.** Tokio's `watch`
   wakes receivers in an order taken from a generator that we cannot seed. A queue would let that
   into the run. One hole is left, and is a rule in `host`: two waits on one `watch` inside one
-  `FuturesUnordered`. The table's watches seem to have fallen into it, with a job for each span of a cursor:
-  2 of the first 60 seeds of `tables` had two fingerprints. Those of `stack`, `kv`, `splits`, `upkeep`
-  and `meta` replayed.
+  `FuturesUnordered`. The table's watches [fell into it](replaying-exactly.md).
 - **A poll costs a microsecond**, or a loop that only yields would stop time for everyone.
 - **A crash raises the machine's life number.** Sockets and files check it, so whatever a dead
   process's destructors try to send or write fails. Without that, a kill would be a clean shutdown.

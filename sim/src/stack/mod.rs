@@ -247,12 +247,15 @@ impl StackSystem {
         let found = async || node.found(founding).await.map_err(|why| why.to_string());
         cluster.expect_success("the cluster is founded", found).await;
         cluster.expect_health("after founding").await;
-        for &shard in self.stage.shards.iter().filter(|_| self.hazard == Hazard::FrozenClocks) {
-            let switched = node.switch_layer(shard, Lease::NAME.into(), false).await;
-            switched.expect("nothing is wrong yet");
-        }
         for workload in &self.workloads {
             workload.prepare().await;
+        }
+        // A large cluster has given its table a shard of its own by now.
+        for shard in self.stage.known_shards() {
+            if self.hazard == Hazard::FrozenClocks {
+                let switched = node.switch_layer(shard, Lease::NAME.into(), false).await;
+                switched.expect("nothing is wrong yet");
+            }
         }
         if self.is_wide {
             self.widen(cluster).await;

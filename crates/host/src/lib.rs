@@ -11,6 +11,7 @@
 //! [`FutureSet`], and not in a `FuturesUnordered`. `stratum-sim --replay` finds a breach.
 
 mod congestion;
+mod contain;
 mod current;
 mod disk;
 mod future_set;
@@ -25,6 +26,7 @@ mod task;
 mod time;
 
 pub use congestion::{Congestion, Wait};
+pub use contain::is_panic_contained;
 pub use disk::{Disk, File};
 pub use future_set::FutureSet;
 pub use host::{Host, Machine, TimedOut};

@@ -30,6 +30,9 @@ struct Arguments {
     /// Stops at the first seed that fails.
     #[arg(long)]
     fail_fast: bool,
+    /// Runs each seed twice, and fails it unless both runs did exactly the same.
+    #[arg(long)]
+    replay: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -44,6 +47,8 @@ enum Subject {
     Tables,
     /// The same, while the controller repairs, drains and balances.
     Upkeep,
+    /// As `stack`, with twenty replicas of each shard.
+    Wide,
     /// As `stack`, while log servers relay records as they do in a flood.
     StackRelayed,
     /// The virtual log, its loglets and the MetaStore.
@@ -62,6 +67,7 @@ impl Subject {
             Subject::Kv => stratum_sim::stack::simulate_kv,
             Subject::Tables => stratum_sim::stack::simulate_tables,
             Subject::Upkeep => stratum_sim::stack::simulate_upkeep,
+            Subject::Wide => stratum_sim::stack::simulate_wide,
             Subject::Log => stratum_sim::log::simulate,
             Subject::StackRelayed => stratum_sim::stack::simulate_relayed,
             Subject::LogRelayed => stratum_sim::log::simulate_relayed,
@@ -71,7 +77,7 @@ impl Subject {
 }
 
 fn main() -> ExitCode {
-    let Arguments { subject, seed, count, threads, marks, fail_fast } = Arguments::parse();
+    let Arguments { subject, seed, count, threads, marks, fail_fast, replay } = Arguments::parse();
     if count > 1 {
         // Each failure gets a line below. A replay shows where the panic was.
         std::panic::set_hook(Box::new(|_| {}));
@@ -79,19 +85,22 @@ fn main() -> ExitCode {
     let cores = || std::thread::available_parallelism().map_or(1, usize::from);
     let (seeds, threads) = (seed..seed.saturating_add(count), threads.unwrap_or_else(cores));
     let start = Instant::now();
-    let report =
-        runner::run(subject.simulation(), seeds, threads.max(1), |seed, outcome| match outcome {
-            Err(why) => {
-                println!("seed {seed} failed: {why}");
-                if fail_fast {
-                    std::process::exit(1);
-                }
+    let simulation = |sim: &_| match replay {
+        true => runner::replay(subject.simulation(), sim),
+        false => subject.simulation()(sim),
+    };
+    let report = runner::run(simulation, seeds, threads.max(1), |seed, outcome| match outcome {
+        Err(why) => {
+            println!("seed {seed} failed: {why}");
+            if fail_fast {
+                std::process::exit(1);
             }
-            Ok(()) if seed % 1000 == 999 => {
-                eprintln!("at seed {seed} after {:.0?}", start.elapsed())
-            }
-            Ok(()) => {}
-        });
+        }
+        Ok(()) if seed % 1000 == 999 => {
+            eprintln!("at seed {seed} after {:.0?}", start.elapsed())
+        }
+        Ok(()) => {}
+    });
     for (path, seeds) in report.marks.iter().filter(|_| marks) {
         println!("{seeds:>8} {path}");
     }

@@ -177,6 +177,8 @@ fn damage_is_found_unasked_in_the_end() {
 #[test]
 fn verify_waits_for_a_slow_replica_and_names_a_silent_one() {
     with_replicas(3, async |_, shard, _| {
+        // It must have started, which takes its disk too.
+        write(&shard, 2, 1).await;
         shard.machine(2).set_disk_latency(SECOND * 60..SECOND * 61);
         shard.isolate(3);
         let verdict = verify(&shard, 1).await;

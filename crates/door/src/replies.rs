@@ -65,6 +65,11 @@ pub fn stream_replies<T: Send + 'static>(
 }
 
 pub(crate) fn with_streamed_replies(mut response: Response<tonic::body::Body>) -> Response<Body> {
+    // Nothing charges for headers that wait to be sent, and a failure may quote a whole request.
+    let is_long = response.headers().get(Status::GRPC_MESSAGE).is_some_and(|it| it.len() > 4096);
+    if is_long && let Some(status) = Status::from_header_map(response.headers()) {
+        return Status::new(status.code(), format!("{:.256}", status.message())).into_http();
+    }
     let streamed = response.extensions_mut().remove().and_then(|Streamed(body)| body.lock().take());
     response.map(|body| streamed.unwrap_or_else(|| Body::new(body)))
 }

@@ -8,6 +8,7 @@ use stratum_host::Host;
 use tokio::sync::Notify;
 
 use super::Client;
+use super::pool::Counted;
 
 /// A charge up to this size is never refused.
 pub const SMALL_BYTES_MAX: usize = 64 << 10;
@@ -17,7 +18,7 @@ const STEP_BYTES: usize = 4 << 10;
 const BURST: Duration = Duration::from_millis(20);
 
 /// Clones share it. Whoever serves the connection must close it once it [is
-/// evicted](Self::until_evicted), since from then on nothing counts what it holds.
+/// evicted](Self::until_evicted), or what it holds is never freed.
 #[derive(Clone)]
 pub struct Account(Option<Arc<Connection>>);
 
@@ -153,7 +154,7 @@ impl Drop for Charge {
 }
 
 impl Connection {
-    pub(super) fn counted(&self) -> usize {
+    pub(super) fn counted(&self) -> Counted {
         self.balance.lock().counted()
     }
 
@@ -171,13 +172,14 @@ impl Connection {
         if before != after {
             self.client.pools().iter().for_each(|pool| pool.count(before, after));
         }
-        after > before
+        after.live > before.live
     }
 }
 
 impl Balance {
-    fn counted(&self) -> usize {
-        if self.is_evicted { 0 } else { self.held / STEP_BYTES * STEP_BYTES }
+    fn counted(&self) -> Counted {
+        let bytes = self.held / STEP_BYTES * STEP_BYTES;
+        Counted { bytes, live: if self.is_evicted { 0 } else { bytes } }
     }
 }
 

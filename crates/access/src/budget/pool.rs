@@ -11,8 +11,9 @@ use super::account::Connection;
 
 pub(super) struct Pool {
     bytes_max: usize,
-    /// The sum of what its connections are counted for.
+    /// The sums of what its connections are counted for.
     bytes: AtomicUsize,
+    live: AtomicUsize,
     /// How many of them hold more than a small charge.
     large: AtomicUsize,
     connections: Mutex<BTreeMap<u64, Weak<Connection>>>,
@@ -20,10 +21,19 @@ pub(super) struct Pool {
     evicting: Mutex<()>,
 }
 
+/// What a connection counts for in its pools.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Counted {
+    /// Decides what is refused.
+    pub bytes: usize,
+    /// Decides who is evicted. It is zero for one that has been, and is about to free its bytes.
+    pub live: usize,
+}
+
 impl Pool {
     pub fn new(bytes_max: usize) -> Self {
-        let (bytes, large, connections, opened, evicting) = Default::default();
-        Self { bytes_max, bytes, large, connections, opened, evicting }
+        let (bytes, live, large, connections, opened, evicting) = Default::default();
+        Self { bytes_max, bytes, live, large, connections, opened, evicting }
     }
 
     pub fn bytes(&self) -> usize {
@@ -48,9 +58,10 @@ impl Pool {
     }
 
     /// A connection that was counted for `before` now counts for `after`.
-    pub fn count(&self, before: usize, after: usize) {
-        self.bytes.fetch_add(after.wrapping_sub(before), Relaxed);
-        match (before > SMALL_BYTES_MAX, after > SMALL_BYTES_MAX) {
+    pub fn count(&self, before: Counted, after: Counted) {
+        self.bytes.fetch_add(after.bytes.wrapping_sub(before.bytes), Relaxed);
+        self.live.fetch_add(after.live.wrapping_sub(before.live), Relaxed);
+        match (before.bytes > SMALL_BYTES_MAX, after.bytes > SMALL_BYTES_MAX) {
             (false, true) => _ = self.large.fetch_add(1, Relaxed),
             (true, false) => _ = self.large.fetch_sub(1, Relaxed),
             _ => {}
@@ -60,14 +71,14 @@ impl Pool {
     /// It frees the whole reserve, so that its sorting is rare. The caller must not hold the lock
     /// of any connection.
     pub fn evict_if_overflowing(&self) {
-        if self.bytes() <= self.bytes_max {
+        if self.live.load(Relaxed) <= self.bytes_max {
             return;
         }
         let Some(_alone) = self.evicting.try_lock() else { return };
         let mut lightest_first: Vec<Arc<Connection>> =
             self.connections.lock().values().filter_map(Weak::upgrade).collect();
-        lightest_first.sort_by_cached_key(|connection| connection.counted());
-        while self.bytes() > self.bytes_max - self.reserve()
+        lightest_first.sort_by_cached_key(|connection| connection.counted().live);
+        while self.live.load(Relaxed) > self.bytes_max - self.reserve()
             && let Some(heaviest) = lightest_first.pop()
         {
             heaviest.evict();

@@ -1,5 +1,7 @@
 //! Clients that ask for pages and never read them.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use stratum::scratch_cluster::{comes_true, eventually};
 use stratum_client::Client;
@@ -12,7 +14,7 @@ use crate::{printed, start};
 const WATCHES_MAX: usize = 800;
 
 #[test]
-fn unread_watches_hold_up_only_large_pages_and_only_until_they_end() {
+fn unread_watches_hold_up_only_their_own_connections_large_pages() {
     let (cluster, runtime) =
         (start(1, &["--shards", "1"]), tokio::runtime::Runtime::new().unwrap());
     let _entered = runtime.enter();
@@ -27,23 +29,28 @@ fn unread_watches_hold_up_only_large_pages_and_only_until_they_end() {
         eventually(|| Ok(runtime.block_on(large.put(("p", sort), columns.clone()))?)).unwrap();
     };
     ["a", "b", "c", "d"].into_iter().for_each(put);
-    let scan = |table: &str| {
-        let scan = pb::ScanTableRequest { table: table.into(), ..Default::default() };
-        runtime.block_on(stub(address, cluster.dialer()).scan_table(scan)).map(drop)
-    };
+    let all_of = |table: &str| pb::ScanTableRequest { table: table.into(), ..Default::default() };
+    let scan = |table| runtime.block_on(stub(address, cluster.dialer()).scan_table(all_of(table)));
     let is_refused = |status: tonic::Status| {
         status.code() == Code::ResourceExhausted && status.message().contains("holds too much")
     };
 
     let (mut greedy, mut unread) = (stub(address, cluster.dialer()), Vec::new());
     let watch = pb::WatchRequest { table: "large".into(), with_rows: true, ..Default::default() };
-    let is_spent = (0..WATCHES_MAX).any(|_| {
+    for _ in 0..WATCHES_MAX {
         unread.push(eventually(|| Ok(runtime.block_on(greedy.watch(watch.clone()))?)).unwrap());
-        scan("large").is_err_and(is_refused)
-    });
-    assert!(is_spent, "nothing bounds what unread watches hold");
-    eventually(|| Ok(scan("small")?)).unwrap();
+    }
+    // If this were served, its page would wait for ever behind the unread ones.
+    let own = greedy.scan_table(all_of("large"));
+    let own = runtime.block_on(tokio::time::timeout(Duration::from_secs(30), own));
+    assert!(
+        own.is_ok_and(|it| it.is_err_and(is_refused)),
+        "nothing bounds what unread watches hold"
+    );
+    for table in ["small", "large"] {
+        eventually(|| Ok(scan(table)?)).unwrap();
+    }
     put("e");
-    drop((greedy, unread));
-    assert!(comes_true(|| scan("large").is_ok()));
+    drop(unread);
+    assert!(comes_true(|| runtime.block_on(greedy.scan_table(all_of("large"))).is_ok()));
 }

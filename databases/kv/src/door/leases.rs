@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use stratum_access::Account;
 use tonic::Status;
 
-use super::{Door, Streaming, no_leader, translate};
+use super::{Door, Streaming, no_leader, overloaded, translate};
 use crate::Refusal::TtlTooLarge;
 use crate::history::{Lease, Totals};
 use crate::machine::Command;
@@ -19,12 +19,12 @@ const TTL_SECONDS_MAX: i64 = 9_000_000_000;
 /// It outlasts a failover, and leaves the client of a node that is cut off time to find another.
 const RENEWAL_WAIT_MAX: Duration = Duration::from_secs(2);
 const ENDING_CHECK: Duration = Duration::from_millis(20);
-const RENEWALS_AT_ONCE: usize = 256;
+const RENEWALS_AT_ONCE: usize = 128;
 /// More at once than this wait for their client's turn.
 const RENEWALS_USUAL: usize = 2;
 /// About what one takes.
-const RENEWAL_BYTES: usize = 2 << 10;
-const RENEWAL_TIME: Duration = Duration::from_micros(2);
+const RENEWAL_BYTES: usize = 4 << 10;
+const RENEWAL_TIME: Duration = Duration::from_micros(5);
 
 impl Door {
     pub async fn grant(&self, request: pb::GrantRequest) -> Result<pb::LeaseResponse, Status> {
@@ -59,7 +59,8 @@ impl Door {
                 if leases.len() > RENEWALS_USUAL {
                     account.pace(&door.host, RENEWAL_TIME * leases.len() as u32).await;
                 }
-                let _charge = account.hold(RENEWAL_BYTES * leases.len());
+                let _charge =
+                    account.try_hold(RENEWAL_BYTES * leases.len()).map_err(|_| overloaded())?;
                 let renewed = join_all(leases.into_iter().map(|it| door.renew(it))).await;
                 Ok(stream::iter(renewed))
             }

@@ -92,6 +92,7 @@ impl StackSystem {
         let system = self.clone();
         Settings {
             cluster: "sim".into(),
+            secret: b"secret".into(),
             id,
             record: NodeRecord {
                 peer_address: address(id),
@@ -116,6 +117,7 @@ impl StackSystem {
             context,
             shard,
             digests,
+            stuck_until: Mutex::default(),
         });
         if self.has_splits {
             return Splits::serve_all(layers);

@@ -1,6 +1,7 @@
 //! What there is in the cluster, and where. Each record is one MetaStore register, in JSON so that
 //! it can gain fields. A node's copy may lag, and that may cost a hop but never an answer.
 
+mod dropped;
 mod edit;
 mod history;
 mod lineage;
@@ -11,9 +12,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stratum_log::{Chain, Version, Versioned};
-use stratum_stack::Dataset;
+use stratum_stack::{Dataset, WallTime};
 use stratum_types::{LogId, NodeId};
 
+pub(crate) use self::dropped::{Dropped, DroppedDataset};
 pub(crate) use self::edit::to_json;
 pub use self::history::Event;
 use self::history::History;
@@ -35,6 +37,8 @@ pub(crate) struct Map {
     /// By database, then by name.
     pub datasets: BTreeMap<String, BTreeMap<String, Arc<Dataset>>>,
     pub history: History,
+    /// Zero unless some shard's time has been ahead of the wall clocks.
+    pub logical_time: WallTime,
     versions: BTreeMap<String, Version>,
 }
 
@@ -78,7 +82,8 @@ impl Map {
                     None => datasets.remove(name),
                 };
             }
-            Some(Key::LastDatasetId) | None => {}
+            Some(Key::LogicalTime) => self.logical_time = serde_json::from_slice(value)?,
+            Some(Key::LastDatasetId | Key::Dropped) | None => {}
         }
         Ok(())
     }

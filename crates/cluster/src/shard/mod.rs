@@ -4,11 +4,13 @@ mod layers;
 mod load;
 mod log;
 mod stores;
+mod watchdog;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stratum_host::Task;
 use stratum_log::VirtualLog;
 use stratum_stack::{Parts, Replica};
 use stratum_store::Store;
@@ -31,6 +33,8 @@ pub(crate) struct Hosted {
     pub replica: Result<Option<Replica>, String>,
     /// As of the last second.
     pub load: ShardLoad,
+    /// Why the [watchdog] holds that it has stopped making progress, if it does.
+    pub stall: Option<String>,
 }
 
 impl Hosted {
@@ -40,6 +44,10 @@ impl Hosted {
 }
 
 impl Node {
+    pub(crate) fn hosted_shard(&self, shard: LogId) -> Option<Hosted> {
+        self.hosted().borrow().get(&shard).cloned()
+    }
+
     pub fn log(&self, shard: LogId) -> Option<VirtualLog> {
         self.hosted().borrow().get(&shard).map(|hosted| hosted.log.clone())
     }
@@ -84,9 +92,13 @@ impl Node {
         let _closing = CloseAll(self);
         // Clients and the lease follow the sequencer, and a replica that is not playing serves neither.
         let (hosted, departure) = (self.hosted().subscribe(), self.departure().subscribe());
+        let (lost, mut losses) = (self.loglets().losses(), self.loglets().losses());
         self.loglets().avoid_sequencing_while(move || {
-            *departure.borrow() || hosted.borrow().values().any(Hosted::is_rebuilding)
+            *departure.borrow()
+                || !lost.borrow().is_empty()
+                || hosted.borrow().values().any(Hosted::is_rebuilding)
         });
+        self.until_map(|map| self.check_seeds(map).is_ok()).await;
         let mut changes = self.map_changes();
         let mut running = BTreeMap::new();
         loop {
@@ -101,14 +113,25 @@ impl Node {
                 });
                 told.send_replace(replicas);
             }
-            let _ = changes.changed().await;
+            tokio::select! {
+                biased;
+                _ = changes.changed() => {}
+                _ = losses.changed() => {}
+            }
         }
+    }
+
+    /// Whether this node keeps its copies of a shard as evidence of a loss, and runs none of it.
+    fn is_quarantined(&self, shard: LogId) -> bool {
+        self.loglets().losses().borrow().contains_key(&shard)
     }
 
     /// The shards whose logs belong here, each with the nodes that run its stack.
     pub(crate) fn wanted_shards(&self) -> BTreeMap<LogId, Vec<NodeId>> {
         let map = self.map();
-        let here = map.shards.iter().filter(|&(&shard, _)| map.puts_log_on(shard, self.id()));
+        let here = map.shards.iter().filter(|&(&shard, _)| {
+            map.puts_log_on(shard, self.id()) && !self.is_quarantined(shard)
+        });
         here.map(|(&shard, record)| match record.purpose {
             Purpose::Databases(_) => (shard, record.replicas.clone()),
             Purpose::Bare(_) => (shard, Vec::new()),
@@ -121,10 +144,14 @@ impl Node {
         let log =
             VirtualLog::open(self.host().clone(), shard, meta, loglets, Default::default()).await;
         let show = |replica| {
-            let hosted = Hosted { log: log.clone(), replica, load: ShardLoad::default() };
+            let hosted =
+                Hosted { log: log.clone(), replica, load: ShardLoad::default(), stall: None };
             self.hosted().send_modify(|all| _ = all.insert(shard, hosted));
         };
         show(Ok(None));
+        let _watching = self.host().spawn(self.clone().watch_progress(shard));
+        let gauge = self.serving_gauge(shard);
+        let _zeroing = Task::stopped_by(move || _ = gauge.set(0));
         while replicas.wait_for(|replicas| replicas.contains(&self.id())).await.is_ok() {
             let store = self.open_store(shard, |why| show(Err(why))).await;
             let log = Arc::new(ShardLog {
@@ -151,8 +178,12 @@ impl Node {
     async fn open_store(&self, shard: LogId, complain: impl Fn(String)) -> Arc<dyn Store> {
         let mut last_error = None;
         loop {
-            let stores = self.settings().stores.clone();
-            let error = match self.host().unblock(move || stores.open(shard)).await {
+            let node = self.clone();
+            let opening = move || {
+                let store = node.settings().stores.open(shard)?;
+                node.claim_store(shard, &*store).map(|()| store)
+            };
+            let error = match self.host().unblock(opening).await {
                 Ok(store) => return store,
                 Err(error) => error,
             };

@@ -1,8 +1,9 @@
 //! Reads, and the watches that come with them.
 
+use stratum_access::SMALL_BYTES_MAX;
 use stratum_stack::{Abort, FailureKind, View};
 
-use super::{Connection, TURN_TIME};
+use super::{BYTE_TIME, Connection, TURN_TIME};
 use crate::door::hangup::Hangup;
 use crate::door::hub::{Mode, Moment};
 use crate::door::queries::{Reader, weight};
@@ -11,6 +12,11 @@ use crate::model::{Checked, Code};
 use crate::protocol::Query;
 use crate::protocol::reply::Found;
 use crate::tree::Node;
+
+/// What a read that is not brief is taken to answer, until that is known.
+const LONG_READ_BYTES: usize = 512 << 10;
+/// A small multiRead may ask for the same large node again and again. Its reply is encoded in one go.
+const MULTI_BYTES_MAX: usize = 16 << 20;
 
 impl Connection<'_> {
     /// Waits until the request being served may look at this replica: the session's earlier writes
@@ -42,20 +48,14 @@ impl Connection<'_> {
             let answer = self.answer_if_short(&moment.view, &query);
             (moment, answer)
         };
-        let answer = match answer {
+        let bytes = |answer: &Checked<Found>| answer.as_ref().map_or(0, weight);
+        let expected_bytes = answer.as_ref().map_or(LONG_READ_BYTES, bytes);
+        let answer = match answer.filter(|_| expected_bytes <= SMALL_BYTES_MAX) {
             Some(answer) => answer,
-            None => Box::pin(self.answer_elsewhere(view, query)).await?,
+            None => Box::pin(self.answer_in_turn(view, query, expected_bytes)).await?,
         };
         match answer {
-            Ok(found) => {
-                // One node's data is bounded, and is never refused.
-                if !matches!(found, Found::Data(..)) {
-                    let bytes = weight(&found);
-                    self.socket.account().check_room_for(bytes)?;
-                    self.expect_copying(4 * bytes);
-                }
-                self.reply(xid, zxid, Ok(found))
-            }
+            Ok(found) => self.reply(xid, zxid, Ok(found)),
             Err(Abort::Rejected(code)) => self.reply(xid, zxid, Err::<(), _>(code)),
             Err(Abort::Fault(fault)) => Err(self.door.handle.report(fault).into()),
         }
@@ -90,14 +90,24 @@ impl Connection<'_> {
         view.briefly(|view| Reader { view, session, who }.answer(query))
     }
 
-    async fn answer_elsewhere(
+    /// A large answer is made when it is the client's turn, so that none is kept while it waits.
+    async fn answer_in_turn(
         &mut self,
         view: View,
         query: Query,
+        expected_bytes: usize,
     ) -> Result<Checked<Found>, Hangup> {
+        self.unpaced += TURN_TIME.max(BYTE_TIME * expected_bytes as u32);
+        self.pace().await?;
         let (session, who) = (self.tenure.session, self.credentials.clone());
-        let read = move |view: &View| Reader { view, session, who: &who }.answer(&query);
-        Ok(self.query(view, read).await?.unwrap_or(Err(Code::MarshallingError.into())))
+        let read = move |view: &View| match (Reader { view, session, who: &who }).answer(&query) {
+            Ok(found @ Found::Multi(_)) if weight(&found) > MULTI_BYTES_MAX => None,
+            answer => Some(answer),
+        };
+        let answer = self.query(view, read).await?.flatten();
+        let answer = answer.unwrap_or(Err(Code::MarshallingError.into()));
+        self.socket.account().check_room_for(answer.as_ref().map_or(0, weight))?;
+        Ok(answer)
     }
 
     /// Runs a read that may take many rows. There is no answer if it takes too many.

@@ -4,12 +4,21 @@ use super::Code;
 
 pub const ROOT: &str = "/";
 
-/// Accepts what ZooKeeper accepts.
+/// Each change is matched against the watches on all of its node's ancestors, which takes this many
+/// passes over its path. ZooKeeper has no such limit.
+pub const DEPTH_MAX: usize = 128;
+
+/// Accepts what ZooKeeper accepts, up to that depth.
 pub fn validate(path: &str) -> Result<(), Code> {
     let is_name = |name: &str| !matches!(name, "" | "." | "..") && !name.contains(is_forbidden);
     let is_valid =
         path == ROOT || path.strip_prefix('/').is_some_and(|rest| rest.split('/').all(is_name));
-    if is_valid { Ok(()) } else { Err(Code::BadArguments) }
+    if !is_too_deep(path) && is_valid { Ok(()) } else { Err(Code::BadArguments) }
+}
+
+/// No node can have such a path, so a watch on one would never fire.
+pub fn is_too_deep(path: &str) -> bool {
+    path.len() > DEPTH_MAX && path.matches('/').nth(DEPTH_MAX).is_some()
 }
 
 /// Controls, private use, and whatever Java would write as a surrogate pair.
@@ -31,6 +40,7 @@ pub fn join(parent: &str, name: &str) -> String {
 /// A valid path, then its parent, and so on up to the root.
 pub fn lineage(path: &str) -> impl Iterator<Item = &str> {
     std::iter::successors(Some(path), |&path| {
-        split(path).ok().filter(|_| path != ROOT).map(|(parent, _)| parent)
+        let (parent, _) = path.rsplit_once('/').filter(|_| path != ROOT)?;
+        Some(if parent.is_empty() { ROOT } else { parent })
     })
 }

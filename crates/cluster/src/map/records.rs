@@ -98,8 +98,14 @@ pub(crate) enum Key<'a> {
     Shard(LogId),
     Chain(LogId),
     Hot(LogId),
-    Dataset { database: &'a str, name: &'a str },
+    Dataset {
+        database: &'a str,
+        name: &'a str,
+    },
     LastDatasetId,
+    LogicalTime,
+    /// It lies outside [`RECORDS`], so that it is not sent to every node.
+    Dropped,
 }
 
 impl<'a> Key<'a> {
@@ -115,6 +121,7 @@ impl<'a> Key<'a> {
             ["hot", id] => id.parse().ok().map(Self::Hot),
             ["dataset", database, name] => Some(Self::Dataset { database, name }),
             ["last-dataset-id"] => Some(Self::LastDatasetId),
+            ["logical-time"] => Some(Self::LogicalTime),
             _ => None,
         }
     }
@@ -131,6 +138,8 @@ impl fmt::Display for Key<'_> {
             Self::Chain(id) => f.write_str(&chain_key(*id)),
             Self::Dataset { database, name } => write!(f, "{RECORDS}dataset/{database}/{name}"),
             Self::LastDatasetId => write!(f, "{RECORDS}last-dataset-id"),
+            Self::Dropped => f.write_str("dropped-datasets"),
+            Self::LogicalTime => write!(f, "{RECORDS}logical-time"),
         }
     }
 }

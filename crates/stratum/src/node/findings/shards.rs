@@ -17,6 +17,7 @@ pub(super) fn of(Overview { nodes, shards, .. }: &Overview) -> Vec<Finding> {
     let working =
         BTreeSet::from_iter(nodes.iter().filter(|it| nodes::works(it)).map(|it| it.member.id));
     let serving = Vec::from_iter(shards.iter().filter(|shard| shard.down.is_none()));
+    let advice = format!("If it has stalled, look at its nodes' disks and logs. {LOST_MAJORITY}");
     let down = shards.iter().filter(|shard| shard.down.is_some());
     let (halted, down): (Vec<_>, Vec<_>) = down.partition(|shard| !shard.stuck.is_empty());
     let findings = [
@@ -35,7 +36,7 @@ pub(super) fn of(Overview { nodes, shards, .. }: &Overview) -> Vec<Finding> {
             "Restart that node with the build that the others run. See docs/runbook.md#a-stuck-entry.",
             stuck,
         ),
-        gather(Down, &down, ["is down", "are down"], LOST_MAJORITY, |it| it.down.clone()),
+        gather(Down, &down, ["is down", "are down"], &advice, |it| it.down.clone()),
         gather(
             Warning,
             &serving,

@@ -25,11 +25,11 @@ impl Node {
             return Err("it has not yet heard of any shard".into());
         }
         try_join_all(self.wanted_shards().into_iter().map(|(shard, replicas)| async move {
-            let checked = self.check_shard(shard, replicas.contains(&self.id())).await;
-            let outage = || self.hosted_shard(shard)?.outage();
-            checked
-                .and_then(|()| outage().map_or(Ok(()), Err))
-                .map_err(|why| format!("{shard}: {why}"))
+            let checked = match self.hosted_shard(shard).and_then(|hosted| hosted.outage()) {
+                Some(why) => Err(why),
+                None => self.check_shard(shard, replicas.contains(&self.id())).await,
+            };
+            checked.map_err(|why| format!("{shard}: {why}"))
         }))
         .await
         .map(drop)

@@ -117,3 +117,28 @@ fn choose(namesakes: &Namesakes, states: &States, time: WallTime) -> Option<Data
     let notes = states[&dataset.id].iter().max()?.notes.as_ref().unwrap_or(&dataset.notes);
     Some(Dataset { notes: notes.clone(), ..dataset.clone() })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_that_reached_only_some_shards_is_restored_as_begun() {
+        let dataset = |id| (DatasetId(id), Dataset::spread(DatasetId(id), &[LogId(1), LogId(2)]));
+        let state = |(is_dropped, revision): (bool, u8)| DatasetState {
+            is_dropped,
+            revision: revision.into(),
+            is_untouched: false,
+            notes: Some(vec![revision]),
+        };
+        let chosen = |first: [(bool, u8); 2]| {
+            let states = [(1, first), (2, [(false, 0); 2])];
+            let states = states.map(|(id, it)| (DatasetId(id), it.map(state).into()));
+            let chosen = choose(&[1, 2].map(dataset).into(), &states.into(), WallTime(1));
+            chosen.map(|it| (it.id.0, it.notes))
+        };
+        assert_eq!(chosen([(false, 7), (false, 8)]), Some((1, vec![8])));
+        assert_eq!(chosen([(true, 9), (false, 8)]), Some((1, vec![9])));
+        assert_eq!(chosen([(true, 9), (true, 9)]), Some((2, vec![0])));
+    }
+}

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_stack::{FailureKind, Fault, View};
+use stratum_stack::{ClientId, FailureKind, Fault, View};
 
 use super::Door;
 use super::connection::Connection;
@@ -23,6 +23,8 @@ use crate::tree::{Session, Totals};
 const HELLO_WAIT: Duration = Duration::from_secs(10);
 /// A real one takes 45.
 const HELLO_BYTES_MAX: usize = 1024;
+/// About how long it takes to list one client.
+const LISTING_TIME: Duration = Duration::from_nanos(500);
 
 impl Door {
     /// A four-letter word is answered here, and goes no further.
@@ -30,10 +32,15 @@ impl Door {
         let hearing = async {
             loop {
                 socket.receive().await?;
-                if let Some(text) =
-                    socket.received().first_chunk().and_then(|w| self.answer_word(w))
-                {
+                let word = socket.received().first_chunk().copied();
+                if word.as_ref() == Some(b"stat") {
+                    let clients = self.traffic.connections.get() as u32;
+                    socket.account().pace(self.host(), LISTING_TIME * clients).await;
+                }
+                if let Some(text) = word.and_then(|word| self.answer_word(&word)) {
+                    socket.account().check_room_for(text.len())?;
                     socket.output().extend_from_slice(text.as_bytes());
+                    socket.charge(0);
                     return Err(Hangup::Finished);
                 }
                 if let Some((hello, _)) = socket.take_frame(HELLO_BYTES_MAX)? {
@@ -53,7 +60,9 @@ impl Door {
         let (shortest, longest) =
             (self.settings.session_timeout_min, self.settings.session_timeout_max);
         let (timeout, renewed) = (hello.timeout.max(shortest).min(longest), self.host().now());
-        let joining = self.host().timeout(patience(timeout), self.join(&hello, timeout));
+        let joining = self
+            .host()
+            .timeout(patience(timeout), self.join(socket.account().client(), &hello, timeout));
         // A node that wakes from a pause finds hellos whose clients have long since gone elsewhere.
         // Acting on those would take their sessions from them.
         let joined = tokio::select! {
@@ -66,16 +75,11 @@ impl Door {
             return Err(Hangup::Finished);
         };
 
-        let (mailbox, credentials) = (Arc::new(Mailbox::default()), credentials_of(&address));
-        let share = socket.share();
-        self.hub.attach(Client {
-            tenure,
-            mailbox: mailbox.clone(),
-            share,
-            address,
-            timeout,
-            renewed,
-        })?;
+        let mailbox = Arc::new(Mailbox::new(socket.account()));
+        let (credentials, watches) = (credentials_of(&address), socket.account().hold(0));
+        let client =
+            Client { tenure, mailbox: mailbox.clone(), watches, address, timeout, renewed };
+        self.hub.attach(client)?;
         frame(socket.output(), &Welcome { session: tenure.session, password, timeout });
         Ok(Connection::new(self, socket, mailbox, tenure, credentials))
     }
@@ -83,6 +87,7 @@ impl Door {
     /// Opens or resumes the session in the log. There is none if it is over, or not this client's.
     async fn join(
         &self,
+        client: ClientId,
         hello: &Hello,
         timeout: Duration,
     ) -> Result<Option<(Tenure, Password)>, Hangup> {
@@ -100,7 +105,7 @@ impl Door {
         self.reach(hello.last_seen).await?;
         let connect = Connect { resume: hello.resume, password, timeout };
         loop {
-            match self.handle.propose(&Command::Connect(connect.clone())).await {
+            match self.handle.propose(&Command::Connect(connect.clone())).by(client).await {
                 Err(failure) if failure.kind == FailureKind::Overloaded => self.back_off().await,
                 answer => {
                     return Ok(answer?.ok().map(|done| (connect.tenure(done.zxid), password)));

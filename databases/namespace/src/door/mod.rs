@@ -9,7 +9,6 @@
 mod accept;
 mod barriers;
 mod browse;
-mod budget;
 mod connection;
 mod greeting;
 mod hangup;
@@ -33,7 +32,6 @@ use stratum_stack::{Database, Handle};
 
 use self::barriers::Barriers;
 pub use self::browse::{Sight, browse};
-use self::budget::Budget;
 use self::hub::Hub;
 use self::traffic::Traffic;
 use crate::Namespace;
@@ -51,10 +49,6 @@ pub struct Settings {
     pub connections_max: usize,
     /// A client that is owed more notifications than this is disconnected.
     pub notification_bytes_max: usize,
-    /// And so is one whose watches take more memory than this.
-    pub watch_bytes_max: usize,
-    /// For the requests, replies and notifications of all connections together.
-    pub buffer_bytes_max: usize,
 }
 
 impl Default for Settings {
@@ -64,8 +58,6 @@ impl Default for Settings {
             session_timeout_max: Duration::from_secs(40),
             connections_max: 18_000,
             notification_bytes_max: 4 << 20,
-            watch_bytes_max: 256 << 20,
-            buffer_bytes_max: 1 << 30,
         }
     }
 }
@@ -79,7 +71,6 @@ pub async fn serve(handle: Handle<Namespace>, entrance: impl Into<Entrance>, set
         liveness: handle.layer().expect("the namespace needs the liveness layer"),
         hub: Hub::new(handle.clone(), settings),
         barriers: Barriers::default(),
-        budget: Budget::new(settings.buffer_bytes_max),
         traffic: Traffic::new(handle.host().metrics().labelled("shard", handle.replica().shard())),
         handle,
         settings,
@@ -90,7 +81,6 @@ pub async fn serve(handle: Handle<Namespace>, entrance: impl Into<Entrance>, set
         host.spawn(door.clone().keep_passing_barriers()),
         host.spawn(door.clone().keep_patrolling()),
         host.spawn(door.clone().wake_all_when_leaving()),
-        host.spawn(door.clone().keep_within_budget()),
     ];
     accept::keep_accepting(&door, entrance.into()).await;
 }
@@ -101,7 +91,6 @@ struct Door {
     liveness: Arc<Liveness>,
     hub: Hub,
     barriers: Barriers,
-    budget: Arc<Budget>,
     traffic: Traffic,
     settings: Settings,
 }

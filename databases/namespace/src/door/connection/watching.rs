@@ -1,13 +1,16 @@
 //! The requests that are only about watches.
 
-use super::Connection;
+use super::{BYTE_TIME, Connection, ITEM_TIME};
 use crate::door::hangup::Hangup;
 use crate::door::hub::{Clients, Mode, Moment};
 use crate::door::missed::Absence;
-use crate::model::{Change, Code, Tenure, Zxid};
+use crate::model::{Change, Code, Tenure, Zxid, path};
 use crate::protocol::reply::{self, Found};
 use crate::protocol::{AddMode, SetWatches, WatchKind, WatchRequest};
 use crate::tree::Node;
+
+/// With more nodes than about this, a comparison leaves the thread.
+const COMPARED_HERE_MAX: usize = 1000;
 
 /// What a one-time watch was set on.
 #[derive(Clone, Copy)]
@@ -27,6 +30,9 @@ impl Connection<'_> {
         let (hub, tenure) = (&self.door.hub, self.tenure);
         let (moment, found) = match request {
             WatchRequest::Restore(watches) => return Box::pin(self.restore(xid, *watches)).await,
+            WatchRequest::Add(path, _) if path::is_too_deep(&path) => {
+                return self.reply(xid, hub.moment()?.zxid, Err::<(), _>(Code::BadArguments));
+            }
             WatchRequest::Add(path, mode) => {
                 let (Moment { zxid, .. }, ()) =
                     hub.at_moment(|_, clients| add_lasting(clients, tenure, &path, mode))?;
@@ -49,14 +55,18 @@ impl Connection<'_> {
             [(Watched::Data, data), (Watched::Absence, absent), (Watched::Children, children)]
         {
             for path in paths {
+                self.unpaced += 2 * ITEM_TIME;
+                self.pace().await?;
                 self.restore_one(watched, &path, last_seen)?;
-                self.pace().await;
             }
         }
         for (mode, paths) in [(AddMode::Persistent, persistent), (AddMode::Recursive, recursive)] {
-            for path in paths {
+            for path in paths.into_iter().filter(|path| !path::is_too_deep(path)) {
+                // It may have to look for the nearest node above.
+                let look_up = |above: &str| ITEM_TIME + BYTE_TIME * above.len() as u32;
+                self.unpaced += 8 * ITEM_TIME + path::lineage(&path).map(look_up).sum();
+                self.pace().await?;
                 self.restore_lasting(path, mode, last_seen).await?;
-                self.pace().await;
             }
         }
         // More of its watches may follow, so the client must not move its `last_seen` on yet.
@@ -91,24 +101,30 @@ impl Connection<'_> {
         since: Zxid,
     ) -> Result<(), Hangup> {
         let (door, who) = (self.door, self.credentials.clone());
-        let (Moment { view, zxid }, absence) = door.hub.at_moment(|_, clients| {
+        let (Moment { view, zxid }, (absence, seen)) = door.hub.at_moment(|_, clients| {
             add_lasting(clients, self.tenure, &path, mode)?;
-            let deletions =
+            let (deletions, seen) =
                 clients.deletions.after(since, &path, matches!(mode, AddMode::Recursive));
             let has_all_deletions = clients.deletions.has_all_after(since);
-            Ok(Absence { path, mode, since, who, deletions, has_all_deletions })
+            Ok((Absence { path, mode, since, who, deletions, has_all_deletions }, seen))
         })?;
+        self.unpaced += ITEM_TIME * seen as u32 / 16;
         // If there is too much to compare, it is told no more than that something has changed.
         let in_short = vec![(Change::Children, absence.path.clone())];
-        let missed =
-            self.query(view, move |view| absence.missed(view)).await?.unwrap_or(Ok(in_short));
+        let comparing = self.query(view, move |view| absence.missed(view));
+        let missed = comparing.await?.unwrap_or(Ok((in_short, COMPARED_HERE_MAX)));
         self.notify_up_to(zxid)?;
-        for (change, path) in missed.map_err(|fault| door.handle.report(fault))? {
+        let (missed, compared) = missed.map_err(|fault| door.handle.report(fault))?;
+        let bytes = missed.iter().map(|(_, path)| path.len() + size_of_val(path)).sum();
+        self.socket.account().check_room_for(bytes)?;
+        self.unpaced += ITEM_TIME * (compared.min(COMPARED_HERE_MAX) + missed.len() / 8) as u32;
+        for (change, path) in missed {
             door.host().mark("namespace.missed_by_lasting_watch");
             reply::notification(self.socket.output(), change, &path);
         }
         // One request may name the same large subtree again and again.
-        self.account()
+        self.charge();
+        Ok(())
     }
 }
 

@@ -103,6 +103,7 @@ pub(crate) enum Key<'a> {
         name: &'a str,
     },
     LastDatasetId,
+    LogicalTime,
     /// It lies outside [`RECORDS`], so that it is not sent to every node.
     Dropped,
 }
@@ -120,6 +121,7 @@ impl<'a> Key<'a> {
             ["hot", id] => id.parse().ok().map(Self::Hot),
             ["dataset", database, name] => Some(Self::Dataset { database, name }),
             ["last-dataset-id"] => Some(Self::LastDatasetId),
+            ["logical-time"] => Some(Self::LogicalTime),
             _ => None,
         }
     }
@@ -137,6 +139,7 @@ impl fmt::Display for Key<'_> {
             Self::Dataset { database, name } => write!(f, "{RECORDS}dataset/{database}/{name}"),
             Self::LastDatasetId => write!(f, "{RECORDS}last-dataset-id"),
             Self::Dropped => f.write_str("dropped-datasets"),
+            Self::LogicalTime => write!(f, "{RECORDS}logical-time"),
         }
     }
 }

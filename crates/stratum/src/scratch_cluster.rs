@@ -229,3 +229,11 @@ fn claim_base_port() -> anyhow::Result<TcpListener> {
     let claim = candidates.find_map(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok());
     claim.context("ports 20000 to 22000 are all taken; stop some clusters")
 }
+
+/// The library that steps one process's wall clock.
+pub fn libfaketime() -> anyhow::Result<PathBuf> {
+    let folders = std::fs::read_dir("/usr/lib")?.flatten().map(|entry| entry.path());
+    let mut places =
+        folders.chain(["/usr/lib".into()]).map(|it| it.join("faketime/libfaketimeMT.so.1"));
+    places.find(|path| path.exists()).context("libfaketime is missing; run `scripts/setup test`")
+}

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use stratum_layers::backup::{Archive, BackupError, Catalog, Recipe, Vault};
@@ -12,6 +13,7 @@ use stratum_types::LogId;
 use super::datasets::Candidates;
 use super::map_copies::{Epoch, MapCopy, MapHistory, SavedMap};
 
+const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
 const SHARDS_AT_ONCE: usize = 4;
 
 type Span = RangeInclusive<WallTime>;
@@ -64,6 +66,20 @@ impl Contents {
         self.shards.values().try_for_each(Catalog::check_end)?;
         let none = || BackupError::Incomplete("a moment with the map and all of its shards".into());
         self.windows().pop().map(|window| *window.end()).ok_or_else(none)
+    }
+
+    /// Fails if `time` is a true time, and a shard's clock has jumped over it into what is still
+    /// the future. It would find the state from before the jump, which may be far older.
+    pub fn check_not_jumped_over(&self, time: WallTime, now: WallTime) -> Result<(), BackupError> {
+        let next = self.shards.values().filter_map(|catalog| catalog.next_reach(time)).max();
+        match next.map(|next| next - now).filter(|&ahead| time <= now && ahead > CLOCK_ERROR_MAX) {
+            None => Ok(()),
+            Some(ahead) => Err(BackupError::Refused(format!(
+                "a shard's clock jumped over that moment, to {} s ahead of this machine's; see \"A \
+                 wrong wall clock\" in docs/runbook.md",
+                ahead.as_secs()
+            ))),
+        }
     }
 
     pub fn at(&self, time: WallTime) -> Result<RestorePoint, BackupError> {

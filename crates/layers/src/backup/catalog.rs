@@ -144,6 +144,11 @@ impl Catalog {
     }
 
     /// The segments that follow on from a base, as far as there is no hole.
+    /// The first time from `time` on at which the log is known to have been shipped.
+    pub fn next_reach(&self, time: WallTime) -> Option<WallTime> {
+        self.reaches().map(|reach| reach.time).filter(|&reach| reach >= time).min()
+    }
+
     fn run(&self, base: Base) -> impl Iterator<Item = Segment> {
         let mut end = base.position;
         self.segments.iter().copied().filter(move |segment| {

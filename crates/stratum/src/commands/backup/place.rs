@@ -56,6 +56,8 @@ impl Moment {
         let contents = self.place.read()?;
         let refusal = |why| anyhow!("{why}.\n{}", windows(&contents).trim_end());
         let time = self.at.map_or_else(|| contents.latest(), Ok).map_err(refusal)?;
+        let now = WallTime(0) + SystemTime::now().duration_since(SystemTime::UNIX_EPOCH)?;
+        self.at.map_or(Ok(()), |at| contents.check_not_jumped_over(at, now)).map_err(refusal)?;
         let point = contents.at(time).map_err(refusal)?;
         runtime()?.block_on(point.verify())?;
         println!("The backup is sound for {}: {} shards.", shown(time), point.shard_count());

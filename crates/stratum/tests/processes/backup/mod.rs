@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use stratum::scratch_cluster::{ScratchCluster, comes_true, eventually};
+use stratum::scratch_cluster::{ScratchCluster, comes_true, eventually, libfaketime};
 use stratum_client::{Client, Row, Scan, Table};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -225,4 +225,32 @@ fn a_damaged_or_incomplete_backup_is_refused_before_anything_is_written() {
     let busy = start(1, &[]);
     let over_it = format!("restore {place} --nodes 1 --node {}", busy.file.nodes[0].http);
     refuses(&over_it, "only on empty nodes");
+}
+
+#[test]
+fn a_true_time_that_a_wrong_clock_has_jumped_over_is_refused() {
+    let (scratch, mut cluster) = (TempDir::new().unwrap(), launch("up --shards 1", 1));
+    let (place, node) = (scratch.path().display(), cluster.ids()[0]);
+    printed(&cluster, &words(&format!("backup start {place} --ship-every 200ms")));
+    let set = |cluster: &ScratchCluster| printed(cluster, &words("ns set /clock any"));
+    set(&cluster);
+    let before = wait(&cluster);
+    set(&cluster);
+    wait(&cluster);
+
+    let library = libfaketime().unwrap();
+    let ahead = [
+        ("LD_PRELOAD", library.as_os_str()),
+        ("FAKETIME", "+2h".as_ref()),
+        ("FAKETIME_DONT_FAKE_MONOTONIC", "1".as_ref()),
+    ];
+    cluster.terminate(node).unwrap();
+    cluster.restart_with(node, &ahead).unwrap();
+    cluster.await_healthy().unwrap();
+    set(&cluster);
+    let since = humantime_serde::re::humantime::format_rfc3339_millis(std::time::SystemTime::now());
+    let verify = |at: &dyn std::fmt::Display| format!("backup verify {place} --at {at}");
+    printed(&cluster, &words(&verify(&wait(&cluster))));
+    printed(&cluster, &words(&verify(&before)));
+    assert!(complaint(&cluster, &words(&verify(&since))).contains("jumped over"));
 }

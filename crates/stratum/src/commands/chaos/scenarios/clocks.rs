@@ -1,7 +1,6 @@
 //! One node's wall clock steps. libfaketime does that for its process alone.
 
 use std::fs;
-use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
 use stratum_client::Client;
@@ -11,7 +10,7 @@ use super::Plan;
 use super::review::Review;
 use crate::commands::bench::driver::on_own_runtime;
 use crate::commands::chaos::stage::Stage;
-use crate::scratch_cluster::eventually;
+use crate::scratch_cluster::{eventually, libfaketime};
 
 pub fn plan(is_small: bool) -> Plan {
     Plan { review, ..Plan::usual(is_small, script) }
@@ -46,13 +45,6 @@ fn script(stage: &mut Stage) -> anyhow::Result<()> {
         })?;
     }
     Ok(())
-}
-
-fn libfaketime() -> anyhow::Result<PathBuf> {
-    let folders = fs::read_dir("/usr/lib")?.flatten().map(|entry| entry.path());
-    let mut places =
-        folders.chain(["/usr/lib".into()]).map(|it| it.join("faketime/libfaketimeMT.so.1"));
-    places.find(|path| path.exists()).context("libfaketime is missing; run `scripts/setup test`")
 }
 
 /// Makes a node the sequencer. The line that it logs about that begins with the date.

@@ -1,6 +1,7 @@
 //! What the doors of different databases have in common: servers that check a caller's rights and
 //! memory budget before they buffer anything for it, and charge it for all that they hold.
 
+mod aside;
 mod counted_io;
 mod fields;
 mod grpc;
@@ -10,6 +11,7 @@ mod requests;
 mod unread;
 mod window;
 
+pub use aside::run_aside;
 pub use fields::count_fields;
 pub use grpc::{permit_of, refuse, serve_grpc};
 pub use http::serve_http;

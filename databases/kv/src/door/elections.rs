@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, future, stream};
+use prost::Message;
 use stratum_access::Permit;
+use stratum_door::run_aside;
 use tonic::Status;
 
 use super::locks::line;
-use super::{Door, Streaming};
+use super::{Door, Streaming, overloaded};
 use crate::Refusal::Compacted;
 use crate::history::Revision;
 use crate::pb::compare::{Operand, Target};
@@ -47,15 +49,23 @@ impl Door {
         let pb::RangeRequest { key, range_end, .. } = line(&name, SortOrder::Ascend);
         let start_revision = first.header.unwrap_or_default().revision + 1;
         let watch = pb::WatchCreate { key, range_end, start_revision, ..Default::default() };
+        let account = permit.account().clone();
         let changes =
             self.clone().changes(permit, watch).chain(stream::iter([Err(Compacted.into())]));
         let later = changes.and_then(move |revision| {
-            let (door, name) = (self.clone(), name.clone());
-            async move { door.leader_at(&name, revision).await }
+            let (door, name, account) = (self.clone(), name.clone(), account.clone());
+            async move {
+                let host = door.host.clone();
+                let reading = async move { door.leader_at(&name, revision).await };
+                let bytes_of = |read: &Result<_, _>| read.as_ref().map_or(0, Message::encoded_len);
+                run_aside(&host, &account, reading, bytes_of).await.map_err(|_| overloaded())?.0
+            }
         });
         let mut told = None;
         let is_news = move |now: &pb::LeaderResponse| {
-            future::ready(std::mem::replace(&mut told, now.kv.clone()) != now.kv && told.is_some())
+            // Not the value, which would be kept for as long as the stream lasts.
+            let now = now.kv.as_ref().map(|kv| (kv.key.clone(), kv.mod_revision));
+            future::ready(std::mem::replace(&mut told, now) != told && told.is_some())
         };
         Ok(stream::iter([Ok(first)]).chain(later).try_filter(is_news).boxed())
     }

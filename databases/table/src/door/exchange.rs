@@ -11,6 +11,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use stratum_access::{Charge, Permit};
+use stratum_door::run_aside;
 use stratum_stack::{Dataset, Handle, View};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::call::Request;
@@ -157,9 +158,14 @@ impl Exchange {
     /// Starts the scan that was too long for this thread, and says whether there was one.
     fn scan_aside(&mut self) -> bool {
         let Some((replica, view, read)) = self.ready.long_scan.take() else { return false };
-        let client = self.permit.account().client();
+        let (host, account) = (self.door.host.clone(), self.permit.account().clone());
+        let scanning = read.scan_aside(replica, account.client(), view);
         self.wait(async move {
-            let page = patiently(replica.host(), read.scan_aside(&replica, client, view)).await;
+            let own_host = host.clone();
+            let scanning = async move { patiently(&own_host, scanning).await };
+            let bytes_of = |page: &Result<Page, Failure>| page.as_ref().map_or(0, Page::bytes);
+            let scanned = run_aside(&host, &account, scanning, bytes_of).await;
+            let page = scanned.map_err(over_budget).and_then(|(page, _charge)| page);
             Resumed::Scanned(read, page)
         });
         true

@@ -87,15 +87,17 @@ impl Read {
     }
 
     /// Finds the page of a scan that [`answer`](Self::answer) gave back.
-    pub async fn scan_aside(
+    pub fn scan_aside(
         &self,
-        replica: &Handle<Table>,
+        replica: Handle<Table>,
         client: ClientId,
         view: View,
-    ) -> Result<Page, Failure> {
+    ) -> impl Future<Output = Result<Page, Failure>> + use<> {
         let (table, request) = (self.table, self.scan_request().clone());
-        let page = replica.query(client, view, move |view| scan(view, table, &request)).await?;
-        page.map_err(|fault| replica.report(fault))
+        async move {
+            let page = replica.query(client, view, move |view| scan(view, table, &request)).await?;
+            page.map_err(|fault| replica.report(fault))
+        }
     }
 
     pub fn finish_scan(self, page: Result<Page, pb::Failure>, outbox: &mut Outbox) {

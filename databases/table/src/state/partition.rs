@@ -22,6 +22,12 @@ pub struct Page {
     pub next: Option<Bytes>,
 }
 
+impl Page {
+    pub fn bytes(&self) -> usize {
+        self.rows.iter().map(|(sort, row)| sort.len() + row.bytes()).sum()
+    }
+}
+
 impl<'a> Partition<'a> {
     pub fn new(table: DatasetId, name: &'a [u8]) -> Self {
         let mut prefix = Space::Rows.of(table);

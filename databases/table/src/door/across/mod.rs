@@ -23,7 +23,6 @@ use stratum_stack::{Dataset, DatasetId, Directory, HashRange};
 use stratum_table_api::limits::PAGE_BYTES_MAX;
 use stratum_table_api::pb::{Code, Failure};
 use stratum_types::{LogId, wire};
-use tokio::sync::oneshot;
 
 use self::jobs::{Done, Job, Outcome, Work};
 use self::waiters::Waiters;
@@ -96,21 +95,6 @@ impl Across {
         self.account.try_hold(bytes).map_err(over_budget)
     }
 
-    /// In a task, so that the reply is charged even if a watch that goes unread never takes it.
-    async fn relayed(&self, work: &Work) -> Result<Outcome, Failure> {
-        let (relaying, account) =
-            ((self.relay)(work.shard, wire::encode(work)), self.account.clone());
-        let (answer, answered) = oneshot::channel();
-        let _receiving = self.host.spawn(async move {
-            let charge =
-                |reply: Bytes| Ok((account.try_hold(reply.len()).map_err(over_budget)?, reply));
-            let _ = answer.send(relaying.await.and_then(charge));
-        });
-        let stopping = |_| Code::Refused.because("the node is stopping; ask another");
-        let (_charge, reply) = answered.await.map_err(stopping)??;
-        wire::decode(&reply).map_err(garbled)
-    }
-
     async fn refresh(&self) -> Result<(), Failure> {
         patiently(&self.host, self.refreshes.next()).await
     }
@@ -157,7 +141,10 @@ impl Across {
                 Work { shard, table: id, hashes: first..=last.min(last_hash), job: job.clone() };
             let outcome = match self.directory.replica(work.shard).filter(is_fit) {
                 Some(replica) => self.perform(&replica, &work).await?,
-                None => self.relayed(&work).await?,
+                None => {
+                    let reply = (self.relay)(work.shard, wire::encode(&work)).await?;
+                    wire::decode(&reply).map_err(garbled)?
+                }
             };
             match outcome {
                 Outcome::Done { last_hash, done } => {

@@ -7,13 +7,14 @@ use std::sync::Arc;
 use futures::{Stream, StreamExt, stream};
 use prost::Message;
 use stratum_access::Charge;
+use stratum_door::run_aside;
 use stratum_host::{FutureSet, Instant};
 use stratum_table_api::pb::{self, Code, Failure};
 
 use super::cursor::{Cursor, Span};
 use super::jobs::{Done, Job, WAIT_MAX};
 use super::{Across, Found, Stop, garbled, share_bytes};
-use crate::door::{checks, no_such_table};
+use crate::door::{checks, no_such_table, over_budget};
 use crate::state::feed::Stretch;
 use crate::state::listing::Room;
 use crate::state::page_rows;
@@ -105,7 +106,15 @@ impl Watch {
             progress,
         };
         let (across, table) = (self.across.clone(), self.table.clone());
-        let asking = async move { (first, across.ask(&table, first..=last_hash, job).await) };
+        let asking = async move {
+            let (host, account) = (across.host.clone(), across.account.clone());
+            let asking = async move { across.ask(&table, first..=last_hash, job).await };
+            let bytes_of = |asked: &Asked| asked.as_ref().map_or(0, |(_, done)| done.bytes());
+            match run_aside(&host, &account, asking, bytes_of).await {
+                Ok((asked, _charge)) => (first, asked),
+                Err(why) => (first, Err(over_budget(why).into())),
+            }
+        };
         self.jobs.push(asking);
     }
 

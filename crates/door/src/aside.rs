@@ -1,0 +1,26 @@
+//! Work for a stream, which nothing polls while its client takes no replies.
+
+use stratum_access::{Account, Charge, OverBudget};
+use stratum_host::Host;
+use tokio::sync::oneshot;
+
+/// Runs `work` in a task, so that it ends, gives back any turn that it took, and has its result
+/// charged, whether or not this is polled again. Dropping this stops it. A result that there is no
+/// room for is dropped, so the work must change nothing.
+pub async fn run_aside<T: Send + 'static>(
+    host: &Host,
+    account: &Account,
+    work: impl Future<Output = T> + Send + 'static,
+    bytes_of: fn(&T) -> usize,
+) -> Result<(T, Charge), OverBudget> {
+    let (account, (done, result)) = (account.clone(), oneshot::channel());
+    let _working = host.spawn(async move {
+        let found = work.await;
+        let _ = done.send(account.try_hold(bytes_of(&found)).map(|charge| (found, charge)));
+    });
+    match result.await {
+        Ok(result) => result,
+        // The task was dropped, which happens only as the node ends.
+        Err(_) => std::future::pending().await,
+    }
+}

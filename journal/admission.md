@@ -8,9 +8,22 @@ could spend it for everyone. None saw a request before it had been buffered, and
 connection or stream. A client with no grants could make a node buffer 200 messages of 32 MB.
 
 We wrote hostile clients, and ran each against one node with a bystander that writes to all three databases. The
-machine was shared, with a load average of 50 to 75, so the waits are rough. "Killed" is at 2 GB.
+machine was shared, with a load average of 50 to 95, so the waits are rough. "Killed" is at 2 GB.
 
-@@TABLE
+| the client | memory before, MB | after | longest wait before, ms | after |
+| --- | --- | --- | --- | --- |
+| 750 unfinished messages of 1 MB | 820 | 93 | 90 | 28 |
+| 25,000 unfinished messages of 30 KB | killed | 168 | | 27 |
+| messages of millions of empty items | 1,323 | 54 | 672 | 37 |
+| 5,000 unread gets of 900 KB | killed | 169 | | 112 to 775 |
+| 100 connections with full windows | 1,206 | 202 | 207 | 54 |
+| 60 unfinished HTTP bodies | 754 | 90 | 58 | 48 |
+| 4,000 unread etcd watches of a 1 MB key | 399 | 95 | 276 | 50 |
+| 5,000 streams of watches that replay history | 114 | 154 | 21 | 279 to 421 |
+| 5,000 streams of 1,000 lease renewals | killed | 88 | | 30 |
+| 1.4 million ZooKeeper watches | 939 | 189 | 528 | 98 |
+| 200 sessions that restore thousands of watches | 253 | 116 | 1,283 | 98 |
+| 600 sessions with unread replies of 1 MB | 502 | 16 | 508 | 166 to 436 |
 
 ## What we chose
 **One budget, in two pools.** Everything held for a client is a `Charge` to its connection's `Account`, which counts in
@@ -63,7 +76,11 @@ ACL. Hiding those too would take every ancestor's ACL as it was at the event.
 - To save a copy, a large reply was sent as a prefix and then its bytes. A client with a closed window took neither, and
   the second was not charged. The same test found that.
 - We limited a path's length too, needlessly. An existing test of 400 KB names objected.
-- Charging for each lease renewal did not bound them: @@KEEP
+- Charging for each lease renewal did not bound them: an evicted connection stopped counting at once, and its streams
+  went on allocating until they were polled (732 MB). Its bytes now count against new requests until they are freed.
+- Reads that moved to other threads left their results in streams that nobody polled, uncharged: 1.5 GB in 800 table
+  watches. Such reads now run in a task (`run_aside`).
+- Large ZooKeeper replies were paced only after they were made, so 600 connections each made one at once (2.2 s).
 
 ## What is left
 A connection's fixed cost is not charged, since 12,000 honest services may share one certificate. Ordinary requests

@@ -44,6 +44,8 @@ enum Subject {
     Tables,
     /// The same, while the controller repairs, drains and balances.
     Upkeep,
+    /// As `stack`, with one disk that hangs or fills, or replica that halts, and no other fault.
+    Stalls,
     /// As `stack`, while log servers relay records as they do in a flood.
     StackRelayed,
     /// The virtual log, its loglets and the MetaStore.
@@ -62,6 +64,7 @@ impl Subject {
             Subject::Kv => stratum_sim::stack::simulate_kv,
             Subject::Tables => stratum_sim::stack::simulate_tables,
             Subject::Upkeep => stratum_sim::stack::simulate_upkeep,
+            Subject::Stalls => stratum_sim::stack::simulate_stalls,
             Subject::Log => stratum_sim::log::simulate,
             Subject::StackRelayed => stratum_sim::stack::simulate_relayed,
             Subject::LogRelayed => stratum_sim::log::simulate_relayed,

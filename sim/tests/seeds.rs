@@ -3,8 +3,8 @@
 use stratum_sim::runner::{self, Report, Simulation};
 
 const FAULTS: &str = "kill power_loss power_loss_of_all crash_while_writing pause clock_change \
-    partition one_way_cuts slow_links slow_disk full_disk failing_sync empty_disk old_disk \
-    bit_flips ambush disk_recovered lasting_loss disk_replaced";
+    partition one_way_cuts slow_links slow_disk hung_disk full_disk failing_sync empty_disk \
+    old_disk bit_flips ambush disk_recovered lasting_loss disk_replaced";
 
 fn run(simulation: Simulation, seeds: u64) -> Report {
     let report = runner::run(simulation, 0..seeds, 4, |_, _| {});
@@ -29,6 +29,7 @@ fn the_log_keeps_its_promises() {
     assert_reached(&report, "native", "server_skipped forward_relayed");
     assert_reached(&report, "copies", "backfilled read_from_peer released");
     assert_reached(&report, "storage", "failed file_recycled hole_recovered records_relocated");
+    assert_reached(&report, "storage", "reopened");
 }
 
 #[test]
@@ -97,6 +98,15 @@ fn the_cluster_looks_after_itself() {
     assert_reached(&report, "operator", "drained resized");
     assert_reached(&report, "cluster", "store_discarded");
     assert_reached(&report, "upkeep", "seeds_replaced bad_disk_replaced");
+}
+
+#[test]
+fn a_node_that_makes_no_progress_gives_up_its_leads_and_heals_by_itself() {
+    let report = run(stratum_sim::stack::simulate_stalls, 18);
+    assert_reached(&report, "stall", "stepped_down sequencer_handed_over");
+    assert_reached(&report, "storage", "reopened");
+    assert_reached(&report, "meta", "disk_hung member_healed");
+    assert_reached(&report, "cluster", "replica_healed started_on_full_disk");
 }
 
 #[test]

@@ -27,6 +27,7 @@ mod placement;
 mod register;
 mod shard;
 mod split;
+mod stalls;
 
 pub use admin::{
     AdminError, Admission, Applicant, Founding, LevelFigures, Member, MemberState, NodeStatus,

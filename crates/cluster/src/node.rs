@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use stratum_access::Gate;
-use stratum_host::{Host, Task};
+use stratum_host::{DiskRetry, Host, Task, is_out_of_room};
 use stratum_log::Versioned;
 use stratum_loglets::Loglets;
 use stratum_loglets::storage::{self, Storage};
@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use crate::fleet::relays_for;
 use crate::map::{CHAINS, Key, Map, NodeRecord, RECORDS};
 use crate::shard::Hosted;
+use crate::stalls::Stalls;
 use crate::{ControllerSettings, Stores};
 
 pub struct Settings {
@@ -49,6 +50,7 @@ struct Inner {
     peers: Peers,
     storage: Storage,
     disk_used_percent: Mutex<Option<u8>>,
+    stalls: Arc<Mutex<Stalls>>,
     meta: Arc<Meta>,
     gate: Gate,
     loglets: Arc<Loglets>,
@@ -64,10 +66,10 @@ struct Inner {
 }
 
 impl Node {
-    /// Recovers what is on the disk, and waits for no other node. The node runs for as long as the
-    /// task is kept.
+    /// Recovers what is on the disk, and waits for no other node, but for room if the disk is full.
+    /// The node runs for as long as the task is kept.
     pub async fn start(host: Host, settings: Settings) -> io::Result<(Self, Task)> {
-        let storage = Storage::open(host.clone(), settings.storage.clone()).await?;
+        let storage = open_storage(&host, &settings).await?;
         let identity = Identity {
             cluster: settings.cluster.clone(),
             node: settings.id,
@@ -93,6 +95,7 @@ impl Node {
             gate: Gate::default(),
             storage,
             disk_used_percent: Mutex::default(),
+            stalls: Arc::default(),
             map: RwLock::default(),
             map_changes: watch::Sender::new(()),
             hosted: watch::Sender::default(),
@@ -108,6 +111,7 @@ impl Node {
             self.register(),
             self.measure_loads(),
             self.host_shards(),
+            self.watch_for_stalls(),
             self.discard_old_stores(),
             self.control_while_leading()
         );
@@ -180,6 +184,10 @@ impl Node {
         &self.0.disk_used_percent
     }
 
+    pub(crate) fn stalls(&self) -> &Arc<Mutex<Stalls>> {
+        &self.0.stalls
+    }
+
     pub(crate) fn loglets(&self) -> &Arc<Loglets> {
         &self.0.loglets
     }
@@ -203,5 +211,20 @@ impl Node {
 
     pub(crate) fn hosted(&self) -> &watch::Sender<BTreeMap<LogId, Hosted>> {
         &self.0.hosted
+    }
+}
+
+/// Recovery has to write before it may show anything, so on a full disk the node cannot start yet.
+async fn open_storage(host: &Host, settings: &Settings) -> io::Result<Storage> {
+    let mut retry = DiskRetry::default();
+    loop {
+        match Storage::open(host.clone(), settings.storage.clone()).await {
+            Err(error) if is_out_of_room(&error) => {
+                tracing::error!("{error}; make room on the disk, and this node starts by itself");
+                host.mark("cluster.started_on_full_disk");
+                retry.until_writable(host).await;
+            }
+            opened => return opened,
+        }
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
+use crate::disk_health::DiskHealth;
 use crate::{Disk, Instant, Metrics, Network, Task, WallTime};
 
 /// With smaller batches, gathering saves too little for the time that it adds to each request.
@@ -32,6 +33,7 @@ pub trait Machine: Send + Sync + 'static {
 pub struct Host {
     machine: Arc<dyn Machine>,
     metrics: Metrics,
+    pub(crate) disk_health: Arc<DiskHealth>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +41,7 @@ pub struct TimedOut;
 
 impl Host {
     pub fn new(machine: Arc<dyn Machine>) -> Self {
-        Self { machine, metrics: Metrics::default() }
+        Self { machine, metrics: Metrics::default(), disk_health: Arc::default() }
     }
 
     /// This host, metrics and all, on a machine that wraps its own.
@@ -47,7 +49,7 @@ impl Host {
         &self,
         wrap: impl FnOnce(Arc<dyn Machine>) -> Arc<dyn Machine>,
     ) -> Self {
-        Self { machine: wrap(self.machine.clone()), metrics: self.metrics.clone() }
+        Self { machine: wrap(self.machine.clone()), ..self.clone() }
     }
 
     /// The steady clock.

@@ -12,6 +12,7 @@
 mod congestion;
 mod current;
 mod disk;
+mod disk_health;
 mod host;
 mod metrics;
 mod network;
@@ -24,6 +25,7 @@ mod time;
 
 pub use congestion::{Congestion, Wait};
 pub use disk::{Disk, File};
+pub use disk_health::{DiskPace, DiskRetry, is_out_of_room};
 pub use host::{Host, Machine, TimedOut};
 pub use metrics::{Counter, Gauge, Histogram, Metrics};
 pub use network::{Connection, Handshake, Listener, Network, Spare, without_handshake};

@@ -225,7 +225,10 @@ impl Layer for Trim {
     async fn run(self: Arc<Self>) {
         let trim = self.clone();
         let _serving = self.context.peers().serve(move |_, AskProgress, responder| {
-            responder.reply(&trim.progress());
+            // A replica that is stuck counts as absent, or the log would grow on every other disk.
+            if !trim.context.is_stepped_down() {
+                responder.reply(&trim.progress());
+            }
         });
         futures::join!(self.keep_flushing(), self.keep_trimming());
     }

@@ -52,7 +52,7 @@ pub(crate) fn open(
         _ if owner != copies.peers.me() => Access::Barred(format!("only {owner} serves this log")),
         None => Access::Founding,
         Some::<DiskId>(disk) if disk == copies.peers.identity().incarnation.disk => Access::Own,
-        Some(_) => Access::Barred(format!("{owner} no longer has the one disk that held this log")),
+        Some(_) => Access::without_disk(owner),
     };
     let copy = copies.of(id);
     let condition = watch::Sender::new(access.condition());
@@ -87,6 +87,10 @@ enum Access {
 }
 
 impl Access {
+    fn without_disk(owner: NodeId) -> Self {
+        Self::Barred(format!("{owner} no longer has the one disk that held this log"))
+    }
+
     fn condition(&self) -> Condition {
         match self {
             Self::Own => Condition::Sound,
@@ -99,15 +103,26 @@ impl Access {
 }
 
 async fn watch_over(copies: Arc<Copies>, copy: Arc<SegmentCopy>, tell: watch::Sender<Condition>) {
-    tell.send_replace(tokio::select! {
-        biased;
-        failure = copies.storage.until_failed() => {
-            Condition::OutOfReach(Unavailable(format!("the log's only disk has failed: {failure}")))
-        }
-        () = copy.until(Phase::Sealed) => {
-            Condition::Halted { why: "a seal is unfinished".into(), turn: SEAL_GRACE }
-        }
-    });
+    let (storage, disk) = (&copies.storage, copies.storage.disk_id());
+    while storage.disk_id() == disk {
+        let sealing = async {
+            copy.until(Phase::Sealed).await;
+            let why = "a seal is unfinished".into();
+            tell.send_replace(Condition::Halted { why, turn: SEAL_GRACE });
+            std::future::pending().await
+        };
+        let failure = tokio::select! {
+            biased;
+            failure = storage.until_failed() => failure,
+            never = sealing => never,
+        };
+        let why = Unavailable(format!("the log's only disk has failed: {failure}"));
+        tell.send_replace(Condition::OutOfReach(why));
+        // Records were lost, so no later one may follow them into this segment.
+        drop(copy.seal());
+        storage.until_working().await;
+    }
+    tell.send_replace(Access::without_disk(copies.peers.me()).condition());
 }
 
 #[async_trait]

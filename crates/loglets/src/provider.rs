@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
+use stratum_host::Task;
 use stratum_log::{Chain, Change, Loglet, LogletConfig, LogletId, LogletProvider, Unavailable};
 use stratum_net::{Handler, Peers};
 use stratum_types::{LogId, NodeId};
@@ -44,6 +45,7 @@ pub struct Loglets {
     native: Arc<native::Service>,
     etcd: etcd::Engines,
     _handlers: Vec<Handler>,
+    _healing: Task,
 }
 
 impl Loglets {
@@ -53,7 +55,8 @@ impl Loglets {
         let copies = Copies::new(peers, storage, settings.backfill_bytes_per_second);
         let native = native::Service::new(copies.clone(), settings);
         let handlers = copies.serve().into_iter().chain(native.serve()).collect();
-        Arc::new(Self { copies, native, etcd, _handlers: handlers })
+        let _healing = copies.host().spawn(copies.clone().keep_healing());
+        Arc::new(Self { copies, native, etcd, _handlers: handlers, _healing })
     }
 
     /// While `is_busy`, another node is made the sequencer of a new segment, if there is one.

@@ -16,6 +16,7 @@
 
 mod client;
 mod errors;
+mod healing;
 mod inquest;
 mod member;
 mod meta;

@@ -17,8 +17,9 @@ use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::client::{Client, PrefixWatch, Relay, Watches, keep_polling};
-use crate::inquest::{self, Inquest};
-use crate::member::{Enquire, Found, Occupancy, Seat};
+use crate::healing::Seats;
+use crate::inquest::Inquest;
+use crate::member::{Enquire, Found, Occupancy};
 use crate::protocol::{Answer, Operation};
 use crate::registers::{Keys, REGISTER_BYTES_MAX, Roster, Write};
 use crate::status::{self, Status};
@@ -35,26 +36,26 @@ const SETTLE_CHECK: Duration = Duration::from_millis(10);
 pub struct Meta {
     client: Client,
     watches: Arc<Watches>,
-    seat: Arc<Seat>,
-    _handlers: Vec<Handler>,
-    _polling: Task,
+    seats: Arc<Seats>,
+    _relaying: Handler,
+    _tasks: [Task; 2],
 }
 
 impl Meta {
     /// Reads `meta/` on the host's disk, and waits for no other node.
     pub async fn start(peers: Peers, settings: Settings) -> io::Result<Arc<Self>> {
         let (directory, seeds) = (Directory::new(peers.clone()), settings.seeds.clone());
-        let seat = Seat::open(peers.clone(), settings, directory.clone()).await?;
+        let watches = Arc::<Watches>::default();
+        let seats =
+            Seats::open(peers.clone(), settings, directory.clone(), watches.clone()).await?;
         let call_seconds = peers.host().metrics().seconds("meta_call_seconds", "MetaStore calls");
         let client = Client { peers, directory, seeds, call_seconds };
-        let watches = Arc::<Watches>::default();
-        let mut _handlers = seat.listen();
-        _handlers.push(inquest::testify(&client.peers, seat.clone(), watches.clone()));
         let relay = Relay::new(watches.clone(), client.directory.clone());
-        _handlers.push(relay.listen(&client.peers));
-        let polling = keep_polling(client.clone(), watches.clone(), relay, seat.standing());
-        let _polling = client.peers.host().spawn(polling);
-        Ok(Arc::new(Self { client, watches, seat, _handlers, _polling }))
+        let (host, _relaying) = (client.peers.host(), relay.listen(&client.peers));
+        let polling =
+            keep_polling(client.clone(), watches.clone(), relay, seats.current().standing());
+        let _tasks = [host.spawn(polling), host.spawn(seats.clone().keep_healing())];
+        Ok(Arc::new(Self { client, watches, seats, _relaying, _tasks }))
     }
 
     /// Founds the store on `members`, which must all answer that they are empty, with `initial` at
@@ -110,10 +111,10 @@ impl Meta {
 
     /// Never waits.
     pub fn status(&self) -> Status {
-        let view = self.client.directory.view();
-        let (members, voting) = (Vec::from_iter(view.nodes()), self.seat.is_full_voter());
+        let (view, seat) = (self.client.directory.view(), self.seats.current());
+        let (members, voting) = (Vec::from_iter(view.nodes()), seat.is_full_voter());
         let is_listed = members.contains(&self.client.peers.me());
-        let (standing, is_fed) = (self.seat.standing(), self.watches.is_fed.load(Relaxed));
+        let (standing, is_fed) = (seat.standing(), self.watches.is_fed.load(Relaxed));
         let awaiting = status::awaiting(&standing.borrow(), is_listed, voting, is_fed);
         let unfinished = || view.is_changing.then(|| "the end of a change of members".into());
         let awaiting = awaiting.or_else(unfinished);
@@ -214,7 +215,7 @@ impl MetaStore for Meta {
 
 impl Drop for Meta {
     fn drop(&mut self) {
-        self.seat.close();
+        self.seats.current().close();
     }
 }
 

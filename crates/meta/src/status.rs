@@ -28,7 +28,7 @@ pub fn awaiting(
     is_fed: bool,
 ) -> Option<String> {
     Some(match standing {
-        Standing::Failed(why) => format!("a restart, after a failure in {why}"),
+        Standing::Failed(why) => why.clone(),
         Standing::Outside if is_listed => "the leader, to admit this node as a new member".into(),
         Standing::Outside if is_fed => return None,
         Standing::Outside => "a member that has a leader, or the founding of the cluster".into(),

@@ -1,6 +1,7 @@
 //! Opens a connection to a node.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select_all;
@@ -32,7 +33,7 @@ pub(crate) async fn dial_at(
     address: &str,
     strand: Strand,
 ) -> io::Result<Box<dyn Connection>> {
-    let hello = Hello { from: peers.identity().clone(), to, strand };
+    let hello = Hello { from: Arc::unwrap_or_clone(peers.identity()), to, strand };
     let dialling = async {
         let (mut stream, callee) = connect(peers.host(), address).await?.await?;
         if !callee.may_be(to) {

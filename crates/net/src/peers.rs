@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use stratum_host::Host;
-use stratum_types::{LogId, NodeId, wire};
+use stratum_types::{BootId, DiskId, Incarnation, LogId, NodeId, wire};
 use tokio::sync::{Notify, watch};
 
 use crate::calls::{CallId, Calls};
@@ -30,7 +30,8 @@ pub struct Peers {
 
 struct Shared {
     host: Host,
-    identity: Identity,
+    me: NodeId,
+    identity: RwLock<Arc<Identity>>,
     addresses: RwLock<BTreeMap<NodeId, String>>,
     links: RwLock<BTreeMap<NodeId, Arc<Link>>>,
     /// Those to other nodes that are not dormant.
@@ -53,7 +54,8 @@ impl Peers {
         let shared = Shared {
             calls: Calls::new(host.random()),
             host: host.clone(),
-            identity,
+            me: identity.node,
+            identity: RwLock::new(Arc::new(identity)),
             addresses: RwLock::default(),
             links: RwLock::default(),
             active_links: Mutex::default(),
@@ -77,11 +79,19 @@ impl Peers {
     }
 
     pub fn me(&self) -> NodeId {
-        self.shared.identity.node
+        self.shared.me
     }
 
-    pub fn identity(&self) -> &Identity {
-        &self.shared.identity
+    pub fn identity(&self) -> Arc<Identity> {
+        self.shared.identity.read().clone()
+    }
+
+    /// Makes this node count as restarted on `disk`, here at once and elsewhere from its next pong.
+    /// It is for a node that has had to read its disk again, after a write to it failed.
+    pub fn begin_incarnation(&self, disk: DiskId) {
+        let incarnation = Incarnation { disk, boot: BootId(self.host().random()) };
+        Arc::make_mut(&mut self.shared.identity.write()).incarnation = incarnation;
+        self.announce_health_change();
     }
 
     pub fn host(&self) -> &Host {

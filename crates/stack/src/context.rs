@@ -62,6 +62,11 @@ impl<L: Layer> Context<L> {
         self.shared.condition.subscribe()
     }
 
+    /// Whether this replica has [stepped down](crate::Replica::set_stepped_down).
+    pub fn is_stepped_down(&self) -> bool {
+        self.shared.check_in_service().is_err()
+    }
+
     /// Makes the player ask [`Layer::hold`] again.
     pub fn nudge(&self) {
         self.shared.nudged.notify_one();

@@ -48,6 +48,9 @@ pub enum Fault {
     /// Its state cannot be trusted. It stops, and rebuilds from a peer or from the log.
     #[error("{0}")]
     Damaged(String),
+    /// Its store cannot use the disk. It stops, and its node starts another once the disk works.
+    #[error("{0}")]
+    Disk(String),
     /// Rebuilding would not help. It stops until an operator has seen to it.
     #[error("{0}")]
     Fatal(String),
@@ -57,7 +60,9 @@ impl From<StoreError> for Fault {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Damaged(_) => Self::Damaged(error.to_string()),
-            StoreError::Disk(_) => Self::Fatal(format!("{error}; mend the disk, then restart")),
+            StoreError::Disk(_) => Self::Disk(format!(
+                "{error}; it resumes by itself once the disk has room, and works"
+            )),
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Disks that are slow or refuse, but do not lie.
+//! Disks that are slow, hang or refuse, but do not lie.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -31,20 +31,29 @@ impl Nemesis {
         self.mend_later("fault.failing_sync", node).await;
     }
 
+    pub(super) async fn hang_disk(&self) {
+        let node = self.victim();
+        self.cluster.machine(node).set_disk_hung(true);
+        self.mend_later("fault.hung_disk", node).await;
+    }
+
+    /// Most nodes are left to heal by themselves. A restart keeps the page cache, in which a failed
+    /// sync may have left bytes that look saved and are not.
     async fn mend_later(&self, mark: &'static str, node: NodeId) {
-        let length = self.outage();
+        let length = self.outage() * if self.sim().chance(0.5) { 1 } else { 3 };
         self.announce(mark, (node, length));
-        self.to_restart.lock().insert(node);
+        if self.sim().chance(0.3) {
+            self.to_restart.lock().insert(node);
+        }
         self.sim().sleep(length).await;
         self.mend_disk(node);
     }
 
-    /// What an operator does about a bad disk. The restart keeps the page cache, in which a failed
-    /// sync may have left bytes that look saved and are not.
     pub(super) fn mend_disk(&self, node: NodeId) {
         let machine = self.cluster.machine(node);
         machine.set_disk_full(false);
         machine.set_sync_failing(false);
+        machine.set_disk_hung(false);
         machine.set_disk_latency(USUAL_LATENCY);
         if self.to_restart.lock().remove(&node) {
             tracing::info!("restarting {node}, whose disk is mended");

@@ -39,6 +39,7 @@ pub enum Fault {
     OneWayCuts,
     SlowLinks,
     SlowDisk,
+    HungDisk,
     FullDisk,
     FailingSync,
     EmptyDisk,
@@ -52,7 +53,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 18] = {
+    pub const ALL: [Fault; 19] = {
         use Fault::*;
         [
             Kill,
@@ -67,6 +68,7 @@ impl Fault {
             OneWayCuts,
             SlowLinks,
             SlowDisk,
+            HungDisk,
             FullDisk,
             FailingSync,
             EmptyDisk,
@@ -147,6 +149,7 @@ impl Nemesis {
             Fault::OneWayCuts => self.cut_some_links().await,
             Fault::SlowLinks => self.slow_some_links().await,
             Fault::SlowDisk => self.slow_disk().await,
+            Fault::HungDisk => self.hang_disk().await,
             Fault::FullDisk => self.fill_disk().await,
             Fault::FailingSync => self.fail_syncs().await,
             Fault::EmptyDisk => self.empty_disk().await,
@@ -162,10 +165,13 @@ impl Nemesis {
         self.announce("fault.lasting_loss", &victims);
         for &node in &victims {
             self.cluster.hold_down(node, 10 * RECOVERY_TIME_MAX);
-            match self.sim().below(4) {
+            match self.sim().below(7) {
                 0 => self.cluster.machine(node).kill(),
                 1 => self.cluster.machine(node).lose_power(),
                 2 => self.cluster.machine(node).pause(),
+                3 => self.cluster.machine(node).set_disk_hung(true),
+                4 => self.cluster.machine(node).set_disk_full(true),
+                5 => self.cluster.machine(node).set_sync_failing(true),
                 _ => self.sim().isolate(&node.to_string()),
             }
         }

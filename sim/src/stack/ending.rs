@@ -52,7 +52,7 @@ impl StackSystem {
         self.expect_service(cluster, &cluster.nodes).await;
     }
 
-    async fn expect_service(&self, cluster: &Cluster, nodes: &[NodeId]) {
+    pub(super) async fn expect_service(&self, cluster: &Cluster, nodes: &[NodeId]) {
         for workload in &self.workloads {
             let serve = async || {
                 for node in self.replicas_among(nodes, workload.shard())? {

@@ -12,6 +12,7 @@
 //! namespace  ZooKeeper clients, with watches and a lock
 //! kv         etcd clients, with watches and leases, in runs of their own
 //! splits     an operator who splits shards, in runs of their own
+//! stalls     disks that hang or fill, and replicas that halt, one at a time, in runs of their own
 //! tables     a table with a feed, an index and rows that expire, in runs of their own
 //! upkeep     repairs, drains and a controller that is struck at each step, in runs of their own
 //! ending     what must hold once the faults stop
@@ -28,6 +29,7 @@ mod namespace;
 mod node;
 mod operator;
 mod splits;
+mod stalls;
 mod stores;
 mod table;
 mod tables;
@@ -53,6 +55,7 @@ use self::kv::EtcdClients;
 use self::namespace::ZooKeeperClients;
 use self::node::Process;
 use self::splits::Splits;
+pub use self::stalls::simulate_stalls;
 use self::tables::Tables;
 use self::upkeep::Upkeep;
 use self::workload::{Stage, Workload};
@@ -85,6 +88,8 @@ enum Hazard {
     FrozenClocks,
     /// One replica's state goes wrong, and only the checksum layer can tell.
     Divergence,
+    /// Nodes stay up and make no progress, and nothing else goes wrong.
+    Stall,
 }
 
 pub fn simulate(sim: &Sim) -> Result<(), String> {
@@ -142,9 +147,13 @@ fn run(sim: &Sim, draw: impl Fn(&Sim) -> StackSystem) -> Result<(), String> {
             system.workloads.iter().flat_map(|it| it.clone().start_clients()).collect();
 
         let nemesis = Nemesis::new(&cluster, HarmedDisks::default());
-        system.site.call_operators();
-        system.inflict_faults(&nemesis).await;
-        system.site.dismiss_operators();
+        if system.hazard == Hazard::Stall {
+            system.stall(&cluster).await;
+        } else {
+            system.site.call_operators();
+            system.inflict_faults(&nemesis).await;
+            system.site.dismiss_operators();
+        }
         if system.upkeep.is_some() {
             system.check_upkeep(&cluster).await;
         }
@@ -238,7 +247,7 @@ impl StackSystem {
         let mut faults = match self.hazard {
             Hazard::Amnesia => Fault::ALL.into(),
             Hazard::FrozenClocks => [&Fault::ALL[..], &[Fault::Freeze; 8]].concat(),
-            Hazard::Divergence => Fault::without_amnesia(),
+            Hazard::Divergence | Hazard::Stall => Fault::without_amnesia(),
         };
         faults.push(Fault::LongIsolation);
         let _operator = self.site.sim.host().spawn(self.clone().operate());

@@ -15,8 +15,8 @@ impl Node {
         if self.is_leaving() {
             return Err("it is stopping".into());
         }
-        if let Some(failure) = &*self.storage().failure().borrow() {
-            return Err(failure.to_string());
+        if let Some(failure) = self.disk_failure() {
+            return Err(failure);
         }
         if let Some(awaited) = self.meta().status().awaiting {
             return Err(format!("the MetaStore awaits {awaited}"));

@@ -167,9 +167,9 @@ impl Node {
     }
 
     pub(super) fn serve_presence(&self) -> Handler {
-        let failure = self.storage().failure();
+        let node = self.clone();
         self.peers()
-            .serve(move |_, AreYouThere, responder| responder.reply(&failure.borrow().is_none()))
+            .serve(move |_, AreYouThere, responder| responder.reply(&node.disk_failure().is_none()))
     }
 }
 

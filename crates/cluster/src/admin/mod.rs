@@ -49,6 +49,7 @@ impl Node {
             self.serve_reports(),
             self.speak_for_group(),
             self.serve_presence(),
+            self.serve_fitness(),
             self.serve_inspections(),
         ]
     }

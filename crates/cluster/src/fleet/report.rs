@@ -68,7 +68,7 @@ impl Node {
 
     pub(crate) fn reports(&self) -> Reports {
         let hosted = self.hosted().borrow().clone();
-        let failure = self.storage().failure().borrow().as_ref().map(ToString::to_string);
+        let failure = self.disk_failure();
         let has_failed = failure.is_some();
         Reports {
             disk: DiskHealth { used_percent: *self.disk_used_percent().lock(), failure },

@@ -65,8 +65,10 @@ impl Log for ShardLog {
         let live = &chain.live().config;
         let sequencer = live.sequencer.filter(|sequencer| replicas.contains(sequencer));
         // A sequencer that dies is replaced. With none, leading falls to the first who answers.
-        let first_up = || replicas.iter().copied().find(|&node| !self.peers.health(node).is_down());
-        let leader = sequencer.or_else(first_up).unwrap_or(NodeId(0));
+        let up = replicas.iter().copied().filter(|&node| !self.peers.health(node).is_down());
+        let mut in_line = sequencer.into_iter().chain(up);
+        let serving = in_line.clone().find(|&it| !self.node.has_stepped_down(self.log.id(), it));
+        let leader = serving.or_else(|| in_line.next()).unwrap_or(NodeId(0));
         Members { leader, quorum: quorum(live.servers.len(), replicas.len()), replicas }
     }
 }

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stratum_host::DiskRetry;
 use stratum_log::VirtualLog;
 use stratum_stack::{Parts, Replica};
 use stratum_store::Store;
@@ -84,8 +85,10 @@ impl Node {
         let _closing = CloseAll(self);
         // Clients and the lease follow the sequencer, and a replica that is not playing serves neither.
         let (hosted, departure) = (self.hosted().subscribe(), self.departure().subscribe());
+        let stalls = self.stalls().clone();
         self.loglets().avoid_sequencing_while(move || {
-            *departure.borrow() || hosted.borrow().values().any(Hosted::is_rebuilding)
+            let has_failed = stalls.lock().has_failed();
+            has_failed || *departure.borrow() || hosted.borrow().values().any(Hosted::is_rebuilding)
         });
         let mut changes = self.map_changes();
         let mut running = BTreeMap::new();
@@ -125,6 +128,7 @@ impl Node {
             self.hosted().send_modify(|all| _ = all.insert(shard, hosted));
         };
         show(Ok(None));
+        let mut retry = DiskRetry::default();
         while replicas.wait_for(|replicas| replicas.contains(&self.id())).await.is_ok() {
             let store = self.open_store(shard, |why| show(Err(why))).await;
             let log = Arc::new(ShardLog {
@@ -136,9 +140,16 @@ impl Node {
             let parts = Parts { shard, log, store, peers: self.peers().clone() };
             let (replica, _running) = (self.settings().stack)(parts).start();
             show(Ok(Some(replica.clone())));
+            let healing = async {
+                replica.until_disk_failed().await;
+                retry.until_writable(self.host()).await;
+                tracing::info!("the disk works again, so the replica of {shard} starts over");
+                self.host().mark("cluster.replica_healed");
+            };
             tokio::select! {
                 biased;
                 _ = replicas.wait_for(|replicas| !replicas.contains(&self.id())) => {}
+                () = healing => {}
                 () = self.attend_splits(&replica) => {}
             }
             show(Ok(None));

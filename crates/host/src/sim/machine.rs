@@ -146,6 +146,12 @@ impl SimMachine {
         self.drive().sync_failing = failing;
     }
 
+    /// While the disk hangs, no work given to [`Host::unblock`] is done, and a task that uses the
+    /// disk itself fails the run.
+    pub fn set_disk_hung(&self, hung: bool) {
+        self.drive().hung = hung;
+    }
+
     /// How long work given to [`Host::unblock`] takes. The default is 0.1 to 2 ms.
     pub fn set_disk_latency(&self, latency: Range<Duration>) {
         self.drive().latency = latency;

@@ -1,6 +1,7 @@
 //! The simulated [`Machine`], as one process sees it. Once that has crashed, it can change nothing.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use rand::Rng;
@@ -8,6 +9,8 @@ use rand::Rng;
 use super::clock::Sleep;
 use super::world::{ProcessId, Shared};
 use crate::{Disk, Host, Instant, Machine, Network, Task, WallTime};
+
+const THAW_CHECK: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub(super) struct Process {
@@ -55,8 +58,12 @@ impl Machine for Process {
             world.between(latency)
         };
         let wait = Sleep::for_true_time(&self.world, delay);
+        let Self { world, id } = self.clone();
         let task = async move {
             wait.await;
+            while world.lock().machines[id.machine].drive.hung {
+                Sleep::for_true_time(&world, THAW_CHECK).await;
+            }
             work();
         };
         self.spawn(Box::pin(task)).detach();

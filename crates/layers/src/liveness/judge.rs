@@ -57,7 +57,7 @@ impl Liveness {
         let State { term, term_began, watched, .. } = &*self.state.lock();
         let unheard = now - confirmed.max(*term_began);
         let is_vacant = term.judge.is_none() || unheard > GAP_MAX;
-        if watched.is_empty() {
+        if watched.is_empty() || self.context.is_stepped_down() {
             None
         } else if term.judge == Some(me) || (members.leader == me && is_vacant) {
             Some((term.number, 1))

@@ -75,11 +75,22 @@ impl Copies {
     }
 
     pub(super) async fn keep(self: Arc<Self>, log: LogId, keeper: Arc<Keeper>) {
+        loop {
+            self.storage.until_working().await;
+            tokio::select! {
+                biased;
+                _ = self.storage.until_failed() => *keeper.stock.lock() = Stock::Unchecked,
+                () = self.follow_chain(log, &keeper) => return,
+            }
+        }
+    }
+
+    async fn follow_chain(&self, log: LogId, keeper: &Keeper) {
         let mut damage = self.storage.damage();
-        while let Some(chain) = self.chain(log).filter(|_| !self.storage.has_failed()) {
+        while let Some(chain) = self.chain(log) {
             let keeping = self.is_keeper(&chain);
             let done = if keeping {
-                self.backfill(log, &chain, &keeper).await
+                self.backfill(log, &chain, keeper).await
             } else {
                 *keeper.stock.lock() = Stock::Unchecked;
                 self.release(log, &chain).await
@@ -92,7 +103,6 @@ impl Copies {
                 () = async { self.host().sleep(RETRY_PAUSE).await }, if !done => {}
             }
         }
-        *keeper.stock.lock() = Stock::Unchecked;
     }
 
     /// Goes over the chain once, newest first, since that is what readers want. Returns whether

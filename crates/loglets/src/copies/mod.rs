@@ -6,6 +6,7 @@
 
 mod backfill;
 mod fetch;
+mod healing;
 mod release;
 mod segment;
 
@@ -77,15 +78,19 @@ impl Copies {
         let earlier = copies.chain.replace(chain.clone());
         copies.segments.values().for_each(|copy| copy.follow(&chain));
         copies.segments.retain(|number, _| *number >= chain.live().number);
-        let first = LogletId { log, segment: chain.first().number };
-        if earlier.as_ref().map_or(SegmentNumber::ZERO, |it| it.first().number) < first.segment {
-            // This drops the segments before it.
-            self.storage.write(Write::Trim { loglet: first, before: Offset::ZERO }, |_| {});
+        let first = chain.first().number;
+        if earlier.as_ref().map_or(SegmentNumber::ZERO, |it| it.first().number) < first {
+            self.drop_segments_before(log, &chain);
         }
         if earlier.is_none() {
             self.host().spawn(self.clone().keep(log, copies.keeper.clone())).detach();
         }
         copies.keeper.note_new_chain();
+    }
+
+    fn drop_segments_before(&self, log: LogId, chain: &Chain) {
+        let first = LogletId { log, segment: chain.first().number };
+        self.storage.write(Write::Trim { loglet: first, before: Offset::ZERO }, |_| {});
     }
 
     fn keeper(&self, log: LogId) -> Option<Arc<Keeper>> {

@@ -19,9 +19,9 @@ pub(crate) struct SegmentCopy {
     pub id: LogletId,
     storage: Storage,
     keeper: Arc<Keeper>,
-    /// The tail, counting records that are not yet durable. It never falls, and is never below
-    /// `committed`. Every change to the copy is made under this lock, so that storage gets the
-    /// writes in the order in which they were judged.
+    /// The tail, counting records that are not yet durable. It is never below `committed`, and
+    /// falls only with a new incarnation. Every change to the copy is made under this lock, so that
+    /// storage gets the writes in the order in which they were judged.
     received: Mutex<Offset>,
     committed: watch::Sender<Offset>,
     phase: watch::Sender<Phase>,
@@ -195,6 +195,12 @@ impl SegmentCopy {
         if durable.trimmed < before.min(durable.tail) {
             self.storage.write(Write::Trim { loglet: self.id, before }, |_| {});
         }
+    }
+
+    /// Goes back to what storage has recovered, since the records that it refused are gone.
+    pub(super) fn forget_unsaved(&self) {
+        let mut received = self.received.lock();
+        *received = self.progress().tail;
     }
 
     /// Learns from `chain` whether the segment has ended, and where.

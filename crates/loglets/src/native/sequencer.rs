@@ -1,6 +1,6 @@
 //! Gives records their offsets, streams them to the log servers, and commits them in order.
 //!
-//! It lives in memory only, for one segment and one boot. It keeps no committed record: a server
+//! It lives in memory only, for one segment and one incarnation. It keeps no committed record: a server
 //! that falls that far behind is skipped forward, and backfills from the others.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -97,6 +97,7 @@ impl Sequencer {
     async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Event>) {
         let mut health = self.copies.peers.health_changes();
         health.mark_changed();
+        let incarnation = self.copies.peers.identity().incarnation;
         // Set only while some server lags, so that an idle log is silent.
         let mut probe_timer: Option<BoxFuture<()>> = None;
         // Set only while records wait for the next round.
@@ -104,7 +105,12 @@ impl Sequencer {
         loop {
             tokio::select! {
                 biased;
-                Ok(()) = health.changed() => self.fanout.note_health(),
+                Ok(()) = health.changed() => {
+                    if self.copies.peers.identity().incarnation != incarnation {
+                        return;
+                    }
+                    self.fanout.note_health();
+                }
                 Some(()) = OptionFuture::from(probe_timer.as_mut()) => {
                     probe_timer = None;
                     self.fanout.probe(self.tail, self.committed);

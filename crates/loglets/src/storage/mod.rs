@@ -21,14 +21,18 @@ mod writer;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
-use stratum_host::{Host, Task};
+use parking_lot::Mutex;
+use stratum_host::{Host, Task, is_out_of_room};
 use stratum_log::{LogletId, Offset, Record, SegmentNumber};
 use stratum_types::{DiskId, LogId};
 use tokio::sync::watch;
 
 pub use settings::Settings;
 use shared::Shared;
+
+const REFUSAL_CHECK: Duration = Duration::from_millis(10);
 
 /// Something to store. Storage keeps no protocol rules: it takes records after a seal too.
 #[derive(Clone, Debug)]
@@ -58,10 +62,10 @@ pub struct Summary {
     pub trimmed: Offset,
 }
 
-/// The disk refused a write or a sync. This process acknowledges nothing more, though a write
-/// that got this error may still be there after a restart.
+/// The disk refused a write or a sync. Nothing more is acknowledged until storage is
+/// [reopened](Storage::reopen), though a write that got this error may be found there then.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("log storage has stopped: {cause}; {advice}, then restart this node")]
+#[error("log storage has stopped: {cause}; {advice}, and it will resume by itself")]
 pub struct Failed {
     cause: Arc<str>,
     advice: &'static str,
@@ -69,9 +73,9 @@ pub struct Failed {
 
 impl From<io::Error> for Failed {
     fn from(error: io::Error) -> Self {
-        let advice = match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => "make room on its disk",
-            _ => "check or replace its disk",
+        let advice = match is_out_of_room(&error) {
+            true => "make room on its disk",
+            false => "check or replace its disk",
         };
         Self { cause: error.to_string().into(), advice }
     }
@@ -81,28 +85,40 @@ impl From<io::Error> for Failed {
 #[derive(Clone)]
 pub struct Storage {
     shared: Arc<Shared>,
-    _tasks: Arc<[Task]>,
+    upkeep: Arc<Mutex<Vec<Task>>>,
+    _writer: Arc<Task>,
 }
 
 impl Storage {
     /// Recovers what the disk holds. All that it then reports is durable.
     pub async fn open(host: Host, settings: Settings) -> io::Result<Self> {
-        let recovered = recovery::recover(&host).await?;
-        let shared = Arc::new(Shared::new(host.clone(), settings, recovered));
-        let rotation = upkeep::Rotation::start(shared.clone()).await?;
-        let tasks = [
-            host.spawn(writer::run(shared.clone())),
-            host.spawn(rotation.run()),
-            host.spawn(upkeep::relocate(shared.clone())),
-            host.spawn(upkeep::remove_surplus(shared.clone())),
-            host.spawn(upkeep::scrub(shared.clone())),
-        ];
-        Ok(Self { shared, _tasks: tasks.into() })
+        let (shared, preparer) = recover(host, settings).await?;
+        let _writer = Arc::new(shared.host.spawn(writer::run(shared.clone())));
+        Ok(Self { upkeep: Arc::new(upkeep::start(&shared, preparer).into()), shared, _writer })
+    }
+
+    /// After a failure, forgets all that it knew and recovers what the disk holds, as `open` does.
+    /// Every earlier write has had its answer by the time that `before_resuming` is called.
+    pub async fn reopen(&self, before_resuming: impl FnOnce()) -> io::Result<()> {
+        let shared = &self.shared;
+        assert!(self.has_failed(), "only failed storage leaves its files alone");
+        self.upkeep.lock().clear();
+        shared.until_files_rest().await;
+        let (recovered, preparer) = recover(shared.host.clone(), shared.settings.clone()).await?;
+        while self.queued_bytes() > 0 {
+            shared.host.sleep(REFUSAL_CHECK).await;
+        }
+        shared.adopt(&recovered);
+        before_resuming();
+        shared.failure.send_replace(None);
+        *self.upkeep.lock() = upkeep::start(shared, preparer);
+        shared.host.mark("storage.reopened");
+        Ok(())
     }
 
     /// Changes when the disk is found empty, or has lost something and cannot tell what.
     pub fn disk_id(&self) -> DiskId {
-        self.shared.disk_id
+        *self.shared.disk_id.lock()
     }
 
     /// Queues `write` without waiting, so callers must shed load by [`Self::queued_bytes`].
@@ -161,4 +177,16 @@ impl Storage {
         let failure = self.failure().wait_for(Option::is_some).await.map(|it| it.clone());
         failure.ok().flatten().expect("`self` keeps the sender, and it holds a failure")
     }
+
+    pub async fn until_working(&self) {
+        let _ = self.failure().wait_for(Option::is_none).await;
+    }
+}
+
+/// Reads the disk, and makes what was decided about it durable.
+async fn recover(host: Host, settings: Settings) -> io::Result<(Arc<Shared>, upkeep::Preparer)> {
+    let recovered = recovery::recover(&host).await?;
+    let shared = Arc::new(Shared::new(host, settings, recovered));
+    let preparer = upkeep::Rotation::first_turn(shared.clone()).await?;
+    Ok((shared, preparer))
 }

@@ -1,6 +1,7 @@
 //! What the handle and the tasks have in common.
 
 use std::io;
+use std::mem::take;
 
 use parking_lot::Mutex;
 use stratum_host::{Counter, Gauge, Histogram, Host};
@@ -14,7 +15,7 @@ use super::{Failed, Settings};
 pub struct Shared {
     pub host: Host,
     pub settings: Settings,
-    pub disk_id: DiskId,
+    pub disk_id: Mutex<DiskId>,
     /// Never held across I/O or a callback.
     pub state: Mutex<State>,
     pub wake_writer: Notify,
@@ -24,6 +25,8 @@ pub struct Shared {
     pub damage: watch::Sender<u64>,
     pub failure: watch::Sender<Option<Failed>>,
     pub metrics: Metrics,
+    /// Has a receiver for each change to the files that is under way.
+    changing: watch::Sender<()>,
 }
 
 pub struct Metrics {
@@ -47,7 +50,7 @@ impl Shared {
         Self {
             host,
             settings,
-            disk_id: recovered.disk_id,
+            disk_id: Mutex::new(recovered.disk_id),
             state: Mutex::new(recovered.state),
             wake_writer: Notify::new(),
             wake_rotation: Notify::new(),
@@ -56,14 +59,32 @@ impl Shared {
             damage: watch::Sender::new(0),
             failure: watch::Sender::new(None),
             metrics,
+            changing: watch::Sender::new(()),
         }
+    }
+
+    /// Wraps blocking `work` that changes the files. It outlives a task that is stopped.
+    pub fn counted<T, W: FnOnce() -> T>(&self, work: W) -> impl FnOnce() -> T + use<T, W> {
+        let under_way = self.changing.subscribe();
+        move || (work(), drop(under_way)).0
+    }
+
+    pub async fn until_files_rest(&self) {
+        self.changing.closed().await;
+    }
+
+    /// Takes what another has recovered, in place of all that this one knew of the disk.
+    pub fn adopt(&self, recovered: &Self) {
+        let (state, fresh) = (&mut *self.state.lock(), take(&mut *recovered.state.lock()));
+        *state = State { queue: take(&mut state.queue), ..fresh };
+        *self.disk_id.lock() = *recovered.disk_id.lock();
     }
 
     pub fn check_health(&self) -> Result<(), Failed> {
         self.failure.borrow().clone().map_or(Ok(()), Err)
     }
 
-    /// Stops acknowledging for good: a sync that succeeds after one has failed proves nothing.
+    /// Stops acknowledging: a sync that succeeds after one has failed proves nothing.
     pub fn fail(&self, error: io::Error) -> Failed {
         self.check_health().err().unwrap_or_else(|| {
             let failed = Failed::from(error);

@@ -64,7 +64,8 @@ fn start_commit<'a>(
     writes: &[Queued],
 ) -> impl Future<Output = Result<Synced, Failed>> + use<'a> {
     let started = shared.host.now();
-    let syncing = shared.check_health().map(|()| shared.host.unblock(plan_commit(shared, writes)));
+    let start = |()| shared.host.unblock_timed(shared.counted(plan_commit(shared, writes)));
+    let syncing = shared.check_health().map(start);
     async move {
         let synced = syncing?.await.map_err(|error| shared.fail(error))?;
         shared.metrics.commit_seconds.observe((shared.host.now() - started).as_secs_f64());

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::select_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_host::Instant;
+use stratum_host::{DiskPace, Instant};
 use stratum_types::NodeId;
 
 use super::report::{Probe, Report};
@@ -113,11 +113,14 @@ impl Member {
     }
 
     /// The report of whoever this member voted for with `ballot`, if that one leads or may yet.
+    /// One whose disk hangs does not count, unless this member's is hardly better.
     pub(super) async fn probe_leader(&self, ballot: Ballot, limit: Duration) -> Option<Report> {
         if ballot.node_id.is_nobody() {
             return None;
         }
         let report = self.call(ballot.node_id, Probe, limit).await?;
-        ((report.is_leading || report.is_standing) && report.ballot >= ballot).then_some(report)
+        let leads = (report.is_leading || report.is_standing) && report.ballot >= ballot;
+        let has_failed = report.is_disk_hung && self.host().disk_pace() == DiskPace::Prompt;
+        (leads && !has_failed).then_some(report)
     }
 }

@@ -66,7 +66,7 @@ pub enum Standing {
         is_current: bool,
     },
     Leading,
-    /// It takes no part until the node restarts.
+    /// It takes no part, and awaits this.
     Failed(String),
 }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use openraft::ServerState;
 use serde::{Deserialize, Serialize};
+use stratum_host::DiskPace;
 use stratum_types::NodeId;
 
 use super::{Member, Standing};
@@ -29,6 +30,7 @@ pub struct Report {
     pub is_standing: bool,
     /// The leader that it is in touch with.
     pub follows: Option<NodeId>,
+    pub is_disk_hung: bool,
 }
 
 impl Member {
@@ -40,6 +42,7 @@ impl Member {
             _ => None,
         };
         let awaits_votes = self.candidacy.awaits_votes(self.host().now());
+        let is_disk_hung = self.host().disk_pace() == DiskPace::Hung;
         let reporting = self.raft.with_raft_state(move |state| Report {
             id,
             ballot: state.vote_ref().leader_id,
@@ -49,6 +52,7 @@ impl Member {
             is_leading: state.server_state == ServerState::Leader,
             is_standing: state.server_state == ServerState::Candidate && awaits_votes,
             follows,
+            is_disk_hung,
         });
         reporting.await.ok()
     }

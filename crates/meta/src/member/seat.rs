@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use stratum_host::Task;
 use stratum_net::{Handler, Peers, Responder};
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 use super::gate::{Admission, Gate};
 use super::seating::{Enlist, Enquire, Found, Occupancy, Reseat, first_log};
@@ -40,6 +40,7 @@ pub struct Seat {
     member: Mutex<Option<Arc<Member>>>,
     running: Mutex<Option<Task>>,
     room: Arc<Semaphore>,
+    disk_failed: Notify,
 }
 
 impl Seat {
@@ -47,11 +48,11 @@ impl Seat {
         peers: Peers,
         settings: Settings,
         directory: Directory,
+        standing: watch::Sender<Standing>,
     ) -> io::Result<Arc<Self>> {
         let contents = load(&peers).await?;
         let fresh = MemberId::new(peers.me(), peers.host().random());
         let feed = Arc::new(Feed::new(directory.clone()));
-        let standing = watch::Sender::new(Standing::Outside);
         let seat = Arc::new(Self {
             node: Shared { peers, settings, directory, feed, standing },
             fresh,
@@ -59,10 +60,13 @@ impl Seat {
             member: Mutex::default(),
             running: Mutex::default(),
             room: Arc::new(Semaphore::new(OPERATIONS_MAX)),
+            disk_failed: Notify::new(),
         });
         if let Some(contents) = contents {
             seat.node.stand(Standing::Polling { awaited: Default::default() });
             seat.take(contents, Admission::None);
+        } else {
+            seat.node.stand(Standing::Outside);
         }
         Ok(seat)
     }
@@ -71,6 +75,11 @@ impl Seat {
     pub fn close(&self) {
         self.running.lock().take();
         self.member.lock().take();
+    }
+
+    /// Waits until a write has failed and the member has stopped. Only a new seat can go on then.
+    pub async fn until_disk_failed(&self) {
+        self.disk_failed.notified().await;
     }
 
     pub fn standing(&self) -> watch::Receiver<Standing> {
@@ -166,18 +175,27 @@ impl Seat {
         reseatings: mpsc::Receiver<Reseating>,
     ) {
         let host = self.node.peers.host();
-        let why = tokio::select! {
+        let (why, is_disk) = tokio::select! {
             biased;
-            error = storage.clone().write(host.clone()) => format!("writing meta/log: {error}"),
-            Err(why) = self.serve(&storage, admission, reseatings) => why,
+            error = storage.clone().write(host.clone()) => {
+                (format!("a disk that works, after a failure in writing meta/log: {error}"), true)
+            }
+            Err(why) = self.serve(&storage, admission, reseatings) => {
+                (format!("a restart, after a failure in {why}"), false)
+            }
         };
-        tracing::error!("this MetaStore member is out until the node restarts: {why}");
+        tracing::error!("this MetaStore member is out, and awaits {why}");
         host.mark("meta.member_failed");
         self.node.stand(Standing::Failed(why));
-        let Some(member) = self.member.lock().take() else { return };
-        // Followers must hear of it: this node still answers their pings.
-        member.nudge_all();
-        let _ = member.raft.shutdown().await;
+        let member = self.member.lock().take();
+        if let Some(member) = member {
+            // Followers must hear of it: this node still answers their pings.
+            member.nudge_all();
+            let _ = member.raft.shutdown().await;
+        }
+        if is_disk {
+            self.disk_failed.notify_one();
+        }
     }
 
     /// Runs a member, and another after each rebuilding, until one fails.

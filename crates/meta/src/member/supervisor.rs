@@ -50,11 +50,23 @@ impl Member {
             followers = led;
             tokio::select! {
                 biased;
+                () = self.host().until_disk_hangs() => self.sit_out_hang(now.is_leader).await,
                 () = self.until_changed(&now) => {}
                 () = self.check_leader.notified() => {}
                 () = self.act(&now, &mut elections) => {}
             }
         }
+    }
+
+    /// Sends clients and watches elsewhere. A leader cannot step aside, which takes a write, so it
+    /// has its followers look again: they replace it if a majority of them have prompt disks.
+    async fn sit_out_hang(&self, is_leader: bool) {
+        self.host().mark("meta.disk_hung");
+        self.node.stand(Standing::Leaderless);
+        if is_leader {
+            self.nudge_all();
+        }
+        self.host().while_disk_hangs().await;
     }
 
     pub(super) fn answer_nudge(&self, nudge: Nudge) -> Option<()> {

@@ -28,14 +28,16 @@ struct State {
     unwritten: Vec<Change>,
     /// The next write replaces the file, in place of adding `unwritten` to it.
     rewrite: bool,
-    waiters: Vec<Waiter>,
+    /// `None` once the disk has failed.
+    waiters: Option<Vec<Waiter>>,
 }
 
 impl Storage {
     /// The first write replaces the file. That drops a torn tail, and makes durable whatever the
     /// last process left in the page cache.
     pub fn new(contents: Contents) -> Self {
-        let state = State { contents, unwritten: Vec::new(), rewrite: true, waiters: Vec::new() };
+        let waiters = Some(Vec::new());
+        let state = State { contents, unwritten: Vec::new(), rewrite: true, waiters };
         Self { state: Arc::new(Mutex::new(state)), awaited: Arc::default() }
     }
 
@@ -66,9 +68,11 @@ impl Storage {
         self.flush().await
     }
 
-    /// Calls `waiter` once every change so far is durable, which after a failure is never.
+    /// Calls `waiter` once every change so far is durable. After a failure it is dropped instead.
     pub fn when_durable(&self, waiter: impl FnOnce(io::Result<()>) + Send + 'static) {
-        self.state.lock().waiters.push(Box::new(waiter));
+        if let Some(waiters) = &mut self.state.lock().waiters {
+            waiters.push(Box::new(waiter));
+        }
         self.awaited.notify_one();
     }
 
@@ -79,7 +83,7 @@ impl Storage {
     }
 
     /// Writes whatever is awaited, with one sync a batch, until the disk fails. After that nothing
-    /// is known about the file, so there is no second try.
+    /// is known about the file, so it must be [loaded](load) again.
     pub async fn write(self, host: Host) -> io::Error {
         let mut file = LogFile::new(host.disk(), host.random());
         loop {
@@ -87,17 +91,20 @@ impl Storage {
             let (whole, changes, waiters) = {
                 let state = &mut *self.state.lock();
                 let whole = std::mem::take(&mut state.rewrite).then(|| state.contents.clone());
-                (whole, std::mem::take(&mut state.unwritten), std::mem::take(&mut state.waiters))
+                (whole, std::mem::take(&mut state.unwritten), state.waiters.replace(Vec::new()))
             };
-            let writing = host.unblock(move || match whole {
+            let writing = host.unblock_timed(move || match whole {
                 Some(contents) => file.replace(&contents),
                 None => file.append(&changes),
             });
             file = match writing.await {
                 Ok(file) => file,
-                Err(error) => return error,
+                Err(error) => {
+                    let _dropped_unlocked = self.state.lock().waiters.take();
+                    return error;
+                }
             };
-            waiters.into_iter().for_each(|waiter| waiter(Ok(())));
+            waiters.into_iter().flatten().for_each(|waiter| waiter(Ok(())));
         }
     }
 }

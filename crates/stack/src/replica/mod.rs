@@ -15,6 +15,7 @@ mod recovery;
 mod round_size;
 mod salvage;
 mod shared;
+mod step_down;
 mod sweep;
 mod switches;
 
@@ -105,6 +106,7 @@ impl Replica {
     /// Says why a write would be refused just now, if it would.
     pub fn check_writable(&self) -> Result<(), Failure> {
         self.shared.condition.borrow().check()?;
+        self.shared.check_in_service()?;
         self.shared.log.check()
     }
 

@@ -27,7 +27,11 @@ impl Replica {
             };
             if let Err(fault) = self.recover(stop).await {
                 tracing::error!(shard = %self.shared.shard, "the replica has stopped: {fault}");
-                return self.shared.stop(Condition::Halted(fault.to_string()));
+                self.shared.stop(Condition::Halted(fault.to_string()));
+                if let Fault::Disk(_) = fault {
+                    self.shared.disk_failed.notify_one();
+                }
+                return;
             }
             let replica = self.clone();
             loaded = self.shared.peers.host().unblock(move || replica.reload()).await;
@@ -37,10 +41,16 @@ impl Replica {
         }
     }
 
+    /// Waits until this replica has halted for a [`Fault::Disk`]. What its store holds is unknown
+    /// then, so the way on is to drop both, and to open the store again as a restart would.
+    pub async fn until_disk_failed(&self) {
+        self.shared.disk_failed.notified().await;
+    }
+
     async fn recover(&self, stop: Stop) -> Result<(), Fault> {
         let (host, store) = (self.shared.peers.host(), self.shared.store.clone());
         let why = match stop {
-            Stop::Fault(fatal @ Fault::Fatal(_)) => return Err(fatal),
+            Stop::Fault(fatal @ (Fault::Fatal(_) | Fault::Disk(_))) => return Err(fatal),
             Stop::Trimmed => "the log was trimmed past it".to_owned(),
             Stop::Fault(Fault::Damaged(why)) => {
                 tracing::error!(shard = %self.shared.shard, "the replica must rebuild: {why}");

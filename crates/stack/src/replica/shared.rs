@@ -64,6 +64,8 @@ pub(crate) struct Shared {
     pub pins: Mutex<Vec<Position>>,
     pub is_leaving: AtomicBool,
     pub left: Notify,
+    pub is_stepped_down: AtomicBool,
+    pub disk_failed: Notify,
     /// A fault found outside the player, until the player has stopped for it.
     fault: Mutex<Option<Fault>>,
     reported: Notify,
@@ -87,6 +89,8 @@ impl Shared {
             pins: Mutex::default(),
             is_leaving: AtomicBool::new(false),
             left: Notify::new(),
+            is_stepped_down: AtomicBool::new(false),
+            disk_failed: Notify::new(),
             fault: Mutex::default(),
             reported: Notify::new(),
             replacing_store: Default::default(),
@@ -95,11 +99,13 @@ impl Shared {
     }
 
     pub fn view(&self) -> Result<View, Failure> {
+        self.check_in_service()?;
         self.condition.borrow().view().cloned()
     }
 
     /// The view is held still meanwhile, so that it is the very one that is vouched for.
     pub fn view_if(&self, vouches: impl FnOnce() -> bool) -> Option<View> {
+        self.check_in_service().ok()?;
         self.condition.borrow().view().ok().filter(|_| vouches()).cloned()
     }
 

@@ -3,6 +3,7 @@
 //! A store may forget whatever was not flushed, so this loses nothing that the store below would
 //! have kept. A hot key, however often it is written, reaches that store once a batch.
 
+mod below;
 mod buffer;
 mod handover;
 mod snapshot;
@@ -15,6 +16,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use stratum_host::Host;
 
+use self::below::{DroppedAside, KnownSize};
 use self::buffer::{Buffer, Serial};
 use self::handover::Handover;
 use self::snapshot::{SharedBuffer, Strata};
@@ -26,7 +28,8 @@ pub struct Buffered(Arc<Inner>);
 
 struct Inner {
     host: Host,
-    below: Arc<dyn Store>,
+    below: DroppedAside<Arc<dyn Store>>,
+    below_size: Arc<KnownSize>,
     buffer_bytes_max: usize,
     state: Mutex<State>,
     /// Held while the store below is changed. It is taken before `state`.
@@ -45,9 +48,12 @@ impl Buffered {
     pub fn new(host: Host, below: impl Store + 'static, buffer_bytes_max: usize) -> Self {
         let below: Arc<dyn Store> = Arc::new(below);
         let state = Mutex::new(State::over(&host, below.snapshot()));
+        let below_size = Arc::<KnownSize>::default();
+        below_size.measure(&*below);
         Self(Arc::new(Inner {
+            below: DroppedAside::new(&host, below),
+            below_size,
             host,
-            below,
             buffer_bytes_max,
             state,
             writing_below: Mutex::new(()),
@@ -72,7 +78,8 @@ impl Buffered {
             (Unbounded, Unbounded),
             Direction::Forward,
         ))?;
-        let below = self.0.below.snapshot();
+        let below = Arc::new(DroppedAside::new(&self.0.host, self.0.below.snapshot()));
+        self.measure_below();
         let now = &mut self.0.state.lock().now;
         (now.draining, now.below) = (None, below);
         Ok(())
@@ -95,7 +102,13 @@ impl Buffered {
         self.forget_handover();
         replace()?;
         *self.0.state.lock() = State::over(&self.0.host, self.0.below.snapshot());
+        self.measure_below();
         Ok(())
+    }
+
+    /// *Slow.*
+    fn measure_below(&self) {
+        self.0.below_size.measure(&**self.0.below);
     }
 
     fn strata(&self) -> Arc<Strata> {
@@ -109,6 +122,7 @@ impl Buffered {
 impl State {
     fn over(host: &Host, below: Arc<dyn Snapshot>) -> Self {
         let filling = SharedBuffer::new(host, Buffer::default());
+        let below = Arc::new(DroppedAside::new(host, below));
         let now = Strata { serial: Serial::default(), filling, draining: None, below };
         Self { now, readers: VecDeque::new(), handover: None }
     }
@@ -184,11 +198,11 @@ impl Store for Buffered {
     fn size(&self) -> u64 {
         let now = self.0.state.lock().now.clone();
         let buffered: usize = now.buffers().map(|shared| shared.buffer.read().bytes()).sum();
-        self.0.below.size() + buffered as u64
+        self.0.below_size.get(&self.0.host, &self.0.below) + buffered as u64
     }
 
     fn reclaim(&self) -> Result<(), StoreError> {
-        self.drain_all().and_then(|()| self.0.below.reclaim())
+        self.drain_all().and_then(|()| self.0.below.reclaim()).inspect(|()| self.measure_below())
     }
 
     fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use stratum_host::Host;
 
+use super::below::DroppedAside;
 use super::buffer::{Buffer, Serial};
 use crate::{Direction, Lookup, Rows, Snapshot, StoreError, merge};
 
@@ -69,7 +70,7 @@ pub(super) struct Strata {
     pub filling: Arc<SharedBuffer>,
     pub draining: Option<Arc<SharedBuffer>>,
     /// The store below, as it was before `draining` was written to it.
-    pub below: Arc<dyn Snapshot>,
+    pub below: Arc<DroppedAside<Arc<dyn Snapshot>>>,
 }
 
 impl Strata {

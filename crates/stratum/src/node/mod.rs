@@ -10,12 +10,14 @@ pub mod findings;
 pub mod grants;
 pub mod http;
 pub(crate) mod huge_pages;
+mod log_writer;
 pub mod members;
 mod needs;
 pub mod network;
 mod stores;
 mod tree;
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -32,6 +34,7 @@ use tracing_subscriber::EnvFilter;
 use self::config::{Config, LogFormat, Port};
 pub use self::doors::listen;
 pub use self::extension::{Extension, serve_http_door};
+use self::log_writer::LogWriter;
 use self::stores::RocksStores;
 
 #[derive(clap::Args)]
@@ -49,7 +52,7 @@ impl Args {
         huge_pages::forgo();
         let config = Config::read(&self.config)?;
         let format = config.tuning.log_format;
-        prepare_process(format);
+        let mut log = prepare_process(format)?;
         // One thread runs every protocol, so that a round of messages is never handed from core
         // to core.
         let runtime = real::event_loop()?;
@@ -60,21 +63,24 @@ impl Args {
         std::mem::forget(runtime);
         if let Err(error) = &served {
             match format {
-                LogFormat::Text => eprintln!("stratum: {error:#}"),
+                LogFormat::Text => log.write_all(format!("stratum: {error:#}\n").as_bytes())?,
                 LogFormat::Json => tracing::error!("{error:#}"),
             }
         }
+        log.finish();
         signal_hook::low_level::exit(served.is_err().into())
     }
 }
 
-fn prepare_process(format: LogFormat) {
+fn prepare_process(format: LogFormat) -> std::io::Result<LogWriter> {
+    let log = LogWriter::start(std::io::stderr())?;
+    let (writer, last_words) = (log.clone(), log.clone());
     let filter = EnvFilter::try_from_default_env()
         .unwrap_or_else(|_| "info,openraft=off,object_store=off".into());
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(false)
-        .with_writer(std::io::stderr);
+        .with_writer(move || writer.clone());
     match format {
         LogFormat::Text => logger.init(),
         LogFormat::Json => logger.json().flatten_event(true).init(),
@@ -83,6 +89,7 @@ fn prepare_process(format: LogFormat) {
     // A node that has lost a task may look alive and be wrong. Its peers cope with a dead one.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        last_words.finish();
         report(panic);
         std::process::abort();
     }));
@@ -91,6 +98,7 @@ fn prepare_process(format: LogFormat) {
     let _ = signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default());
 
     allow_all_open_files();
+    Ok(log)
 }
 
 /// Raises this process's limit as far as it is allowed to.

@@ -28,6 +28,7 @@ pub(super) struct Drive {
     pub latency: Range<Duration>,
     pub full: bool,
     pub sync_failing: bool,
+    pub hung: bool,
     /// How many more changes succeed before this crash.
     pub crash_ahead: Option<(u32, Crash)>,
 }
@@ -39,6 +40,7 @@ impl Default for Drive {
             latency: Duration::from_micros(100)..Duration::from_millis(2),
             full: false,
             sync_failing: false,
+            hung: false,
             crash_ahead: None,
         }
     }
@@ -53,7 +55,9 @@ impl Process {
         if !world.is_alive(self.id) {
             return Err(io::Error::other("the simulated process has crashed"));
         }
-        call(&mut world.machines[self.id.machine].drive, &mut world.random)
+        let drive = &mut world.machines[self.id.machine].drive;
+        assert!(!drive.hung, "NoTaskBlocks: a task used a hung disk outside `Host::unblock`");
+        call(drive, &mut world.random)
     }
 
     fn change_drive<T>(
@@ -178,9 +182,9 @@ impl File for OpenFile {
 
 impl Drop for OpenFile {
     fn drop(&mut self) {
-        let _crashed = self.process.use_drive(|drive, _| {
-            drive.files.close(self.id);
-            Ok(())
-        });
+        let (world, process) = (&mut *self.process.world.lock(), self.process.id);
+        if world.is_alive(process) {
+            world.machines[process.machine].drive.files.close(self.id);
+        }
     }
 }

@@ -7,7 +7,19 @@ mod rotation;
 mod scrub;
 mod walk;
 
-pub use relocation::relocate;
-pub use removal::remove_surplus;
+use std::sync::Arc;
+
+pub use preparation::Preparer;
 pub use rotation::Rotation;
-pub use scrub::scrub;
+use stratum_host::Task;
+
+use super::shared::Shared;
+
+pub fn start(shared: &Arc<Shared>, preparer: Preparer) -> Vec<Task> {
+    vec![
+        shared.host.spawn(Rotation::new(shared.clone(), preparer).run()),
+        shared.host.spawn(relocation::relocate(shared.clone())),
+        shared.host.spawn(removal::remove_surplus(shared.clone())),
+        shared.host.spawn(scrub::scrub(shared.clone())),
+    ]
+}

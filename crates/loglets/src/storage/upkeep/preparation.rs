@@ -59,7 +59,7 @@ impl Preparer {
         let zeroed_bytes = if zeroed { size } else { 0 };
         let disk = host.disk();
         let (handle, had_bytes) =
-            host.unblock(move || make(&*disk, number, spare, zeroed_bytes)).await?;
+            host.unblock(shared.counted(move || make(&*disk, number, spare, zeroed_bytes))).await?;
         let capacity = had_bytes.min(settings.file_bytes_max).max(size);
         let listed = Listed::unused(Salt(host.random()));
         Ok(Some((number, LogFile { handle, listed, capacity })))

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_host::{Host, Instant};
+use stratum_host::Instant;
 
 use crate::storage::format::FileNumber;
 use crate::storage::shared::Shared;
@@ -21,7 +21,7 @@ pub async fn remove_surplus(shared: Arc<Shared>) {
     loop {
         match take_expired(&shared) {
             Ok(number) => {
-                if let Err(error) = remove_gently(&shared.host, number).await {
+                if let Err(error) = remove_gently(&shared, number).await {
                     shared.fail(error);
                     return;
                 }
@@ -48,17 +48,18 @@ fn take_expired(shared: &Shared) -> Result<FileNumber, Option<Instant>> {
     Ok(number)
 }
 
-async fn remove_gently(host: &Host, number: FileNumber) -> io::Result<()> {
+async fn remove_gently(shared: &Shared, number: FileNumber) -> io::Result<()> {
+    let host = &shared.host;
     host.mark("storage.file_removed");
     loop {
         let disk = host.disk();
-        let step = host.unblock(move || {
+        let step = host.unblock(shared.counted(move || {
             let file = disk.open(&number.path())?;
             match file.size()?.checked_sub(STEP_BYTES) {
                 Some(rest) => file.truncate(rest).map(|()| false),
                 None => disk.remove(&number.path()).map(|()| true),
             }
-        });
+        }));
         let is_gone = step.await?;
         host.sleep(STEP_PAUSE).await;
         if is_gone {

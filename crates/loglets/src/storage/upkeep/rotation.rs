@@ -19,12 +19,15 @@ pub struct Rotation {
 }
 
 impl Rotation {
+    pub fn new(shared: Arc<Shared>, preparer: Preparer) -> Self {
+        Self { saved_at: shared.host.now(), shared, preparer }
+    }
+
     /// Gives the writer its first file, and makes what recovery decided durable.
-    pub async fn start(shared: Arc<Shared>) -> io::Result<Self> {
-        let now = shared.host.now();
-        let mut rotation = Self { shared, preparer: Preparer::new(now), saved_at: now };
-        rotation.turn().await?;
-        Ok(rotation)
+    pub async fn first_turn(shared: Arc<Shared>) -> io::Result<Preparer> {
+        let preparer = Preparer::new(shared.host.now());
+        let mut rotation = Self::new(shared, preparer);
+        rotation.turn().await.map(|()| rotation.preparer)
     }
 
     pub async fn run(mut self) {
@@ -66,7 +69,7 @@ impl Rotation {
         let (mut manifest, retired) = self.retire_emptied();
         manifest.files.extend(prepared.iter().map(|(number, file)| (*number, file.listed)));
         let disk = self.shared.host.disk();
-        self.shared.host.unblock(move || manifest.save(&*disk)).await?;
+        self.shared.host.unblock(self.shared.counted(move || manifest.save(&*disk))).await?;
         self.saved_at = self.shared.host.now();
 
         let state = &mut *self.shared.state.lock();
@@ -93,7 +96,8 @@ impl Rotation {
         let retired = emptied.map(|number| (number, state.files.remove(number).bytes())).collect();
         state.manifest_is_behind = false;
         let files = state.files.iter().map(|(number, file)| (number, file.listed)).collect();
-        (Manifest { disk_id: self.shared.disk_id, files, ledger: state.ledger.clone() }, retired)
+        let disk_id = *self.shared.disk_id.lock();
+        (Manifest { disk_id, files, ledger: state.ledger.clone() }, retired)
     }
 }
 

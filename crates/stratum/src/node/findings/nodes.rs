@@ -28,7 +28,7 @@ pub(super) fn of(Overview { nodes, .. }: &Overview) -> Vec<Finding> {
     let has_failed: Test = |it| it.disk.failure.is_some();
     let why = those(has_failed)
         .filter_map(|it| Some(format!("{}: {}", it.member.id, it.disk.failure.as_ref()?)));
-    let advice = "Make room on the disk, or replace it, and restart the node.";
+    let advice = "Make room on the disk, or mend it. The node then resumes by itself.";
     let failed = Warning.about(
         "nodes",
         &ids(has_failed),

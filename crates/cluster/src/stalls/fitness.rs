@@ -1,0 +1,92 @@
+//! What a stalled node asks its peers. Nothing is sent while all is well.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use stratum_host::DiskPace;
+use stratum_net::{Handler, Message, Request};
+use stratum_types::{LogId, NodeId};
+
+use super::TICKS_TO_DOUBT;
+use crate::Node;
+
+const ANSWER_WAIT: Duration = Duration::from_millis(500);
+/// A replica that has stepped down says so at each tick, and is passed over for this long after.
+const PASSED_OVER_FOR: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+struct AskFitness {
+    /// `None` for the MetaStore.
+    shard: Option<LogId>,
+    /// The sender has stepped down from that shard.
+    has_stepped_down: bool,
+}
+
+impl Message for AskFitness {
+    const NAME: &'static str = "cluster.fitness";
+    const IS_ROUTINE: bool = true;
+}
+
+impl Request for AskFitness {
+    type Reply = Fitness;
+}
+
+/// How well a node could lead one shard, from worst to best.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Fitness {
+    /// Its disk is slow or has failed, or it is stopping.
+    Unfit,
+    /// It can store the log, but has no replica that makes progress.
+    LogOnly,
+    /// Its replica of this shard makes progress, and one of another does not.
+    FailedElsewhere,
+    Fit,
+}
+
+impl Node {
+    /// The answers of those of `nodes` that give one, other than this node.
+    pub(super) async fn ask_fitness(
+        &self,
+        nodes: &[NodeId],
+        shard: Option<LogId>,
+    ) -> BTreeMap<NodeId, Fitness> {
+        let has_stepped_down = shard.is_some_and(|shard| self.has_stepped_down(shard, self.id()));
+        let request = AskFitness { shard, has_stepped_down };
+        let ask = async |&node: &NodeId| {
+            Some((node, self.peers().call(node, &request, ANSWER_WAIT).await.ok()?))
+        };
+        let is_asked = |&&node: &&NodeId| node != self.id() && !self.peers().health(node).is_down();
+        join_all(nodes.iter().filter(is_asked).map(ask)).await.into_iter().flatten().collect()
+    }
+
+    pub(crate) fn serve_fitness(&self) -> Handler {
+        let node = self.clone();
+        self.peers().serve(move |asker, AskFitness { shard, has_stepped_down }, responder| {
+            if let Some(shard) = shard.filter(|_| has_stepped_down) {
+                let until = node.host().now() + PASSED_OVER_FOR;
+                node.stalls().lock().passed_over.insert((shard, asker), until);
+            }
+            responder.reply(&node.fitness(shard));
+        })
+    }
+
+    fn fitness(&self, shard: Option<LogId>) -> Fitness {
+        let is_prompt = self.host().disk_pace() == DiskPace::Prompt;
+        let makes_progress = |shard| {
+            let plays =
+                self.replica(shard).is_some_and(|it| it.condition().borrow().view().is_ok());
+            plays && self.stalls().lock().ticks(shard) < TICKS_TO_DOUBT
+        };
+        if !is_prompt || self.storage().has_failed() || self.is_leaving() {
+            Fitness::Unfit
+        } else if shard.is_some_and(|shard| self.runs_stack(shard) && !makes_progress(shard)) {
+            Fitness::LogOnly
+        } else if self.stalls().lock().has_failed {
+            Fitness::FailedElsewhere
+        } else {
+            Fitness::Fit
+        }
+    }
+}

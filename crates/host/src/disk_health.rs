@@ -1,0 +1,134 @@
+//! Noticing that the disk hangs, and that one which refused writes takes them again.
+//!
+//! A hang is found by timing the writes that the node makes anyway, so an idle node does no I/O.
+
+use std::io;
+use std::path::Path;
+use std::time::Duration;
+
+use tokio::sync::{Mutex, watch};
+
+use crate::{Disk, Host, Instant};
+
+/// A small write that has taken this long is taken to hang.
+const HUNG_AFTER: Duration = Duration::from_secs(3);
+/// Well below that, so that disks which are equally bad never look prompt to each other.
+const SLOW_AFTER: Duration = Duration::from_secs(1);
+/// How long a slow write is remembered, which bridges the gaps between such writes.
+const SLOW_MEMORY: Duration = Duration::from_secs(5);
+
+const PROBE_PATH: &str = "probe";
+const PROBE_BYTES: usize = 2 << 20;
+const PROBE_PAUSE: Duration = Duration::from_millis(500);
+/// A disk that fails again soon after each recovery is left alone for longer, up to this.
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(8);
+const RELAPSE_WITHIN: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskPace {
+    Prompt,
+    /// It is no reason to give up any work, and none to be given more.
+    Slow,
+    Hung,
+}
+
+#[derive(Default)]
+pub(crate) struct DiskHealth {
+    writes: watch::Sender<Writes>,
+    /// Probes take turns, so that they never need more room than one does.
+    probing: Mutex<()>,
+}
+
+#[derive(Default)]
+struct Writes {
+    /// When each unfinished one began, oldest first.
+    unfinished: Vec<Instant>,
+    slow_until: Instant,
+}
+
+impl Host {
+    /// [`unblock`](Self::unblock), for a write and sync that a working disk does in milliseconds.
+    /// These are what [`disk_pace`](Self::disk_pace) goes by.
+    pub fn unblock_timed<T, W>(&self, write: W) -> impl Future<Output = T> + Send + use<T, W>
+    where
+        T: Send + 'static,
+        W: FnOnce() -> T + Send + 'static,
+    {
+        let (host, began) = (self.clone(), self.now());
+        self.disk_health.writes.send_modify(|writes| writes.unfinished.push(began));
+        self.unblock(move || {
+            let (outcome, now) = (write(), host.now());
+            host.disk_health.writes.send_modify(|Writes { unfinished, slow_until }| {
+                unfinished.remove(unfinished.iter().position(|it| *it == began).expect("it began"));
+                if now - began >= SLOW_AFTER {
+                    *slow_until = now + SLOW_MEMORY;
+                }
+            });
+            outcome
+        })
+    }
+
+    pub fn disk_pace(&self) -> DiskPace {
+        let (now, writes) = (self.now(), self.disk_health.writes.borrow());
+        match writes.unfinished.first().map_or(Duration::ZERO, |&began| now - began) {
+            wait if wait >= HUNG_AFTER => DiskPace::Hung,
+            wait if wait >= SLOW_AFTER || now < writes.slow_until => DiskPace::Slow,
+            _ => DiskPace::Prompt,
+        }
+    }
+
+    pub async fn until_disk_hangs(&self) {
+        let mut writes = self.disk_health.writes.subscribe();
+        while self.disk_pace() != DiskPace::Hung {
+            let oldest = writes.borrow_and_update().unfinished.first().copied();
+            match oldest {
+                Some(began) => self.sleep_until(began + HUNG_AFTER).await,
+                None => _ = writes.changed().await,
+            }
+        }
+    }
+
+    pub async fn while_disk_hangs(&self) {
+        let mut writes = self.disk_health.writes.subscribe();
+        while self.disk_pace() == DiskPace::Hung && writes.changed().await.is_ok() {}
+    }
+}
+
+/// Paces the recoveries of one user of the disk, after its writes have failed.
+#[derive(Default)]
+pub struct DiskRetry {
+    /// When the last wait ended, and the pause that it began with.
+    last: Option<(Instant, Duration)>,
+}
+
+impl DiskRetry {
+    /// Waits until a new file can be written and synced. That says nothing of the file whose write
+    /// failed: read it again, and trust it no more than after a crash.
+    pub async fn until_writable(&mut self, host: &Host) {
+        let relapse = self.last.filter(|(ended, _)| host.now() - *ended < RELAPSE_WITHIN);
+        let pause = relapse.map_or(PROBE_PAUSE, |(_, pause)| RETRY_PAUSE_MAX.min(pause * 2));
+        host.sleep(pause).await;
+        let _alone = host.disk_health.probing.lock().await;
+        loop {
+            let disk = host.disk();
+            if host.unblock(move || probe(&*disk)).await.is_ok() {
+                return self.last = Some((host.now(), pause));
+            }
+            host.sleep(PROBE_PAUSE).await;
+        }
+    }
+}
+
+/// The file has no name while it holds anything, so a crash gives its room back.
+fn probe(disk: &dyn Disk) -> io::Result<()> {
+    let file = disk.create(Path::new(PROBE_PATH))?;
+    disk.remove(Path::new(PROBE_PATH))?;
+    file.write_at(0, &vec![0; PROBE_BYTES])?;
+    file.sync()
+}
+
+/// Whether a write failed for want of room, and not because the disk is broken.
+pub fn is_out_of_room(error: &io::Error) -> bool {
+    use io::ErrorKind::{FileTooLarge, QuotaExceeded, StorageFull};
+    matches!(error.kind(), StorageFull | QuotaExceeded | FileTooLarge)
+}

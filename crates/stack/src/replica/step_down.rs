@@ -1,0 +1,27 @@
+//! A replica that seems to play but gets nowhere, while others could serve its clients.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::{Replica, Shared};
+use crate::{Failure, FailureKind};
+
+impl Replica {
+    /// While stepped down it refuses reads and commands, and its layers get no view. It plays on as
+    /// best it can. Each call with `true` tells those in flight that their outcome is unknown.
+    pub fn set_stepped_down(&self, is_stepped_down: bool) {
+        self.shared.is_stepped_down.store(is_stepped_down, Relaxed);
+        if is_stepped_down {
+            self.shared.inbox.abandon_in_flight();
+        }
+    }
+}
+
+impl Shared {
+    pub(crate) fn check_in_service(&self) -> Result<(), Failure> {
+        if self.is_stepped_down.load(Relaxed) {
+            let why = "this replica is stuck, or its disk hangs; try another node";
+            return Err(FailureKind::Unavailable.because(why));
+        }
+        Ok(())
+    }
+}

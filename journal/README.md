@@ -39,6 +39,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Backup as rows and log](backup.md)
 - [Stopping politely, and formats that can change](stopping-politely.md)
 - [The console, and status in words](console.md)
+- [Failing a node that makes no progress](nodes-that-make-no-progress.md), and [healing after a failed write](healing-after-a-failed-write.md)
 - [Going on after too many disks are lost](going-on-after-lost-disks.md)
 
 **Speed**

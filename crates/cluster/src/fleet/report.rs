@@ -102,6 +102,7 @@ fn report(Hosted { log, replica, load }: Hosted, has_disk_failed: bool) -> Repor
 
 fn playing(replica: &Replica, load: ShardLoad) -> Result<Playing, String> {
     let applied = replica.condition().borrow().view().map_err(|why| why.message)?.position();
+    replica.check_in_service().map_err(|why| why.message)?;
     let off = replica.switches().into_iter().filter(|(_, on)| !on);
     Ok(Playing {
         applied,

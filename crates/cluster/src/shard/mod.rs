@@ -159,7 +159,7 @@ impl Node {
     /// Tries until it can. If the shard has only just left this node, a reader or a transfer may
     /// still hold its store, which cannot be open twice.
     async fn open_store(&self, shard: LogId, complain: impl Fn(String)) -> Arc<dyn Store> {
-        let mut last_error = None;
+        let (mut last_error, began) = (None, self.host().now());
         loop {
             let stores = self.settings().stores.clone();
             let error = match self.host().unblock(move || stores.open(shard)).await {
@@ -167,7 +167,8 @@ impl Node {
                 Err(error) => error,
             };
             self.host().mark("cluster.store_reopened");
-            if last_error.replace(error.clone()).as_ref() != Some(&error) {
+            let has_lasted = self.host().now() - began >= REOPEN_PAUSE;
+            if has_lasted && last_error.replace(error.clone()).as_ref() != Some(&error) {
                 tracing::error!("cannot open the store of {shard} yet: {error}");
                 complain(format!("{error}; if this lasts, mend the disk"));
             }

@@ -40,7 +40,13 @@ impl Donor {
         let donor = self.clone();
         let _lending = self.context.peers().serve(move |receiver, borrow, responder| {
             let lending = donor.clone();
-            let reply = async move { responder.reply(&lending.lend(receiver, borrow).await) };
+            let reply = async move {
+                responder.reply(&tokio::select! {
+                    biased;
+                    () = lending.context.host().until_disk_hangs() => Err("its disk hangs".into()),
+                    lent = lending.lend(receiver, borrow) => lent,
+                });
+            };
             donor.context.host().spawn(reply).detach();
         });
         let donor = self.clone();

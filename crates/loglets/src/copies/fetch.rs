@@ -41,8 +41,16 @@ impl Copies {
         let (host, storage) = (self.host().clone(), self.storage.clone());
         self.peers.serve(move |_, Fetch::<BULK> { loglet, range, bytes_max }, responder| {
             let (storage, bytes_max) = (storage.clone(), bytes_max.min(FETCH_BYTES_MAX));
+            let own = host.clone();
             let reading = async move {
-                responder.reply(&storage.read(loglet, range.start, range.end, bytes_max).await);
+                tokio::select! {
+                    biased;
+                    read = storage.read(loglet, range.start, range.end, bytes_max) => {
+                        responder.reply(&read);
+                    }
+                    // The caller is told at once, and asks another.
+                    () = own.until_disk_hangs() => {}
+                }
             };
             host.spawn(reading).detach();
         })

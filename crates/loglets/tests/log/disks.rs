@@ -174,3 +174,39 @@ fn when_most_disks_have_failed_appends_are_refused() {
         assert_eq!(stuck.now_or_never(), None);
     });
 }
+
+#[test]
+fn servers_whose_disks_work_again_come_back_as_if_restarted() {
+    simulate(&["storage.reopened"], async |cluster| {
+        cluster.found_five().await;
+        let incarnation = || cluster.node(1).peers.identity().incarnation;
+        let before = incarnation();
+        [1, 2].into_iter().for_each(|node| cluster.machine(node).set_sync_failing(true));
+        cluster.append(1, 20).await;
+        [1, 2].into_iter().for_each(|node| cluster.machine(node).set_sync_failing(false));
+        cluster.settle(&FIVE).await;
+        assert!(incarnation().disk == before.disk && incarnation() != before);
+        assert_eq!(cluster.census(1).await, (20, 0));
+
+        [4, 5].into_iter().for_each(|node| cluster.machine(node).lose_power());
+        cluster.append(2, 20).await;
+        cluster.check(&[1, 2, 3]).await;
+    });
+}
+
+#[test]
+fn a_local_log_goes_on_in_a_new_segment_once_its_disk_works_again() {
+    simulate(&["storage.reopened"], async |cluster| {
+        cluster.found(cluster.plan("local", &[1]).await).await;
+        cluster.open(&[1]).await;
+        cluster.append(1, 5).await;
+        cluster.machine(1).set_sync_failing(true);
+        let mending = async {
+            cluster.sim.sleep(ms(2000)).await;
+            cluster.machine(1).set_sync_failing(false);
+        };
+        futures::join!(cluster.append(1, 20), mending);
+        cluster.append(1, 5).await;
+        cluster.check(&[1]).await;
+    });
+}

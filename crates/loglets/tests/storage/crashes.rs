@@ -140,6 +140,29 @@ fn after_a_disk_fault_nothing_is_acknowledged_though_the_disk_recovers() {
 }
 
 #[test]
+fn reopened_storage_shows_and_acknowledges_only_what_is_durable() {
+    with_seeds(&["storage.last_commit_rewritten"], async |mut rig| {
+        for _ in 0..3 {
+            let is_full = rig.sim.chance(0.5);
+            rig.machine.set_disk_full(is_full);
+            rig.machine.set_sync_failing(!is_full);
+            while !rig.storage.has_failed() {
+                rig.churn(10).await;
+            }
+            assert!(rig.storage.reopen(|| panic!("the disk is no better")).await.is_err());
+            rig.machine.set_disk_full(false);
+            rig.machine.set_sync_failing(false);
+            rig.reopen().await;
+            rig.churn(rig.sim.below(20)).await;
+        }
+        rig.drain().await;
+        assert!(rig.outcomes.lock().iter().all(Result::is_ok));
+        rig.machine.lose_power();
+        rig.restart().await;
+    });
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let run = || {
         let sim = Sim::new(5);

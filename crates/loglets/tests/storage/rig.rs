@@ -109,6 +109,18 @@ impl Rig {
     /// it acknowledged, followed by some first part of the rest.
     pub async fn restart_unchecked(&mut self) -> Vec<Model> {
         (self.host, self.storage) = start(&self.machine, &self.settings).await;
+        self.take_stock().await
+    }
+
+    /// As [`restart`](Self::restart), in the same process.
+    pub async fn reopen(&mut self) {
+        let disk_id = self.storage.disk_id();
+        self.storage.reopen(|| {}).await.expect("the disk works again");
+        assert_eq!(self.storage.disk_id(), disk_id, "a failed write is no reason for a new ID");
+        assert!(self.take_stock().await.contains(&self.model), "{:?}", self.model);
+    }
+
+    async fn take_stock(&mut self) -> Vec<Model> {
         let acknowledged = std::mem::take(&mut self.outcomes).lock().iter().flatten().count();
         let mut state = self.at_start.clone();
         let mut possible = Vec::new();

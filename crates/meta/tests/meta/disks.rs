@@ -78,6 +78,43 @@ fn a_failing_disk_takes_its_member_out_and_the_node_carries_on_as_a_client() {
 }
 
 #[test]
+fn members_whose_disks_work_again_come_back_as_if_restarted() {
+    for_seeds(0..10, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [follower, a, b, _] = cluster.others(&[leader]);
+        cluster.machine(leader).set_sync_failing(true);
+        cluster.machine(follower).set_disk_full(true);
+        cluster.put(a, "k", "acknowledged").await.unwrap();
+        cluster.sim.sleep(millis(3_000)).await;
+        cluster.machine(leader).set_sync_failing(false);
+        cluster.machine(follower).set_disk_full(false);
+        cluster.until_caught_up(1..=5).await;
+        assert!(cluster.sim.marked("meta.leader_spared") >= 2, "they skipped the restart rule");
+
+        [a, b].into_iter().for_each(|node| cluster.machine(node).lose_power());
+        cluster.sim.sleep(millis(3_000)).await;
+        assert_eq!(cluster.read(follower, "k").await.unwrap().value, "acknowledged");
+        cluster.put(leader, "k", "on the mended disks").await.unwrap();
+    });
+}
+
+#[test]
+fn a_leader_whose_disk_hangs_is_replaced_and_follows_once_it_thaws() {
+    for_seeds(0..10, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [a, ..] = cluster.others::<4>(&[leader]);
+        cluster.machine(leader).set_disk_hung(true);
+        let _may_wait_for_the_disk = cluster.put(a, "k", "first").await;
+        cluster.until("another leads", || cluster.leader(a) != leader).await;
+        cluster.put(a, "later", "heard").await.unwrap();
+        let watch = cluster.meta(leader).watch("later");
+        cluster.until("its own watches go on", || watch.borrow().value == "heard").await;
+        cluster.machine(leader).set_disk_hung(false);
+        cluster.until_caught_up(1..=5).await;
+    });
+}
+
+#[test]
 fn another_nodes_disk_is_refused() {
     for_seeds(0..1, 2, async |cluster| {
         cluster.found(1).await;

@@ -14,6 +14,11 @@ impl Replica {
             self.shared.inbox.abandon_in_flight();
         }
     }
+
+    /// Fails while it is stepped down.
+    pub fn check_in_service(&self) -> Result<(), Failure> {
+        self.shared.check_in_service()
+    }
 }
 
 impl Shared {

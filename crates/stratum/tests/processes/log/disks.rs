@@ -12,6 +12,7 @@ use stratum_types::{NodeId, Position};
 
 use super::{append_all, append_numbered, assert_holds_numbered, entry, log_at};
 use super::{read_all, start_with_log, wait};
+use crate::printed;
 
 const N1: NodeId = NodeId(1);
 const N2: NodeId = NodeId(2);
@@ -113,8 +114,8 @@ impl Drop for SmallDisk {
     }
 }
 
-fn limit_file_sizes(cluster: &ScratchCluster, node: NodeId) {
-    let limit = Rlimit { current: Some(1 << 20), maximum: None };
+fn limit_file_sizes(cluster: &ScratchCluster, node: NodeId, bytes: Option<u64>) {
+    let limit = Rlimit { current: bytes, maximum: None };
     prlimit(Pid::from_raw(cluster.node(node).pid as i32), Resource::Fsize, limit).unwrap();
 }
 
@@ -147,7 +148,7 @@ fn a_full_disk_takes_its_server_out_and_acknowledges_nothing() {
     let disk = SmallDisk::mount(cluster.node(N1).data.clone());
     cluster.restart(N1).and_then(|()| cluster.await_healthy()).unwrap();
     if disk.is_none() {
-        limit_file_sizes(&cluster, N1);
+        limit_file_sizes(&cluster, N1, Some(1 << 20));
     }
     overfill_n1(&cluster);
 }
@@ -155,8 +156,27 @@ fn a_full_disk_takes_its_server_out_and_acknowledges_nothing() {
 #[test]
 fn a_server_whose_files_could_not_grow_comes_back_when_they_can() {
     let (mut cluster, _) = start_with_log(3);
-    limit_file_sizes(&cluster, N1);
+    limit_file_sizes(&cluster, N1, Some(1 << 20));
     overfill_n1(&cluster);
     cluster.restart(N1).and_then(|()| cluster.await_healthy()).unwrap();
     assert!(find(&cluster, N1, 39_999).is_some());
+}
+
+/// No file can take a byte, so the log, the MetaStore, the store and standard error all fail.
+#[test]
+fn a_node_whose_writes_all_failed_heals_with_no_restart() {
+    let cluster = crate::start(3, &["--shards", "1", "--tune", "flush_every='1s'"]);
+    let table = |line: &[&str]| printed(&cluster, &[&["table", "--timeout", "60"], line].concat());
+    limit_file_sizes(&cluster, N1, Some(0));
+    table(&["create", "hosts"]);
+    table(&["put", "hosts", "rack", "web-1", "owner=ada"]);
+    let status = || cluster.admin_at(N1).get_text("/v1/status").unwrap_or_default();
+    let has_failed = || ["log storage has stopped", "meta/log"].map(|it| status().contains(it));
+    assert!(comes_true(|| has_failed() == [true; 2]), "{}", status());
+    let playing = || cluster.admin_at(N1).get_text("/v1/shards/s1/figures").unwrap_or_default();
+    let has_halted = |playing: String| playing.contains("\"n2\"") && !playing.contains("\"n1\"");
+    assert!(comes_true(|| has_halted(playing())), "{}", playing());
+
+    limit_file_sizes(&cluster, N1, None);
+    cluster.await_healthy().and_then(|()| cluster.verify()).unwrap();
 }

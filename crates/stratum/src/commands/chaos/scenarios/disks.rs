@@ -145,7 +145,6 @@ fn fill_the_sequencers_disk(stage: &mut Stage) -> anyhow::Result<()> {
     })?;
 
     fs::remove_file(ballast)?;
-    stage.cluster.restart(victim)?;
     stage.await_recovery()?;
     stage.await_agreement()?;
     let backup = stage.back_up(victim)?;

@@ -102,7 +102,7 @@ fn the_cluster_looks_after_itself() {
 
 #[test]
 fn a_node_that_makes_no_progress_gives_up_its_leads_and_heals_by_itself() {
-    let report = run(stratum_sim::stack::simulate_stalls, 18);
+    let report = run(stratum_sim::stack::simulate_stalls, 22);
     assert_reached(&report, "stall", "stepped_down sequencer_handed_over");
     assert_reached(&report, "storage", "reopened");
     assert_reached(&report, "meta", "disk_hung member_healed");

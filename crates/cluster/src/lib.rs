@@ -31,7 +31,7 @@ mod stalls;
 
 pub use admin::{
     AdminError, Admission, Applicant, Founding, LevelFigures, Member, MemberState, NodeStatus,
-    Overview, Recovered, ReplicaFigures, ReplicaStatus, ShardStatus, Verification,
+    Overview, Recovered, ReplicaFigures, ReplicaStatus, ShardStatus, SkipRequest, Verification,
 };
 pub use controller::ControllerSettings;
 pub use fleet::DiskHealth;

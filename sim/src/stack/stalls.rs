@@ -22,6 +22,8 @@ enum Trouble {
     FollowersDiskHangs,
     EveryDiskHangs,
     LeadersDiskIsSlow,
+    LeadersApplyHangs,
+    EveryApplyHangs,
     LeaderHalts,
     EveryReplicaHalts,
     SomeDisksFill,
@@ -37,11 +39,13 @@ pub fn simulate_stalls(sim: &Sim) -> Result<(), String> {
 impl StackSystem {
     pub(super) async fn stall(&self, cluster: &Cluster) {
         use Trouble::*;
-        const ALL: [Trouble; 9] = [
+        const ALL: [Trouble; 11] = [
             LeadersDiskHangs,
             FollowersDiskHangs,
             EveryDiskHangs,
             LeadersDiskIsSlow,
+            LeadersApplyHangs,
+            EveryApplyHangs,
             LeaderHalts,
             EveryReplicaHalts,
             SomeDisksFill,
@@ -71,6 +75,16 @@ impl StackSystem {
                 cluster.machine(leader).set_disk_latency(ms(500)..ms(1200));
                 self.expect_no_change("one disk is only slow").await;
                 cluster.machine(leader).set_disk_latency(ms(1)..ms(2));
+            }
+            LeadersApplyHangs => {
+                cluster.machine(leader).set_isolated_work_hung(true);
+                self.expect_to_be_failed(cluster, leader).await;
+                cluster.machine(leader).set_isolated_work_hung(false);
+            }
+            EveryApplyHangs => {
+                machines(&group).iter().for_each(|it| it.set_isolated_work_hung(true));
+                self.expect_no_change("every apply hangs").await;
+                machines(&group).iter().for_each(|it| it.set_isolated_work_hung(false));
             }
             LeaderHalts => {
                 self.halt(leader);

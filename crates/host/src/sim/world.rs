@@ -35,6 +35,7 @@ pub(super) struct World {
     /// True time, which no machine can read.
     pub now: Duration,
     pub time_limit: Duration,
+    pub contains_panics: bool,
     pub random: SmallRng,
     pub machines: Vec<MachineState>,
     pub tasks: Tasks,
@@ -52,6 +53,7 @@ pub(super) struct MachineState {
     pub life: u32,
     pub status: Status,
     pub polls_until_pause: Option<u32>,
+    pub isolated_work_hangs: bool,
     pub clock: Clock,
     pub drive: Drive,
 }
@@ -75,6 +77,7 @@ impl World {
         let mut world = Self {
             now: Duration::ZERO,
             time_limit: Duration::from_secs(3600),
+            contains_panics: false,
             random: SmallRng::seed_from_u64(seed),
             machines: Vec::new(),
             tasks: Tasks::default(),
@@ -102,6 +105,7 @@ impl World {
                 life: 0,
                 status: Status::NoProcess,
                 polls_until_pause: None,
+                isolated_work_hangs: false,
                 clock: Clock::new(self.now, uptime),
                 drive: Drive::default(),
             });

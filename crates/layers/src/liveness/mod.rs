@@ -146,11 +146,6 @@ impl Layer for Liveness {
     const NAME: &'static str = "liveness";
     type Header = Header;
 
-    /// An expiry may end any number of things.
-    fn is_heavy(header: &Header) -> bool {
-        matches!(header, Header::Expire { .. })
-    }
-
     /// The answer says whether the entry held.
     fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
         let held = match header {
@@ -160,7 +155,12 @@ impl Layer for Liveness {
                 false
             }
             Header::Expire { as_of, keys, .. } => {
-                keys.into_iter().try_for_each(|key| self.expire(txn, key, as_of, &rest))?;
+                // Those that are left stay overdue, and come again in the next entry.
+                for key in keys {
+                    if !txn.is_entry_full() {
+                        self.expire(txn, key, as_of, &rest)?;
+                    }
+                }
                 true
             }
         };

@@ -91,7 +91,9 @@ fn prepare_process(format: LogFormat) -> std::io::Result<LogWriter> {
     std::panic::set_hook(Box::new(move |panic| {
         last_words.finish();
         report(panic);
-        std::process::abort();
+        if !stratum_host::is_panic_contained() {
+            std::process::abort();
+        }
     }));
 
     // Catching this makes a file that may not grow an error of that write, as a full disk is.

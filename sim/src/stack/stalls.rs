@@ -82,9 +82,9 @@ impl StackSystem {
                 cluster.machine(leader).set_isolated_work_hung(false);
             }
             EveryApplyHangs => {
-                machines(&group).iter().for_each(|it| it.set_isolated_work_hung(true));
+                machines(&cluster.nodes).iter().for_each(|it| it.set_isolated_work_hung(true));
                 self.expect_no_change("every apply hangs").await;
-                machines(&group).iter().for_each(|it| it.set_isolated_work_hung(false));
+                machines(&cluster.nodes).iter().for_each(|it| it.set_isolated_work_hung(false));
             }
             LeaderHalts => {
                 self.halt(leader);

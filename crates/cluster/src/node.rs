@@ -11,9 +11,9 @@ use stratum_log::Versioned;
 use stratum_loglets::Loglets;
 use stratum_loglets::storage::{self, Storage};
 use stratum_meta::{Meta, PrefixWatch};
-use stratum_net::{Identity, Peers};
+use stratum_net::{Affiliation, Identity, Peers};
 use stratum_stack::{Parts, Stack};
-use stratum_types::{BootId, Incarnation, LogId, NodeId};
+use stratum_types::{BootId, DataOwner, Incarnation, LogId, NodeId};
 use tokio::sync::watch;
 
 use crate::fleet::relays_for;
@@ -24,6 +24,8 @@ use crate::{ControllerSettings, Stores};
 
 pub struct Settings {
     pub cluster: String,
+    /// Nodes that differ in this refuse to talk.
+    pub secret: Vec<u8>,
     pub id: NodeId,
     pub record: NodeRecord,
     /// Where to listen for peers; `record.peer_address` must lead there.
@@ -69,14 +71,16 @@ impl Node {
     /// Recovers what is on the disk, and waits for no other node, but for room if the disk is full.
     /// The node runs for as long as the task is kept.
     pub async fn start(host: Host, settings: Settings) -> io::Result<(Self, Task)> {
-        let storage = open_storage(&host, &settings).await?;
+        let owner = crate::stamps::check_all(&host, &settings).await?;
+        let storage = open_storage(&host, &owner, &settings).await?;
         let identity = Identity {
             cluster: settings.cluster.clone(),
             node: settings.id,
             incarnation: Incarnation { disk: storage.disk_id(), boot: BootId(host.random()) },
             address: settings.record.peer_address.clone(),
         };
-        let peers = Peers::start(host.clone(), identity, &settings.listen).await?;
+        let affiliation = Affiliation::new(owner, &settings.secret);
+        let peers = Peers::start_as(host.clone(), identity, affiliation, &settings.listen).await?;
         for (&seed, address) in &settings.seeds {
             peers.set_address(seed, address.clone());
         }
@@ -108,8 +112,10 @@ impl Node {
         futures::join!(
             self.follow_map(),
             self.follow_grants(),
+            self.stamp_folder(),
             self.register(),
             self.measure_loads(),
+            self.share_logical_time(),
             self.host_shards(),
             self.watch_for_stalls(),
             self.discard_old_stores(),
@@ -140,8 +146,13 @@ impl Node {
                 && let Some(record) = map.nodes.get(&id)
             {
                 self.peers().set_address(id, record.peer_address.clone());
+            } else if let Some(Key::Chain(id)) = Key::parse(&key)
+                && let Some(chain) = map.chains.get(&id)
+            {
+                self.loglets().audit(id, chain);
             }
         }
+        self.host().advance_logical_time(map.logical_time);
         self.meta().prefer_relays(relays_for(self.id(), &map.nodes));
         drop(map);
         self.0.map_changes.send_replace(());
@@ -215,10 +226,10 @@ impl Node {
 }
 
 /// Recovery has to write before it may show anything, so on a full disk the node cannot start yet.
-async fn open_storage(host: &Host, settings: &Settings) -> io::Result<Storage> {
+async fn open_storage(host: &Host, owner: &DataOwner, settings: &Settings) -> io::Result<Storage> {
     let mut retry = DiskRetry::default();
     loop {
-        match Storage::open(host.clone(), settings.storage.clone()).await {
+        match Storage::open_as(host.clone(), owner.clone(), settings.storage.clone()).await {
             Err(error) if is_out_of_room(&error) => {
                 tracing::error!("{error}; make room on the disk, and this node starts by itself");
                 host.mark("cluster.started_on_full_disk");

@@ -2,6 +2,7 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -41,6 +42,8 @@ pub struct Host {
     pub(crate) machine: Arc<dyn Machine>,
     metrics: Metrics,
     pub(crate) disk_health: Arc<DiskHealth>,
+    /// The logical time, as it would have been when the steady clock began.
+    pub(crate) logical_base: Arc<AtomicU64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +51,8 @@ pub struct TimedOut;
 
 impl Host {
     pub fn new(machine: Arc<dyn Machine>) -> Self {
-        Self { machine, metrics: Metrics::default(), disk_health: Arc::default() }
+        let (metrics, disk_health, logical_base) = Default::default();
+        Self { machine, metrics, disk_health, logical_base }
     }
 
     /// This host, metrics and all, on a machine that wraps its own.

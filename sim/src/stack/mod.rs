@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! node       one node's program, with settings that make rare things common
+//! namesake   another cluster, whose disks find their way into this one
 //! inspector  a layer that checks that replicas agree
 //! operator   seals, moves, layer switches and audits
 //! workload   what a database brings: its clients, and the checks of its promises
@@ -15,6 +16,9 @@
 //! stalls     disks that hang or fill, and replicas that halt, one at a time, in runs of their own
 //! tables     a table with a feed, an index and rows that expire, in runs of their own
 //! upkeep     repairs, drains and a controller that is struck at each step, in runs of their own
+//! status     what an operator is told of a quiet cluster in trouble, in runs of their own
+//! wide       shards of twenty replicas, in runs of their own
+//! scenarios  tests that go straight to what few seeds would find
 //! ending     what must hold once the faults stop
 //! ```
 
@@ -25,22 +29,29 @@ mod history;
 mod inspector;
 pub mod kit;
 mod kv;
+mod namesake;
 mod namespace;
 mod node;
 mod operator;
+#[cfg(test)]
+mod scenarios;
 mod splits;
 mod stalls;
+pub mod status;
 mod stores;
 mod table;
 mod tables;
+#[cfg(test)]
+mod tests;
 mod upkeep;
+mod wide;
 mod workload;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_cluster::{Founding, LayerSettings};
-use stratum_host::sim::Sim;
+use stratum_host::sim::{DiskCopy, Sim};
 use stratum_host::{Host, Task};
 use stratum_layers::lease::Lease;
 use stratum_log::MetaStore;
@@ -77,6 +88,7 @@ struct StackSystem {
     /// Whether the ending makes sure that one replica starts from its store while the others go on.
     restarts_one: bool,
     upkeep: Option<Upkeep>,
+    is_wide: bool,
 }
 
 /// The design rides out each of these, but not two at once.
@@ -112,11 +124,17 @@ pub fn simulate_relayed(sim: &Sim) -> Result<(), String> {
 /// As [`simulate`], on more nodes, while the controller repairs, drains and balances them.
 pub fn simulate_upkeep(sim: &Sim) -> Result<(), String> {
     run(sim, |sim| {
-        let site = Site::draw(sim).grown_to(upkeep::NODES);
-        let upkeep = Some(Upkeep::draw(sim));
-        tracing::info!(?upkeep);
-        let system = StackSystem { upkeep, hazard: Hazard::Amnesia, ..StackSystem::draw_on(site) };
+        let system = StackSystem::draw_with_upkeep(sim);
         if sim.chance(0.4) { system.with_splits() } else { system }
+    })
+}
+
+/// As [`simulate`], with twenty replicas of each shard.
+pub fn simulate_wide(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| {
+        let site = Site::draw(sim).grown_to(wide::NODES);
+        let system = StackSystem { is_wide: true, ..StackSystem::draw_on(site) };
+        if sim.chance(0.2) { system.with_splits() } else { system }
     })
 }
 
@@ -139,12 +157,12 @@ pub fn simulate_tables(sim: &Sim) -> Result<(), String> {
 }
 
 fn run(sim: &Sim, draw: impl Fn(&Sim) -> StackSystem) -> Result<(), String> {
+    namesake::disks();
     sim.try_run(async {
         let system = Arc::new(draw(sim));
         let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
         system.found(&cluster).await;
-        let _clients: Vec<_> =
-            system.workloads.iter().flat_map(|it| it.clone().start_clients()).collect();
+        let _clients = system.start_clients();
 
         let nemesis = Nemesis::new(&cluster, HarmedDisks::default());
         if system.hazard == Hazard::Stall {
@@ -156,6 +174,9 @@ fn run(sim: &Sim, draw: impl Fn(&Sim) -> StackSystem) -> Result<(), String> {
         }
         if system.upkeep.is_some() {
             system.check_upkeep(&cluster).await;
+        }
+        if system.is_wide {
+            system.check_mass_catch_up(&cluster).await;
         }
         system.stage.stop_load();
         system.check_ending(&cluster, &nemesis).await;
@@ -181,6 +202,10 @@ impl System for StackSystem {
         self.stage.nodes.all().iter().flat_map(of_node).collect()
     }
 
+    fn foreign_disk(&self, node: NodeId) -> Option<DiskCopy> {
+        namesake::disks().get(&node).cloned()
+    }
+
     fn groups(&self) -> Vec<Vec<NodeId>> {
         let shards = self.stage.known_shards();
         let of_node = |process: &Arc<Process>| {
@@ -194,6 +219,13 @@ impl System for StackSystem {
 impl StackSystem {
     fn draw(sim: &Sim) -> Self {
         Self::draw_on(Site::draw(sim))
+    }
+
+    fn draw_with_upkeep(sim: &Sim) -> Self {
+        let site = Site::draw(sim).grown_to(upkeep::NODES);
+        let upkeep = Some(Upkeep::draw(sim));
+        tracing::info!(?upkeep);
+        Self { upkeep, hazard: Hazard::Amnesia, ..Self::draw_on(site) }
     }
 
     fn with_splits(self) -> Self {
@@ -224,6 +256,7 @@ impl StackSystem {
             has_splits: false,
             restarts_one: false,
             upkeep: None,
+            is_wide: false,
         }
     }
 
@@ -234,13 +267,23 @@ impl StackSystem {
         let found = async || node.found(founding).await.map_err(|why| why.to_string());
         cluster.expect_success("the cluster is founded", found).await;
         cluster.expect_health("after founding").await;
-        for &shard in self.stage.shards.iter().filter(|_| self.hazard == Hazard::FrozenClocks) {
-            let switched = node.switch_layer(shard, Lease::NAME.into(), false).await;
-            switched.expect("nothing is wrong yet");
-        }
         for workload in &self.workloads {
             workload.prepare().await;
         }
+        // A large cluster has given its table a shard of its own by now.
+        for shard in self.stage.known_shards() {
+            if self.hazard == Hazard::FrozenClocks {
+                let switched = node.switch_layer(shard, Lease::NAME.into(), false).await;
+                switched.expect("nothing is wrong yet");
+            }
+        }
+        if self.is_wide {
+            self.widen(cluster).await;
+        }
+    }
+
+    fn start_clients(&self) -> Vec<Task> {
+        self.workloads.iter().flat_map(|it| it.clone().start_clients()).collect()
     }
 
     async fn inflict_faults(self: &Arc<Self>, nemesis: &Nemesis) {
@@ -250,6 +293,7 @@ impl StackSystem {
             Hazard::Divergence | Hazard::Stall => Fault::without_amnesia(),
         };
         faults.push(Fault::LongIsolation);
+        faults.extend((self.hazard != Hazard::Divergence).then_some(Fault::ForeignDisk));
         let _operator = self.site.sim.host().spawn(self.clone().operate());
         let _drainer =
             self.upkeep.map(|_| self.site.sim.host().spawn(self.clone().keep_draining()));

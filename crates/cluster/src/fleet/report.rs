@@ -18,6 +18,7 @@ pub(super) struct AskReports;
 impl Message for AskReports {
     const NAME: &'static str = "cluster.reports";
     const IS_ROUTINE: bool = true;
+    const REACHES_BLANK_NODES: bool = true;
 }
 
 impl Request for AskReports {
@@ -37,6 +38,9 @@ pub struct DiskHealth {
     pub used_percent: Option<u8>,
     /// Why the node can no longer write its log, if it cannot.
     pub failure: Option<String>,
+    /// The committed entries that it holds and their logs have lost.
+    #[serde(default)]
+    pub lost_entries: Vec<String>,
 }
 
 /// One node's word on one shard. It is passed on only when it changes, so an idle shard's must not.
@@ -44,6 +48,7 @@ pub struct DiskHealth {
 pub(crate) struct Report {
     pub committed: Position,
     pub problem: Option<String>,
+    /// Why this node cannot do its part in serving the shard, if it cannot.
     pub outage: Option<String>,
     pub playing: Option<Playing>,
     pub stuck: Option<StuckEntry>,
@@ -71,8 +76,14 @@ impl Node {
         let hosted = self.hosted().borrow().clone();
         let failure = self.disk_failure();
         let has_failed = failure.is_some();
+        let lost_entries =
+            self.loglets().losses().borrow().values().map(ToString::to_string).collect();
         Reports {
-            disk: DiskHealth { used_percent: *self.disk_used_percent().lock(), failure },
+            disk: DiskHealth {
+                used_percent: *self.disk_used_percent().lock(),
+                failure,
+                lost_entries,
+            },
             shards: hosted
                 .into_iter()
                 .map(|(shard, hosted)| (shard, report(hosted, has_failed)))
@@ -86,13 +97,21 @@ impl Node {
     }
 }
 
-fn report(Hosted { log, replica, load }: Hosted, has_disk_failed: bool) -> Report {
+impl Report {
+    /// A mere log server can vouch only for a bare log.
+    pub fn is_serving(&self, runs_stack: bool) -> bool {
+        self.outage.is_none() && (self.playing.is_some() || !runs_stack)
+    }
+}
+
+fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
+    let outage = hosted.outage();
+    let Hosted { log, replica, load, stall } = hosted;
     let status = log.status();
     let stuck = replica.as_ref().ok().and_then(|replica| replica.as_ref()?.stuck_entry());
     let playing =
         replica.and_then(|replica| replica.as_ref().map(|it| playing(it, load)).transpose());
-    let problem = status.awaiting.or(playing.as_ref().err().cloned());
-    let outage = log.outage().map(|why| why.0);
+    let problem = status.awaiting.or(playing.as_ref().err().cloned()).or(stall);
     Report {
         committed: status.committed,
         problem,

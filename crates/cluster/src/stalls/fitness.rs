@@ -36,7 +36,7 @@ impl Request for AskFitness {
 /// How well a node could lead one shard, from worst to best.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Fitness {
-    /// Its disk is slow or has failed, or it is stopping.
+    /// Its disk is slow or has failed, it has quarantined a log, or it is stopping.
     Unfit,
     /// It can store the log, but has no replica that makes progress.
     LogOnly,
@@ -79,7 +79,8 @@ impl Node {
                 self.replica(shard).is_some_and(|it| it.condition().borrow().view().is_ok());
             plays && self.stalls().lock().ticks(shard) < TICKS_TO_DOUBT
         };
-        if !is_prompt || self.storage().has_failed() || self.is_leaving() {
+        let has_lost = !self.loglets().losses().borrow().is_empty();
+        if !is_prompt || self.storage().has_failed() || has_lost || self.is_leaving() {
             Fitness::Unfit
         } else if shard.is_some_and(|shard| self.runs_stack(shard) && !makes_progress(shard)) {
             Fitness::LogOnly

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use stratum_host::DiskRetry;
 
 use super::Copies;
+use crate::storage::Write;
 
 impl Copies {
     pub async fn keep_healing(self: Arc<Self>) {
@@ -22,11 +23,15 @@ impl Copies {
         }
     }
 
+    /// Also repeats the writes that nobody waited for, which may have been refused.
     fn start_over(&self) {
         self.peers.begin_incarnation(self.storage.disk_id());
         for (&log, copies) in self.logs.lock().iter() {
             copies.segments.values().for_each(|copy| copy.forget_unsaved());
             copies.chain.iter().for_each(|chain| self.drop_segments_before(log, chain));
+        }
+        for &loss in self.losses.borrow().values() {
+            self.storage.write(Write::Quarantine(loss), |_| {});
         }
     }
 }

@@ -18,15 +18,17 @@ mod state;
 mod upkeep;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use stratum_host::{Host, Task, is_out_of_room};
 use stratum_log::{LogletId, Offset, Record, SegmentNumber};
-use stratum_types::{DiskId, LogId};
+use stratum_types::{DataOwner, DiskId, LogId, NodeId};
 use tokio::sync::watch;
 
 pub use settings::Settings;
@@ -47,6 +49,29 @@ pub enum Write {
     /// Drops the records written so far to this log's segments before `before`. Unlike trimmed
     /// ones they count as missing and may be written again. Summaries stay as they are.
     Forget { log: LogId, before: SegmentNumber },
+    /// Says which of the chain's segments this loglet is.
+    Identify { loglet: LogletId, fingerprint: u32 },
+    /// Is kept for as long as the disk is.
+    Quarantine(Loss),
+}
+
+/// Records that were committed, and that the chain does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Loss {
+    pub loglet: LogletId,
+    pub from: Offset,
+    pub until: Offset,
+}
+
+impl std::fmt::Display for Loss {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self { loglet: LogletId { log, segment }, from, until } = self;
+        write!(
+            f,
+            "{log} has lost entries that were committed: {from} to {until} of segment {segment}; \
+             see \"Lost entries\" in docs/runbook.md"
+        )
+    }
 }
 
 /// What is durable of one loglet. No field goes back while the [`DiskId`] stays the same.
@@ -90,9 +115,15 @@ pub struct Storage {
 }
 
 impl Storage {
-    /// Recovers what the disk holds. All that it then reports is durable.
+    /// For files that are no cluster's, and so have no stamp.
     pub async fn open(host: Host, settings: Settings) -> io::Result<Self> {
-        let (shared, preparer) = recover(host, settings).await?;
+        Self::open_as(host, DataOwner::blank(NodeId(0)), settings).await
+    }
+
+    /// Recovers what the disk holds, unless any of it has a stamp other than `owner`'s. All that
+    /// it then reports is durable.
+    pub async fn open_as(host: Host, owner: DataOwner, settings: Settings) -> io::Result<Self> {
+        let (shared, preparer) = recover(host, owner, settings).await?;
         let _writer = Arc::new(shared.host.spawn(writer::run(shared.clone())));
         Ok(Self { upkeep: Arc::new(upkeep::start(&shared, preparer).into()), shared, _writer })
     }
@@ -104,7 +135,8 @@ impl Storage {
         assert!(self.has_failed(), "only failed storage leaves its files alone");
         self.upkeep.lock().clear();
         shared.until_files_rest().await;
-        let (recovered, preparer) = recover(shared.host.clone(), shared.settings.clone()).await?;
+        let (host, owner) = (shared.host.clone(), shared.owner.clone());
+        let (recovered, preparer) = recover(host, owner, shared.settings.clone()).await?;
         while self.queued_bytes() > 0 {
             shared.host.sleep(REFUSAL_CHECK).await;
         }
@@ -140,6 +172,14 @@ impl Storage {
 
     pub fn summary(&self, loglet: LogletId) -> Summary {
         self.shared.state.lock().ledger.summary(loglet)
+    }
+
+    pub fn fingerprint(&self, loglet: LogletId) -> Option<u32> {
+        self.shared.state.lock().ledger.fingerprint(loglet)
+    }
+
+    pub fn losses(&self) -> BTreeMap<LogId, Loss> {
+        self.shared.state.lock().ledger.losses()
     }
 
     /// The records from `from` up to `until`, the first that is not held, or `bytes_max`; but at
@@ -184,8 +224,12 @@ impl Storage {
 }
 
 /// Reads the disk, and makes what was decided about it durable.
-async fn recover(host: Host, settings: Settings) -> io::Result<(Arc<Shared>, upkeep::Preparer)> {
-    let recovered = recovery::recover(&host).await?;
+async fn recover(
+    host: Host,
+    owner: DataOwner,
+    settings: Settings,
+) -> io::Result<(Arc<Shared>, upkeep::Preparer)> {
+    let recovered = recovery::recover(&host, owner).await?;
     let shared = Arc::new(Shared::new(host, settings, recovered));
     let preparer = upkeep::Rotation::first_turn(shared.clone()).await?;
     Ok((shared, preparer))

@@ -5,7 +5,7 @@ use std::mem::take;
 
 use parking_lot::Mutex;
 use stratum_host::{Counter, Gauge, Histogram, Host};
-use stratum_types::DiskId;
+use stratum_types::{DataOwner, DiskId};
 use tokio::sync::{Notify, watch};
 
 use super::recovery::Recovered;
@@ -15,6 +15,7 @@ use super::{Failed, Settings};
 pub struct Shared {
     pub host: Host,
     pub settings: Settings,
+    pub owner: DataOwner,
     pub disk_id: Mutex<DiskId>,
     /// Never held across I/O or a callback.
     pub state: Mutex<State>,
@@ -50,6 +51,7 @@ impl Shared {
         Self {
             host,
             settings,
+            owner: recovered.owner,
             disk_id: Mutex::new(recovered.disk_id),
             state: Mutex::new(recovered.state),
             wake_writer: Notify::new(),

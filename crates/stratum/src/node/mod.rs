@@ -23,6 +23,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use stratum_access::Budget;
 pub use stratum_cluster::Node;
 use stratum_cluster::{Location, NodeRecord, Settings, standard_layers};
 use stratum_door::serve_http;
@@ -120,6 +121,7 @@ async fn serve(
     let _reloading = credentials.map(|it| host.spawn(network::keep_reloading(host.clone(), it)));
     let (node, _running) =
         Node::start(host.clone(), settings(&host, &config, extension.clone())?).await?;
+    node.gate().set_budget(Budget::new(config.tuning.memory_limits()));
     let operators = listen(&node, &config, Port::Http).await?;
     let http = format!("{}://{}", config.scheme(), config.address(Port::Http));
     tracing::info!("{} has started; its console is at {http}/", config.node);
@@ -148,6 +150,7 @@ fn settings(
     let (layers, rollbacks_tolerated) = (config.tuning.layers(), config.tuning.rollbacks_tolerated);
     Ok(Settings {
         cluster: config.cluster.clone(),
+        secret: config.secret.0.clone().into(),
         id: config.node,
         record: record(config),
         listen: config.listen_address(Port::Peer),

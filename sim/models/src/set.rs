@@ -24,6 +24,10 @@ impl Set {
         Self(self.0 & ((1 << limit) - 1))
     }
 
+    pub fn up_to(self, last: u8) -> Self {
+        Self(self.0 & (u8::MAX >> (7 - last)))
+    }
+
     pub fn includes(self, other: Self) -> bool {
         self.0 & other.0 == other.0
     }

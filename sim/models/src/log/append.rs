@@ -18,12 +18,18 @@ impl Log {
         let server = &mut state.servers[server];
         require(match server.standing {
             Standing::SameBoot => true,
+            Standing::Intact => self.has(IntactTakesAppends),
             Standing::Suspect | Standing::OtherDisk => self.has(SuspectTakesAppends),
             Standing::Absent => self.has(AbsentTakesAppends),
         })?;
         if !server.disk.sealed || self.has(SealedTakesAppends) {
             require(offset <= server.disk.tail.max(committed) || self.has(StoreLeavesGap))?;
+            let before = server.disk.tail;
             server.disk.write(offset, committed);
+            if self.bounds.proofs {
+                let is_late = self.has(WatermarkAfterAck);
+                server.watermark = if is_late { before } else { server.disk.tail };
+            }
         } else {
             require(self.has(SealedTailCounts))?;
         }

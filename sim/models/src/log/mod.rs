@@ -12,7 +12,7 @@ mod state;
 use stateright::{Model, Property};
 
 use crate::quorum::{MAJORITY, SERVERS};
-use state::{Barrier, Offset, State};
+use state::{Barrier, Offset, Standing, State};
 
 pub const INSIDE_END: &str = "committed entries lie inside the recorded end";
 pub const READABLE: &str = "committed entries have a majority of copies, less the disks lost";
@@ -40,6 +40,9 @@ pub struct Bounds {
     /// Restarts on an empty disk.
     #[arg(long, default_value_t = 0)]
     pub wipes: u8,
+    /// Whether a server may come back on the boot of its machine that saw it acknowledge.
+    #[arg(long)]
+    pub proofs: bool,
     /// The rollbacks that recovery allows for: M.
     #[arg(long, default_value_t = 1)]
     pub tolerated: u8,
@@ -59,6 +62,14 @@ pub enum Weakening {
     SealedTailCounts,
     /// A majority of seals finds the tail, even with suspects among them.
     NoExtraReplies,
+    /// The machine's memory names the disk, and not how far it had got.
+    ProofOfIdentityOnly,
+    /// The machine's memory is told of a store only after the acknowledgement has gone.
+    WatermarkAfterAck,
+    /// A proof counts, whichever life it is about.
+    ProofOfAnyLife,
+    /// A server with a proof takes appends again.
+    IntactTakesAppends,
     /// An empty disk counts as one more suspect.
     EmptyDiskCounts,
     /// The end is recorded without copying the tail to a majority.
@@ -96,8 +107,8 @@ pub enum Step {
     BeginBarrier,
     AnswerBarrier { server: usize },
     FinishBarrier,
-    Restart { server: usize },
-    RollBack { server: usize, tail: Offset },
+    Restart { server: usize, same_boot: bool },
+    RollBack { server: usize, tail: Offset, same_boot: bool },
     Wipe { server: usize },
 }
 
@@ -141,8 +152,12 @@ impl Model for Log {
             }
         }
         for server in 0..SERVERS {
-            steps.extend([Step::Restart { server }, Step::Wipe { server }]);
-            steps.extend((0..=self.bounds.entries).map(|tail| Step::RollBack { server, tail }));
+            steps.push(Step::Wipe { server });
+            for same_boot in [false, true].into_iter().filter(|it| !it || self.bounds.proofs) {
+                steps.push(Step::Restart { server, same_boot });
+                let roll_back = |tail| Step::RollBack { server, tail, same_boot };
+                steps.extend((0..=self.bounds.entries).map(roll_back));
+            }
             for offset in 0..self.bounds.entries {
                 let store = |committed| Step::Store { server, offset, committed };
                 steps.extend((0..=self.bounds.entries).map(store));
@@ -171,8 +186,10 @@ impl Model for Log {
             Step::BeginBarrier => self.begin_barrier(state),
             Step::AnswerBarrier { server } => self.answer_barrier(state, server),
             Step::FinishBarrier => self.finish_barrier(state),
-            Step::Restart { server } => self.restart(state, server),
-            Step::RollBack { server, tail } => self.roll_back(state, server, tail),
+            Step::Restart { server, same_boot } => self.restart(state, server, same_boot),
+            Step::RollBack { server, tail, same_boot } => {
+                self.roll_back(state, server, tail, same_boot)
+            }
             Step::Wipe { server } => self.wipe(state, server),
         }?;
         state.forget_spent_acks();
@@ -196,6 +213,16 @@ impl Model for Log {
         if self.bounds.barrier {
             let finished = |_: &Self, state: &State| state.barrier == Barrier::Fresh;
             properties.push(Property::sometimes("a barrier finishes", finished));
+        }
+        if self.bounds.proofs {
+            let name = "a restarted server and two others end the segment";
+            properties.push(Property::sometimes(name, |_, state: &State| {
+                let sealed = || state.servers.iter().filter(|server| server.disk.sealed);
+                state.end.is_some()
+                    && !state.sequencer_stopped
+                    && sealed().count() == MAJORITY
+                    && sealed().any(|server| server.standing == Standing::Intact)
+            }));
         }
         properties
     }

@@ -16,7 +16,7 @@ impl Log {
         server.disk.sealed |= is_asked;
         match &mut state.recoveries[recoverer] {
             Recovery::Sealing(replies) if is_asked => {
-                replies.suspects += u8::from(server.standing != Standing::SameBoot);
+                replies.suspects += u8::from(server.standing > Standing::Intact);
                 replies.tail = replies.tail.max(server.disk.tail);
                 replies.commit = replies.commit.max(server.disk.commit);
             }

@@ -40,6 +40,8 @@ pub struct Server {
     pub standing: Standing,
     /// The tail that it acknowledged to the sequencer. No rollback undoes it.
     pub acked: Offset,
+    /// What the recorded life left in its machine's memory: the tail that it had synced.
+    pub watermark: Offset,
     /// For each recoverer, whether it counts this server's seal or, later, its repaired copy.
     pub counted_by: [bool; RECOVERERS_MAX],
     pub answered_barrier: bool,
@@ -54,11 +56,13 @@ pub struct Disk {
     pub sealed: bool,
 }
 
-/// How a server compares with what the segment recorded of it. It only ever moves down the list.
+/// How a server compares with what the segment recorded of it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Standing {
     #[default]
     SameBoot,
+    /// Restarted, with proof that it holds all that the recorded life acknowledged.
+    Intact,
     Suspect,
     OtherDisk,
     /// Down when the segment opened, so nothing was recorded. It can have acknowledged nothing.

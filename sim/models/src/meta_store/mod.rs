@@ -9,8 +9,13 @@
 //!    then takes their logs. So neither can a forgotten acknowledgement.
 //!
 //! The best log seen becomes the member's *floor*: it supports no candidate behind it.
+//!
+//! Two things let it go on with fewer answers. The leader may have [sealed out](membership) a dead
+//! voter. Or the member has a [proof] that its disk is as it left it, which a majority confirms.
 
+mod membership;
 mod poll;
+mod proof;
 mod raft;
 mod restart;
 mod state;
@@ -18,7 +23,8 @@ mod state;
 use stateright::{Model, Property};
 
 use crate::quorum::SERVERS;
-use state::{Ballot, Role, Round, State};
+pub use membership::Voters;
+use state::{Ballot, Entry, Role, Round, State};
 
 pub const ONE_LEADER: &str = "a ballot has one leader";
 pub const COMMITS_SURVIVE: &str = "every later leader has every committed entry";
@@ -37,6 +43,16 @@ pub struct Bounds {
     /// Restarts on an empty disk.
     #[arg(long, default_value_t = 0)]
     pub wipes: u8,
+    /// Restarts on the same boot of a machine, and so with a proof.
+    #[arg(long, default_value_t = 0)]
+    pub proofs: u8,
+    /// Let one member run on a second machine, and then go back to the disk that it left on the
+    /// first, with a proof. Any other rollback is another member's, while it is away.
+    #[arg(long)]
+    pub moves: bool,
+    /// Let leaders seal a member out and take it back, starting from these voters.
+    #[arg(long, value_enum)]
+    pub voters: Option<Voters>,
     /// How many members may be recovering from a rollback at once: M.
     #[arg(long, default_value_t = 1)]
     pub tolerated: u8,
@@ -78,6 +94,20 @@ pub enum Weakening {
     LeaderResumes,
     /// A member with an empty disk polls and carries on under its old name.
     EmptyDiskKeepsSeat,
+    /// The machine's memory names the disk, and not how far it had got.
+    ProofOfIdentityOnly,
+    /// A member that had not yet reached its floor has a proof too.
+    ProofBelowFloor,
+    /// A proof needs no majority to confirm that the member has not run elsewhere.
+    ProofUnconfirmed,
+    /// A member whose proof is confirmed keeps the ballot on its own disk.
+    ProofKeepsOwnBallot,
+    /// A member that polls keeps the tokens on its disk, which may be old ones.
+    TokensOutlivePoll,
+    /// The acknowledgements and votes of a member that is sealed out still count.
+    SealedOutCounts,
+    /// A round needs only three answers as soon as the change to four voters has begun.
+    JointCountsAsFour,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -86,7 +116,11 @@ pub enum Step {
     Vote { member: usize, candidate: usize },
     Append { member: usize, leader: usize },
     Restart { member: usize },
-    RollBack { member: usize, ballot: Ballot },
+    RestartWithProof { member: usize },
+    Move { member: usize },
+    MoveBack { member: usize },
+    ChangeVoters { leader: usize },
+    RollBack { member: usize, entry: Entry },
     Wipe { member: usize },
     Answer { member: usize, poller: usize },
     AllAnswer { last: usize, poller: usize },
@@ -106,6 +140,7 @@ impl MetaStore {
         match round {
             Round::Survey { .. } => self.bounds.whole_surveys,
             Round::Fence(_) => self.bounds.whole_fences,
+            Round::Confirm => false,
         }
     }
 
@@ -134,10 +169,12 @@ impl Model for MetaStore {
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         for member in 0..SERVERS {
             steps.extend([Step::Restart { member }, Step::Wipe { member }]);
-            steps.push(Step::RollBack { member, ballot: 0 });
+            steps.extend([Step::Move { member }, Step::MoveBack { member }]);
+            steps.extend([Step::RestartWithProof { member }, Step::ChangeVoters { leader: member }]);
+            steps.push(Step::RollBack { member, entry: 0 });
             for ballot in state::owned_ballots(self.bounds.ballots) {
                 steps.push(Step::Campaign { member, ballot });
-                steps.push(Step::RollBack { member, ballot });
+                steps.extend([ballot, ballot + 1].map(|entry| Step::RollBack { member, entry }));
             }
             let others = (0..SERVERS).filter(|&other| other != member);
             steps.extend(others.filter_map(|other| self.response(state, member, other)));
@@ -151,7 +188,11 @@ impl Model for MetaStore {
             Step::Vote { member, candidate } => self.vote(&mut next, member, candidate),
             Step::Append { member, leader } => self.append(&mut next, member, leader),
             Step::Restart { member } => self.restart(&mut next, member),
-            Step::RollBack { member, ballot } => self.roll_back(&mut next, member, ballot),
+            Step::RestartWithProof { member } => self.restart_with_proof(&mut next, member),
+            Step::Move { member } => self.move_away(&mut next, member),
+            Step::MoveBack { member } => self.move_back(&mut next, member),
+            Step::ChangeVoters { leader } => self.change_voters(&mut next, leader),
+            Step::RollBack { member, entry } => self.roll_back(&mut next, member, entry),
             Step::Wipe { member } => self.wipe(&mut next, member),
             Step::Answer { member, poller } => self.answer(&mut next, member, poller),
             Step::AllAnswer { last, poller } => self.all_answer(&mut next, last, poller),

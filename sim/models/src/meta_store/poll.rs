@@ -6,11 +6,10 @@ use crate::quorum::{MAJORITY, SERVERS, larger_quorum};
 use crate::require;
 
 impl MetaStore {
-    pub(super) fn begin_poll(&self, state: &mut State, poller: usize) {
+    pub(super) fn begin_poll(&self, state: &mut State, poller: usize, round: Round) {
         let is_free = |&id: &u8| state.count(|other| other.answered.contains(id)) == 0;
         let id = (0..).find(is_free).expect("there are more IDs than pollers");
-        let highest = state.members[poller].ballot;
-        begin_round(state, poller, id, Round::Survey { highest, leader_log: None });
+        self.begin_round(state, poller, id, round);
     }
 
     /// Members answer whether or not they have finished polls of their own.
@@ -18,11 +17,18 @@ impl MetaStore {
         let Role::Polling(mut poll) = state.members[poller].role else { return None };
         let answer = state.members[member];
         require(answer.role != Role::Gone && state.members[member].answered.insert(poll.id))?;
+        if poll.round == Round::Confirm {
+            return self.confirm(state, member, poller, poll.id);
+        }
+        if self.bounds.voters.is_some() {
+            poll.best = poll.best.max(answer.log);
+        }
         if self.has(OnlySuspectsCount) && !answer.is_caught_up() {
             poll.suspects = self.bounds.tolerated.min(poll.suspects + 1);
         }
         let is_survey = matches!(poll.round, Round::Survey { .. });
-        if is_survey == self.has(LogsBeforeFence) {
+        let can_lead = answer.role == Role::Leader || state.voters(answer.log).include(&answer);
+        if is_survey == self.has(LogsBeforeFence) && can_lead {
             state.members[poller].raise_floor(answer.log);
         }
         match &mut poll.round {
@@ -32,9 +38,12 @@ impl MetaStore {
             }
             Round::Fence(_) if self.has(NoFence) => {}
             Round::Fence(fence) => state.raise(member, *fence),
+            Round::Confirm => {}
         }
+        state.members[member].has_new_token |=
+            !is_survey && state.members[poller].left_behind.is_some();
         state.members[poller].role = Role::Polling(poll);
-        if state.count(|other| other.answered.contains(poll.id)) >= self.quorum(poll.suspects) {
+        if self.is_large_quorum(state, poller, poll) {
             self.finish_round(state, poller, poll);
         }
         Some(())
@@ -65,11 +74,11 @@ impl MetaStore {
         if !self.has(KeepOwnBallot) {
             state.raise(poller, fence);
         }
-        begin_round(state, poller, poll.id, Round::Fence(fence));
+        self.begin_round(state, poller, poll.id, Round::Fence(fence));
     }
 
     /// Allows for M rollbacks whoever answers, since a member may roll back after it has answered.
-    fn quorum(&self, suspects: u8) -> usize {
+    pub(super) fn quorum(&self, suspects: u8) -> usize {
         let tolerated = self.bounds.tolerated;
         match self.weakening {
             Some(MajorityPoll) => MAJORITY,
@@ -77,11 +86,12 @@ impl MetaStore {
             _ => larger_quorum(tolerated, tolerated),
         }
     }
-}
 
-fn begin_round(state: &mut State, poller: usize, id: u8, round: Round) {
-    state.assume(poller, Role::Polling(Poll { id, round, suspects: 1 }));
-    state.members[poller].answered.insert(id);
+    fn begin_round(&self, state: &mut State, poller: usize, id: u8, round: Round) {
+        let best = self.bounds.voters.map_or(Log::default(), |_| state.members[poller].log);
+        state.assume(poller, Role::Polling(Poll { id, round, suspects: 1, best }));
+        state.members[poller].answered.insert(id);
+    }
 }
 
 fn note_ballot(highest: &mut Ballot, leader_log: &mut Option<Log>, answer: &Member) {

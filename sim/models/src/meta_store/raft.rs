@@ -2,7 +2,6 @@
 
 use super::state::{Ballot, Member, Role, State};
 use super::{MetaStore, Weakening::*};
-use crate::quorum::MAJORITY;
 use crate::require;
 
 impl MetaStore {
@@ -11,6 +10,7 @@ impl MetaStore {
         let candidate = state.members[member];
         require(candidate.role.takes_part() && ballot > candidate.ballot)?;
         require(!candidate.is_below_floor() || self.has(CampaignBelowFloor))?;
+        require(state.voters(candidate.log).include(&candidate))?;
         let is_unused = state.count(|other| other.owns.contains(ballot)) == 0;
         require(is_unused || candidate.owns.contains(ballot))?;
 
@@ -31,7 +31,7 @@ impl MetaStore {
 
         state.raise(member, ballot);
         state.members[member].counted_by.insert(ballot);
-        if state.count(|other| other.counted_by.contains(ballot)) >= MAJORITY {
+        if self.is_majority(state, log, |other| other.counted_by.contains(ballot)) {
             take_office(state, candidate);
         }
         Some(())
@@ -43,14 +43,17 @@ impl MetaStore {
         let follower = state.members[member];
         require(role == Role::Leader && follower.role.takes_part() && ballot >= follower.ballot)?;
 
-        log.insert(ballot);
+        if !log.contains(ballot) {
+            state.history.voters[usize::from(ballot)] = state.voters(log);
+            log.insert(ballot);
+        }
         state.raise(member, ballot);
         for writer in [leader, member] {
             state.members[writer].log = log;
             state.members[writer].raise_floor(log);
             state.members[writer].counted_by.insert(ballot);
         }
-        if state.count(|other| other.counted_by.contains(ballot)) >= MAJORITY {
+        if self.is_majority(state, log, |other| other.counted_by.contains(ballot)) {
             state.history.committed[usize::from(ballot)] = Some(log);
         }
         Some(())

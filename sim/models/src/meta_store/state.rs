@@ -5,7 +5,7 @@
 
 use stateright::Representative;
 
-use super::Bounds;
+use super::{Bounds, Voters};
 use crate::quorum::SERVERS;
 use crate::set::Set;
 
@@ -23,8 +23,10 @@ pub fn fence_above(ballot: Ballot) -> Ballot {
     ballot | 1
 }
 
-/// A leader writes one entry, so a log is the set of its entries' ballots, and sets order as Raft's
-/// logs do.
+/// A leader's first entry is named by its ballot. If it changes the voters, that takes the next number.
+pub type Entry = u8;
+
+/// A log is the set of its entries, and sets order as Raft's logs do.
 pub type Log = Set;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -35,6 +37,8 @@ pub struct State {
     pub restarts: u8,
     pub rollbacks: u8,
     pub wipes: u8,
+    pub proofs: u8,
+    pub may_move: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -54,6 +58,12 @@ pub struct Member {
     pub counted_by: Set,
     /// The polls whose present round it has answered.
     pub answered: Set,
+    /// The one member that leaders may seal out.
+    pub is_dispensable: bool,
+    /// The ballot and the log that it left on its first machine.
+    pub left_behind: Option<(Ballot, Log)>,
+    /// Its token for the member that moved is no longer the one on the disk left behind.
+    pub has_new_token: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -73,6 +83,8 @@ pub struct Poll {
     pub round: Round,
     /// Among those who have answered this round, the poller included. Only a weakening counts them.
     pub suspects: u8,
+    /// The best log among this round's answers. It is kept only where voters change.
+    pub best: Log,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -83,6 +95,8 @@ pub enum Round {
         leader_log: Option<Log>,
     },
     Fence(Ballot),
+    /// In place of the other two, for a member with a proof.
+    Confirm,
 }
 
 /// What has ever happened, by ballot, for the promises alone.
@@ -91,12 +105,19 @@ pub struct History {
     pub elected_with: [Option<Log>; BALLOTS],
     pub committed: [Option<Log>; BALLOTS],
     pub ballot_won_twice: bool,
+    /// The voters as of each entry. Entry 0 stands for the empty log.
+    pub voters: [Voters; BALLOTS],
 }
 
 impl State {
-    pub fn new(Bounds { ballots, restarts, rollbacks, wipes, .. }: Bounds) -> Self {
+    pub fn new(bounds: Bounds) -> Self {
+        let Bounds { ballots, restarts, rollbacks, wipes, proofs, moves, voters, .. } = bounds;
         assert!(usize::from(ballots) < BALLOTS / 2, "the model holds no more than 3 ballots");
-        Self { restarts, rollbacks, wipes, ..Self::default() }
+        let mut state =
+            Self { restarts, rollbacks, wipes, proofs, may_move: moves, ..Self::default() };
+        state.members[0].is_dispensable = voters.is_some();
+        state.history.voters[0] = voters.unwrap_or_default();
+        state
     }
 
     pub fn count(&self, matches: impl Fn(&Member) -> bool) -> usize {

@@ -8,6 +8,7 @@ const BASE: Bounds = Bounds {
     restarts: 0,
     rollbacks: 1,
     wipes: 0,
+    proofs: false,
     tolerated: 1,
 };
 
@@ -38,6 +39,13 @@ cases! { Log:
     }
     absent_server = Bounds { absent: 1, barrier: true, ..BASE } => {
         absent_takes_appends: AbsentTakesAppends breaks INSIDE_END | FRESH_BARRIER,
+    }
+    two_sealed_out = Bounds { absent: 2, barrier: true, restarts: 1, ..BASE } => {}
+    same_boot = Bounds { proofs: true, restarts: 1, ..BASE } => {
+        proof_of_identity_only: ProofOfIdentityOnly breaks INSIDE_END,
+        watermark_after_ack: WatermarkAfterAck breaks INSIDE_END,
+        proof_of_any_life: ProofOfAnyLife breaks INSIDE_END,
+        intact_takes_appends: IntactTakesAppends breaks INSIDE_END,
     }
     two_rollbacks = Bounds { rollbacks: 2, tolerated: 2, ..BASE } => {}
 }

@@ -5,6 +5,9 @@ const BASE: Bounds = Bounds {
     restarts: 0,
     rollbacks: 1,
     wipes: 0,
+    proofs: 0,
+    moves: false,
+    voters: None,
     tolerated: 1,
     whole_surveys: true,
     whole_fences: false,
@@ -29,6 +32,21 @@ cases! { MetaStore:
     }
     rollback_and_wipe = Bounds { wipes: 1, ..BASE } => {
         empty_disk_keeps_seat: EmptyDiskKeepsSeat breaks ONE_LEADER | COMMITS_SURVIVE,
+    }
+    rollback_and_proof = Bounds { proofs: 1, ..BASE } => {
+        proof_of_identity_only: ProofOfIdentityOnly breaks ONE_LEADER | COMMITS_SURVIVE,
+        proof_below_floor: ProofBelowFloor breaks COMMITS_SURVIVE,
+    }
+    back_from_another_machine = Bounds { moves: true, whole_fences: true, ..BASE } => {
+        proof_unconfirmed: ProofUnconfirmed breaks ONE_LEADER | COMMITS_SURVIVE,
+        proof_keeps_own_ballot: ProofKeepsOwnBallot breaks ONE_LEADER | COMMITS_SURVIVE,
+        tokens_outlive_poll: TokensOutlivePoll breaks ONE_LEADER | COMMITS_SURVIVE,
+    }
+    sealing_out = Bounds { voters: Some(Voters::Five), whole_fences: true, ..BASE } => {
+        joint_counts_as_four: JointCountsAsFour breaks ONE_LEADER | COMMITS_SURVIVE,
+    }
+    taking_back = Bounds { voters: Some(Voters::Four), whole_fences: true, ..BASE } => {
+        sealed_out_counts: SealedOutCounts breaks ONE_LEADER | COMMITS_SURVIVE,
     }
     two_rollbacks_in_turn = Bounds { rollbacks: 2, ..BASE } => {}
     two_rollbacks_at_once = Bounds { rollbacks: 2, tolerated: 2, ..BASE } => {

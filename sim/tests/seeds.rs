@@ -26,7 +26,8 @@ fn the_log_keeps_its_promises() {
     assert_reached(&report, "operator", "sealed moved abandoned trimmed");
     assert_reached(&report, "log", "failover appends_sent_again barrier_started_over swap_lost");
     assert_reached(&report, "native", "sequencer_vouched tail_repaired store_for_another_life");
-    assert_reached(&report, "native", "server_skipped forward_relayed");
+    assert_reached(&report, "native", "server_skipped forward_relayed sealing_out");
+    assert_reached(&report, "fault", "kill_beside_the_newly_dead old_disk_beside_the_long_dead");
     assert_reached(&report, "copies", "backfilled read_from_peer released");
     assert_reached(&report, "storage", "failed file_recycled hole_recovered records_relocated");
 }
@@ -45,6 +46,7 @@ fn the_meta_store_keeps_its_promises() {
     assert_reached(&report, "fault", FAULTS);
     assert_reached(&report, "meta", "fenced leader_spared restart_awaits_quorum stepped_aside");
     assert_reached(&report, "meta", "compacted snapshot_received corrupt_file member_failed");
+    assert_reached(&report, "meta", "proof_confirmed sealing_out");
 }
 
 #[test]

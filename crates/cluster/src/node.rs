@@ -13,7 +13,7 @@ use stratum_loglets::storage::{self, Storage};
 use stratum_meta::{Meta, PrefixWatch};
 use stratum_net::{Identity, Peers};
 use stratum_stack::{Parts, Stack};
-use stratum_types::{BootId, Incarnation, LogId, NodeId};
+use stratum_types::{LogId, NodeId};
 use tokio::sync::watch;
 
 use crate::fleet::relays_for;
@@ -71,7 +71,7 @@ impl Node {
         let identity = Identity {
             cluster: settings.cluster.clone(),
             node: settings.id,
-            incarnation: Incarnation { disk: storage.disk_id(), boot: BootId(host.random()) },
+            incarnation: storage.incarnation(),
             address: settings.record.peer_address.clone(),
         };
         let peers = Peers::start(host.clone(), identity, &settings.listen).await?;

@@ -4,6 +4,8 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use crate::Watermark;
+
 /// A node's data folder. Paths are relative to it.
 ///
 /// Every call may block, so make it inside [`Host::unblock`](crate::Host::unblock). A loss of
@@ -29,6 +31,9 @@ pub trait Disk: Send + Sync {
     fn remove(&self, path: &Path) -> io::Result<()>;
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
+
+    /// The watermark of this name that the machine keeps for this folder.
+    fn watermark(&self, name: &'static str) -> Watermark;
 
     /// The whole of a small file, or `None` if there is no such file.
     fn read_whole(&self, path: &Path) -> io::Result<Option<Vec<u8>>> {

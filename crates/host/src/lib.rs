@@ -21,6 +21,7 @@ mod rounds;
 pub mod sim;
 mod task;
 mod time;
+mod watermark;
 
 pub use congestion::{Congestion, Wait};
 pub use disk::{Disk, File};
@@ -31,3 +32,4 @@ pub use pace::Pace;
 pub use rounds::Rounds;
 pub use task::{Task, yield_now};
 pub use time::{Instant, WallTime};
+pub use watermark::Watermark;

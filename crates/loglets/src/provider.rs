@@ -18,6 +18,9 @@ pub struct Settings {
     /// costs one more server in a seal that hears from restarted ones: with 1, any four of five
     /// recover from a total loss of power, and with 2 it takes all five.
     pub rollbacks_tolerated: usize,
+    /// How long so many servers may be down that a restart of another would have to wait for them,
+    /// before the log opens a segment without them.
+    pub seal_out_after: Duration,
     /// How fast this node fetches the copies that it lacks, for all its logs together.
     pub backfill_bytes_per_second: u64,
     /// While a log grows faster than this, its servers pass its records on to each other. That
@@ -31,6 +34,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             rollbacks_tolerated: 1,
+            seal_out_after: Duration::from_secs(10),
             backfill_bytes_per_second: 128 << 20,
             relay_above_bytes_per_second: 40 << 20,
             relay_above_lag: Duration::from_millis(10),
@@ -47,7 +51,7 @@ pub struct Loglets {
 }
 
 impl Loglets {
-    /// Call this once in a boot. The incarnation of `peers` must name the disk of `storage`.
+    /// Call this once in a boot. The incarnation of `peers` must be that of `storage`.
     pub fn start(peers: Peers, storage: Storage, settings: Settings) -> Arc<Self> {
         let etcd = etcd::Engines::new(peers.clone());
         let copies = Copies::new(peers, storage, settings.backfill_bytes_per_second);

@@ -1,5 +1,7 @@
 //! What a node is told about its MetaStore.
 
+use std::time::Duration;
+
 use stratum_types::NodeId;
 
 pub const MEMBERS_MAX: usize = 5;
@@ -12,12 +14,20 @@ pub struct Settings {
     /// How many members' disks may silently go back to older copies at once. With 1, any four of
     /// five recover from a total loss of power. With 2, a restarted member waits for all five.
     pub rollbacks_tolerated: usize,
+    /// How long so many members may be silent that a restart of another would have to wait for
+    /// them, before one of them loses its vote until it is back.
+    pub seal_out_after: Duration,
     /// How long the log grows before it is compacted.
     pub entries_per_snapshot: u64,
 }
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { seeds: Vec::new(), rollbacks_tolerated: 1, entries_per_snapshot: 4096 }
+        Self {
+            seeds: Vec::new(),
+            rollbacks_tolerated: 1,
+            seal_out_after: Duration::from_secs(10),
+            entries_per_snapshot: 4096,
+        }
     }
 }

@@ -8,7 +8,7 @@ use stratum_net::Peers;
 use stratum_types::NodeId;
 use tokio::sync::watch;
 
-use crate::raft::{Address, Ballot, MemberId, Membership};
+use crate::raft::{Address, Ballot, MemberId, Membership, sealed_out};
 use crate::reach::Reach;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,6 +18,7 @@ pub struct View {
     /// The voters of the newest membership known to be committed, and its place in the log.
     pub voters: BTreeMap<MemberId, Address>,
     pub voters_since: Option<u64>,
+    pub sealed_out: BTreeSet<NodeId>,
     /// That membership is a joint one, so the outgoing voters are still needed.
     pub is_changing: bool,
 }
@@ -32,6 +33,7 @@ impl View {
             winner: Some(winner),
             voters: committed.voter_ids().filter_map(with_address).collect(),
             voters_since: committed.log_id().map(|id| id.index),
+            sealed_out: sealed_out(committed).map(|id| id.node).collect(),
             is_changing: committed.get_joint_config().len() > 1,
         }
     }
@@ -49,7 +51,7 @@ impl View {
     }
 
     pub fn nodes(&self) -> BTreeSet<NodeId> {
-        self.voters.keys().map(|id| id.node).collect()
+        self.voters.keys().map(|id| id.node).chain(self.sealed_out.iter().copied()).collect()
     }
 }
 
@@ -80,7 +82,7 @@ impl Directory {
             if heard.voters_since > view.voters_since {
                 heard.voters.iter().for_each(|(id, at)| self.peers.suggest_address(id.node, at));
                 (view.voters, view.voters_since) = (heard.voters, heard.voters_since);
-                view.is_changing = heard.is_changing;
+                (view.sealed_out, view.is_changing) = (heard.sealed_out, heard.is_changing);
             }
             is_news
         });

@@ -4,6 +4,9 @@
 //! 1. Two nodes of a group are cut off, so that the other three alone make promises.
 //! 2. One of the three forgets them.
 //! 3. It comes back beside the two that never knew, while the two that remember are cut off or slow.
+//!
+//! It may make those promises on another machine. Then the disk that it comes back to is just as
+//! its first machine remembers it.
 
 use std::time::Duration;
 
@@ -26,12 +29,22 @@ impl Nemesis {
         );
         let machine = self.cluster.machine(forgetful);
         let copy = if sim.chance(0.8) { machine.copy_disk() } else { DiskCopy::default() };
+        let first_machine = sim.chance(0.3).then(|| machine.leave_machine());
+        if first_machine.is_some() {
+            self.announce("fault.ran_elsewhere", forgetful);
+            sim.sleep(sim.between(ms(200)..ms(1000))).await;
+        }
         let around = |side: &[NodeId]| self.links(|(a, b)| side.contains(&a) != side.contains(&b));
 
         each(&around(&ignorant), |from, to| sim.cut(from, to));
         sim.sleep(sim.between(ms(200)..ms(2500))).await;
 
-        machine.restore_disk(&copy);
+        if let Some(memory) = first_machine {
+            machine.return_to_machine(memory);
+            machine.restore_disk(&copy);
+        } else {
+            self.put_back(forgetful, &copy);
+        }
         let delay = sim.chance(0.6).then(|| self.span(ms(20), ms(240)));
         each(&around(&ignorant), |from, to| sim.heal(from, to));
         each(&around(&witnesses), |from, to| match delay {

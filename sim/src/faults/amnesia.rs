@@ -60,7 +60,7 @@ impl Nemesis {
         }
         if self.draw_ration_for("fault.old_disk", node) {
             self.cluster.hold_down(node, self.span(ms(1), ms(2000)));
-            self.cluster.machine(node).restore_disk(&copy);
+            self.put_back(node, &copy);
             self.renew_ration(node).await;
         }
     }
@@ -84,8 +84,7 @@ impl Nemesis {
     /// More than the ration, which is safe only while the other nodes stay up.
     pub(super) fn replace_disks<'a>(&self, nodes: impl Iterator<Item = &'a NodeId>) {
         for &node in nodes {
-            self.announce("fault.disk_replaced", node);
-            self.harmed_disks.0.lock().insert(node, Duration::MAX);
+            self.note_harm("fault.disk_replaced", node);
             self.cluster.machine(node).wipe();
         }
     }
@@ -97,10 +96,30 @@ impl Nemesis {
     pub(super) fn draw_ration_for(&self, mark: &'static str, node: NodeId) -> bool {
         let granted = !std::mem::replace(&mut self.amnesia.lock().spent, true);
         if granted {
-            self.announce(mark, node);
-            self.harmed_disks.0.lock().insert(node, Duration::MAX);
+            self.note_harm(mark, node);
         }
         granted
+    }
+
+    pub(super) fn note_harm(&self, mark: &'static str, node: NodeId) {
+        self.announce(mark, node);
+        self.harmed_disks.0.lock().insert(node, Duration::MAX);
+    }
+
+    /// Puts back the disk or one file of the log's or the MetaStore's, mostly on the same boot.
+    pub(super) fn put_back(&self, node: NodeId, copy: &DiskCopy) {
+        let (sim, machine) = (self.sim(), self.cluster.machine(node));
+        let mut files = machine.files();
+        files.retain(|(path, _)| path.starts_with("log") || path.starts_with("meta"));
+        if sim.chance(0.2) {
+            machine.lose_power();
+        }
+        if files.is_empty() || sim.chance(0.8) {
+            return machine.restore_disk(copy);
+        }
+        let (path, _) = sim.pick(&files);
+        self.announce("fault.old_file", path);
+        machine.restore_file(copy, path);
     }
 
     pub(super) async fn renew_ration(&self, node: NodeId) {

@@ -10,6 +10,7 @@ mod amnesia;
 mod disk;
 mod network;
 mod process;
+mod restarts;
 mod timed;
 
 use std::collections::BTreeSet;
@@ -157,7 +158,7 @@ impl Nemesis {
     }
 
     /// Takes two nodes out, each in some way, until they are brought back. Returns the rest.
-    pub fn take_out_minority(&self) -> Vec<NodeId> {
+    fn take_out_minority(&self) -> Vec<NodeId> {
         let victims = self.victims(2, 2);
         self.announce("fault.lasting_loss", &victims);
         for &node in &victims {

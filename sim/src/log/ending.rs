@@ -23,7 +23,7 @@ impl LogSystem {
             expect_copies(cluster, &self.clients(log, &cluster.nodes)[0]).await;
         }
 
-        let survivors = nemesis.take_out_minority();
+        let survivors = nemesis.leave_bare_majority(&self.site).await;
         for log in logs() {
             expect_service(cluster, &self.clients(log, &survivors)).await;
         }

@@ -162,8 +162,8 @@ impl LogSystem {
 
     async fn start_node(self: Arc<Self>, node: NodeId, host: Host) -> io::Result<Node> {
         let storage = Storage::open(host.clone(), self.storage.clone()).await?;
-        let (peers, meta) = self.site.join(node, &host, storage.disk_id()).await?;
-        let loglets = Loglets::start(peers, storage, self.loglets.clone());
+        let (peers, meta) = self.site.join(node, &host, storage.incarnation()).await?;
+        let loglets = Loglets::start(peers, storage, self.site.loglets(&self.loglets));
         let clients = Arc::<Mutex<BTreeMap<_, _>>>::default();
         let mut load = vec![host.spawn(self.site.clone().operate(meta.clone()))];
         for (&log, history) in &self.histories {

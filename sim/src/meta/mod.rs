@@ -11,7 +11,7 @@ use stratum_host::sim::Sim;
 use stratum_host::{Host, Task};
 use stratum_log::{MetaStore, Swap};
 use stratum_meta::Meta;
-use stratum_types::{DiskId, NodeId};
+use stratum_types::{BootId, DiskId, Incarnation, NodeId};
 
 use self::registers::Registers;
 use self::site::Site;
@@ -52,7 +52,7 @@ pub fn simulate(sim: &Sim) -> Result<(), String> {
         system.site.dismiss_operators();
         cluster.expect_health("after the faults").await;
         system.expect_service(&cluster, &cluster.nodes).await;
-        let survivors = nemesis.take_out_minority();
+        let survivors = nemesis.leave_bare_majority(&system.site).await;
         system.expect_service(&cluster, &survivors).await;
         nemesis.bring_back_minority(&survivors).await;
         cluster.cycle_power().await;
@@ -80,7 +80,8 @@ impl System for MetaSystem {
 
 impl MetaSystem {
     async fn start_node(self: Arc<Self>, node: NodeId, host: Host) -> io::Result<Node> {
-        let (_, meta) = self.site.join(node, &host, DiskId(0)).await?;
+        let life = Incarnation { disk: DiskId(0), boot: BootId(host.random()) };
+        let (_, meta) = self.site.join(node, &host, life).await?;
         let mut load = vec![host.spawn(self.site.clone().operate(meta.clone()))];
         for key in KEYS {
             load.push(host.spawn(self.clone().keep_calling(meta.clone(), key)));

@@ -10,7 +10,7 @@ use stratum_host::Host;
 use stratum_host::sim::Sim;
 use stratum_meta::{AdminError, Meta, Settings};
 use stratum_net::{Identity, Peers};
-use stratum_types::{BootId, DiskId, Incarnation, NodeId};
+use stratum_types::{Incarnation, NodeId};
 
 use crate::ms;
 
@@ -40,6 +40,7 @@ impl Site {
             settings: Settings {
                 seeds: nodes.clone(),
                 entries_per_snapshot,
+                seal_out_after: *sim.pick(&[ms(200), ms(1500), Settings::default().seal_out_after]),
                 ..Settings::default()
             },
             nodes,
@@ -55,14 +56,21 @@ impl Site {
         Self { nodes, settings, ..self }
     }
 
+    /// These settings, with as much patience for the dead as the MetaStore has.
+    pub fn loglets(&self, settings: &stratum_loglets::Settings) -> stratum_loglets::Settings {
+        stratum_loglets::Settings {
+            seal_out_after: self.settings.seal_out_after,
+            ..settings.clone()
+        }
+    }
+
     /// Starts one node's network and MetaStore.
     pub async fn join(
         &self,
         node: NodeId,
         host: &Host,
-        disk: DiskId,
+        incarnation: Incarnation,
     ) -> io::Result<(Peers, Arc<Meta>)> {
-        let incarnation = Incarnation { disk, boot: BootId(host.random()) };
         let identity =
             Identity { cluster: "sim".into(), node, incarnation, address: address(node) };
         let peers = Peers::start(host.clone(), identity, &address(node)).await?;

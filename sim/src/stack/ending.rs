@@ -23,7 +23,7 @@ impl StackSystem {
             self.restart_one(cluster).await;
         }
 
-        let survivors = nemesis.take_out_minority();
+        let survivors = nemesis.leave_bare_majority(&self.site).await;
         self.expect_service(cluster, &survivors).await;
         nemesis.bring_back_minority(&survivors).await;
 

@@ -101,7 +101,7 @@ impl StackSystem {
             listen: address(id),
             seeds: self.site.settings.seeds.iter().map(|&node| (node, address(node))).collect(),
             storage: storage::Settings::tiny(),
-            loglets: self.loglets.clone(),
+            loglets: self.site.loglets(&self.loglets),
             meta: self.site.settings.clone(),
             controller: self.upkeep.map(|it| it.controller).unwrap_or_default(),
             stores: Arc::new(MemoryStores::new(host)),

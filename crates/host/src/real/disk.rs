@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::{Disk, File};
+use crate::{Disk, File, Watermark};
 
 pub(super) struct Folder {
     root: PathBuf,
@@ -73,6 +73,16 @@ impl Disk for Folder {
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
         fs::File::open(self.root.join(dir))?.sync_all()
+    }
+
+    fn watermark(&self, name: &'static str) -> Watermark {
+        super::watermark::open(&self.root, name).unwrap_or_else(|error| {
+            tracing::warn!(
+                "cannot keep a watermark in /dev/shm ({error}), so after a restart this node \
+                 will need more of the others to be up; mount a tmpfs there that it may write to"
+            );
+            Watermark::default()
+        })
     }
 }
 

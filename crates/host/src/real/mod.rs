@@ -4,6 +4,7 @@ mod disk;
 mod event_loop;
 mod network;
 mod threads;
+mod watermark;
 
 use std::io;
 use std::net::IpAddr;

@@ -1,5 +1,6 @@
 //! What a test can do to one machine.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,7 +10,7 @@ use parking_lot::{MappedMutexGuard, MutexGuard};
 use super::disk::{DiskCopy, Drive};
 use super::process;
 use super::world::{Crash, MachineId, Shared, Status};
-use crate::Host;
+use crate::{Host, Watermark};
 
 /// A machine with one disk, which runs one process at a time.
 ///
@@ -20,6 +21,9 @@ pub struct SimMachine {
     world: Shared,
     id: MachineId,
 }
+
+/// What a machine that stayed up remembers of a node that ran on it.
+pub struct MachineMemory(BTreeMap<&'static str, Watermark>);
 
 impl SimMachine {
     pub(super) fn new(world: Shared, id: MachineId) -> Self {
@@ -47,7 +51,7 @@ impl SimMachine {
     }
 
     /// Its sockets go silent until the next boot resets them. Unsynced changes to files and folders
-    /// are kept, dropped or torn at random.
+    /// are kept, dropped or torn at random, and its watermarks are gone.
     pub fn lose_power(&self) {
         self.world.lock().crash(self.id, Crash::PowerLoss);
     }
@@ -117,6 +121,24 @@ impl SimMachine {
     pub fn restore_disk(&self, copy: &DiskCopy) {
         self.kill();
         self.drive().files = copy.0.clone();
+    }
+
+    /// Kills its process, and puts one file back to what it was in `copy`, if it was there.
+    pub fn restore_file(&self, copy: &DiskCopy, path: impl AsRef<Path>) {
+        self.kill();
+        self.drive().files.restore_file(&copy.0, path.as_ref());
+    }
+
+    /// Kills its process, and moves its disk and its name to a machine that has just booted.
+    pub fn leave_machine(&self) -> MachineMemory {
+        self.kill();
+        MachineMemory(std::mem::take(&mut self.world.lock().machines[self.id].watermarks))
+    }
+
+    /// Kills its process, and moves its disk and its name back to a machine that it left.
+    pub fn return_to_machine(&self, memory: MachineMemory) {
+        self.kill();
+        self.world.lock().machines[self.id].watermarks = memory.0;
     }
 
     /// Every file's path and size.

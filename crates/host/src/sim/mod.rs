@@ -36,7 +36,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 pub use disk::DiskCopy;
-pub use machine::SimMachine;
+pub use machine::{MachineMemory, SimMachine};
 use parking_lot::Mutex;
 use rand::Rng;
 

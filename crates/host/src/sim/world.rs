@@ -17,6 +17,7 @@ use super::disk::Drive;
 use super::network::{Fabric, Route};
 use super::tasks::Tasks;
 use super::timers::Timers;
+use crate::Watermark;
 
 pub(super) type Shared = Arc<Mutex<World>>;
 pub(super) type MachineId = usize;
@@ -54,6 +55,8 @@ pub(super) struct MachineState {
     pub polls_until_pause: Option<u32>,
     pub clock: Clock,
     pub drive: Drive,
+    /// They die with the power, and stay when the disk is changed.
+    pub watermarks: BTreeMap<&'static str, Watermark>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,6 +107,7 @@ impl World {
                 polls_until_pause: None,
                 clock: Clock::new(self.now, uptime),
                 drive: Drive::default(),
+                watermarks: BTreeMap::new(),
             });
             self.machines.len() - 1
         })
@@ -139,6 +143,7 @@ impl World {
         }
         if how == Crash::PowerLoss {
             machine.status = Status::NoPower;
+            machine.watermarks.clear();
             machine.drive.files.lose_power(&mut self.random);
         }
         self.tasks.stop_all(|process| process.machine == id);

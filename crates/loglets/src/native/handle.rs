@@ -60,6 +60,10 @@ pub(crate) fn open(
         native.until_ended(|native| async move { native.monitor().await }),
         native.until_ended(|native| async move { native.watch_for_stalls().await }),
     ];
+    if native.roster.sequencer == native.peers().me() {
+        let patience = service.settings.seal_out_after;
+        tasks.push(native.until_ended(|it| async move { it.watch_for_deaths(patience).await }));
+    }
     let way_in = service.sequencer(id, &native.roster).map(WayIn::Sequencer).unwrap_or_else(|| {
         let (give, given) = mpsc::unbounded_channel();
         tasks.push(native.until_ended(|native| async move { native.forward(given).await }));

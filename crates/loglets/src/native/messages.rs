@@ -7,7 +7,7 @@ use stratum_log::{LogletId, Offset, Record};
 use stratum_net::{Lane, Message, Request};
 use stratum_types::{Incarnation, NodeId};
 
-use super::roster::Roster;
+use super::roster::{Roster, Witness};
 use crate::copies::Progress;
 
 macro_rules! message {
@@ -29,7 +29,7 @@ message!(Ack, "native.ack", Control);
 message!(AwaitCommit, "native.await_commit", Control, replied with Offset);
 message!(CheckTail, "native.check_tail", Control, replied with (Incarnation, Option<Progress>));
 message!(Survey, "native.survey", Control, replied with Outlook);
-message!(Seal, "native.seal", Control, replied with (Incarnation, Progress));
+message!(Seal, "native.seal", Control, replied with (Witness, Progress));
 message!(Repair, "native.repair", Data, replied with ());
 
 /// Records on their way to the sequencer.
@@ -126,7 +126,7 @@ pub(super) struct Survey(pub Vec<NodeId>);
 pub(super) struct Outlook {
     /// It would rather not be a sequencer just now.
     pub is_busy: bool,
-    pub life: Incarnation,
+    pub witness: Witness,
     /// Those that it does not know to be down, with their lives if it knows them.
     pub reaches: Vec<(NodeId, Option<Incarnation>)>,
 }

@@ -28,6 +28,8 @@ const TICKS_TO_STALL: u32 = 8;
 pub(super) struct Symptoms {
     stopped: bool,
     stalled: bool,
+    /// So many servers have long been down that a restart of another would have to wait for them.
+    short_handed: bool,
 }
 
 impl Native {
@@ -50,6 +52,28 @@ impl Native {
                     .send_if_modified(|it| std::mem::replace(&mut it.stalled, stalled) != stalled);
             }
         }
+    }
+
+    /// A new segment does not await the servers that were down when it opened.
+    pub async fn watch_for_deaths(&self, patience: Duration) {
+        let until_short = async |wanted: bool| {
+            let mut health = self.peers().health_changes();
+            while self.is_short_without(|node| self.is_down(node)) != wanted {
+                let _ = health.changed().await;
+            }
+        };
+        loop {
+            until_short(true).await;
+            if self.host().timeout(patience, until_short(false)).await.is_err() {
+                self.symptoms.send_modify(|it| it.short_handed = true);
+                until_short(false).await;
+                self.symptoms.send_modify(|it| it.short_handed = false);
+            }
+        }
+    }
+
+    fn is_short_without(&self, silent: impl Fn(NodeId) -> bool) -> bool {
+        !self.roster.can_do_without(silent, self.rollbacks_tolerated)
     }
 
     pub async fn monitor(&self) {
@@ -111,6 +135,7 @@ impl Native {
         self.is_down(self.roster.sequencer)
             || self.is_in_another_life(self.roster.sequencer)
             || self.symptoms.borrow().stalled
+            || self.symptoms.borrow().short_handed
             || self.copies.storage.has_failed()
     }
 
@@ -120,6 +145,7 @@ impl Native {
         let outlooks = Outlooks::gather(self.peers(), self.roster.nodes().collect(), enough).await;
         let halted = |why| Some(Condition::Halted { why, turn });
         let impaired = |why, turn| Some(Condition::Impaired { why, turn });
+        let is_silent = |node| outlooks.life_of(node).is_none();
         let Some(life) = outlooks.life_of(sequencer) else {
             return halted(format!("the sequencer {sequencer} does not answer"));
         };
@@ -138,6 +164,10 @@ impl Native {
             // Others reach it, and will relay. A change is worth making only if it can suit
             // everybody, or else the next node to be left out would undo it.
             impaired(format!("{me} cannot reach the sequencer {sequencer}"), turn)
+        } else if self.symptoms.borrow().short_handed && self.is_short_without(is_silent) {
+            self.host().mark("native.sealing_out");
+            let dead = list(self.roster.nodes().filter(|node| is_silent(*node)));
+            impaired(format!("going on without {dead}"), Duration::ZERO)
         } else {
             None
         }

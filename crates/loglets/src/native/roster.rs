@@ -2,12 +2,13 @@
 //!
 //! A disk that was put back to an older copy looks healthy, and has forgotten records, seals and
 //! whole segments. Nothing on it can tell. But it takes a restart, so a segment records the life
-//! of each server, and believes less of a server in any other.
+//! of each server, and believes less of a server in any other, unless its machine's memory proves
+//! that it lost nothing.
 
 use serde::{Deserialize, Serialize};
 use stratum_log::LogletConfig;
 use stratum_net::Peers;
-use stratum_types::{Incarnation, NodeId, wire};
+use stratum_types::{BootId, Incarnation, NodeId, wire};
 
 use super::KIND;
 
@@ -19,10 +20,21 @@ pub(super) struct Roster {
     pub servers: Vec<(NodeId, Option<Incarnation>)>,
 }
 
+/// What a server says of itself when a segment is to be sealed.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Witness {
+    pub life: Incarnation,
+    /// The earlier boots of which it is proven to hold all that they acknowledged.
+    pub intact_since: Vec<BootId>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Standing {
     /// In the recorded life. Only such a server takes appends and answers barriers.
     Trusted,
+    /// Restarted, and has all that the recorded life acknowledged. But it may have run on another
+    /// machine in between, and forgotten a seal that it gave there.
+    Intact,
     /// Restarted, on what seems to be the same disk. It may have forgotten anything.
     Suspect,
     /// On another disk, or never recorded. What it lacks means nothing.
@@ -74,6 +86,15 @@ impl Roster {
         }
     }
 
+    fn standing_in_a_seal(&self, node: NodeId, witness: &Witness) -> Standing {
+        let is_proven =
+            self.recorded(node).is_some_and(|it| witness.intact_since.contains(&it.boot));
+        match self.standing(node, witness.life) {
+            Standing::Suspect if is_proven => Standing::Intact,
+            standing => standing,
+        }
+    }
+
     pub fn own_standing(&self, peers: &Peers) -> Standing {
         self.standing(peers.me(), peers.identity().incarnation)
     }
@@ -87,22 +108,37 @@ impl Roster {
     /// Any `n - majority + 1` servers include one of each majority. That one might be a suspect
     /// that has forgotten, so each suspect costs one more, up to the rollbacks tolerated. No more
     /// are needed if the sequencer is among them, since it knows what it committed.
-    pub fn is_settled_by(
+    pub fn is_settled_by<'a>(
         &self,
-        sealed: impl Iterator<Item = (NodeId, Incarnation)>,
+        sealed: impl Iterator<Item = (NodeId, &'a Witness)>,
         rollbacks_tolerated: usize,
     ) -> bool {
         let n = self.servers.len();
         // A server with no life recorded took no appends: it is as good as sealed, and empty.
         let (mut witnesses, mut suspects, mut vouched) = (n - self.members().count(), 0, false);
-        for (node, life) in sealed {
-            let standing = self.standing(node, life);
+        for (node, witness) in sealed {
+            let standing = self.standing_in_a_seal(node, witness);
             witnesses += usize::from(standing != Standing::Stranger);
             suspects += usize::from(standing == Standing::Suspect);
-            vouched |= self.is_sequencer(node, life);
+            vouched |= self.is_sequencer(node, witness.life);
         }
         let extra = if vouched { 0 } else { suspects.min(rollbacks_tolerated) };
-        witnesses >= n.min(n - self.majority() + 1 + extra)
+        witnesses >= self.witnesses_needed(extra)
+    }
+
+    /// Whether the servers that are not `silent` could still settle it after they all restarted.
+    pub fn can_do_without(
+        &self,
+        silent: impl Fn(NodeId) -> bool,
+        rollbacks_tolerated: usize,
+    ) -> bool {
+        let lost = self.members().filter(|(node, _)| silent(*node)).count();
+        self.servers.len() - lost >= self.witnesses_needed(rollbacks_tolerated)
+    }
+
+    fn witnesses_needed(&self, forgetful: usize) -> usize {
+        let n = self.servers.len();
+        n.min(n - self.majority() + 1 + forgetful)
     }
 }
 
@@ -112,24 +148,26 @@ pub(super) fn majority(servers: usize) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use stratum_types::{BootId, DiskId};
+    use stratum_types::DiskId;
 
     use super::*;
 
-    /// One letter a server, the sequencer first: it answers `t`rusted, `s`uspect or `w`iped, or is
-    /// silent (`-`), or was `a`bsent when the segment opened.
+    /// One letter a server, the sequencer first: it answers `t`rusted, `i`ntact, `s`uspect or `w`iped,
+    /// or is silent (`-`), or was `a`bsent when the segment opened.
     fn settles(servers: &str, rollbacks_tolerated: usize) -> bool {
         let life = |disk, boot| Incarnation { disk: DiskId(disk), boot: BootId(boot) };
         let letters = || (1..).map(NodeId).zip(servers.chars());
         let recorded = letters().map(|(node, letter)| (node, (letter != 'a').then(|| life(0, 0))));
         let roster = Roster { sequencer: NodeId(1), servers: recorded.collect() };
-        let sealed = letters().filter_map(|(node, letter)| match letter {
-            't' => Some((node, life(0, 0))),
-            's' => Some((node, life(0, 1))),
-            'w' => Some((node, life(1, 1))),
+        let witness = |life, since| Witness { life, intact_since: vec![BootId(since)] };
+        let sealed = Vec::from_iter(letters().filter_map(|(node, letter)| match letter {
+            't' => Some((node, witness(life(0, 0), 9))),
+            'i' => Some((node, witness(life(0, 1), 0))),
+            's' => Some((node, witness(life(0, 2), 1))),
+            'w' => Some((node, witness(life(1, 1), 0))),
             _ => None,
-        });
-        roster.is_settled_by(sealed, rollbacks_tolerated)
+        }));
+        roster.is_settled_by(sealed.iter().map(|(node, it)| (*node, it)), rollbacks_tolerated)
     }
 
     #[test]
@@ -140,6 +178,12 @@ mod tests {
         for too_few in ["---tt", "--stt", "--wtt", "-wstt", "tt---", "s-t-t", "-aas-", "w", "-ss"] {
             assert!(!settles(too_few, 1), "{too_few}");
         }
+    }
+
+    #[test]
+    fn an_intact_server_needs_no_extra_witness_but_cannot_vouch() {
+        assert!(settles("--itt", 1) && settles("iii--", 1) && settles("-it", 1));
+        assert!(!settles("is-t-", 1) && !settles("---it", 1));
     }
 
     #[test]

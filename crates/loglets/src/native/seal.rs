@@ -6,10 +6,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use stratum_log::{Offset, Record, Unavailable};
-use stratum_types::{Incarnation, NodeId};
+use stratum_types::NodeId;
 
 use super::handle::Native;
 use super::messages::{Repair, Seal};
+use super::roster::Witness;
 use super::survey::Outlooks;
 use crate::copies::Progress;
 use crate::words::list;
@@ -19,7 +20,7 @@ const CALL_TIME_MAX: Duration = Duration::from_secs(4);
 const CHUNK_BYTES_MAX: usize = 4 << 20;
 
 /// The servers that are durably sealed, and where each stood then.
-type Sealed = BTreeMap<NodeId, (Incarnation, Progress)>;
+type Sealed = BTreeMap<NodeId, (Witness, Progress)>;
 
 /// What a seal must have heard before it picks an end.
 #[derive(Clone, Copy)]
@@ -53,7 +54,7 @@ impl Native {
         let mut replies: FuturesUnordered<_> = self.roster.nodes().map(ask).collect();
         let (mut sealed, mut answers, mut committed) = (Sealed::new(), 0, self.copy.committed());
         loop {
-            let witnesses = sealed.iter().map(|(node, (life, _))| (*node, *life));
+            let witnesses = sealed.iter().map(|(node, (witness, _))| (*node, witness));
             let enough = match evidence {
                 Evidence::Conclusive => {
                     self.roster.is_settled_by(witnesses, self.rollbacks_tolerated)
@@ -74,10 +75,10 @@ impl Native {
                 }
             }
             match replies.next().await {
-                Some((node, Ok((life, progress)))) => {
+                Some((node, Ok((witness, progress)))) => {
                     committed = committed.max(progress.committed);
                     answers += 1;
-                    sealed.insert(node, (life, progress));
+                    sealed.insert(node, (witness, progress));
                 }
                 Some((_, Err(_))) => {}
                 None => return Err(self.awaiting(|node| sealed.contains_key(&node))),
@@ -87,7 +88,7 @@ impl Native {
 
     /// Picks the end, given enough seals and the highest commit point that any of them knew.
     async fn conclude(&self, sealed: &Sealed, committed: Offset) -> Result<Offset, Setback> {
-        if sealed.iter().any(|(node, (life, _))| self.roster.is_sequencer(*node, *life)) {
+        if sealed.iter().any(|(node, (it, _))| self.roster.is_sequencer(*node, it.life)) {
             // It has stopped, and has said how far it committed. The rest will be appended again.
             self.host().mark("native.sequencer_vouched");
             return Ok(committed);

@@ -13,7 +13,7 @@ use stratum_types::{Incarnation, LogId, NodeId};
 
 use super::forwarder::FORWARD_TIME_MAX;
 use super::messages::*;
-use super::roster::Roster;
+use super::roster::{Roster, Witness};
 use super::sequencer::{Event, Inbox, Sequencer};
 use crate::Settings;
 use crate::copies::{Copies, Phase, Refusal, SegmentCopy};
@@ -66,6 +66,10 @@ impl Service {
 
     fn life(&self) -> Incarnation {
         self.peers().identity().incarnation
+    }
+
+    fn witness(&self) -> Witness {
+        Witness { life: self.life(), intact_since: self.copies.storage.intact_since().to_vec() }
     }
 
     /// Replies with what `work` comes to, if anything.
@@ -135,13 +139,13 @@ impl Service {
             let reached = nodes.into_iter().filter(|node| !self.peers().health(*node).is_down());
             let reaches = reached.map(|node| (node, self.peers().incarnation(node))).collect();
             let is_busy = self.is_busy.get().is_some_and(|is_busy| is_busy());
-            responder.reply(&Outlook { is_busy, life: self.life(), reaches });
+            responder.reply(&Outlook { is_busy, witness: self.witness(), reaches });
         }
     }
 
     fn seal(&self, Seal(loglet): Seal, responder: Responder<Seal>) {
-        let (life, sealed) = (self.life(), self.copies.of(loglet).seal());
-        self.reply_later(responder, async move { Some((life, sealed.await?)) });
+        let (witness, sealed) = (self.witness(), self.copies.of(loglet).seal());
+        self.reply_later(responder, async move { Some((witness, sealed.await?)) });
     }
 
     fn repair(&self, repair: Repair, responder: Responder<Repair>) {

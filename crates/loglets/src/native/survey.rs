@@ -9,6 +9,7 @@ use stratum_net::Peers;
 use stratum_types::{Incarnation, NodeId};
 
 use super::messages::{Outlook, Survey};
+use super::roster::Witness;
 
 const SURVEY_TIME_MAX: Duration = Duration::from_secs(1);
 /// Once enough have answered, how much longer those that seem to be up are given.
@@ -42,8 +43,8 @@ impl Outlooks {
     }
 
     /// Those that answered.
-    pub fn present(&self) -> impl Iterator<Item = (NodeId, Incarnation)> {
-        self.0.iter().map(|(node, outlook)| (*node, outlook.life))
+    pub fn present(&self) -> impl Iterator<Item = (NodeId, &Witness)> {
+        self.0.iter().map(|(node, outlook)| (*node, &outlook.witness))
     }
 
     pub fn count(&self) -> usize {
@@ -60,7 +61,7 @@ impl Outlooks {
 
     /// The life of a node that somebody can reach: by its own word, or else by another's.
     pub fn life_of(&self, node: NodeId) -> Option<Incarnation> {
-        let own_word = self.0.get(&node).map(|outlook| outlook.life);
+        let own_word = self.0.get(&node).map(|outlook| outlook.witness.life);
         own_word.or_else(|| self.sightings().find_map(|(seen, life)| life.filter(|_| seen == node)))
     }
 

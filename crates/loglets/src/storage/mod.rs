@@ -7,9 +7,11 @@
 //! - `format`: commits and the manifest, as bytes.
 //! - `state`: what is known in memory.
 //! - `writer`, `reader` and `recovery`: the ways in, out and back.
+//! - `lineage`: how a restart proves that the disk did not go back.
 //! - `upkeep`: preparing and freeing files and looking for damage, all off the commit path.
 
 mod format;
+mod lineage;
 mod reader;
 mod recovery;
 mod settings;
@@ -24,7 +26,7 @@ use std::sync::Arc;
 
 use stratum_host::{Host, Task};
 use stratum_log::{LogletId, Offset, Record, SegmentNumber};
-use stratum_types::{DiskId, LogId};
+use stratum_types::{BootId, DiskId, Incarnation, LogId};
 use tokio::sync::watch;
 
 pub use settings::Settings;
@@ -103,6 +105,16 @@ impl Storage {
     /// Changes when the disk is found empty, or has lost something and cannot tell what.
     pub fn disk_id(&self) -> DiskId {
         self.shared.disk_id
+    }
+
+    /// The life that acknowledges what is stored from now on. Each opening begins a new one.
+    pub fn incarnation(&self) -> Incarnation {
+        Incarnation { disk: self.disk_id(), boot: self.shared.lineage.boot }
+    }
+
+    /// The earlier boots of which this disk is proven to hold all that they acknowledged.
+    pub fn intact_since(&self) -> &[BootId] {
+        &self.shared.lineage.intact_since
     }
 
     /// Queues `write` without waiting, so callers must shed load by [`Self::queued_bytes`].

@@ -13,15 +13,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
-use stratum_host::{Disk, Host};
+use stratum_host::{Disk, Host, Watermark};
 use stratum_types::DiskId;
 
 use super::format::{self, FileNumber, Found, Listed, Manifest, Salt};
+use super::lineage::Lineage;
 use super::state::{Files, LogFile, State};
 
 /// Nothing of this may be shown until a new manifest is saved, since the ID may be new.
 pub struct Recovered {
     pub disk_id: DiskId,
+    pub lineage: Lineage,
+    pub watermark: Watermark,
     pub state: State,
 }
 
@@ -80,7 +83,11 @@ impl Recovery {
         let next = used.max().map_or(FileNumber(1), |&last| last + 1);
         let files = self.files.into_iter().map(|(number, scanned)| (number, scanned.file));
         self.state.files = Files::recovered(files.collect(), next);
-        Ok(Recovered { disk_id, state: self.state })
+        let watermark = disk.watermark("log");
+        let found = manifest.filter(|it| it.disk_id == disk_id).map(|it| it.lineage);
+        let recovered = self.state.files.iter().map(|(_, file)| file.listed);
+        let lineage = Lineage::begin(&self.host, &watermark, found, recovered);
+        Ok(Recovered { disk_id, lineage, watermark, state: self.state })
     }
 
     fn replay_file(

@@ -3,10 +3,11 @@
 use std::io;
 
 use parking_lot::Mutex;
-use stratum_host::{Counter, Gauge, Histogram, Host};
+use stratum_host::{Counter, Gauge, Histogram, Host, Watermark};
 use stratum_types::DiskId;
 use tokio::sync::{Notify, watch};
 
+use super::lineage::Lineage;
 use super::recovery::Recovered;
 use super::state::State;
 use super::{Failed, Settings};
@@ -15,6 +16,9 @@ pub struct Shared {
     pub host: Host,
     pub settings: Settings,
     pub disk_id: DiskId,
+    pub lineage: Lineage,
+    /// Set under the lock of `state`, so that it agrees with the files there.
+    pub watermark: Watermark,
     /// Never held across I/O or a callback.
     pub state: Mutex<State>,
     pub wake_writer: Notify,
@@ -48,6 +52,8 @@ impl Shared {
             host,
             settings,
             disk_id: recovered.disk_id,
+            lineage: recovered.lineage,
+            watermark: recovered.watermark,
             state: Mutex::new(recovered.state),
             wake_writer: Notify::new(),
             wake_rotation: Notify::new(),
@@ -67,6 +73,8 @@ impl Shared {
     pub fn fail(&self, error: io::Error) -> Failed {
         self.check_health().err().unwrap_or_else(|| {
             let failed = Failed::from(error);
+            // What a failing disk shows after this proves nothing.
+            self.watermark.clear();
             self.host.mark("storage.failed");
             tracing::error!("{failed}");
             self.failure.send_replace(Some(failed.clone()));

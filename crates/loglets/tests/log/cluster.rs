@@ -14,7 +14,7 @@ use stratum_log::{
 use stratum_loglets::storage::{self, Storage};
 use stratum_loglets::{Loglets, native};
 use stratum_net::{Identity, Peers};
-use stratum_types::{BootId, Incarnation, LogId, NodeId, Position};
+use stratum_types::{LogId, NodeId, Position};
 use tokio::sync::oneshot;
 
 use crate::distant::Distant;
@@ -119,7 +119,7 @@ impl Cluster {
         for &number in numbers {
             let (host, node) = (self.machine(number).boot(), NodeId(number));
             let storage = Storage::open(host.clone(), storage::Settings::default()).await.unwrap();
-            let incarnation = Incarnation { disk: storage.disk_id(), boot: BootId(host.random()) };
+            let incarnation = storage.incarnation();
             let address = format!("{node}:7000");
             let identity = Identity { cluster: "test".into(), node, incarnation, address };
             let peers = Peers::start(host, identity, &format!("{node}:7000")).await.unwrap();

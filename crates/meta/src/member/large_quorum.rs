@@ -25,33 +25,39 @@ type Answers = BTreeMap<MemberId, Option<Report>>;
 
 /// How many of `voters` must answer, if `forgetful` of them may have forgotten. It is no use
 /// counting those that say they have restarted: one may answer a fence, and only then roll back.
-fn large_quorum(voters: usize, forgetful: usize) -> usize {
+pub(super) fn large_quorum(voters: usize, forgetful: usize) -> usize {
     let majority = voters / 2 + 1;
     voters.min(voters + 1 - majority + forgetful)
 }
 
 /// The membership in the best log that answered. The asker's own may be long out of date.
-fn best_membership(answers: &Answers) -> Result<&Membership, Awaited> {
-    let best = answers.values().flatten().max_by_key(|report| report.last_log);
+fn best_membership<'a>(
+    reports: impl IntoIterator<Item = &'a Report>,
+) -> Result<&'a Membership, Awaited> {
+    let best = reports.into_iter().max_by_key(|report| report.last_log);
     best.map(|report| &*report.membership).ok_or_else(Awaited::new)
 }
 
 impl Member {
     /// Asks this member and all the others, and waits for all that are not down.
-    pub(super) async fn poll_large_quorum<R>(&self, request: R) -> Result<Vec<Report>, Awaited>
+    pub(super) async fn poll<R>(&self, request: R) -> Result<Vec<Report>, Awaited>
     where
         R: Request<Reply = Report> + Clone,
     {
         let mut answers = Answers::new();
         let known = self.node.directory.view().voters.into_keys().chain([self.id]).collect();
         self.ask(known, &request, &mut answers).await?;
-        if best_membership(&answers)?.voter_ids().count() == 1 {
+        if best_membership(answers.values().flatten())?.voter_ids().count() == 1 {
             self.look_for_a_larger_store(&request, &mut answers).await?;
         }
-        let report_of = |id: &MemberId| answers.get(id).and_then(Option::as_ref);
+        Ok(answers.into_values().flatten().collect())
+    }
+
+    pub(super) fn check_large_quorum(&self, reports: &[Report]) -> Result<(), Awaited> {
+        let report_of = |id: &MemberId| reports.iter().find(|report| report.id == *id);
         report_of(&self.id).ok_or_else(Awaited::new)?;
         let tolerated = self.node.settings.rollbacks_tolerated;
-        for voters in best_membership(&answers)?.get_joint_config() {
+        for voters in best_membership(reports)?.get_joint_config() {
             // The poll matters only if this member is one of those that rolled back.
             let forgetful = tolerated.saturating_sub(usize::from(!voters.contains(&self.id)));
             if voters.iter().filter_map(report_of).count() < large_quorum(voters.len(), forgetful) {
@@ -59,7 +65,7 @@ impl Member {
                 return Err(absent.map(|id| id.node).collect());
             }
         }
-        Ok(answers.into_values().flatten().collect())
+        Ok(())
     }
 
     /// Asks `members`, and then whichever voters their answers bring to light.
@@ -76,7 +82,7 @@ impl Member {
             let calls = members.iter().map(|&id| self.call(id, request.clone(), ROUND_TIME_MAX));
             let replies = join_all(calls).await;
             answers.extend(members.into_iter().zip(replies));
-            let membership = best_membership(answers)?;
+            let membership = best_membership(answers.values().flatten())?;
             self.learn_addresses(membership);
             members = membership.voter_ids().filter(|id| !answers.contains_key(id)).collect();
         }
@@ -112,7 +118,7 @@ impl Member {
         absent.retain(|node| answers.values().flatten().all(|report| report.id.node != *node));
         let is_enough = roster.len() - absent.len() >= large_quorum(roster.len(), 1)
             || self.node.settings.rollbacks_tolerated == 0
-            || best_membership(answers)?.voter_ids().count() > 1;
+            || best_membership(answers.values().flatten())?.voter_ids().count() > 1;
         if is_enough { Ok(()) } else { Err(absent) }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! - [`seat`]: how a node becomes a member, and stops being one. [`seating`] has its messages.
 //! - [`restart`]: what a member must learn before its disk, which may be an old copy, counts again.
-//!   It polls a [`large_quorum`].
+//!   It polls a [`large_quorum`], or has a majority confirm its [`proof`].
 //! - [`gate`]: Raft's requests pass here, and are refused until then.
 //! - [`supervisor`]: decides between [`leading`] and [`following`], which may call an [`election`].
 //! - [`roster`]: the leader brings the membership in line with the nodes and disks that exist.
@@ -14,6 +14,7 @@ mod following;
 mod gate;
 mod large_quorum;
 mod leading;
+mod proof;
 mod report;
 mod restart;
 mod roster;
@@ -109,6 +110,7 @@ pub struct Member {
     writes: RwLock<()>,
     check_leader: Notify,
     check_roster: Notify,
+    check_tokens: Notify,
 }
 
 impl Member {
@@ -130,6 +132,7 @@ impl Member {
             writes: RwLock::default(),
             check_leader: Notify::new(),
             check_roster: Notify::new(),
+            check_tokens: Notify::new(),
         }))
     }
 
@@ -138,7 +141,11 @@ impl Member {
         let duties = async {
             self.poll_after_restart().await;
             let spreading = self.node.feed.spread_view();
-            tokio::join!(biased; self.keep_a_leader(), self.reach_floor(), self.keep_roster(), spreading)
+            let catching_up = async {
+                self.reach_floor().await;
+                self.collect_tokens().await;
+            };
+            tokio::join!(biased; self.keep_a_leader(), catching_up, self.keep_roster(), spreading)
         };
         let mut metrics = self.raft.metrics();
         tokio::select! {

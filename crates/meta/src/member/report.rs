@@ -9,6 +9,7 @@ use stratum_types::NodeId;
 use super::{Member, Standing};
 use crate::protocol::request;
 use crate::raft::{Ballot, LogId, MemberId, Membership};
+use crate::storage::Tokens;
 
 /// Asks for a report, and changes nothing.
 #[derive(Clone, Serialize, Deserialize)]
@@ -29,6 +30,7 @@ pub struct Report {
     pub is_standing: bool,
     /// The leader that it is in touch with.
     pub follows: Option<NodeId>,
+    pub tokens: Tokens,
 }
 
 impl Member {
@@ -40,6 +42,7 @@ impl Member {
             _ => None,
         };
         let awaits_votes = self.candidacy.awaits_votes(self.host().now());
+        let tokens = self.storage.read(|contents| contents.issued.clone());
         let reporting = self.raft.with_raft_state(move |state| Report {
             id,
             ballot: state.vote_ref().leader_id,
@@ -49,6 +52,7 @@ impl Member {
             is_leading: state.server_state == ServerState::Leader,
             is_standing: state.server_state == ServerState::Candidate && awaits_votes,
             follows,
+            tokens,
         });
         reporting.await.ok()
     }

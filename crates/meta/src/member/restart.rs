@@ -10,6 +10,8 @@
 //!
 //! That best log is the member's *floor*. Until its own log gets there, it elects nobody below.
 //!
+//! Only if too few answer the survey does it fall back on a [proof](super::proof).
+//!
 //! [`Stamp`]: super::Stamp
 
 use std::time::Duration;
@@ -26,6 +28,7 @@ use super::{Member, Standing};
 use crate::protocol::request;
 use crate::raft::{Ballot, LogId, fence};
 use crate::reach::backoff;
+use crate::storage::Change;
 
 const RETRY_MIN: Duration = Duration::from_millis(10);
 const RETRY_MAX: Duration = Duration::from_millis(250);
@@ -38,7 +41,7 @@ pub struct Survey {
 request!(Survey, "meta.survey", Report);
 
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Fence(Ballot);
+pub struct Fence(NodeId, Ballot);
 request!(Fence, "meta.fence", Report);
 
 /// The best log among those that can lead. A learner's may be better, but only by entries that
@@ -48,14 +51,30 @@ fn best_log<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<LogId> 
     reports.into_iter().filter(can_lead).filter_map(|report| report.last_log).max()
 }
 
+/// The ballot to adopt, and the leader that it spares.
+fn fence_for(surveyed: &[Report]) -> Result<(Ballot, Option<&Report>), Awaited> {
+    // To go on without a leader that serves the others would depose it, for no gain.
+    let is_absent = |node: &NodeId| surveyed.iter().all(|report| report.id.node != *node);
+    let leaders: Awaited = surveyed.iter().filter_map(|it| it.follows).filter(is_absent).collect();
+    if !leaders.is_empty() {
+        return Err(leaders);
+    }
+    let highest = surveyed.iter().map(|report| report.ballot).max().ok_or_else(Awaited::new)?;
+    let leader = surveyed.iter().find(|report| report.is_leading && report.ballot == highest);
+    Ok((if leader.is_some() { highest } else { fence(highest) }, leader))
+}
+
 impl Member {
     pub(super) async fn answer_survey(&self, survey: Survey) -> Option<Report> {
         self.gate.hear_of_restart(survey.node, survey.boot).await;
         self.report().await
     }
 
-    pub(super) async fn answer_fence(&self, Fence(ballot): Fence) -> Option<Report> {
+    pub(super) async fn answer_fence(&self, Fence(node, ballot): Fence) -> Option<Report> {
+        self.storage.change(Change::Issue(node, self.host().random()));
         self.adopt(ballot).await?;
+        self.storage.flush().await.ok()?;
+        self.check_tokens.notify_one();
         self.report().await
     }
 
@@ -64,8 +83,7 @@ impl Member {
         let mut tries = 0;
         while self.gate.admission() == Admission::None {
             let mut health = self.peers().health_changes();
-            let polled = async { self.fence_off(&self.survey().await?).await };
-            if let Err(awaited) = polled.await {
+            if let Err(awaited) = self.rejoin().await {
                 self.host().mark("meta.restart_awaits_quorum");
                 self.node.stand(Standing::Polling { awaited });
                 let pause = backoff(RETRY_MIN, tries, RETRY_MAX);
@@ -73,6 +91,18 @@ impl Member {
                 tries += 1;
             }
         }
+    }
+
+    async fn rejoin(&self) -> Result<(), Awaited> {
+        let surveyed = self.survey().await?;
+        if self.check_large_quorum(&surveyed).is_ok() || !self.is_proven_by(&surveyed) {
+            return self.fence_off(&surveyed).await;
+        }
+        // A life elsewhere may have answered another member's fence, though it took no other part.
+        self.adopt(fence_for(&surveyed)?.0).await.ok_or_else(Awaited::new)?;
+        self.host().mark("meta.proof_confirmed");
+        self.gate.admit(Admission::Full);
+        Ok(())
     }
 
     /// Returns once this member's disk holds a log as good as its floor.
@@ -101,19 +131,16 @@ impl Member {
 
     async fn survey(&self) -> Result<Vec<Report>, Awaited> {
         let boot = self.peers().identity().incarnation.boot;
-        let reports = self.poll_large_quorum(Survey { node: self.id.node, boot }).await?;
-        // To go on without a leader that serves the others would depose it, for no gain.
-        let is_absent = |node: &NodeId| reports.iter().all(|report| report.id.node != *node);
-        let leaders: Awaited =
-            reports.iter().filter_map(|it| it.follows).filter(is_absent).collect();
-        if leaders.is_empty() { Ok(reports) } else { Err(leaders) }
+        self.poll(Survey { node: self.id.node, boot }).await
     }
 
     async fn fence_off(&self, surveyed: &[Report]) -> Result<(), Awaited> {
-        let highest = surveyed.iter().map(|report| report.ballot).max().ok_or_else(Awaited::new)?;
-        let leader = surveyed.iter().find(|report| report.is_leading && report.ballot == highest);
-        let ballot = if leader.is_some() { highest } else { fence(highest) };
-        let fenced = self.poll_large_quorum(Fence(ballot)).await?;
+        self.check_large_quorum(surveyed)?;
+        let (ballot, leader) = fence_for(surveyed)?;
+        // Its own answer to the fence makes this durable.
+        self.storage.change(Change::ResetTokens(self.host().random()));
+        let fenced = self.poll(Fence(self.id.node, ballot)).await?;
+        self.check_large_quorum(&fenced)?;
         self.host().mark(if leader.is_some() { "meta.leader_spared" } else { "meta.fenced" });
         self.gate.admit(Admission::Above { floor: best_log(fenced.iter().chain(leader)) });
         Ok(())

@@ -2,6 +2,10 @@
 //! So one path serves founding, an operator's change, and a member that comes back empty.
 //!
 //! A newcomer first copies the log as a learner, and then becomes a voter by joint consensus.
+//!
+//! When so many members have long been silent that a restart of another would have to wait for them,
+//! one is *sealed out*: it is a learner until it answers again. Five voters become four, or three
+//! become two, so a majority takes as many as before, and a [large quorum](super::large_quorum) one fewer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,11 +13,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
+use stratum_host::Instant;
 use stratum_types::NodeId;
 
 use super::Member;
+use super::large_quorum::large_quorum;
 use super::seating::Enlist;
-use crate::raft::{Address, MemberId, Membership};
+use crate::raft::{Address, MemberId, Membership, sealed_out};
 use crate::reach::{Reach, backoff};
 use crate::registers::{Command, Roster};
 
@@ -37,7 +43,8 @@ impl Member {
         }
     }
 
-    /// Whether the store is open, with the whole roster voting and nobody else.
+    /// Whether the store is open, with the whole roster voting and nobody else. A node that is
+    /// sealed out and still down counts as voting, since it will once it is back.
     pub(super) fn is_settled(&self) -> bool {
         self.has_whole_roster() && self.node.feed.read(|registers| registers.is_open)
     }
@@ -45,14 +52,16 @@ impl Member {
     fn has_whole_roster(&self) -> bool {
         let committed = self.server().committed_membership_config;
         let [voters] = &committed.get_joint_config()[..] else { return false };
-        let nodes = voters.iter().map(|id| &id.node);
-        self.node.feed.read(|registers| nodes.eq(registers.roster.keys()))
+        let away = sealed_out(&committed).filter(|id| self.peers().health(id.node).is_down());
+        let mut nodes = Vec::from_iter(voters.iter().copied().chain(away).map(|id| id.node));
+        nodes.sort();
+        self.node.feed.read(|registers| nodes.iter().eq(registers.roster.keys()))
     }
 
     async fn reconcile(&self) {
-        let mut tries = 0;
+        let (mut tries, mut short_since) = (0, None);
         loop {
-            match self.advance().await {
+            match self.advance(&mut short_since).await {
                 Progress::NothingToDo => return,
                 Progress::Made => tries = 0,
                 Progress::Awaited => {
@@ -64,17 +73,33 @@ impl Member {
         }
     }
 
-    async fn advance(&self) -> Progress {
+    async fn advance(&self, short_since: &mut Option<Instant>) -> Progress {
         let (roster, is_open) = self.node.feed.read(|it| (it.roster.clone(), it.is_open));
         let enlisted = self.enlist(&roster).await;
         let membership = self.server().membership_config;
         let is_accounted_for =
             |node: &NodeId| enlisted.contains_key(node) || self.peers().health(*node).is_down();
-        let target = target(&roster, &enlisted, &membership);
-        let is_done = if let Some(step) = self.next_step(&target, &enlisted, &membership) {
+        let mut target = target(&roster, &enlisted, &membership);
+        let (now, dispensable) = (self.host().now(), self.dispensable(&enlisted, &membership));
+        *short_since = dispensable.and(short_since.or(Some(now)));
+        if short_since.is_some_and(|since| now - since >= self.node.settings.seal_out_after)
+            && membership.voter_ids().eq(target.keys().copied())
+        {
+            self.host().mark("meta.sealing_out");
+            target.retain(|id, _| Some(*id) != dispensable);
+        }
+        let is_away =
+            |id: MemberId| roster.contains_key(&id.node) && !enlisted.contains_key(&id.node);
+        let step = self.next_step(&target, &enlisted, &membership, is_away);
+        let is_done = if let Some(step) = step {
             tracing::info!("MetaStore membership: {step:?}");
-            self.raft.change_membership(step, false).await.is_ok()
-        } else if !self.has_whole_roster() || !membership.voter_ids().eq(target.into_keys()) {
+            let keeps_learners =
+                membership.voter_ids().any(|id| is_away(id) && !target.contains_key(&id));
+            self.raft.change_membership(step, keeps_learners).await.is_ok()
+        } else if dispensable.is_some()
+            || !self.has_whole_roster()
+            || !membership.voter_ids().eq(target.into_keys())
+        {
             false
         } else if !is_open {
             self.raft.client_write(Command::Open).await.is_ok()
@@ -84,6 +109,21 @@ impl Member {
             false
         };
         if is_done { Progress::Made } else { Progress::Awaited }
+    }
+
+    /// A silent voter, if those that answer are too few for a restart, and would be enough without it.
+    fn dispensable(
+        &self,
+        enlisted: &BTreeMap<NodeId, MemberId>,
+        membership: &Membership,
+    ) -> Option<MemberId> {
+        let voters = membership.get_joint_config().first()?;
+        let answering = voters.iter().filter(|id| enlisted.get(&id.node) == Some(id)).count();
+        let needed = |voters| large_quorum(voters, self.node.settings.rollbacks_tolerated);
+        let helps = voters.len() % 2 == 1
+            && answering < needed(voters.len())
+            && answering >= needed(voters.len() - 1);
+        voters.iter().copied().rfind(|id| helps && !enlisted.contains_key(&id.node))
     }
 
     /// Which member each node on the roster is now, if it answers.
@@ -102,6 +142,7 @@ impl Member {
         target: &BTreeMap<MemberId, Address>,
         enlisted: &BTreeMap<NodeId, MemberId>,
         membership: &Membership,
+        is_away: impl Fn(MemberId) -> bool,
     ) -> Option<Step> {
         let voters = match &membership.get_joint_config()[..] {
             [voters] => voters,
@@ -109,7 +150,8 @@ impl Member {
             [] => return None,
         };
         let learners = membership.membership().non_write_voter_ids();
-        let unwanted: BTreeSet<_> = learners.filter(|id| !target.contains_key(id)).collect();
+        let mut unwanted: BTreeSet<_> = learners.filter(|id| !target.contains_key(id)).collect();
+        sealed_out(membership).filter(|id| is_away(*id)).for_each(|id| _ = unwanted.remove(&id));
         if !unwanted.is_empty() {
             return Some(Step::RemoveNodes(unwanted));
         }
@@ -133,7 +175,8 @@ impl Member {
 }
 
 /// The voters to aim for. While a node that is new to the roster does not answer, the present
-/// nodes stay, so that a change of roster never shrinks the store on the way.
+/// nodes stay, so that a change of roster never shrinks the store on the way. But one that is sealed
+/// out holds no change up.
 fn target(
     roster: &Roster,
     enlisted: &BTreeMap<NodeId, MemberId>,
@@ -141,7 +184,10 @@ fn target(
 ) -> BTreeMap<MemberId, Address> {
     let voter_on = |node| membership.voter_ids().find(|id| id.node == node);
     let member_on = |node| enlisted.get(&node).copied().or_else(|| voter_on(node));
-    let whole = roster.iter().map(|(&node, address)| Some((member_on(node)?, address.clone())));
+    let is_away = |id: &MemberId| roster.contains_key(&id.node) && member_on(id.node).is_none();
+    let excused = sealed_out(membership).find(is_away).filter(|_| roster.len() % 2 == 1);
+    let expected = roster.iter().filter(|(node, _)| excused.is_none_or(|id| id.node != **node));
+    let whole = expected.map(|(&node, address)| Some((member_on(node)?, address.clone())));
     whole.collect::<Option<_>>().unwrap_or_else(|| {
         let present = |id: MemberId| Some((member_on(id.node)?, membership.get_node(&id)?.clone()));
         membership.voter_ids().filter_map(present).collect()

@@ -16,7 +16,7 @@ use super::{Feed, Member, Shared, Standing};
 use crate::Settings;
 use crate::protocol::{Ask, Reply};
 use crate::raft::MemberId;
-use crate::storage::{self, Contents, Founding, Loaded, Storage};
+use crate::storage::{self, Change, Contents, Founding, Loaded, Storage};
 use crate::view::Directory;
 
 /// Clients' operations in progress on one member. More are turned away.
@@ -204,6 +204,7 @@ impl Seat {
             self.node.stand(Standing::Leaderless);
             let _ = member.raft.shutdown().await;
             storage.replace(contents);
+            storage.change(Change::ResetTokens(self.node.peers.host().random()));
             flush().await?;
             responder.reply(&());
             admission = Admission::Full;
@@ -230,7 +231,10 @@ async fn load(peers: &Peers) -> io::Result<Option<Contents>> {
                 peers.me()
             )))
         }
-        Loaded::Found { contents, torn_tail } => {
+        Loaded::Found { mut contents, torn_tail, is_intact } => {
+            if !is_intact {
+                contents.apply(Change::ResetTokens(host.random()));
+            }
             if torn_tail {
                 host.mark("meta.torn_tail");
             }

@@ -17,7 +17,7 @@ use crate::protocol::{For, request};
 use crate::raft::{Ballot, LogId, MemberId, Vote};
 
 /// The safety net under lost messages.
-const IDLE_CHECK: Duration = Duration::from_secs(5);
+pub(super) const IDLE_CHECK: Duration = Duration::from_secs(5);
 
 /// Tells a member to look again now.
 #[derive(Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub struct Nudge {
 request!(Nudge, "meta.nudge", ());
 
 #[derive(PartialEq)]
-struct Circumstances {
+pub(super) struct Circumstances {
     vote: Vote,
     is_leader: bool,
     /// The newest membership and the committed one.
@@ -67,7 +67,7 @@ impl Member {
         Some(())
     }
 
-    fn circumstances(&self) -> Circumstances {
+    pub(super) fn circumstances(&self) -> Circumstances {
         let (server, view, peers) = (self.server(), self.node.directory.view(), self.peers());
         let newest = &server.membership_config;
         self.learn_addresses(newest);
@@ -82,7 +82,7 @@ impl Member {
         }
     }
 
-    async fn until_changed(&self, before: &Circumstances) {
+    pub(super) async fn until_changed(&self, before: &Circumstances) {
         let (mut raft, mut health) = (self.raft.server_metrics(), self.peers().health_changes());
         let mut view = self.node.directory.changes();
         while self.circumstances() == *before {

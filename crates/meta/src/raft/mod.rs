@@ -70,6 +70,13 @@ pub fn fence(ballot: Ballot) -> Ballot {
     Ballot { node_id: MemberId { disk: MemberId::NO_DISK, ..ballot.node_id }, ..ballot }
 }
 
+/// The members that have lost their votes while they are away. That leaves an even number of
+/// voters. A newcomer to such a group, until it votes, is treated alike.
+pub fn sealed_out(membership: &Membership) -> impl Iterator<Item = MemberId> {
+    let is_even = matches!(&membership.get_joint_config()[..], [voters] if voters.len() % 2 == 0);
+    membership.membership().non_write_voter_ids().filter(move |_| is_even)
+}
+
 /// A Raft that does nothing by the clock: see [`crate::member`] for what drives it.
 pub fn config(entries_per_snapshot: u64) -> Arc<Config> {
     let config = Config {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
 use serde::{Deserialize, Serialize};
+use stratum_types::NodeId;
 
 use crate::raft::{Entry, LogId, MemberId, SnapshotMeta, Vote};
 
@@ -22,6 +23,19 @@ pub struct Snapshot {
     pub registers: Bytes,
 }
 
+/// The token that a member has for each other node. It draws a new one when that node fences it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Tokens {
+    pub usual: u64,
+    pub redrawn: BTreeMap<NodeId, u64>,
+}
+
+impl Tokens {
+    pub fn of(&self, node: NodeId) -> u64 {
+        self.redrawn.get(&node).copied().unwrap_or(self.usual)
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Contents {
     pub founding: Founding,
@@ -32,6 +46,9 @@ pub struct Contents {
     pub purged: Option<LogId>,
     /// By index, with no gap, from just after `purged`.
     pub entries: BTreeMap<u64, Entry>,
+    pub issued: Tokens,
+    /// The others' tokens for this member. It is empty unless the rest holds all that it promised.
+    pub collected: BTreeMap<MemberId, u64>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,11 +57,16 @@ pub enum Change {
     Append(Vec<Entry>),
     TruncateAfter(Option<LogId>),
     Purge(LogId),
+    /// Voids every token, issued or collected. The number is random.
+    ResetTokens(u64),
+    Issue(NodeId, u64),
+    Collect(BTreeMap<MemberId, u64>),
 }
 
 impl Contents {
     pub fn blank(founding: Founding, me: MemberId) -> Self {
-        Self { founding, me, vote: None, snapshot: None, purged: None, entries: BTreeMap::new() }
+        let (entries, issued, collected) = Default::default();
+        Self { founding, me, vote: None, snapshot: None, purged: None, entries, issued, collected }
     }
 
     pub fn is_blank(&self) -> bool {
@@ -66,6 +88,12 @@ impl Contents {
                 self.entries = self.entries.split_off(&(last.index + 1));
                 self.purged = Some(last);
             }
+            Change::ResetTokens(usual) => {
+                self.issued = Tokens { usual, redrawn: BTreeMap::new() };
+                self.collected.clear();
+            }
+            Change::Issue(node, token) => drop(self.issued.redrawn.insert(node, token)),
+            Change::Collect(tokens) => self.collected = tokens,
         }
     }
 }

@@ -7,6 +7,9 @@
 //!
 //! The first frame arrives by rename, and each later one is synced before the next is written. So
 //! only the last can be torn, and a bad frame with a good one after it is corruption.
+//!
+//! After each sync the machine's [`Watermark`] is set to the file's salt plus its length. So a file
+//! that reaches the watermark, or that replaced one which did, has lost nothing on this machine.
 
 use std::io;
 use std::path::Path;
@@ -14,7 +17,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use serde::Serialize;
-use stratum_host::{Disk, File};
+use stratum_host::{Disk, File, Watermark};
 use stratum_types::wire;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -34,12 +37,17 @@ pub enum Loaded {
     Found {
         contents: Box<Contents>,
         torn_tail: bool,
+        /// It holds all that was synced on this boot of this machine.
+        is_intact: bool,
     },
 }
 
 pub fn load(disk: &dyn Disk) -> io::Result<Loaded> {
-    let Some(bytes) = disk.read_whole(Path::new(PATH))? else { return Ok(Loaded::Missing) };
-    let loaded = parse(&bytes)?;
+    let (watermark, bytes) = (disk.watermark(FOLDER), disk.read_whole(Path::new(PATH))?);
+    let loaded = bytes.map_or(Ok(Loaded::Missing), |bytes| parse(&bytes, watermark.get()))?;
+    if !matches!(loaded, Loaded::Found { is_intact: true, .. }) {
+        watermark.clear();
+    }
     if matches!(loaded, Loaded::Corrupt) {
         disk.rename(Path::new(PATH), Path::new(CORRUPT_PATH))?;
         disk.sync_dir(Path::new(FOLDER))?;
@@ -47,7 +55,7 @@ pub fn load(disk: &dyn Disk) -> io::Result<Loaded> {
     Ok(loaded)
 }
 
-fn parse(bytes: &[u8]) -> io::Result<Loaded> {
+fn parse(bytes: &[u8], watermark: Option<u64>) -> io::Result<Loaded> {
     let Some((first, mut rest)) = split_frame(bytes, 0) else { return Ok(Loaded::Corrupt) };
     let (version, first) = wire::decode_prefix::<u8>(first).map_err(io::Error::other)?;
     if version != VERSION {
@@ -55,7 +63,7 @@ fn parse(bytes: &[u8]) -> io::Result<Loaded> {
             "{PATH} has format {version}, and this program reads {VERSION}; run a newer program"
         )));
     }
-    let (salt, mut contents): (u64, Box<Contents>) =
+    let (salt, replaced, mut contents): (u64, Option<u64>, Box<Contents>) =
         wire::decode(first).map_err(io::Error::other)?;
     while let Some((body, after)) = split_frame(rest, salt) {
         let changes: Vec<Change> = wire::decode(body).map_err(io::Error::other)?;
@@ -65,7 +73,10 @@ fn parse(bytes: &[u8]) -> io::Result<Loaded> {
     if (1..rest.len()).any(|skipped| split_frame(&rest[skipped..], salt).is_some()) {
         return Ok(Loaded::Corrupt);
     }
-    Ok(Loaded::Found { contents, torn_tail: !rest.is_empty() })
+    let length = (bytes.len() - rest.len()) as u64;
+    let is_intact =
+        watermark.is_some_and(|it| Some(it) == replaced || it.wrapping_sub(salt) <= length);
+    Ok(Loaded::Found { contents, torn_tail: !rest.is_empty(), is_intact })
 }
 
 /// The body of the frame that `bytes` begin with, if it is sound, and what follows it.
@@ -95,32 +106,47 @@ fn frame(body: &impl Serialize, salt: u64) -> Vec<u8> {
 pub struct LogFile {
     disk: Arc<dyn Disk>,
     /// Seeds the checksums of later frames, so that no register's value can pass for a frame.
+    /// Each file has its own.
     salt: u64,
+    watermark: Watermark,
     /// The file and its length, once it has been written.
     open: Option<(Arc<dyn File>, u64)>,
 }
 
 impl LogFile {
     pub fn new(disk: Arc<dyn Disk>, salt: u64) -> Self {
-        Self { disk, salt, open: None }
+        Self { disk, salt, watermark: Watermark::default(), open: None }
     }
 
     pub fn replace(mut self, contents: &Contents) -> io::Result<Self> {
-        let first = frame(&(VERSION, self.salt, contents), 0);
-        self.disk.create_dir(Path::new(FOLDER))?;
-        self.disk.replace_whole(Path::new(PATH), &first)?;
-        self.open = Some((self.disk.open(Path::new(PATH))?, first.len() as u64));
-        Ok(self)
+        if self.open.is_none() {
+            self.watermark = self.disk.watermark(FOLDER);
+        }
+        self.salt = xxh3_64_with_seed(&[], self.salt);
+        let first = frame(&(VERSION, self.salt, self.watermark.get(), contents), 0);
+        let replacing = || {
+            self.disk.create_dir(Path::new(FOLDER))?;
+            self.disk.replace_whole(Path::new(PATH), &first)?;
+            self.disk.open(Path::new(PATH))
+        };
+        let replaced = replacing();
+        self.finish(replaced, first.len() as u64)
     }
 
     pub fn append(mut self, changes: &[Change]) -> io::Result<Self> {
-        let (file, length) = self.open.as_mut().expect("the first write replaces the file");
-        if !changes.is_empty() {
-            let frame = frame(&changes, self.salt);
-            file.write_at(*length, &frame)?;
-            file.sync()?;
-            *length += frame.len() as u64;
+        if changes.is_empty() {
+            return Ok(self);
         }
+        let (file, length) = self.open.take().expect("the first write replaces the file");
+        let frame = frame(&changes, self.salt);
+        let synced = file.write_at(length, &frame).and_then(|()| file.sync());
+        self.finish(synced.map(|()| file), length + frame.len() as u64)
+    }
+
+    /// What a failing disk shows later proves nothing, so a failure clears the watermark.
+    fn finish(mut self, synced: io::Result<Arc<dyn File>>, length: u64) -> io::Result<Self> {
+        self.open = Some((synced.inspect_err(|_| self.watermark.clear())?, length));
+        self.watermark.set(self.salt.wrapping_add(length));
         Ok(self)
     }
 }

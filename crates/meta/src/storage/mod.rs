@@ -6,7 +6,7 @@ mod file;
 use std::io;
 use std::sync::Arc;
 
-pub use contents::{Change, Contents, Founding, Snapshot};
+pub use contents::{Change, Contents, Founding, Snapshot, Tokens};
 pub use file::{Loaded, load};
 use parking_lot::Mutex;
 use stratum_host::Host;

@@ -15,7 +15,13 @@ impl Log {
     }
 
     /// Goes back to an unsealed copy that ended at `tail`.
-    pub(super) fn roll_back(&self, state: &mut State, server: usize, tail: Offset, same_boot: bool) -> Option<()> {
+    pub(super) fn roll_back(
+        &self,
+        state: &mut State,
+        server: usize,
+        tail: Offset,
+        same_boot: bool,
+    ) -> Option<()> {
         spend(&mut state.rollbacks)?;
         let server = &mut state.servers[server];
         require(tail == 0 || server.disk.held.contains(tail - 1))?;

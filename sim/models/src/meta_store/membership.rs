@@ -53,7 +53,12 @@ impl MetaStore {
     }
 
     /// Three of the four are a majority of the five too.
-    pub(super) fn is_majority(&self, state: &State, log: Log, agrees: impl Fn(&Member) -> bool) -> bool {
+    pub(super) fn is_majority(
+        &self,
+        state: &State,
+        log: Log,
+        agrees: impl Fn(&Member) -> bool,
+    ) -> bool {
         let all_count = state.voters(log) == Voters::Five || self.has(SealedOutCounts);
         state.count(|member| agrees(member) && (all_count || !member.is_dispensable)) >= MAJORITY
     }

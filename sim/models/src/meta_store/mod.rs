@@ -170,7 +170,8 @@ impl Model for MetaStore {
         for member in 0..SERVERS {
             steps.extend([Step::Restart { member }, Step::Wipe { member }]);
             steps.extend([Step::Move { member }, Step::MoveBack { member }]);
-            steps.extend([Step::RestartWithProof { member }, Step::ChangeVoters { leader: member }]);
+            steps
+                .extend([Step::RestartWithProof { member }, Step::ChangeVoters { leader: member }]);
             steps.push(Step::RollBack { member, entry: 0 });
             for ballot in state::owned_ballots(self.bounds.ballots) {
                 steps.push(Step::Campaign { member, ballot });

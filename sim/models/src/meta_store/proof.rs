@@ -40,7 +40,13 @@ impl MetaStore {
 
     /// A member that would not confirm is as one that never answers. To give up and poll in the
     /// ordinary way is the same as a rollback with no proof.
-    pub(super) fn confirm(&self, state: &mut State, member: usize, poller: usize, id: u8) -> Option<()> {
+    pub(super) fn confirm(
+        &self,
+        state: &mut State,
+        member: usize,
+        poller: usize,
+        id: u8,
+    ) -> Option<()> {
         let (witness, own) = (state.members[member], state.members[poller].log);
         require(!witness.has_new_token)?;
         let last_change = |log: Log| (1..8).step_by(2).filter(|&entry| log.contains(entry)).max();

@@ -15,7 +15,8 @@ impl MetaStore {
     /// Goes back to a copy taken just after `entry` arrived, or at the very start.
     pub(super) fn roll_back(&self, state: &mut State, member: usize, entry: Entry) -> Option<()> {
         spend(&mut state.rollbacks)?;
-        let is_another_away = state.members[member].left_behind.is_none() && state.count(|other| other.left_behind.is_some()) > 0;
+        let is_another_away = state.members[member].left_behind.is_none()
+            && state.count(|other| other.left_behind.is_some()) > 0;
         require(is_another_away || !self.bounds.moves)?;
         self.forget(state, member)?;
         let (ballot, log) = (entry & !1, state.members[member].log.up_to(entry));
@@ -42,7 +43,13 @@ impl MetaStore {
     }
 
     /// Starts a member as a follower.
-    pub(super) fn start(&self, state: &mut State, member: usize, ballot: Ballot, log: Log) -> Option<()> {
+    pub(super) fn start(
+        &self,
+        state: &mut State,
+        member: usize,
+        ballot: Ballot,
+        log: Log,
+    ) -> Option<()> {
         require(state.members[member].role != Role::Gone)?;
         state.assume(member, Role::Follower);
         let booted = &mut state.members[member];
@@ -56,7 +63,13 @@ impl MetaStore {
     }
 
     /// Starts a member that has no proof.
-    pub(super) fn boot(&self, state: &mut State, member: usize, ballot: Ballot, log: Log) -> Option<()> {
+    pub(super) fn boot(
+        &self,
+        state: &mut State,
+        member: usize,
+        ballot: Ballot,
+        log: Log,
+    ) -> Option<()> {
         self.start(state, member, ballot, log)?;
         let has_moved = self.bounds.moves && !state.may_move;
         state.members[member].has_new_token |= has_moved && !self.has(TokensOutlivePoll);

@@ -74,6 +74,16 @@ impl FileSystem {
         self.open(path)
     }
 
+    /// Does nothing unless both have a file of that name.
+    pub fn restore_file(&mut self, copy: &Self, path: &Path) {
+        if let (Ok(id), Ok(old)) = (self.find(path), copy.find(path)) {
+            let inode = self.inode(id);
+            let handles = inode.handles;
+            *inode = copy.inodes[&old].clone();
+            inode.handles = handles;
+        }
+    }
+
     pub(super) fn create_dir(&mut self, path: &Path) -> io::Result<()> {
         let path = tidy(path);
         if self.names.contains_key(&path) {

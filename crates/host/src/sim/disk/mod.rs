@@ -16,7 +16,7 @@ use self::file_system::{FileId, FileSystem};
 use super::executor::Crashed;
 use super::process::Process;
 use super::world::Crash;
-use crate::{Disk, File};
+use crate::{Disk, File, Watermark};
 
 /// A machine's files at some instant. Taking and keeping one is cheap.
 #[derive(Clone, Default)]
@@ -120,6 +120,14 @@ impl Disk for Process {
             true => Err(sync_failure()),
             false => drive.files.sync_dir(dir),
         })
+    }
+
+    fn watermark(&self, name: &'static str) -> Watermark {
+        let mut world = self.world.lock();
+        match world.is_alive(self.id) {
+            true => world.machines[self.id.machine].watermarks.entry(name).or_default().clone(),
+            false => Watermark::default(),
+        }
     }
 }
 

@@ -14,6 +14,7 @@ use stratum_types::{DiskId, wire};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{FileNumber, Salt, VERSION, folder};
+use crate::storage::lineage::Lineage;
 use crate::storage::state::Ledger;
 
 /// A file is listed before it takes its first commit, and unlisted before it is recycled or
@@ -21,6 +22,7 @@ use crate::storage::state::Ledger;
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     pub disk_id: DiskId,
+    pub lineage: Lineage,
     pub files: BTreeMap<FileNumber, Listed>,
     /// Includes every change in the files that are no longer listed.
     pub ledger: Ledger,

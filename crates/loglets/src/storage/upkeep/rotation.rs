@@ -93,7 +93,9 @@ impl Rotation {
         let retired = emptied.map(|number| (number, state.files.remove(number).bytes())).collect();
         state.manifest_is_behind = false;
         let files = state.files.iter().map(|(number, file)| (number, file.listed)).collect();
-        (Manifest { disk_id: self.shared.disk_id, files, ledger: state.ledger.clone() }, retired)
+        let (disk_id, lineage) =
+            (self.shared.disk_id, self.shared.lineage.as_of(&self.shared.watermark));
+        (Manifest { disk_id, lineage, files, ledger: state.ledger.clone() }, retired)
     }
 }
 

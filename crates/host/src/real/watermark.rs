@@ -1,0 +1,89 @@
+//! Watermarks, as mapped files in `/dev/shm/stratum-<user>`. Each has its word, and then the path
+//! of its data folder. To delete one is always safe.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+
+use memmap2::MmapRaw;
+use rustix::fs::{statfs, statvfs};
+
+use crate::Watermark;
+use crate::watermark::Word;
+
+const WORD_BYTES: usize = size_of::<AtomicU64>();
+const TMPFS_MAGIC: i128 = 0x0102_1994;
+/// With more files than this, a start removes those whose data folders have gone. Not sooner,
+/// since the folder of a neighbour that is restarting in another container looks gone too.
+const FILES_BEFORE_SWEEP: usize = 256;
+
+struct Mapped {
+    map: MmapRaw,
+    /// Keeps the file from being swept.
+    _lock: File,
+}
+
+impl Word for Mapped {
+    #[allow(unsafe_code)]
+    fn atomic(&self) -> &AtomicU64 {
+        // SAFETY: the mapping starts on a page, is longer than a word and lives as long as `self`.
+        // Only this user can reach the file, and every process changes the word atomically.
+        unsafe { AtomicU64::from_ptr(self.map.as_mut_ptr().cast()) }
+    }
+}
+
+pub(super) fn open(data: &Path, name: &str) -> io::Result<Watermark> {
+    let (data, home) = (fs::canonicalize(data)?, home()?);
+    let path = home.join(format!("{}{name}", prefix(&data)?));
+    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    file.lock_shared()?;
+    // This also allocates the page, so a store cannot find the file system full.
+    let owner = data.as_os_str().as_bytes();
+    file.write_all_at(owner, WORD_BYTES as u64)?;
+    file.set_len((WORD_BYTES + owner.len()) as u64)?;
+    sweep(&home)?;
+    Ok(Watermark::new(Mapped { map: MmapRaw::map_raw(&file)?, _lock: file }))
+}
+
+/// A folder that is in memory, and that no other user can reach into.
+fn home() -> io::Result<PathBuf> {
+    let user = rustix::process::geteuid().as_raw();
+    let home = PathBuf::from(format!("/dev/shm/stratum-{user}"));
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(&home)?;
+    let found = fs::symlink_metadata(&home)?;
+    if !found.is_dir() || found.uid() != user || found.mode() & 0o077 != 0 {
+        return Err(io::Error::other(format!("{} is not private", home.display())));
+    }
+    if i128::from(statfs(&home)?.f_type) != TMPFS_MAGIC {
+        return Err(io::Error::other("it is not in memory"));
+    }
+    Ok(home)
+}
+
+/// Not the folder's path, which is the same in every container.
+fn prefix(data: &Path) -> io::Result<String> {
+    Ok(format!("{:x}-{}.", statvfs(data)?.f_fsid, fs::metadata(data)?.ino()))
+}
+
+fn sweep(home: &Path) -> io::Result<()> {
+    let files: Vec<_> = fs::read_dir(home)?.flatten().collect();
+    if files.len() > FILES_BEFORE_SWEEP {
+        // One that fails is in use, or was removed by another node.
+        files.iter().for_each(|file| drop(remove_if_orphaned(file)));
+    }
+    Ok(())
+}
+
+fn remove_if_orphaned(entry: &fs::DirEntry) -> io::Result<()> {
+    let lock = File::open(entry.path())?;
+    lock.try_lock()?;
+    let contents = fs::read(entry.path())?;
+    let data = Path::new(OsStr::from_bytes(contents.get(WORD_BYTES..).unwrap_or_default()));
+    let is_owned =
+        prefix(data).is_ok_and(|it| entry.file_name().as_bytes().starts_with(it.as_bytes()));
+    if is_owned { Ok(()) } else { fs::remove_file(entry.path()) }
+}

@@ -151,6 +151,18 @@ impl ScratchCluster {
         Ok(fs::create_dir(&self.node(id).data)?)
     }
 
+    /// Kills a node, and puts its files in a new folder of the same name. As after a reboot, the
+    /// machine then remembers nothing that could prove them intact.
+    pub fn reboot(&mut self, id: NodeId) -> anyhow::Result<()> {
+        self.kill(id);
+        let (data, new) = (&self.node(id).data, self.folder().join("rebooted"));
+        fs::create_dir(&new)?;
+        for entry in fs::read_dir(data)?.collect::<Result<Vec<_>, _>>()? {
+            fs::rename(entry.path(), new.join(entry.file_name()))?;
+        }
+        Ok(fs::rename(new, data)?)
+    }
+
     /// Kills every node, and has `stratum up` bring the cluster back.
     pub fn restart_all(&mut self) -> anyhow::Result<()> {
         self.stop();

@@ -37,7 +37,11 @@ impl Word for Mapped {
 }
 
 pub(super) fn open(data: &Path, name: &str) -> io::Result<Watermark> {
-    let (data, home) = (fs::canonicalize(data)?, home()?);
+    open_in(&home()?, data, name)
+}
+
+fn open_in(home: &Path, data: &Path, name: &str) -> io::Result<Watermark> {
+    let data = fs::canonicalize(data)?;
     let path = home.join(format!("{}{name}", prefix(&data)?));
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
     file.lock_shared()?;
@@ -45,7 +49,7 @@ pub(super) fn open(data: &Path, name: &str) -> io::Result<Watermark> {
     let owner = data.as_os_str().as_bytes();
     file.write_all_at(owner, WORD_BYTES as u64)?;
     file.set_len((WORD_BYTES + owner.len()) as u64)?;
-    sweep(&home)?;
+    sweep(home)?;
     Ok(Watermark::new(Mapped { map: MmapRaw::map_raw(&file)?, _lock: file }))
 }
 
@@ -86,4 +90,28 @@ fn remove_if_orphaned(entry: &fs::DirEntry) -> io::Result<()> {
     let is_owned =
         prefix(data).is_ok_and(|it| entry.file_name().as_bytes().starts_with(it.as_bytes()));
     if is_owned { Ok(()) } else { fs::remove_file(entry.path()) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_folder_keeps_its_own_and_only_orphans_are_swept() {
+        let [home, stopped, running] = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let open = |data: &Path| open_in(home.path(), data, "log").unwrap();
+        let count = || fs::read_dir(home.path()).unwrap().count();
+        open(stopped.path()).set(7);
+        let in_use = open(running.path());
+        assert_eq!(in_use.get(), None);
+
+        let orphaned =
+            Vec::from_iter((2..FILES_BEFORE_SWEEP).map(|_| tempfile::tempdir().unwrap()));
+        orphaned.iter().for_each(|folder| open(folder.path()).set(1));
+        let last = tempfile::tempdir().unwrap();
+        drop((orphaned, running));
+        assert_eq!(count(), FILES_BEFORE_SWEEP);
+        open(last.path());
+        assert_eq!((count(), open(stopped.path()).get()), (3, Some(7)));
+    }
 }

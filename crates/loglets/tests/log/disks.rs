@@ -13,6 +13,7 @@ async fn a_majority_that_forgot(cluster: &Cluster, forget: impl AsyncFnOnce()) {
     cluster.meta.set_down(true);
     cluster.cut(&[4, 5], &[1, 2, 3]);
     cluster.append(1, 10).await;
+    let segment = cluster.log(1).status().segment;
     [1, 2].into_iter().for_each(|node| cluster.machine(node).lose_power());
     forget().await;
     cluster.start(&[3]).await;
@@ -24,7 +25,7 @@ async fn a_majority_that_forgot(cluster: &Cluster, forget: impl AsyncFnOnce()) {
     cluster.sim.sleep(ms(8000)).await;
     for node in [3, 4, 5] {
         let status = cluster.log(node).status();
-        assert_eq!(status.segment.0, 0);
+        assert_eq!(status.segment, segment);
         assert!(status.awaiting.as_ref().unwrap().contains("more of n1, n2"), "{status:?}");
         assert!(cluster.log(node).barrier().await.is_err());
         assert!(cluster.log(node).append_async("refused".into()).await.is_err());
@@ -61,6 +62,69 @@ fn an_old_disk_needs_one_more_witness() {
         cluster.settle(&[2, 3, 4, 5]).await;
         cluster.check(&[2, 3, 4, 5]).await;
     });
+}
+
+#[test]
+fn a_disk_left_behind_on_another_machine_needs_one_more_witness() {
+    simulate(&["storage.proven_intact"], async |cluster| {
+        cluster.found_five().await;
+        let (memory, old) = (cluster.machine(3).leave_machine(), cluster.machine(3).copy_disk());
+        cluster.start(&[3]).await;
+        cluster.settle(&FIVE).await;
+        a_majority_that_forgot(cluster, async || {
+            cluster.machine(3).return_to_machine(memory);
+            cluster.machine(3).restore_disk(&old);
+        })
+        .await;
+    });
+}
+
+/// Groups whose first servers die, the sequencer among them or not, and those that are left.
+const BARE_MAJORITIES: [(&[u32], usize); 4] =
+    [(&[1, 2, 3, 4, 5], 2), (&[5, 4, 1, 2, 3], 2), (&[1, 2, 3], 1), (&[3, 1, 2], 1)];
+
+async fn found_and_lose(cluster: &Cluster, servers: &[u32], dead: usize) {
+    cluster.found(cluster.plan("native", servers).await).await;
+    cluster.open(servers).await;
+    cluster.settle(servers).await;
+    cluster.append_paced(2, 10, 16, ms(10)).await;
+    servers[..dead].iter().for_each(|&node| cluster.machine(node).lose_power());
+}
+
+#[test]
+fn a_server_that_was_only_killed_does_not_wait_for_the_newly_dead() {
+    for (servers, dead) in BARE_MAJORITIES {
+        simulate(&[], async |cluster| {
+            cluster.settings.lock().seal_out_after = ms(1_000_000);
+            found_and_lose(cluster, servers, dead).await;
+            let left = &servers[dead..];
+            cluster.boot(&left[..1]).await;
+            cluster.start(&left[..1 + cluster.sim.below(left.len() as u64) as usize]).await;
+            cluster.settle(left).await;
+            cluster.append(left[0], 5).await;
+            cluster.check(left).await;
+        });
+    }
+}
+
+#[test]
+fn not_even_an_old_disk_waits_for_the_long_dead() {
+    for (servers, dead) in BARE_MAJORITIES {
+        simulate(&[], async |cluster| {
+            found_and_lose(cluster, servers, dead).await;
+            let (left, machine) = (&servers[dead..], cluster.machine(servers[dead]));
+            let old = machine.copy_disk();
+            cluster.append_paced(left[1], 15, 16, ms(1000)).await;
+            machine.lose_power();
+            machine.restore_disk(&old);
+            cluster.start(&left[..1]).await;
+            cluster.settle(left).await;
+            cluster.append(left[0], 5).await;
+            cluster.start(&servers[..dead]).await;
+            cluster.settle(servers).await;
+            cluster.check(servers).await;
+        });
+    }
 }
 
 #[test]

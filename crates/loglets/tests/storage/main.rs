@@ -2,6 +2,7 @@
 
 mod crashes;
 mod damage;
+mod lineage;
 mod model;
 mod reads;
 mod rig;

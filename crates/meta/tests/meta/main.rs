@@ -1,5 +1,6 @@
 //! The MetaStore from outside, on simulated machines unless a file says otherwise.
 
+mod bare_majority;
 mod cluster;
 mod disks;
 mod failover;

@@ -105,6 +105,7 @@ fn three_restarted_nodes_go_on_without_two_that_return_later() {
     let mut cluster = start_with_a_row(&[]);
     put(&cluster, "recent");
     N[1..].iter().for_each(|&node| cluster.kill(node));
+    N[1..].iter().for_each(|&node| cluster.reboot(node).unwrap());
     restart(&mut cluster, &N[1..=2]);
     stays_down(&cluster, &N[1..=2], "n3, n4, n5");
     assert!(

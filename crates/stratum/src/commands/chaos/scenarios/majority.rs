@@ -30,11 +30,22 @@ fn script(stage: &mut Stage) -> anyhow::Result<()> {
         stage.await_recovery()?;
     }
 
-    // A third that has restarted may have an older disk, so it takes a fourth.
+    // So is a third that was only killed, since its machine proves that its disk lost nothing.
+    let [a, b, third, ..] = stage.servers()?;
+    stage.with_fault(Fault::Kill, &[a, b], |stage| {
+        stage.with_fault(Fault::Kill, &[third], |_| Ok(()))?;
+        stage.await_service()
+    })?;
+    stage.await_recovery()?;
+
+    // A third that has rebooted may have an older disk, so it takes a fourth.
     let [a, b, third, witness, _] = stage.servers()?;
     stage.with_fault(Fault::Kill, &[a], |stage| {
         stage.with_fault(Fault::Kill, &[b], |stage| {
-            stage.with_fault(Fault::Kill, &[third], |it| outage(it, witness, &[a, b, third]))?;
+            stage.with_fault(Fault::Kill, &[third], |stage| {
+                stage.cluster.reboot(third)?;
+                outage(stage, witness, &[a, b, third])
+            })?;
             // Even without a MetaStore it must show the shard, and whom it waits for.
             eventually(|| stage.shard_at(third))?;
             eventually(|| {
@@ -51,6 +62,7 @@ fn script(stage: &mut Stage) -> anyhow::Result<()> {
     let [last, four @ ..] = stage.servers()?;
     let others = stage.inflict(Fault::Kill, &four)?;
     stage.with_fault(Fault::Kill, &[last], |stage| {
+        four.iter().try_for_each(|&node| stage.cluster.reboot(node))?;
         stage.heal(others)?;
         stage.await_service()
     })

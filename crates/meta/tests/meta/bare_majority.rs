@@ -1,0 +1,112 @@
+//! Restarts while as many members are dead as can be.
+
+use crate::cluster::{Cluster, for_seeds, ids, millis};
+
+/// Founds the store on `size` nodes, writes to it, and kills a minority. Returns the dead and the rest.
+async fn lose_a_minority(cluster: &Cluster, size: u32) -> (Vec<u32>, Vec<u32>) {
+    cluster.found(size).await;
+    cluster.put(1, "k", "before").await.unwrap();
+    cluster.sim.sleep(millis(100)).await;
+    let mut dead = Vec::from_iter(1..=size);
+    cluster.sim.shuffle(&mut dead);
+    let left = dead.split_off(size as usize / 2);
+    dead.iter().for_each(|&node| cluster.machine(node).lose_power());
+    (dead, left)
+}
+
+#[test]
+fn members_that_were_only_killed_do_not_wait_for_the_newly_dead() {
+    for size in [3, 5] {
+        for_seeds(0..20, size, async |cluster| {
+            let (_, left) = lose_a_minority(&cluster, size).await;
+            for _ in 0..3 {
+                for &node in &left[..1 + cluster.sim.below(left.len() as u64) as usize] {
+                    cluster.boot(node).await;
+                }
+            }
+            cluster.until_caught_up(left.clone()).await;
+            assert_eq!(cluster.read(left[0], "k").await.unwrap().value, "before");
+            assert_eq!(cluster.sim.marked("meta.sealing_out"), 0);
+        });
+    }
+}
+
+#[test]
+fn not_even_an_old_disk_waits_for_the_long_dead_and_they_vote_again_once_back() {
+    for size in [3, 5] {
+        for_seeds(0..20, size, async |cluster| {
+            let (dead, left) = lose_a_minority(&cluster, size).await;
+            let old_disk = cluster.machine(left[0]).copy_disk();
+            cluster.sim.sleep(millis(15_000)).await;
+            cluster.put(left[0], "k", "after").await.unwrap();
+            left.iter().for_each(|&node| cluster.machine(node).lose_power());
+            cluster.machine(left[0]).restore_disk(&old_disk);
+            for &node in &left {
+                cluster.boot(node).await;
+            }
+            cluster.until_caught_up(left.clone()).await;
+            assert_eq!(cluster.read(left[0], "k").await.unwrap().value, "after");
+            assert_eq!(cluster.status(left[0]).members, ids(1..=size));
+
+            // A write needs as many disks as ever.
+            cluster.machine(left[0]).pause();
+            assert!(cluster.put(left[1], "j", "v").await.is_err());
+            cluster.machine(left[0]).resume();
+
+            for &node in &dead {
+                cluster.boot(node).await;
+            }
+            cluster.until("they vote", || dead.iter().all(|&it| cluster.status(it).voting)).await;
+            cluster.until_caught_up(1..=size).await;
+            left[1..].iter().for_each(|&node| cluster.machine(node).kill());
+            assert_eq!(cluster.read(dead[0], "k").await.unwrap().value, "after");
+        });
+    }
+}
+
+#[test]
+fn the_dead_are_replaced_one_at_a_time_whichever_was_sealed_out() {
+    for_seeds(0..10, 7, async |cluster| {
+        let (mut dead, mut members) = lose_a_minority(&cluster, 5).await;
+        cluster.sim.sleep(millis(15_000)).await;
+        assert!(cluster.sim.marked("meta.sealing_out") > 0);
+        for newcomer in [6, 7] {
+            dead.pop();
+            members.push(newcomer);
+            let mut roster = ids(members.iter().chain(&dead).copied());
+            roster.sort();
+            let wanted = roster.clone();
+            cluster.on(6, async |meta| meta.set_members(wanted).await).await.unwrap();
+            cluster.until("it is known", || cluster.status(6).members == roster).await;
+            cluster.until("it votes", || cluster.status(newcomer).voting).await;
+        }
+    });
+}
+
+/// The first machine's proof is true of what happened there. Only the tokens show the rest.
+#[test]
+fn a_disk_left_behind_on_another_machine_does_not_help_a_majority_forget_a_write() {
+    for_seeds(0..20, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [moved, witness, c, d] = cluster.others(&[leader]);
+        cluster.sim.sleep(millis(100)).await;
+        let machine = cluster.machine(moved);
+        let (memory, left_behind) = (machine.leave_machine(), machine.copy_disk());
+        cluster.boot(moved).await;
+        cluster.until_caught_up([moved]).await;
+        [c, d].iter().for_each(|&node| cluster.cut_both_ways(leader, node));
+        cluster.put(leader, "k", "acknowledged").await.unwrap();
+
+        [leader, witness].iter().for_each(|&node| cluster.machine(node).lose_power());
+        machine.return_to_machine(memory);
+        machine.restore_disk(&left_behind);
+        for node in [moved, c, d] {
+            cluster.boot(node).await;
+        }
+        cluster.sim.sleep(millis(10_000)).await;
+        assert!(cluster.read(c, "k").await.is_err());
+        cluster.boot(witness).await;
+        cluster.until_caught_up([moved, witness]).await;
+        assert_eq!(cluster.read(moved, "k").await.unwrap().value, "acknowledged");
+    });
+}

@@ -68,7 +68,9 @@ lettered_id! {
 
 /// Drawn at random each time a node starts. Whatever the node knew only in memory, and whatever
 /// its disk may have silently forgotten, belongs to an earlier boot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct BootId(pub u64);
 
 /// Drawn at random when a node finds its disk empty, or knows that the disk has lost something.

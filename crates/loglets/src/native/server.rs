@@ -69,7 +69,7 @@ impl Service {
     }
 
     fn witness(&self) -> Witness {
-        Witness { life: self.life(), intact_since: self.copies.storage.intact_since().to_vec() }
+        Witness { life: self.life(), intact_since: self.copies.storage.intact_since() }
     }
 
     /// Replies with what `work` comes to, if anything.

@@ -13,7 +13,7 @@ use super::format::Listed;
 /// A server that is back opens a new segment, so only its last few boots are named by live ones.
 const BOOTS_MAX: usize = 16;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Lineage {
     pub boot: BootId,
     /// The earlier boots of which the disk is proven to hold all that they acknowledged, newest first.

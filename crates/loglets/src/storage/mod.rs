@@ -109,12 +109,12 @@ impl Storage {
 
     /// The life that acknowledges what is stored from now on. Each opening begins a new one.
     pub fn incarnation(&self) -> Incarnation {
-        Incarnation { disk: self.disk_id(), boot: self.shared.lineage.boot }
+        Incarnation { disk: self.disk_id(), boot: self.shared.state.lock().lineage.boot }
     }
 
     /// The earlier boots of which this disk is proven to hold all that they acknowledged.
-    pub fn intact_since(&self) -> &[BootId] {
-        &self.shared.lineage.intact_since
+    pub fn intact_since(&self) -> Vec<BootId> {
+        self.shared.state.lock().lineage.intact_since.clone()
     }
 
     /// Queues `write` without waiting, so callers must shed load by [`Self::queued_bytes`].

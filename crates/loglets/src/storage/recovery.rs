@@ -23,7 +23,6 @@ use super::state::{Files, LogFile, State};
 /// Nothing of this may be shown until a new manifest is saved, since the ID may be new.
 pub struct Recovered {
     pub disk_id: DiskId,
-    pub lineage: Lineage,
     pub watermark: Watermark,
     pub state: State,
 }
@@ -86,8 +85,8 @@ impl Recovery {
         let watermark = disk.watermark("log");
         let found = manifest.filter(|it| it.disk_id == disk_id).map(|it| it.lineage);
         let recovered = self.state.files.iter().map(|(_, file)| file.listed);
-        let lineage = Lineage::begin(&self.host, &watermark, found, recovered);
-        Ok(Recovered { disk_id, lineage, watermark, state: self.state })
+        self.state.lineage = Lineage::begin(&self.host, &watermark, found, recovered);
+        Ok(Recovered { disk_id, watermark, state: self.state })
     }
 
     fn replay_file(

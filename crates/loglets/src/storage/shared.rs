@@ -7,7 +7,6 @@ use stratum_host::{Counter, Gauge, Histogram, Host, Watermark};
 use stratum_types::DiskId;
 use tokio::sync::{Notify, watch};
 
-use super::lineage::Lineage;
 use super::recovery::Recovered;
 use super::state::State;
 use super::{Failed, Settings};
@@ -16,7 +15,6 @@ pub struct Shared {
     pub host: Host,
     pub settings: Settings,
     pub disk_id: DiskId,
-    pub lineage: Lineage,
     /// Set under the lock of `state`, so that it agrees with the files there.
     pub watermark: Watermark,
     /// Never held across I/O or a callback.
@@ -52,7 +50,6 @@ impl Shared {
             host,
             settings,
             disk_id: recovered.disk_id,
-            lineage: recovered.lineage,
             watermark: recovered.watermark,
             state: Mutex::new(recovered.state),
             wake_writer: Notify::new(),

@@ -105,7 +105,7 @@ fn plan_commit(shared: &Shared, writes: &[Queued]) -> impl FnOnce() -> io::Resul
 fn acknowledge(shared: &Shared, writes: Vec<Queued>, synced: Synced) -> Vec<Answer> {
     let state = &mut *shared.state.lock();
     state.files.note_commit(synced.bytes);
-    shared.watermark.set(shared.lineage.value_at_end_of(state.files.active().listed));
+    shared.watermark.set(state.lineage.value_at_end_of(state.files.active().listed));
     for (loglet, chunk) in synced.directory.chunks {
         state.add_chunk(loglet, chunk);
     }

@@ -21,6 +21,7 @@ pub use queue::{OnDurable, Queue, Queued};
 
 use super::Summary;
 use super::format::{Chunk, FileNumber};
+use super::lineage::Lineage;
 
 /// `ledger`, `index` and `files` tell only of what is durable.
 #[derive(Default)]
@@ -28,6 +29,7 @@ pub struct State {
     pub ledger: Ledger,
     pub index: Index,
     pub files: Files,
+    pub lineage: Lineage,
     /// Files that the manifest no longer lists, and since when; oldest first.
     pub spares: VecDeque<(FileNumber, Instant)>,
     /// Unlisted too, but grown too large to keep while no other file was ready.

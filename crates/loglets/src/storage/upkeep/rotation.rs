@@ -93,8 +93,7 @@ impl Rotation {
         let retired = emptied.map(|number| (number, state.files.remove(number).bytes())).collect();
         state.manifest_is_behind = false;
         let files = state.files.iter().map(|(number, file)| (number, file.listed)).collect();
-        let (disk_id, lineage) =
-            (self.shared.disk_id, self.shared.lineage.as_of(&self.shared.watermark));
+        let (disk_id, lineage) = (self.shared.disk_id, state.lineage.as_of(&self.shared.watermark));
         (Manifest { disk_id, lineage, files, ledger: state.ledger.clone() }, retired)
     }
 }

@@ -9,6 +9,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The restart rule for log servers](restart-rule.md)
 - [Log storage](log-storage.md)
 - [The MetaStore](meta-store.md), and [its restart rule](meta-store-restart-rule.md)
+- [Restarting beside the dead](restarting-beside-the-dead.md)
 - [The peer network](peer-network.md)
 
 **The stack**

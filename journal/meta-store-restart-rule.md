@@ -77,5 +77,6 @@ Two hundred seeds of random faults did not find these races. That is what the mo
 
 - With three members, a restarted one needs both others. With five, two dead and a third restarted wait
   for a fourth. Two wiped and a third restarted before they are replaced need `stratum recover`.
+  The first two cases were [narrowed later](restarting-beside-the-dead.md).
 - A store of one voter that later grew, put back to before it was told to, is caught only if it can
   reach a seed that is a member.

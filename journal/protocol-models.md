@@ -9,6 +9,8 @@ A model that finds nothing may be checking nothing. So each rule has a named wea
 that finds a counterexample with it, in the same bounds where the design has none. There are 44.
 The search also insists on reaching some situations, such as a zombie entry beyond the end.
 
+Sealing out and proofs on the same boot were modelled later, with [eleven more](restarting-beside-the-dead.md#the-models).
+
 ## What was found
 
 1. **The MetaStore's first restart rule loses committed entries.** It had one poll of four members.
@@ -144,7 +146,7 @@ states by about 300. My first lease model let every clock drift, and did not fin
 ## What the models leave out
 
 - **All:** liveness, and anything beyond the bounds. They check rules, not code.
-- **MetaStore:** membership change and founding (an empty disk is a member gone for good), snapshots,
+- **MetaStore:** membership change other than sealing out, and founding (an empty disk is a member gone for good), snapshots,
   reads, more than one entry a leader, requests that arrive after their sender changed role, a
   rollback to entries since overwritten, and polling again for a lower floor without a restart.
 - **Log:** the second segment is only "it may acknowledge an append once the end is recorded", so a

@@ -44,7 +44,7 @@ would otherwise wait. The price is one more seal when a server that was only pau
 
 The log waits in some cases where a majority is up. Status names the nodes that it awaits.
 
-- Two servers die and a third restarts, all within one segment.
+- Two servers die and a third restarts, all within one segment. This was [narrowed later](restarting-beside-the-dead.md).
 - One is dead, one wiped and one restarted. The first version of the empty-disk test expected this to
   recover, and was wrong: the restarted server may be the only witness left, and may have forgotten.
 

@@ -28,6 +28,8 @@ const RETRY_MIN: Duration = Duration::from_millis(5);
 const RETRY_MAX: Duration = Duration::from_secs(1);
 
 type Step = ChangeMembers<MemberId, Address>;
+type Enlisted = BTreeMap<NodeId, MemberId>;
+type Target = BTreeMap<MemberId, Address>;
 
 enum Progress {
     Made,
@@ -79,17 +81,21 @@ impl Member {
         let membership = self.server().membership_config;
         let is_accounted_for =
             |node: &NodeId| enlisted.contains_key(node) || self.peers().health(*node).is_down();
-        let mut target = target(&roster, &enlisted, &membership);
-        let (now, dispensable) = (self.host().now(), self.dispensable(&enlisted, &membership));
+        let whole = whole_target(&roster, &enlisted, &membership);
+        let mut target = whole.clone().unwrap_or_else(|| present_target(&enlisted, &membership));
+
+        let now = self.host().now();
+        let is_steady = whole.is_some() && membership.voter_ids().eq(target.keys().copied());
+        let dispensable = self.dispensable(&enlisted, &membership).filter(|_| is_steady);
         *short_since = dispensable.and(short_since.or(Some(now)));
-        if short_since.is_some_and(|since| now - since >= self.node.settings.seal_out_after)
-            && membership.voter_ids().eq(target.keys().copied())
-        {
+        if short_since.is_some_and(|since| now - since >= self.node.settings.seal_out_after) {
             self.host().mark("meta.sealing_out");
             target.retain(|id, _| Some(*id) != dispensable);
         }
-        let is_away =
-            |id: MemberId| roster.contains_key(&id.node) && !enlisted.contains_key(&id.node);
+
+        let is_away = |id: MemberId| {
+            !enlisted.contains_key(&id.node) && (roster.contains_key(&id.node) || whole.is_none())
+        };
         let step = self.next_step(&target, &enlisted, &membership, is_away);
         let is_done = if let Some(step) = step {
             tracing::info!("MetaStore membership: {step:?}");
@@ -112,11 +118,7 @@ impl Member {
     }
 
     /// A silent voter, if those that answer are too few for a restart, and would be enough without it.
-    fn dispensable(
-        &self,
-        enlisted: &BTreeMap<NodeId, MemberId>,
-        membership: &Membership,
-    ) -> Option<MemberId> {
+    fn dispensable(&self, enlisted: &Enlisted, membership: &Membership) -> Option<MemberId> {
         let voters = membership.get_joint_config().first()?;
         let answering = voters.iter().filter(|id| enlisted.get(&id.node) == Some(id)).count();
         let needed = |voters| large_quorum(voters, self.node.settings.rollbacks_tolerated);
@@ -127,7 +129,7 @@ impl Member {
     }
 
     /// Which member each node on the roster is now, if it answers.
-    async fn enlist(&self, roster: &Roster) -> BTreeMap<NodeId, MemberId> {
+    async fn enlist(&self, roster: &Roster) -> Enlisted {
         let founding = self.storage.read(|contents| contents.founding);
         let calls = roster.iter().map(|(&node, address)| async move {
             self.peers().suggest_address(node, address);
@@ -139,8 +141,8 @@ impl Member {
 
     fn next_step(
         &self,
-        target: &BTreeMap<MemberId, Address>,
-        enlisted: &BTreeMap<NodeId, MemberId>,
+        target: &Target,
+        enlisted: &Enlisted,
         membership: &Membership,
         is_away: impl Fn(MemberId) -> bool,
     ) -> Option<Step> {
@@ -174,22 +176,24 @@ impl Member {
     }
 }
 
-/// The voters to aim for. While a node that is new to the roster does not answer, the present
-/// nodes stay, so that a change of roster never shrinks the store on the way. But one that is sealed
-/// out holds no change up.
-fn target(
-    roster: &Roster,
-    enlisted: &BTreeMap<NodeId, MemberId>,
-    membership: &Membership,
-) -> BTreeMap<MemberId, Address> {
+/// The voters to aim for, unless a node that is new to the roster does not answer. One that is
+/// sealed out holds no change up.
+fn whole_target(roster: &Roster, enlisted: &Enlisted, membership: &Membership) -> Option<Target> {
     let voter_on = |node| membership.voter_ids().find(|id| id.node == node);
     let member_on = |node| enlisted.get(&node).copied().or_else(|| voter_on(node));
     let is_away = |id: &MemberId| roster.contains_key(&id.node) && member_on(id.node).is_none();
     let excused = sealed_out(membership).find(is_away).filter(|_| roster.len() % 2 == 1);
     let expected = roster.iter().filter(|(node, _)| excused.is_none_or(|id| id.node != **node));
-    let whole = expected.map(|(&node, address)| Some((member_on(node)?, address.clone())));
-    whole.collect::<Option<_>>().unwrap_or_else(|| {
-        let present = |id: MemberId| Some((member_on(id.node)?, membership.get_node(&id)?.clone()));
-        membership.voter_ids().filter_map(present).collect()
-    })
+    expected.map(|(&node, address)| Some((member_on(node)?, address.clone()))).collect()
+}
+
+/// Until then the present nodes stay, so that a change of roster never shrinks the store on the way.
+fn present_target(enlisted: &Enlisted, membership: &Membership) -> Target {
+    let is_back = |id: &MemberId| {
+        enlisted.contains_key(&id.node) && membership.voter_ids().all(|it| it.node != id.node)
+    };
+    let present = |id: MemberId| {
+        Some((*enlisted.get(&id.node).unwrap_or(&id), membership.get_node(&id)?.clone()))
+    };
+    membership.voter_ids().chain(sealed_out(membership).find(is_back)).filter_map(present).collect()
 }

@@ -83,6 +83,22 @@ fn the_dead_are_replaced_one_at_a_time_whichever_was_sealed_out() {
     });
 }
 
+#[test]
+fn a_newcomer_that_is_silent_does_not_keep_a_sealed_out_member_from_coming_back() {
+    for_seeds(0..10, 6, async |cluster| {
+        let (dead, left) = lose_a_minority(&cluster, 5).await;
+        cluster.machine(6).kill();
+        cluster.sim.sleep(millis(15_000)).await;
+        let roster = ids((1..=6).filter(|node| *node != left[0]));
+        let unfinished = cluster.on(left[1], async |meta| meta.set_members(roster).await);
+        assert!(unfinished.await.is_err());
+        for &node in &dead {
+            cluster.boot(node).await;
+        }
+        cluster.until("they vote", || dead.iter().all(|&it| cluster.status(it).voting)).await;
+    });
+}
+
 /// The first machine's proof is true of what happened there. Only the tokens show the rest.
 #[test]
 fn a_disk_left_behind_on_another_machine_does_not_help_a_majority_forget_a_write() {

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use stratum_access::Account;
 use tonic::Status;
 
-use super::{Door, Streaming, no_leader, translate};
+use super::{Door, STEPS_CHECK, Streaming, no_leader, translate};
 use crate::Refusal::TtlTooLarge;
-use crate::history::{Lease, Totals};
+use crate::history::{Deletion, Lease, Totals, Version};
 use crate::machine::Command;
 use crate::{Kv, pb};
 
@@ -16,8 +18,9 @@ const TTL_SECONDS_MIN: i64 = 2;
 const TTL_SECONDS_MAX: i64 = 9_000_000_000;
 /// It outlasts a failover, and leaves the client of a node that is cut off time to find another.
 const RENEWAL_WAIT_MAX: Duration = Duration::from_secs(2);
-const ENDING_CHECK: Duration = Duration::from_millis(20);
 const RENEWALS_AT_ONCE: usize = 256;
+/// About what one takes while it waits.
+const RENEWAL_BYTES: usize = 1 << 10;
 
 impl Door {
     pub async fn grant(&self, request: pb::GrantRequest) -> Result<pb::LeaseResponse, Status> {
@@ -35,7 +38,7 @@ impl Door {
         // A lease of very many keys loses them in steps, and the answer says that all are gone.
         let mut revision = reply.revision;
         while self.sound(Lease::is_ending(&self.stale_view()?, request.id))? {
-            self.host.sleep(ENDING_CHECK).await;
+            self.host.sleep(STEPS_CHECK).await;
             revision = self.sound(Totals::load(&self.fresh_view().await?))?.revision;
         }
         Ok(pb::Done { header: self.header(revision) })
@@ -43,13 +46,14 @@ impl Door {
 
     pub fn keep_alive(
         self: Arc<Self>,
+        account: Account,
         requests: Streaming<pb::LeaseId>,
     ) -> Streaming<pb::LeaseResponse> {
         let renew = move |request| {
-            let door = self.clone();
-            async move { door.renew(request).await }
+            let (door, charge) = (self.clone(), account.hold(RENEWAL_BYTES));
+            async move { Ok((door.renew(request).await?, charge)) }
         };
-        requests.map_ok(renew).try_buffered(RENEWALS_AT_ONCE).boxed()
+        requests.map_ok(renew).try_buffered(RENEWALS_AT_ONCE).map_ok(|(it, _)| it).boxed()
     }
 
     /// The lease lasts for the TTL in the answer, from this call. It is zero if there is no lease.
@@ -82,6 +86,13 @@ impl Door {
                     (left.as_secs().cast_signed(), lease.ttl_seconds);
                 if keys {
                     answer.keys = Lease::keys(view, id, &[]).collect::<Result<_, _>>()?;
+                    if let Some(deletion) = Deletion::load(view)? {
+                        let is_hidden = |key: &Bytes| {
+                            deletion.span.contains(key)
+                                && matches!(Version::current(view, key), Ok(None))
+                        };
+                        answer.keys.retain(|key| !is_hidden(key));
+                    }
                 }
             }
             Ok(answer)

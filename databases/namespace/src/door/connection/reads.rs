@@ -2,10 +2,10 @@
 
 use stratum_stack::{Abort, FailureKind, View};
 
-use super::Connection;
+use super::{Connection, TURN_TIME};
 use crate::door::hangup::Hangup;
 use crate::door::hub::{Mode, Moment};
-use crate::door::queries::Reader;
+use crate::door::queries::{Reader, weight};
 use crate::model::acl::permission::READ;
 use crate::model::{Checked, Code};
 use crate::protocol::Query;
@@ -29,6 +29,11 @@ impl Connection<'_> {
     }
 
     pub(super) async fn read(&mut self, xid: i32, query: Query, watch: bool) -> Result<(), Hangup> {
+        // The size of their answers does not show how much they read.
+        if matches!(query, Query::Multi(_) | Query::Descendants(_) | Query::Ephemerals { .. }) {
+            self.unpaced += TURN_TIME / 2;
+            self.pace().await?;
+        }
         self.until_fresh().await?;
         let (Moment { view, zxid }, answer) = if watch {
             self.read_and_watch(&query)?
@@ -42,7 +47,15 @@ impl Connection<'_> {
             None => Box::pin(self.answer_elsewhere(view, query)).await?,
         };
         match answer {
-            Ok(found) => self.reply(xid, zxid, Ok(found)),
+            Ok(found) => {
+                // One node's data is bounded, and is never refused.
+                if !matches!(found, Found::Data(..)) {
+                    let bytes = weight(&found);
+                    self.socket.account().check_room_for(bytes)?;
+                    self.expect_copying(4 * bytes);
+                }
+                self.reply(xid, zxid, Ok(found))
+            }
             Err(Abort::Rejected(code)) => self.reply(xid, zxid, Err::<(), _>(code)),
             Err(Abort::Fault(fault)) => Err(self.door.handle.report(fault).into()),
         }

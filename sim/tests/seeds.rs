@@ -1,12 +1,20 @@
 //! A few seeds of each simulation. The `stratum-sim` program runs many more.
 
+use stratum_host::sim::Sim;
 use stratum_sim::runner::{self, Report, Simulation};
 
 const FAULTS: &str = "kill power_loss power_loss_of_all crash_while_writing pause clock_change \
     partition one_way_cuts slow_links slow_disk full_disk failing_sync empty_disk old_disk \
     bit_flips ambush disk_recovered lasting_loss disk_replaced";
 
+/// So many seeds of each simulation run twice, and must do exactly the same.
+const REPLAYED_SEEDS: u64 = 8;
+
 fn run(simulation: Simulation, seeds: u64) -> Report {
+    let simulation = |sim: &Sim| match sim.seed() < REPLAYED_SEEDS {
+        true => runner::replay(simulation, sim),
+        false => simulation(sim),
+    };
     let report = runner::run(simulation, 0..seeds, 4, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
     assert_eq!(report.leaks, 0);
@@ -54,7 +62,7 @@ fn the_whole_stack_keeps_its_promises() {
     let report = run(stratum_sim::stack::simulate, 96);
     assert_reached(&report, "fault", FAULTS);
     assert_reached(&report, "fault", "freeze divergence donor_died receiver_died");
-    assert_reached(&report, "fault", "holder_paused reader_paused");
+    assert_reached(&report, "fault", "holder_paused reader_paused foreign_disk");
     assert_reached(&report, "operator", "sealed moved switched verified");
     assert_reached(&report, "client", "lease_read lock_taken notified");
     assert_reached(&report, "client", "session_abandoned write_refused");
@@ -102,9 +110,9 @@ fn the_cluster_looks_after_itself() {
 }
 
 #[test]
-fn a_seed_replays_exactly() {
-    use stratum_sim::{log, meta, stack};
-    for simulation in [log::simulate, meta::simulate, stack::simulate, stack::simulate_splits] {
-        assert_eq!(run(simulation, 8), run(simulation, 8));
-    }
+fn shards_of_twenty_replicas_keep_every_promise() {
+    let report = run(stratum_sim::stack::simulate_wide, 8);
+    assert_reached(&report, "wide", "caught_up");
+    assert_reached(&report, "checksum", "audit_shared");
+    assert_reached(&report, "snapshot", "donor_busy");
 }

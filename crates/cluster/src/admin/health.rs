@@ -15,26 +15,33 @@ impl Node {
         if self.is_leaving() {
             return Err("it is stopping".into());
         }
+        if let Some(loss) = self.loglets().losses().borrow().values().next() {
+            return Err(loss.to_string());
+        }
         if let Some(failure) = &*self.storage().failure().borrow() {
             return Err(failure.to_string());
         }
         if let Some(awaited) = self.meta().status().awaiting {
-            return Err(format!("the MetaStore awaits {awaited}"));
+            let refusal = self.refusals_by_seeds().next().map(|why| format!("; {why}"));
+            return Err(format!("the MetaStore awaits {awaited}{}", refusal.unwrap_or_default()));
         }
+        self.check_seeds(&self.map())?;
         if self.map().shards.is_empty() {
             return Err("it has not yet heard of any shard".into());
         }
         try_join_all(self.wanted_shards().into_iter().map(|(shard, replicas)| async move {
             let checked = self.check_shard(shard, replicas.contains(&self.id())).await;
-            checked.map_err(|why| format!("{shard}: {why}"))
+            let outage = || self.hosted_shard(shard)?.outage();
+            checked
+                .and_then(|()| outage().map_or(Ok(()), Err))
+                .map_err(|why| format!("{shard}: {why}"))
         }))
         .await
         .map(drop)
     }
 
     pub(super) async fn check_shard(&self, shard: LogId, is_replica: bool) -> Result<(), String> {
-        let hosted =
-            self.hosted().borrow().get(&shard).cloned().ok_or("its log is being opened")?;
+        let hosted = self.hosted_shard(shard).ok_or("its log is being opened")?;
         let status = hosted.log.status();
         if !status.current {
             return Err(status.awaiting.unwrap_or_default());

@@ -10,7 +10,7 @@ use stratum_types::NodeId;
 
 use super::handle::Native;
 use super::messages::{Repair, Seal};
-use super::roster::Witness;
+use super::roster::{Standing, Witness};
 use super::survey::Outlooks;
 use crate::copies::Progress;
 use crate::words::list;
@@ -52,7 +52,16 @@ impl Native {
         let request = Seal(self.copy.id);
         let ask = |node| self.peers().call(node, &request, CALL_TIME_MAX).map(move |it| (node, it));
         let mut replies: FuturesUnordered<_> = self.roster.nodes().map(ask).collect();
-        let (mut sealed, mut answers, mut committed) = (Sealed::new(), 0, self.copy.committed());
+        let (mut sealed, mut answers, mut committed) = (Sealed::new(), 0, Offset::ZERO);
+        // A disk that the segment did not record has no say in its end, even if it is this node's.
+        let is_believed = |node, life| {
+            matches!(evidence, Evidence::WhateverIsLeft)
+                || self.roster.standing(node, life) != Standing::Stranger
+        };
+        let me = self.peers().identity();
+        if !self.roster.contains(me.node) || is_believed(me.node, me.incarnation) {
+            committed = self.copy.committed();
+        }
         loop {
             let witnesses = sealed.iter().map(|(node, (witness, _))| (*node, witness));
             let enough = match evidence {
@@ -76,6 +85,8 @@ impl Native {
             }
             match replies.next().await {
                 Some((node, Ok((witness, progress)))) => {
+                    let nothing = Progress { tail: Offset::ZERO, committed: Offset::ZERO };
+                    let progress = if is_believed(node, witness.life) { progress } else { nothing };
                     committed = committed.max(progress.committed);
                     answers += 1;
                     sealed.insert(node, (witness, progress));

@@ -4,7 +4,7 @@ use std::io;
 
 use parking_lot::Mutex;
 use stratum_host::{Counter, Gauge, Histogram, Host, Watermark};
-use stratum_types::DiskId;
+use stratum_types::{DataOwner, DiskId};
 use tokio::sync::{Notify, watch};
 
 use super::recovery::Recovered;
@@ -14,6 +14,7 @@ use super::{Failed, Settings};
 pub struct Shared {
     pub host: Host,
     pub settings: Settings,
+    pub owner: DataOwner,
     pub disk_id: DiskId,
     /// Set under the lock of `state`, so that it agrees with the files there.
     pub watermark: Watermark,
@@ -49,6 +50,7 @@ impl Shared {
         Self {
             host,
             settings,
+            owner: recovered.owner,
             disk_id: recovered.disk_id,
             watermark: recovered.watermark,
             state: Mutex::new(recovered.state),

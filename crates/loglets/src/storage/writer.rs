@@ -23,6 +23,8 @@ pub fn submit(shared: &Shared, write: Write, on_durable: OnDurable) {
         }
         Write::Seal { loglet } => (Change::Seal { loglet }, None),
         Write::Trim { loglet, before } => (Change::Trim { loglet, before }, None),
+        Write::Identify { loglet, fingerprint } => (Change::Identify { loglet, fingerprint }, None),
+        Write::Quarantine(loss) => (Change::Quarantine(loss), None),
         Write::Forget { log, before } => {
             let loglet = LogletId { log, segment: before };
             (Change::Forget { loglet, written_before: Address::default() }, None)
@@ -84,8 +86,9 @@ fn plan_commit(shared: &Shared, writes: &[Queued]) -> impl FnOnce() -> io::Resul
     }
     let (file, salt) = (files.active().handle.clone(), files.active().listed.salt);
     let address = files.next_commit_address();
+    let (stamp, previous_end) = (shared.owner.stamp(), files.last_commit_end());
     let mut commit =
-        CommitBuilder::new(address, files.last_commit_end(), shared.settings.chunk_bytes_max);
+        CommitBuilder::new(stamp, address, previous_end, shared.settings.chunk_bytes_max);
     move || {
         // With room for the directory.
         commit.reserve(bytes + bytes / 64);

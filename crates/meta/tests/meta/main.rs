@@ -12,3 +12,4 @@ mod registers;
 mod relays;
 mod restarts;
 mod sockets;
+mod strangers;

@@ -19,8 +19,8 @@ use crate::entry::unreadable;
 use crate::feed::Feeds;
 use crate::state::{Overrun, work};
 use crate::{
-    Abort, Database, Entry, FailureKind, Fault, Layer, Outcome, Ownership, Proposal, Read, Tag,
-    Txn, View, Work,
+    Abort, Database, DatasetId, DatasetState, Entry, FailureKind, Fault, Layer, Outcome, Ownership,
+    Proposal, Read, Tag, Txn, View, Work,
 };
 
 pub(crate) struct Levels {
@@ -154,6 +154,9 @@ pub(crate) trait Machine: Any + Send + Sync {
     }
     fn judge_key(&self, ownership: &Ownership, key: &[u8]) -> Finding {
         Finding::Own
+    }
+    fn dataset_state(&self, view: &View, dataset: DatasetId) -> Result<DatasetState, Fault> {
+        Ok(DatasetState::default())
     }
     fn hold(&self, position: Position) -> Option<Instant> {
         None
@@ -291,6 +294,10 @@ impl<D: Database> Machine for Served<D> {
 
     fn judge_key(&self, ownership: &Ownership, key: &[u8]) -> Finding {
         Finding::of::<D>(ownership, key)
+    }
+
+    fn dataset_state(&self, view: &View, dataset: DatasetId) -> Result<DatasetState, Fault> {
+        D::dataset_state(view, dataset)
     }
 
     fn announce(&self, view: &View) {

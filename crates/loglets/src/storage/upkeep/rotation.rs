@@ -93,8 +93,9 @@ impl Rotation {
         let retired = emptied.map(|number| (number, state.files.remove(number).bytes())).collect();
         state.manifest_is_behind = false;
         let files = state.files.iter().map(|(number, file)| (number, file.listed)).collect();
-        let (disk_id, lineage) = (self.shared.disk_id, state.lineage.as_of(&self.shared.watermark));
-        (Manifest { disk_id, lineage, files, ledger: state.ledger.clone() }, retired)
+        let lineage = state.lineage.as_of(&self.shared.watermark);
+        let (stamp, disk_id) = (self.shared.owner.stamp(), self.shared.disk_id);
+        (Manifest { stamp, disk_id, lineage, files, ledger: state.ledger.clone() }, retired)
     }
 }
 

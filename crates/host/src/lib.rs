@@ -26,6 +26,7 @@ mod rounds;
 pub mod sim;
 mod task;
 mod time;
+mod watermark;
 
 pub use congestion::{Congestion, Wait};
 pub use contain::is_panic_contained;
@@ -39,3 +40,4 @@ pub use pace::Pace;
 pub use rounds::Rounds;
 pub use task::{Task, yield_now};
 pub use time::{Instant, WallTime};
+pub use watermark::Watermark;

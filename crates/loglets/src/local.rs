@@ -129,8 +129,11 @@ async fn watch_over(copies: Arc<Copies>, copy: Arc<SegmentCopy>, tell: watch::Se
 impl Loglet for Local {
     fn append(&self, records: Vec<Record>) {
         if let Access::Own = self.access {
-            let copy = self.copy.clone();
-            self.copy.append(records, move |durable| copy.learn_committed(durable.tail));
+            // Storage keeps the callback, and the copy keeps storage.
+            let copy = Arc::downgrade(&self.copy);
+            self.copy.append(records, move |durable| {
+                copy.upgrade().inspect(|copy| copy.learn_committed(durable.tail));
+            });
         }
     }
 

@@ -1,7 +1,7 @@
 //! Brings a member back after a write to its disk has failed, once the disk works again.
 //!
 //! What its file holds is unknown then. So this is a restart in all but the process: a new seat
-//! loads the file, in a new incarnation, and must pass the restart rule before it votes.
+//! loads the file, and must pass the restart rule before it votes.
 
 use std::io;
 use std::sync::Arc;
@@ -48,7 +48,6 @@ impl Seats {
             self.current().until_disk_failed().await;
             loop {
                 retry.until_writable(host).await;
-                self.peers.begin_incarnation(self.peers.identity().incarnation.disk);
                 let Err(error) = self.open_next().await else { break };
                 tracing::warn!("this MetaStore member cannot resume yet: {error}");
             }

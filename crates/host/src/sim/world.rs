@@ -17,6 +17,7 @@ use super::disk::Drive;
 use super::network::{Fabric, Route};
 use super::tasks::Tasks;
 use super::timers::Timers;
+use crate::Watermark;
 
 pub(super) type Shared = Arc<Mutex<World>>;
 pub(super) type MachineId = usize;
@@ -56,6 +57,8 @@ pub(super) struct MachineState {
     pub isolated_work_hangs: bool,
     pub clock: Clock,
     pub drive: Drive,
+    /// They die with the power, and stay when the disk is changed.
+    pub watermarks: BTreeMap<&'static str, Watermark>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -108,6 +111,7 @@ impl World {
                 isolated_work_hangs: false,
                 clock: Clock::new(self.now, uptime),
                 drive: Drive::default(),
+                watermarks: BTreeMap::new(),
             });
             self.machines.len() - 1
         })
@@ -143,6 +147,7 @@ impl World {
         }
         if how == Crash::PowerLoss {
             machine.status = Status::NoPower;
+            machine.watermarks.clear();
             machine.drive.files.lose_power(&mut self.random);
         }
         self.tasks.stop_all(|process| process.machine == id);

@@ -25,7 +25,7 @@ impl Copies {
 
     /// Also repeats the writes that nobody waited for, which may have been refused.
     fn start_over(&self) {
-        self.peers.begin_incarnation(self.storage.disk_id());
+        self.peers.begin_incarnation(self.storage.incarnation());
         for (&log, copies) in self.logs.lock().iter() {
             copies.segments.values().for_each(|copy| copy.forget_unsaved());
             copies.chain.iter().for_each(|chain| self.drop_segments_before(log, chain));

@@ -10,6 +10,7 @@ use stratum_types::NodeId;
 use super::{Member, Standing};
 use crate::protocol::request;
 use crate::raft::{Ballot, LogId, MemberId, Membership};
+use crate::storage::Tokens;
 
 /// Asks for a report, and changes nothing.
 #[derive(Clone, Serialize, Deserialize)]
@@ -31,6 +32,7 @@ pub struct Report {
     /// The leader that it is in touch with.
     pub follows: Option<NodeId>,
     pub is_disk_hung: bool,
+    pub tokens: Tokens,
 }
 
 impl Member {
@@ -43,6 +45,7 @@ impl Member {
         };
         let awaits_votes = self.candidacy.awaits_votes(self.host().now());
         let is_disk_hung = self.host().disk_pace() == DiskPace::Hung;
+        let tokens = self.storage.read(|contents| contents.issued.clone());
         let reporting = self.raft.with_raft_state(move |state| Report {
             id,
             ballot: state.vote_ref().leader_id,
@@ -53,6 +56,7 @@ impl Member {
             is_standing: state.server_state == ServerState::Candidate && awaits_votes,
             follows,
             is_disk_hung,
+            tokens,
         });
         reporting.await.ok()
     }

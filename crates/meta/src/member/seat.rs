@@ -8,7 +8,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use stratum_host::Task;
 use stratum_net::{Handler, Peers, Responder};
-use stratum_types::DataStamp;
+use stratum_types::{BootId, DataStamp};
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 use super::gate::{Admission, Gate};
@@ -17,7 +17,7 @@ use super::{Feed, Member, Shared, Standing};
 use crate::Settings;
 use crate::protocol::{Ask, Reply};
 use crate::raft::MemberId;
-use crate::storage::{self, Contents, Founding, Loaded, Storage};
+use crate::storage::{self, Change, Contents, Founding, Loaded, Storage};
 use crate::view::Directory;
 
 /// Clients' operations in progress on one member. More are turned away.
@@ -53,9 +53,10 @@ impl Seat {
     ) -> io::Result<Arc<Self>> {
         let contents = load(&peers).await?;
         let fresh = MemberId::new(peers.me(), peers.host().random());
+        let boot = BootId(peers.host().random());
         let feed = Arc::new(Feed::new(directory.clone()));
         let seat = Arc::new(Self {
-            node: Shared { peers, settings, directory, feed, standing },
+            node: Shared { peers, settings, directory, feed, standing, boot },
             fresh,
             taken: OnceLock::new(),
             member: Mutex::default(),
@@ -230,6 +231,7 @@ impl Seat {
             self.node.stand(Standing::Leaderless);
             let _ = member.raft.shutdown().await;
             storage.replace(contents);
+            storage.change(Change::ResetTokens(self.node.peers.host().random()));
             flush().await?;
             responder.reply(&());
             admission = Admission::Full;
@@ -249,9 +251,12 @@ async fn load(peers: &Peers) -> io::Result<Option<Contents>> {
             host.mark("meta.corrupt_file");
             Ok(None)
         }
-        Loaded::Found { contents, torn_tail } => {
+        Loaded::Found { mut contents, torn_tail, is_intact } => {
             let (cluster, node) = (contents.founding.cluster(), contents.me.node);
             peers.owner().check("meta/log", DataStamp { cluster, node })?;
+            if !is_intact {
+                contents.apply(Change::ResetTokens(host.random()));
+            }
             if torn_tail {
                 host.mark("meta.torn_tail");
             }

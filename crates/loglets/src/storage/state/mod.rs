@@ -10,7 +10,7 @@ mod runs;
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use stratum_host::Instant;
+use stratum_host::{Instant, Watermark};
 use stratum_log::{LogletId, Offset, SegmentNumber};
 
 pub use cache::{Batch, Cache};
@@ -21,6 +21,7 @@ pub use queue::{OnDurable, Queue, Queued};
 
 use super::Summary;
 use super::format::{Chunk, FileNumber};
+use super::lineage::Lineage;
 
 /// `ledger`, `index` and `files` tell only of what is durable.
 #[derive(Default)]
@@ -28,6 +29,9 @@ pub struct State {
     pub ledger: Ledger,
     pub index: Index,
     pub files: Files,
+    pub lineage: Lineage,
+    /// It is kept here so that it always agrees with `files`.
+    pub watermark: Watermark,
     /// Files that the manifest no longer lists, and since when; oldest first.
     pub spares: VecDeque<(FileNumber, Instant)>,
     /// Unlisted too, but grown too large to keep while no other file was ready.

@@ -96,8 +96,9 @@ impl Rotation {
         let retired = emptied.map(|number| (number, state.files.remove(number).bytes())).collect();
         state.manifest_is_behind = false;
         let files = state.files.iter().map(|(number, file)| (number, file.listed)).collect();
+        let lineage = state.lineage.as_of(&state.watermark);
         let (stamp, disk_id) = (self.shared.owner.stamp(), *self.shared.disk_id.lock());
-        (Manifest { stamp, disk_id, files, ledger: state.ledger.clone() }, retired)
+        (Manifest { stamp, disk_id, lineage, files, ledger: state.ledger.clone() }, retired)
     }
 }
 

@@ -36,6 +36,11 @@ A node that starts on a full disk waits before it opens any port. Recovery may h
 last commit again, so it can show nothing before it has written. Starting without storage would let status say why the
 node is out, but every loglet would need a state for a disk that is not known yet.
 
+## What the simulation found
+A restarted MetaStore member beside two whose disks were bad never came back. They answered its survey from memory, so it
+saw a large quorum and gave up its proof, and then they could not write their answers to its fence. A member now writes
+before it answers the first survey of a boot.
+
 ## Numbers
 Five real nodes on 500 MB of tmpfs each, with idle clients and watches open on every port. With all five disks full for
 10 s, all were healthy 6.7 s after there was room. With three of them also restarted meanwhile, it took 2.8 s.

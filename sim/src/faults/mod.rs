@@ -166,18 +166,18 @@ impl Nemesis {
     }
 
     /// Takes two nodes out, each in some way, until they are brought back. Returns the rest.
-    fn take_out_minority(&self) -> Vec<NodeId> {
+    fn take_out_minority(&self, may_stay_up: bool) -> Vec<NodeId> {
         let victims = self.victims(2, 2);
         self.announce("fault.lasting_loss", &victims);
         for &node in &victims {
             self.cluster.hold_down(node, 10 * RECOVERY_TIME_MAX);
-            match self.sim().below(7) {
+            match self.sim().below(if may_stay_up { 7 } else { 4 }) {
                 0 => self.cluster.machine(node).kill(),
                 1 => self.cluster.machine(node).lose_power(),
                 2 => self.cluster.machine(node).pause(),
-                3 => self.cluster.machine(node).set_disk_hung(true),
                 4 => self.cluster.machine(node).set_disk_full(true),
                 5 => self.cluster.machine(node).set_sync_failing(true),
+                6 => self.cluster.machine(node).set_disk_hung(true),
                 _ => self.sim().isolate(&node.to_string()),
             }
         }

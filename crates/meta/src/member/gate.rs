@@ -76,12 +76,14 @@ impl Gate {
         self.stamp.lock().await.stamp
     }
 
-    /// Changes the stamp, unless it already changed for this boot.
-    pub async fn hear_of_restart(&self, node: NodeId, boot: BootId) {
+    /// Changes the stamp, unless it already changed for this boot. Returns whether it did.
+    pub async fn hear_of_restart(&self, node: NodeId, boot: BootId) -> bool {
         let mut stamping = self.stamp.lock().await;
-        if stamping.boots.insert(node, boot) != Some(boot) {
+        let is_news = stamping.boots.insert(node, boot) != Some(boot);
+        if is_news {
             stamping.stamp.0 = stamping.stamp.0.wrapping_add(1);
         }
+        is_news
     }
 
     fn check_admitted(&self) -> Option<()> {

@@ -65,8 +65,18 @@ fn fence_for(surveyed: &[Report]) -> Result<(Ballot, Option<&Report>), Awaited> 
 }
 
 impl Member {
-    pub(super) async fn answer_survey(&self, survey: Survey) -> Option<Report> {
-        self.gate.hear_of_restart(survey.node, survey.boot).await;
+    /// Only a member that can write answers. The asker gives up its proof when it sees a large
+    /// quorum, and would be left with nothing if that could not then answer the fence.
+    pub(super) async fn answer_survey(&self, Survey { node, boot }: Survey) -> Option<Report> {
+        if self.gate.hear_of_restart(node, boot).await {
+            let unchanged = self.storage.read(|contents| contents.issued.of(node));
+            self.storage.change(Change::Issue(node, unchanged));
+        }
+        tokio::select! {
+            biased;
+            () = self.host().until_disk_hangs() => return None,
+            flushed = self.storage.flush() => flushed.ok()?,
+        }
         self.report().await
     }
 

@@ -5,12 +5,17 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions};
 
 use crate::contract::PASSED_AT_ONCE_MAX;
 use crate::{Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
+
+/// A store that was just dropped is closed on another thread, so opening it again waits for that.
+const CLOSE_WAIT_MAX: Duration = Duration::from_secs(5);
+const CLOSE_CHECK: Duration = Duration::from_millis(10);
 
 pub(super) struct Generation {
     pub number: u64,
@@ -25,7 +30,18 @@ impl Generation {
     }
 
     pub fn open(root: &Path, number: u64, options: &Options) -> Result<Arc<Self>, StoreError> {
-        let db = DB::open(options, Self::folder(root, number))?;
+        let began = Instant::now();
+        let db = loop {
+            match DB::open(options, Self::folder(root, number)) {
+                Err(error)
+                    if error.as_ref().contains("lock hold by current process")
+                        && began.elapsed() < CLOSE_WAIT_MAX =>
+                {
+                    std::thread::sleep(CLOSE_CHECK);
+                }
+                opened => break opened?,
+            }
+        };
         Ok(Arc::new(Self { number, db: Some(db), retired: AtomicBool::new(false) }))
     }
 

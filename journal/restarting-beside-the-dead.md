@@ -79,8 +79,8 @@ They came first. Each guard has a weakening that breaks a promise, in bounds whe
 
 **What I got wrong.** I had reasoned that a life elsewhere promises nothing until it has fenced. The search found, after 7 million
 states, that it answers *another's* fence before its own, and then forgets that. So a member with a proof also adopts the highest
-ballot of its majority. The simulation found the other mistake (`meta` seed 2207): while a newcomer was silent, the leader dropped the
-sealed-out member for good, and four voters passed for healthy.
+ballot of its majority. The simulation found two ways for four voters to pass for healthy. While a newcomer was silent, the leader
+dropped the sealed-out member for good. And when that member came back empty, its old ID was removed before its new one was added.
 
 | search | states |
 | --- | ---: |

@@ -151,16 +151,17 @@ impl Member {
             [.., begun] => return Some(Step::ReplaceAllVoters(begun.clone())),
             [] => return None,
         };
+        // Adding comes first, so that a sealed-out node with a new disk is listed throughout.
+        let mut unknown = target.clone();
+        unknown.retain(|id, _| membership.get_node(id).is_none());
+        if !unknown.is_empty() {
+            return Some(Step::AddNodes(unknown));
+        }
         let learners = membership.membership().non_write_voter_ids();
         let mut unwanted: BTreeSet<_> = learners.filter(|id| !target.contains_key(id)).collect();
         sealed_out(membership).filter(|id| is_away(*id)).for_each(|id| _ = unwanted.remove(&id));
         if !unwanted.is_empty() {
             return Some(Step::RemoveNodes(unwanted));
-        }
-        let mut unknown = target.clone();
-        unknown.retain(|id, _| membership.get_node(id).is_none());
-        if !unknown.is_empty() {
-            return Some(Step::AddNodes(unknown));
         }
         // A change cannot be taken back, and stops the store if the new voters have no majority.
         let matched = self.raft.data_metrics().borrow_watched().replication.clone()?;

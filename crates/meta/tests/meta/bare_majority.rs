@@ -65,6 +65,23 @@ fn not_even_an_old_disk_waits_for_the_long_dead_and_they_vote_again_once_back() 
 }
 
 #[test]
+fn a_sealed_out_node_that_comes_back_empty_is_not_healthy_until_it_votes() {
+    for_seeds(0..10, 3, async |cluster| {
+        let (dead, left) = lose_a_minority(&cluster, 3).await;
+        cluster.sim.sleep(millis(15_000)).await;
+        cluster.machine(dead[0]).wipe();
+        cluster.boot(dead[0]).await;
+        let votes = || {
+            let status = cluster.status(dead[0]);
+            assert!(status.voting || !status.caught_up, "{status:?}");
+            assert_eq!(cluster.status(left[0]).members, ids(1..=3));
+            status.voting
+        };
+        cluster.until("it votes", votes).await;
+    });
+}
+
+#[test]
 fn the_dead_are_replaced_one_at_a_time_whichever_was_sealed_out() {
     for_seeds(0..10, 7, async |cluster| {
         let (mut dead, mut members) = lose_a_minority(&cluster, 5).await;

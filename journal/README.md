@@ -9,6 +9,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The restart rule for log servers](restart-rule.md)
 - [Log storage](log-storage.md)
 - [The MetaStore](meta-store.md), and [its restart rule](meta-store-restart-rule.md)
+- [Restarting beside the dead](restarting-beside-the-dead.md)
 - [The peer network](peer-network.md)
 - [Whose disk is this, and has anything been lost?](identity-of-disks-and-nodes.md)
 
@@ -47,6 +48,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Serving, by evidence of progress](serving-by-evidence.md)
 - [Stopping politely, and formats that can change](stopping-politely.md)
 - [The console, and status in words](console.md)
+- [Failing a node that makes no progress](nodes-that-make-no-progress.md), and [healing after a failed write](healing-after-a-failed-write.md)
 - [Going on after too many disks are lost](going-on-after-lost-disks.md)
 
 **Speed**

@@ -47,6 +47,8 @@ enum Subject {
     Tables,
     /// The same, while the controller repairs, drains and balances.
     Upkeep,
+    /// As `stack`, with one disk that hangs or fills, or replica that halts, and no other fault.
+    Stalls,
     /// As `stack`, with twenty replicas of each shard.
     Wide,
     /// As `stack`, while log servers relay records as they do in a flood.
@@ -67,6 +69,7 @@ impl Subject {
             Subject::Kv => stratum_sim::stack::simulate_kv,
             Subject::Tables => stratum_sim::stack::simulate_tables,
             Subject::Upkeep => stratum_sim::stack::simulate_upkeep,
+            Subject::Stalls => stratum_sim::stack::simulate_stalls,
             Subject::Wide => stratum_sim::stack::simulate_wide,
             Subject::Log => stratum_sim::log::simulate,
             Subject::StackRelayed => stratum_sim::stack::simulate_relayed,

@@ -29,6 +29,7 @@ mod placement;
 mod register;
 mod shard;
 mod split;
+mod stalls;
 mod stamps;
 
 pub use admin::{

@@ -1,6 +1,7 @@
 //! Opens a connection to a node.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select_all;
@@ -33,7 +34,7 @@ pub(crate) async fn dial_at(
     address: &str,
     strand: Strand,
 ) -> io::Result<Dialled> {
-    let (from, cluster) = (peers.identity().clone(), peers.owner().cluster());
+    let (from, cluster) = (Arc::unwrap_or_clone(peers.identity()), peers.owner().cluster());
     let hello = Hello { signature: peers.affiliation().sign(&from), from, cluster, to, strand };
     let dialling = async {
         let (mut stream, callee) = connect(peers.host(), address).await?.await?;

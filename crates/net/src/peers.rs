@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use stratum_host::Host;
-use stratum_types::{DataOwner, LogId, NodeId, wire};
+use stratum_types::{DataOwner, Incarnation, LogId, NodeId, wire};
 use tokio::sync::{Notify, watch};
 
 use crate::calls::{CallId, Calls};
@@ -30,7 +30,8 @@ pub struct Peers {
 
 struct Shared {
     host: Host,
-    identity: Identity,
+    me: NodeId,
+    identity: RwLock<Arc<Identity>>,
     affiliation: Affiliation,
     addresses: RwLock<BTreeMap<NodeId, String>>,
     links: RwLock<BTreeMap<NodeId, Arc<Link>>>,
@@ -67,7 +68,8 @@ impl Peers {
         let shared = Shared {
             calls: Calls::new(host.random()),
             host: host.clone(),
-            identity,
+            me: identity.node,
+            identity: RwLock::new(Arc::new(identity)),
             affiliation,
             addresses: RwLock::default(),
             links: RwLock::default(),
@@ -93,11 +95,18 @@ impl Peers {
     }
 
     pub fn me(&self) -> NodeId {
-        self.shared.identity.node
+        self.shared.me
     }
 
-    pub fn identity(&self) -> &Identity {
-        &self.shared.identity
+    pub fn identity(&self) -> Arc<Identity> {
+        self.shared.identity.read().clone()
+    }
+
+    /// Makes this node count as restarted, here at once and elsewhere from its next pong.
+    /// It is for a node that has had to read its disk again, after a write to it failed.
+    pub fn begin_incarnation(&self, incarnation: Incarnation) {
+        Arc::make_mut(&mut self.shared.identity.write()).incarnation = incarnation;
+        self.announce_health_change();
     }
 
     pub fn host(&self) -> &Host {

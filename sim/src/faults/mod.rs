@@ -11,6 +11,7 @@ mod disk;
 mod foreign;
 mod network;
 mod process;
+mod restarts;
 mod timed;
 
 use std::collections::BTreeSet;
@@ -41,6 +42,7 @@ pub enum Fault {
     OneWayCuts,
     SlowLinks,
     SlowDisk,
+    HungDisk,
     FullDisk,
     FailingSync,
     EmptyDisk,
@@ -56,7 +58,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 18] = {
+    pub const ALL: [Fault; 19] = {
         use Fault::*;
         [
             Kill,
@@ -71,6 +73,7 @@ impl Fault {
             OneWayCuts,
             SlowLinks,
             SlowDisk,
+            HungDisk,
             FullDisk,
             FailingSync,
             EmptyDisk,
@@ -151,6 +154,7 @@ impl Nemesis {
             Fault::OneWayCuts => self.cut_some_links().await,
             Fault::SlowLinks => self.slow_some_links().await,
             Fault::SlowDisk => self.slow_disk().await,
+            Fault::HungDisk => self.hang_disk().await,
             Fault::FullDisk => self.fill_disk().await,
             Fault::FailingSync => self.fail_syncs().await,
             Fault::EmptyDisk => self.empty_disk().await,
@@ -162,15 +166,18 @@ impl Nemesis {
     }
 
     /// Takes two nodes out, each in some way, until they are brought back. Returns the rest.
-    pub fn take_out_minority(&self) -> Vec<NodeId> {
+    fn take_out_minority(&self, may_stay_up: bool) -> Vec<NodeId> {
         let victims = self.victims(2, 2);
         self.announce("fault.lasting_loss", &victims);
         for &node in &victims {
             self.cluster.hold_down(node, 10 * RECOVERY_TIME_MAX);
-            match self.sim().below(4) {
+            match self.sim().below(if may_stay_up { 7 } else { 4 }) {
                 0 => self.cluster.machine(node).kill(),
                 1 => self.cluster.machine(node).lose_power(),
                 2 => self.cluster.machine(node).pause(),
+                4 => self.cluster.machine(node).set_disk_full(true),
+                5 => self.cluster.machine(node).set_sync_failing(true),
+                6 => self.cluster.machine(node).set_disk_hung(true),
                 _ => self.sim().isolate(&node.to_string()),
             }
         }

@@ -18,8 +18,8 @@ impl Node {
         if let Some(loss) = self.loglets().losses().borrow().values().next() {
             return Err(loss.to_string());
         }
-        if let Some(failure) = &*self.storage().failure().borrow() {
-            return Err(failure.to_string());
+        if let Some(failure) = self.disk_failure() {
+            return Err(failure);
         }
         if let Some(awaited) = self.meta().status().awaiting {
             let refusal = self.refusals_by_seeds().next().map(|why| format!("; {why}"));

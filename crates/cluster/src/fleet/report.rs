@@ -74,7 +74,7 @@ impl Node {
 
     pub(crate) fn reports(&self) -> Reports {
         let hosted = self.hosted().borrow().clone();
-        let failure = self.storage().failure().borrow().as_ref().map(ToString::to_string);
+        let failure = self.disk_failure();
         let has_failed = failure.is_some();
         let lost_entries =
             self.loglets().losses().borrow().values().map(ToString::to_string).collect();
@@ -124,6 +124,7 @@ fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
 
 fn playing(replica: &Replica, load: ShardLoad) -> Result<Playing, String> {
     let applied = replica.condition().borrow().view().map_err(|why| why.message)?.position();
+    replica.check_in_service().map_err(|why| why.message)?;
     let off = replica.switches().into_iter().filter(|(_, on)| !on);
     Ok(Playing {
         applied,

@@ -66,7 +66,8 @@ fn start_commit<'a>(
     writes: &[Queued],
 ) -> impl Future<Output = Result<Synced, Failed>> + use<'a> {
     let started = shared.host.now();
-    let syncing = shared.check_health().map(|()| shared.host.unblock(plan_commit(shared, writes)));
+    let start = |()| shared.host.unblock_timed(shared.counted(plan_commit(shared, writes)));
+    let syncing = shared.check_health().map(start);
     async move {
         let synced = syncing?.await.map_err(|error| shared.fail(error))?;
         shared.metrics.commit_seconds.observe((shared.host.now() - started).as_secs_f64());
@@ -108,6 +109,7 @@ fn plan_commit(shared: &Shared, writes: &[Queued]) -> impl FnOnce() -> io::Resul
 fn acknowledge(shared: &Shared, writes: Vec<Queued>, synced: Synced) -> Vec<Answer> {
     let state = &mut *shared.state.lock();
     state.files.note_commit(synced.bytes);
+    state.watermark.set(state.lineage.value_at_end_of(state.files.active().listed));
     for (loglet, chunk) in synced.directory.chunks {
         state.add_chunk(loglet, chunk);
     }

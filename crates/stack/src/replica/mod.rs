@@ -17,6 +17,7 @@ mod recovery;
 mod round_size;
 mod salvage;
 mod shared;
+mod step_down;
 mod stuck;
 mod sweep;
 mod switches;
@@ -125,6 +126,7 @@ impl Replica {
     /// Says why a write would be refused just now, if it would.
     pub fn check_writable(&self) -> Result<(), Failure> {
         self.shared.condition.borrow().check()?;
+        self.shared.check_in_service()?;
         self.shared.log.check()
     }
 

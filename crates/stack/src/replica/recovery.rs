@@ -30,7 +30,11 @@ impl Replica {
             self.shared.stuck.lock().clear();
             if let Err(fault) = recovered {
                 tracing::error!(shard = %self.shared.shard, "the replica has stopped: {fault}");
-                return self.shared.stop(Condition::Halted(fault.to_string()));
+                self.shared.stop(Condition::Halted(fault.to_string()));
+                if let Fault::Disk(_) = fault {
+                    self.shared.disk_failed.notify_one();
+                }
+                return;
             }
             let replica = self.clone();
             loaded = self.shared.peers.host().unblock(move || replica.reload()).await;
@@ -40,10 +44,18 @@ impl Replica {
         }
     }
 
+    /// Waits until this replica has halted for a [`Fault::Disk`]. What its store holds is unknown
+    /// then, so the way on is to drop both, and to open the store again as a restart would.
+    pub async fn until_disk_failed(&self) {
+        self.shared.disk_failed.notified().await;
+    }
+
     async fn recover(&self, stop: Stop) -> Result<(), Fault> {
         let (host, store) = (self.shared.peers.host(), self.shared.store.clone());
         let why = match stop {
-            Stop::Fault(fatal @ (Fault::Fatal(_) | Fault::OverBudget)) => return Err(fatal),
+            Stop::Fault(fatal @ (Fault::Fatal(_) | Fault::Disk(_) | Fault::OverBudget)) => {
+                return Err(fatal);
+            }
             Stop::AwaitsSkip(skips) => {
                 self.until_skips_differ(&skips).await;
                 self.shared.stop(Condition::Loading);

@@ -6,9 +6,18 @@ tests:
       - {series: 'up{job="stratum", cluster="k", instance="a"}', values: 1x20}
       - {series: 'up{job="stratum", cluster="k", instance="b"}', values: 1 0 0 1x5 0x12}
       - {series: 'up{job="stratum", cluster="k", instance="c"}', values: 1x8 0x12}
-      - {series: 'stratum_disk_free_bytes{instance="a"}', values: 50x9 10x10}
+      - {series: 'stratum_disk_spare_bytes{instance="a"}', values: 50x9 10x10}
       - {series: 'stratum_disk_size_bytes{instance="a"}', values: 100x20}
+      - {series: 'stratum_shards_disk_full{cluster="k", instance="a"}', values: 0x14 1 0x5}
     alert_rule_test:
+      - {eval_time: 9m, alertname: StratumOutOfDiskSpace}
+      - eval_time: 16m
+        alertname: StratumOutOfDiskSpace
+        exp_alerts:
+          - exp_labels: {cluster: k, severity: critical}
+            exp_annotations:
+              summary: 1 nodes have a shard that refuses writes for want of disk space
+              description: "See docs/runbook.md#a-full-disk."
       - {eval_time: 2m, alertname: StratumNodesDown} # a restart is no alert
       - {eval_time: 9m, alertname: StratumDiskNearlyFull}
       - {eval_time: 18m, alertname: StratumClusterUnreachable}

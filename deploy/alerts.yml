@@ -43,15 +43,21 @@ groups:
         annotations:
           summary: "{{ $value }} nodes have long awaited something for a shard"
           description: "`stratum status` says what."
+      - alert: StratumOutOfDiskSpace
+        expr: count by (cluster) (max_over_time(stratum_shards_disk_full[2m]) > 0)
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes have a shard that refuses writes for want of disk space"
+          description: "See docs/runbook.md#a-full-disk."
       - alert: StratumDiskNearlyFull
-        expr: stratum_disk_free_bytes / stratum_disk_size_bytes < 0.15
+        expr: stratum_disk_spare_bytes / stratum_disk_size_bytes < 0.15
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has {{ $value | humanizePercentage }} of its disk left"
           description: "See docs/runbook.md#a-full-disk."
       - alert: StratumDiskFillingFast
-        expr: predict_linear(stratum_disk_free_bytes[1h], 4 * 3600) < 0
+        expr: predict_linear(stratum_disk_spare_bytes[1h], 4 * 3600) < 0
         for: 30m
         labels: {severity: warning}
         annotations:

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use parking_lot::{RwLock, RwLockReadGuard};
 use stratum_access::Gate;
 use stratum_host::{Host, Task};
 use stratum_log::Versioned;
@@ -12,7 +12,7 @@ use stratum_loglets::Loglets;
 use stratum_loglets::storage::{self, Storage};
 use stratum_meta::{Meta, PrefixWatch};
 use stratum_net::{Identity, Peers};
-use stratum_stack::{Parts, Stack};
+use stratum_stack::{DiskBudget, Parts, Stack};
 use stratum_types::{BootId, Incarnation, LogId, NodeId};
 use tokio::sync::watch;
 
@@ -36,6 +36,8 @@ pub struct Settings {
     pub stores: Arc<dyn Stores>,
     /// With more reads a second than this, a shard that this node leads has them spread.
     pub spread_reads_above: u64,
+    /// By default it follows from the size of the disk.
+    pub disk_reserve_bytes: Option<u64>,
     /// The layers and databases that every shard runs.
     pub stack: Arc<dyn Fn(Parts) -> Stack + Send + Sync>,
 }
@@ -48,7 +50,7 @@ struct Inner {
     settings: Settings,
     peers: Peers,
     storage: Storage,
-    disk_used_percent: Mutex<Option<u8>>,
+    disk_budget: DiskBudget,
     meta: Arc<Meta>,
     gate: Gate,
     loglets: Arc<Loglets>,
@@ -84,6 +86,7 @@ impl Node {
         let meta = Meta::start(peers.clone(), meta).await?;
         let node = Self(Arc::new(Inner {
             unread: [RECORDS, CHAINS].map(|prefix| meta.watch_prefix(prefix)),
+            disk_budget: DiskBudget::new(host.clone(), settings.disk_reserve_bytes),
             loglets,
             meta,
             settings,
@@ -92,7 +95,6 @@ impl Node {
             refusal: watch::Sender::default(),
             gate: Gate::default(),
             storage,
-            disk_used_percent: Mutex::default(),
             map: RwLock::default(),
             map_changes: watch::Sender::new(()),
             hosted: watch::Sender::default(),
@@ -107,6 +109,7 @@ impl Node {
             self.follow_grants(),
             self.register(),
             self.measure_loads(),
+            self.disk_budget().run(self.peers()),
             self.host_shards(),
             self.discard_old_stores(),
             self.control_while_leading()
@@ -176,8 +179,8 @@ impl Node {
         &self.0.storage
     }
 
-    pub(crate) fn disk_used_percent(&self) -> &Mutex<Option<u8>> {
-        &self.0.disk_used_percent
+    pub(crate) fn disk_budget(&self) -> &DiskBudget {
+        &self.0.disk_budget
     }
 
     pub(crate) fn loglets(&self) -> &Arc<Loglets> {

@@ -30,6 +30,8 @@ pub trait Disk: Send + Sync {
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
 
+    fn space(&self) -> io::Result<DiskSpace>;
+
     /// The whole of a small file, or `None` if there is no such file.
     fn read_whole(&self, path: &Path) -> io::Result<Option<Vec<u8>>> {
         let file = match self.open(path) {
@@ -50,6 +52,13 @@ pub trait Disk: Send + Sync {
         self.rename(&draft, path)?;
         self.sync_dir(path.parent().unwrap_or(Path::new("")))
     }
+}
+
+/// Of the file system that the data folder is on, leaving out what is kept for root, as `df` does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    pub size_bytes: u64,
+    pub free_bytes: u64,
 }
 
 pub trait File: Send + Sync {

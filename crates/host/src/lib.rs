@@ -23,7 +23,7 @@ mod task;
 mod time;
 
 pub use congestion::{Congestion, Wait};
-pub use disk::{Disk, File};
+pub use disk::{Disk, DiskSpace, File};
 pub use host::{Host, Machine, TimedOut};
 pub use metrics::{Counter, Gauge, Histogram, Metrics};
 pub use network::{Connection, Handshake, Listener, Network, Spare, without_handshake};

@@ -20,7 +20,7 @@ use stratum_layers::time::Time;
 use stratum_layers::trim::{self, Trim};
 use stratum_net::{Identity, Peers};
 use stratum_stack::testing::FakeLog;
-use stratum_stack::{Abort, Addressed, Database, Handle, Parts, Read, Stack, Txn};
+use stratum_stack::{Abort, Addressed, Database, DiskQuota, Handle, Parts, Read, Stack, Txn};
 use stratum_store::{Buffered, Cached, RocksEngine, RocksStore, RowCache};
 use stratum_types::{BootId, DiskId, Incarnation, LogId, NodeId};
 use tokio::sync::Semaphore;
@@ -125,7 +125,13 @@ impl Subject {
         let store = RocksStore::open(&RocksEngine::new(256 << 20), &folder.path().join("store"));
         let store = Cached::new(&RowCache::new(1 << 30), store.unwrap());
         let store = Arc::new(Buffered::new(host.clone(), store, 256 << 20));
-        let parts = Parts { shard: LogId(1), log: log.at(node), store, peers };
+        let parts = Parts {
+            shard: LogId(1),
+            log: log.at(node),
+            store,
+            quota: DiskQuota::unlimited(peers.host()),
+            peers,
+        };
         let (replica, task) = stack(parts, layers).start();
         let sessions = if layers.contains(&"sessions") { load.sessions } else { 0 };
         let issue = |_| SessionId::issue(&host, b"secret");

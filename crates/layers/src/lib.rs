@@ -7,6 +7,7 @@ pub mod fencing;
 pub mod lease;
 pub mod liveness;
 pub mod observe;
+pub mod quota;
 pub mod reclaim;
 pub mod sessions;
 pub mod snapshot;

@@ -1,11 +1,12 @@
 //! Gives disk space back after a database has deleted much. Left alone, a store does that only as
-//! new writes push the deletions down, and an idle one never does.
+//! new writes push the deletions down, and an idle one never does. On a disk that is short, it does so
+//! after any deletion at all: the writes that would push it down are being refused.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use stratum_stack::{Context, Fault, Layer, Txn};
+use stratum_stack::{Context, Fault, Headroom, Layer, Txn};
 use tokio::sync::Notify;
 
 /// The whole store is rewritten, so that is done only for at least one part of it in this many.
@@ -32,6 +33,13 @@ impl Reclaim {
     /// Whether the store is about to shrink.
     pub fn is_at_work(&self) -> bool {
         self.is_at_work.load(Relaxed)
+    }
+
+    /// A compaction that runs out of room frees nothing, and stops the replica.
+    async fn is_possible(&self) -> bool {
+        let Headroom { spare_bytes, reserve_bytes } =
+            self.context.quota().budget().headroom().await;
+        spare_bytes + reserve_bytes > 0 && self.context.view().is_ok()
     }
 
     /// What a view can see is kept. So the deletions are flushed first, and then an entry that does
@@ -63,18 +71,37 @@ impl Layer for Reclaim {
     }
 
     async fn run(self: Arc<Self>) {
+        let (host, store) = (self.context.host(), self.context.store());
+        // What was deleted before this start is not known.
+        let mut deletions_reclaimed = None;
+        let mut shortage = self.context.quota().budget().shortage();
         loop {
-            self.asked.notified().await;
-            let freed = self.freed.load(Relaxed);
-            if freed < self.context.store().size() / WORTHWHILE {
+            let is_short = *shortage.borrow_and_update();
+            tokio::select! {
+                biased;
+                () = self.asked.notified() => {}
+                _ = shortage.changed() => {}
+                () = async { host.sleep(PAUSE).await }, if is_short => {}
+            }
+            let (freed, deletions) = (self.freed.load(Relaxed), Some(store.deletions()));
+            let is_worthwhile = freed > 0 && freed >= store.size() / WORTHWHILE;
+            let is_needed = *shortage.borrow() && deletions != deletions_reclaimed;
+            if !(is_worthwhile || is_needed && self.is_possible().await) {
                 continue;
             }
+            let began = host.now();
+            deletions_reclaimed = deletions;
             self.freed.fetch_sub(freed, Relaxed);
             self.is_at_work.store(true, Relaxed);
             if let Err(fault) = self.reclaim().await {
                 self.context.report(fault);
             }
             self.is_at_work.store(false, Relaxed);
+            // A steady trickle of deletions must not keep the disk busy all the time.
+            if !is_worthwhile {
+                let _ = host.timeout(host.now() - began, self.asked.notified()).await;
+                self.asked.notify_one();
+            }
         }
     }
 }

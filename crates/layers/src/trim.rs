@@ -70,6 +70,8 @@ struct Progress {
     needs: Position,
     /// It is fetching a snapshot.
     is_pinned: bool,
+    /// It is neither playing nor fetching.
+    is_stopped: bool,
 }
 
 /// What the trimmer last heard from one replica.
@@ -124,7 +126,8 @@ impl Trim {
         // A replica that plays needs its own part of the log too, and a pin earns it no more time.
         let is_pinned = pinned.is_some() && self.context.view().is_err();
         let needs = pinned.map_or(own, |pinned| if is_pinned { pinned } else { pinned.min(own) });
-        Progress { flushed, needs, is_pinned }
+        let is_stopped = pinned.is_none() && self.context.view().is_err();
+        Progress { flushed, needs, is_pinned, is_stopped }
     }
 
     async fn keep_flushing(&self) {
@@ -189,7 +192,10 @@ impl Trim {
             let claimant = claimants.entry(node).or_insert(unheard);
             let Ok(progress) = answer else { continue };
             flushed.extend(progress.flushed);
-            claimant.hear(progress, now, self.settings.catch_up_max);
+            // It may have stopped for want of room, and must not have the others run out too.
+            if !(progress.is_stopped && self.context.quota().is_any_short()) {
+                claimant.hear(progress, now, self.settings.catch_up_max);
+            }
         }
         flushed.sort_unstable_by(|a, b| b.cmp(a));
         let safe = flushed.get(members.quorum - 1).copied().unwrap_or_default();

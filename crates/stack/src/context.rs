@@ -11,7 +11,7 @@ use stratum_types::{NodeId, Position};
 use tokio::sync::watch;
 
 use crate::replica::Shared;
-use crate::{Condition, Failure, Fault, Layer, Log, Outcome, Proposal, Tag, View};
+use crate::{Condition, DiskQuota, Failure, Fault, Layer, Log, Outcome, Proposal, Tag, View};
 
 /// Given to a layer when it is made.
 pub struct Context<L> {
@@ -86,6 +86,11 @@ impl<L: Layer> Context<L> {
         self.shared.rescue(|| checkpoint.install()).await
     }
 
+    /// Empties the store of a [stranded](Condition::Stranded) replica, to make room for another.
+    pub async fn discard_store(&self) -> Result<(), Fault> {
+        self.shared.discard_store().await
+    }
+
     /// Asks that the log be kept from `position` on, for as long as the result is.
     pub fn pin(&self, position: Position) -> TrimPin {
         self.shared.pins.lock().push(position);
@@ -122,6 +127,10 @@ impl<L: Layer> Context<L> {
 
     pub fn log(&self) -> &dyn Log {
         &*self.shared.log
+    }
+
+    pub fn quota(&self) -> &DiskQuota {
+        &self.shared.quota
     }
 
     /// For flushes and checkpoints. Only the player writes.

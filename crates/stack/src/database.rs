@@ -2,7 +2,7 @@
 
 use stratum_types::wire::Wire;
 
-use crate::{DatasetId, Fault, Place, Txn};
+use crate::{DatasetId, Fault, Place, Priority, Txn};
 
 /// A deterministic state machine, and nothing more: it knows of no log, peer, disk or crash.
 ///
@@ -36,6 +36,12 @@ pub trait Database: Send + Sync + 'static {
     /// range does. It is then applied away from the thread that all of a node's shards share.
     fn is_heavy(_command: &Self::Command) -> bool {
         false
+    }
+
+    /// How long a command is still taken as the disks fill. A database that can be emptied should
+    /// name the commands that do so.
+    fn priority_of(_command: &Self::Command) -> Priority {
+        Priority::Data
     }
 
     /// The partition that a command is for. Only the shard that owns it applies the command. One

@@ -34,6 +34,9 @@ pub enum FailureKind {
     Moved,
     /// A later holder of its lock has been here. It can never succeed.
     Superseded,
+    /// The disks have no room for a command of its [`Priority`](crate::Priority). Try again once
+    /// something has been deleted.
+    DiskFull,
 }
 
 impl FailureKind {

@@ -35,6 +35,7 @@ impl<D: Database> Handle<D> {
     /// Prepares a command. Await the result, or finish it with [`then`](Proposing::then).
     pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
         let mut proposal = Proposal::of(Self::TAG, command);
+        proposal.priority = D::priority_of(command);
         proposal.is_heavy = D::is_heavy(command);
         Proposing {
             shared: self.replica.shared(),

@@ -19,6 +19,7 @@ mod log;
 mod ownership;
 mod proposal;
 mod replica;
+mod space;
 mod stack;
 mod state;
 pub mod testing;
@@ -35,6 +36,9 @@ pub use log::{Log, Members, Trimmed, Urgency};
 pub use ownership::{Ownership, Place, Slice};
 pub use proposal::{Proposal, ReplyTo};
 pub use replica::{Condition, Load, Rebuild, Replica, Sweep};
+pub use space::{
+    Claim, DiskBudget, DiskQuota, Headroom, Priority, QuotaGroups, Shortfall, mebibytes,
+};
 pub use stack::{Parts, Stack};
 pub use state::{Era, Mark, Read, Tally, Txn, View};
 pub use stratum_host::WallTime;

@@ -7,7 +7,7 @@ use serde::Serialize;
 use smallvec::SmallVec;
 use stratum_types::wire;
 
-use crate::{FailureKind, Layer, Outcome, Tag};
+use crate::{FailureKind, Layer, Outcome, Priority, Tag};
 
 /// Left free in front of a body, so that wrapping it does not move it.
 const HEADROOM: usize = 64;
@@ -17,6 +17,7 @@ pub struct Proposal {
     buffer: Vec<u8>,
     start: usize,
     attachments: SmallVec<[Box<dyn Any + Send>; 1]>,
+    pub(crate) priority: Priority,
     reply_to: ReplyTo,
     pub(crate) is_heavy: bool,
 }
@@ -65,7 +66,14 @@ impl Proposal {
 
     fn after_headroom(buffer: Vec<u8>) -> Self {
         let (attachments, reply_to) = (SmallVec::new(), ReplyTo(None));
-        Self { buffer, start: HEADROOM, attachments, reply_to, is_heavy: false }
+        Self {
+            buffer,
+            start: HEADROOM,
+            attachments,
+            priority: Priority::Cleanup,
+            reply_to,
+            is_heavy: false,
+        }
     }
 
     /// Puts `L`'s header in front.
@@ -85,6 +93,16 @@ impl Proposal {
 
     pub fn bytes(&self) -> &[u8] {
         &self.buffer[self.start..]
+    }
+
+    /// Drops the entry so far, for a layer that puts a header of its own in its place.
+    pub fn clear(&mut self) {
+        (self.buffer, self.start) = (vec![0; HEADROOM], HEADROOM);
+    }
+
+    /// That of its command. Layers' own entries have the highest.
+    pub fn priority(&self) -> Priority {
+        self.priority
     }
 
     pub(crate) fn attach(&mut self, attachment: impl Any + Send) {

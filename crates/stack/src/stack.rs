@@ -8,7 +8,7 @@ use stratum_store::Store;
 use stratum_types::LogId;
 
 use crate::replica::{Levels, Shared};
-use crate::{Context, Database, Layer, Log, Replica};
+use crate::{Context, Database, DiskQuota, Layer, Log, Replica};
 
 /// What one replica stands on.
 pub struct Parts {
@@ -16,6 +16,7 @@ pub struct Parts {
     pub log: Arc<dyn Log>,
     pub store: Arc<dyn Store>,
     pub peers: Peers,
+    pub quota: DiskQuota,
 }
 
 /// A replica in the making, written bottom up:
@@ -30,6 +31,7 @@ pub struct Stack {
 
 impl Stack {
     pub fn over(parts: Parts) -> Self {
+        parts.quota.budget().track(&parts.store);
         Self { shared: Arc::new(Shared::new(parts)), levels: Levels::new() }
     }
 

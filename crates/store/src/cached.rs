@@ -13,7 +13,8 @@ use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, Weighter};
 
 use crate::{
-    Change, Checkpoint, Direction, Incoming, Key, Lookup, Rows, Snapshot, Store, StoreError,
+    Change, Checkpoint, Direction, Footprint, Incoming, Key, Lookup, Rows, Snapshot, Store,
+    StoreError,
 };
 
 /// What a row costs besides its key and value.
@@ -168,6 +169,10 @@ impl Store for Cached {
 
     fn size(&self) -> u64 {
         self.below.size()
+    }
+
+    fn footprint(&self) -> Footprint {
+        self.below.footprint()
     }
 
     fn reclaim(&self) -> Result<(), StoreError> {

@@ -75,11 +75,34 @@ pub trait Store: Any + Send + Sync {
     /// About how many bytes it holds. Cheap.
     fn size(&self) -> u64;
 
+    /// *Slow.*
+    fn footprint(&self) -> Footprint {
+        Footprint { live_bytes: self.size(), ..Footprint::default() }
+    }
+
+    /// How many keys it has been told to delete since it was opened. Cheap.
+    fn deletions(&self) -> u64 {
+        0
+    }
+
     /// Gives back the space of deleted rows now, and not whenever it would have. *Slow.*
     fn reclaim(&self) -> Result<(), StoreError> {
         Ok(())
     }
 }
+
+/// What a store takes on its disk, and is about to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Footprint {
+    pub live_bytes: u64,
+    pub unflushed_bytes: u64,
+    /// Files that a flush or a compaction is still writing, or has just replaced.
+    pub transient_bytes: u64,
+}
+
+/// A compaction writes its files before it frees those that it read. It rewrites all of a small
+/// store, and of a large one no more than this: six or so flushes, and the level that they go into.
+pub const COMPACTION_BYTES_MAX: u64 = 4 << 30;
 
 /// Above every key. A range that runs to here is taken for a sweep of the whole store, and is kept
 /// out of the caches.

@@ -106,6 +106,7 @@ impl StackSystem {
             controller: self.upkeep.map(|it| it.controller).unwrap_or_default(),
             stores: Arc::new(MemoryStores::new(host)),
             spread_reads_above: u64::MAX,
+            disk_reserve_bytes: None,
             stack: Arc::new(move |parts| system.stack(parts)),
         }
     }

@@ -1,5 +1,7 @@
 //! The metrics that say how a node is, and not what it has done. They are what alerts look at.
 
+use stratum_stack::{Headroom, Priority};
+
 use crate::Node;
 
 impl Node {
@@ -24,6 +26,18 @@ impl Node {
         set("storage_failed", "1 if it cannot write its log", own.disk.failure.is_some().into());
         set("meta_caught_up", "1 if it hears the MetaStore", meta.caught_up.into());
         set("meta_term", "The MetaStore's term, which grows with each election", meta.term);
+
+        let refusing = |priority| shards().filter(|it| it.refused >= Some(priority)).count() as u64;
+        set("shards_disk_full", "Shards that refuse new data", refusing(Priority::Data));
+        let help = "Of those, the ones that refuse the namespace's and the key-value store's too";
+        set("shards_disk_exhausted", help, refusing(Priority::Coordination));
+        if let Some(space) = self.disk_budget().space() {
+            let Headroom { spare_bytes, reserve_bytes } = self.disk_budget().last_headroom();
+            set("disk_free_bytes", "Room for the data folder to grow", space.free_bytes);
+            set("disk_size_bytes", "That, and what its file system holds", space.size_bytes);
+            set("disk_reserve_bytes", "What new data may not use", reserve_bytes as u64);
+            set("disk_spare_bytes", "What it still may", spare_bytes.max(0) as u64);
+        }
 
         let map = self.map();
         let moving = map.shards.values().filter(|it| it.moving.is_some()).count();

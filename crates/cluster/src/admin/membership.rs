@@ -121,9 +121,14 @@ impl Node {
 
     /// Like [`drain`](Self::drain), but does not wait.
     pub async fn begin_drain(&self, node: NodeId) -> Result<(), AdminError> {
+        let rooms = self.survey_rooms().await;
         self.amend_roll(node, |map, mut roll| {
             if roll.draining.insert(node) {
                 check_drain(map, &roll, node, &self.meta().status().members)?;
+                for (&shard, record) in &map.shards {
+                    let copies = record.destination().replicas.contains(&node).into();
+                    rooms.check_copies(shard, map.nodes_free_for(record), copies)?;
+                }
             }
             Ok(roll)
         })

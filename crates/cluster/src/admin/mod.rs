@@ -9,6 +9,7 @@ mod membership;
 mod moves;
 mod orders;
 mod recovery;
+mod room;
 mod status;
 mod switching;
 

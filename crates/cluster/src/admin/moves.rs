@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use stratum_log::SegmentNumber;
+use stratum_stack::Priority;
 use stratum_types::{LogId, NodeId};
 
 use super::orders::{Order, Task};
 use super::{AdminError, unavailable};
 use crate::map::{Key, Map, Reason, ShardRecord};
-use crate::placement::{COPIES, Placement, majority, union};
+use crate::placement::{COPIES, Placement, majority, union, without};
 use crate::{Node, Purpose};
 
 const SETTLE_CHECK: Duration = Duration::from_millis(50);
@@ -22,11 +23,15 @@ impl Node {
     /// Makes `nodes` the shard's log servers, and pins it there. Its replicas go with them.
     pub async fn move_shard(&self, shard: LogId, nodes: Vec<NodeId>) -> Result<(), AdminError> {
         let (servers, id) = (union(&nodes, &[]), self.host().random());
+        let rooms = self.survey_rooms().await;
         self.amend_shard(shard, |map, record| {
             if record.lineage.split.is_some() {
                 return Err(unavailable(format!("{shard} is splitting; try again in a moment")));
             }
             let to = check_move(map, shard, &record, servers.clone())?;
+            for node in without(&to.replicas, &record.replicas) {
+                rooms.check_copy(shard, node, Priority::Data)?;
+            }
             Ok(record.sent(id, &to, Reason::Operator))
         })
         .await?;
@@ -49,8 +54,11 @@ impl Node {
 
     /// Gives a shard this many replicas from now on, or with `None` the usual number.
     pub async fn set_replicas(&self, shard: LogId, count: Option<usize>) -> Result<(), AdminError> {
+        let rooms = self.survey_rooms().await;
         self.amend_shard(shard, |map, record| {
             count.map_or(Ok(()), |count| check_replicas(map, shard, &record, count))?;
+            let more = count.unwrap_or(0).saturating_sub(record.replicas.len());
+            rooms.check_copies(shard, map.nodes_free_for(&record), more)?;
             Ok(ShardRecord { replicas_wanted: count, ..record })
         })
         .await?;

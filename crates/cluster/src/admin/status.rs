@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_log::{Chain, SegmentNumber, Versioned};
+use stratum_stack::Priority;
 use stratum_types::{LogId, NodeId, Position};
 
 use super::membership::members_of;
@@ -62,6 +63,8 @@ pub struct ShardStatus {
     pub moving: Option<Move>,
     /// What is wrong or unfinished, in words, by the node that says so or does not answer.
     pub problems: BTreeMap<NodeId, String>,
+    /// The highest priority of command that its disks have no room for.
+    pub refused: Option<Priority>,
     /// Why no node can serve it, if none can.
     pub down: Option<String>,
 }
@@ -176,6 +179,7 @@ fn describe(
             .chain(complaints)
             .collect(),
         moving: record.moving.clone(),
+        refused: heard().filter_map(|(_, report)| report.refused).max(),
         down: None,
     }
 }

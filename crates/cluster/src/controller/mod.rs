@@ -26,6 +26,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use stratum_host::{Instant, Task};
 use stratum_log::MetaStore;
+use stratum_stack::Headroom;
 use stratum_types::{LogId, NodeId};
 
 use self::absences::Absences;
@@ -199,6 +200,7 @@ impl Controller {
             moving: record.moving.clone(),
             replicas_wanted: map.replicas_wanted(record),
             weight: self.tally.bulks.get(&id).copied().unwrap_or_default().weight(),
+            disk_bytes: Headroom::cost_of_store(self.tally.bulks.get(&id).map_or(0, |it| it.bytes)),
             // Moving the namespace would make its clients reconnect.
             is_anchored: record.is_pinned
                 || record.purpose == Purpose::HOME
@@ -206,8 +208,9 @@ impl Controller {
             is_busy: record.lineage.split.is_some() || is_confined(&map, record),
             has_strayed: has_strayed(&map, id, record),
         };
-        let layout =
+        let mut layout =
             map.layout(|node| self.tally.down.contains(&node) || self.shunned.contains_key(&node));
+        layout.set_headrooms(|node| self.tally.headroom_of(node));
         (layout, map.shards.iter().map(describe).collect())
     }
 

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use stratum_stack::Priority;
 use stratum_types::{LogId, NodeId};
 
 use crate::map::{Move, Reason};
@@ -23,6 +24,8 @@ pub(super) struct Shard {
     /// If not one on each log server.
     pub replicas_wanted: Option<usize>,
     pub weight: Weight,
+    /// What a copy of it takes of a disk.
+    pub disk_bytes: u64,
     /// It is not moved merely to even things out.
     pub is_anchored: bool,
     /// Something else is being done to it, so it is not moved at all.
@@ -53,6 +56,15 @@ pub(super) struct Planner<'a> {
 impl Shard {
     fn destination(&self) -> &Placement {
         self.moving.as_ref().map_or(&self.placement, |moving| &moving.to)
+    }
+
+    /// Whether `node` has it already, or has the disk space for it. Repair may go into the reserve.
+    fn fits_on(&self, node: NodeId, layout: &Layout, reason: Reason) -> bool {
+        let priority =
+            if reason == Reason::Repair { Priority::Coordination } else { Priority::Data };
+        self.placement.contains(node)
+            || self.destination().contains(node)
+            || layout.fits(node, self.disk_bytes, priority)
     }
 }
 
@@ -89,6 +101,7 @@ impl<'a> Planner<'a> {
             let must_go = |node| {
                 layout.presence(node).is_leaving
                     || (newcomers.contains(&node) && failed.contains(&node))
+                    || !shard.fits_on(node, layout, Reason::Repair)
             };
             if !to.nodes().into_iter().any(must_go) {
                 continue;
@@ -123,7 +136,8 @@ impl<'a> Planner<'a> {
                 self.is_mending = true;
                 return;
             }
-            let to = layout.mend(now, shard.replicas_wanted, &is_leaving);
+            let is_unfit = |node| is_leaving(node) || !shard.fits_on(node, layout, Reason::Repair);
+            let to = layout.mend(now, shard.replicas_wanted, &is_unfit);
             if to != *now || shard.has_strayed {
                 self.is_mending = true;
                 self.begin(shard, to, Reason::Repair);
@@ -160,6 +174,7 @@ impl<'a> Planner<'a> {
             self.layout.remove(&shard.placement, shard.weight);
             let idle =
                 lightest_first.iter().copied().filter(|node| !self.engaged.contains_key(node));
+            let idle = idle.filter(|&node| shard.fits_on(node, &self.layout, Reason::Balance));
             let servers = self.layout.relieve(heavy, (&shard.placement, shard.weight), idle);
             self.layout.add(&shard.placement, shard.weight);
             if let Some(servers) = servers {
@@ -190,7 +205,8 @@ impl<'a> Planner<'a> {
     /// A move whose nodes are busy waits its turn, and does not settle for a worse place.
     fn begin(&mut self, shard: &Shard, to: Placement, reason: Reason) {
         let is_busy = |node: &NodeId| self.engaged.get(node) >= Some(&MOVES_PER_NODE_MAX);
-        if !self.parties(shard, &to).iter().any(is_busy) {
+        let fits = to.nodes().into_iter().all(|node| shard.fits_on(node, &self.layout, reason));
+        if fits && !self.parties(shard, &to).iter().any(is_busy) {
             self.engage(shard, &to);
             self.commit(shard, to, reason);
         }
@@ -204,6 +220,9 @@ impl<'a> Planner<'a> {
 
     fn engage(&mut self, shard: &Shard, to: &Placement) {
         self.under_way += 1;
+        for node in to.newcomers(&shard.placement) {
+            self.layout.take_headroom(node, shard.disk_bytes);
+        }
         for node in self.parties(shard, to) {
             *self.engaged.entry(node).or_default() += 1;
         }

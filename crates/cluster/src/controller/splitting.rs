@@ -1,6 +1,7 @@
 //! Chooses a shard that has outgrown its nodes, and has it split.
 
 use stratum_host::Instant;
+use stratum_stack::Priority;
 use stratum_types::LogId;
 
 use super::Controller;
@@ -45,6 +46,8 @@ impl Controller {
                 && self.tally.clean_for(id, now) > rest
                 && placement.servers.iter().all(|&node| layout.is_open(node))
                 && map.has_dataset_on(id)
+                && (record.replicas.iter())
+                    .all(|&it| layout.fits(it, bulks[&id].bytes, Priority::Data))
         };
         map.shards.iter().filter(is_due).map(|(&id, _)| id).max_by_key(|id| bulks[id].weight())
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use stratum_host::Instant;
+use stratum_stack::Headroom;
 use stratum_types::{LogId, NodeId};
 
 use super::TICK;
@@ -69,6 +70,10 @@ impl Tally {
                 self.sweeping.insert(shard);
             }
         }
+    }
+
+    pub fn headroom_of(&self, node: NodeId) -> Option<Headroom> {
+        self.census.disk_of(node)?.headroom
     }
 
     pub fn is_sweeping(&self, shard: LogId) -> bool {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::backup::Backup;
 use stratum_layers::lease::Lease;
 use stratum_net::{Handler, Message, Request};
-use stratum_stack::Replica;
+use stratum_stack::{Headroom, Priority, Replica};
 use stratum_types::{LogId, NodeId, Position};
 
 use crate::Node;
@@ -35,6 +35,8 @@ pub(crate) struct Reports {
 pub struct DiskHealth {
     /// Of the file system that the data folder is on.
     pub used_percent: Option<u8>,
+    /// Rounded, so that it seldom changes.
+    pub headroom: Option<Headroom>,
     /// Why the node can no longer write its log, if it cannot.
     pub failure: Option<String>,
 }
@@ -47,6 +49,8 @@ pub(crate) struct Report {
     pub outage: Option<String>,
     pub playing: Option<Playing>,
     pub has_disk_failed: bool,
+    /// The highest priority that the shard has no disk space for.
+    pub refused: Option<Priority>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -70,22 +74,20 @@ impl Node {
         let hosted = self.hosted().borrow().clone();
         let failure = self.storage().failure().borrow().as_ref().map(ToString::to_string);
         let has_failed = failure.is_some();
+        let (space, headroom) = (self.disk_budget().space(), self.disk_budget().last_headroom());
+        let used_percent =
+            space.map(|it| (100.0 - 100.0 * it.free_bytes as f64 / it.size_bytes as f64) as u8);
         Reports {
-            disk: DiskHealth { used_percent: *self.disk_used_percent().lock(), failure },
+            disk: DiskHealth { used_percent, headroom: space.map(|_| headroom.rounded()), failure },
             shards: hosted
                 .into_iter()
                 .map(|(shard, hosted)| (shard, report(hosted, has_failed)))
                 .collect(),
         }
     }
-
-    /// For the program to call now and then, since only it knows what the disk is.
-    pub fn note_disk_use(&self, percent: u8) {
-        *self.disk_used_percent().lock() = Some(percent);
-    }
 }
 
-fn report(Hosted { log, replica, load }: Hosted, has_disk_failed: bool) -> Report {
+fn report(Hosted { log, quota, replica, load }: Hosted, has_disk_failed: bool) -> Report {
     let status = log.status();
     let playing =
         replica.and_then(|replica| replica.as_ref().map(|it| playing(it, load)).transpose());
@@ -97,6 +99,7 @@ fn report(Hosted { log, replica, load }: Hosted, has_disk_failed: bool) -> Repor
         outage,
         playing: playing.ok().flatten(),
         has_disk_failed,
+        refused: quota.refused(),
     }
 }
 

@@ -130,6 +130,13 @@ impl Map {
         self.nodes.len().saturating_sub(self.roll.draining.len())
     }
 
+    /// The nodes that could be given a replica of this shard.
+    pub fn nodes_free_for(&self, record: &ShardRecord) -> impl Iterator<Item = NodeId> {
+        let is_free =
+            |node: &NodeId| !record.replicas.contains(node) && !self.roll.is_leaving(*node);
+        self.nodes.keys().copied().filter(is_free)
+    }
+
     pub fn has_dataset_on(&self, shard: LogId) -> bool {
         let mut datasets = self.datasets.values().flat_map(|by_name| by_name.values());
         datasets.any(|dataset| dataset.ranges.iter().any(|range| range.shard == shard))

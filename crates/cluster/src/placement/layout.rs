@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use stratum_stack::{Headroom, Priority};
 use stratum_types::NodeId;
 
 use super::{Location, Placement, majority};
@@ -41,6 +42,8 @@ struct Spot {
     domains: [usize; 2],
     presence: Presence,
     burden: Weight,
+    /// Of its disk, if that is known.
+    headroom: Option<Headroom>,
     /// How many logs it shares with each.
     peers: BTreeMap<NodeId, usize>,
 }
@@ -84,6 +87,20 @@ impl Layout {
 
     pub fn burden(&self, node: NodeId) -> Weight {
         self.nodes.get(&node).map_or(Weight(0), |spot| spot.burden)
+    }
+
+    pub fn set_headrooms(&mut self, headroom_of: impl Fn(NodeId) -> Option<Headroom>) {
+        self.nodes.iter_mut().for_each(|(&node, spot)| spot.headroom = headroom_of(node));
+    }
+
+    /// Whether a node's disk can take so much more.
+    pub fn fits(&self, node: NodeId, bytes: u64, priority: Priority) -> bool {
+        let headroom = self.nodes.get(&node).and_then(|spot| spot.headroom);
+        headroom.is_none_or(|it| it.fits(bytes, priority))
+    }
+
+    pub fn take_headroom(&mut self, node: NodeId, bytes: u64) {
+        self.nodes.entry(node).and_modify(|it| it.headroom = it.headroom.map(|it| it.less(bytes)));
     }
 
     #[cfg(test)]

@@ -7,6 +7,7 @@ use stratum_layers::fencing::Fencing;
 use stratum_layers::lease::{self, Lease};
 use stratum_layers::liveness::Liveness;
 use stratum_layers::observe::Observe;
+use stratum_layers::quota::{DiskPressure, Quota};
 use stratum_layers::reclaim::Reclaim;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::snapshot::{self, Snapshot};
@@ -31,11 +32,13 @@ pub fn standard_layers(parts: Parts, settings: LayerSettings) -> Stack {
         .layer(Backup::new)
         .layer(Lease::with(settings.lease))
         .layer(Checksum::new) // below every layer whose writes it should cover
+        .layer(DiskPressure::new) // below time, so that timers know of it
         .layer(Time::new) // below those that ask what time it is
         .layer(Split::new)
         .layer(Reclaim::new)
         .layer(Liveness::new)
         .layer(Batching::new)
         .layer(Sessions::new) // above batching, since a retry is of one command
+        .layer(Quota::new) // above sessions, so that a retry is answered on a full disk too
         .layer(Fencing::new) // above sessions, so that a retry gets its first answer
 }

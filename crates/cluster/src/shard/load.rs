@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_layers::reclaim::Reclaim;
 use stratum_layers::split::Split;
-use stratum_stack::{Load, Replica};
+use stratum_stack::{Claim, Load, Replica};
+use stratum_store::COMPACTION_BYTES_MAX;
 use stratum_types::LogId;
 
 use crate::Node;
@@ -47,6 +48,8 @@ struct Meter {
     counts: Load,
     read_at: Instant,
     hot_at: Instant,
+    /// The room that the two halves of a split need, until each has rewritten its own rows.
+    _sweep: Option<Claim>,
 }
 
 impl Meter {
@@ -73,9 +76,13 @@ impl Node {
             meters.retain(|shard, _| shards.contains(shard));
             for replica in shards.into_iter().filter_map(|shard| self.replica(shard)) {
                 let (shard, now) = (replica.shard(), self.host().now());
-                let first = || Meter { counts: replica.load(), read_at: now, hot_at: now };
+                let first =
+                    || Meter { counts: replica.load(), read_at: now, hot_at: now, _sweep: None };
                 let meter = meters.entry(shard).or_insert_with(first);
                 let load = meter.read(&replica, now);
+                // As much as one compaction writes is counted for every store.
+                let unswept = (load.bytes / 2).saturating_sub(COMPACTION_BYTES_MAX);
+                meter._sweep = load.is_sweeping.then(|| self.disk_budget().claim(unswept));
                 // Nobody who waits for a change to what is hosted cares about this one.
                 self.hosted().send_if_modified(|hosted| {
                     hosted.entry(shard).and_modify(|hosted| hosted.load = load);

@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use stratum_log::{AppendError, Unavailable, VirtualLog};
 use stratum_net::Peers;
-use stratum_stack::{Failure, FailureKind, Log, Members, Trimmed, Urgency};
+use stratum_stack::{DiskQuota, Failure, FailureKind, Log, Members, QuotaGroups, Trimmed, Urgency};
 use stratum_types::{NodeId, Position};
 use tokio::sync::watch;
 
@@ -68,6 +68,24 @@ impl Log for ShardLog {
         let first_up = || replicas.iter().copied().find(|&node| !self.peers.health(node).is_down());
         let leader = sequencer.or_else(first_up).unwrap_or(NodeId(0));
         Members { leader, quorum: quorum(live.servers.len(), replicas.len()), replicas }
+    }
+}
+
+impl Node {
+    /// A shard needs room on a quorum of its log servers, and on as many replicas in order to trim.
+    pub(super) async fn survey_disks(
+        self,
+        quota: DiskQuota,
+        log: VirtualLog,
+        replicas: watch::Receiver<Vec<NodeId>>,
+    ) {
+        let groups = || {
+            let (servers, replicas) =
+                (log.chain().live().config.servers.clone(), replicas.borrow());
+            let quorum = quorum(servers.len(), replicas.len());
+            QuotaGroups { groups: vec![servers, replicas.clone()], quorum }
+        };
+        quota.run(self.peers(), groups).await;
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_log::VirtualLog;
-use stratum_stack::{Parts, Replica};
+use stratum_stack::{DiskQuota, Parts, Replica};
 use stratum_store::Store;
 use stratum_types::{LogId, NodeId};
 use tokio::sync::watch;
@@ -27,6 +27,7 @@ const REOPEN_PAUSE: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub(crate) struct Hosted {
     pub log: VirtualLog,
+    pub quota: DiskQuota,
     /// `Ok(None)` on a mere log server, and for a bare log.
     pub replica: Result<Option<Replica>, String>,
     /// As of the last second.
@@ -42,6 +43,10 @@ impl Hosted {
 impl Node {
     pub fn log(&self, shard: LogId) -> Option<VirtualLog> {
         self.hosted().borrow().get(&shard).map(|hosted| hosted.log.clone())
+    }
+
+    pub fn quota(&self, shard: LogId) -> Option<DiskQuota> {
+        self.hosted().borrow().get(&shard).map(|hosted| hosted.quota.clone())
     }
 
     pub fn replica(&self, shard: LogId) -> Option<Replica> {
@@ -120,8 +125,15 @@ impl Node {
         let (meta, loglets) = (self.meta().clone(), self.loglets().clone());
         let log =
             VirtualLog::open(self.host().clone(), shard, meta, loglets, Default::default()).await;
+        let quota = DiskQuota::new(shard, self.disk_budget().clone());
+        let _surveying = self.host().spawn(self.clone().survey_disks(
+            quota.clone(),
+            log.clone(),
+            replicas.clone(),
+        ));
         let show = |replica| {
-            let hosted = Hosted { log: log.clone(), replica, load: ShardLoad::default() };
+            let (log, quota) = (log.clone(), quota.clone());
+            let hosted = Hosted { log, quota, replica, load: ShardLoad::default() };
             self.hosted().send_modify(|all| _ = all.insert(shard, hosted));
         };
         show(Ok(None));
@@ -133,7 +145,8 @@ impl Node {
                 replicas: replicas.clone(),
                 peers: self.peers().clone(),
             });
-            let parts = Parts { shard, log, store, peers: self.peers().clone() };
+            let parts =
+                Parts { shard, log, store, peers: self.peers().clone(), quota: quota.clone() };
             let (replica, _running) = (self.settings().stack)(parts).start();
             show(Ok(Some(replica.clone())));
             tokio::select! {

@@ -25,6 +25,7 @@ impl Node {
         self.refresh_map().await.map_err(unavailable)?;
         let slices = upper_halves(&self.map(), shard);
         check(shard, &record, &slices)?;
+        self.survey_rooms().await.check_split(shard, &record.replicas)?;
 
         let start = Position((chain.live().start.0 + GENERATION / 2).next_multiple_of(GENERATION));
         let heir = self.claim_log(Chain::starting_at(start, record.heir_loglet(&chain))).await?;

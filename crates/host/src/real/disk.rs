@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::{Disk, File};
+use crate::{Disk, DiskSpace, File};
 
 pub(super) struct Folder {
     root: PathBuf,
@@ -73,6 +73,17 @@ impl Disk for Folder {
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
         fs::File::open(self.root.join(dir))?.sync_all()
+    }
+
+    fn space(&self) -> io::Result<DiskSpace> {
+        let disk = rustix::fs::statvfs(&self.root)?;
+        // Some file systems have no size, and say so with zeros.
+        if disk.f_blocks == 0 {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        let [used, free_bytes] = [disk.f_blocks.saturating_sub(disk.f_bfree), disk.f_bavail]
+            .map(|blocks| blocks.saturating_mul(disk.f_frsize));
+        Ok(DiskSpace { size_bytes: used.saturating_add(free_bytes), free_bytes })
     }
 }
 

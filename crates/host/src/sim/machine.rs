@@ -119,6 +119,11 @@ impl SimMachine {
         self.drive().files = copy.0.clone();
     }
 
+    /// What the disk says of its size. Writes beyond that succeed, so a test can see how far they go.
+    pub fn set_disk_size(&self, bytes: u64) {
+        self.drive().size_bytes = bytes;
+    }
+
     /// Every file's path and size.
     pub fn files(&self) -> Vec<(PathBuf, u64)> {
         self.drive().files.sizes()

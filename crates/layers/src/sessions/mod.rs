@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Host;
-use stratum_stack::FailureKind::{Expired, Invalid, Overloaded};
+use stratum_stack::FailureKind::{DiskFull, Expired, Invalid, Overloaded};
 use stratum_stack::{
     Context, Entry, Failure, Fault, Layer, Outcome, Proposal, Txn, View, WallTime,
 };
@@ -38,7 +38,8 @@ pub struct InOrder {
     /// One connection. Take it from a counter that all sessions share, such as the log's position:
     /// once a session is forgotten, unknown sessions must have higher epochs than it had.
     pub epoch: u64,
-    /// From zero, in each epoch. A command that the database rejects uses up its number.
+    /// From zero, in each epoch. A command that the database rejects uses up its number, and so
+    /// does one that the disks have no room for.
     pub sequence: u64,
 }
 
@@ -186,7 +187,7 @@ impl Sessions {
             true => rest.apply(txn)?,
             false => Err(Expired.because("an earlier write of this connection failed; reconnect")),
         };
-        turn.sequence += u64::from(outcome.is_ok());
+        turn.sequence += u64::from(outcome.as_ref().err().is_none_or(|it| it.kind == DiskFull));
         if known != Some(turn) {
             ledger.record(txn, Record::Turned(session, turn));
         }

@@ -7,6 +7,7 @@
 mod donor;
 mod messages;
 mod receiver;
+mod room;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use stratum_net::{Health, Request};
-use stratum_stack::Condition;
+use stratum_stack::{Claim, Condition};
 use stratum_store::Incoming;
 use stratum_types::NodeId;
 
@@ -79,10 +79,11 @@ impl Snapshot {
         // node need not backfill it either.
         let (_pin, loan) = (self.context.pin(manifest.position), manifest.loan);
         let size: u64 = manifest.files.iter().map(|(_, size)| size).sum();
+        let mut room = self.make_room(size).await?;
         tracing::info!("fetching a snapshot of {size} bytes from {donor}");
         let incoming = tokio::select! {
             biased;
-            fetched = self.fetch_files(donor, manifest) => fetched?,
+            fetched = self.fetch_files(donor, manifest, &mut room) => fetched?,
             why = self.keep_loan(donor, loan) => return Err(why),
         };
         while !self.ask(donor, &IsSound(loan)).await? {
@@ -105,6 +106,7 @@ impl Snapshot {
         &self,
         donor: NodeId,
         manifest: Manifest,
+        room: &mut Claim,
     ) -> Result<Box<dyn Incoming>, String> {
         let (host, store) = (self.context.host(), self.context.store());
         let mut incoming = host.unblock(move || store.receive()).await.map_err(text)?;
@@ -117,6 +119,7 @@ impl Snapshot {
             host.mark("snapshot.chunk_received");
             let share = bytes.len() as f64 / self.settings.bytes_per_second_max as f64;
             due = (due + Duration::from_secs_f64(share)).max(host.now());
+            room.release(bytes.len() as u64);
             let appending = move || incoming.append(&file, &bytes).map(|()| incoming);
             incoming = host.unblock(appending).await.map_err(text)?;
             host.sleep_until(due).await;

@@ -7,7 +7,9 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
-use stratum_log::{AppendError, VirtualLog};
+use stratum_host::Host;
+use stratum_log::{AppendError, Unavailable, VirtualLog};
+use stratum_stack::{DiskQuota, Failure, FailureKind, Priority};
 use stratum_types::Position;
 use tokio::sync::Notify;
 use tonic::Status;
@@ -24,17 +26,19 @@ const ENTRY_OVERHEAD_BYTES: usize = 128;
 type Requests = BoxStream<'static, Result<AppendRequest, Status>>;
 
 pub(super) fn outcomes(
-    log: VirtualLog,
+    (host, log, quota): (Host, VirtualLog, DiskQuota),
     requests: Requests,
 ) -> impl Stream<Item = Result<pb::Outcomes, Status>> {
-    let appending = Appending { log, requests, ending: None, window: Arc::default() };
+    let appending = Appending { host, log, quota, requests, ending: None, window: Arc::default() };
     stream::try_unfold(appending, async |mut appending| {
         Ok(appending.next().await?.map(|outcomes| (outcomes, appending)))
     })
 }
 
 struct Appending {
+    host: Host,
     log: VirtualLog,
+    quota: DiskQuota,
     requests: Requests,
     /// How the requests ended. The stream ends likewise, once all that came before is answered.
     ending: Option<Result<(), Status>>,
@@ -74,7 +78,14 @@ impl Appending {
 
     fn append(&self, entry: Bytes) {
         let (window, number) = (self.window.clone(), self.window.admit(entry.len()));
-        self.log.append(entry, move |outcome| window.decide(number, outcome));
+        match self.quota.admit(Priority::Data, entry.len() + ENTRY_OVERHEAD_BYTES, self.host.now())
+        {
+            Ok(()) => self.log.append(entry, move |outcome| window.decide(number, outcome)),
+            Err(Failure { kind: FailureKind::DiskFull, message }) => {
+                window.decide(number, Err(Unavailable(message).into()));
+            }
+            Err(_) => window.decide(number, Err(AppendError::Overloaded)),
+        }
     }
 }
 

@@ -70,7 +70,10 @@ impl Logs for Door {
         check(&permit, Right::Write, &first.log)?;
         let log = self.open(&first.log).await?;
         let requests = stream::iter([Ok(first)]).chain(later).boxed();
-        Ok(self.while_hosted(log.id(), append::outcomes(log, requests)))
+        let gone = || Status::unavailable("the log has just left this node; locate it again");
+        let (id, quota) = (log.id(), self.node.quota(log.id()).ok_or_else(gone)?);
+        Ok(self
+            .while_hosted(id, append::outcomes((self.node.host().clone(), log, quota), requests)))
     }
 
     type FollowStream = Answers<pb::Entries>;

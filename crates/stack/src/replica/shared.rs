@@ -15,7 +15,7 @@ use super::Levels;
 use super::inbox::Inbox;
 use super::lag::Lag;
 use super::load::Counts;
-use crate::{Failure, FailureKind, Fault, Log, Parts, View};
+use crate::{DiskQuota, Failure, FailureKind, Fault, Log, Parts, View};
 
 /// A read that this replica cannot catch up to by then is better off at another.
 const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -53,6 +53,7 @@ pub(crate) struct Shared {
     pub log: Arc<dyn Log>,
     pub store: Arc<dyn Store>,
     pub peers: Peers,
+    pub quota: DiskQuota,
     pub metrics: Metrics,
     pub inbox: Inbox,
     /// Set when the replica starts.
@@ -72,9 +73,10 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(Parts { shard, log, store, peers }: Parts) -> Self {
+    pub fn new(Parts { shard, log, store, peers, quota }: Parts) -> Self {
         Self {
             shard,
+            quota,
             log,
             store,
             metrics: peers.host().metrics().labelled("shard", shard),
@@ -175,6 +177,15 @@ impl Shared {
     pub(super) fn resume(&self, view: View) {
         *self.fault.lock() = None;
         self.condition.send_replace(Condition::Playing(view));
+    }
+
+    /// Empties the store of a replica that is stranded, and stays so.
+    pub async fn discard_store(&self) -> Result<(), Fault> {
+        let (_alone, store) = (self.replacing_store.lock().await, self.store.clone());
+        if matches!(*self.condition.borrow(), Condition::Stranded(_)) {
+            self.peers.host().unblock(move || store.clear()).await?;
+        }
+        Ok(())
     }
 
     /// Changes the store of a stranded replica, and has it load that. Does nothing if it has been

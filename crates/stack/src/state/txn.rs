@@ -27,6 +27,7 @@ pub struct Txn {
     asks: Vec<(Tag, Box<dyn Any + Send>)>,
     position: Position,
     now: WallTime,
+    is_disk_full: bool,
     run_ends: bool,
     tallies: Vec<Tally>,
     stopwatch: Option<Host>,
@@ -80,6 +81,12 @@ impl Txn {
         self.now
     }
 
+    /// Whether new data was being refused when this entry was proposed. Background work that adds
+    /// data should then wait. It is the same on every replica.
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full
+    }
+
     /// For work that goes over many partitions. Keys that it does not own may linger, or be gone.
     pub fn ownership(&self) -> &Ownership {
         self.base.ownership()
@@ -109,6 +116,11 @@ impl Txn {
     /// Sets [`now`](Self::now) for the rest of this entry.
     pub fn set_now(&mut self, now: WallTime) {
         self.now = now;
+    }
+
+    /// Sets [`is_disk_full`](Self::is_disk_full) for the rest of this entry.
+    pub fn set_disk_full(&mut self) {
+        self.is_disk_full = true;
     }
 
     pub fn set_ownership(&mut self, ownership: Ownership) {
@@ -152,6 +164,7 @@ impl Txn {
             latest: BTreeMap::new(),
             asks: Vec::new(),
             now: WallTime::default(),
+            is_disk_full: false,
             run_ends: false,
             tallies: names.map(|name| Tally { name, ..Tally::default() }).collect(),
             stopwatch: None,
@@ -204,6 +217,7 @@ impl Txn {
             ));
         }
         (self.now, self.stopwatch) = (WallTime::default(), None);
+        self.is_disk_full = false;
         self.position += 1;
         Ok(())
     }

@@ -11,7 +11,7 @@ use stratum_store::{MemoryStore, Store};
 use stratum_types::{BootId, DiskId, Incarnation, LogId, NodeId};
 
 use super::FakeLog;
-use crate::{Database, Handle, Parts, Replica, Stack};
+use crate::{Database, DiskQuota, Handle, Parts, Replica, Stack};
 
 /// Nodes are numbered from 1.
 pub struct TestShard {
@@ -50,7 +50,13 @@ impl TestShard {
             Peers::start(host.clone(), identity, &address(node)).await.expect("a free port");
         (1..=self.size).for_each(|other| peers.set_address(NodeId(other), address(other)));
         let store = Arc::new(MemoryStore::open(host.disk(), "store").expect("a working disk"));
-        let parts = Parts { shard: LogId(1), log: self.log.at(NodeId(node)), store, peers };
+        let parts = Parts {
+            shard: LogId(1),
+            log: self.log.at(NodeId(node)),
+            store,
+            quota: DiskQuota::unlimited(peers.host()),
+            peers,
+        };
         self.replicas.insert(node, (self.build)(parts).start());
     }
 

@@ -10,6 +10,7 @@ mod snapshot;
 use std::any::Any;
 use std::collections::VecDeque;
 use std::ops::Bound::Unbounded;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -18,7 +19,7 @@ use stratum_host::Host;
 use self::buffer::{Buffer, Serial};
 use self::handover::Handover;
 use self::snapshot::{SharedBuffer, Strata};
-use crate::{Change, Checkpoint, Direction, Incoming, Snapshot, Store, StoreError};
+use crate::{Change, Checkpoint, Direction, Footprint, Incoming, Snapshot, Store, StoreError};
 
 /// It holds two buffers at most: one that fills, and one that drains.
 #[derive(Clone)]
@@ -28,6 +29,7 @@ struct Inner {
     host: Host,
     below: Arc<dyn Store>,
     buffer_bytes_max: usize,
+    deletions: AtomicU64,
     state: Mutex<State>,
     /// Held while the store below is changed. It is taken before `state`.
     writing_below: Mutex<()>,
@@ -49,6 +51,7 @@ impl Buffered {
             host,
             below,
             buffer_bytes_max,
+            deletions: AtomicU64::new(0),
             state,
             writing_below: Mutex::new(()),
         }))
@@ -56,6 +59,11 @@ impl Buffered {
 
     fn is_full(&self, state: &State) -> bool {
         state.now.filling.buffer.read().bytes() >= self.0.buffer_bytes_max
+    }
+
+    fn buffered_bytes(&self) -> u64 {
+        let now = self.0.state.lock().now.clone();
+        now.buffers().map(|shared| shared.buffer.read().bytes() as u64).sum()
     }
 
     /// Writes the draining buffer, if there is one, to the store below. *Slow.*
@@ -151,7 +159,12 @@ impl Store for Buffered {
         state.now.serial.0 += 1;
         let mut buffer = state.now.filling.buffer.write();
         buffer.forget_before(oldest);
-        changes.for_each(|change| buffer.put(state.now.serial, change));
+        let mut deletions = 0;
+        for change in changes {
+            deletions += u64::from(change.1.is_none());
+            buffer.put(state.now.serial, change);
+        }
+        self.0.deletions.fetch_add(deletions, Relaxed);
         Ok(())
     }
 
@@ -182,9 +195,15 @@ impl Store for Buffered {
     }
 
     fn size(&self) -> u64 {
-        let now = self.0.state.lock().now.clone();
-        let buffered: usize = now.buffers().map(|shared| shared.buffer.read().bytes()).sum();
-        self.0.below.size() + buffered as u64
+        self.buffered_bytes() + self.0.below.size()
+    }
+
+    fn footprint(&self) -> Footprint {
+        Footprint { unflushed_bytes: self.buffered_bytes(), ..self.0.below.footprint() }
+    }
+
+    fn deletions(&self) -> u64 {
+        self.0.deletions.load(Relaxed)
     }
 
     fn reclaim(&self) -> Result<(), StoreError> {

@@ -24,7 +24,7 @@ use rocksdb::{CompactOptions, Options};
 pub use self::engine::RocksEngine;
 use self::generation::Generation;
 use self::transfer::{ArrivingFiles, LinkedFiles};
-use crate::{Change, Checkpoint, Incoming, Snapshot, Store, StoreError};
+use crate::{Change, Checkpoint, Footprint, Incoming, Snapshot, Store, StoreError};
 
 const CURRENT: &str = "current";
 
@@ -118,6 +118,17 @@ impl Store for RocksStore {
         self.current().db().property_int_value(LIVE_SST_FILES_SIZE).ok().flatten().unwrap_or(0)
     }
 
+    fn footprint(&self) -> Footprint {
+        let (live_bytes, current) = (self.size(), self.current());
+        let files = [self.root(), current.db().path()].into_iter().flat_map(sorted_files_in);
+        let all: u64 = files.map(|(_, metadata)| metadata.len()).sum();
+        Footprint {
+            live_bytes,
+            unflushed_bytes: 0,
+            transient_bytes: all.saturating_sub(live_bytes),
+        }
+    }
+
     fn reclaim(&self) -> Result<(), StoreError> {
         self.0.engine.shredder.hold_files_in(self.current().db().path());
         let mut options = CompactOptions::default();
@@ -129,6 +140,13 @@ impl Store for RocksStore {
     fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {
         Ok(Box::new(ArrivingFiles::as_generation(self.clone(), self.next_number())?))
     }
+}
+
+/// Those that cannot be looked at are left out.
+fn sorted_files_in(folder: &Path) -> impl Iterator<Item = (PathBuf, fs::Metadata)> + use<> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let files = entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?)));
+    files.filter(|(path, _)| path.extension().is_some_and(|it| it == "sst"))
 }
 
 /// `None` if there has never been a store here.

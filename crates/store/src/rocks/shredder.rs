@@ -5,7 +5,7 @@
 //! cut down once it has no name left. A crash frees them all.
 
 use std::collections::btree_map::{BTreeMap, Entry};
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -14,6 +14,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use super::sorted_files_in;
+use crate::COMPACTION_BYTES_MAX;
+
 const STEP_PAUSE: Duration = Duration::from_millis(50);
 const STEP_BYTES_MIN: u64 = 4 << 20;
 /// Steps grow with what waits, so that the disk is freed as fast as it is filled.
@@ -21,6 +24,8 @@ const STEP_SHARE: u64 = 200;
 const LOOK_PAUSE: Duration = Duration::from_millis(500);
 /// After so long with no write to any store, it lets go of its files and its thread.
 const IDLE_AFTER: Duration = Duration::from_secs(60);
+/// On a disk with room for fewer compactions than this, space matters more, and is freed at once.
+const COMPACTIONS_FREE_MIN: u64 = 5;
 
 #[derive(Clone, Default)]
 pub(super) struct Shredder(Arc<Mutex<Option<Held>>>);
@@ -33,12 +38,15 @@ struct Held {
 impl Shredder {
     /// Takes hold of a database's large files. If that fails, they are merely freed at once.
     pub fn hold_files_in(&self, folder: &Path) {
-        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-        for entry in entries.filter(|entry| entry.path().extension().is_some_and(|it| it == "sst"))
-        {
-            if let Some(metadata) = entry.metadata().ok().filter(|it| it.len() > STEP_BYTES_MIN) {
-                let _ = self.hold(metadata.ino(), &entry.path());
-            }
+        let files = Vec::from_iter(sorted_files_in(folder));
+        let rewritten = files.iter().map(|(_, it)| it.len()).sum::<u64>().min(COMPACTION_BYTES_MAX);
+        let free =
+            rustix::fs::statvfs(folder).map_or(0, |it| it.f_bavail.saturating_mul(it.f_frsize));
+        if free < rewritten * COMPACTIONS_FREE_MIN {
+            return self.0.lock().iter_mut().for_each(|held| held.by_inode.clear());
+        }
+        for (path, metadata) in files.iter().filter(|(_, it)| it.len() > STEP_BYTES_MIN) {
+            let _ = self.hold(metadata.ino(), path);
         }
     }
 
@@ -89,6 +97,8 @@ impl Shredder {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]

@@ -83,6 +83,9 @@ pub struct Tuning {
     pub threads: usize,
     /// Five eighths go to caches that all shards share. Each busy shard may buffer a quarter more.
     pub store_memory_mib: usize,
+    /// What tables may not use of the disk, beyond the room that compaction needs. The default is a
+    /// fifth of the disk up to 1 GiB, and 2 GiB more for each TiB.
+    pub disk_reserve_mib: Option<u64>,
     /// How many of a log's disks may silently go back to older copies at once. With 1, any four
     /// of five recover from a total loss of power; with 2 that takes all five.
     pub rollbacks_tolerated: usize,
@@ -140,6 +143,7 @@ impl Default for Tuning {
         Self {
             threads: 4,
             store_memory_mib: 2048,
+            disk_reserve_mib: None,
             rollbacks_tolerated: 1,
             lease_term: lease.term,
             flush_every: trim.flush_every,

@@ -3,7 +3,6 @@
 mod backups;
 pub mod config;
 mod console;
-mod disk_use;
 mod doors;
 mod extension;
 pub mod findings;
@@ -115,7 +114,6 @@ async fn serve(
     tracing::info!("{} has started; its console is at {http}/", config.node);
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });
-    let _measuring = host.spawn(disk_use::keep_measuring(node.clone(), config.data.clone()));
     let _browsing = tree::serve_peers(&node);
     let (tables, tables_as_json) = doors::open_tables(&node, &config);
     let paths = http::routes(node.clone(), &config).merge(tables_as_json);
@@ -148,6 +146,7 @@ fn settings(
         controller: config.tuning.controller(),
         stores: Arc::new(RocksStores::new(host, config)?),
         spread_reads_above: config.tuning.spread_reads_above(),
+        disk_reserve_bytes: config.tuning.disk_reserve_mib.map(|it| it.saturating_mul(1 << 20)),
         stack: Arc::new(move |parts| {
             doors::databases(extension.stack(standard_layers(parts, layers)))
         }),

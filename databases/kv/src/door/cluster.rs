@@ -46,7 +46,9 @@ impl Door {
     pub async fn alarm(&self, request: pb::AlarmRequest) -> Result<pb::Done, Status> {
         match request.action {
             0 => self.defragment(pb::Empty {}).await,
-            _ => Err(Status::unimplemented("there is no quota, and so no alarm to raise or clear")),
+            _ => {
+                Err(Status::unimplemented("there are no alarms: writes resume once there is room"))
+            }
         }
     }
 }

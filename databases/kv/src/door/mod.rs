@@ -147,6 +147,9 @@ fn translate(Failure { kind, message }: Failure) -> Status {
         FailureKind::OutcomeUnknown => timed_out(),
         FailureKind::Unavailable => no_leader(),
         FailureKind::Overloaded => overloaded(),
+        FailureKind::DiskFull => {
+            Status::resource_exhausted("etcdserver: mvcc: database space exceeded")
+        }
         _ => Status::internal(message),
     }
 }

@@ -13,7 +13,7 @@ mod writes;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stratum_stack::{Database, Txn};
+use stratum_stack::{Database, Priority, Txn};
 
 pub use self::command::{Command, Event, Proto, Reply};
 pub(crate) use self::plan::read_only;
@@ -39,6 +39,14 @@ impl Database for Kv {
             Command::Write(Proto(op)) => spans_keys(op),
             Command::Revoke(_) => true,
             Command::Grant { .. } | Command::Compact(_) | Command::Sweep => false,
+        }
+    }
+
+    fn priority_of(command: &Command) -> Priority {
+        match command {
+            Command::Write(Proto(op)) if may_put(op) => Priority::Coordination,
+            Command::Grant { .. } => Priority::Coordination,
+            _ => Priority::Cleanup,
         }
     }
 
@@ -75,6 +83,14 @@ fn spans_keys(op: &pb::RequestOp) -> bool {
                 || it.success.iter().chain(&it.failure).any(spans_keys)
         }
         Some(Request::Put(_)) | None => false,
+    }
+}
+
+fn may_put(op: &pb::RequestOp) -> bool {
+    match &op.request {
+        Some(Request::Put(_)) => true,
+        Some(Request::Txn(it)) => it.success.iter().chain(&it.failure).any(may_put),
+        Some(Request::Range(_) | Request::Delete(_)) | None => false,
     }
 }
 

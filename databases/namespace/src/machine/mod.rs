@@ -12,7 +12,7 @@ mod steps;
 use std::sync::Arc;
 
 pub use command::{Command, Connect, Create, Effect, Event, Notice, Rejection, Reply, Step};
-use stratum_stack::{Abort, Database, Txn};
+use stratum_stack::{Abort, Database, Priority, Txn};
 
 use crate::model::acl::Acl;
 use crate::model::{Change, Checked, Zxid};
@@ -32,6 +32,15 @@ impl Database for Namespace {
     /// A session may own any number of ephemeral nodes.
     fn is_heavy(command: &Command) -> bool {
         matches!(command, Command::Close(_))
+    }
+
+    /// A client needs a session in order to read or delete.
+    fn priority_of(command: &Command) -> Priority {
+        let adds = |step: &Step| !matches!(step, Step::Delete { .. } | Step::Check { .. });
+        match command {
+            Command::Write { steps, .. } if steps.iter().any(adds) => Priority::Coordination,
+            _ => Priority::Cleanup,
+        }
     }
 
     fn apply(

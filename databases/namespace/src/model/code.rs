@@ -22,6 +22,7 @@ pub enum Code {
     AuthFailed = -115,
     SessionMoved = -118,
     NoWatcher = -121,
+    QuotaExceeded = -125,
 }
 
 /// A value, or the code that refuses the request, or a fault in the store.

@@ -110,7 +110,7 @@ fn translate(Failure { kind, message }: Failure) -> pb::Failure {
     let code = match kind {
         FailureKind::OutcomeUnknown => Code::OutcomeUnknown,
         FailureKind::Invalid => Code::Invalid,
-        FailureKind::Unavailable | FailureKind::Moved => Code::Refused,
+        FailureKind::Unavailable | FailureKind::Moved | FailureKind::DiskFull => Code::Refused,
         FailureKind::Overloaded => Code::Overloaded,
         FailureKind::Expired => Code::SessionExpired,
         FailureKind::Superseded => Code::Fenced,

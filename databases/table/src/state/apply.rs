@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratum_stack::{Abort, Database, DatasetId, Place, Txn, WallTime};
+use stratum_stack::{Abort, Database, DatasetId, Place, Priority, Txn, WallTime};
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX, WRITE_READ_BYTES_MAX};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::{Value, value::Kind};
@@ -37,6 +37,15 @@ impl Database for Table {
             Command::Chore { table } => chores::run(txn, table, events)?,
         }
         Ok(Written::default())
+    }
+
+    /// New settings are taken even if they ask for an index. That is built once there is room.
+    fn priority_of(command: &Command) -> Priority {
+        let adds = |it: &Mutation| !matches!(it.change, None | Some(Change::Delete));
+        match command {
+            Command::Write { mutations, .. } if mutations.iter().any(adds) => Priority::Data,
+            _ => Priority::Cleanup,
+        }
     }
 
     fn place_of(command: &Command) -> Option<Place> {

@@ -2,6 +2,7 @@
 //! two never disagree, and a query asks every shard.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,7 @@ pub type IndexId = u64;
 
 /// How many entries of other shards' rows a page passes over for each row that it has room for.
 const PASSED_A_ROW: usize = 8;
+const DISK_FULL_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) fn prefix(table: DatasetId, id: IndexId) -> Key {
     Space::Index.key(table, &[&id.to_be_bytes()])
@@ -101,6 +103,9 @@ pub(super) fn build_some(
     table: DatasetId,
     features: &mut Features,
 ) -> Result<Option<WallTime>, Fault> {
+    if txn.is_disk_full() && !features.building.is_empty() {
+        return Ok(Some(txn.now() + DISK_FULL_PAUSE));
+    }
     let Some((id, from)) = features.building.pop_first() else { return Ok(None) };
     let column = features.settings.indexes.iter().find(|(_, it)| **it == id).map(|(name, _)| name);
     let (first, until) = keys::rows_of(table, &txn.ownership().hashes(table));

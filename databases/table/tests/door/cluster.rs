@@ -17,8 +17,8 @@ use stratum_layers::time::Time;
 use stratum_net::{Identity, Peers};
 use stratum_stack::testing::FakeLog;
 use stratum_stack::{
-    Dataset, DatasetId, Directory, Doors, Failure, FailureKind, Handle, Parts, Position, Replica,
-    Slice, Stack, Urgency,
+    Dataset, DatasetId, Directory, DiskQuota, Doors, Failure, FailureKind, Handle, Parts, Position,
+    Replica, Slice, Stack, Urgency,
 };
 use stratum_store::MemoryStore;
 use stratum_table::{Table, door};
@@ -242,7 +242,13 @@ fn start_replica(
     sessions: sessions::Settings,
 ) -> (Replica, Task) {
     let store = Arc::new(MemoryStore::open(peers.host().disk(), shard.to_string()).unwrap());
-    let parts = Parts { shard, log: log.alone_at(peers.me()), store, peers: peers.clone() };
+    let parts = Parts {
+        shard,
+        log: log.alone_at(peers.me()),
+        store,
+        peers: peers.clone(),
+        quota: DiskQuota::unlimited(peers.host()),
+    };
     let stack = Stack::over(parts)
         .layer(Time::new)
         .layer(Split::new)

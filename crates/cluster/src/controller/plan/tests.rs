@@ -1,3 +1,5 @@
+use stratum_stack::Headroom;
+
 use super::*;
 use crate::placement::Presence;
 use crate::placement::tests::{ids, layout, most_in_one, on, place_many};
@@ -19,6 +21,7 @@ fn shards(placements: impl IntoIterator<Item = Placement>) -> Vec<Shard> {
         moving: None,
         replicas_wanted: None,
         weight: Weight::IDLE,
+        disk_bytes: 100,
         is_anchored: false,
         is_busy: false,
         has_strayed: false,
@@ -137,4 +140,22 @@ fn a_move_does_not_wait_for_members_that_were_lost_on_the_way() {
     let Step { to, reason, .. } = plan(&losing(9, |n| n <= 2), &shards, &[]).remove(0);
     assert!(to.servers.len() == 5 && to.servers.iter().all(|node| node.0 > 2), "{to:?}");
     assert_eq!(reason, Reason::Repair);
+}
+
+#[test]
+fn a_shard_goes_only_where_its_disk_has_room() {
+    let with_spare = |mut layout: Layout, spare: fn(u32) -> i64| {
+        layout
+            .set_headrooms(|node| Some(Headroom { spare_bytes: spare(node.0), reserve_bytes: 80 }));
+        layout
+    };
+    let (lost, two) = (losing(7, |node| node == 1), shards([on(1..=5), on(1..=5)]));
+    assert_eq!(plan(&with_spare(lost.clone(), |_| 50), &two, &[]), []);
+    // Repair may use half of the reserve, and then there is room for one of the two.
+    let steps = plan(&with_spare(lost, |node| if node == 7 { 70 } else { 0 }), &two, &[]);
+    assert_eq!(Vec::from_iter(steps.into_iter().map(|it| it.to)), [on([2, 3, 4, 5, 7])]);
+
+    assert_eq!(plan(&with_spare(plain(7), |_| 70), &two, &[]), []);
+    let steps = plan(&with_spare(plain(7), |node| if node == 7 { 110 } else { 0 }), &two, &[]);
+    assert!(steps[0].to.contains(NodeId(7)), "{steps:?}");
 }

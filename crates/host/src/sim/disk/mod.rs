@@ -16,7 +16,7 @@ use self::file_system::{FileId, FileSystem};
 use super::executor::Crashed;
 use super::process::Process;
 use super::world::Crash;
-use crate::{Disk, File};
+use crate::{Disk, DiskSpace, File};
 
 /// A machine's files at some instant. Taking and keeping one is cheap.
 #[derive(Clone, Default)]
@@ -25,6 +25,7 @@ pub struct DiskCopy(pub(super) FileSystem);
 /// A machine's files, and the faults set on them.
 pub(super) struct Drive {
     pub files: FileSystem,
+    pub size_bytes: u64,
     pub latency: Range<Duration>,
     pub full: bool,
     pub sync_failing: bool,
@@ -36,6 +37,7 @@ impl Default for Drive {
     fn default() -> Self {
         Self {
             files: FileSystem::default(),
+            size_bytes: 1 << 40,
             latency: Duration::from_micros(100)..Duration::from_millis(2),
             full: false,
             sync_failing: false,
@@ -119,6 +121,13 @@ impl Disk for Process {
         self.change_drive(|drive, _| match drive.sync_failing {
             true => Err(sync_failure()),
             false => drive.files.sync_dir(dir),
+        })
+    }
+
+    fn space(&self) -> io::Result<DiskSpace> {
+        self.use_drive(|&mut Drive { ref files, size_bytes, full, .. }, _| {
+            let used = if full { size_bytes } else { files.sizes().iter().map(|it| it.1).sum() };
+            Ok(DiskSpace { size_bytes, free_bytes: size_bytes.saturating_sub(used) })
         })
     }
 }

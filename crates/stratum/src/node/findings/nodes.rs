@@ -36,11 +36,12 @@ pub(super) fn of(Overview { nodes, .. }: &Overview) -> Vec<Finding> {
         advice,
     );
 
-    let is_filling: Test =
-        |it| it.disk.failure.is_none() && it.disk.used_percent >= Some(DISK_PERCENT_MAX);
-    let mut fullest = Vec::from_iter(
-        those(is_filling).filter_map(|it| Some((it.disk.used_percent?, it.member.id))),
-    );
+    let is_filling: Test = |it| {
+        let is_full = it.disk.used_percent >= Some(DISK_PERCENT_MAX) || is_in_reserve(it);
+        it.disk.failure.is_none() && is_full
+    };
+    let mut fullest =
+        Vec::from_iter(those(is_filling).filter_map(|it| Some((it.disk.used_percent?, it))));
     fullest.sort_by_key(|&(used, _)| std::cmp::Reverse(used));
     let advice = "Grow the disk, add nodes, or move shards off it with `stratum node drain`.";
     let filling = Warning.about(
@@ -55,7 +56,7 @@ pub(super) fn of(Overview { nodes, .. }: &Overview) -> Vec<Finding> {
     let findings = [
         silent,
         failed.map(|it| it.with(why)),
-        filling.map(|it| it.with(fullest.iter().map(|(used, node)| format!("{node}: {used}% used")))),
+        filling.map(|it| it.with(fullest.iter().map(|&(used, it)| fullness(used, it)))),
         Note.about(
             "nodes",
             &ids(is_replaced),
@@ -70,6 +71,16 @@ pub(super) fn of(Overview { nodes, .. }: &Overview) -> Vec<Finding> {
         ),
     ];
     findings.into_iter().flatten().collect()
+}
+
+/// It has little left once its stores have compacted.
+fn is_in_reserve(node: &NodeStatus) -> bool {
+    node.disk.headroom.is_some_and(|it| it.spare_bytes <= 0)
+}
+
+fn fullness(used_percent: u8, node: &NodeStatus) -> String {
+    let rest = if is_in_reserve(node) { ", and the rest is reserved" } else { "" };
+    format!("{}: {used_percent}% used{rest}", node.member.id)
 }
 
 /// Nothing is expected of it.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use stratum_cluster::{Overview, Reason, ShardStatus};
+use stratum_stack::Priority;
 use stratum_types::{LogId, NodeId};
 
 use super::Severity::{self, Down, Note, Warning};
@@ -21,6 +22,16 @@ pub(super) fn of(Overview { nodes, shards, .. }: &Overview) -> Vec<Finding> {
         gather(Down, &Vec::from_iter(shards), ["is down", "are down"], LOST_MAJORITY, |it| {
             it.down.clone()
         }),
+        gather(
+            Warning,
+            &serving,
+            ["is out of disk space", "are out of disk space"],
+            "Delete rows, drop a table, or grow the disks. Writes then resume by themselves.",
+            |it| match it.refused? {
+                Priority::Data => Some("tables and logs take no new data".into()),
+                _ => Some("no database takes new data, not even the namespace".into()),
+            },
+        ),
         gather(
             Warning,
             &serving,

@@ -92,3 +92,16 @@ fn a_long_list_is_cut_short() {
     let odd = Vec::from_iter((1..100).step_by(2).map(NodeId));
     assert_eq!(super::named(&odd), "n1, n3, n5, n7, n9, n11, n13, n15 and 42 more");
 }
+
+#[test]
+fn a_disk_in_its_reserve_and_a_shard_that_refuses_data_are_named() {
+    let mut cluster = healthy(5);
+    cluster.nodes[2].disk.headroom =
+        from_value(json!({"spare_bytes": -1, "reserve_bytes": 9})).ok();
+    cluster.shards[0].refused = from_value(json!("data")).ok();
+    let expected = [
+        "Warning: n3 has a disk that is nearly full [n3: 40% used, and the rest is reserved]",
+        "Warning: s1 is out of disk space [tables and logs take no new data]",
+    ];
+    assert_eq!(said(&cluster), expected);
+}

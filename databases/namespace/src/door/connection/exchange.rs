@@ -115,6 +115,7 @@ impl Connection<'_> {
         self.notify_up_to(zxid)?;
         encode(self.socket.output());
         self.answered += 1;
+        self.writes.last_zxid = zxid;
         let traffic = &self.door.traffic;
         traffic.sent.inc();
         traffic.outstanding.dec();

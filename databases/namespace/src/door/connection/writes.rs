@@ -15,6 +15,7 @@ use super::Connection;
 use crate::Namespace;
 use crate::door::hangup::Hangup;
 use crate::machine::{Command, Rejection, Reply};
+use crate::model::{Code, Zxid};
 use crate::protocol::{Shape, reply};
 
 const IN_FLIGHT_MAX: usize = 1024;
@@ -26,6 +27,8 @@ pub(super) struct Writes {
     bytes: usize,
     /// The number of the first in flight.
     first: u64,
+    /// The latest that the client has been sent in a reply.
+    pub last_zxid: Zxid,
     /// Runs out when those in flight are to be sent again.
     pause: Option<BoxFuture<'static, ()>>,
 }
@@ -68,7 +71,8 @@ impl Writes {
         self.in_flight.len() < IN_FLIGHT_MAX && self.bytes < IN_FLIGHT_BYTES_MAX && !is_stalled
     }
 
-    /// The first write, if it has its answer. Any failure but overload ends the connection.
+    /// The first write, if it has its answer. Any failure but overload or a full disk ends the
+    /// connection.
     fn pop_answered(&mut self) -> Result<Option<(Write, Answer<Namespace>)>, Hangup> {
         let is_settled = |write: &mut Write| match &write.outcome {
             Some(Err(failure)) => failure.kind != FailureKind::Overloaded,
@@ -77,7 +81,13 @@ impl Writes {
         let Some(mut write) = self.in_flight.pop_front_if(is_settled) else { return Ok(None) };
         self.first += 1;
         self.bytes -= write.bytes;
-        Ok(write.outcome.take().transpose()?.map(|answer| (write, answer)))
+        let outcome = write.outcome.take().map(|outcome| match outcome {
+            Err(Failure { kind: FailureKind::DiskFull, .. }) => {
+                Ok(Err(Rejection { zxid: self.last_zxid, code: Code::QuotaExceeded, step: 0 }))
+            }
+            outcome => outcome,
+        });
+        Ok(outcome.transpose()?.map(|answer| (write, answer)))
     }
 }
 

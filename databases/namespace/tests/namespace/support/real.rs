@@ -8,8 +8,8 @@ use stratum_host::real::unused_address;
 use stratum_host::{Host, Task};
 use stratum_namespace::{Namespace, door};
 use stratum_net::{Identity, Peers};
-use stratum_stack::Parts;
 use stratum_stack::testing::FakeLog;
+use stratum_stack::{DiskQuota, Parts};
 use stratum_store::MemoryStore;
 use stratum_types::{BootId, DiskId, Incarnation, LogId, NodeId};
 use tempfile::TempDir;
@@ -37,7 +37,14 @@ impl Stratum {
         let peers = Peers::start(host.clone(), identity, &peer_address).await.unwrap();
         let store = Arc::new(MemoryStore::open(host.disk(), "store").unwrap());
         let log = FakeLog::new(1).at(node);
-        let (replica, playing) = stack(Parts { shard: LogId(1), log, store, peers }).start();
+        let (replica, playing) = stack(Parts {
+            shard: LogId(1),
+            log,
+            store,
+            quota: DiskQuota::unlimited(peers.host()),
+            peers,
+        })
+        .start();
 
         let address = unused_address();
         let listener = host.network().listen(&address).await.unwrap();

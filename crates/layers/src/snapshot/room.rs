@@ -1,0 +1,32 @@
+//! Finds room for a snapshot before it is fetched.
+
+use std::time::Duration;
+
+use stratum_stack::{Claim, Headroom, Shortfall, mebibytes};
+
+use super::Snapshot;
+
+/// Each try has a donor flush and make a checkpoint, and room does not come by the second.
+const NO_ROOM_PAUSE: Duration = Duration::from_secs(2);
+
+impl Snapshot {
+    /// The old store is kept until the new one is whole, unless there is room for only one. It is
+    /// damaged or behind the trim point, so nothing counts it as a copy, and a donor has a better.
+    pub(super) async fn make_room(&self, bytes: u64) -> Result<Claim, String> {
+        let (budget, host) = (self.context.quota().budget(), self.context.host());
+        let mut claimed = budget.claim_store(bytes).await;
+        if let Err(Shortfall(missing)) = claimed
+            && missing <= Headroom::cost_of_store(self.context.store().size())
+        {
+            tracing::warn!("discarding this replica's old store, to make room for a snapshot");
+            host.mark("snapshot.old_store_discarded");
+            self.context.discard_store().await.map_err(|why| why.to_string())?;
+            claimed = budget.claim_store(bytes).await;
+        }
+        if claimed.is_err() {
+            host.mark("snapshot.no_room");
+            host.sleep(NO_ROOM_PAUSE).await;
+        }
+        claimed.map_err(|why| format!("its snapshot has {}, and {why}", mebibytes(bytes)))
+    }
+}

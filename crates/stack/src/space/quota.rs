@@ -1,0 +1,192 @@
+//! Which commands one shard may still take.
+//!
+//! A node that proposes asks the shard's nodes for their headroom, and grants itself a share of it
+//! as credit. It asks again before that is spent, so however fast writes come and however late the
+//! answers, it overshoots by one command. An idle shard with room asks nothing.
+//!
+//! The disk that decides is the fullest of the emptiest quorum. So a minority of full disks stops
+//! nothing, unless the shard needs them because others are down.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use stratum_host::{Host, Instant};
+use stratum_net::Peers;
+use stratum_types::{LogId, NodeId};
+use tokio::sync::Notify;
+
+use super::budget::{AskHeadroom, MEASURE_WAIT};
+use super::{DiskBudget, Headroom, Priority};
+use crate::{Failure, FailureKind};
+
+/// A byte is stored in the log, in the store and by a compaction, and five nodes may be proposing.
+const CREDIT_SHARE: i64 = 16;
+const ANSWER_WAIT: Duration = MEASURE_WAIT.saturating_mul(3);
+const SURVEY_GAP_MIN: Duration = Duration::from_millis(5);
+/// How soon a shard that refuses writes learns that there is room again.
+const SHORTAGE_CHECK: Duration = Duration::from_millis(250);
+/// What cleanup may add to the log at each such check, when even its own room is gone.
+const TRICKLE_BYTES: i64 = 64 << 10;
+
+/// The nodes whose disks a shard fills. It needs `quorum` of each group.
+pub struct QuotaGroups {
+    pub groups: Vec<Vec<NodeId>>,
+    pub quorum: usize,
+}
+
+/// One for each shard on each of its nodes. Clones share it. It is unlimited until it is
+/// [run](Self::run).
+#[derive(Clone)]
+pub struct DiskQuota(Arc<Inner>);
+
+struct Inner {
+    shard: LogId,
+    budget: DiskBudget,
+    state: Mutex<State>,
+    wanted: Notify,
+}
+
+struct State {
+    /// By priority, as of the last survey.
+    rooms: [i64; 3],
+    credits: [i64; 3],
+    fresh_until: Instant,
+    /// The nodes that are using their reserves.
+    short: Vec<NodeId>,
+}
+
+impl DiskQuota {
+    pub fn new(shard: LogId, budget: DiskBudget) -> Self {
+        let rooms = Priority::ALL.map(|it| budget.last_headroom().room_for(it).max(1));
+        let credits = rooms.map(credit_of);
+        let state = State { rooms, credits, fresh_until: Instant::default(), short: Vec::new() };
+        Self(Arc::new(Inner { shard, budget, state: Mutex::new(state), wanted: Notify::new() }))
+    }
+
+    /// For a replica whose disk nobody measures.
+    pub fn unlimited(host: &Host) -> Self {
+        Self::new(LogId(0), DiskBudget::new(host.clone(), None))
+    }
+
+    pub fn budget(&self) -> &DiskBudget {
+        &self.0.budget
+    }
+
+    /// The highest priority that is being refused, if any is.
+    pub fn refused(&self) -> Option<Priority> {
+        let rooms = self.0.state.lock().rooms;
+        [Priority::Coordination, Priority::Data].into_iter().find(|&it| rooms[it as usize] <= 0)
+    }
+
+    /// Whether new data is refused. Like [`admit`](Self::admit), it keeps the answer fresh.
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.admit(Priority::Data, 0, now).is_err_and(|why| why.kind == FailureKind::DiskFull)
+    }
+
+    /// Whether any of the shard's nodes was using its reserve when last asked, or this one is now.
+    pub fn is_any_short(&self) -> bool {
+        !self.0.state.lock().short.is_empty() || self.0.budget.last_headroom().spare_bytes <= 0
+    }
+
+    /// Charges for a command that is about to enter the log, unless it must not.
+    pub fn admit(&self, priority: Priority, bytes: usize, now: Instant) -> Result<(), Failure> {
+        let (state, index) = (&mut *self.0.state.lock(), priority as usize);
+        let (room, credit) = (state.rooms[index], state.credits[index]);
+        if now >= state.fresh_until || (room > 0 && credit < credit_of(room) / 2) {
+            self.0.wanted.notify_one();
+        }
+        if credit > 0 {
+            // What may go deeper into the reserve does not use up the credit of what may not.
+            state.credits[index..].iter_mut().for_each(|credit| *credit -= bytes as i64);
+            return Ok(());
+        }
+        let shard = self.0.shard;
+        if room > 0 || priority == Priority::Cleanup {
+            let why = format!("the disks of {shard} are nearly full; back off, then retry");
+            return Err(FailureKind::Overloaded.because(why));
+        }
+        let nodes = Vec::from_iter(state.short.iter().map(NodeId::to_string)).join(", ");
+        Err(FailureKind::DiskFull.because(format!(
+            "{shard} is out of disk space on {nodes}, so this changed nothing; delete data, drop a \
+             table, or add disk space"
+        )))
+    }
+
+    pub async fn run(&self, peers: &Peers, groups: impl Fn() -> QuotaGroups) {
+        let (host, mut shortage) = (peers.host(), self.0.budget.shortage());
+        loop {
+            let is_short = *shortage.borrow_and_update() || self.refused().is_some();
+            tokio::select! {
+                biased;
+                () = self.0.wanted.notified() => {}
+                _ = shortage.changed() => {}
+                () = async { host.sleep(SHORTAGE_CHECK).await }, if is_short => {}
+            }
+            let groups = groups();
+            let (before, began) = (self.0.state.lock().credits, host.now());
+            let answers = self.survey(peers, &groups).await;
+            let rooms = Priority::ALL.map(|priority| groups.room_for(priority, &answers));
+            self.renew(rooms, before, began, &answers);
+            let is_trickling = rooms[Priority::Cleanup as usize] <= 0;
+            host.sleep(if is_trickling { SHORTAGE_CHECK } else { SURVEY_GAP_MIN }).await;
+        }
+    }
+
+    async fn survey(&self, peers: &Peers, groups: &QuotaGroups) -> BTreeMap<NodeId, Headroom> {
+        let ask = async |&node: &NodeId| match node {
+            _ if node == peers.me() => Some((node, self.0.budget.headroom().await)),
+            _ if peers.health(node).is_down() => None,
+            _ => Some((node, peers.call(node, &AskHeadroom, ANSWER_WAIT).await.ok()?)),
+        };
+        let nodes = BTreeSet::from_iter(groups.groups.iter().flatten().copied());
+        join_all(nodes.iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// `before` is the credit when the survey `began`. What was spent since may not show in it.
+    fn renew(
+        &self,
+        rooms: [i64; 3],
+        before: [i64; 3],
+        began: Instant,
+        answers: &BTreeMap<NodeId, Headroom>,
+    ) {
+        let mut state = self.0.state.lock();
+        let credits = Priority::ALL.map(|priority| {
+            let (room, left) = (rooms[priority as usize], state.credits[priority as usize]);
+            match priority {
+                Priority::Cleanup if room <= 0 => left.min(0) + TRICKLE_BYTES,
+                _ if room <= 0 => 0,
+                _ => credit_of(room) - (before[priority as usize] - left),
+            }
+        });
+        let short = answers.iter().filter(|(_, it)| it.spare_bytes <= 0).map(|(&node, _)| node);
+        let (shard, was_short) = (self.0.shard, state.rooms[0] <= 0);
+        match (was_short, rooms[0] <= 0) {
+            (false, true) => tracing::warn!("{shard} is out of disk space, and refuses new data"),
+            (true, false) => tracing::info!("{shard} has disk space again"),
+            _ => {}
+        }
+        let fresh_until = began + Headroom::fresh_for(rooms);
+        *state = State { rooms, credits, fresh_until, short: short.collect() };
+    }
+}
+
+fn credit_of(room: i64) -> i64 {
+    room / CREDIT_SHARE + 1
+}
+
+impl QuotaGroups {
+    /// Where too few answer for a quorum, it is the log that will refuse, and say why.
+    fn room_for(&self, priority: Priority, answers: &BTreeMap<NodeId, Headroom>) -> i64 {
+        let room_of = |group: &Vec<NodeId>| {
+            let answered = group.iter().filter_map(|node| answers.get(node));
+            let mut rooms = Vec::from_iter(answered.map(|it| it.room_for(priority)));
+            rooms.sort_unstable_by(|a, b| b.cmp(a));
+            rooms.into_iter().take(self.quorum).next_back()
+        };
+        self.groups.iter().filter_map(room_of).min().unwrap_or(Headroom::UNLIMITED.spare_bytes)
+    }
+}

@@ -76,9 +76,7 @@ pub trait Store: Any + Send + Sync {
     fn size(&self) -> u64;
 
     /// *Slow.*
-    fn footprint(&self) -> Footprint {
-        Footprint { live_bytes: self.size(), ..Footprint::default() }
-    }
+    fn footprint(&self) -> Footprint;
 
     /// How many keys it has been told to delete since it was opened. Cheap.
     fn deletions(&self) -> u64 {

@@ -12,7 +12,8 @@ use stratum_types::wire;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Change, Checkpoint, CheckpointFile, Direction, Incoming, Rows, Snapshot, Store, StoreError,
+    Change, Checkpoint, CheckpointFile, Direction, Footprint, Incoming, Rows, Snapshot, Store,
+    StoreError,
 };
 
 type Map = OrdMap<Bytes, Bytes>;
@@ -89,6 +90,13 @@ impl Store for MemoryStore {
 
     fn size(&self) -> u64 {
         self.rows.lock().iter().map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+
+    fn footprint(&self) -> Footprint {
+        let saved = self.disk.open(&self.file).and_then(|file| file.size()).unwrap_or(0);
+        let (live_bytes, unflushed_bytes) =
+            (self.size().min(saved), self.size().saturating_sub(saved));
+        Footprint { live_bytes, unflushed_bytes, transient_bytes: 0 }
     }
 
     fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {

@@ -19,6 +19,9 @@ const FRESH_FOR_MIN: Duration = Duration::from_millis(10);
 const FRESH_FOR_MAX: Duration = Duration::from_secs(1);
 /// How often the disk is measured when nobody asks, since other programs may fill it.
 const IDLE_PAUSE: Duration = Duration::from_secs(2);
+/// As a flush or a compaction ends, its files count twice for a moment. So a priority is only slowed
+/// to a trickle until its room has been gone for this long.
+const SETTLE_TIME: Duration = Duration::from_millis(500);
 /// A disk that hangs is described by its last measurement.
 pub(super) const MEASURE_WAIT: Duration = Duration::from_millis(100);
 /// A node's stores share their compaction threads, so only so many compact at once.
@@ -63,6 +66,13 @@ impl Headroom {
     /// What a store of this size takes from a disk's headroom.
     pub fn cost_of_store(bytes: u64) -> u64 {
         bytes.saturating_add(bytes.min(COMPACTION_BYTES_MAX))
+    }
+
+    /// If some priority has no room left that had some at `last`: this, with a little for it.
+    fn held_above_a_floor_of(self, last: Self) -> Option<Self> {
+        let priority = Priority::ALL.into_iter().find(|&it| last.room_for(it) > 0)?;
+        let (room, little) = (self.room_for(priority), self.reserve_bytes / 1024 + 1);
+        (room <= 0).then(|| Self { spare_bytes: self.spare_bytes - room + little, ..self })
     }
 
     /// How long it takes at least until some priority has used up its room.
@@ -123,16 +133,23 @@ impl DiskBudget {
             let asked = budget.clone();
             budget.0.host.spawn(async move { responder.reply(&asked.headroom().await) }).detach();
         });
+        let mut doubted_since = None;
         loop {
             let (budget, began) = (self.clone(), self.0.host.now());
-            if let Some(measurement) = self.0.host.unblock(move || budget.measure(began)).await {
-                self.0.measured.send_replace(Some(measurement));
+            if let Some(mut new) = self.0.host.unblock(move || budget.measure(began)).await {
+                let last = self.0.measured.borrow().map(|it| it.headroom);
+                let held = last.and_then(|last| new.headroom.held_above_a_floor_of(last));
+                doubted_since = held.map(|_| doubted_since.unwrap_or(began));
+                doubted_since.take_if(|since| began - *since >= SETTLE_TIME);
+                new.headroom = doubted_since.and(held).unwrap_or(new.headroom);
+                self.0.measured.send_replace(Some(new));
                 let is_short = self.last_headroom().spare_bytes <= 0;
                 self.0
                     .is_short
                     .send_if_modified(|was| std::mem::replace(was, is_short) != is_short);
             }
-            let _ = self.0.host.timeout(IDLE_PAUSE, self.0.wanted.notified()).await;
+            let pause = if doubted_since.is_some() { SETTLE_TIME / 10 } else { IDLE_PAUSE };
+            let _ = self.0.host.timeout(pause, self.0.wanted.notified()).await;
         }
     }
 
@@ -158,7 +175,7 @@ impl DiskBudget {
         let (last, now) = (self.last_headroom(), self.0.host.now());
         let fresh_for = Headroom::fresh_for(Priority::ALL.map(|it| last.room_for(it)));
         let mut measured = self.0.measured.subscribe();
-        if measured.borrow().is_some_and(|it| now - it.began > fresh_for / 2) {
+        if measured.borrow().is_none_or(|it| now - it.began > fresh_for / 2) {
             self.0.wanted.notify_one();
             let _ = self.0.host.timeout(MEASURE_WAIT, measured.changed()).await;
         }
@@ -191,8 +208,10 @@ impl DiskBudget {
     /// *Slow.* The stores are asked first, so that a flush in between counts twice, and not never.
     fn measure(&self, began: Instant) -> Option<Measurement> {
         let stores = Vec::from_iter(self.0.stores.lock().iter().filter_map(Weak::upgrade));
-        let owed = owed_by(Vec::from_iter(stores.iter().map(|store| store.footprint())));
+        let footprints = Vec::from_iter(stores.iter().map(|store| store.footprint()));
         let space = self.0.host.disk().space().ok()?;
+        tracing::trace!(?space, ?footprints, "measured the disk");
+        let owed = owed_by(footprints);
         let reserve = self.0.reserve_bytes.unwrap_or_else(|| default_reserve(space.size_bytes));
         let spare_bytes = signed(space.free_bytes) - signed(owed) - signed(reserve);
         let headroom = Headroom { spare_bytes, reserve_bytes: signed(reserve) };

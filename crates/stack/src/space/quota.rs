@@ -58,17 +58,24 @@ struct State {
     short: Vec<NodeId>,
 }
 
+impl State {
+    /// Until the first survey, the other disks are taken to be like this node's, but not full.
+    fn guess(own: Headroom) -> Self {
+        let rooms = Priority::ALL.map(|it| own.room_for(it).max(1));
+        let credits = rooms.map(credit_of);
+        Self { rooms, credits, fresh_until: Instant::default(), short: Vec::new() }
+    }
+}
+
 impl DiskQuota {
     pub fn new(shard: LogId, budget: DiskBudget) -> Self {
-        let rooms = Priority::ALL.map(|it| budget.last_headroom().room_for(it).max(1));
-        let credits = rooms.map(credit_of);
-        let state = State { rooms, credits, fresh_until: Instant::default(), short: Vec::new() };
+        let state = State::guess(budget.last_headroom());
         Self(Arc::new(Inner { shard, budget, state: Mutex::new(state), wanted: Notify::new() }))
     }
 
     /// For a replica whose disk nobody measures.
     pub fn unlimited(host: &Host) -> Self {
-        Self::new(LogId(0), DiskBudget::new(host.clone(), None))
+        Self::new(LogId(1), DiskBudget::new(host.clone(), None))
     }
 
     pub fn budget(&self) -> &DiskBudget {
@@ -117,6 +124,8 @@ impl DiskQuota {
 
     pub async fn run(&self, peers: &Peers, groups: impl Fn() -> QuotaGroups) {
         let (host, mut shortage) = (peers.host(), self.0.budget.shortage());
+        let guess = State::guess(self.0.budget.headroom().await);
+        *self.0.state.lock() = guess;
         loop {
             let is_short = *shortage.borrow_and_update() || self.refused().is_some();
             tokio::select! {
@@ -138,14 +147,15 @@ impl DiskQuota {
     async fn survey(&self, peers: &Peers, groups: &QuotaGroups) -> BTreeMap<NodeId, Headroom> {
         let ask = async |&node: &NodeId| match node {
             _ if node == peers.me() => Some((node, self.0.budget.headroom().await)),
-            _ if peers.health(node).is_down() => None,
+            _ if peers.health_if_watched(node).is_down() => None,
             _ => Some((node, peers.call(node, &AskHeadroom, ANSWER_WAIT).await.ok()?)),
         };
         let nodes = BTreeSet::from_iter(groups.groups.iter().flatten().copied());
         join_all(nodes.iter().map(ask)).await.into_iter().flatten().collect()
     }
 
-    /// `before` is the credit when the survey `began`. What was spent since may not show in it.
+    /// `before` is the credit when the survey `began`. What was spent since may not show in it, and
+    /// what was overdrawn is still owed.
     fn renew(
         &self,
         rooms: [i64; 3],
@@ -159,7 +169,7 @@ impl DiskQuota {
             match priority {
                 Priority::Cleanup if room <= 0 => left.min(0) + TRICKLE_BYTES,
                 _ if room <= 0 => 0,
-                _ => credit_of(room) - (before[priority as usize] - left),
+                _ => credit_of(room) + left - before[priority as usize].max(0),
             }
         });
         let short = answers.iter().filter(|(_, it)| it.spare_bytes <= 0).map(|(&node, _)| node);

@@ -11,7 +11,7 @@ use stratum_store::{MemoryStore, Store};
 use stratum_types::{BootId, DiskId, Incarnation, LogId, NodeId};
 
 use super::FakeLog;
-use crate::{Database, DiskQuota, Handle, Parts, Replica, Stack};
+use crate::{Database, DiskQuota, Handle, Members, Parts, QuotaGroups, Replica, Stack};
 
 /// Nodes are numbered from 1.
 pub struct TestShard {
@@ -20,6 +20,8 @@ pub struct TestShard {
     size: u32,
     build: Box<dyn Fn(Parts) -> Stack + Send + Sync>,
     replicas: BTreeMap<u32, (Replica, Task)>,
+    /// Empty unless the disks are measured.
+    measuring: BTreeMap<u32, Task>,
 }
 
 impl TestShard {
@@ -29,7 +31,8 @@ impl TestShard {
         build: impl Fn(Parts) -> Stack + Send + Sync + 'static,
     ) -> Self {
         let (log, build) = (FakeLog::new(size), Box::new(build));
-        let mut shard = Self { log, sim: sim.clone(), size, build, replicas: BTreeMap::new() };
+        let (replicas, measuring) = Default::default();
+        let mut shard = Self { log, sim: sim.clone(), size, build, replicas, measuring };
         for node in 1..=size {
             shard.restart(node).await;
         }
@@ -58,6 +61,28 @@ impl TestShard {
             peers,
         };
         self.replicas.insert(node, (self.build)(parts).start());
+        if !self.measuring.is_empty() {
+            self.measure_disk(node);
+        }
+    }
+
+    /// From now on the nodes go by how full their disks are.
+    pub fn measure_disks(&mut self) {
+        (1..=self.size).for_each(|node| self.measure_disk(node));
+    }
+
+    fn measure_disk(&mut self, node: u32) {
+        let replica = self.replica(node).clone();
+        let host = replica.shared().peers.host().clone();
+        let measuring = async move {
+            let (quota, peers) = (&replica.shared().quota, &replica.shared().peers);
+            let groups = || {
+                let Members { replicas, quorum, .. } = replica.members();
+                QuotaGroups { groups: vec![replicas], quorum }
+            };
+            futures::join!(quota.budget().run(peers), quota.run(peers, groups));
+        };
+        self.measuring.insert(node, host.spawn(measuring));
     }
 
     pub fn machine(&self, node: u32) -> SimMachine {

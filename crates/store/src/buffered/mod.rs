@@ -199,7 +199,8 @@ impl Store for Buffered {
     }
 
     fn footprint(&self) -> Footprint {
-        Footprint { unflushed_bytes: self.buffered_bytes(), ..self.0.below.footprint() }
+        let (buffered, below) = (self.buffered_bytes(), self.0.below.footprint());
+        Footprint { unflushed_bytes: buffered + below.unflushed_bytes, ..below }
     }
 
     fn deletions(&self) -> u64 {

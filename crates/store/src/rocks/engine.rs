@@ -29,7 +29,9 @@ impl RocksEngine {
         table.set_block_cache(&self.blocks);
         table.set_bloom_filter(10.0, false);
 
-        let mut options = Options::default();
+        // Else each file that is being written takes 70 MB, however little it will hold.
+        let options = Options::default().get_options_from_string("allow_fallocate=false");
+        let mut options = options.expect("RocksDB has that option");
         options.set_block_based_table_factory(&table);
         options.set_compression_type(DBCompressionType::None);
 

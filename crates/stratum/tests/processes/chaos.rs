@@ -1,5 +1,6 @@
 //! Every chaos scenario, scaled down. Those that cut nodes off or fill a disk need root or sudo.
 
+use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -7,12 +8,42 @@ use super::{PROGRAM, printed, start, stratum};
 
 /// What it prints is shown if it fails. Its record and its nodes' logs stay under `target`.
 fn run(scenario: &str) {
-    let mut command = Command::new(PROGRAM);
+    run_by(Command::new(PROGRAM), scenario);
+}
+
+fn run_by(mut command: Command, scenario: &str) {
     command.args(["chaos", scenario, "--small", "--seconds", "20", "--out"]);
     let output =
         command.arg(Path::new(env!("CARGO_TARGET_TMPDIR")).join("chaos")).output().unwrap();
     let [report, progress] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
     assert!(output.status.success(), "{report}\n{progress}");
+}
+
+/// Root's mounts are made in a namespace of their own, so that none can outlive the test.
+fn run_where_it_may_mount(scenario: &str, mount: &str) {
+    let is_root = rustix::process::geteuid().is_root();
+    let [elevate, option] = if is_root { ["unshare", "--mount"] } else { ["sudo", "-n"] };
+    let folder = tempfile::tempdir().unwrap();
+    let trial = format!("PATH=$PATH:/usr/sbin:/sbin; mkdir disk && {mount} disk && umount disk");
+    let tried =
+        Command::new(elevate).args([option, "sh", "-c", &trial]).current_dir(&folder).output();
+    if !tried.is_ok_and(|it| it.status.success()) {
+        // Unlike `eprintln`, this is shown though the test passes.
+        return writeln!(std::io::stderr(), "SKIPPED {scenario}: `{mount}` fails here").unwrap();
+    }
+    let mut command = Command::new(if is_root { elevate } else { "env" });
+    command.args(is_root.then_some(option)).arg(PROGRAM);
+    run_by(command, scenario);
+}
+
+#[test]
+fn power_loss() {
+    run_where_it_may_mount("power-loss", "mkfs.ext4 -q image 8M && mount -o loop image");
+}
+
+#[test]
+fn disk_budget() {
+    run_where_it_may_mount("disk-budget", "mount -t tmpfs tmpfs");
 }
 
 macro_rules! scenarios {

@@ -49,6 +49,8 @@ pub struct Totals {
     pub compacted: Revision,
     /// The first change whose rows may still be there.
     pub swept: Stamp,
+    /// The changes before this may have lost their previous values, to a full disk.
+    pub stripped: Stamp,
     /// Of the keys and values of all versions that are kept.
     pub bytes: u64,
 }
@@ -85,7 +87,8 @@ impl Stamp {
 
 impl Totals {
     pub fn load(state: &impl Read) -> Result<Self, Fault> {
-        let empty = Self { revision: 1, compacted: -1, swept: Stamp::default(), bytes: 0 };
+        let (swept, stripped) = Default::default();
+        let empty = Self { revision: 1, compacted: -1, swept, stripped, bytes: 0 };
         Ok(state.get_value(TOTALS)?.unwrap_or(empty))
     }
 
@@ -140,6 +143,13 @@ impl Change {
         totals.bytes += (self.key.len() + value.len()) as u64;
         txn.put_value(&current_row(&self.key), after);
         txn.put(&self.stamp.after(&[VALUE]), value);
+    }
+
+    /// Removes only the value that this change replaced, if an earlier revision put it.
+    pub fn strip(&self, txn: &mut Txn) {
+        if let Some(before) = self.before.filter(|it| it.modified.revision < self.stamp.revision) {
+            txn.delete(&before.modified.after(&[VALUE]));
+        }
     }
 
     /// Removes the record of this change, and the version that it ended.

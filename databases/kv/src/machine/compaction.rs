@@ -8,7 +8,7 @@ use stratum_stack::Addressed;
 
 use super::{Command, Edit, Kv};
 use crate::Refusal::{Compacted, FutureRevision};
-use crate::history::{Change, Revision, Stamp, weight};
+use crate::history::{Change, Revision, Stamp, Totals, weight};
 use crate::refusal::Checked;
 
 /// About a thousand changes.
@@ -33,27 +33,41 @@ impl Edit<'_> {
         Ok(())
     }
 
-    /// The changes of the compacted revision itself stay, since a watch may begin with them.
+    /// The changes of the compacted revision itself stay, since a watch may begin with them. On a
+    /// full disk the values that they replaced go all the same: no later write may be possible.
     pub(super) fn sweep(&mut self) -> Checked {
+        let Totals { compacted, swept, stripped, .. } = self.totals;
+        let is_done = if swept.revision < compacted || !self.txn.is_disk_full() {
+            let (step, rest) = self.next_step(swept, compacted)?;
+            step.iter().for_each(|change| change.forget(self.txn, &mut self.totals));
+            (self.totals.swept, self.totals.stripped) = (rest, rest);
+            rest.revision >= compacted && !self.txn.is_disk_full()
+        } else {
+            let (step, rest) = self.next_step(stripped, compacted + 1)?;
+            step.iter().for_each(|change| change.strip(self.txn));
+            self.totals.stripped = rest;
+            rest.revision > compacted
+        };
+        if !is_done {
+            self.sweep_after(STEP_PAUSE);
+        }
+        Ok(())
+    }
+
+    /// Some of the changes from `first` to before the revision `end`, and where the rest begin.
+    fn next_step(&self, first: Stamp, end: Revision) -> Checked<(Vec<Change>, Stamp)> {
         let (mut step, mut spent) = (Vec::new(), 0);
-        let mut rest = Stamp::first_of(self.totals.compacted);
-        for change in Change::since(self.txn, self.totals.swept) {
+        for change in Change::since(self.txn, first) {
             let change = change?;
-            if change.stamp.revision >= self.totals.compacted {
+            if change.stamp.revision >= end {
                 break;
             } else if spent >= STEP_WEIGHT {
-                rest = change.stamp;
-                break;
+                return Ok((step, change.stamp));
             }
             spent += weight(change.key.len());
             step.push(change);
         }
-        step.iter().for_each(|change| change.forget(self.txn, &mut self.totals));
-        self.totals.swept = rest;
-        if rest.revision < self.totals.compacted {
-            self.sweep_after(STEP_PAUSE);
-        }
-        Ok(())
+        Ok((step, Stamp::first_of(end)))
     }
 
     fn sweep_after(&mut self, pause: Duration) {

@@ -61,3 +61,23 @@ fn keys_with_long_histories_are_read_rightly_at_every_revision() {
         }
     });
 }
+
+#[test]
+fn full_disks_refuse_puts_until_a_deletion_is_compacted_with_no_later_write() {
+    simulate(async |mut rig| {
+        for n in 0..100 {
+            rig.door.put(put(format!("x{n}"), vec![7; 10_000])).await.unwrap();
+        }
+        (1..=3).for_each(|node| rig.shard.machine(node).set_disk_size(1_000_000));
+        rig.shard.measure_disks();
+        rig.sim.sleep(Duration::from_secs(1)).await;
+        let refusal = rig.door.put(put("key", "value")).await.unwrap_err();
+        assert_eq!(refusal.message(), "etcdserver: mvcc: database space exceeded");
+
+        let revision = rig.door.delete(delete_everything()).await.unwrap().header.unwrap().revision;
+        rig.door.compact(pb::CompactRequest { revision }).await.unwrap();
+        rig.sim.sleep(Duration::from_secs(10)).await;
+        rig.door.put(put("key", "value")).await.unwrap();
+        assert_eq!(rig.shard.contents(1).await, rig.shard.contents(3).await);
+    });
+}

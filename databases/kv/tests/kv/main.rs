@@ -16,6 +16,7 @@ use stratum_kv::door::{Door, Settings};
 use stratum_kv::{Kv, pb};
 use stratum_layers::batching::Batching;
 use stratum_layers::liveness::Liveness;
+use stratum_layers::quota::{DiskPressure, Quota};
 use stratum_layers::snapshot::Snapshot;
 use stratum_layers::time::Time;
 use stratum_stack::Stack;
@@ -38,9 +39,11 @@ fn simulate(test: impl AsyncFnOnce(Rig)) {
         let stack = |parts| {
             Stack::over(parts)
                 .layer(Snapshot::with(Default::default()))
+                .layer(DiskPressure::new)
                 .layer(Time::new)
                 .layer(Liveness::new)
                 .layer(Batching::new)
+                .layer(Quota::new)
                 .serve(Kv)
         };
         let shard = TestShard::start(&sim, 3, stack).await;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use stratum_host::sim::Sim;
 use stratum_namespace::model::Code;
 use stratum_namespace::protocol::opcode::*;
 use stratum_stack::FailureKind;
@@ -10,7 +11,7 @@ use stratum_types::NodeId;
 
 use crate::support::calls::*;
 use crate::support::client::{Client, Message, refused};
-use crate::support::cluster::{NODES, simulate};
+use crate::support::cluster::{Cluster, NODES, simulate};
 
 /// Each succeeds only if just the ones before it have.
 fn counting_writes(versions: std::ops::Range<i32>) -> impl Iterator<Item = Call> {
@@ -153,5 +154,29 @@ fn reads_that_wait_together_share_a_barrier() {
             }
         }
         assert!(cluster.shard.log.barriers() - before < 5);
+    });
+}
+
+#[test]
+fn full_disks_refuse_a_write_in_its_turn_while_sessions_reads_and_deletes_go_on() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let mut cluster = Cluster::start(&sim, Default::default()).await;
+        cluster.client(1).await.ok(create("/n", PERSISTENT)).await;
+        (1..=NODES).for_each(|node| cluster.shard.machine(node).set_disk_size(0));
+        cluster.shard.measure_disks();
+        sim.sleep(Duration::from_secs(1)).await;
+
+        let mut client = cluster.client(2).await;
+        client.send([set("/n", "x"), create("/m", PERSISTENT), delete("/n"), get("/m")]).await;
+        for expected in [Code::QuotaExceeded; 2] {
+            assert_eq!(client.reply().await, Some(refused(expected)));
+        }
+        assert!(client.reply().await.unwrap().is_ok());
+        assert_eq!(client.reply().await, Some(refused(Code::NoNode)));
+
+        (1..=NODES).for_each(|node| cluster.shard.machine(node).set_disk_size(1 << 30));
+        sim.sleep(Duration::from_secs(2)).await;
+        client.ok(create("/m", PERSISTENT)).await;
     });
 }

@@ -101,6 +101,25 @@ fn an_index_is_built_while_rows_change_and_leaves_nothing_when_dropped() {
 }
 
 #[test]
+fn an_index_is_not_built_while_the_disks_are_full() {
+    let sim = Sim::new(7);
+    sim.run(async {
+        let mut shard = start(&sim).await;
+        let (replica, table) = (shard.database::<Table>(1), name(TABLES[0]));
+        let rig = Rig { sim: sim.clone(), across: across(replica.clone()), replica, table };
+        rig.put(0..ROWS, 0, 0).await;
+        (1..=2).for_each(|node| shard.machine(node).set_disk_size(0));
+        shard.measure_disks();
+        sim.sleep(LONG).await;
+        rig.across.create_index(&rig.table, "v").await.unwrap();
+        assert_eq!(rig.keys_after_a_while().await, ROWS as usize + RECORDS);
+        (1..=2).for_each(|node| shard.machine(node).set_disk_size(1 << 30));
+        assert_eq!(rig.keys_after_a_while().await, 2 * ROWS as usize + RECORDS);
+        assert_eq!(shard.contents(1).await, shard.contents(2).await);
+    });
+}
+
+#[test]
 fn rows_that_expire_and_a_feed_that_ages_leave_nothing() {
     run(async |rig| {
         rig.across.create_index(&rig.table, "v").await.unwrap();

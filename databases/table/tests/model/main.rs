@@ -11,6 +11,7 @@ use futures::future::join_all;
 use prost::Message;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
+use stratum_layers::quota::DiskPressure;
 use stratum_layers::reclaim::Reclaim;
 use stratum_layers::time::Time;
 use stratum_stack::testing::TestShard;
@@ -56,7 +57,12 @@ fn compare_reads(sim: &Sim, model: &Model, view: &View) {
 
 async fn start(sim: &Sim) -> TestShard {
     TestShard::start(sim, 2, |parts| {
-        Stack::over(parts).layer(Time::new).layer(Reclaim::new).layer(Batching::new).serve(Table)
+        Stack::over(parts)
+            .layer(DiskPressure::new)
+            .layer(Time::new)
+            .layer(Reclaim::new)
+            .layer(Batching::new)
+            .serve(Table)
     })
     .await
 }

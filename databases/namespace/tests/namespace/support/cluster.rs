@@ -9,6 +9,7 @@ use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::lease::{self, Lease};
 use stratum_layers::liveness::Liveness;
+use stratum_layers::quota::Quota;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::snapshot::{self, Snapshot};
 use stratum_layers::time::Time;
@@ -29,6 +30,7 @@ pub fn stack(parts: Parts) -> Stack {
         .layer(Liveness::new)
         .layer(Batching::new)
         .layer(Sessions::new)
+        .layer(Quota::new)
         .layer(|_| Saboteur::default())
         .serve(Namespace)
 }
@@ -87,7 +89,7 @@ pub fn address(node: u32) -> String {
 }
 
 impl Cluster {
-    async fn start(sim: &Sim, settings: door::Settings) -> Self {
+    pub async fn start(sim: &Sim, settings: door::Settings) -> Self {
         let (shard, mut doors) = (TestShard::start(sim, NODES, stack).await, Vec::new());
         for node in 1..=NODES {
             let handle = shard.database::<Namespace>(node);

@@ -24,7 +24,11 @@ impl Pulse {
 
     /// A kind of which nothing sent after `time` has been answered.
     pub fn unserved_since(&self, time: Micros) -> Option<Kind> {
-        Kind::ALL.into_iter().find(|&kind| self.answered[kind as usize].load(Relaxed) <= time)
+        Kind::ALL.into_iter().find(|&kind| !self.is_served_since(kind, time))
+    }
+
+    pub fn is_served_since(&self, kind: Kind, time: Micros) -> bool {
+        self.answered[kind as usize].load(Relaxed) > time
     }
 
     /// Whether a node has refused a write that was sent after `time`.

@@ -5,10 +5,12 @@
 
 mod catch_up;
 mod clocks;
+mod disk_budget;
 mod disks;
 mod majority;
 mod minority;
 mod paused_leaseholder;
+mod power_loss;
 mod random;
 mod review;
 mod rolling_restart;
@@ -55,6 +57,10 @@ enum Scenario {
     FlippedBits,
     /// The sequencer's disk fills up
     FullDisk,
+    /// A table is flooded until every disk is down to its reserve, and is then dropped
+    DiskBudget,
+    /// Two nodes and then all lose what they had not synced, at rest and in the middle of splits
+    PowerLoss,
     /// The sequencer's wall clock steps by years, each way
     ClockSteps,
     /// Layers go off and on, and the log goes between native, local and etcd, which it needs
@@ -133,6 +139,8 @@ impl Scenario {
             Self::LostDisks => disks::lost,
             Self::FlippedBits => disks::flipped,
             Self::FullDisk => disks::full,
+            Self::DiskBudget => disk_budget::plan,
+            Self::PowerLoss => power_loss::plan,
             Self::ClockSteps => clocks::plan,
             Self::Switches => switches::plan,
             Self::RollingRestart => rolling_restart::plan,

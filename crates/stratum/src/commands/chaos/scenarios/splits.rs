@@ -17,8 +17,8 @@ use crate::scratch_cluster::eventually;
 const CALM: &str = "split";
 /// What the driver logs by the time that a split is in the map, and that its replica has forked.
 /// One that has no replica of the shard says the latter only at the end.
-const PLANNED: &[&str] = &["is to split"];
-const FORKED: &[&str] = &["is to split", " has half of "];
+pub(super) const PLANNED: &[&str] = &["is to split"];
+pub(super) const FORKED: &[&str] = &["is to split", " has half of "];
 
 pub fn plan(is_small: bool) -> Plan {
     let mut plan = Plan { nodes: 7, tuning: QUICK_TRIM, review, ..Plan::usual(is_small, script) };
@@ -64,19 +64,36 @@ fn split(stage: &Stage, through: NodeId, shard: LogId) -> anyhow::Result<LogId> 
     stage.cluster.admin_at(through).post(&format!("/v1/shards/{shard}/split"), &())
 }
 
-/// Asks `witness` for a split, and kills `victims` as soon as it logs `words`. Nobody asks again,
-/// so the cluster has to finish the split by itself.
+/// Nobody asks for the split again, so the cluster has to finish it by itself.
 fn kill_during_split(
     stage: &mut Stage,
     shard: LogId,
-    (witness, mut words): (NodeId, &[&str]),
+    when: (NodeId, &[&str]),
     victims: &[NodeId],
 ) -> anyhow::Result<()> {
-    let (before, mut log) = (settled_shards(stage, 0)?, stage.follow_log(witness)?);
+    let before = settled_shards(stage, 0)?;
+    let killed = during_split(stage, shard, when, |stage| stage.inflict(Fault::Kill, victims))?;
+    if victims.len() < 3 {
+        settled_shards(stage, before + 1).context("while the victims were down")?;
+        stage.await_service()?;
+    }
+    stage.heal(killed)?;
+    stage.await_recovery()?;
+    settled_shards(stage, before + 1).map(drop)
+}
+
+/// Asks `witness` for a split, and acts as soon as it logs `words`.
+pub(super) fn during_split<T>(
+    stage: &mut Stage,
+    shard: LogId,
+    (witness, mut words): (NodeId, &[&str]),
+    act: impl FnOnce(&mut Stage) -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let mut log = stage.follow_log(witness)?;
     let admin = stage.cluster.admin_at(witness);
     let path = format!("/v1/shards/{shard}/split");
     let ask = || admin.post::<LogId>(&path, &());
-    let killed = thread::scope(|scope| {
+    thread::scope(|scope| {
         let mut asking = scope.spawn(ask);
         eventually(|| {
             // Far more often than `eventually` would look, since the window is milliseconds long.
@@ -92,19 +109,12 @@ fn kill_during_split(
             }
             anyhow::bail!("{witness} never logs {words:?}")
         })?;
-        stage.inflict(Fault::Kill, victims)
-    })?;
-    if victims.len() < 3 {
-        settled_shards(stage, before + 1).context("while the victims were down")?;
-        stage.await_service()?;
-    }
-    stage.heal(killed)?;
-    stage.await_recovery()?;
-    settled_shards(stage, before + 1).map(drop)
+        act(stage)
+    })
 }
 
 /// Waits until no split is under way and `least` shards have a part of the table. Counts them.
-fn settled_shards(stage: &Stage, least: usize) -> anyhow::Result<usize> {
+pub(super) fn settled_shards(stage: &Stage, least: usize) -> anyhow::Result<usize> {
     eventually(|| {
         let shards = stage.cluster.status()?.shards;
         ensure!(shards.iter().all(|it| it.status.splitting.is_none()), "a split is unfinished");

@@ -54,11 +54,50 @@ impl Stage<'_> {
         let mounted = RootChange::make(&mount, "umount --lazy \"$1\"", &data.to_string_lossy())?;
         copy(backup.0.path(), &data).map(|()| mounted)
     }
+
+    /// Kills a node, and moves its files to an ext4 of their own, which can lose its power.
+    pub fn move_to_ext4(&mut self, node: NodeId, mib: u32) -> anyhow::Result<RootChange> {
+        let (backup, image) = (self.back_up(node)?, self.data(node).with_extension("ext4"));
+        let format = r#"PATH=$PATH:/usr/sbin:/sbin mkfs.ext4 -q -m0 -E root_owner "$0" "$1""#;
+        run(Command::new("sh").args(["-c", format]).arg(image).arg(format!("{mib}M")))?;
+        let powered = self.power_on(node)?;
+        fs::remove_dir(self.data(node).join("lost+found"))?;
+        copy(backup.0.path(), &self.data(node))?;
+        rustix::fs::syncfs(File::open(self.data(node))?)?;
+        Ok(powered)
+    }
+
+    /// Mounts a node's ext4. Kill the node and drop the result, and all that was not synced is lost.
+    pub fn power_on(&self, node: NodeId) -> anyhow::Result<RootChange> {
+        // EXT4_IOC_SHUTDOWN, with the flag that flushes neither the journal nor any data.
+        let power_off = r#"python3 -c 'import fcntl, os, struct, sys
+fcntl.ioctl(os.open(sys.argv[1], os.O_RDONLY), 0x8004587D, struct.pack("I", 2))' "$1"
+            until umount "$1" || ! mountpoint -q "$1" || [ $((tries += 1)) = 100 ]; do sleep 0.1; done"#;
+        let mount = r#"mount -o loop "$1.ext4" "$1""#;
+        RootChange::make(mount, power_off, &self.data(node).to_string_lossy())
+    }
+
+    /// Restarts every node on the usual file system again, with the files that it had on `disks`.
+    pub fn leave_disks(&mut self, disks: impl Sized) -> anyhow::Result<()> {
+        let nodes = self.cluster.ids();
+        let backups = nodes.iter().map(|&node| self.back_up(node));
+        let backups = backups.collect::<anyhow::Result<Vec<_>>>()?;
+        drop(disks);
+        nodes.into_iter().zip(backups).try_for_each(|(node, backup)| {
+            self.cluster.wipe(node)?;
+            copy(backup.0.path(), &self.data(node))?;
+            self.cluster.restart(node)
+        })
+    }
 }
 
 fn copy(from: &Path, to: &Path) -> anyhow::Result<()> {
-    let status = Command::new("cp").arg("-R").arg(from.join(".")).arg(to).status()?;
-    ensure!(status.success(), "cannot copy {}", from.display());
+    run(Command::new("cp").arg("-R").arg(from.join(".")).arg(to))
+}
+
+pub fn run(command: &mut Command) -> anyhow::Result<()> {
+    let output = command.output()?;
+    ensure!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
     Ok(())
 }
 

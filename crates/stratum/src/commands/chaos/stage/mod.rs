@@ -16,6 +16,7 @@ use stratum_cluster::ShardStatus;
 use stratum_types::{LogId, NodeId};
 
 pub use self::faults::Fault;
+pub use self::root::RootChange;
 use super::load::Pulse;
 use super::marks::Mark;
 use super::record::{Micros, now};

@@ -1,0 +1,193 @@
+//! Disks that fill: what is refused, in which order, and what goes on.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use stratum_host::sim::Sim;
+use stratum_layers::batching::Batching;
+use stratum_layers::quota::Quota;
+use stratum_layers::sessions::{SessionId, Sessions, WriteId};
+use stratum_layers::snapshot::Snapshot;
+use stratum_layers::trim::{self, Trim};
+use stratum_stack::FailureKind::{DiskFull, Overloaded};
+use stratum_stack::Priority::{Cleanup, Coordination, Data};
+use stratum_stack::testing::TestShard;
+use stratum_stack::{Abort, Database, Failure, Parts, Position, Priority, Stack, Txn};
+
+const SECOND: Duration = Duration::from_secs(1);
+const DISK_BYTES: u64 = 2 << 20;
+const BLOB_BYTES: usize = 4 << 10;
+
+struct Blobs;
+
+/// With no bytes, it deletes.
+#[derive(Serialize, Deserialize)]
+struct Put(Priority, u64, Vec<u8>);
+
+impl Database for Blobs {
+    const NAME: &'static str = "blobs";
+    type Command = Put;
+    type Reply = Position;
+    type Rejection = ();
+    type Event = ();
+
+    fn priority_of(Put(priority, ..): &Put) -> Priority {
+        *priority
+    }
+
+    fn apply(&self, txn: &mut Txn, put: Put, _: &mut Vec<()>) -> Result<Position, Abort<()>> {
+        match put {
+            Put(_, key, bytes) if bytes.is_empty() => txn.delete(&key.to_be_bytes()),
+            Put(_, key, bytes) => txn.put(&key.to_be_bytes(), bytes),
+        }
+        Ok(txn.position())
+    }
+}
+
+fn stack(parts: Parts) -> Stack {
+    Stack::over(parts)
+        .layer(Snapshot::with(Default::default()))
+        .layer(Trim::with(trim::Settings { flush_every: SECOND / 10, ..Default::default() }))
+        .layer(Batching::new)
+        .layer(Sessions::new)
+        .layer(Quota::new)
+        .serve(Blobs)
+}
+
+/// Five replicas, of which `small` have small disks.
+fn with_small_disks(small: &[u32], test: impl AsyncFnOnce(&Sim, TestShard)) {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let mut shard = TestShard::start(&sim, 5, stack).await;
+        small.iter().for_each(|&node| shard.machine(node).set_disk_size(DISK_BYTES));
+        shard.measure_disks();
+        sim.sleep(SECOND).await;
+        test(&sim, shard).await;
+    });
+}
+
+fn blob(priority: Priority, key: u64) -> Put {
+    Put(priority, key, vec![7; BLOB_BYTES])
+}
+
+async fn send(shard: &TestShard, node: u32, put: Put) -> Result<Position, Failure> {
+    shard.database::<Blobs>(node).propose(&put).await.map(Result::unwrap)
+}
+
+/// Writes from `key` on through n1, until the disks are full. Returns the first key that was not.
+async fn fill(sim: &Sim, shard: &TestShard, priority: Priority, mut key: u64) -> u64 {
+    loop {
+        match send(shard, 1, blob(priority, key)).await {
+            Ok(_) => key += 1,
+            Err(failure) if failure.kind == DiskFull => return key,
+            Err(failure) => assert_eq!(failure.kind, Overloaded),
+        }
+        assert!(key * (BLOB_BYTES as u64) < DISK_BYTES, "nothing is refused");
+        // So that the stores are flushed as they grow.
+        sim.sleep(SECOND / 10).await;
+    }
+}
+
+#[test]
+fn data_is_refused_first_and_then_coordination_while_deletes_go_on_and_make_room() {
+    with_small_disks(&[1, 2, 3, 4, 5], async |sim, shard| {
+        let data = fill(sim, &shard, Data, 0).await;
+        sim.sleep(3 * SECOND).await;
+        for node in 1..=5 {
+            let refusal = send(&shard, node, blob(Data, data)).await.unwrap_err();
+            assert!(refusal.message.contains("out of disk space on n1, n2"), "{refusal}");
+        }
+        let all = fill(sim, &shard, Coordination, data).await;
+        // Two fifths of a disk, since a store needs as much again to compact, and a twentieth more.
+        assert!((190..210).contains(&data) && (20..30).contains(&(all - data)), "{data}, {all}");
+
+        for key in 0..all {
+            send(&shard, 2, Put(Cleanup, key, Vec::new())).await.unwrap();
+        }
+        sim.sleep(SECOND).await;
+        for node in 1..=5 {
+            send(&shard, node, blob(Data, 0)).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_retry_gets_its_first_answer_from_full_disks_and_a_refusal_is_not_kept() {
+    with_small_disks(&[1, 2, 3, 4, 5], async |sim, shard| {
+        let session = SessionId::issue(&sim.host(), b"secret");
+        let try_at = async |node, request| {
+            let (blobs, id) =
+                (shard.database::<Blobs>(node), WriteId { session, request, settled_below: 0 });
+            blobs.propose(&blob(Data, request)).with(id).await
+        };
+        let first = try_at(1, 0).await.unwrap();
+        fill(sim, &shard, Data, 2).await;
+        sim.sleep(3 * SECOND).await;
+        assert_eq!(try_at(2, 0).await, Ok(first));
+        let refusal = try_at(2, 1).await.unwrap_err();
+        assert!(refusal.kind == DiskFull && refusal.message.contains("disk"), "{refusal}");
+
+        (1..=5).for_each(|node| shard.machine(node).set_disk_size(2 * DISK_BYTES));
+        sim.sleep(SECOND).await;
+        assert!(try_at(2, 1).await.is_ok());
+        assert_eq!(shard.contents(3).await, shard.contents(1).await);
+    });
+}
+
+#[test]
+fn a_flood_through_every_node_stops_short_of_the_reserve_however_late_the_answers() {
+    with_small_disks(&[1, 2, 3, 4, 5], async |sim, shard| {
+        let mut taken = 0;
+        for burst in 0..40 {
+            let keys = burst * 500..(burst + 1) * 500;
+            let sent = join_all(keys.map(|key| send(&shard, key as u32 % 5 + 1, blob(Data, key))));
+            taken += sent.await.iter().flatten().count();
+            sim.sleep(SECOND / 5).await;
+        }
+        assert!((180..215).contains(&taken), "{taken}");
+        send(&shard, 1, blob(Coordination, 0)).await.unwrap();
+    });
+}
+
+#[test]
+fn a_minority_of_full_disks_stops_nothing_until_the_shard_needs_one() {
+    with_small_disks(&[1, 2], async |sim, shard| {
+        for key in 0..300 {
+            send(&shard, key as u32 % 5 + 1, blob(Data, key)).await.unwrap();
+            sim.sleep(SECOND / 100).await;
+        }
+        shard.machine(5).kill();
+        sim.sleep(3 * SECOND).await;
+        // n3 has been idle, and learns how things stand by this write.
+        let _ = send(&shard, 3, blob(Data, 0)).await;
+        sim.sleep(SECOND).await;
+        assert_eq!(send(&shard, 3, blob(Data, 0)).await.unwrap_err().kind, DiskFull);
+    });
+}
+
+#[test]
+fn a_snapshot_is_fetched_only_once_it_fits_and_the_old_store_goes_if_only_one_does() {
+    with_small_disks(&[5], async |sim, mut shard| {
+        let write = async |shard: &TestShard, keys: std::ops::Range<u64>| {
+            for key in keys {
+                send(shard, 1, blob(Data, key)).await.unwrap();
+            }
+            sim.sleep(15 * SECOND).await;
+        };
+        write(&shard, 0..150).await;
+        shard.machine(5).kill();
+        write(&shard, 150..400).await;
+        shard.restart(5).await;
+        write(&shard, 0..1).await;
+        assert_eq!(sim.marked("snapshot.chunk_received"), 0);
+        assert_eq!(sim.marked("snapshot.old_store_discarded"), 0);
+        assert_eq!(shard.log.trimmed(), shard.log.tail(), "the log is kept for one with no room");
+
+        for key in 200..400 {
+            send(&shard, 1, Put(Cleanup, key, Vec::new())).await.unwrap();
+        }
+        assert_eq!(shard.contents(5).await, shard.contents(1).await);
+        assert_eq!(sim.marked("snapshot.old_store_discarded"), 1);
+    });
+}

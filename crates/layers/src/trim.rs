@@ -139,7 +139,8 @@ impl Trim {
                 .await;
             let played = self.context.bytes_played();
             let is_busy = played - std::mem::replace(&mut played_at_look, played) >= BUSY_BYTES;
-            if is_busy && played - played_at_flush < FLUSH_BYTES_WANTED && delays < DELAYS_MAX {
+            let may_wait = is_busy && !self.context.quota().is_any_short();
+            if may_wait && played - played_at_flush < FLUSH_BYTES_WANTED && delays < DELAYS_MAX {
                 delays += 1;
                 continue;
             }

@@ -136,17 +136,21 @@ fn a_retry_gets_its_first_answer_from_full_disks_and_a_refusal_is_not_kept() {
 }
 
 #[test]
-fn a_flood_through_every_node_stops_short_of_the_reserve_however_late_the_answers() {
+fn a_flood_through_every_node_stops_at_its_limit() {
+    flood(Data, 204);
+    flood(Coordination, 230);
+}
+
+fn flood(priority: Priority, fits: usize) {
     with_small_disks(&[1, 2, 3, 4, 5], async |sim, shard| {
         let mut taken = 0;
-        for burst in 0..40 {
-            let keys = burst * 500..(burst + 1) * 500;
-            let sent = join_all(keys.map(|key| send(&shard, key as u32 % 5 + 1, blob(Data, key))));
-            taken += sent.await.iter().flatten().count();
-            sim.sleep(SECOND / 5).await;
+        for burst in 0..200 {
+            let put = |key: u64| send(&shard, key as u32 % 5 + 1, blob(priority, key));
+            taken +=
+                join_all((burst * 500..(burst + 1) * 500).map(put)).await.iter().flatten().count();
+            sim.sleep(SECOND / 100).await;
         }
-        assert!((180..215).contains(&taken), "{taken}");
-        send(&shard, 1, blob(Coordination, 0)).await.unwrap();
+        assert!((fits * 9 / 10..fits * 21 / 20).contains(&taken), "{taken} of {fits}");
     });
 }
 

@@ -19,8 +19,8 @@ const FRESH_FOR_MIN: Duration = Duration::from_millis(10);
 const FRESH_FOR_MAX: Duration = Duration::from_secs(1);
 /// How often the disk is measured when nobody asks, since other programs may fill it.
 const IDLE_PAUSE: Duration = Duration::from_secs(2);
-/// As a flush or a compaction ends, its files count twice for a moment. So a priority is only slowed
-/// to a trickle until its room has been gone for this long.
+/// As a flush or a compaction ends, its files count twice for a moment. So coordination is only
+/// slowed to a trickle until its room has been gone for this long.
 const SETTLE_TIME: Duration = Duration::from_millis(500);
 /// A disk that hangs is described by its last measurement.
 pub(super) const MEASURE_WAIT: Duration = Duration::from_millis(100);
@@ -68,11 +68,11 @@ impl Headroom {
         bytes.saturating_add(bytes.min(COMPACTION_BYTES_MAX))
     }
 
-    /// If some priority has no room left that had some at `last`: this, with a little for it.
-    fn held_above_a_floor_of(self, last: Self) -> Option<Self> {
-        let priority = Priority::ALL.into_iter().find(|&it| last.room_for(it) > 0)?;
-        let (room, little) = (self.room_for(priority), self.reserve_bytes / 1024 + 1);
-        (room <= 0).then(|| Self { spare_bytes: self.spare_bytes - room + little, ..self })
+    /// If coordination has no room left, and had some at `last`: this, with a little for it.
+    fn with_trickle_after(self, last: Self) -> Option<Self> {
+        let [room, had] = [self, last].map(|it| it.room_for(Priority::Coordination));
+        let spare_bytes = self.spare_bytes - room + self.reserve_bytes / 1024 + 1;
+        (room <= 0 && had > 0).then_some(Self { spare_bytes, ..self })
     }
 
     /// How long it takes at least until some priority has used up its room.
@@ -138,7 +138,7 @@ impl DiskBudget {
             let (budget, began) = (self.clone(), self.0.host.now());
             if let Some(mut new) = self.0.host.unblock(move || budget.measure(began)).await {
                 let last = self.0.measured.borrow().map(|it| it.headroom);
-                let held = last.and_then(|last| new.headroom.held_above_a_floor_of(last));
+                let held = last.and_then(|last| new.headroom.with_trickle_after(last));
                 doubted_since = held.map(|_| doubted_since.unwrap_or(began));
                 doubted_since.take_if(|since| began - *since >= SETTLE_TIME);
                 new.headroom = doubted_since.and(held).unwrap_or(new.headroom);

@@ -1,5 +1,6 @@
 //! The handle that protocol code is given.
 
+use std::any::Any;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,9 +21,15 @@ pub trait Machine: Send + Sync + 'static {
     fn spawn(&self, task: BoxFuture<'static, ()>) -> Task;
     /// Runs `work` where blocking holds up no task.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
+    /// Runs `work` where it holds up no task and no other work, even if it never returns.
+    fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>);
     fn network(&self) -> &dyn Network;
     fn disk(&self) -> Arc<dyn Disk>;
     fn note_crowd(&self) {}
+    /// Whether [`Host::contain_panic`] may stop this panic.
+    fn may_contain(&self, _panic: &(dyn Any + Send)) -> bool {
+        true
+    }
     /// Says that a rare path ran, so that a test can insist that it did.
     fn mark(&self, _path: &'static str) {}
 }
@@ -30,7 +37,7 @@ pub trait Machine: Send + Sync + 'static {
 /// One node's view of the world. Clones share it.
 #[derive(Clone)]
 pub struct Host {
-    machine: Arc<dyn Machine>,
+    pub(crate) machine: Arc<dyn Machine>,
     metrics: Metrics,
 }
 
@@ -101,15 +108,21 @@ impl Host {
         T: Send + 'static,
         W: FnOnce() -> T + Send + 'static,
     {
-        let (done, result) = oneshot::channel();
-        self.machine.spawn_blocking(Box::new(move || drop(done.send(work()))));
-        async move {
-            match result.await {
-                Ok(value) => value,
-                // The work was dropped, which happens only as the node ends.
-                Err(_) => std::future::pending().await,
-            }
-        }
+        let (work, result) = with_result(work);
+        self.machine.spawn_blocking(work);
+        result
+    }
+
+    /// Like [`unblock`](Self::unblock), for work that computes and may never return. It never
+    /// waits for a thread, so the caller must bound how many it starts.
+    pub fn isolate<T, W>(&self, work: W) -> impl Future<Output = T> + Send + use<T, W>
+    where
+        T: Send + 'static,
+        W: FnOnce() -> T + Send + 'static,
+    {
+        let (work, result) = with_result(work);
+        self.machine.spawn_isolated(work);
+        result
     }
 
     pub fn network(&self) -> &dyn Network {
@@ -137,4 +150,18 @@ impl Host {
     pub fn mark(&self, path: &'static str) {
         self.machine.mark(path);
     }
+}
+
+fn with_result<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> (Box<dyn FnOnce() + Send>, impl Future<Output = T> + Send) {
+    let (done, result) = oneshot::channel();
+    let result = async move {
+        match result.await {
+            Ok(value) => value,
+            // The work was dropped, which happens only as the node ends.
+            Err(_) => std::future::pending().await,
+        }
+    };
+    (Box::new(move || drop(done.send(work()))), result)
 }

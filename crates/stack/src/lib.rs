@@ -18,7 +18,9 @@ mod layer;
 mod log;
 mod ownership;
 mod proposal;
+mod query;
 mod replica;
+mod skip;
 mod space;
 mod stack;
 mod state;
@@ -34,13 +36,14 @@ pub use handle::{Handle, Proposing};
 pub use layer::Layer;
 pub use log::{Log, Members, Trimmed, Urgency};
 pub use ownership::{Ownership, Place, Slice};
-pub use proposal::{Proposal, ReplyTo};
-pub use replica::{Condition, Load, Rebuild, Replica, Sweep};
+pub use proposal::{Client, Proposal, ReplyTo};
+pub use replica::{Condition, Load, Rebuild, Replica, StuckEntry, Sweep};
+pub use skip::Skip;
 pub use space::{
     Claim, DiskBudget, DiskQuota, Headroom, Priority, QuotaGroups, Shortfall, mebibytes,
 };
 pub use stack::{Parts, Stack};
-pub use state::{Era, Mark, Read, Tally, Txn, View};
+pub use state::{Era, Mark, Read, Tally, Txn, View, Work};
 pub use stratum_host::WallTime;
 pub use stratum_store::{Direction, Lookup};
 pub use stratum_types::Position;

@@ -66,6 +66,11 @@ impl Buffered {
         now.buffers().map(|shared| shared.buffer.read().bytes() as u64).sum()
     }
 
+    fn is_congested(&self) -> bool {
+        let state = self.0.state.lock();
+        state.now.draining.is_some() && self.is_full(&state)
+    }
+
     /// Writes the draining buffer, if there is one, to the store below. *Slow.*
     fn drain(&self) -> Result<(), StoreError> {
         let _alone = self.0.writing_below.lock();
@@ -166,11 +171,6 @@ impl Store for Buffered {
         }
         self.0.deletions.fetch_add(deletions, Relaxed);
         Ok(())
-    }
-
-    fn is_congested(&self) -> bool {
-        let state = self.0.state.lock();
-        state.now.draining.is_some() && self.is_full(&state)
     }
 
     fn flush(&self) -> Result<(), StoreError> {

@@ -29,11 +29,6 @@ impl Database for Namespace {
     type Rejection = Rejection;
     type Event = Event;
 
-    /// A session may own any number of ephemeral nodes.
-    fn is_heavy(command: &Command) -> bool {
-        matches!(command, Command::Close(_))
-    }
-
     /// A client needs a session in order to read or delete.
     fn priority_of(command: &Command) -> Priority {
         let adds = |step: &Step| !matches!(step, Step::Delete { .. } | Step::Check { .. });
@@ -100,6 +95,7 @@ impl Edit<'_> {
             }
             Command::Expire(session) => self.end_session(session),
             Command::Reap(path) => self.reap(&path),
+            Command::Clear { session, from } => self.clear(session, &from),
         }
     }
 

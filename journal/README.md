@@ -34,6 +34,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 
 **Running a cluster**
 - [A controller with nothing to remember](controller.md)
+- [A budget for disks](disk-budget.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [TLS and rights](tls-and-rights.md)
 - [Backup as rows and log](backup.md)

@@ -44,6 +44,7 @@ impl Database for Poison {
 }
 
 /// Panics at a command that has a `Trip` attached.
+#[derive(Clone)]
 struct Trip;
 
 impl Layer for Trip {

@@ -29,7 +29,8 @@ fn run_where_it_may_mount(scenario: &str, mount: &str) {
         Command::new(elevate).args([option, "sh", "-c", &trial]).current_dir(&folder).output();
     if !tried.is_ok_and(|it| it.status.success()) {
         // Unlike `eprintln`, this is shown though the test passes.
-        return writeln!(std::io::stderr(), "SKIPPED {scenario}: `{mount}` fails here").unwrap();
+        let _ = writeln!(std::io::stderr(), "SKIPPED {scenario}: `{mount}` fails here");
+        return;
     }
     let mut command = Command::new(if is_root { elevate } else { "env" });
     command.args(is_root.then_some(option)).arg(PROGRAM);

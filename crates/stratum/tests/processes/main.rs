@@ -4,6 +4,7 @@
 mod backup;
 mod bench;
 mod chaos;
+mod disk_room;
 mod documents;
 mod fencing;
 mod fuzz;

@@ -44,6 +44,9 @@ one bad disk stop a shard.
 - **etcd's own recipe, delete and then compact, freed nothing**, since we keep the compacted revision's previous values for
   watchers, and no later revision could be made. On a full disk they go.
 - **An index is built by timers**, which no proposer can refuse. Entries now say when the disks are full, and the build waits.
+- **A minority disk that filled to its last byte never came back**, even after the drop: opening a store or the log takes a few
+  kilobytes, and only an open one can delete. Log files and flushes now leave the last 32 MB alone. A ballast file would
+  serve only once, since a flood takes its room before it can be made again.
 - A new node granted itself unlimited credit until its first survey.
 
 ## Power

@@ -61,6 +61,19 @@ pub struct DiskSpace {
     pub free_bytes: u64,
 }
 
+impl DiskSpace {
+    /// What log files and flushes may still take. They leave the last of a disk alone, since a node
+    /// must write a little in order to open its files again, and to delete those that it can spare.
+    pub fn room_to_grow(self) -> u64 {
+        self.free_bytes.saturating_sub((self.size_bytes / 8).min(32 << 20))
+    }
+
+    /// For one who has no room to grow.
+    pub fn exhausted() -> io::Error {
+        rustix::io::Errno::NOSPC.into()
+    }
+}
+
 pub trait File: Send + Sync {
     fn size(&self) -> io::Result<u64>;
 

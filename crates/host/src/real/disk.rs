@@ -76,14 +76,21 @@ impl Disk for Folder {
     }
 
     fn space(&self) -> io::Result<DiskSpace> {
-        let disk = rustix::fs::statvfs(&self.root)?;
+        DiskSpace::at(&self.root)
+    }
+}
+
+impl DiskSpace {
+    /// Of the file system that `path` is on.
+    pub fn at(path: &Path) -> io::Result<Self> {
+        let disk = rustix::fs::statvfs(path)?;
         // Some file systems have no size, and say so with zeros.
         if disk.f_blocks == 0 {
             return Err(io::ErrorKind::Unsupported.into());
         }
         let [used, free_bytes] = [disk.f_blocks.saturating_sub(disk.f_bfree), disk.f_bavail]
             .map(|blocks| blocks.saturating_mul(disk.f_frsize));
-        Ok(DiskSpace { size_bytes: used.saturating_add(free_bytes), free_bytes })
+        Ok(Self { size_bytes: used.saturating_add(free_bytes), free_bytes })
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use rocksdb::properties::{BACKGROUND_ERRORS, num_files_at_level};
 use rocksdb::{DB, IngestExternalFileOptions, Options, SstFileWriter};
 use rustix::fs::{Advice, fadvise};
+use stratum_host::DiskSpace;
 
 use super::engine::{RocksEngine, UNMERGED_FILES};
 use crate::{Change, StoreError};
@@ -16,6 +17,8 @@ use crate::{Change, StoreError};
 const UNMERGED_FILES_MAX: u64 = 24;
 /// The most that the kernel reads ahead on one request, as it is usually set.
 const READ_AHEAD_BYTES: usize = 128 << 10;
+/// A smaller file, such as of deletions, is written for as long as the disk takes it.
+const ROOM_CHECK_BYTES: usize = 1 << 20;
 const COMPACTION_CHECK: Duration = Duration::from_millis(20);
 
 pub(super) fn write(
@@ -47,7 +50,15 @@ fn write_file<'a>(
 ) -> Result<(), StoreError> {
     let mut file = SstFileWriter::create(options);
     file.open(path)?;
+    let mut unchecked_bytes = 0;
     for (key, value) in changes {
+        unchecked_bytes += key.len() + value.map_or(0, |value| value.len());
+        if unchecked_bytes >= ROOM_CHECK_BYTES {
+            if DiskSpace::at(path).is_ok_and(|space| space.room_to_grow() < unchecked_bytes as u64) {
+                return Err(DiskSpace::exhausted().into());
+            }
+            unchecked_bytes = 0;
+        }
         match value {
             Some(value) => file.put(key, value)?,
             None => file.delete(key)?,

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use stratum_host::DiskSpace;
 
 use super::sorted_files_in;
 use crate::COMPACTION_BYTES_MAX;
@@ -40,9 +41,7 @@ impl Shredder {
     pub fn hold_files_in(&self, folder: &Path) {
         let files = Vec::from_iter(sorted_files_in(folder));
         let rewritten = files.iter().map(|(_, it)| it.len()).sum::<u64>().min(COMPACTION_BYTES_MAX);
-        let free =
-            rustix::fs::statvfs(folder).map_or(0, |it| it.f_bavail.saturating_mul(it.f_frsize));
-        if free < rewritten * COMPACTIONS_FREE_MIN {
+        if DiskSpace::at(folder).is_ok_and(|it| it.free_bytes < rewritten * COMPACTIONS_FREE_MIN) {
             return self.0.lock().iter_mut().for_each(|held| held.by_inode.clear());
         }
         for (path, metadata) in files.iter().filter(|(_, it)| it.len() > STEP_BYTES_MIN) {

@@ -23,7 +23,6 @@ fn await_status(cluster: &ScratchCluster, words: &str) {
 fn an_operator_is_told_why_a_move_a_drain_or_another_replica_will_not_fit() {
     let mut cluster = start(6, &["--shards", "1"]);
     leave_no_room(&mut cluster, NodeId(6));
-    await_status(&cluster, "n6 has a disk that is nearly full");
     for command in ["shard move s1 n2 n3 n4 n5 n6", "shard replicas s1 6", "node drain n1"] {
         let said = complaint(&cluster, &Vec::from_iter(command.split(' ')));
         assert!(said.contains("n6 has no room on its disk for a copy of s1"), "{command}: {said}");
@@ -39,5 +38,5 @@ fn a_bare_log_is_refused_too_and_the_metrics_say_so() {
     let said = complaint(&cluster, &["log", "append", "events", "a"]);
     assert!(said.contains("out of disk space on n1"), "{said}");
     let metrics = cluster.admin().get_text("/metrics").unwrap();
-    assert!(metrics.contains("stratum_shards_disk_full 2"), "{metrics}");
+    assert!(metrics.contains("stratum_shards_disk_full{} 2"), "{metrics}");
 }

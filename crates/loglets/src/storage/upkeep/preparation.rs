@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_host::{Disk, File, Instant};
+use stratum_host::{Disk, DiskSpace, File, Instant};
 
 use crate::storage::Settings;
 use crate::storage::format::{self, FileNumber, Listed, Salt};
@@ -54,8 +54,15 @@ impl Preparer {
         if spare.is_some() {
             host.mark("storage.file_recycled");
         }
-        let size = self.choose_size(bytes_per_second, settings);
-        let zeroed = bytes_per_second <= settings.zeroing_bytes_per_second_max;
+        let disk = host.disk();
+        let room = host.unblock(move || disk.space()).await.map_or(u64::MAX, DiskSpace::room_to_grow);
+        // The first file is made regardless, so that the storage can open and be told of a trim.
+        if room == 0 && spare.is_none() && self.size > 0 {
+            return Err(DiskSpace::exhausted());
+        }
+        let size = self.choose_size(bytes_per_second, room, settings);
+        // Only zeros keep the room from being taken by something else.
+        let zeroed = bytes_per_second <= settings.zeroing_bytes_per_second_max || room < 2 * size;
         let zeroed_bytes = if zeroed { size } else { 0 };
         let disk = host.disk();
         let (handle, had_bytes) =
@@ -71,9 +78,9 @@ impl Preparer {
         rate as u64
     }
 
-    fn choose_size(&mut self, bytes_per_second: u64, settings: &Settings) -> u64 {
+    fn choose_size(&mut self, bytes_per_second: u64, room: u64, settings: &Settings) -> u64 {
         let suited = bytes_per_second.saturating_mul(FILE_LIFE.as_secs());
-        let allowed = (self.size * GROWTH_MAX).min(settings.file_bytes_max);
+        let allowed = (self.size * GROWTH_MAX).min(settings.file_bytes_max).min(room);
         self.size = suited.min(allowed).max(settings.file_bytes_min);
         self.size
     }

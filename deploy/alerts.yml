@@ -3,12 +3,12 @@ groups:
   - name: stratum
     rules:
       - alert: StratumShardDown
-        expr: count by (cluster) (stratum_shards_down > 0)
+        expr: max by (cluster) (stratum_cluster_shards) - sum by (cluster) (max by (cluster, shard) (stratum_shard_serving)) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $value }} nodes have a shard that they cannot use"
-          description: "`stratum status` says whether it is down for all, and what is awaited. See docs/runbook.md#a-lost-majority."
+          summary: "{{ $value }} shards are served by no node"
+          description: "`stratum status` says why. See docs/runbook.md#a-shard-that-has-stalled."
       - alert: StratumEntryStuck
         expr: max by (cluster, shard, layer) (stratum_stuck_entry) >= 0
         labels: {severity: critical}
@@ -35,6 +35,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write its log"
           description: "See docs/runbook.md#a-full-disk."
+      - alert: StratumEntriesLost
+        expr: stratum_shards_with_lost_entries > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} holds acknowledged writes that the cluster has lost"
+          description: "See docs/runbook.md#lost-entries."
       - alert: StratumNodesDown
         expr: count by (cluster) (up{job="stratum"} == 0)
         for: 3m

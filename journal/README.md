@@ -10,13 +10,17 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Log storage](log-storage.md)
 - [The MetaStore](meta-store.md), and [its restart rule](meta-store-restart-rule.md)
 - [The peer network](peer-network.md)
+- [Whose disk is this, and has anything been lost?](identity-of-disks-and-nodes.md)
 
 **The stack**
 - [The `Layer` and `Database` contracts](layer-contract.md)
 - [The order of the layers](order-of-the-layers.md)
 - [Mixing leases with follower reads](leases-and-follower-reads.md)
 - [Sessions](sessions.md), [time](replicated-time.md), [liveness](liveness.md) and [checksums](checksums.md)
+- [Sessions under a flood, and after a wrong clock](sessions-under-floods-and-wrong-clocks.md)
+- [Isolating apply, and skipping an entry](isolating-apply.md)
 - [Splitting a shard by forking its store](splitting-by-forking.md)
+- [Many snapshots at once](many-snapshots-at-once.md)
 
 **The databases**
 - [The table's keys and rows](table-keys-and-rows.md), and [its door](table-door.md)
@@ -35,9 +39,12 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 **Running a cluster**
 - [A controller with nothing to remember](controller.md)
 - [A budget for disks](disk-budget.md)
+- [Stalled splits, and slow balancing](stalled-splits-and-slow-balancing.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [TLS and rights](tls-and-rights.md)
-- [Backup as rows and log](backup.md)
+- [Backup as rows and log](backup.md), and [restoring tables from their shards](restoring-tables-from-their-shards.md)
+- [When an import may resume](resuming-an-import.md)
+- [Serving, by evidence of progress](serving-by-evidence.md)
 - [Stopping politely, and formats that can change](stopping-politely.md)
 - [The console, and status in words](console.md)
 - [Going on after too many disks are lost](going-on-after-lost-disks.md)
@@ -51,12 +58,14 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Three replicas against five](three-replicas-against-five.md)
 - [Reading cold rows away from the door](cold-reads.md)
 - [Overload](overload.md)
+- [Admission: one memory budget for every frontend](admission.md)
 - [Catching up on separate machines](catching-up-on-separate-machines.md)
 - [Relaying a flood](relaying-a-flood.md)
 
 **Testing**
 - [Protocol models](protocol-models.md)
 - [A simulator of our own](simulator.md), simulating [the log](simulating-the-log.md) and [the whole stack](whole-stack-simulation.md)
+- [Replaying exactly](replaying-exactly.md)
 - [Showing that the checks can fail](planted-traps.md)
 - [Tools for the tests on a fresh machine](a-fresh-machine.md)
 - [Chaos on real processes](chaos-on-real-processes.md)

@@ -28,7 +28,7 @@ pub mod testing;
 
 pub use context::{Context, TrimPin};
 pub use database::{Abort, Answer, Database};
-pub use directory::{Dataset, DatasetId, Directory, Doors, HashRange};
+pub use directory::{Dataset, DatasetId, DatasetState, Directory, Doors, HashRange};
 pub use entry::{Addressed, Entry, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};
 pub use feed::{Feed, Played};
@@ -36,7 +36,7 @@ pub use handle::{Handle, Proposing};
 pub use layer::Layer;
 pub use log::{Log, Members, Trimmed, Urgency};
 pub use ownership::{Ownership, Place, Slice};
-pub use proposal::{Client, Proposal, ReplyTo};
+pub use proposal::{Proposal, ReplyTo};
 pub use replica::{Condition, Load, Rebuild, Replica, StuckEntry, Sweep};
 pub use skip::Skip;
 pub use space::{
@@ -46,4 +46,4 @@ pub use stack::{Parts, Stack};
 pub use state::{Era, Mark, Read, Tally, Txn, View, Work};
 pub use stratum_host::WallTime;
 pub use stratum_store::{Direction, Lookup};
-pub use stratum_types::Position;
+pub use stratum_types::{ClientId, Position};

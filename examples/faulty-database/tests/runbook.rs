@@ -63,7 +63,11 @@ fn until_stuck(cluster: &ScratchCluster, nodes: &[NodeId]) -> StuckEntry {
 fn a_panic_halts_one_shard_until_it_is_skipped_everywhere_and_in_the_backup() {
     let mut cluster = start(&["--shards", "2"]);
     let backup = cluster.folder().join("backup").display().to_string();
-    for words in ["table create t --shards 2", &format!("backup start {backup}"), "backup wait"] {
+    for words in [
+        "table create t --shards 2",
+        &format!("backup start {backup} --ship-every 200ms"),
+        "backup wait",
+    ] {
         run(&cluster, words).unwrap();
     }
     assert!(refusal(send(&cluster, NodeId(1), "panic")).contains("OutcomeUnknown"));
@@ -144,4 +148,14 @@ fn an_entry_that_one_replica_has_acknowledged_is_not_skipped() {
         eventually(|| cluster.admin_at(node).get_text("/healthz")).unwrap();
     }
     assert_count(&cluster, 2);
+}
+
+#[test]
+fn a_replica_that_was_only_slow_goes_on_by_itself() {
+    let cluster = start(&[]);
+    let _may_be_unknown = send(&cluster, NodeId(1), "sleep");
+    assert_count(&cluster, 2);
+    assert!(fs::read_to_string(cluster.log_path(NodeId(1))).unwrap().contains("hangs in"));
+    assert_eq!(eventually(|| send(&cluster, NodeId(2), "add")).unwrap(), 3);
+    assert!(comes_true(|| cluster.status().is_ok_and(|it| it.shards[0].status.stuck.is_empty())));
 }

@@ -54,7 +54,8 @@ fn write_file<'a>(
     for (key, value) in changes {
         unchecked_bytes += key.len() + value.map_or(0, |value| value.len());
         if unchecked_bytes >= ROOM_CHECK_BYTES {
-            if DiskSpace::at(path).is_ok_and(|space| space.room_to_grow() < unchecked_bytes as u64) {
+            if DiskSpace::at(path).is_ok_and(|space| space.room_to_grow() < unchecked_bytes as u64)
+            {
                 return Err(DiskSpace::exhausted().into());
             }
             unchecked_bytes = 0;

@@ -6,15 +6,13 @@ use bytes::Bytes;
 use stratum_layers::time::Timer;
 use stratum_stack::Addressed;
 
-use super::{Command, Edit, Kv};
+use super::{Command, Edit, Kv, STEP_PAUSE};
 use crate::Refusal::{Compacted, FutureRevision};
-use crate::history::{Change, Revision, Stamp, Totals, weight};
+use crate::history::{Change, Deletion, Revision, Stamp, Totals, weight};
 use crate::refusal::Checked;
 
 /// About a thousand changes.
 const STEP_WEIGHT: usize = 192 << 10;
-/// Puts each step in an entry of its own, so that other commands come between.
-const STEP_PAUSE: Duration = Duration::from_millis(1);
 /// Lets events that are on their way to watchers still find their previous values.
 const GRACE: Duration = Duration::from_secs(1);
 
@@ -57,6 +55,8 @@ impl Edit<'_> {
     /// Some of the changes from `first` to before the revision `end`, and where the rest begin.
     fn next_step(&self, first: Stamp, end: Revision) -> Checked<(Vec<Change>, Stamp)> {
         let (mut step, mut spent) = (Vec::new(), 0);
+        let unrecorded = Deletion::load(self.txn)?.map_or(Revision::MAX, |it| it.next.revision);
+        let end = end.min(unrecorded);
         for change in Change::since(self.txn, first) {
             let change = change?;
             if change.stamp.revision >= end {

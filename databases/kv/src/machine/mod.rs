@@ -5,12 +5,14 @@
 
 mod command;
 mod compaction;
+mod large_deletion;
 mod leases;
 mod plan;
 mod range;
 mod writes;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use stratum_stack::{Database, Priority, Txn};
@@ -22,6 +24,9 @@ use crate::history::{Change, Lease, Revision, Stamp, Totals, Version};
 use crate::pb::request_op::Request;
 use crate::refusal::Checked;
 use crate::{Refusal, pb};
+
+/// Puts each step of a long piece of work in an entry of its own, so that other commands come between.
+const STEP_PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Kv;
@@ -59,6 +64,7 @@ impl Database for Kv {
             Command::Compact(revision) => edit.compact(revision)?,
             Command::Sweep => edit.sweep()?,
             Command::Detach { id, from } => edit.detach(id, from)?,
+            Command::Record => edit.record_deletions()?,
         }
         if edit.totals != before {
             edit.totals.save(edit.txn);

@@ -66,3 +66,14 @@ impl Reader<'_> {
         parts.iter().map(answer).collect()
     }
 }
+
+/// About what an answer takes in memory, if that can be much.
+pub(super) fn weight(found: &Found) -> usize {
+    match found {
+        Found::Data(_, stat) => stat.data_length as usize,
+        Found::Children(names, _) => names.iter().map(|name| size_of_val(name) + name.len()).sum(),
+        Found::Paths(paths) => paths.iter().map(|path| size_of_val(path) + path.len()).sum(),
+        Found::Multi(parts) => parts.iter().flatten().map(weight).sum(),
+        _ => 0,
+    }
+}

@@ -161,7 +161,7 @@ fn reads_that_wait_together_share_a_barrier() {
 fn full_disks_refuse_a_write_in_its_turn_while_sessions_reads_and_deletes_go_on() {
     let sim = Sim::new(0);
     sim.run(async {
-        let mut cluster = Cluster::start(&sim, Default::default()).await;
+        let mut cluster = Cluster::start(&sim, Default::default(), Default::default()).await;
         cluster.client(1).await.ok(create("/n", PERSISTENT)).await;
         (1..=NODES).for_each(|node| cluster.shard.machine(node).set_disk_size(0));
         cluster.shard.measure_disks();

@@ -27,6 +27,10 @@ impl Batch {
         self.0.len()
     }
 
+    pub fn append_to(self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.0);
+    }
+
     fn take_item(&mut self) -> Result<Option<Bytes>, DecodeError> {
         while !self.0.is_empty() {
             let (number, kind) = encoding::decode_key(&mut self.0)?;

@@ -10,10 +10,11 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use stratum_access::Permit;
+use stratum_access::{Charge, Permit};
 use stratum_stack::{Dataset, Handle, View};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::mutation::Change;
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{Code, Failure};
 use stratum_types::LogId;
@@ -25,13 +26,15 @@ use super::reads::{Query, Read};
 use super::ready::Ready;
 use super::warming::Warmed;
 use super::writes::{Misrouted, Prepared, Writes};
-use super::{Door, checks, no_such_table, patiently, rights, translate};
-use crate::Table;
+use super::{Door, checks, no_such_table, over_budget, patiently, rights, translate};
+use crate::{Page, Table};
 
 /// Their replies come whether or not the client is reading, and have to be kept.
 const FORWARDED_READS_MAX: usize = 512;
 /// A replica that is further behind its log is passed by, since every call would wait that long.
 const LAG_MAX: Duration = Duration::from_millis(500);
+const MUTATION_BYTES: usize = 512;
+const COLUMN_BYTES: usize = 128;
 
 pub(super) struct Exchange {
     door: Arc<Door>,
@@ -55,8 +58,9 @@ struct Call {
 enum Resumed {
     Barrier(Handle<Table>, Vec<Read>, Result<View, Failure>),
     Warmed(Warmed),
+    Scanned(Read, Result<Page, Failure>),
     Refresh(Vec<Call>, Result<(), Failure>),
-    Forward(Owed, Response, Option<OwnedSemaphorePermit>),
+    Forward(Owed, Response, Option<(OwnedSemaphorePermit, Charge)>),
     /// After a split, the replica that has taken a call's place over.
     HeirForRead(Read, Result<Handle<Table>, Failure>),
     HeirForWrite(Owed, Prepared, Result<Handle<Table>, Failure>),
@@ -72,14 +76,14 @@ enum Destination {
 impl Exchange {
     pub fn new(door: Arc<Door>, caller: Caller, permit: Permit) -> Self {
         Self {
+            outbox: Outbox::new(door.clone(), permit.account().hold(0)),
+            writes: Writes::of(permit.account().client()),
             caller,
             permit,
             arrived: Vec::new(),
             waits: FuturesUnordered::new(),
             forwarded_reads: Arc::new(Semaphore::new(FORWARDED_READS_MAX)),
             ready: Ready::default(),
-            writes: Writes::default(),
-            outbox: Outbox::new(door.clone()),
             door,
         }
     }
@@ -97,7 +101,8 @@ impl Exchange {
         }
         match checks::request(&request).and_then(|()| rights::call(&self.permit, &request)) {
             Ok(()) => {
-                let owed = self.outbox.owe(tag, bytes, request.is_write());
+                let owed =
+                    self.outbox.owe(tag, bytes + decoded_bytes(&request), request.is_write());
                 self.arrived.extend(owed.map(|owed| Call { owed, request }));
             }
             Err(failure) => self.outbox.turn_away(tag, failure),
@@ -131,7 +136,7 @@ impl Exchange {
         self.writes.collect(&self.door, &mut self.outbox, context);
         self.ready.answer(&mut self.outbox, self.door.host.now());
         self.outbox.account();
-        if self.reroute() | self.warm() {
+        if self.reroute() | self.warm() | self.scan_aside() {
             context.waker().wake_by_ref();
         }
         self.ready.is_empty() && !self.outbox.is_full()
@@ -147,6 +152,17 @@ impl Exchange {
             self.wait(async move { Resumed::Warmed(warming.await) });
         }
         is_any
+    }
+
+    /// Starts the scan that was too long for this thread, and says whether there was one.
+    fn scan_aside(&mut self) -> bool {
+        let Some((replica, view, read)) = self.ready.long_scan.take() else { return false };
+        let client = self.permit.account().client();
+        self.wait(async move {
+            let page = patiently(replica.host(), read.scan_aside(&replica, client, view)).await;
+            Resumed::Scanned(read, page)
+        });
+        true
     }
 
     /// Sends on the calls that a split has overtaken, and says whether there were any.
@@ -253,14 +269,26 @@ impl Exchange {
     }
 
     fn forward(&mut self, Call { owed, request }: Call, detour: &Detour) {
-        let room = (!request.is_write()).then(|| self.forwarded_reads.clone());
-        let sending = detour.send(request);
+        let (is_write, sending) = (request.is_write(), detour.send(request));
+        if is_write {
+            return self.wait(async move { Resumed::Forward(owed, sending.await, None) });
+        }
+        let (room, account) = (self.forwarded_reads.clone(), self.permit.account().clone());
         self.wait(async move {
-            let permit = match room {
-                Some(room) => room.acquire_owned().await.ok(),
-                None => None,
+            let turn = room.acquire_owned().await.expect("it is never closed");
+            // In a task, so that the reply is charged even if this stream is not being polled.
+            let receiving = tokio::spawn(async move {
+                let response = sending.await;
+                account.try_hold(response.encoded_len()).map(|charge| (response, charge))
+            });
+            let failure = match receiving.await {
+                Ok(Ok((reply, charge))) => {
+                    return Resumed::Forward(owed, reply, Some((turn, charge)));
+                }
+                Ok(Err(why)) => over_budget(why),
+                Err(_) => Code::Refused.because("the node is stopping; ask another"),
             };
-            Resumed::Forward(owed, sending.await, permit)
+            Resumed::Forward(owed, Response::Failure(failure), None)
         });
     }
 
@@ -279,6 +307,10 @@ impl Exchange {
             Resumed::Warmed(warmed) => {
                 self.ready.add_warmed(warmed, &mut self.outbox, self.door.host.now());
             }
+            Resumed::Scanned(read, page) => {
+                self.ready.awaits_long_scan = false;
+                read.finish_scan(page, &mut self.outbox);
+            }
             Resumed::Refresh(calls, Ok(())) => {
                 for Call { owed, request } in self.dispatch(calls) {
                     self.outbox.fail(owed, no_such_table(request.table()));
@@ -287,7 +319,7 @@ impl Exchange {
             Resumed::Refresh(calls, Err(failure)) => {
                 calls.into_iter().for_each(|call| self.outbox.fail(call.owed, failure.clone()));
             }
-            Resumed::Forward(owed, response, _permit) => self.outbox.reply(owed, &response),
+            Resumed::Forward(owed, response, _held) => self.outbox.reply(owed, &response),
             Resumed::HeirForRead(read, Ok(heir)) => self.read(heir, vec![read]),
             Resumed::HeirForWrite(owed, write, Ok(heir)) => {
                 self.writes.propose(&heir, owed, write, self.door.host.now());
@@ -296,6 +328,17 @@ impl Exchange {
             | Resumed::HeirForWrite(owed, _, Err(failure)) => self.outbox.fail(owed, failure),
         }
     }
+}
+
+/// About what a request takes in memory besides its bytes: most for many small columns.
+fn decoded_bytes(request: &Request) -> usize {
+    let Request::Write(write) = request else { return 0 };
+    let columns = write.mutations.iter().map(|mutation| match &mutation.change {
+        Some(Change::Put(put)) => put.columns.len(),
+        Some(Change::Update(update)) => update.columns.len() + update.remove.len() / 4,
+        _ => 0,
+    });
+    columns.map(|columns| MUTATION_BYTES + columns * COLUMN_BYTES).sum()
 }
 
 /// The leader is never passed by: if it is behind, the shard is overloaded, and no other will help.

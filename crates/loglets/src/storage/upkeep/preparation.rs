@@ -55,7 +55,8 @@ impl Preparer {
             host.mark("storage.file_recycled");
         }
         let disk = host.disk();
-        let room = host.unblock(move || disk.space()).await.map_or(u64::MAX, DiskSpace::room_to_grow);
+        let room =
+            host.unblock(move || disk.space()).await.map_or(u64::MAX, DiskSpace::room_to_grow);
         // The first file is made regardless, so that the storage can open and be told of a trim.
         if room == 0 && spare.is_none() && self.size > 0 {
             return Err(DiskSpace::exhausted());

@@ -23,7 +23,8 @@ pub(super) fn of(Overview { nodes, .. }: &Overview) -> Vec<Finding> {
         over after `replace_after`. For a machine that is gone, see docs/runbook.md.";
     let silent =
         Warning.about("nodes", &ids(is_silent), ["does not answer", "do not answer"], advice);
-    let silent = silent.map(|it| it.with(silent_domains(nodes)));
+    let refusals = those(is_silent).filter_map(|it| it.refusal.clone());
+    let silent = silent.map(|it| it.with(refusals.chain(silent_domains(nodes))));
 
     let has_failed: Test = |it| it.disk.failure.is_some();
     let why = those(has_failed)
@@ -51,9 +52,20 @@ pub(super) fn of(Overview { nodes, .. }: &Overview) -> Vec<Finding> {
         advice,
     );
 
+    let has_lost: Test = |it| !it.disk.lost_entries.is_empty();
+    let losses = those(has_lost)
+        .flat_map(|it| it.disk.lost_entries.iter().map(|loss| format!("{}: {loss}", it.member.id)));
+    let lost = Warning.about(
+        "nodes",
+        &ids(has_lost),
+        ["holds acknowledged writes that the cluster has LOST", "hold acknowledged writes that the cluster has LOST"],
+        "More disks went back than `rollbacks_tolerated`. Copy its data folder before you empty it.",
+    );
+
     let is_replaced: Test = |it| it.member.state == MemberState::Lost && is_idle(it);
     let is_draining: Test = |it| it.member.state == MemberState::Draining;
     let findings = [
+        lost.map(|it| it.with(losses)),
         silent,
         failed.map(|it| it.with(why)),
         filling.map(|it| it.with(fullest.iter().map(|&(used, it)| fullness(used, it)))),

@@ -1,0 +1,173 @@
+//! Replies, from a method to the socket. They are charged to the caller until they have been sent.
+
+use std::convert::Infallible;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use axum::body::{Body, Bytes, HttpBody};
+use axum::http::{HeaderMap, Response, header};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use http_body_util::StreamBody;
+use hyper::body::Frame;
+use parking_lot::Mutex;
+use prost::Message;
+use stratum_access::{Account, Charge};
+use stratum_host::Host;
+use tonic::Status;
+
+use crate::requests::PREFIX_BYTES;
+use crate::unread::ended_if_unread;
+use crate::{FIELD_BYTES, Requests};
+
+/// Messages that are ready together share a frame, up to this size.
+const FRAME_BYTES: usize = 32 << 10;
+
+type Messages<T> = BoxStream<'static, Result<T, Status>>;
+
+/// In a response's extensions: the body to send in place of the one that tonic makes.
+#[derive(Clone)]
+struct Streamed(Arc<Mutex<Option<Body>>>);
+
+/// Appends a message to a frame.
+pub type Encode<T> = fn(T, &mut Vec<u8>);
+
+pub fn encode_protobuf<T: Message>(message: T, frame: &mut Vec<u8>) {
+    frame.reserve(message.encoded_len());
+    message.encode_raw(frame);
+}
+
+/// The response of a streaming method. The stream is ended if its client takes no replies for long.
+pub fn send_replies<T: Send + 'static>(
+    host: &Host,
+    messages: Messages<T>,
+    encode: Encode<T>,
+) -> Response<Body> {
+    framed(ended_if_unread(host, messages).boxed(), encode)
+}
+
+pub fn send_reply(message: impl Message + 'static) -> Response<Body> {
+    framed(stream::iter([Ok(message)]).boxed(), encode_protobuf)
+}
+
+/// [`send_replies`], for a method of a generated server. The messages go past tonic, which would
+/// keep a buffer the size of the largest for as long as the stream lasts.
+pub fn stream_replies<T: Send + 'static>(
+    host: &Host,
+    messages: Messages<T>,
+    encode: Encode<T>,
+) -> tonic::Response<Messages<T>> {
+    let body = send_replies(host, messages, encode).into_body();
+    let mut response = tonic::Response::new(stream::empty().boxed());
+    response.extensions_mut().insert(Streamed(Arc::new(Mutex::new(Some(body)))));
+    response
+}
+
+pub(crate) fn with_streamed_replies(mut response: Response<tonic::body::Body>) -> Response<Body> {
+    let streamed = response.extensions_mut().remove().and_then(|Streamed(body)| body.lock().take());
+    response.map(|body| streamed.unwrap_or_else(|| Body::new(body)))
+}
+
+fn framed<T: 'static>(messages: Messages<T>, encode: Encode<T>) -> Response<Body> {
+    let mut framer = Framer { messages: Some(messages), encode, trailers: None };
+    let frames = stream::poll_fn(move |context| framer.poll_frame(context));
+    let mut response = Response::new(Body::new(StreamBody::new(frames.map(Ok::<_, Infallible>))));
+    response.headers_mut().insert(header::CONTENT_TYPE, tonic::metadata::GRPC_CONTENT_TYPE);
+    response
+}
+
+/// It keeps no message between polls, since only frames are charged for.
+struct Framer<T> {
+    /// There are none once the trailers are made.
+    messages: Option<Messages<T>>,
+    encode: Encode<T>,
+    trailers: Option<HeaderMap>,
+}
+
+impl<T> Framer<T> {
+    fn poll_frame(&mut self, context: &mut Context) -> Poll<Option<Frame<Bytes>>> {
+        let mut data = Vec::new();
+        while data.len() < FRAME_BYTES
+            && let Some(messages) = &mut self.messages
+        {
+            match messages.poll_next_unpin(context) {
+                Poll::Pending if data.is_empty() => return Poll::Pending,
+                Poll::Pending => break,
+                Poll::Ready(Some(Ok(message))) => {
+                    data.extend([0; PREFIX_BYTES]);
+                    let start = data.len();
+                    (self.encode)(message, &mut data);
+                    let length = (data.len() - start) as u32;
+                    data[start - size_of::<u32>()..start].copy_from_slice(&length.to_be_bytes());
+                }
+                Poll::Ready(end) => {
+                    let status = end.and_then(Result::err).unwrap_or_else(|| Status::ok(""));
+                    let _ = status.add_header(self.trailers.insert(HeaderMap::new()));
+                    self.messages = None;
+                }
+            }
+        }
+        Poll::Ready(match data.is_empty() {
+            true => self.trailers.take().map(Frame::trailers),
+            false => Some(Frame::data(data.into())),
+        })
+    }
+}
+
+struct Unsent<T> {
+    bytes: Bytes,
+    _charge: Charge,
+    _held: Arc<T>,
+}
+
+impl<T> AsRef<[u8]> for Unsent<T> {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// Charges for each part of a body until the connection lets go of it, and keeps `held` as long.
+/// It keeps the `requests` only until the last part is made: HTTP/2 lets go of a part under its own
+/// lock, which dropping a request's body would take again.
+pub(crate) fn charged_until_sent<T: Send + Sync + 'static>(
+    body: Body,
+    account: Account,
+    held: Arc<T>,
+    requests: Option<Requests>,
+) -> Body {
+    Body::new(Charged { body, account, held, _requests: requests })
+}
+
+/// Unlike a mapped body it tells its length, so that HTTP/1.1 need not send it in chunks.
+struct Charged<T> {
+    body: Body,
+    account: Account,
+    held: Arc<T>,
+    _requests: Option<Requests>,
+}
+
+impl<T: Send + Sync + 'static> HttpBody for Charged<T> {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        let polled = Pin::new(&mut self.body).poll_frame(context);
+        let charge = |bytes: Bytes| {
+            let charge = self.account.hold(bytes.len() + FIELD_BYTES);
+            Bytes::from_owner(Unsent { bytes, _charge: charge, _held: self.held.clone() })
+        };
+        polled.map_ok(|frame| frame.map_data(charge))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.body.is_end_stream()
+    }
+
+    fn size_hint(&self) -> hyper::body::SizeHint {
+        self.body.size_hint()
+    }
+}

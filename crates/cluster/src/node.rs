@@ -4,21 +4,22 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use parking_lot::{RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use stratum_access::Gate;
-use stratum_host::{Host, Task};
+use stratum_host::{DiskRetry, Host, Task, is_out_of_room};
 use stratum_log::Versioned;
 use stratum_loglets::Loglets;
 use stratum_loglets::storage::{self, Storage};
 use stratum_meta::{Meta, PrefixWatch};
 use stratum_net::{Affiliation, Identity, Peers};
 use stratum_stack::{DiskBudget, Parts, Stack};
-use stratum_types::{BootId, Incarnation, LogId, NodeId};
+use stratum_types::{BootId, DataOwner, Incarnation, LogId, NodeId};
 use tokio::sync::watch;
 
 use crate::fleet::relays_for;
 use crate::map::{CHAINS, Key, Map, NodeRecord, RECORDS};
 use crate::shard::Hosted;
+use crate::stalls::Stalls;
 use crate::{ControllerSettings, Stores};
 
 pub struct Settings {
@@ -53,6 +54,7 @@ struct Inner {
     peers: Peers,
     storage: Storage,
     disk_budget: DiskBudget,
+    stalls: Arc<Mutex<Stalls>>,
     meta: Arc<Meta>,
     gate: Gate,
     loglets: Arc<Loglets>,
@@ -68,12 +70,11 @@ struct Inner {
 }
 
 impl Node {
-    /// Recovers what is on the disk, and waits for no other node. The node runs for as long as the
-    /// task is kept.
+    /// Recovers what is on the disk, and waits for no other node, but for room if the disk is full.
+    /// The node runs for as long as the task is kept.
     pub async fn start(host: Host, settings: Settings) -> io::Result<(Self, Task)> {
         let owner = crate::stamps::check_all(&host, &settings).await?;
-        let storage =
-            Storage::open_as(host.clone(), owner.clone(), settings.storage.clone()).await?;
+        let storage = open_storage(&host, &owner, &settings).await?;
         let identity = Identity {
             cluster: settings.cluster.clone(),
             node: settings.id,
@@ -100,6 +101,7 @@ impl Node {
             refusal: watch::Sender::default(),
             gate: Gate::default(),
             storage,
+            stalls: Arc::default(),
             map: RwLock::default(),
             map_changes: watch::Sender::new(()),
             hosted: watch::Sender::default(),
@@ -118,6 +120,7 @@ impl Node {
             self.disk_budget().run(self.peers()),
             self.share_logical_time(),
             self.host_shards(),
+            self.watch_for_stalls(),
             self.discard_old_stores(),
             self.control_while_leading()
         );
@@ -195,6 +198,10 @@ impl Node {
         &self.0.disk_budget
     }
 
+    pub(crate) fn stalls(&self) -> &Arc<Mutex<Stalls>> {
+        &self.0.stalls
+    }
+
     pub(crate) fn loglets(&self) -> &Arc<Loglets> {
         &self.0.loglets
     }
@@ -218,5 +225,20 @@ impl Node {
 
     pub(crate) fn hosted(&self) -> &watch::Sender<BTreeMap<LogId, Hosted>> {
         &self.0.hosted
+    }
+}
+
+/// Recovery has to write before it may show anything, so on a full disk the node cannot start yet.
+async fn open_storage(host: &Host, owner: &DataOwner, settings: &Settings) -> io::Result<Storage> {
+    let mut retry = DiskRetry::default();
+    loop {
+        match Storage::open_as(host.clone(), owner.clone(), settings.storage.clone()).await {
+            Err(error) if is_out_of_room(&error) => {
+                tracing::error!("{error}; make room on the disk, and this node starts by itself");
+                host.mark("cluster.started_on_full_disk");
+                retry.until_writable(host).await;
+            }
+            opened => return opened,
+        }
     }
 }

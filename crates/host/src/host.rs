@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tokio::sync::oneshot;
 
+use crate::disk_health::DiskHealth;
 use crate::{Disk, Instant, Metrics, Network, Task, WallTime};
 
 /// With smaller batches, gathering saves too little for the time that it adds to each request.
@@ -40,6 +41,7 @@ pub trait Machine: Send + Sync + 'static {
 pub struct Host {
     pub(crate) machine: Arc<dyn Machine>,
     metrics: Metrics,
+    pub(crate) disk_health: Arc<DiskHealth>,
     /// The logical time, as it would have been when the steady clock began.
     pub(crate) logical_base: Arc<AtomicU64>,
 }
@@ -49,7 +51,8 @@ pub struct TimedOut;
 
 impl Host {
     pub fn new(machine: Arc<dyn Machine>) -> Self {
-        Self { machine, metrics: Metrics::default(), logical_base: Arc::default() }
+        let (metrics, disk_health, logical_base) = Default::default();
+        Self { machine, metrics, disk_health, logical_base }
     }
 
     /// This host, metrics and all, on a machine that wraps its own.

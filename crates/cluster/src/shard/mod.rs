@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_host::Task;
+use stratum_host::{DiskRetry, Task};
 use stratum_log::VirtualLog;
 use stratum_stack::{DiskQuota, Parts, Replica};
 use stratum_store::Store;
@@ -97,9 +97,12 @@ impl Node {
         let _closing = CloseAll(self);
         // Clients and the lease follow the sequencer, and a replica that is not playing serves neither.
         let (hosted, departure) = (self.hosted().subscribe(), self.departure().subscribe());
+        let stalls = self.stalls().clone();
         let (lost, mut losses) = (self.loglets().losses(), self.loglets().losses());
         self.loglets().avoid_sequencing_while(move || {
-            *departure.borrow()
+            let has_failed = stalls.lock().has_failed();
+            has_failed
+                || *departure.borrow()
                 || !lost.borrow().is_empty()
                 || hosted.borrow().values().any(Hosted::is_rebuilding)
         });
@@ -163,6 +166,7 @@ impl Node {
         let _watching = self.host().spawn(self.clone().watch_progress(shard));
         let gauge = self.serving_gauge(shard);
         let _zeroing = Task::stopped_by(move || _ = gauge.set(0));
+        let mut retry = DiskRetry::default();
         while replicas.wait_for(|replicas| replicas.contains(&self.id())).await.is_ok() {
             let store = self.open_store(shard, |why| show(Err(why))).await;
             let log = Arc::new(ShardLog {
@@ -176,9 +180,16 @@ impl Node {
                 Parts { shard, log, store, peers: self.peers().clone(), quota: quota.clone() };
             let (replica, _running) = (self.settings().stack)(parts).start();
             show(Ok(Some(replica.clone())));
+            let healing = async {
+                replica.until_disk_failed().await;
+                retry.until_writable(self.host()).await;
+                tracing::info!("the disk works again, so the replica of {shard} starts over");
+                self.host().mark("cluster.replica_healed");
+            };
             tokio::select! {
                 biased;
                 _ = replicas.wait_for(|replicas| !replicas.contains(&self.id())) => {}
+                () = healing => {}
                 () = self.attend_splits(&replica) => {}
             }
             show(Ok(None));
@@ -188,7 +199,7 @@ impl Node {
     /// Tries until it can. If the shard has only just left this node, a reader or a transfer may
     /// still hold its store, which cannot be open twice.
     async fn open_store(&self, shard: LogId, complain: impl Fn(String)) -> Arc<dyn Store> {
-        let mut last_error = None;
+        let (mut last_error, began) = (None, self.host().now());
         loop {
             let node = self.clone();
             let opening = move || {
@@ -200,7 +211,8 @@ impl Node {
                 Err(error) => error,
             };
             self.host().mark("cluster.store_reopened");
-            if last_error.replace(error.clone()).as_ref() != Some(&error) {
+            let has_lasted = self.host().now() - began >= REOPEN_PAUSE;
+            if has_lasted && last_error.replace(error.clone()).as_ref() != Some(&error) {
                 tracing::error!("cannot open the store of {shard} yet: {error}");
                 complain(format!("{error}; if this lasts, mend the disk"));
             }

@@ -151,6 +151,17 @@ impl SimMachine {
         self.drive().sync_failing = failing;
     }
 
+    /// While the disk hangs, no work given to [`Host::unblock`] is done, and a task that uses the
+    /// disk itself fails the run.
+    pub fn set_disk_hung(&self, hung: bool) {
+        self.drive().hung = hung;
+    }
+
+    /// While this is set, no work given to [`Host::isolate`] is done, as if its threads were starved.
+    pub fn set_isolated_work_hung(&self, hung: bool) {
+        self.world.lock().machines[self.id].isolated_work_hangs = hung;
+    }
+
     /// How long work given to [`Host::unblock`] takes. The default is 0.1 to 2 ms.
     pub fn set_disk_latency(&self, latency: Range<Duration>) {
         self.drive().latency = latency;

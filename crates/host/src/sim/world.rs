@@ -53,6 +53,7 @@ pub(super) struct MachineState {
     pub life: u32,
     pub status: Status,
     pub polls_until_pause: Option<u32>,
+    pub isolated_work_hangs: bool,
     pub clock: Clock,
     pub drive: Drive,
 }
@@ -104,6 +105,7 @@ impl World {
                 life: 0,
                 status: Status::NoProcess,
                 polls_until_pause: None,
+                isolated_work_hangs: false,
                 clock: Clock::new(self.now, uptime),
                 drive: Drive::default(),
             });

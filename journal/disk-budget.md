@@ -47,6 +47,8 @@ one bad disk stop a shard.
 - **A minority disk that filled to its last byte never came back**, even after the drop: opening a store or the log takes a few
   kilobytes, and only an open one can delete. Log files and flushes now leave the last 32 MB alone. A ballast file would
   serve only once, since a flood takes its room before it can be made again.
+- **A replica with no room for a snapshot kept borrowing one**, and the donors' checkpoints pinned files that compaction had
+  replaced: the namespace was refused for 5 s. The request now says how much room there is.
 - A new node granted itself unlimited credit until its first survey.
 
 ## Power

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use stratum_stack::{Context, Fault, Headroom, Layer, Txn};
+use stratum_stack::{Context, Fault, Layer, Txn};
 use tokio::sync::Notify;
 
 /// The whole store is rewritten, so that is done only for at least one part of it in this many.
@@ -37,9 +37,8 @@ impl Reclaim {
 
     /// A compaction that runs out of room frees nothing, and stops the replica.
     async fn is_possible(&self) -> bool {
-        let Headroom { spare_bytes, reserve_bytes } =
-            self.context.quota().budget().headroom().await;
-        spare_bytes + reserve_bytes > 0 && self.context.view().is_ok()
+        self.context.quota().budget().headroom().await.room_for_repair() > 0
+            && self.context.view().is_ok()
     }
 
     /// What a view can see is kept. So the deletions are flushed first, and then an entry that does

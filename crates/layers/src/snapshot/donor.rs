@@ -6,12 +6,12 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use stratum_host::{Instant, Task};
 use stratum_net::Responder;
-use stratum_stack::Context;
+use stratum_stack::{Context, Headroom};
 use stratum_store::Checkpoint;
 use stratum_types::NodeId;
 use tokio::sync::Notify;
 
-use super::messages::{Borrow, IsSound, LoanId, Manifest, ReadChunk};
+use super::messages::{Borrow, IsSound, LoanId, Manifest, NO_ROOM, ReadChunk};
 use super::{Settings, Snapshot};
 
 /// Further receivers are turned away, and try another donor or wait. If all were served at once,
@@ -71,7 +71,11 @@ impl Donor {
         self.recall_unused_loans().await;
     }
 
-    async fn lend(&self, receiver: NodeId, Borrow(at_least): Borrow) -> Result<Manifest, String> {
+    async fn lend(
+        &self,
+        receiver: NodeId,
+        Borrow(at_least, room): Borrow,
+    ) -> Result<Manifest, String> {
         let (host, store) = (self.context.host(), self.context.store());
         let position = self.context.view().map_err(|why| why.message)?.position();
         if position < at_least {
@@ -83,6 +87,10 @@ impl Donor {
             host.mark("snapshot.donor_busy");
             return Err("it is busy with other replicas' snapshots".into());
         };
+        if Headroom::cost_of_store(store.size()) > room {
+            host.mark("snapshot.no_room");
+            return Err(NO_ROOM.into());
+        }
         let checkpoint = host.unblock(move || store.checkpoint()).await;
         let checkpoint: Arc<dyn Checkpoint> = checkpoint.map_err(|error| error.to_string())?.into();
         // The store may be a run ahead of what this replica shows, or have been found damaged.

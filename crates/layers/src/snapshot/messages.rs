@@ -5,13 +5,16 @@ use serde::{Deserialize, Serialize};
 use stratum_net::{Lane, Message, Request};
 use stratum_stack::Position;
 
+pub(super) const NO_ROOM: &str = "this node's disk has no room for it";
+
 /// Names one checkpoint at one donor.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct LoanId(pub u64);
 
-/// Asks for a fresh checkpoint that reaches this position at least.
+/// Asks for a fresh checkpoint that reaches this position at least, if it takes no more than this
+/// much of a disk's headroom. One that is made in vain would hold the donor's disk space.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Borrow(pub Position);
+pub(super) struct Borrow(pub Position, pub u64);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Manifest {

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use stratum_net::{Health, Request};
-use stratum_stack::{Claim, Condition};
+use stratum_stack::{Claim, Condition, Position};
 use stratum_store::Incoming;
 use stratum_types::NodeId;
 
 use super::Snapshot;
-use super::messages::{Borrow, IsSound, LoanId, Manifest, ReadChunk};
+use super::messages::{Borrow, IsSound, LoanId, Manifest, NO_ROOM, ReadChunk};
 
 /// Enough to keep each connection of the bulk lane busy.
 const CHUNKS_IN_FLIGHT: usize = 12;
@@ -35,8 +35,10 @@ impl Snapshot {
 
     async fn rescue_at_last(&self) {
         let (host, mut complaint) = (self.context.host(), String::new());
-        let began = host.now();
+        let (began, mut _needs_no_log) = (host.now(), None);
         while let Err(why) = self.rescue().await {
+            // Room may be long in coming, and the log must not fill the other disks meanwhile.
+            _needs_no_log = why.contains(NO_ROOM).then(|| self.context.pin(Position::MAX));
             if why != complaint && host.now() - began > QUIET_WAIT {
                 tracing::warn!("no snapshot yet: {why}");
                 complaint = why;
@@ -50,8 +52,8 @@ impl Snapshot {
     async fn rescue(&self) -> Result<(), String> {
         let mut refusals = Vec::new();
         for donor in self.donors() {
-            let trimmed = self.context.log().trimmed();
-            let borrowing = self.context.peers().call(donor, &Borrow(trimmed), BORROW_WAIT);
+            let borrow = Borrow(self.context.log().trimmed(), self.room_at_best());
+            let borrowing = self.context.peers().call(donor, &borrow, BORROW_WAIT);
             let result = match borrowing.await.unwrap_or_else(|error| Err(error.to_string())) {
                 Ok(manifest) => self.fetch(donor, manifest).await.inspect_err(|_| {
                     self.context.host().mark("snapshot.transfer_failed");

@@ -10,6 +10,12 @@ use super::Snapshot;
 const NO_ROOM_PAUSE: Duration = Duration::from_secs(2);
 
 impl Snapshot {
+    /// With all of the reserve, and without the old store.
+    pub(super) fn room_at_best(&self) -> u64 {
+        let old = Headroom::cost_of_store(self.context.store().size());
+        old.saturating_add_signed(self.context.quota().budget().last_headroom().room_for_repair())
+    }
+
     /// The old store is kept until the new one is whole, unless there is room for only one. It is
     /// damaged or behind the trim point, so nothing counts it as a copy, and a donor has a better.
     pub(super) async fn make_room(&self, bytes: u64) -> Result<Claim, String> {
@@ -24,7 +30,6 @@ impl Snapshot {
             claimed = budget.claim_store(bytes).await;
         }
         if claimed.is_err() {
-            host.mark("snapshot.no_room");
             host.sleep(NO_ROOM_PAUSE).await;
         }
         claimed.map_err(|why| format!("its snapshot has {}, and {why}", mebibytes(bytes)))

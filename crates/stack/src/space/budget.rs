@@ -49,6 +49,11 @@ impl Headroom {
         self.spare_bytes.saturating_add(self.reserve_bytes / 4 * quarters)
     }
 
+    /// Snapshots and compactions may take all of the reserve.
+    pub fn room_for_repair(self) -> i64 {
+        self.spare_bytes.saturating_add(self.reserve_bytes)
+    }
+
     pub fn fits(self, bytes: u64, priority: Priority) -> bool {
         signed(bytes) < self.room_for(priority)
     }
@@ -193,13 +198,10 @@ impl DiskBudget {
         Claim { budget: self.clone(), bytes }
     }
 
-    /// Sets room aside for a store that is about to arrive. That is repair, so it may take all of
-    /// the reserve. Fails with how much is missing.
+    /// Sets room aside for a store that is about to arrive.
     pub async fn claim_store(&self, bytes: u64) -> Result<Claim, Shortfall> {
-        self.headroom().await;
-        let (Headroom { spare_bytes, reserve_bytes }, cost) =
-            (self.last_headroom(), Headroom::cost_of_store(bytes));
-        match signed(cost).saturating_sub(spare_bytes.saturating_add(reserve_bytes)) {
+        let cost = Headroom::cost_of_store(bytes);
+        match signed(cost).saturating_sub(self.headroom().await.room_for_repair()) {
             ..=0 => Ok(self.claim(cost)),
             missing => Err(Shortfall(missing as u64)),
         }

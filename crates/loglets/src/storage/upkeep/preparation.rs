@@ -28,11 +28,12 @@ pub struct Preparer {
     time: Instant,
     written_bytes: u64,
     size: u64,
+    files_made: u64,
 }
 
 impl Preparer {
     pub fn new(now: Instant) -> Self {
-        Self { time: now, written_bytes: 0, size: 0 }
+        Self { time: now, written_bytes: 0, size: 0, files_made: 0 }
     }
 
     /// Durably makes a file that suits the traffic, unless one is ready.
@@ -57,8 +58,9 @@ impl Preparer {
         let disk = host.disk();
         let room =
             host.unblock(move || disk.space()).await.map_or(u64::MAX, DiskSpace::room_to_grow);
-        // The first file is made regardless, so that the storage can open and be told of a trim.
-        if room == 0 && spare.is_none() && self.size > 0 {
+        // Two small files are made regardless, so that the storage can open and be told of a trim.
+        self.files_made += 1;
+        if room == 0 && spare.is_none() && self.files_made > 2 {
             return Err(DiskSpace::exhausted());
         }
         let size = self.choose_size(bytes_per_second, room, settings);

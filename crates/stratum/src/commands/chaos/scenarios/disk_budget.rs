@@ -12,7 +12,8 @@ use crate::commands::chaos::stage::{SHARD, Stage};
 use crate::commands::chaos::timeline::Kind;
 use crate::scratch_cluster::eventually;
 
-const DISK_MIB: u32 = 400;
+/// The last is too small to keep up. It must stop nothing, and come back after the drop.
+const DISKS_MIB: [u32; 5] = [400, 400, 400, 400, 100];
 
 pub fn plan(is_small: bool) -> Plan {
     Plan { tuning: QUICK_TRIM, ..Plan::usual(is_small, script) }
@@ -20,10 +21,16 @@ pub fn plan(is_small: bool) -> Plan {
 
 fn script(stage: &mut Stage) -> anyhow::Result<()> {
     let all = stage.cluster.ids();
-    let disks = all.iter().map(|&node| stage.move_to_small_disk(node, DISK_MIB));
+    let disks = all.iter().zip(DISKS_MIB).map(|(&node, mib)| stage.move_to_small_disk(node, mib));
     let disks = disks.collect::<anyhow::Result<Vec<_>>>()?;
+    let result = fill_and_drop(stage);
+    stage.leave_disks(disks).and(result)
+}
+
+fn fill_and_drop(stage: &mut Stage) -> anyhow::Result<()> {
+    let all = stage.cluster.ids();
     let mut logs =
-        all.iter().map(|&it| stage.follow_log(it)).collect::<anyhow::Result<Vec<_>>>()?;
+        all[..4].iter().map(|&it| stage.follow_log(it)).collect::<anyhow::Result<Vec<_>>>()?;
     all.iter().try_for_each(|&node| stage.cluster.restart(node))?;
     stage.await_recovery()?;
 
@@ -39,7 +46,7 @@ fn script(stage: &mut Stage) -> anyhow::Result<()> {
     eventually(|| split(stage))?;
     let overrun = logs.iter_mut().find_map(|log| log.find("No space left"));
     ensure!(overrun.is_none(), "a disk was filled to the end: {overrun:?}");
-    stage.leave_disks(disks)
+    Ok(())
 }
 
 fn check_full_disks(stage: &mut Stage) -> anyhow::Result<()> {

@@ -19,7 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::RwLock;
 use rocksdb::properties::LIVE_SST_FILES_SIZE;
-use rocksdb::{CompactOptions, Options};
+use rocksdb::{BottommostLevelCompaction, CompactOptions, Options};
 
 pub use self::engine::RocksEngine;
 use self::generation::Generation;
@@ -129,6 +129,8 @@ impl Store for RocksStore {
         self.0.engine.shredder.hold_files_in(self.current().db().path());
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
+        // Else it rewrites its own output, for which a disk may have no room while a checkpoint lasts.
+        options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
         self.current().db().compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
         Ok(())
     }

@@ -40,6 +40,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 
 **Running a cluster**
 - [A controller with nothing to remember](controller.md)
+- [A budget for disks](disk-budget.md)
 - [Stalled splits, and slow balancing](stalled-splits-and-slow-balancing.md)
 - [A thousand nodes](a-thousand-nodes.md)
 - [TLS and rights](tls-and-rights.md)

@@ -12,7 +12,7 @@ use stratum_loglets::Loglets;
 use stratum_loglets::storage::{self, Storage};
 use stratum_meta::{Meta, PrefixWatch};
 use stratum_net::{Affiliation, Identity, Peers};
-use stratum_stack::{Parts, Stack};
+use stratum_stack::{DiskBudget, Parts, Stack};
 use stratum_types::{DataOwner, LogId, NodeId};
 use tokio::sync::watch;
 
@@ -39,6 +39,8 @@ pub struct Settings {
     pub stores: Arc<dyn Stores>,
     /// With more reads a second than this, a shard that this node leads has them spread.
     pub spread_reads_above: u64,
+    /// By default it follows from the size of the disk.
+    pub disk_reserve_bytes: Option<u64>,
     /// The layers and databases that every shard runs.
     pub stack: Arc<dyn Fn(Parts) -> Stack + Send + Sync>,
 }
@@ -51,7 +53,7 @@ struct Inner {
     settings: Settings,
     peers: Peers,
     storage: Storage,
-    disk_used_percent: Mutex<Option<u8>>,
+    disk_budget: DiskBudget,
     stalls: Arc<Mutex<Stalls>>,
     meta: Arc<Meta>,
     gate: Gate,
@@ -90,6 +92,7 @@ impl Node {
         let meta = Meta::start(peers.clone(), meta).await?;
         let node = Self(Arc::new(Inner {
             unread: [RECORDS, CHAINS].map(|prefix| meta.watch_prefix(prefix)),
+            disk_budget: DiskBudget::new(host.clone(), settings.disk_reserve_bytes),
             loglets,
             meta,
             settings,
@@ -98,7 +101,6 @@ impl Node {
             refusal: watch::Sender::default(),
             gate: Gate::default(),
             storage,
-            disk_used_percent: Mutex::default(),
             stalls: Arc::default(),
             map: RwLock::default(),
             map_changes: watch::Sender::new(()),
@@ -115,6 +117,7 @@ impl Node {
             self.stamp_folder(),
             self.register(),
             self.measure_loads(),
+            self.disk_budget().run(self.peers()),
             self.share_logical_time(),
             self.host_shards(),
             self.watch_for_stalls(),
@@ -191,8 +194,8 @@ impl Node {
         &self.0.storage
     }
 
-    pub(crate) fn disk_used_percent(&self) -> &Mutex<Option<u8>> {
-        &self.0.disk_used_percent
+    pub(crate) fn disk_budget(&self) -> &DiskBudget {
+        &self.0.disk_budget
     }
 
     pub(crate) fn stalls(&self) -> &Arc<Mutex<Stalls>> {

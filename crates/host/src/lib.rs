@@ -30,7 +30,7 @@ mod watermark;
 
 pub use congestion::{Congestion, Wait};
 pub use contain::is_panic_contained;
-pub use disk::{Disk, File};
+pub use disk::{Disk, DiskSpace, File};
 pub use disk_health::{DiskPace, DiskRetry, is_out_of_room};
 pub use future_set::FutureSet;
 pub use host::{Host, Machine, TimedOut};

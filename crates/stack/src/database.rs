@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stratum_types::wire::Wire;
 
-use crate::{DatasetId, DatasetState, Fault, Place, Txn, View};
+use crate::{DatasetId, DatasetState, Fault, Place, Priority, Txn, View};
 
 /// A deterministic state machine, and nothing more: it knows of no log, peer, disk or crash.
 ///
@@ -37,6 +37,12 @@ pub trait Database: Send + Sync + 'static {
         command: Self::Command,
         events: &mut Vec<Self::Event>,
     ) -> Result<Self::Reply, Abort<Self::Rejection>>;
+
+    /// How long a command is still taken as the disks fill. A database that can be emptied should
+    /// name the commands that do so.
+    fn priority_of(_command: &Self::Command) -> Priority {
+        Priority::Data
+    }
 
     /// The partition that a command is for. Only the shard that owns it applies the command. One
     /// that names none is applied wherever it is sent, and its timers fire on both halves of a

@@ -35,9 +35,11 @@ impl<D: Database> Handle<D> {
 
     /// Prepares a command. Await the result, or finish it with [`then`](Proposing::then).
     pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
+        let mut proposal = Proposal::of(Self::TAG, command);
+        proposal.priority = D::priority_of(command);
         Proposing {
             shared: self.replica.shared(),
-            proposal: Proposal::of(Self::TAG, command),
+            proposal,
             is_bulky: false,
             database: PhantomData,
         }

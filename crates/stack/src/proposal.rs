@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use stratum_host::Instant;
 use stratum_types::wire;
 
-use crate::{ClientId, FailureKind, Layer, Outcome, Tag};
+use crate::{ClientId, FailureKind, Layer, Outcome, Priority, Tag};
 
 /// Left free in front of a body, so that wrapping it does not move it.
 const HEADROOM: usize = 64;
@@ -18,6 +18,7 @@ pub struct Proposal {
     buffer: Vec<u8>,
     start: usize,
     attachments: SmallVec<[Box<dyn Attachment>; 1]>,
+    pub(crate) priority: Priority,
     reply_to: ReplyTo,
     pub(crate) client: ClientId,
     /// When the command was first proposed.
@@ -79,7 +80,15 @@ impl Proposal {
     fn after_headroom(buffer: Vec<u8>) -> Self {
         let (attachments, reply_to) = (SmallVec::new(), ReplyTo(None));
         let (client, made) = Default::default();
-        Self { buffer, start: HEADROOM, attachments, reply_to, client, made }
+        Self {
+            buffer,
+            start: HEADROOM,
+            attachments,
+            priority: Priority::Cleanup,
+            reply_to,
+            client,
+            made,
+        }
     }
 
     /// One that nobody waits for yet.
@@ -105,6 +114,16 @@ impl Proposal {
 
     pub fn bytes(&self) -> &[u8] {
         &self.buffer[self.start..]
+    }
+
+    /// Drops the entry so far, for a layer that puts a header of its own in its place.
+    pub fn clear(&mut self) {
+        (self.buffer, self.start) = (vec![0; HEADROOM], HEADROOM);
+    }
+
+    /// That of its command. Layers' own entries have the highest.
+    pub fn priority(&self) -> Priority {
+        self.priority
     }
 
     pub(crate) fn attach(&mut self, attachment: impl Any + Send + Clone) {

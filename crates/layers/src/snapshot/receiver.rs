@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use stratum_net::{Health, Request};
-use stratum_stack::Condition;
+use stratum_stack::{Claim, Condition, Position};
 use stratum_store::Incoming;
 use stratum_types::NodeId;
 
 use super::Snapshot;
-use super::messages::{Borrow, IsSound, LoanId, Manifest, ReadChunk};
+use super::messages::{Borrow, IsSound, LoanId, Manifest, NO_ROOM, ReadChunk};
 
 /// Enough to keep each connection of the bulk lane busy.
 const CHUNKS_IN_FLIGHT: usize = 12;
@@ -35,8 +35,10 @@ impl Snapshot {
 
     async fn rescue_at_last(&self) {
         let (host, mut complaint) = (self.context.host(), String::new());
-        let began = host.now();
+        let (began, mut _needs_no_log) = (host.now(), None);
         while let Err(why) = self.rescue().await {
+            // Room may be long in coming, and the log must not fill the other disks meanwhile.
+            _needs_no_log = why.contains(NO_ROOM).then(|| self.context.pin(Position::MAX));
             if why != complaint && host.now() - began > QUIET_WAIT {
                 tracing::warn!("no snapshot yet: {why}");
                 complaint = why;
@@ -50,8 +52,8 @@ impl Snapshot {
     async fn rescue(&self) -> Result<(), String> {
         let mut refusals = Vec::new();
         for donor in self.donors() {
-            let trimmed = self.context.log().trimmed();
-            let borrowing = self.context.peers().call(donor, &Borrow(trimmed), BORROW_WAIT);
+            let borrow = Borrow(self.context.log().trimmed(), self.room_at_best());
+            let borrowing = self.context.peers().call(donor, &borrow, BORROW_WAIT);
             let result = match borrowing.await.unwrap_or_else(|error| Err(error.to_string())) {
                 Ok(manifest) => self.fetch(donor, manifest).await.inspect_err(|_| {
                     self.context.host().mark("snapshot.transfer_failed");
@@ -81,10 +83,11 @@ impl Snapshot {
         // node need not backfill it either.
         let (_pin, loan) = (self.context.pin(manifest.position), manifest.loan);
         let size: u64 = manifest.files.iter().map(|(_, size)| size).sum();
+        let mut room = self.make_room(size).await?;
         tracing::info!("fetching a snapshot of {size} bytes from {donor}");
         let incoming = tokio::select! {
             biased;
-            fetched = self.fetch_files(donor, manifest) => fetched?,
+            fetched = self.fetch_files(donor, manifest, &mut room) => fetched?,
             why = self.keep_loan(donor, loan) => return Err(why),
         };
         while !self.ask(donor, &IsSound(loan)).await? {
@@ -107,6 +110,7 @@ impl Snapshot {
         &self,
         donor: NodeId,
         manifest: Manifest,
+        room: &mut Claim,
     ) -> Result<Box<dyn Incoming>, String> {
         let (host, store) = (self.context.host(), self.context.store());
         let mut incoming = host.unblock(move || store.receive()).await.map_err(text)?;
@@ -119,6 +123,7 @@ impl Snapshot {
             host.mark("snapshot.chunk_received");
             let share = bytes.len() as f64 / self.settings.bytes_per_second_max as f64;
             due = (due + Duration::from_secs_f64(share)).max(host.now());
+            room.release(bytes.len() as u64);
             let appending = move || incoming.append(&file, &bytes).map(|()| incoming);
             incoming = host.unblock(appending).await.map_err(text)?;
             host.sleep_until(due).await;

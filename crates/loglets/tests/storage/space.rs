@@ -83,3 +83,24 @@ fn a_quiet_node_stays_small_through_restarts_and_then_leaves_its_disk_alone() {
         assert!(rig.machine.is_up());
     });
 }
+
+#[test]
+fn the_last_of_a_disk_is_left_so_that_the_storage_can_open_again_and_be_trimmed() {
+    const DISK_BYTES: u64 = 400 << 10;
+    with_seeds(&["storage.failed"], async |mut rig| {
+        rig.machine.set_disk_size(DISK_BYTES);
+        let mut tail = 0;
+        while rig.storage.failure().borrow().is_none() {
+            rig.submit(records(loglet(1, 0), tail..tail + 20));
+            rig.drain().await;
+            tail += 20;
+            assert!(rig.disk_bytes() < DISK_BYTES * 15 / 16);
+        }
+        rig.restart().await;
+        rig.submit(Write::Forget { log: LogId(1), before: SegmentNumber(1) });
+        rig.settle().await;
+        rig.restart().await;
+        rig.settle().await;
+        assert!(rig.disk_bytes() < FLOOR_BYTES, "{:?}", rig.machine.files());
+    });
+}

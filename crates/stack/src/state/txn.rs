@@ -38,6 +38,7 @@ pub struct Txn {
     asks: Vec<(Tag, Box<dyn Any + Send>)>,
     position: Position,
     now: WallTime,
+    is_disk_full: bool,
     run_ends: bool,
     tallies: Vec<Tally>,
     stopwatch: Option<Host>,
@@ -92,6 +93,12 @@ impl Txn {
         self.now
     }
 
+    /// Whether new data was being refused when this entry was proposed. Background work that adds
+    /// data should then wait. It is the same on every replica.
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full
+    }
+
     /// For work that goes over many partitions. Keys that it does not own may linger, or be gone.
     pub fn ownership(&self) -> &Ownership {
         self.base.ownership()
@@ -141,6 +148,11 @@ impl Txn {
         self.now = now;
     }
 
+    /// Sets [`is_disk_full`](Self::is_disk_full) for the rest of this entry.
+    pub fn set_disk_full(&mut self) {
+        self.is_disk_full = true;
+    }
+
     pub fn set_ownership(&mut self, ownership: Ownership) {
         self.as_owner(PLAYER, |txn| txn.put_value(OWNERSHIP, &ownership));
         self.base.ownership = Some(Arc::new(ownership));
@@ -186,6 +198,7 @@ impl Txn {
             range_cache: RefCell::default(),
             asks: Vec::new(),
             now: WallTime::default(),
+            is_disk_full: false,
             run_ends: false,
             tallies: names.map(|name| Tally { name, ..Tally::default() }).collect(),
             stopwatch: None,
@@ -238,6 +251,7 @@ impl Txn {
             ));
         }
         (self.now, self.stopwatch) = (WallTime::default(), None);
+        self.is_disk_full = false;
         self.position += 1;
         self.entry_began = self.writes.len();
         Ok(())

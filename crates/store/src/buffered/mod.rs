@@ -11,6 +11,7 @@ mod snapshot;
 use std::any::Any;
 use std::collections::VecDeque;
 use std::ops::Bound::Unbounded;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -20,7 +21,7 @@ use self::below::{DroppedAside, KnownSize};
 use self::buffer::{Buffer, Serial};
 use self::handover::Handover;
 use self::snapshot::{SharedBuffer, Strata};
-use crate::{Change, Checkpoint, Direction, Incoming, Snapshot, Store, StoreError};
+use crate::{Change, Checkpoint, Direction, Footprint, Incoming, Snapshot, Store, StoreError};
 
 /// It holds two buffers at most: one that fills, and one that drains.
 #[derive(Clone)]
@@ -31,6 +32,7 @@ struct Inner {
     below: DroppedAside<Arc<dyn Store>>,
     below_size: Arc<KnownSize>,
     buffer_bytes_max: usize,
+    deletions: AtomicU64,
     state: Mutex<State>,
     /// Held while the store below is changed. It is taken before `state`.
     writing_below: Mutex<()>,
@@ -55,6 +57,7 @@ impl Buffered {
             below_size,
             host,
             buffer_bytes_max,
+            deletions: AtomicU64::new(0),
             state,
             writing_below: Mutex::new(()),
         }))
@@ -62,6 +65,11 @@ impl Buffered {
 
     fn is_full(&self, state: &State) -> bool {
         state.now.filling.buffer.read().bytes() >= self.0.buffer_bytes_max
+    }
+
+    fn buffered_bytes(&self) -> u64 {
+        let now = self.0.state.lock().now.clone();
+        now.buffers().map(|shared| shared.buffer.read().bytes() as u64).sum()
     }
 
     fn is_congested(&self) -> bool {
@@ -170,7 +178,12 @@ impl Store for Buffered {
         state.now.serial.0 += 1;
         let mut buffer = state.now.filling.buffer.write();
         buffer.forget_before(oldest);
-        changes.for_each(|change| buffer.put(state.now.serial, change));
+        let mut deletions = 0;
+        for change in changes {
+            deletions += u64::from(change.1.is_none());
+            buffer.put(state.now.serial, change);
+        }
+        self.0.deletions.fetch_add(deletions, Relaxed);
         Ok(())
     }
 
@@ -196,9 +209,16 @@ impl Store for Buffered {
     }
 
     fn size(&self) -> u64 {
-        let now = self.0.state.lock().now.clone();
-        let buffered: usize = now.buffers().map(|shared| shared.buffer.read().bytes()).sum();
-        self.0.below_size.get(&self.0.host, &self.0.below) + buffered as u64
+        self.buffered_bytes() + self.0.below_size.get(&self.0.host, &self.0.below)
+    }
+
+    fn footprint(&self) -> Footprint {
+        let (buffered, below) = (self.buffered_bytes(), self.0.below.footprint());
+        Footprint { unflushed_bytes: buffered + below.unflushed_bytes, ..below }
+    }
+
+    fn deletions(&self) -> u64 {
+        self.0.deletions.load(Relaxed)
     }
 
     fn reclaim(&self) -> Result<(), StoreError> {

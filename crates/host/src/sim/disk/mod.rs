@@ -16,7 +16,7 @@ use self::file_system::{FileId, FileSystem};
 use super::executor::Crashed;
 use super::process::Process;
 use super::world::Crash;
-use crate::{Disk, File, Watermark};
+use crate::{Disk, DiskSpace, File, Watermark};
 
 /// A machine's files at some instant. Taking and keeping one is cheap.
 #[derive(Clone, Default)]
@@ -32,6 +32,7 @@ impl DiskCopy {
 /// A machine's files, and the faults set on them.
 pub(super) struct Drive {
     pub files: FileSystem,
+    pub size_bytes: u64,
     pub latency: Range<Duration>,
     pub full: bool,
     pub sync_failing: bool,
@@ -44,6 +45,7 @@ impl Default for Drive {
     fn default() -> Self {
         Self {
             files: FileSystem::default(),
+            size_bytes: 1 << 40,
             latency: Duration::from_micros(100)..Duration::from_millis(2),
             full: false,
             sync_failing: false,
@@ -139,6 +141,13 @@ impl Disk for Process {
             true => world.machines[self.id.machine].watermarks.entry(name).or_default().clone(),
             false => Watermark::default(),
         }
+    }
+
+    fn space(&self) -> io::Result<DiskSpace> {
+        self.use_drive(|&mut Drive { ref files, size_bytes, full, .. }, _| {
+            let used = if full { size_bytes } else { files.sizes().iter().map(|it| it.1).sum() };
+            Ok(DiskSpace { size_bytes, free_bytes: size_bytes.saturating_sub(used) })
+        })
     }
 }
 

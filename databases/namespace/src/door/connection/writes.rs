@@ -28,6 +28,8 @@ pub(super) struct Writes {
     bytes: usize,
     /// The number of the first in flight.
     first: u64,
+    /// The latest that the client has been sent in a reply.
+    pub last_zxid: Zxid,
     /// Runs out when those in flight are to be sent again.
     pause: Option<BoxFuture<'static, ()>>,
 }
@@ -81,7 +83,8 @@ impl Writes {
         self.in_flight[index].outcome = Some(outcome);
     }
 
-    /// The first write, if it has its answer. Any failure but overload ends the connection.
+    /// The first write, if it has its answer. A failure that used up no number, and is not
+    /// overload, ends the connection.
     fn pop_answered(&mut self) -> Result<Option<(Write, Answer<Namespace>)>, Hangup> {
         let is_settled = |write: &mut Write| match &write.outcome {
             Some(Err(failure)) => failure.kind != FailureKind::Overloaded,
@@ -90,10 +93,10 @@ impl Writes {
         let Some(mut write) = self.in_flight.pop_front_if(is_settled) else { return Ok(None) };
         self.first += 1;
         self.bytes -= write.bytes;
+        let refuse = |code| Ok(Err(Rejection { zxid: self.last_zxid, code, step: 0 }));
         let answer = write.outcome.take().map(|outcome| match outcome {
-            Err(failure) if failure.kind == FailureKind::OverBudget => {
-                Ok(Err(Rejection { zxid: Zxid::default(), code: Code::BadArguments, step: 0 }))
-            }
+            Err(Failure { kind: FailureKind::OverBudget, .. }) => refuse(Code::BadArguments),
+            Err(Failure { kind: FailureKind::DiskFull, .. }) => refuse(Code::QuotaExceeded),
             outcome => outcome,
         });
         Ok(answer.transpose()?.map(|answer| (write, answer)))

@@ -17,7 +17,7 @@ use crate::twins::TWIN;
 const MAGIC: &[u8; 7] = b"stratum";
 /// The peer protocols that this build can live with. Two builds talk if their ranges meet, so a
 /// cluster can be upgraded node by node: one release raises the end, and a later one the start.
-const PROTOCOLS: RangeInclusive<u8> = 3..=3;
+const PROTOCOLS: RangeInclusive<u8> = 4..=4;
 /// The caller's last word. A node that was paused finds many hellos whose callers have given up.
 const STILL_HERE: u8 = 1;
 const HANDSHAKE_BYTES_MAX: usize = 4096;

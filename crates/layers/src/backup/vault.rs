@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::Archive;
 
 const MAGIC: &[u8] = b"stratum backup\n";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const IDENTITY: &str = "identity";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -154,7 +154,8 @@ impl Vault {
         match u32::from_le_bytes(*format) {
             FORMAT => wire::decode(contents).map_err(|_| damaged()),
             other => Err(BackupError::Refused(format!(
-                "{name} is in format {other}, and this program reads {FORMAT}; use a newer release"
+                "{name} is in format {other}, and this program reads {FORMAT}; use {} release",
+                if other > FORMAT { "a newer" } else { "an older" }
             ))),
         }
     }

@@ -15,8 +15,8 @@ fn garbage_and_silence_are_hung_up_on() {
             b"stratum\x01\x08\0\0\0",
             // These get past the check of versions, and the last past that of the frame's length.
             b"stratum\x03\xff",
-            b"stratum\x03\x03",
-            b"stratum\x03\x03\x08\0\0\0",
+            b"stratum\x04\x04",
+            b"stratum\x04\x04\x08\0\0\0",
         ]);
         let noise = (0..sim.below(40)).map(|_| sim.random() as u8);
         let words: Vec<u8> = preamble.iter().copied().chain(noise).collect();

@@ -182,8 +182,27 @@ Both are in [going back, and names used twice](going-back-and-names-used-twice.m
 - **A small command that did much work silenced its whole node**, because the player chose its thread by the size of
   entries alone. Databases and layers now say which commands are heavy, and the entry's ticket carries that to every replica.
 
-## Open
-- **A few seeds of `tables` do not replay** (2 of 60). The jobs of a watch wait on the same `watch` channels within
-  one `FuturesUnordered`, against the rule in `host`. Replacing only the channel that tells of changes was not enough.
-  Running each job as a task made 150 seeds replay, but failed
-  `unread_watches_hold_up_only_large_pages_and_only_until_they_end`, so we took it back. No answer was wrong.
+## Found by outside checks, in the second round
+*2027-01-01.* Twenty-eight ways to corrupt a cluster, mislead its operator or take it down. Each entry named here has the causes.
+
+| what happened | entry |
+| --- | --- |
+| Another cluster's folder overwrote acknowledged rows. A wrong secret, and writes lost to two rollbacks, went unnoticed. | [identity](identity-of-disks-and-nodes.md) |
+| Restores missed tables and invented indexes, an import counted rows that were not there, and status said that dead shards served. | [restore](restoring-tables-from-their-shards.md), [import](resuming-an-import.md), [status](serving-by-evidence.md) |
+| A hung disk kept the lead, and a passing full disk needed a restart. One table could fill the disks for everyone. | [stalls](nodes-that-make-no-progress.md), [healing](healing-after-a-failed-write.md), [budget](disk-budget.md) |
+| Many snapshots at once never ended, and a split awaited a repair that awaited the split. | [snapshots](many-snapshots-at-once.md), [splits](stalled-splits-and-slow-balancing.md) |
+| With two nodes dead, the restart of a third was an outage. | [restarts](restarting-beside-the-dead.md) |
+| Small requests took hours or gigabytes. (Marking some commands as heavy, above, only moved them to another thread, and is gone.) | [bounded work](bounded-work.md), [admission](admission.md) |
+| One client, or a wrong clock, had every new session refused. | [sessions](sessions-under-floods-and-wrong-clocks.md) |
+
+Found on the way:
+- A one-node cluster's folder would serve at another cluster's address, and `stratum recover` could mix two MetaStores.
+- After `recover`, a table listed an index that never became ready. An import missed edits of its file, and a drop while it ran.
+- A panic in apply ended the whole node. `stratum backup wait` returned at once after a wrong clock, and a restore to a true time
+  then gave an older state without a word.
+- Large replies, and the results of reads on other threads, escaped the memory budget. A reply that kept its request alive
+  deadlocked under the HTTP/2 library's lock.
+- A restarted MetaStore member gave up its proof when members with bad disks answered its survey and could not answer its fence.
+- 42 of 1,500 `tables` seeds did not replay: the jobs of a watch woke in a random order.
+- In the simulator's own checks: it did not wait for delayed attempts to connect, `upkeep` raced with a split, and a frozen clock
+  met a lease that had been left on.

@@ -14,8 +14,8 @@ store (4 GiB at most, for four stores at most), less the snapshots that are arri
 written is taken off its allowance. In a trace of a flood on 400 MB, free space swung between 79 and 294 MB
 through a flush and two compactions, and headroom stayed at 78 to 82.
 
-The last of the headroom is the **reserve**. A share of the disk does not suit: 20% is right for 500 MB, where log files
-come 32 MB at a time, and would refuse writes on a 4 TB disk with 800 GB free. It is a fifth up to 1 GiB, and 1/512 more.
+The last of the headroom is the **reserve**. A share of the disk does not suit: 20% is right for 500 MB, where a few log
+files are that much, and would refuse writes on a 4 TB disk with 800 GB free. It is a fifth up to 1 GiB, and 1/512 more.
 Tables stop at the reserve, the namespace and kv half way into it, and repair may use it all.
 
 ## Who decides
@@ -49,6 +49,7 @@ one bad disk stop a shard.
   serve only once, since a flood takes its room before it can be made again.
 - **A replica with no room for a snapshot kept borrowing one**, and the donors' checkpoints pinned files that compaction had
   replaced: the namespace was refused for 5 s. The request now says how much room there is.
+- A log file of 32 MB, made just after a kv flood was stopped, took one 500 MB disk to its end. A file is now 1/64 of its disk at most.
 - A new node granted itself unlimited credit until its first survey.
 
 ## Power

@@ -221,7 +221,7 @@ impl DiskBudget {
     }
 }
 
-/// A fifth of a small disk, for log files, which come 32 MiB at a time. On a large one a share like
+/// A fifth of a small disk, for log files and for writes that are on their way. On a large one a share like
 /// that would be wasted: 1 GiB, and 2 more for each TB.
 fn default_reserve(disk_bytes: u64) -> u64 {
     (disk_bytes / 5).min(1 << 30) + disk_bytes / 512

@@ -20,6 +20,9 @@ const FILE_LIFE: Duration = Duration::from_secs(4);
 /// One burst says little about the traffic, so sizes go up by at most this factor a file.
 const GROWTH_MAX: u64 = 4;
 
+/// A file takes its room all at once, and on a small disk that must not be much of the reserve.
+const FILES_PER_DISK_MIN: u64 = 64;
+
 /// Zeros are synced in steps, so that a commit never queues behind many of them.
 const ZEROING_STEP_BYTES: u64 = 256 << 10;
 
@@ -56,14 +59,15 @@ impl Preparer {
             host.mark("storage.file_recycled");
         }
         let disk = host.disk();
-        let room =
-            host.unblock(move || disk.space()).await.map_or(u64::MAX, DiskSpace::room_to_grow);
+        let space = host.unblock(move || disk.space()).await.ok();
+        let room = space.map_or(u64::MAX, DiskSpace::room_to_grow);
+        let size_max = space.map_or(u64::MAX, |it| room.min(it.size_bytes / FILES_PER_DISK_MIN));
         // Two small files are made regardless, so that the storage can open and be told of a trim.
         self.files_made += 1;
         if room == 0 && spare.is_none() && self.files_made > 2 {
             return Err(DiskSpace::exhausted());
         }
-        let size = self.choose_size(bytes_per_second, room, settings);
+        let size = self.choose_size(bytes_per_second, size_max, settings);
         // Only zeros keep the room from being taken by something else.
         let zeroed = bytes_per_second <= settings.zeroing_bytes_per_second_max || room < 2 * size;
         let zeroed_bytes = if zeroed { size } else { 0 };
@@ -81,9 +85,9 @@ impl Preparer {
         rate as u64
     }
 
-    fn choose_size(&mut self, bytes_per_second: u64, room: u64, settings: &Settings) -> u64 {
+    fn choose_size(&mut self, bytes_per_second: u64, size_max: u64, settings: &Settings) -> u64 {
         let suited = bytes_per_second.saturating_mul(FILE_LIFE.as_secs());
-        let allowed = (self.size * GROWTH_MAX).min(settings.file_bytes_max).min(room);
+        let allowed = (self.size * GROWTH_MAX).min(settings.file_bytes_max).min(size_max);
         self.size = suited.min(allowed).max(settings.file_bytes_min);
         self.size
     }

@@ -72,19 +72,26 @@ fn a_repair_is_never_acknowledged_to_the_sequencer() {
 
 #[test]
 fn records_that_a_failed_disk_refused_leave_no_hole_below_the_tail() {
-    let sim = Sim::new(1);
+    let tails = Vec::from_iter((0..32).map(tail_after_refused_records));
+    assert!(tails.iter().any(|&tail| tail < Offset(4)), "no seed lost a record");
+}
+
+fn tail_after_refused_records(seed: u64) -> Offset {
+    let sim = Sim::new(seed);
     sim.run(async {
         let machine = sim.machine("n1");
         let storage = Storage::open(machine.boot(), Default::default()).await.unwrap();
         let id = LogletId { log: LogId(1), segment: SegmentNumber::ZERO };
         let copy = SegmentCopy::load(id, storage.clone(), Arc::default());
         machine.set_sync_failing(true);
-        // The second waits for the first's commit, and so never reaches the file.
+        // If the second has to wait for the first's commit, it never reaches the file.
         let first = store(&copy, 0, 2, 0);
         sim.sleep(std::time::Duration::from_micros(1)).await;
         assert!(futures::join!(first, store(&copy, 2, 4, 0)).1.is_err());
         machine.set_sync_failing(false);
         storage.reopen(|| copy.forget_unsaved()).await.unwrap();
-        assert!(!copy.copy_in(Offset(4), Offset::ZERO, records(4, 6)).await);
-    });
+        let tail = storage.summary(id).tail;
+        assert_eq!(copy.copy_in(Offset(4), Offset::ZERO, records(4, 6)).await, tail == Offset(4));
+        tail
+    })
 }

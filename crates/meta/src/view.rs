@@ -9,7 +9,7 @@ use stratum_types::{ClusterId, NodeId};
 use tokio::sync::watch;
 
 use crate::protocol::Reply;
-use crate::raft::{Address, Ballot, MemberId, Membership};
+use crate::raft::{Address, Ballot, MemberId, Membership, sealed_out};
 use crate::reach::Reach;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +21,7 @@ pub struct View {
     /// The voters of the newest membership known to be committed, and its place in the log.
     pub voters: BTreeMap<MemberId, Address>,
     pub voters_since: Option<u64>,
+    pub sealed_out: BTreeSet<NodeId>,
     /// That membership is a joint one, so the outgoing voters are still needed.
     pub is_changing: bool,
 }
@@ -36,6 +37,7 @@ impl View {
             winner: Some(winner),
             voters: committed.voter_ids().filter_map(with_address).collect(),
             voters_since: committed.log_id().map(|id| id.index),
+            sealed_out: sealed_out(committed).map(|id| id.node).collect(),
             is_changing: committed.get_joint_config().len() > 1,
         }
     }
@@ -53,7 +55,7 @@ impl View {
     }
 
     pub fn nodes(&self) -> BTreeSet<NodeId> {
-        self.voters.keys().map(|id| id.node).collect()
+        self.voters.keys().map(|id| id.node).chain(self.sealed_out.iter().copied()).collect()
     }
 }
 
@@ -107,7 +109,7 @@ impl Directory {
             if heard.voters_since > view.voters_since {
                 heard.voters.iter().for_each(|(id, at)| self.peers.suggest_address(id.node, at));
                 (view.voters, view.voters_since) = (heard.voters, heard.voters_since);
-                view.is_changing = heard.is_changing;
+                (view.sealed_out, view.is_changing) = (heard.sealed_out, heard.is_changing);
             }
             is_news
         });

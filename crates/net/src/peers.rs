@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
 use stratum_host::Host;
-use stratum_types::{BootId, DataOwner, DiskId, Incarnation, LogId, NodeId, wire};
+use stratum_types::{DataOwner, Incarnation, LogId, NodeId, wire};
 use tokio::sync::{Notify, watch};
 
 use crate::calls::{CallId, Calls};
@@ -102,10 +102,9 @@ impl Peers {
         self.shared.identity.read().clone()
     }
 
-    /// Makes this node count as restarted on `disk`, here at once and elsewhere from its next pong.
+    /// Makes this node count as restarted, here at once and elsewhere from its next pong.
     /// It is for a node that has had to read its disk again, after a write to it failed.
-    pub fn begin_incarnation(&self, disk: DiskId) {
-        let incarnation = Incarnation { disk, boot: BootId(self.host().random()) };
+    pub fn begin_incarnation(&self, incarnation: Incarnation) {
         Arc::make_mut(&mut self.shared.identity.write()).incarnation = incarnation;
         self.announce_health_change();
     }

@@ -151,6 +151,18 @@ impl ScratchCluster {
         Ok(fs::create_dir(&self.node(id).data)?)
     }
 
+    /// Kills a node, and puts its files in a new folder of the same name. As after a reboot, the
+    /// machine then remembers nothing that could prove them intact.
+    pub fn reboot(&mut self, id: NodeId) -> anyhow::Result<()> {
+        self.kill(id);
+        let (data, new) = (&self.node(id).data, self.folder().join("rebooted"));
+        fs::create_dir(&new)?;
+        for entry in fs::read_dir(data)?.collect::<Result<Vec<_>, _>>()? {
+            fs::rename(entry.path(), new.join(entry.file_name()))?;
+        }
+        Ok(fs::rename(new, data)?)
+    }
+
     /// Kills every node, and has `stratum up` bring the cluster back.
     pub fn restart_all(&mut self) -> anyhow::Result<()> {
         self.stop();
@@ -228,4 +240,12 @@ fn claim_base_port() -> anyhow::Result<TcpListener> {
     let mut candidates = (20_000..22_000).step_by(PORTS_PER_NODE.into());
     let claim = candidates.find_map(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok());
     claim.context("ports 20000 to 22000 are all taken; stop some clusters")
+}
+
+/// The library that steps one process's wall clock.
+pub fn libfaketime() -> anyhow::Result<PathBuf> {
+    let folders = std::fs::read_dir("/usr/lib")?.flatten().map(|entry| entry.path());
+    let mut places =
+        folders.chain(["/usr/lib".into()]).map(|it| it.join("faketime/libfaketimeMT.so.1"));
+    places.find(|path| path.exists()).context("libfaketime is missing; run `scripts/setup test`")
 }

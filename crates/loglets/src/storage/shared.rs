@@ -90,6 +90,8 @@ impl Shared {
     pub fn fail(&self, error: io::Error) -> Failed {
         self.check_health().err().unwrap_or_else(|| {
             let failed = Failed::from(error);
+            // What a failing disk shows after this proves nothing.
+            self.state.lock().watermark.clear();
             self.host.mark("storage.failed");
             tracing::error!("{failed}");
             self.failure.send_replace(Some(failed.clone()));

@@ -203,6 +203,8 @@ Found on the way:
 - Large replies, and the results of reads on other threads, escaped the memory budget. A reply that kept its request alive
   deadlocked under the HTTP/2 library's lock.
 - A restarted MetaStore member gave up its proof when members with bad disks answered its survey and could not answer its fence.
+- A snapshot never ended while the only other replica's disk hung: its donor waited for a second digest, from a replica that said for
+  ever that it was at work. `upkeep` seed 2 found it once the simulation had hung disks.
 - 42 of 1,500 `tables` seeds did not replay: the jobs of a watch woke in a random order.
 - In the simulator's own checks: it did not wait for delayed attempts to connect, `upkeep` raced with a split, and a frozen clock
   met a lease that had been left on.

@@ -188,6 +188,17 @@ fn verify_waits_for_a_slow_replica_and_names_a_silent_one() {
     });
 }
 
+/// The donor of a snapshot waits for a second opinion in the same way.
+#[test]
+fn a_replica_whose_disk_hangs_is_not_waited_for_without_end() {
+    with_replicas(3, async |_, shard, _| {
+        write(&shard, 2, 1).await;
+        shard.machine(2).set_disk_hung(true);
+        let verdict = verify(&shard, 1).await;
+        assert!(verdict.digests.values().map(Option::is_some).eq([true, false, true]));
+    });
+}
+
 /// If it did, two replicas that met audits in different orders would wait for each other for ever.
 #[test]
 fn no_digest_waits_for_an_earlier_audits_trial() {

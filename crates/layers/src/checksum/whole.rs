@@ -10,9 +10,14 @@ const PART_BYTES_MAX: usize = 2 << 20;
 /// So it takes a third of a core or of the disk's time, and keeps up with a snapshot's files.
 const REST_PER_WORK: u32 = 2;
 
-pub(super) async fn digest(host: &Host, view: View) -> Result<u128, Fault> {
+pub(super) async fn digest(
+    host: &Host,
+    view: View,
+    note_progress: impl Fn(),
+) -> Result<u128, Fault> {
     let (mut hasher, mut from) = (Xxh3Default::new(), Bytes::new());
     loop {
+        note_progress();
         let (view, began) = (view.clone(), host.now());
         let hashing = move || hash_part(&view, &from, &mut hasher).map(|next| (hasher, next));
         match host.unblock(hashing).await? {

@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use stratum_host::{DiskPace, Instant};
 use stratum_stack::{Condition, Context, Fault, Position, View};
 use tokio::sync::{Notify, mpsc};
 
@@ -12,6 +14,8 @@ use super::{Checksum, whole};
 
 /// Whole digests are kept, or waiting to be made, for this many positions.
 pub(super) const AUDITS_MAX: usize = 8;
+/// A disk that takes longer over one part of a digest hangs, though no write may have shown it.
+const PART_TIME_MAX: Duration = Duration::from_secs(120);
 
 /// What this replica can tell of its own state.
 pub(super) struct Witness {
@@ -31,6 +35,8 @@ pub(super) struct State {
     pub audit_at: Option<Position>,
     pub audits: BTreeMap<Position, Testimony>,
     pub unaudited: VecDeque<View>,
+    /// When the part that is being digested was begun.
+    pub part_began: Option<Instant>,
 }
 
 impl Witness {
@@ -49,6 +55,14 @@ impl Witness {
                 (position, index.map(|index| Testimony::Digest(state.history[index].1.into())))
             }
         };
+        // Whoever is told that it is working waits without limit, even the donor of a last copy.
+        let host = self.context.host();
+        let is_stuck = host.disk_pace() == DiskPace::Hung
+            || state.part_began.is_some_and(|began| host.now() - began > PART_TIME_MAX);
+        if is_stuck && matches!(known, Some(Testimony::Working)) {
+            host.mark("checksum.digest_stuck");
+            return Testimony::Unknown;
+        }
         known.unwrap_or(if applied <= position { Testimony::Behind } else { Testimony::Unknown })
     }
 
@@ -96,7 +110,10 @@ impl Witness {
                 continue;
             };
             let position = view.position();
-            let digest = whole::digest(self.context.host(), view).await;
+            let host = self.context.host();
+            let note_progress = || self.state.lock().part_began = Some(host.now());
+            let digest = whole::digest(host, view, note_progress).await;
+            self.state.lock().part_began = None;
             let testimony = digest.clone().map_or(Testimony::Unknown, Testimony::Digest);
             self.state.lock().audits.entry(position).and_modify(|audit| *audit = testimony);
             match digest {

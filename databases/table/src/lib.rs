@@ -7,6 +7,6 @@ pub mod door;
 mod state;
 
 pub use state::{
-    Change, Changed, Columns, Command, Mutation, Page, Partition, Rejection, Settings, StoredRow,
-    Table, Written,
+    Change, Changed, ColumnNames, Columns, Command, Mutation, Page, Partition, Rejection, Settings,
+    StoredRow, Table, Written,
 };

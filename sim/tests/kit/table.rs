@@ -47,7 +47,7 @@ fn change(sim: &Sim) -> Change {
         1 => Change::PutFor { columns, ttl_ms },
         2 => Change::Update {
             columns,
-            remove: vec![column()],
+            remove: [column()].into_iter().collect(),
             ttl_ms: sim.chance(0.3).then_some(ttl_ms),
         },
         3 => Change::Add { column: column(), amount: *sim.pick(&[1, -3, i64::MAX]) },

@@ -23,6 +23,9 @@ use crate::{AppendRequest, BATCH_ENTRIES_MAX, pb};
 const UNANSWERED_BYTES_MAX: usize = 16 << 20;
 /// About what an entry takes beside its payload, so that empty ones count too.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
+/// An unanswered entry counts for this much at least. Each node that it passes spends far more on
+/// an empty one than on that many bytes of a large one.
+const ENTRY_WEIGHT_MIN: usize = 1 << 10;
 
 type Requests = BoxStream<'static, Result<AppendRequest, Status>>;
 
@@ -115,7 +118,8 @@ struct Slots {
 
 impl Window {
     fn admit(&self, payload_bytes: usize) -> u64 {
-        let (mut slots, weight) = (self.slots.lock(), payload_bytes + ENTRY_OVERHEAD_BYTES);
+        let weight = (payload_bytes + ENTRY_OVERHEAD_BYTES).max(ENTRY_WEIGHT_MIN);
+        let mut slots = self.slots.lock();
         slots.bytes += weight;
         slots.queue.push_back((weight, None));
         slots.oldest + slots.queue.len() as u64 - 1

@@ -1,28 +1,36 @@
 //! A node's end of `log.proto`.
 
 mod append;
+mod follow;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use prost::Message;
-use stratum_access::{Account, Keys, Need, Permit, Resource, Right, SMALL_BYTES_MAX};
+use stratum_access::{Keys, Need, Permit, Resource, Right};
 use stratum_cluster::{AdminError, Node};
 use stratum_door::{encode_protobuf, permit_of, refuse, requests_of, stream_replies};
 use stratum_log::VirtualLog;
 use stratum_types::{LogId, Position};
+use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
 
+use self::follow::{Follower, UNRESERVED_READS_MAX};
 use crate::pb::logs_server::{Logs, LogsServer};
-use crate::{AppendRequest, BATCH_BYTES_MAX, HOSTS_KEY, MESSAGE_BYTES_MAX, pb};
+use crate::{AppendRequest, HOSTS_KEY, MESSAGE_BYTES_MAX, pb};
 
 /// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 /// The service, for the port that the nodes' records list under the name `door`.
 pub fn service(node: Node, door: &'static str) -> LogsServer<impl Logs> {
-    LogsServer::new(Door { node, door })
+    LogsServer::new(Door {
+        node,
+        door,
+        unreserved_reads: Semaphore::new(UNRESERVED_READS_MAX).into(),
+    })
 }
 
 /// What grants call bare logs.
@@ -42,6 +50,7 @@ fn check(permit: &Permit, right: Right, name: &str) -> Result<(), Status> {
 struct Door {
     node: Node,
     door: &'static str,
+    unreserved_reads: Arc<Semaphore>,
 }
 
 type Answer<T> = Result<Response<T>, Status>;
@@ -86,7 +95,10 @@ impl Logs for Door {
         let pb::FollowRequest { log, from, until } = request.into_inner();
         let log = self.open(&log).await?;
         let until = until.map_or(Position::MAX, Position);
-        Ok(self.while_hosted(log.id(), entries(log, Position(from), until, account)))
+        let (id, host) = (log.id(), self.node.host().clone());
+        let follower =
+            Follower { host, log, account, unreserved_reads: self.unreserved_reads.clone() };
+        Ok(self.while_hosted(id, follower.entries(Position(from), until)))
     }
 
     async fn get_bounds(&self, request: Request<pb::Name>) -> Answer<pb::Bounds> {
@@ -167,26 +179,6 @@ impl Door {
         });
         stream_replies(self.node.host(), guarded.boxed(), encode_protobuf)
     }
-}
-
-fn entries(
-    log: VirtualLog,
-    from: Position,
-    until: Position,
-    account: Account,
-) -> impl Stream<Item = Result<pb::Entries, Status>> {
-    stream::try_unfold((log, from, account), move |(log, first, account)| async move {
-        if first >= until {
-            return Ok(None);
-        }
-        // A client that is short of room goes on in smaller steps.
-        let has_room = account.check_room_for(BATCH_BYTES_MAX).is_ok();
-        let read = log.read(first, if has_room { BATCH_BYTES_MAX } else { SMALL_BYTES_MAX }).await;
-        let mut entries = read.map_err(|trimmed| Status::out_of_range(trimmed.to_string()))?;
-        entries.truncate((until - first).try_into().unwrap_or(usize::MAX));
-        let next = first + entries.len() as u64;
-        Ok(Some((pb::Entries { first: first.0, entries }, (log, next, account))))
-    })
 }
 
 fn bounds(log: &VirtualLog, tail: Position) -> Response<pb::Bounds> {

@@ -119,6 +119,11 @@ impl VirtualLog {
         Ok(records.into_iter().map(|record| record.payload).collect())
     }
 
+    /// Waits until a [`read`](Self::read) from there has no commit to wait for.
+    pub async fn until_committed(&self, position: Position) {
+        self.shared.until_committed(position).await;
+    }
+
     /// How far this node knows the log to be committed. The log may be further on.
     pub fn committed(&self) -> Position {
         self.shared.committed()

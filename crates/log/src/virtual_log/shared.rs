@@ -144,9 +144,15 @@ impl Shared {
         }
     }
 
+    pub async fn until_committed(&self, position: Position) {
+        if self.committed() <= position {
+            let _ = self.committed.subscribe().wait_for(|known| *known > position).await;
+        }
+    }
+
     pub async fn read(&self, from: Position, bytes_max: usize) -> Result<Vec<Record>, Trimmed> {
         loop {
-            let _ = self.committed.subscribe().wait_for(|known| *known > from).await;
+            self.until_committed(from).await;
             let (committed, view) = (self.committed(), self.view());
             let first_kept = view.chain.trimmed();
             let segment = view.chain.locate(from).ok_or(Trimmed { first_kept })?;

@@ -1,4 +1,4 @@
-//! How tonic reads and writes this service's messages: with prost, except for a [`Batch`].
+//! How tonic reads and writes this service's messages: with prost, unless they stay encoded.
 
 use std::marker::PhantomData;
 
@@ -7,7 +7,7 @@ use tonic::Status;
 use tonic::codec::{DecodeBuf, Decoder, EncodeBuf, Encoder};
 
 use crate::limits::WRITE_BYTES_MAX;
-use crate::{Batch, pb};
+use crate::{Batch, pb, shallow};
 
 pub(crate) trait Payload: Sized + Send + 'static {
     fn write(self, out: &mut EncodeBuf) -> Result<(), Status>;
@@ -38,6 +38,16 @@ impl Payload for Batch {
 
     fn read(from: &mut DecodeBuf) -> Result<Self, Status> {
         Ok(Self(from.copy_to_bytes(from.remaining())))
+    }
+}
+
+impl Payload for shallow::WriteRequest {
+    fn write(self, out: &mut EncodeBuf) -> Result<(), Status> {
+        Batch(self.0).write(out)
+    }
+
+    fn read(from: &mut DecodeBuf) -> Result<Self, Status> {
+        Batch::read(from).map(|batch| Self(batch.0))
     }
 }
 

@@ -24,7 +24,7 @@ pub fn row(row: Row) -> Json {
     json
 }
 
-fn value(value: Value) -> Json {
+pub fn value(value: Value) -> Json {
     match value.kind {
         Some(Kind::Text(text)) => text.into(),
         Some(Kind::Blob(blob)) => bytes(&blob),

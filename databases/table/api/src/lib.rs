@@ -12,6 +12,7 @@ pub mod json;
 pub mod limits;
 mod link;
 mod routes;
+pub mod shallow;
 
 pub use batch::{Batch, BatchWriter};
 pub use connect::{Dial, Stub, stub};

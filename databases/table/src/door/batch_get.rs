@@ -9,8 +9,8 @@ use prost::Message;
 use stratum_access::Permit;
 use stratum_table_api::limits::{PAGE_ROWS_MAX, WRITE_ANSWER_BYTES_MAX};
 use stratum_table_api::pb::call::Request;
-use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{self, Code, Failure};
+use stratum_table_api::shallow::{BatchGetResponse, Reply, reply::Response};
 
 use super::exchange::Exchange;
 use super::forward::Caller;
@@ -20,7 +20,7 @@ pub(super) async fn answer(
     door: Arc<Door>,
     permit: Permit,
     pb::BatchGetRequest { table, keys }: pb::BatchGetRequest,
-) -> Result<pb::BatchGetResponse, Failure> {
+) -> Result<BatchGetResponse, Failure> {
     super::checks::table_name(&table)?;
     let mut wanted = keys.len() as u64;
     if keys.len() > PAGE_ROWS_MAX {
@@ -41,7 +41,7 @@ pub(super) async fn answer(
             exchange.outbox.take().map_or(Poll::Pending, Poll::Ready)
         });
         for reply in replies.await {
-            let reply = reply.and_then(pb::Reply::decode).map_err(|it| Failure::malformed(&it))?;
+            let reply = reply.and_then(Reply::decode).map_err(|it| Failure::malformed(&it))?;
             match reply.response {
                 _ if reply.tag >= wanted => {}
                 Some(Response::Get(result)) => {
@@ -59,5 +59,5 @@ pub(super) async fn answer(
         }
         charge.try_set(bytes).map_err(over_budget)?;
     }
-    Ok(pb::BatchGetResponse { results: results.into_values().collect() })
+    Ok(BatchGetResponse { results: results.into_values().collect() })
 }

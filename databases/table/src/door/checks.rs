@@ -3,15 +3,24 @@
 use std::collections::BTreeMap;
 
 use prost::Message;
+use stratum_door::count_fields;
 use stratum_table_api::limits::{
     INDEXED_COLUMN_NAME_BYTES_MAX, KEY_BYTES_MAX, MUTATIONS_MAX, ROW_BYTES_MAX,
-    TABLE_NAME_BYTES_MAX, WRITE_BYTES_MAX,
+    TABLE_NAME_BYTES_MAX, WRITE_BYTES_MAX, WRITE_COLUMNS_MAX,
 };
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::mutation::Change;
 use stratum_table_api::pb::{Code, Failure, Key, Mutation, ScanRequest, Value, WriteRequest};
 
 type Checked = Result<(), Failure>;
+
+/// A write with more fields than these is far over its limits. A mutation has up to four besides
+/// its columns and its own field in the write.
+const WRITE_FIELDS_MAX: usize = 2 * MUTATIONS_MAX;
+pub(super) const NESTED_FIELDS_MAX: usize = WRITE_COLUMNS_MAX + 6 * MUTATIONS_MAX;
+/// The way from a `Call` to its write, that one's mutations, and their puts and updates.
+pub(super) const IN_CALL: &[&[u32]] = &[&[4], &[3], &[3, 6], &[]];
+pub(super) const IN_WRITE: &[&[u32]] = IN_CALL.split_at(1).1;
 
 /// Refuses the request with the message unless the condition holds.
 macro_rules! require {
@@ -32,6 +41,35 @@ pub(super) fn request(request: &Request) -> Checked {
         Request::Scan(request) => scan(request),
         Request::Write(request) => write(request),
     }
+}
+
+/// Refuses a message whose write would take far too much to decode, and otherwise counts its
+/// fields. A small message is not looked at, and counts for none.
+pub(super) fn encoded_write(message: &[u8], nested: &[&[u32]]) -> Result<usize, Failure> {
+    if message.len() <= WRITE_FIELDS_MAX {
+        return Ok(0);
+    }
+    let to_mutations = [&nested[..nested.len() - IN_WRITE.len()], &[&[]]].concat();
+    require!(
+        count_fields(message, &to_mutations, WRITE_FIELDS_MAX) <= WRITE_FIELDS_MAX,
+        "a write may have {MUTATIONS_MAX} mutations; split it"
+    );
+    let fields = count_fields(message, nested, NESTED_FIELDS_MAX);
+    if fields > NESTED_FIELDS_MAX { Err(too_many_columns()) } else { Ok(fields) }
+}
+
+pub(super) fn too_many_columns() -> Failure {
+    Code::Invalid
+        .because(format!("a write may set or remove {WRITE_COLUMNS_MAX} columns; split it"))
+}
+
+pub(super) fn columns_named(write: &WriteRequest) -> usize {
+    let columns = write.mutations.iter().map(|mutation| match &mutation.change {
+        Some(Change::Put(put)) => put.columns.len(),
+        Some(Change::Update(update)) => update.columns.len() + update.remove.len(),
+        _ => 0,
+    });
+    columns.sum()
 }
 
 pub(super) fn table_name(name: &str) -> Checked {
@@ -95,6 +133,9 @@ fn scan(scan: &ScanRequest) -> Checked {
 }
 
 fn write(write: &WriteRequest) -> Checked {
+    if columns_named(write) > WRITE_COLUMNS_MAX {
+        return Err(too_many_columns());
+    }
     if write.encoded_len() > WRITE_BYTES_MAX {
         return Err(Failure::oversized(write.encoded_len()));
     }

@@ -12,16 +12,16 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use stratum_access::{Charge, Permit};
 use stratum_door::run_aside;
-use stratum_stack::{Dataset, Handle, View};
+use stratum_stack::{ClientId, Dataset, Handle, View};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::mutation::Change;
-use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{Code, Failure};
+use stratum_table_api::shallow::reply::Response;
 use stratum_types::LogId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::forward::{Caller, Detour};
+use super::forward::{Caller, Detour, client_elsewhere};
 use super::outbox::{Outbox, Owed};
 use super::reads::{Query, Read};
 use super::ready::Ready;
@@ -35,7 +35,7 @@ const FORWARDED_READS_MAX: usize = 512;
 /// A replica that is further behind its log is passed by, since every call would wait that long.
 const LAG_MAX: Duration = Duration::from_millis(500);
 const MUTATION_BYTES: usize = 512;
-const COLUMN_BYTES: usize = 128;
+pub(super) const COLUMN_BYTES: usize = 128;
 
 pub(super) struct Exchange {
     door: Arc<Door>,
@@ -61,7 +61,7 @@ enum Resumed {
     Warmed(Warmed),
     Scanned(Read, Result<Page, Failure>),
     Refresh(Vec<Call>, Result<(), Failure>),
-    Forward(Owed, Response, Option<(OwnedSemaphorePermit, Charge)>),
+    Forward(Owed, Response, Option<(Option<OwnedSemaphorePermit>, Charge)>),
     /// After a split, the replica that has taken a call's place over.
     HeirForRead(Read, Result<Handle<Table>, Failure>),
     HeirForWrite(Owed, Prepared, Result<Handle<Table>, Failure>),
@@ -78,7 +78,7 @@ impl Exchange {
     pub fn new(door: Arc<Door>, caller: Caller, permit: Permit) -> Self {
         Self {
             outbox: Outbox::new(door.clone(), permit.account().hold(0)),
-            writes: Writes::of(permit.account().client()),
+            writes: Writes::charging(permit.account()),
             caller,
             permit,
             arrived: Vec::new(),
@@ -97,13 +97,20 @@ impl Exchange {
 
     /// Takes a call of `bytes` bytes, which will get exactly one reply.
     pub fn admit(&mut self, tag: u64, bytes: usize, request: Request) {
-        if let (Request::Part(work), Caller::Node) = (&request, self.caller) {
-            return self.admit_job(tag, bytes, work.clone());
-        }
+        self.admit_for(0, tag, bytes, request);
+    }
+
+    /// The same, for a call that names its `client`. Only a node is believed.
+    pub fn admit_for(&mut self, client: u64, tag: u64, bytes: usize, request: Request) {
+        let client = match (&request, self.caller) {
+            (Request::Part(work), Caller::Node) => return self.admit_job(tag, bytes, work.clone()),
+            (_, Caller::Node) => ClientId(client),
+            (_, Caller::Client) => self.permit.account().client(),
+        };
         match checks::request(&request).and_then(|()| rights::call(&self.permit, &request)) {
             Ok(()) => {
-                let owed =
-                    self.outbox.owe(tag, bytes + decoded_bytes(&request), request.is_write());
+                let bytes = bytes + decoded_bytes(&request);
+                let owed = self.outbox.owe(client, tag, bytes, request.is_write());
                 self.arrived.extend(owed.map(|owed| Call { owed, request }));
             }
             Err(failure) => self.outbox.turn_away(tag, failure),
@@ -111,7 +118,7 @@ impl Exchange {
     }
 
     fn admit_job(&mut self, tag: u64, bytes: usize, work: Bytes) {
-        let Some(owed) = self.outbox.owe(tag, bytes, false) else { return };
+        let Some(owed) = self.outbox.owe(ClientId::default(), tag, bytes, false) else { return };
         let across = self.door.across.clone();
         self.wait(async move {
             let response = across.serve(&work).await.map_or_else(Response::Failure, Response::Part);
@@ -159,7 +166,7 @@ impl Exchange {
     fn scan_aside(&mut self) -> bool {
         let Some((replica, view, read)) = self.ready.long_scan.take() else { return false };
         let (host, account) = (self.door.host.clone(), self.permit.account().clone());
-        let scanning = read.scan_aside(replica, account.client(), view);
+        let scanning = read.scan_aside(replica, view);
         self.wait(async move {
             let own_host = host.clone();
             let scanning = async move { patiently(&own_host, scanning).await };
@@ -275,7 +282,24 @@ impl Exchange {
     }
 
     fn forward(&mut self, Call { owed, request }: Call, detour: &Detour) {
-        let (is_write, sending) = (request.is_write(), detour.send(request));
+        let client = client_elsewhere(self.door.directory.own_door(), owed.client);
+        let (is_write, adds) = (request.is_write(), adds(&request));
+        let sending = detour.send(Some(client), request);
+        if adds {
+            // In a task, so that the rows are charged even if this stream is not being polled.
+            let account = self.permit.account().clone();
+            let receiving = tokio::spawn(async move {
+                let response = sending.await;
+                (account.hold(response.encoded_len()), response)
+            });
+            return self.wait(async move {
+                let stopping = || Code::OutcomeUnknown.because("the node is stopping; ask another");
+                match receiving.await {
+                    Ok((charge, reply)) => Resumed::Forward(owed, reply, Some((None, charge))),
+                    Err(_) => Resumed::Forward(owed, Response::Failure(stopping()), None),
+                }
+            });
+        }
         if is_write {
             return self.wait(async move { Resumed::Forward(owed, sending.await, None) });
         }
@@ -289,7 +313,7 @@ impl Exchange {
             });
             let failure = match receiving.await {
                 Ok(Ok((reply, charge))) => {
-                    return Resumed::Forward(owed, reply, Some((turn, charge)));
+                    return Resumed::Forward(owed, reply, Some((Some(turn), charge)));
                 }
                 Ok(Err(why)) => over_budget(why),
                 Err(_) => Code::Refused.because("the node is stopping; ask another"),
@@ -336,15 +360,16 @@ impl Exchange {
     }
 }
 
+/// Whether it is a write whose reply has rows.
+fn adds(request: &Request) -> bool {
+    let Request::Write(write) = request else { return false };
+    write.mutations.iter().any(|mutation| matches!(mutation.change, Some(Change::Add(_))))
+}
+
 /// About what a request takes in memory besides its bytes: most for many small columns.
 fn decoded_bytes(request: &Request) -> usize {
     let Request::Write(write) = request else { return 0 };
-    let columns = write.mutations.iter().map(|mutation| match &mutation.change {
-        Some(Change::Put(put)) => put.columns.len(),
-        Some(Change::Update(update)) => update.columns.len() + update.remove.len() / 4,
-        _ => 0,
-    });
-    columns.map(|columns| MUTATION_BYTES + columns * COLUMN_BYTES).sum()
+    write.mutations.len() * MUTATION_BYTES + checks::columns_named(write) * COLUMN_BYTES
 }
 
 /// The leader is never passed by: if it is behind, the shard is overloaded, and no other will help.

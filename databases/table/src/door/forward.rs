@@ -9,11 +9,11 @@ use parking_lot::Mutex;
 use stratum_access::{Resource, Right};
 use stratum_door::permit_of;
 use stratum_host::{Connection, Counter, Host};
-use stratum_stack::{Directory, Doors};
+use stratum_stack::{ClientId, Directory, Doors};
 use stratum_table_api::pb::Code;
 use stratum_table_api::pb::call::Request;
-use stratum_table_api::pb::reply::Response;
-use stratum_table_api::{Dial, Link};
+use stratum_table_api::shallow::reply::Response;
+use stratum_table_api::{Dial, Link, Patience, partition_hash};
 use tonic::metadata::{MetadataMap, MetadataValue};
 
 use super::{PATIENCE, Relay};
@@ -40,6 +40,12 @@ impl Caller {
             Self::Client
         }
     }
+}
+
+/// What other nodes know a client of this one by. They cannot confuse it with one of their own, or
+/// of a third node, except by a chance that would only make two clients share a turn.
+pub(super) fn client_elsewhere(own_door: &str, client: ClientId) -> u64 {
+    partition_hash(own_door.as_bytes()) ^ client.0
 }
 
 /// One link to each node, shared by all of this node's streams.
@@ -95,14 +101,19 @@ impl Forwarder {
 
 impl Detour {
     /// Tries each node in turn, for as long as it is certain that nothing has changed.
-    pub fn send(&self, request: Request) -> impl Future<Output = Response> + Send + use<> {
+    pub fn send(
+        &self,
+        client: Option<u64>,
+        request: Request,
+    ) -> impl Future<Output = Response> + Send + use<> {
         self.forwarded.inc();
         let links = if request.is_write() { self.writers.clone() } else { self.readers.clone() };
         let deadline = tokio::time::Instant::now() + WAIT_MAX;
         async move {
             let mut refusal = Code::Refused.because("no replica could be tried; retry shortly");
             for link in links.iter().take_while(|_| tokio::time::Instant::now() < deadline) {
-                refusal = match link.call(&request, deadline).await {
+                refusal = match link.call_shallow(client, &request, Patience::until(deadline)).await
+                {
                     Ok(Response::Failure(failure)) if failure.code() == Code::Refused => failure,
                     Ok(response) => return response,
                     Err(lost) if lost.may_have_arrived && request.is_write() => {
@@ -125,7 +136,7 @@ pub(super) fn relay(host: &Host, directory: &Arc<dyn Directory<Table>>) -> Relay
     let (forwarder, directory) = (Forwarder::new(host), directory.clone());
     Box::new(move |shard, work| {
         let detour = forwarder.detour(directory.doors(shard), directory.own_door());
-        let sending = detour.send(Request::Part(work));
+        let sending = detour.send(None, Request::Part(work));
         Box::pin(async move {
             match sending.await {
                 Response::Part(reply) => Ok(reply),

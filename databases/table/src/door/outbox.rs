@@ -3,8 +3,9 @@
 use std::sync::{Arc, LazyLock};
 
 use stratum_access::{Charge, SMALL_BYTES_MAX};
-use stratum_table_api::pb::reply::Response;
+use stratum_stack::ClientId;
 use stratum_table_api::pb::{Code, Failure};
+use stratum_table_api::shallow::reply::Response;
 use stratum_table_api::{Batch, BatchWriter};
 
 use super::Door;
@@ -40,6 +41,8 @@ pub(super) struct Outbox {
 
 /// A call that was let in. Replying uses this up, so no call is answered twice.
 pub(super) struct Owed {
+    /// Whose turn the call takes at a replica.
+    pub client: ClientId,
     tag: u64,
     bytes: usize,
     is_write: bool,
@@ -61,7 +64,13 @@ impl Outbox {
     }
 
     /// Lets in a call of this size, or sheds it if the stream or its client holds too much already.
-    pub fn owe(&mut self, tag: u64, bytes: usize, is_write: bool) -> Option<Owed> {
+    pub fn owe(
+        &mut self,
+        client: ClientId,
+        tag: u64,
+        bytes: usize,
+        is_write: bool,
+    ) -> Option<Owed> {
         let bytes = bytes + CALL_OVERHEAD;
         let debt = *self.debt(is_write) + bytes;
         // The other kind's debt must not make a small one large.
@@ -72,7 +81,7 @@ impl Outbox {
             return None;
         }
         *self.debt(is_write) = debt;
-        Some(Owed { tag, bytes, is_write })
+        Some(Owed { client, tag, bytes, is_write })
     }
 
     /// Charges the caller for the calls that are not answered.
@@ -95,7 +104,8 @@ impl Outbox {
     pub fn turn_away(&mut self, tag: u64, failure: Failure) {
         self.failures += 1;
         self.replies += 1;
-        self.batch.reply(tag, &Response::Failure(failure));
+        let response = Response::Failure(failure);
+        response.encode(self.batch.begin(tag, response.encoded_len()));
     }
 
     pub fn fail(&mut self, owed: Owed, failure: Failure) {

@@ -7,17 +7,17 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::Stream;
 use prost::{DecodeError, Message};
-use stratum_door::{count_fields, permit_of, requests_of};
+use stratum_door::{permit_of, requests_of};
 use stratum_host::Instant;
 use stratum_table_api::Batch;
-use stratum_table_api::limits::{MESSAGE_BYTES_MAX, MUTATIONS_MAX, WRITE_BYTES_MAX};
+use stratum_table_api::limits::{MESSAGE_BYTES_MAX, WRITE_BYTES_MAX};
 use stratum_table_api::pb::{Call, Code, Failure};
 use tonic::{Status, Streaming};
 
-use super::Door;
 use super::backlog::{Backlog, Taken};
 use super::exchange::Exchange;
 use super::forward::Caller;
+use super::{Door, checks};
 
 /// The calls taken in one turn share their barriers, whichever messages they came in.
 const TURN_CALLS_MAX: usize = 1024;
@@ -26,10 +26,6 @@ const TURN_BYTES_MAX: usize = 1 << 20;
 const TURN_SHED_MAX: usize = 8 * TURN_CALLS_MAX;
 /// What a `Call` adds to its request: a tag, and a field's key and length.
 const CALL_OVERHEAD_MAX: usize = 16;
-/// Far more mutations than a write may have are refused before they are decoded.
-const FIELDS_MAX: usize = 2 * MUTATIONS_MAX;
-/// Where in a `Call` those are.
-const WRITE_FIELDS: &[&[u32]] = &[&[4], &[]];
 
 pub(super) struct Pipeline {
     door: Arc<Door>,
@@ -121,12 +117,12 @@ impl Pipeline {
         let bytes = call.len();
         let failure = if bytes > WRITE_BYTES_MAX + CALL_OVERHEAD_MAX {
             Failure::oversized(bytes)
-        } else if bytes > FIELDS_MAX && count_fields(&call, WRITE_FIELDS, FIELDS_MAX) > FIELDS_MAX {
-            Code::Invalid.because(format!("a write may have {MUTATIONS_MAX} mutations; split it"))
+        } else if let Err(failure) = checks::encoded_write(&call, checks::IN_CALL) {
+            failure
         } else {
             match Call::decode(call.clone()) {
-                Ok(Call { tag, request: Some(request) }) => {
-                    self.exchange.admit(tag, bytes, request);
+                Ok(Call { tag, client, request: Some(request) }) => {
+                    self.exchange.admit_for(client, tag, bytes, request);
                     return Ok(());
                 }
                 Ok(_) => Code::Invalid.because("the call is empty; set its get, scan or write"),

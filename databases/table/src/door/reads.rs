@@ -1,6 +1,6 @@
 //! Answering gets and scans from a view, without decoding a row.
 
-use stratum_stack::{ClientId, DatasetId, Direction, Failure, Fault, Handle, Lookup, Place, View};
+use stratum_stack::{DatasetId, Direction, Failure, Fault, Handle, Lookup, Place, View};
 use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::{fields, partition_hash, pb};
 
@@ -90,10 +90,9 @@ impl Read {
     pub fn scan_aside(
         &self,
         replica: Handle<Table>,
-        client: ClientId,
         view: View,
     ) -> impl Future<Output = Result<Page, Failure>> + use<> {
-        let (table, request) = (self.table, self.scan_request().clone());
+        let (client, table, request) = (self.owed.client, self.table, self.scan_request().clone());
         async move {
             let page = replica.query(client, view, move |view| scan(view, table, &request)).await?;
             page.map_err(|fault| replica.report(fault))

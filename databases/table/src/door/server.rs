@@ -7,7 +7,7 @@ use stratum_host::Host;
 use stratum_stack::Directory;
 use stratum_table_api::DESCRIPTORS;
 use stratum_table_api::limits::MESSAGE_BYTES_MAX;
-use stratum_table_api::pb::table_store_server::TableStoreServer;
+use stratum_table_api::shallow::table_store_server::TableStoreServer;
 use tonic::Status;
 use tonic::service::Routes;
 use tonic_health::pb::health_server::HealthServer;

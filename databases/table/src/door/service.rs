@@ -8,22 +8,27 @@ use std::time::Duration;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use prost::Message;
-use stratum_access::{Keys, Right};
+use stratum_access::{Account, Keys, Right};
 use stratum_door::{encode_protobuf, permit_of, stream_replies};
 use stratum_layers::sessions::SessionId;
 use stratum_stack::{Dataset, DatasetId, Doors};
 use stratum_table_api::Batch;
-use stratum_table_api::pb::table_store_server::TableStore;
-use stratum_table_api::pb::{self, Code, call, reply};
+use stratum_table_api::limits::WRITE_BYTES_MAX;
+use stratum_table_api::pb::{self, Code, call};
+use stratum_table_api::shallow::table_store_server::TableStore;
+use stratum_table_api::shallow::{self, reply};
 use tonic::{Request, Response, Status, Streaming};
 
-use super::exchange::Exchange;
+use super::exchange::{COLUMN_BYTES, Exchange};
 use super::forward::Caller;
 use super::pipeline::Pipeline;
 use super::{Across, Door, batch_get, checks, no_such_table, over_budget, rights, translate};
 
 /// New shards may have to be started for it.
 const CREATE_WAIT_MAX: Duration = Duration::from_secs(30);
+/// About what it takes to decode one column of a write, check it, and encode it again.
+const FIELD_TIME: Duration = Duration::from_nanos(400);
+const ORDINARY_WORK_MAX: Duration = Duration::from_millis(1);
 
 pub(super) struct Service(pub Arc<Door>);
 
@@ -69,25 +74,33 @@ impl TableStore for Service {
         Ok(Response::new(request.get_ref().answer(routes.collect())))
     }
 
-    async fn get(&self, request: Request<pb::GetRequest>) -> Answer<pb::GetResponse> {
+    async fn get(&self, request: Request<pb::GetRequest>) -> Answer<shallow::GetResponse> {
         match self.call_alone(request.map(call::Request::Get)).await? {
             reply::Response::Get(response) => Ok(Response::new(response)),
             other => Err(failed(other)),
         }
     }
 
-    async fn scan(&self, request: Request<pb::ScanRequest>) -> Answer<pb::ScanResponse> {
+    async fn scan(&self, request: Request<pb::ScanRequest>) -> Answer<shallow::ScanResponse> {
         match self.call_alone(request.map(call::Request::Scan)).await? {
             reply::Response::Scan(response) => Ok(Response::new(response)),
             other => Err(failed(other)),
         }
     }
 
-    async fn write(&self, request: Request<pb::WriteRequest>) -> Answer<pb::WriteResponse> {
-        match self.call_alone(request.map(call::Request::Write)).await? {
-            reply::Response::Write(response) => Ok(Response::new(response)),
-            other => Err(failed(other)),
+    async fn write(
+        &self,
+        request: Request<shallow::WriteRequest>,
+    ) -> Answer<shallow::WriteResponse> {
+        let (account, encoded) = (permit_of(&request).account(), request.get_ref().0.clone());
+        if encoded.len() > WRITE_BYTES_MAX {
+            return Err(pb::Failure::oversized(encoded.len()).into());
         }
+        let fields = checks::encoded_write(&encoded, checks::IN_WRITE)?;
+        self.pace(account, FIELD_TIME * fields as u32).await;
+        account.check_room_for(fields * COLUMN_BYTES).map_err(over_budget)?;
+        let write = pb::WriteRequest::decode(encoded).map_err(|it| pb::Failure::malformed(&it))?;
+        self.write_decoded(request.map(|_| write)).await.map(Response::new)
     }
 
     type PipelineStream = BoxStream<'static, Result<Batch, Status>>;
@@ -158,23 +171,29 @@ impl TableStore for Service {
     async fn batch_get(
         &self,
         request: Request<pb::BatchGetRequest>,
-    ) -> Answer<pb::BatchGetResponse> {
+    ) -> Answer<shallow::BatchGetResponse> {
         self.across()?;
         let permit = permit_of(&request).clone();
         Ok(Response::new(batch_get::answer(self.0.clone(), permit, request.into_inner()).await?))
     }
 
-    async fn scan_table(&self, request: Request<pb::ScanTableRequest>) -> Answer<pb::RowsPage> {
+    async fn scan_table(
+        &self,
+        request: Request<pb::ScanTableRequest>,
+    ) -> Answer<shallow::RowsPage> {
         rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::All)?;
         Ok(Response::new(self.across_for(&request)?.scan_table(request.get_ref()).await?))
     }
 
-    async fn query_index(&self, request: Request<pb::QueryIndexRequest>) -> Answer<pb::RowsPage> {
+    async fn query_index(
+        &self,
+        request: Request<pb::QueryIndexRequest>,
+    ) -> Answer<shallow::RowsPage> {
         rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::All)?;
         Ok(Response::new(self.across_for(&request)?.query_index(request.get_ref()).await?))
     }
 
-    type WatchStream = BoxStream<'static, Result<pb::WatchResponse, Status>>;
+    type WatchStream = BoxStream<'static, Result<shallow::WatchResponse, Status>>;
 
     async fn watch(&self, request: Request<pb::WatchRequest>) -> Answer<Self::WatchStream> {
         Ok(stream_replies(&self.0.host, self.changes(request).await?, encode_protobuf))
@@ -182,10 +201,27 @@ impl TableStore for Service {
 }
 
 impl Service {
+    pub async fn write_decoded(
+        &self,
+        request: Request<pb::WriteRequest>,
+    ) -> Result<shallow::WriteResponse, Status> {
+        match self.call_alone(request.map(call::Request::Write)).await? {
+            reply::Response::Write(response) => Ok(response),
+            other => Err(failed(other)),
+        }
+    }
+
+    /// Waits for the client's turn, if the `work` that comes next is far above an ordinary call's.
+    pub async fn pace(&self, account: &Account, work: Duration) {
+        if work > ORDINARY_WORK_MAX {
+            account.pace(&self.0.host, work).await;
+        }
+    }
+
     pub async fn changes(
         &self,
         request: Request<pb::WatchRequest>,
-    ) -> Result<BoxStream<'static, Result<pb::WatchResponse, Status>>, Status> {
+    ) -> Result<BoxStream<'static, Result<shallow::WatchResponse, Status>>, Status> {
         let pb::WatchRequest { table, partition, .. } = request.get_ref();
         let keys = if partition.is_empty() { Keys::All } else { Keys::One(partition) };
         rights::table(permit_of(&request), Right::Read, table, keys)?;
@@ -234,7 +270,7 @@ impl Service {
         if is_read {
             permit.account().check_room_for(replies.bytes()).map_err(over_budget)?;
         }
-        let reply = replies.next().and_then(|reply| pb::Reply::decode(reply.ok()?).ok());
+        let reply = replies.next().and_then(|reply| shallow::Reply::decode(reply.ok()?).ok());
         reply.and_then(|reply| reply.response).ok_or_else(|| Status::internal("a garbled reply"))
     }
 }

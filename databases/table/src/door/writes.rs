@@ -7,16 +7,15 @@ use std::task::{Context, Waker};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use stratum_access::{Account, Charge};
 use stratum_host::Instant;
 use stratum_layers::fencing::Fence;
 use stratum_layers::sessions::{SessionId, WriteId};
-use stratum_stack::{
-    Answer, ClientId, Database, Dataset, DatasetId, Failure, FailureKind, Handle, Place,
-};
+use stratum_stack::{Answer, Database, Dataset, DatasetId, Failure, FailureKind, Handle, Place};
 use stratum_table_api::fields;
 use stratum_table_api::limits::SMALL_BYTES_MAX;
-use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{self, Code};
+use stratum_table_api::shallow::{WriteResponse, reply::Response};
 use stratum_types::LogId;
 
 use super::outbox::{Outbox, Owed};
@@ -87,7 +86,8 @@ fn mutation(
             })
         }
         Some(pb::mutation::Change::Update(pb::mutation::Update { columns, remove, ttl_ms })) => {
-            Some(Change::Update { columns: Columns::encode(columns), remove, ttl_ms })
+            let (columns, remove) = (Columns::encode(columns), remove.into_iter().collect());
+            Some(Change::Update { columns, remove, ttl_ms })
         }
         Some(pb::mutation::Change::Add(add)) => {
             Some(Change::Add { column: add.column, amount: add.amount })
@@ -98,9 +98,7 @@ fn mutation(
     Ok(Mutation { sort: key.unwrap_or_default().sort, if_version, change })
 }
 
-#[derive(Default)]
 pub(super) struct Writes {
-    client: ClientId,
     /// By the order of proposal, which is also that of their deadlines.
     in_flight: BTreeMap<u64, InFlight>,
     proposed: u64,
@@ -119,22 +117,45 @@ struct InFlight {
 }
 
 /// Where players leave outcomes.
-#[derive(Default)]
 struct Mailbox {
     outcomes: VecDeque<(u64, Outcome)>,
     reader: Option<Waker>,
+    /// For the rows in them, which come whether or not the client is reading.
+    charge: Charge,
+}
+
+impl Mailbox {
+    fn push(&mut self, number: u64, outcome: Outcome) {
+        self.account(&outcome, usize::saturating_add);
+        self.outcomes.push_back((number, outcome));
+        if let Some(reader) = self.reader.take() {
+            reader.wake();
+        }
+    }
+
+    fn pop(&mut self) -> Option<(u64, Outcome)> {
+        self.outcomes.pop_front().inspect(|(_, it)| self.account(it, usize::saturating_sub))
+    }
+
+    fn account(&mut self, outcome: &Outcome, change: fn(usize, usize) -> usize) {
+        if let Ok(Ok(Written { rows, .. })) = outcome {
+            self.charge.set(change(self.charge.bytes(), rows.iter().map(|row| row.len()).sum()));
+        }
+    }
 }
 
 impl Writes {
-    pub fn of(client: ClientId) -> Self {
-        Self { client, ..Self::default() }
+    pub fn charging(account: &Account) -> Self {
+        let mailbox = Mailbox { outcomes: VecDeque::new(), reader: None, charge: account.hold(0) };
+        let (in_flight, proposed, alarm, misrouted) = Default::default();
+        Self { in_flight, proposed, mailbox: Arc::new(Mutex::new(mailbox)), alarm, misrouted }
     }
 
     pub fn propose(&mut self, replica: &Handle<Table>, owed: Owed, write: Prepared, now: Instant) {
         self.proposed += 1;
         let (number, mailbox) = (self.proposed, self.mailbox.clone());
         let mut proposing =
-            replica.propose(&write.command).by(self.client).giving_way_above(SMALL_BYTES_MAX);
+            replica.propose(&write.command).by(owed.client).giving_way_above(SMALL_BYTES_MAX);
         if let Some(id) = write.id {
             proposing = proposing.with(id);
         }
@@ -143,13 +164,7 @@ impl Writes {
         }
         let (deadline, shard) = (now + PATIENCE, replica.replica().shard());
         self.in_flight.insert(number, InFlight { owed, deadline, shard, write });
-        proposing.then(move |outcome| {
-            let mut mailbox = mailbox.lock();
-            mailbox.outcomes.push_back((number, outcome));
-            if let Some(reader) = mailbox.reader.take() {
-                reader.wake();
-            }
-        });
+        proposing.then(move |outcome| mailbox.lock().push(number, outcome));
     }
 
     /// Replies to the writes that have ended or are overdue. Unless the outbox fills, the task is
@@ -159,7 +174,7 @@ impl Writes {
             return;
         }
         let mut mailbox = self.mailbox.lock();
-        while let Some((number, outcome)) = mailbox.outcomes.pop_front() {
+        while let Some((number, outcome)) = mailbox.pop() {
             let Some(InFlight { owed, shard, write, .. }) = self.in_flight.remove(&number) else {
                 continue;
             };
@@ -200,7 +215,7 @@ fn reply(owed: Owed, outcome: Outcome, outbox: &mut Outbox) {
     match outcome {
         Ok(Ok(written)) => reply_written(owed, &written, outbox),
         Ok(Err(Rejection::VersionDiffers)) => {
-            outbox.reply(owed, &Response::Write(pb::WriteResponse::default()));
+            outbox.reply(owed, &Response::Write(WriteResponse::default()));
         }
         Ok(Err(rejection)) => outbox.fail(owed, Code::Invalid.because(rejection.to_string())),
         Err(failure) if failure.kind == FailureKind::Overloaded => outbox.shed_owed(owed),

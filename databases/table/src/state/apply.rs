@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stratum_stack::{
-    Abort, Database, DatasetId, DatasetState, Fault, Place, Priority, Txn, View, WallTime,
+    Abort, Database, DatasetId, DatasetState, Fault, Place, Priority, Read, Txn, View, WallTime,
 };
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX};
 use stratum_table_api::partition_hash;
@@ -14,9 +14,12 @@ use super::cells::{Cells, Malformed};
 use super::features::{self, Followers};
 use super::head::{Head, Mode};
 use super::{
-    Change, Changed, Columns, Command, Mutation, Partition, Rejection, StoredRow, Written, chores,
-    expiry,
+    Change, Changed, ColumnNames, Columns, Command, Mutation, Partition, Rejection, StoredRow,
+    Written, chores, expiry,
 };
+
+/// For decoding a mutation. One of three bytes may touch no row, and so cost nothing else.
+const MUTATION_WORK: u64 = 128;
 
 /// The parts of any number of tables that live on one shard.
 pub struct Table;
@@ -75,6 +78,7 @@ fn write(
     mutations: &[Mutation],
     events: &mut Vec<Changed>,
 ) -> Step<Written> {
+    txn.spend(mutations.len() as u64 * MUTATION_WORK)?;
     let mut head = Head::read(txn, table)?;
     if head.mode == Mode::Dropped {
         return Err(Rejection::Dropped.into());
@@ -190,7 +194,7 @@ impl Write<'_> {
         let sum =
             Columns::encode([(column.into(), Value { kind: Some(Kind::Integer(sum)) })].into());
 
-        let columns = updated(mutation, old.as_ref(), &sum, &[])?;
+        let columns = updated(mutation, old.as_ref(), &sum, &ColumnNames::default())?;
         let row = self.put(mutation, sort, old.and_then(|old| old.expiry()), &columns)?;
         let message = row.to_message(self.partition.name, sort);
         self.bytes_returned += message.len();
@@ -210,8 +214,8 @@ fn updated(
     mutation: usize,
     row: Option<&StoredRow>,
     columns: &Columns,
-    remove: &[String],
+    ColumnNames(remove): &ColumnNames,
 ) -> Step<Columns> {
-    let merged = StoredRow::cells(row).update(Cells::of(&columns.0), remove);
+    let merged = StoredRow::cells(row).update(Cells::of(&columns.0), Cells::of(&remove.0));
     Ok(Columns(merged.map_err(|Malformed| Rejection::RowMalformed { mutation })?.into()))
 }

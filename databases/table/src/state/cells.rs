@@ -13,11 +13,11 @@ const ENTRY_VALUE: u32 = 2;
 
 /// The bytes are not columns as a frontend encodes them.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Malformed;
+pub(crate) struct Malformed;
 
 /// One column of one row.
 #[derive(Clone, Copy)]
-pub(super) struct Cell<'a> {
+pub(crate) struct Cell<'a> {
     pub name: &'a [u8],
     value: &'a [u8],
     /// The whole field of the `Row` message.
@@ -31,7 +31,7 @@ impl Cell<'_> {
 }
 
 /// The cells of an encoded `Row`, in the order of their names. It ends after an error.
-pub(super) struct Cells<'a> {
+pub(crate) struct Cells<'a> {
     rest: &'a [u8],
     last_name: Option<&'a [u8]>,
 }
@@ -54,11 +54,10 @@ impl<'a> Cells<'a> {
     }
 
     /// Encodes these cells less those named in `remove`, and with those of `new` on top.
-    pub fn update(self, new: Cells, remove: &[String]) -> Result<Vec<u8>, Malformed> {
-        let mut remove = Vec::from_iter(remove.iter().map(String::as_bytes));
-        remove.sort_unstable();
+    pub fn update(self, new: Cells, remove: Cells) -> Result<Vec<u8>, Malformed> {
         let mut merged = Vec::with_capacity(self.rest.len() + new.rest.len());
-        let (mut new, mut remove) = (new.peekable(), remove.into_iter().peekable());
+        let mut new = new.peekable();
+        let mut remove = remove.map_while(Result::ok).map(|cell| cell.name).peekable();
         for old in self {
             let old = old?;
             let is_replaced = copy_through(&mut new, old.name, &mut merged)?;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use stratum_stack::DatasetId;
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX, WRITE_CHANGES_BYTES_MAX};
 
-use super::{Columns, Settings};
+use super::{ColumnNames, Columns, Settings};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -41,7 +41,7 @@ pub enum Change {
     /// With no `ttl_ms` the row expires when it would have, and with zero it never does.
     Update {
         columns: Columns,
-        remove: Vec<String>,
+        remove: ColumnNames,
         ttl_ms: Option<u64>,
     },
 }

@@ -131,6 +131,10 @@ pub struct Bounds {
 }
 
 impl Bounds {
+    pub fn bytes(&self) -> usize {
+        self.values.0.len() + self.values.1.len()
+    }
+
     pub fn equal_to(value: &Kind) -> Self {
         let around = |bytes_max| {
             let value = ordered(value, bytes_max);

@@ -5,7 +5,7 @@
 //! too much for one entry of the log is left to `chores`. `keys` says where all of it is kept.
 
 mod apply;
-mod cells;
+pub(crate) mod cells;
 mod chores;
 mod command;
 mod expiry;
@@ -24,4 +24,4 @@ pub use features::Settings;
 pub use feed::Changed;
 pub(crate) use partition::page_rows;
 pub use partition::{Page, Partition};
-pub use row::{Columns, StoredRow};
+pub use row::{ColumnNames, Columns, StoredRow};

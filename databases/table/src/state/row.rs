@@ -32,6 +32,16 @@ impl Columns {
     }
 }
 
+/// Columns without values. They are sorted once, by the frontend, and replicas read them in place.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ColumnNames(pub(super) Columns);
+
+impl FromIterator<String> for ColumnNames {
+    fn from_iter<I: IntoIterator<Item = String>>(names: I) -> Self {
+        Self(Columns::encode(names.into_iter().map(|name| (name, pb::Value::default())).collect()))
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct StoredRow(pub(super) Bytes);
 

@@ -75,7 +75,7 @@ impl Rig {
         let (table, partition) = (self.table.clone(), "p".into());
         let request = pb::WatchRequest { table, partition, cursor, ..Default::default() };
         let responses = self.across.watch(&request).await.map_err(|failure| failure.code())?;
-        Ok(pin!(responses).next().await.unwrap().unwrap())
+        Ok(pin!(responses).next().await.unwrap().unwrap().decode_rows().unwrap())
     }
 }
 
@@ -182,7 +182,7 @@ fn small_updates_of_a_large_row_are_refused_or_spread_over_entries() {
         rig.replica.propose(&row).await.unwrap().unwrap();
         let updates = |count| {
             let columns = Columns::encode([("n".into(), Value::default())].into());
-            let change = Some(Change::Update { columns, remove: Vec::new(), ttl_ms: None });
+            let change = Some(Change::Update { columns, remove: Default::default(), ttl_ms: None });
             let update = Mutation { sort: vec![0; 8].into(), if_version: None, change };
             Command::Write {
                 table: TABLES[0],

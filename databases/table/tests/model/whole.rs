@@ -66,11 +66,11 @@ fn order(one: &Kind, other: &Kind, bytes_max: usize) -> Result<Ordering, Orderin
 }
 
 pub async fn all_pages(
-    read: impl AsyncFn(Bytes) -> Result<pb::RowsPage, pb::Failure>,
+    read: impl AsyncFn(Bytes) -> Result<stratum_table_api::shallow::RowsPage, pb::Failure>,
 ) -> Result<Vec<Row>, Code> {
     let (mut rows, mut next) = (Vec::new(), Some(Bytes::new()));
     while let Some(page) = next {
-        let page = read(page).await.map_err(|failure| failure.code())?;
+        let page = read(page).await.map_err(|failure| failure.code())?.decode_rows().unwrap();
         rows.extend(page.rows.into_iter().map(timeless));
         next = page.next;
     }
@@ -159,7 +159,7 @@ impl Whole {
         let (mut responses, mut changes) =
             (pin!(self.across.watch(&request).await.unwrap()), Vec::new());
         loop {
-            let response = responses.next().await.unwrap().unwrap();
+            let response = responses.next().await.unwrap().unwrap().decode_rows().unwrap();
             self.cursor = response.cursor;
             for change in response.changes {
                 let (kind, row) = (change.kind(), timeless(change.row.unwrap()));
@@ -189,7 +189,7 @@ impl Whole {
     async fn copy_some(&mut self, model: &Model) {
         let mut responses = pin!(self.across.watch(&self.copier).await.unwrap());
         for _ in 0..*self.sim.pick(&[1, 3, 10, 1000]) {
-            let response = responses.next().await.unwrap().unwrap();
+            let response = responses.next().await.unwrap().unwrap().decode_rows().unwrap();
             self.copier.cursor = response.cursor;
             for change in response.changes {
                 let (kind, row) = (change.kind(), timeless(change.row.unwrap()));

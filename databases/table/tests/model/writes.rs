@@ -179,7 +179,7 @@ pub fn command(write: &Write) -> Command {
             }
             Step::Update(ref cells, ref remove, ages) => Some(Change::Update {
                 columns: encode(cells),
-                remove: remove.clone(),
+                remove: remove.iter().cloned().collect(),
                 ttl_ms: ages.map(ttl),
             }),
             Step::Add(column, amount) => Some(Change::Add { column: column.into(), amount }),

@@ -27,6 +27,7 @@ impl Tables {
         self.fill(&table).await;
         let scan = ScanTableRequest { table: NAME.into(), ..Default::default() };
         let page = self.doors.call(|door| async move { door.scan_table(&scan).await }).await?;
+        let page = page.decode_rows().expect("stored rows decode");
         let is_of_dropped =
             |sort: &[u8]| self.dropped.lock().iter().any(|it| it.0.to_string().as_bytes() == sort);
         assert!(

@@ -133,6 +133,7 @@ impl Tables {
             node.host().spawn(async move {
                 let mut responses = pin!(stream::iter([door.watch(&request).await]).try_flatten());
                 while let Some(response) = responses.next().await {
+                    let response = response.map(|it| it.decode_rows().expect("stored rows decode"));
                     let _ = sender.send(response).await;
                 }
             })

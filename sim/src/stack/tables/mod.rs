@@ -25,6 +25,7 @@ use stratum_cluster::Node;
 use stratum_host::Task;
 use stratum_stack::{DatasetId, Stack};
 use stratum_table_api::pb::{self, Row};
+use stratum_table_api::shallow;
 use stratum_types::{LogId, NodeId};
 
 use self::doors::Doors;
@@ -77,11 +78,11 @@ impl Tables {
         read: impl Fn(Bytes) -> Reading,
     ) -> Result<Vec<Row>, pb::Failure>
     where
-        Reading: Future<Output = Result<pb::RowsPage, pb::Failure>>,
+        Reading: Future<Output = Result<shallow::RowsPage, pb::Failure>>,
     {
         let (mut rows, mut next) = (Vec::new(), Some(Bytes::new()));
         while let Some(page) = next {
-            let page = read(page).await?;
+            let page = read(page).await?.decode_rows().expect("stored rows decode");
             rows.extend(page.rows);
             next = page.next;
         }

@@ -97,10 +97,14 @@ impl Tables {
         match sim.below(6) {
             0 => Change::Delete,
             1 => Change::PutFor { columns, ttl_ms },
-            2 => Change::Update { columns, remove: vec![INDEXED.into()], ttl_ms: None },
+            2 => Change::Update {
+                columns,
+                remove: [INDEXED.into()].into_iter().collect(),
+                ttl_ms: None,
+            },
             3 => Change::Update {
                 columns,
-                remove: Vec::new(),
+                remove: Default::default(),
                 ttl_ms: Some(*sim.pick(&[0, ttl_ms])),
             },
             _ => Change::Put(columns),

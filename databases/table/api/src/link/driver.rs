@@ -12,7 +12,7 @@ use tonic::metadata::MetadataMap;
 
 use super::Shared;
 use crate::failure::root_cause;
-use crate::{Batch, Dial, pb, stub};
+use crate::{Batch, Dial, shallow, stub};
 
 /// How often deadlines are checked while calls are in flight. No call has a timer of its own.
 const TICK: Duration = Duration::from_millis(25);
@@ -68,7 +68,7 @@ impl<D: Dial> Driver<D> {
     }
 
     fn hand_out(&self, batch: Batch) -> Result<(), Broken> {
-        let replies = batch.map(|reply| pb::Reply::decode(reply?));
+        let replies = batch.map(|reply| shallow::Reply::decode(reply?));
         let replies = replies.collect::<Result<Vec<_>, _>>()?;
         let mut ledger = self.shared.ledger.lock();
         for reply in replies {

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::{Lost, Patience};
 use crate::pb::Code;
 use crate::pb::call::Request;
-use crate::pb::reply::Response;
+use crate::shallow::reply::Response;
 use crate::{Batch, BatchWriter};
 
 const BATCH_BYTES_MAX: usize = 256 << 10;
@@ -81,6 +81,7 @@ impl Ledger {
 
     pub fn add(
         &mut self,
+        client: Option<u64>,
         request: &Request,
         patience: Patience,
     ) -> oneshot::Receiver<Result<Response, Lost>> {
@@ -96,7 +97,10 @@ impl Ledger {
             self.last_tag += 1;
             let tag = self.last_tag;
             self.calls.insert(tag, Call { reply_to, patience });
-            self.queue(|batch| batch.call(tag, request));
+            self.queue(|batch| match client {
+                Some(client) => batch.call_for(client, tag, request),
+                None => batch.call(tag, request),
+            });
         }
         reply
     }
@@ -183,7 +187,8 @@ mod tests {
     /// Makes a call of 64 KB, and says whether it was refused as overload.
     fn is_shed(ledger: &mut Ledger) -> bool {
         let get = pb::GetRequest { table: "t".repeat(64 << 10), key: None };
-        let reply = ledger.add(&Request::Get(get), Patience::until(Instant::now())).try_recv();
+        let reply =
+            ledger.add(None, &Request::Get(get), Patience::until(Instant::now())).try_recv();
         matches!(reply, Ok(Ok(Response::Failure(failure))) if failure.code() == Code::Overloaded)
     }
 
@@ -221,7 +226,7 @@ mod tests {
         let shed = Response::Failure(Code::Overloaded.because("busy"));
         for replies in [vec![wrote.clone()], vec![shed.clone()], vec![wrote, shed]] {
             let (mut ledger, does_both) = (Ledger::default(), replies.len() == 2);
-            let _reply = ledger.add(&Request::Write(Default::default()), patience);
+            let _reply = ledger.add(None, &Request::Write(Default::default()), patience);
             replies.into_iter().for_each(|reply| ledger.answer(u64::MAX, reply));
             ledger.expire(start + second, false);
             assert_eq!(ledger.is_settled(), !does_both);

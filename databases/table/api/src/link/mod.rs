@@ -16,9 +16,9 @@ use tonic::metadata::MetadataMap;
 
 use self::driver::Driver;
 use self::ledger::Ledger;
-use crate::Dial;
 use crate::pb::call::Request;
 use crate::pb::reply::Response;
+use crate::{Dial, shallow};
 
 /// One pipeline to one node. It opens when it is needed, and closes when it is idle. Calls made
 /// before its task next runs share a batch.
@@ -91,11 +91,23 @@ impl Link {
         request: &Request,
         patience: Patience,
     ) -> impl Future<Output = Result<Response, Lost>> + Send + use<> {
+        let reply = self.call_shallow(None, request, patience);
+        let garbled = |why| Lost { may_have_arrived: true, why: format!("{why}").into() };
+        async move { reply.await?.decode_rows().map_err(garbled) }
+    }
+
+    /// Leaves the reply's rows encoded. Only a node may say which `client` a call is for.
+    pub fn call_shallow(
+        &self,
+        client: Option<u64>,
+        request: &Request,
+        patience: Patience,
+    ) -> impl Future<Output = Result<shallow::reply::Response, Lost>> + Send + use<> {
         let mut ledger = self.shared.ledger.lock();
         if ledger.is_settled() {
             self.shared.needed.notify_one();
         }
-        let reply = ledger.add(request, patience);
+        let reply = ledger.add(client, request, patience);
         async {
             let closed =
                 |_| Err(Lost { may_have_arrived: true, why: "the link was closed".into() });

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{DatasetId, Fault, Handle, View};
+use stratum_stack::{ClientId, DatasetId, Fault, Handle, View};
 use stratum_table_api::pb::{Code, Failure};
 use stratum_types::LogId;
 
@@ -23,6 +23,8 @@ pub(super) const WAIT_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Work {
+    /// Whose turn it takes, as a [`ClientId`].
+    pub client: u64,
     pub shard: LogId,
     pub table: DatasetId,
     pub hashes: Hashes,
@@ -87,7 +89,7 @@ impl Across {
     async fn read(&self, replica: &Handle<Table>, work: &Work) -> Result<Outcome, Failure> {
         let view = patiently(&self.host, replica.read()).await?;
         let work = work.clone();
-        let reading = replica.query(self.account.client(), view, move |view| work.read(view));
+        let reading = replica.query(ClientId(work.client), view, move |view| work.read(view));
         patiently(&self.host, reading)
             .await?
             .unwrap_or_else(|fault| Err(translate(replica.report(fault))))

@@ -27,6 +27,7 @@ use stratum_types::{LogId, wire};
 use self::jobs::{Done, Job, Outcome, Work};
 use self::waiters::Waiters;
 use super::exchange::is_fit;
+use super::forward::client_elsewhere;
 use super::refreshes::Refreshes;
 use super::{PATIENCE, checks, no_such_table, over_budget, patiently};
 use crate::Table;
@@ -137,11 +138,12 @@ impl Across {
         loop {
             // A shard knows only what it has given away, and not where its range ended before that.
             let HashRange { shard, last_hash, .. } = self.range_of(&table.name, id, first)?;
-            let work =
-                Work { shard, table: id, hashes: first..=last.min(last_hash), job: job.clone() };
+            let (client, hashes) = (self.account.client(), first..=last.min(last_hash));
+            let mut work = Work { client: client.0, shard, table: id, hashes, job: job.clone() };
             let outcome = match self.directory.replica(work.shard).filter(is_fit) {
                 Some(replica) => self.perform(&replica, &work).await?,
                 None => {
+                    work.client = client_elsewhere(self.directory.own_door(), client);
                     let reply = (self.relay)(work.shard, wire::encode(&work)).await?;
                     wire::decode(&reply).map_err(garbled)?
                 }

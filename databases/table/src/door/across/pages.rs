@@ -1,9 +1,9 @@
 //! Pages of a whole table, and of an index.
 
 use bytes::Bytes;
-use prost::Message;
-use stratum_table_api::limits::PAGE_BYTES_MAX;
+use stratum_table_api::limits::{PAGE_BYTES_MAX, ROW_BYTES_MAX};
 use stratum_table_api::pb::{self, Code, Failure, Value, value::Kind};
+use stratum_table_api::shallow::RowsPage;
 
 use super::jobs::{Done, Job};
 use super::{Across, Found, Stop, garbled, share_bytes};
@@ -14,7 +14,7 @@ use crate::state::listing::{Listing, Room};
 use crate::state::page_rows;
 
 impl Across {
-    pub async fn scan_table(&self, scan: &pb::ScanTableRequest) -> Result<pb::RowsPage, Failure> {
+    pub async fn scan_table(&self, scan: &pb::ScanTableRequest) -> Result<RowsPage, Failure> {
         checks::page(&scan.page)?;
         let first_hash = match &scan.page[..] {
             [] => 0,
@@ -26,12 +26,7 @@ impl Across {
     }
 
     /// From the first shard that has any.
-    async fn first_rows(
-        &self,
-        table: Found,
-        mut first: u64,
-        job: &Job,
-    ) -> Result<pb::RowsPage, Stop> {
+    async fn first_rows(&self, table: Found, mut first: u64, job: &Job) -> Result<RowsPage, Stop> {
         loop {
             let (last, done) = self.ask(&table, first..=u64::MAX, job.clone()).await?;
             let Listing { rows, next } = listing(done)?;
@@ -40,26 +35,25 @@ impl Across {
                 continue;
             }
             let next_shard = || Some(Bytes::copy_from_slice(&last.checked_add(1)?.to_be_bytes()));
-            return Ok(page(Listing { rows, next: next.or_else(next_shard) })?);
+            return Ok(page(Listing { rows, next: next.or_else(next_shard) }));
         }
     }
 
-    pub async fn query_index(
-        &self,
-        query: &pb::QueryIndexRequest,
-    ) -> Result<pb::RowsPage, Failure> {
+    pub async fn query_index(&self, query: &pb::QueryIndexRequest) -> Result<RowsPage, Failure> {
         checks::page(&query.page)?;
         checks::indexed_column(&query.column)?;
         let (bounds, rows) = (&bounds(query)?, page_rows(query.limit as usize));
         let ask = |table: Found| async move {
             let room = Room { rows, bytes: share_bytes(table.dataset.ranges.len()) };
+            // Each shard's job is copied, for its attempt and for the thread or node that runs it.
+            let _charge = self.hold(3 * bounds.bytes() * table.dataset.ranges.len())?;
             let (column, bounds, from) = (query.column.clone(), bounds.clone(), query.page.clone());
             self.ask_all(&table, &Job::Query { column, bounds, from, room }).await
         };
         let shares = self.with_table(&query.table, ask).await?.into_iter().map(listing);
         let merged = merge(shares.collect::<Result<_, _>>()?, Room { rows, bytes: PAGE_BYTES_MAX });
         self.hold(merged.bytes())?;
-        page(merged)
+        Ok(page(merged))
     }
 }
 
@@ -68,6 +62,10 @@ fn bounds(query: &pb::QueryIndexRequest) -> Result<Bounds, Failure> {
         bound.as_ref()?.kind.as_ref()
     }
     let bounds = [&query.equals, &query.from, &query.to];
+    let bytes = bounds.into_iter().flatten().map(prost::Message::encoded_len).max().unwrap_or(0);
+    if bytes > ROW_BYTES_MAX {
+        return Err(Code::Invalid.because("a value is larger than a row may be; shorten it"));
+    }
     let is_whole = bounds.iter().all(|bound| bound.is_some() == kind(bound).is_some());
     let bounds = match bounds.map(kind) {
         [Some(value), None, None] => Some(Bounds::equal_to(value)),
@@ -103,7 +101,6 @@ fn listing(done: Done) -> Result<Listing, Failure> {
     }
 }
 
-fn page(Listing { rows, next }: Listing) -> Result<pb::RowsPage, Failure> {
-    let rows = rows.into_iter().map(|(_, row)| pb::Row::decode(row).map_err(garbled));
-    Ok(pb::RowsPage { rows: rows.collect::<Result<_, _>>()?, next })
+fn page(Listing { rows, next }: Listing) -> RowsPage {
+    RowsPage { rows: rows.into_iter().map(|(_, row)| row).collect(), next }
 }

@@ -10,6 +10,7 @@ use stratum_access::Charge;
 use stratum_door::run_aside;
 use stratum_host::{FutureSet, Instant};
 use stratum_table_api::pb::{self, Code, Failure};
+use stratum_table_api::shallow::WatchResponse;
 
 use super::cursor::{Cursor, Span};
 use super::jobs::{Done, Job, WAIT_MAX};
@@ -43,7 +44,7 @@ impl Across {
     pub async fn watch(
         self: &Arc<Self>,
         request: &pb::WatchRequest,
-    ) -> Result<impl Stream<Item = Result<pb::WatchResponse, Failure>> + use<>, Failure> {
+    ) -> Result<impl Stream<Item = Result<WatchResponse, Failure>> + use<>, Failure> {
         let partition = Some(request.partition.clone()).filter(|name| !name.is_empty());
         partition.iter().try_for_each(|name| checks::partition(name))?;
         let given = match &request.cursor[..] {
@@ -74,7 +75,7 @@ impl Across {
         table: Found,
         cursor: Cursor,
         limit: usize,
-    ) -> Result<(pb::WatchResponse, Watch), Stop> {
+    ) -> Result<(WatchResponse, Watch), Stop> {
         if !cursor.fits(&table.dataset) {
             self.refresh().await?;
             // That may have been this node's map, and not the cursor.
@@ -118,14 +119,13 @@ impl Watch {
         self.jobs.push(asking);
     }
 
-    async fn next(&mut self) -> Result<pb::WatchResponse, Stop> {
+    async fn next(&mut self) -> Result<WatchResponse, Stop> {
         loop {
             let (first, asked) = self.jobs.next().await.expect("every span has a job");
             let (reached, Done::Changes(stretch)) = asked? else {
                 return Err(garbled("changes were asked for").into());
             };
-            let changes =
-                pb::WatchResponse::decode(stretch.changes.clone()).map_err(garbled)?.changes;
+            let changes = WatchResponse::decode(stretch.changes.clone()).map_err(garbled)?.changes;
             self.advance(first, reached, stretch);
             if !self.cursor.is_placed() {
                 continue;
@@ -135,7 +135,7 @@ impl Watch {
             let is_due = self.responded.is_none_or(|(then, _)| now - then >= WAIT_MAX / 2);
             if is_due || synced != was_synced || !changes.is_empty() {
                 self.responded = Some((now, synced));
-                return Ok(pb::WatchResponse { changes, cursor: self.cursor.to_bytes(), synced });
+                return Ok(WatchResponse { changes, cursor: self.cursor.to_bytes(), synced });
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::str::FromStr;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Deserialize;
@@ -11,10 +12,14 @@ use stratum_table_api::pb::Value;
 use stratum_table_api::pb::value::Kind;
 
 use super::failure::{Failed, invalid};
+use crate::door::checks::NESTED_FIELDS_MAX as ITEMS_MAX;
+use crate::door::over_budget;
 use crate::door::service::Service;
 
+/// About what it takes to parse an item, and make it a part of a command.
+const ITEM_TIME: Duration = Duration::from_micros(1);
 /// Parsed, an item of three bytes takes hundreds.
-const ITEMS_MAX: usize = 200_000;
+const ITEM_BYTES: usize = 256;
 
 pub(super) struct Call {
     pub service: Service,
@@ -89,10 +94,14 @@ impl Call {
         parsed.map(|it| it.ok_or_else(|| invalid(format!("`{name}` must be {what}")))).transpose()
     }
 
-    pub fn body<T: for<'a> Deserialize<'a>>(&mut self, example: &str) -> Result<T, Failed> {
-        if count_items(&self.body) > ITEMS_MAX {
+    pub async fn body<T: for<'a> Deserialize<'a>>(&mut self, example: &str) -> Result<T, Failed> {
+        let (items, account) = (count_items(&self.body), self.permit.account());
+        if items > ITEMS_MAX {
             return Err(invalid(format!("a body may have {ITEMS_MAX} items; split it")));
         }
+        self.service.pace(account, ITEM_TIME * items as u32).await;
+        (account.check_room_for(items * ITEM_BYTES))
+            .map_err(|why| tonic::Status::from(over_budget(why)))?;
         serde_json::from_slice(&std::mem::take(&mut self.body))
             .map_err(|why| invalid(format!("{why}; send a body like {example}")))
     }

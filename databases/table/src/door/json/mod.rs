@@ -4,6 +4,7 @@
 mod call;
 mod failure;
 mod reads;
+mod rows;
 mod tables;
 mod watch;
 mod writes;
@@ -15,6 +16,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use axum::{Extension, Router};
 use percent_encoding::percent_decode_str;
+use serde::Serialize;
 use stratum_access::Permit;
 use stratum_table_api::limits::WRITE_BYTES_MAX;
 use stratum_table_api::pb::Key;
@@ -97,6 +99,15 @@ fn text(escaped: &str) -> Result<String, Failed> {
         .map_err(|_| invalid(format!("{escaped} is not UTF-8; only keys may be other bytes")))
 }
 
-fn reply(json: serde_json::Value) -> Answer {
-    Ok(([("content-type", "application/json")], format!("{json}\n")).into_response())
+fn reply(json: impl Serialize) -> Answer {
+    let mut body = Vec::new();
+    write_line(&json, &mut body)?;
+    Ok(([("content-type", "application/json")], body).into_response())
+}
+
+fn write_line(json: &impl Serialize, out: &mut Vec<u8>) -> Result<(), Failed> {
+    serde_json::to_writer(&mut *out, json)
+        .map_err(|why| tonic::Status::internal(why.to_string()))?;
+    out.push(b'\n');
+    Ok(())
 }

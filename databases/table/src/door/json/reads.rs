@@ -2,12 +2,13 @@
 
 use axum::http::StatusCode;
 use bytes::Bytes;
-use serde::Deserialize;
-use serde_json::json;
+use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use stratum_table_api::json::{parse_key, row};
-use stratum_table_api::pb::{self, Key, table_store_server::TableStore};
+use stratum_table_api::json::parse_key;
+use stratum_table_api::pb::{self, Key};
+use stratum_table_api::shallow::{RowsPage, ScanResponse, table_store_server::TableStore};
 
+use super::rows::Row;
 use super::{Answer, Call, Failed, invalid, reply};
 
 #[derive(Deserialize)]
@@ -15,6 +16,13 @@ use super::{Answer, Call, Failed, invalid, reply};
 struct WrittenKey {
     partition: Box<RawValue>,
     sort: Option<Box<RawValue>>,
+}
+
+#[derive(Serialize)]
+struct Page {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next: Option<String>,
+    rows: Vec<Row>,
 }
 
 /// Empty if it was left out.
@@ -30,11 +38,12 @@ pub(super) async fn get(call: Call, key: Key) -> Answer {
         code: "no_such_row",
         message: "the table has no row with this key".into(),
     };
-    reply(row(call.service.get(request).await?.into_inner().row.ok_or_else(missing)?))
+    let row = Some(call.service.get(request).await?.into_inner().row).filter(|it| !it.is_empty());
+    reply(&call.pace_rows([row.ok_or_else(missing)?]).await[0])
 }
 
 pub(super) async fn get_many(mut call: Call) -> Answer {
-    let keys: Vec<WrittenKey> = call.body(r#"[{"partition": "rack-7", "sort": "web-1"}]"#)?;
+    let keys: Vec<WrittenKey> = call.body(r#"[{"partition": "rack-7", "sort": "web-1"}]"#).await?;
     let keys = keys.iter().map(|key| {
         let partition = key_part("partition", Some(&key.partition))?;
         Ok(Key { partition, sort: key_part("sort", key.sort.as_deref())? })
@@ -42,7 +51,7 @@ pub(super) async fn get_many(mut call: Call) -> Answer {
     let keys = keys.collect::<Result<_, Failed>>()?;
     let request = call.request(pb::BatchGetRequest { table: call.table.clone(), keys })?;
     let results = call.service.batch_get(request).await?.into_inner().results;
-    reply(json!({ "rows": Vec::from_iter(results.into_iter().map(|it| it.row.map(row))) }))
+    reply(Page { next: None, rows: call.pace_rows(results.into_iter().map(|it| it.row)).await })
 }
 
 pub(super) async fn scan(mut call: Call, partition: Bytes) -> Answer {
@@ -57,9 +66,8 @@ pub(super) async fn scan(mut call: Call, partition: Bytes) -> Answer {
     if let Some(page) = call.token("page")?.filter(|page| !page.is_empty()) {
         *(if scan.backward { &mut scan.to } else { &mut scan.from }) = page;
     }
-    let pb::ScanResponse { rows, next } =
-        call.service.scan(call.request(scan)?).await?.into_inner();
-    page(pb::RowsPage { rows, next })
+    let ScanResponse { rows, next } = call.service.scan(call.request(scan)?).await?.into_inner();
+    page(&call, RowsPage { rows, next }).await
 }
 
 pub(super) async fn scan_table(mut call: Call) -> Answer {
@@ -68,7 +76,7 @@ pub(super) async fn scan_table(mut call: Call) -> Answer {
         page: call.token("page")?.unwrap_or_default(),
         limit: call.number("limit")?.unwrap_or(0),
     };
-    page(call.service.scan_table(call.request(scan)?).await?.into_inner())
+    page(&call, call.service.scan_table(call.request(scan)?).await?.into_inner()).await
 }
 
 pub(super) async fn query(mut call: Call, column: String) -> Answer {
@@ -81,14 +89,9 @@ pub(super) async fn query(mut call: Call, column: String) -> Answer {
         page: call.token("page")?.unwrap_or_default(),
         limit: call.number("limit")?.unwrap_or(0),
     };
-    page(call.service.query_index(call.request(query)?).await?.into_inner())
+    page(&call, call.service.query_index(call.request(query)?).await?.into_inner()).await
 }
 
-fn page(pb::RowsPage { rows, next }: pb::RowsPage) -> Answer {
-    let mut page = json!({});
-    page["rows"] = rows.into_iter().map(row).collect();
-    if let Some(next) = next {
-        page["next"] = hex::encode(next).into();
-    }
-    reply(page)
+async fn page(call: &Call, RowsPage { rows, next }: RowsPage) -> Answer {
+    reply(Page { next: next.map(hex::encode), rows: call.pace_rows(rows).await })
 }

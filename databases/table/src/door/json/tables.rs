@@ -1,7 +1,7 @@
 //! Making, describing, changing and dropping tables.
 
 use serde_json::json;
-use stratum_table_api::pb::{self, table_store_server::TableStore};
+use stratum_table_api::{pb, shallow::table_store_server::TableStore};
 
 use super::{Answer, Call, invalid, reply};
 

@@ -5,13 +5,21 @@ use std::convert::Infallible;
 use axum::body::Body;
 use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
+use serde::Serialize;
 use serde_json::json;
-use stratum_table_api::json::row;
 use stratum_table_api::pb;
-use stratum_table_api::pb::row_change::Kind;
+use stratum_table_api::shallow::{WatchResponse, row_change::Kind};
 use tokio::sync::mpsc;
 
-use super::{Answer, Call, Failed};
+use super::rows::Row;
+use super::{Answer, Call, Failed, write_line};
+
+#[derive(Serialize)]
+struct Line {
+    change: &'static str,
+    row: Row,
+    time_ms: Option<u64>,
+}
 
 pub(super) async fn watch(mut call: Call) -> Answer {
     let watch = pb::WatchRequest {
@@ -27,15 +35,15 @@ pub(super) async fn watch(mut call: Call) -> Answer {
     let first = responses.next().await.ok_or_else(Failed::stopping)??;
     let mut responses = stream::iter([Ok(first)]).chain(responses);
     let (sender, mut receiver) = mpsc::channel(1);
-    let account = call.permit.account().clone();
-    let reading = call.service.0.host.spawn(async move {
+    let reading = call.service.0.host.clone().spawn(async move {
         while let Ok(room) = sender.reserve().await
             && let Some(response) = responses.next().await
         {
-            let is_last = response.as_ref().map_or(true, |it| once && it.synced);
-            let lines =
-                response.map_or_else(|it| format!("{}\n", Failed::from(it).to_json()), lines);
-            room.send((account.hold(lines.len()), lines));
+            let is_synced = response.as_ref().is_ok_and(|it| it.synced);
+            let lines = async { lines(&call, response?).await }.await;
+            let is_last = lines.is_err() || (once && is_synced);
+            let lines = lines.unwrap_or_else(|failed| format!("{}\n", failed.to_json()).into());
+            room.send((call.permit.account().hold(lines.len()), lines));
             if is_last {
                 return;
             }
@@ -48,8 +56,10 @@ pub(super) async fn watch(mut call: Call) -> Answer {
     Ok(([("content-type", "application/x-ndjson")], Body::from_stream(body)).into_response())
 }
 
-fn lines(pb::WatchResponse { changes, cursor, synced }: pb::WatchResponse) -> String {
-    let changes = changes.into_iter().map(|change| {
+async fn lines(call: &Call, response: WatchResponse) -> Result<Vec<u8>, Failed> {
+    let (WatchResponse { changes, cursor, synced }, mut lines) = (response, Vec::new());
+    let rows = call.pace_rows(Vec::from_iter(changes.iter().map(|it| it.row.clone()))).await;
+    for (change, row) in changes.into_iter().zip(rows) {
         let kind = match change.kind() {
             Kind::Existing => "existing",
             Kind::Written => "written",
@@ -57,8 +67,8 @@ fn lines(pb::WatchResponse { changes, cursor, synced }: pb::WatchResponse) -> St
             Kind::Expired => "expired",
         };
         let time_ms = Some(change.time_ms).filter(|&ms| ms > 0);
-        json!({ "change": kind, "row": change.row.map(row), "time_ms": time_ms })
-    });
-    let cursor = json!({ "cursor": hex::encode(cursor), "synced": synced });
-    changes.chain([cursor]).map(|line| format!("{line}\n")).collect()
+        write_line(&Line { change: kind, row, time_ms }, &mut lines)?;
+    }
+    write_line(&json!({ "cursor": hex::encode(cursor), "synced": synced }), &mut lines)?;
+    Ok(lines)
 }

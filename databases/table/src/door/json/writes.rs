@@ -4,14 +4,16 @@ use std::collections::BTreeMap;
 
 use axum::http::StatusCode;
 use bytes::Bytes;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
-use stratum_table_api::json::{parse_value, row};
+use stratum_table_api::json::parse_value;
 use stratum_table_api::pb::mutation::{Add, Change, Delete, Put, Update};
-use stratum_table_api::pb::{self, Key, Value, table_store_server::TableStore};
+use stratum_table_api::pb::{self, Key, Value};
+use stratum_table_api::shallow::{WriteResponse, table_store_server::TableStore};
 
 use super::reads::key_part;
+use super::rows::Row;
 use super::{Answer, Call, Failed, invalid, reply};
 
 const COLUMNS_EXAMPLE: &str = r#"{"owner": "ada", "cores": 8}"#;
@@ -32,18 +34,25 @@ struct Written {
     delete: bool,
 }
 
+#[derive(Serialize)]
+struct Applied {
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    rows: Vec<Row>,
+    version: u64,
+}
+
 pub(super) async fn open_session(call: Call) -> Answer {
     let opened = call.service.open_session(call.request(pb::OpenSessionRequest {})?).await?;
     reply(json!({ "session": hex::encode(&opened.get_ref().session) }))
 }
 
 pub(super) async fn put(mut call: Call, key: Key) -> Answer {
-    let change = putting(call.body(COLUMNS_EXAMPLE)?, call.number("ttl_ms")?)?;
+    let change = putting(call.body(COLUMNS_EXAMPLE).await?, call.number("ttl_ms")?)?;
     one(call, key, change).await
 }
 
 pub(super) async fn update(mut call: Call, key: Key) -> Answer {
-    let change = updating(call.body(COLUMNS_EXAMPLE)?, call.number("ttl_ms")?)?;
+    let change = updating(call.body(COLUMNS_EXAMPLE).await?, call.number("ttl_ms")?)?;
     one(call, key, change).await
 }
 
@@ -57,7 +66,7 @@ async fn one(mut call: Call, key: Key, change: Change) -> Answer {
 }
 
 pub(super) async fn several(mut call: Call, partition: Bytes) -> Answer {
-    let written: Vec<Written> = call.body(r#"[{"sort": "web-1", "put": {"cores": 8}}]"#)?;
+    let written: Vec<Written> = call.body(r#"[{"sort": "web-1", "put": {"cores": 8}}]"#).await?;
     let mutations = written.into_iter().map(|it| it.into_mutation(partition.clone()));
     write(call, mutations.collect::<Result<_, _>>()?).await
 }
@@ -119,8 +128,7 @@ async fn write(mut call: Call, mutations: Vec<pb::Mutation>) -> Answer {
     };
     let request =
         call.request(pb::WriteRequest { table: call.table.clone(), id, mutations, fence })?;
-    let pb::WriteResponse { applied, version, rows } =
-        call.service.write(request).await?.into_inner();
+    let WriteResponse { applied, version, rows } = call.service.write_decoded(request).await?;
     if !applied {
         return Err(Failed {
             status: StatusCode::PRECONDITION_FAILED,
@@ -128,9 +136,5 @@ async fn write(mut call: Call, mutations: Vec<pb::Mutation>) -> Answer {
             message: "a row is not at its `if_version`, so nothing changed; read it again".into(),
         });
     }
-    let mut answer = json!({ "version": version });
-    if !rows.is_empty() {
-        answer["rows"] = rows.into_iter().map(row).collect();
-    }
-    reply(answer)
+    reply(Applied { rows: call.pace_rows(rows).await, version })
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use stratum_stack::{DatasetId, Direction, Era, Fault, Read, View};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::row_change::Kind;
-use stratum_table_api::pb::{Row, RowChange, WatchResponse};
+use stratum_table_api::shallow::{RowChange, RowHead, WatchResponse};
 
 use super::{changes_key, order_key};
 use crate::state::Partition;
@@ -60,11 +60,11 @@ impl Reading<'_> {
         let mut changes = Vec::new();
         let stopped = self.changes_after(view, after, &mut room, &mut changes)?;
         if let Some(from) = &copy_from {
-            changes = self.only_before(from, &changes)?;
+            changes = self.only_before(from, changes.into())?;
         }
         if let Some(from) = copy_from.take_if(|_| stopped.is_none() && room.is_left()) {
             let rows = listing::rows(view, self.table, (self.hashes, self.partition), &from, room)?;
-            changes.extend(existing(rows.rows)?);
+            changes.extend(existing(rows.rows));
             copy_from = rows.next;
         }
         let is_all = stopped.is_none() && copy_from.is_none();
@@ -112,23 +112,23 @@ impl Reading<'_> {
         changes.ok_or_else(|| Fault::Damaged("the feed has lost a write's changes".into()))
     }
 
-    fn only_before(&self, address: &[u8], changes: &[u8]) -> Result<Vec<u8>, Fault> {
-        let mut response = WatchResponse::decode(changes).map_err(garbled)?;
-        response.changes.retain(|change| {
-            let key = change.row.as_ref().and_then(|row| row.key.clone()).unwrap_or_default();
-            Partition::new(self.table, &key.partition).key(&key.sort)[PREFIX_BYTES..] < *address
-        });
-        Ok(response.encode_to_vec())
+    fn only_before(&self, address: &[u8], changes: Bytes) -> Result<Vec<u8>, Fault> {
+        let mut kept = WatchResponse::default();
+        for change in WatchResponse::decode(changes).map_err(garbled)?.changes {
+            let key = RowHead::decode(&change.row[..]).map_err(garbled)?.key;
+            if Partition::new(self.table, &key.partition).key(&key.sort)[PREFIX_BYTES..] < *address
+            {
+                kept.changes.push(change);
+            }
+        }
+        Ok(kept.encode_to_vec())
     }
 }
 
-fn existing(rows: Vec<(Bytes, Bytes)>) -> Result<Vec<u8>, Fault> {
-    let change = |(_, row)| {
-        let row = Some(Row::decode(row).map_err(garbled)?);
-        Ok(RowChange { kind: Kind::Existing.into(), row, time_ms: 0 })
-    };
-    let changes = rows.into_iter().map(change).collect::<Result<_, Fault>>()?;
-    Ok(WatchResponse { changes, ..Default::default() }.encode_to_vec())
+fn existing(rows: Vec<(Bytes, Bytes)>) -> Vec<u8> {
+    let change = |(_, row)| RowChange { kind: Kind::Existing.into(), row, time_ms: 0 };
+    let changes = rows.into_iter().map(change).collect();
+    WatchResponse { changes, ..Default::default() }.encode_to_vec()
 }
 
 fn garbled(error: prost::DecodeError) -> Fault {

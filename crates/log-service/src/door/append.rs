@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -15,27 +16,28 @@ use stratum_types::Position;
 use tokio::sync::Notify;
 use tonic::Status;
 
+use super::congestion::{CongestionWindow, Flight};
 use crate::pb::outcome;
 use crate::{AppendRequest, BATCH_ENTRIES_MAX, pb};
 
-/// With this much unanswered, a stream is not read. It is half of what the log takes from one
-/// node, so that a lone client is slowed down and never refused.
+/// With this much unanswered, a stream is not read.
 const UNANSWERED_BYTES_MAX: usize = 16 << 20;
 /// About what an entry takes beside its payload, so that empty ones count too.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
-/// An unanswered entry counts for this much at least. Each node that it passes spends far more on
-/// an empty one than on that many bytes of a large one.
-const ENTRY_WEIGHT_MIN: usize = 1 << 10;
+/// A stream with nothing unanswered may send this much past a flood on other streams.
+const LONE_BYTES_MAX: usize = 4 << 10;
 
 type Requests = BoxStream<'static, Result<AppendRequest, Status>>;
 
 pub(super) fn outcomes(
     (host, log, quota): (Host, VirtualLog, DiskQuota),
+    congestion: Arc<CongestionWindow>,
     requests: Requests,
     account: &Account,
 ) -> impl Stream<Item = Result<pb::Outcomes, Status>> + use<> {
-    let (window, charge) = (Arc::default(), account.hold(0));
-    let appending = Appending { host, log, quota, requests, ending: None, window, charge };
+    let ((window, waiting, ending), charge) = (Default::default(), account.hold(0));
+    let appending =
+        Appending { host, log, quota, congestion, requests, waiting, ending, window, charge };
     stream::try_unfold(appending, async |mut appending| {
         Ok(appending.next().await?.map(|outcomes| (outcomes, appending)))
     })
@@ -45,7 +47,10 @@ struct Appending {
     host: Host,
     log: VirtualLog,
     quota: DiskQuota,
+    congestion: Arc<CongestionWindow>,
     requests: Requests,
+    /// What is left of the last message, which is charged until the next is asked for.
+    waiting: VecDeque<Bytes>,
     /// How the requests ended. The stream ends likewise, once all that came before is answered.
     ending: Option<Result<(), Status>>,
     window: Arc<Window>,
@@ -55,7 +60,11 @@ struct Appending {
 
 impl Appending {
     async fn next(&mut self) -> Result<Option<pb::Outcomes>, Status> {
+        let congestion = self.congestion.clone();
         loop {
+            // Before the window is looked at, so that no opening falls between the two.
+            let opened = congestion.opened.notified();
+            self.append_waiting();
             let (outcomes, unanswered_bytes) = self.window.take_decided();
             self.charge.set(unanswered_bytes);
             if !outcomes.is_empty() {
@@ -65,11 +74,13 @@ impl Appending {
                 return ending.map(|()| None);
             }
             let may_read = self.ending.is_none()
+                && self.waiting.is_empty()
                 && unanswered_bytes < UNANSWERED_BYTES_MAX
                 && self.charge.allows(unanswered_bytes + 1);
             tokio::select! {
                 biased;
                 () = self.window.oldest_decided.notified() => {}
+                () = opened, if !self.waiting.is_empty() => {}
                 request = self.requests.next(), if may_read => self.receive(request),
             }
         }
@@ -81,23 +92,46 @@ impl Appending {
                 let why = format!("a message may have {BATCH_ENTRIES_MAX} entries; split it");
                 self.ending = Some(Err(Status::invalid_argument(why)));
             }
-            Some(Ok(request)) => request.entries.into_iter().for_each(|entry| self.append(entry)),
+            Some(Ok(request)) => self.waiting = request.entries.into(),
             Some(Err(status)) => self.ending = Some(Err(status)),
             None => self.ending = Some(Ok(())),
         }
     }
 
-    fn append(&self, entry: Bytes) {
-        let (window, number) = (self.window.clone(), self.window.admit(entry.len()));
-        match self.quota.admit(Priority::Data, entry.len() + ENTRY_OVERHEAD_BYTES, self.host.now())
-        {
-            Ok(()) => self.log.append(entry, move |outcome| window.decide(number, outcome)),
+    fn append_waiting(&mut self) {
+        if self.waiting.is_empty() {
+            return;
+        }
+        let free_bytes = if self.window.slots.lock().bytes == 0 { LONE_BYTES_MAX } else { 0 };
+        let (segment, weights) = (self.log.chain().live().number, self.waiting.iter().map(weight));
+        let Some((count, flight)) = self.congestion.take(segment, weights, free_bytes) else {
+            return;
+        };
+        let later = self.waiting.split_off(count);
+        for entry in std::mem::replace(&mut self.waiting, later) {
+            self.append(entry, flight.clone());
+        }
+    }
+
+    fn append(&self, entry: Bytes, flight: Arc<Flight>) {
+        let (window, number) = (self.window.clone(), self.window.admit(weight(&entry)));
+        match self.quota.admit(Priority::Data, weight(&entry), self.host.now()) {
+            Ok(()) => self.log.append(entry, move |outcome| {
+                if outcome.is_ok() {
+                    flight.has_committed.store(true, Relaxed);
+                }
+                window.decide(number, outcome);
+            }),
             Err(Failure { kind: FailureKind::DiskFull, message }) => {
                 window.decide(number, Err(Unavailable(message).into()));
             }
             Err(_) => window.decide(number, Err(AppendError::Overloaded)),
         }
     }
+}
+
+fn weight(entry: &Bytes) -> usize {
+    entry.len() + ENTRY_OVERHEAD_BYTES
 }
 
 /// The unanswered entries. A refusal is decided at once, and waits here for those before it.
@@ -117,8 +151,7 @@ struct Slots {
 }
 
 impl Window {
-    fn admit(&self, payload_bytes: usize) -> u64 {
-        let weight = (payload_bytes + ENTRY_OVERHEAD_BYTES).max(ENTRY_WEIGHT_MIN);
+    fn admit(&self, weight: usize) -> u64 {
         let mut slots = self.slots.lock();
         slots.bytes += weight;
         slots.queue.push_back((weight, None));

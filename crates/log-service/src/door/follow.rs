@@ -17,8 +17,9 @@ use tonic::Status;
 use crate::{BATCH_BYTES_MAX, pb};
 
 /// How many reads a node does at once for which no room could be reserved.
-pub(super) const UNRESERVED_READS_MAX: usize = 2;
-const READ_BYTES_MAX: usize = BATCH_BYTES_MAX + PAYLOAD_BYTES_MAX;
+pub(super) const UNRESERVED_READS_MAX: usize = 1;
+/// As it is loaded, and as a reply.
+const READ_BYTES_MAX: usize = 2 * (BATCH_BYTES_MAX + PAYLOAD_BYTES_MAX);
 const ROOM_PAUSE: Duration = Duration::from_millis(50);
 
 pub(super) struct Follower {
@@ -58,7 +59,9 @@ impl Follower {
             let reading = async move {
                 let _turn = follower.unreserved_reads.acquire().await;
                 let read = follower.log.read(first, SMALL_BYTES_MAX).await;
-                let bytes = read.iter().flatten().map(Bytes::len).sum();
+                let bytes = read.iter().flatten().map(Bytes::len).sum::<usize>();
+                // Twice, as above, unless that would let a small step be refused.
+                let bytes = if bytes > SMALL_BYTES_MAX { 2 * bytes } else { bytes };
                 follower.account.try_hold(bytes).map(|charge| (read, charge)).or(Err(bytes))
             };
             let found = run_aside(&self.host, &self.account, reading, |_| 0).await;

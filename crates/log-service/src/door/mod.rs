@@ -1,6 +1,7 @@
 //! A node's end of `log.proto`.
 
 mod append;
+mod congestion;
 mod follow;
 
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use stratum_types::{LogId, Position};
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
 
+use self::congestion::CongestionWindows;
 use self::follow::{Follower, UNRESERVED_READS_MAX};
 use crate::pb::logs_server::{Logs, LogsServer};
 use crate::{AppendRequest, HOSTS_KEY, MESSAGE_BYTES_MAX, pb};
@@ -26,11 +28,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 /// The service, for the port that the nodes' records list under the name `door`.
 pub fn service(node: Node, door: &'static str) -> LogsServer<impl Logs> {
-    LogsServer::new(Door {
-        node,
-        door,
-        unreserved_reads: Semaphore::new(UNRESERVED_READS_MAX).into(),
-    })
+    let unreserved_reads = Arc::new(Semaphore::new(UNRESERVED_READS_MAX));
+    LogsServer::new(Door { node, door, unreserved_reads, windows: CongestionWindows::default() })
 }
 
 /// What grants call bare logs.
@@ -51,6 +50,7 @@ struct Door {
     node: Node,
     door: &'static str,
     unreserved_reads: Arc<Semaphore>,
+    windows: CongestionWindows,
 }
 
 type Answer<T> = Result<Response<T>, Status>;
@@ -83,8 +83,9 @@ impl Logs for Door {
         let requests = stream::iter([Ok(first)]).chain(later).boxed();
         let gone = || Status::unavailable("the log has just left this node; locate it again");
         let (id, quota) = (log.id(), self.node.quota(log.id()).ok_or_else(gone)?);
+        let window = self.windows.of(self.node.host(), &log);
         let target = (self.node.host().clone(), log, quota);
-        Ok(self.while_hosted(id, append::outcomes(target, requests, permit.account())))
+        Ok(self.while_hosted(id, append::outcomes(target, window, requests, permit.account())))
     }
 
     type FollowStream = Answers<pb::Entries>;

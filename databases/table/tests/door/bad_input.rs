@@ -1,7 +1,9 @@
 //! Bad input gets the contract's code and some advice, and changes nothing.
 
 use stratum_table_api::BatchWriter;
-use stratum_table_api::limits::{KEY_BYTES_MAX, MESSAGE_BYTES_MAX, MUTATIONS_MAX, ROW_BYTES_MAX};
+use stratum_table_api::limits::{
+    KEY_BYTES_MAX, MESSAGE_BYTES_MAX, MUTATIONS_MAX, ROW_BYTES_MAX, WRITE_COLUMNS_MAX,
+};
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{self, Code, value::Kind};
@@ -26,6 +28,10 @@ fn invalid_requests(session: &bytes::Bytes) -> Vec<(&'static str, Request)> {
     let columns = [("v".into(), pb::Value::default())].into();
     let valueless = Some(pb::mutation::Change::Put(pb::mutation::Put { columns, ttl_ms: 0 }));
     let check_big = pb::Mutation { if_version: Some(1), change: None, ..put("p", "big", blob(0)) };
+    let removing = |count| {
+        let update = pb::mutation::Update { remove: vec!["v".into(); count], ..Default::default() };
+        pb::Mutation { change: Some(pb::mutation::Change::Update(update)), ..good() }
+    };
     vec![
         ("table's name", Request::Get(pb::GetRequest { table: String::new(), ..get("p", "s") })),
         ("partition key is empty", Request::Get(pb::GetRequest { key: None, ..get("p", "s") })),
@@ -38,6 +44,9 @@ fn invalid_requests(session: &bytes::Bytes) -> Vec<(&'static str, Request)> {
         ("scan's start", Request::Scan(pb::ScanRequest { from: long.into(), ..scan("p") })),
         ("0 mutations", Request::Write(write([]))),
         ("10001 mutations", many(MUTATIONS_MAX + 1, good())),
+        ("10000 mutations", many(3 * MUTATIONS_MAX, pb::Mutation::default())),
+        ("set or remove", after_good(removing(WRITE_COLUMNS_MAX))),
+        ("set or remove", many(10, removing(WRITE_COLUMNS_MAX))),
         ("different partitions", after_good(put("q", "s", blob(1)))),
         ("the row has", after_good(put("p", "s", blob(ROW_BYTES_MAX)))),
         ("the request has", many(5, put("p", "s", blob(NEARLY_FULL)))),

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use stratum_access::{Budget, Entrance};
 use stratum_client::{Client, Settings};
 use stratum_host::{Host, Task};
 use stratum_layers::batching::Batching;
@@ -46,6 +47,7 @@ pub struct Node {
     pub relay: Relay,
     /// Behind the relay.
     pub address: String,
+    pub budget: Budget,
     host: Host,
     directory: Arc<StaleDirectory>,
     /// Dropping these stops its replicas, and leaves its door open.
@@ -170,12 +172,10 @@ impl Cluster {
         let (known, replicas) = (Tables::default(), replicas.into());
         let directory = Arc::new(StaleDirectory { map, known, replicas, own_door });
         let routes = door::open(host.clone(), directory.clone(), b"secret".into()).grpc;
-        let serving = host.spawn(stratum_door::serve_grpc(
-            host.clone(),
-            Box::<dyn stratum_host::Listener>::from(listener),
-            routes,
-        ));
-        Node { relay, address, host, directory, players, _door: serving, _folder: folder }
+        let entrance = Entrance::from(Box::<dyn stratum_host::Listener>::from(listener));
+        let budget = entrance.budget.clone();
+        let serving = host.spawn(stratum_door::serve_grpc(host.clone(), entrance, routes));
+        Node { relay, address, budget, host, directory, players, _door: serving, _folder: folder }
     }
 
     /// Gives these hashes of [`TABLE`] on the first shard to a new one, and leaves the map as it is.

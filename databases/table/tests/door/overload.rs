@@ -10,10 +10,11 @@ use stratum_client::{Client, Error, Settings};
 use stratum_layers::sessions;
 use stratum_table_api::Stub;
 use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::reply::Response;
 use stratum_table_api::pb::{self, Code};
 use stratum_types::NodeId;
 
-use crate::cluster::{Cluster, TABLE, partition_on};
+use crate::cluster::{Cluster, NO_REPLICA, TABLE, partition_on};
 use crate::raw::{Pipeline, add, blob, code, get, numbered, open_session, put, scan, write};
 
 /// However fast the machine is, the door can serve only one call in four, since no more are read.
@@ -121,4 +122,58 @@ async fn a_flood_of_sessions_from_one_address_leaves_another_its_answers() {
         let _may_have_expired = greedy.write(count(session)).await;
     }
     assert_eq!(stub.write(modest).await.unwrap().into_inner(), first);
+}
+
+async fn until(holds: impl Fn() -> bool) {
+    let waiting = async {
+        while !holds() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), waiting).await.expect("it never came true");
+}
+
+#[tokio::test]
+async fn the_rows_of_unread_adds_are_charged() {
+    const ADDS: u64 = 30;
+    let cluster = Cluster::start().await;
+    cluster.stub(1).await.write(write([put("p", "s", blob(1_000_000))])).await.unwrap();
+    for node in [1, NO_REPLICA] {
+        let budget = &cluster.node(node).budget;
+        let mut pipeline = Pipeline::open(cluster.stub(node).await).await;
+        pipeline.send((0..ADDS).map(|tag| (tag, Request::Write(write([add("p", "s", "n", 1)])))));
+        until(|| budget.bytes() > 12 << 20).await;
+        for _ in 0..ADDS {
+            pipeline.next().await;
+        }
+        until(|| budget.bytes() < 1 << 20).await;
+    }
+}
+
+#[tokio::test]
+async fn clients_of_a_node_that_forwards_take_turns_at_the_replica() {
+    const FLOOD: u64 = 400;
+    let cluster = Cluster::start().await;
+    let partition = partition_on(0);
+    let put = |bytes| Request::Write(write([put(&partition, "s", blob(bytes))]));
+    let mut greedy = Pipeline::open(cluster.stub(NO_REPLICA).await).await;
+    let mut modest = Pipeline::open(cluster.stub(NO_REPLICA).await).await;
+    modest.call(put(1)).await;
+
+    cluster.logs[0].delay_appends(NodeId(1));
+    greedy.send((0..FLOOD).map(|tag| (tag, put(20_000))));
+    until(|| cluster.node(1).count("table_calls") > FLOOD).await;
+    modest.send([(0, put(1))]);
+    until(|| cluster.node(1).count("table_calls") > FLOOD + 1).await;
+    cluster.logs[0].land_appends(NodeId(1));
+
+    let version = |(_, response)| match response {
+        Response::Write(written) => Some(written.version),
+        _ => None,
+    };
+    let (modest, mut last) = (version(modest.next().await).unwrap(), None);
+    for _ in 0..FLOOD {
+        last = last.max(version(greedy.next().await));
+    }
+    assert!(Some(modest) < last, "it waited for the whole flood");
 }

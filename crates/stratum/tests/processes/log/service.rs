@@ -63,6 +63,27 @@ fn a_flood_on_one_stream_is_slowed_down_and_not_refused() {
     assert!(outcomes.into_iter().eq((0..100_000).map(Ok)));
 }
 
+/// Together they would overflow the client's budget twice, and its connection would be closed.
+#[test]
+fn followers_of_large_entries_wait_for_room() {
+    let (cluster, _) = start_with_log(1);
+    let largest = Bytes::from(vec![1; PAYLOAD_BYTES_MAX]);
+    wait(append_batches(&cluster, vec![vec![largest.clone()]; 4])).1.unwrap();
+    wait(async {
+        let stub = LogsClient::connect(format!("http://{}", cluster.node(N1).table)).await.unwrap();
+        let (mut stub, mut followers) = (stub.max_decoding_message_size(usize::MAX), Vec::new());
+        for _ in 0..40 {
+            let first = pb::FollowRequest { log: NAME.into(), from: 0, until: Some(1) };
+            followers.push(stub.follow(first).await.unwrap().into_inner());
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        let read = async |mut follower: tonic::Streaming<pb::Entries>| {
+            assert!(follower.message().await.unwrap().unwrap().entries == [largest.clone()]);
+        };
+        futures::future::join_all(followers.into_iter().map(read)).await;
+    });
+}
+
 #[test]
 fn a_follower_goes_with_its_log_when_that_moves() {
     let (cluster, shard) = start_with_log(6);

@@ -1,0 +1,154 @@
+//! Limits what all of a node's streams have in flight to one bare log, by how long appends take.
+//!
+//! Appends share links, disks and the protocols' thread with every database, so a queue of them is
+//! a queue for everyone. As in TCP, the window grows while it is used and appends are prompt, and
+//! shrinks while they are late. A distant log is not late: its best time is allowed for.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_host::{Host, Instant};
+use stratum_log::{SegmentNumber, VirtualLog};
+use stratum_types::LogId;
+use tokio::sync::Notify;
+
+/// 200 MB/s, if an append takes 10 ms.
+const WINDOW_BYTES_MIN: usize = 2 << 20;
+/// With the entry that passes it, this is what the log takes from one node, so it refuses none.
+const WINDOW_BYTES_MAX: usize = 22 << 20;
+const QUEUEING_TOLERATED: Duration = Duration::from_millis(40);
+
+/// The windows of the logs that are being appended to.
+#[derive(Default)]
+pub(super) struct CongestionWindows(Mutex<BTreeMap<LogId, Weak<CongestionWindow>>>);
+
+pub(super) struct CongestionWindow {
+    host: Host,
+    state: Mutex<State>,
+    pub opened: Notify,
+}
+
+struct State {
+    window_bytes: usize,
+    in_flight_bytes: usize,
+    /// The best time in this segment. The next may have its sequencer somewhere else.
+    best: Option<Duration>,
+    segment: SegmentNumber,
+}
+
+/// Entries that went into the log together. They are in flight until this is dropped.
+pub(super) struct Flight {
+    window: Arc<CongestionWindow>,
+    bytes: usize,
+    began: Instant,
+    is_window_used: bool,
+    /// A refusal says nothing about how long the log takes.
+    pub has_committed: AtomicBool,
+}
+
+impl CongestionWindows {
+    pub fn of(&self, host: &Host, log: &VirtualLog) -> Arc<CongestionWindow> {
+        let mut windows = self.0.lock();
+        windows.get(&log.id()).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let window = CongestionWindow::new(host, log.chain().live().number);
+            windows.retain(|_, window| window.strong_count() > 0);
+            windows.insert(log.id(), Arc::downgrade(&window));
+            window
+        })
+    }
+}
+
+impl CongestionWindow {
+    fn new(host: &Host, segment: SegmentNumber) -> Arc<Self> {
+        let state =
+            State { window_bytes: WINDOW_BYTES_MIN, in_flight_bytes: 0, best: None, segment };
+        Arc::new(Self { host: host.clone(), state: Mutex::new(state), opened: Notify::new() })
+    }
+
+    /// Takes the first of some entries, by their weights, until the window is full. Says how many.
+    /// The first `free_bytes` are taken even if it is full already.
+    pub fn take(
+        self: &Arc<Self>,
+        segment: SegmentNumber,
+        weights: impl Iterator<Item = usize>,
+        free_bytes: usize,
+    ) -> Option<(usize, Arc<Flight>)> {
+        let mut state = self.state.lock();
+        if std::mem::replace(&mut state.segment, segment) != segment {
+            state.best = None;
+        }
+        let room = state.window_bytes.saturating_sub(state.in_flight_bytes);
+        let (mut count, mut bytes) = (0, 0);
+        for weight in weights {
+            if bytes >= room && bytes + weight > free_bytes {
+                break;
+            }
+            (count, bytes) = (count + 1, bytes + weight);
+        }
+        state.in_flight_bytes += bytes;
+        let is_window_used = 2 * state.in_flight_bytes >= state.window_bytes;
+        (count > 0).then(|| {
+            let (window, began, has_committed) = (self.clone(), self.host.now(), false.into());
+            (count, Arc::new(Flight { window, bytes, began, is_window_used, has_committed }))
+        })
+    }
+}
+
+impl Drop for Flight {
+    fn drop(&mut self) {
+        let (taken, mut state) = (self.window.host.now() - self.began, self.window.state.lock());
+        let was_full = state.in_flight_bytes >= state.window_bytes;
+        state.in_flight_bytes -= self.bytes;
+        if self.has_committed.load(Relaxed) {
+            // A large flight's time is mostly that of its own bytes.
+            if self.bytes <= WINDOW_BYTES_MIN {
+                state.best = Some(state.best.map_or(taken, |best| best.min(taken)));
+            }
+            let best = state.best.unwrap_or_default();
+            let window_bytes = if taken > best + best / 2 + QUEUEING_TOLERATED {
+                state.window_bytes.saturating_sub(self.bytes / 2)
+            } else {
+                state.window_bytes + if self.is_window_used { self.bytes / 2 } else { 0 }
+            };
+            state.window_bytes = window_bytes.clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX);
+        }
+        if was_full && state.in_flight_bytes < state.window_bytes {
+            self.window.opened.notify_waiters();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_host::sim::Sim;
+
+    use super::*;
+
+    const ENTRY_BYTES: usize = 64 << 10;
+
+    /// Fills the window round after round, and says how much the last round had.
+    fn settled_bytes(time_of: fn(usize) -> Duration) -> usize {
+        let sim = Sim::new(1);
+        sim.run(async {
+            let (window, mut bytes) = (CongestionWindow::new(&sim.host(), SegmentNumber(0)), 0);
+            for _ in 0..50 {
+                let take = || window.take(SegmentNumber(0), [ENTRY_BYTES].into_iter(), 0);
+                let flights = Vec::from_iter(std::iter::from_fn(take));
+                bytes = flights.len() * ENTRY_BYTES;
+                sim.sleep(time_of(bytes)).await;
+                flights.iter().for_each(|(_, it)| it.has_committed.store(true, Relaxed));
+            }
+            bytes
+        })
+    }
+
+    #[test]
+    fn a_busy_log_is_given_little_to_queue_and_a_distant_one_all_that_it_takes() {
+        let at_100_mb_a_second = |bytes| Duration::from_nanos(10) * bytes as u32;
+        assert!(settled_bytes(at_100_mb_a_second) < 11 << 20);
+        assert_eq!(settled_bytes(|_| Duration::from_millis(300)), WINDOW_BYTES_MAX);
+    }
+}

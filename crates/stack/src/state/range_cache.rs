@@ -2,7 +2,7 @@
 //!
 //! A range passes the tombstones of deleted rows. Replicas differ in those, so they cannot be
 //! metered, and one command could pass the same million again and again. With this, it passes each
-//! once. What a range yields is the same with it as without.
+//! about once. What a range yields is the same with it as without.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -16,6 +16,9 @@ use super::read::StoreKey;
 /// Beyond either, it is emptied at the end of an apply batch.
 const BYTES_MAX: usize = 16 << 20;
 const IDLE_BATCHES_MAX: u32 = 256;
+/// To cache a row costs as much as to read it, so one range adds only so many. A command can afford
+/// to repeat such a range a few times at most, and each time more of it is cached.
+const ROWS_A_READING_MAX: usize = if cfg!(test) { 3 } else { 16 << 10 };
 const ENTRY_OVERHEAD: usize = 128;
 
 /// `rows` has exactly the store's rows that lie within `spans`.
@@ -96,6 +99,8 @@ struct Reading<'a> {
     rows: Rows<'a>,
     from: StoreKey,
     until: StoreKey,
+    /// How many more of its rows are cached. At zero, those that were have been given a span.
+    rows_left: usize,
 }
 
 impl Scan<'_> {
@@ -106,8 +111,16 @@ impl Scan<'_> {
     }
 
     fn end_reading(&mut self) {
-        if let Some(Reading { from, .. }) = self.reading.take().filter(|it| it.from < self.at) {
-            self.cache.borrow_mut().add_span(from, self.at.clone());
+        self.end_caching();
+        self.reading = None;
+    }
+
+    fn end_caching(&mut self) {
+        if let Some(reading) = &mut self.reading
+            && std::mem::take(&mut reading.rows_left) > 0
+            && reading.from < self.at
+        {
+            self.cache.borrow_mut().add_span(reading.from.clone(), self.at.clone());
         }
     }
 
@@ -118,7 +131,8 @@ impl Scan<'_> {
             let next_span = cache.spans.range::<[u8], _>((Excluded(at), Unbounded)).next();
             let until = next_span.map_or(&self.until, |(from, _)| from.min(&self.until)).clone();
             let rows = self.store.range(at, &until, Direction::Forward);
-            self.reading = Some(Reading { rows, from: self.at.clone(), until });
+            self.reading =
+                Some(Reading { rows, from: self.at.clone(), until, rows_left: ROWS_A_READING_MAX });
             return None;
         };
         let row = cache.rows.range::<[u8], _>((Included(at), Excluded(end))).next();
@@ -144,8 +158,15 @@ impl Iterator for Scan<'_> {
             };
             match reading.rows.next() {
                 Some(Ok((key, value))) => {
+                    let rows_left = reading.rows_left;
+                    reading.rows_left -= usize::from(rows_left > 1);
                     self.pass(&key);
-                    self.cache.borrow_mut().add_row(key.clone(), value.clone());
+                    if rows_left > 0 {
+                        self.cache.borrow_mut().add_row(key.clone(), value.clone());
+                    }
+                    if rows_left == 1 {
+                        self.end_caching();
+                    }
                     return Some(Ok((key, value)));
                 }
                 Some(Err(error)) => {

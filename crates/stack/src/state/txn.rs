@@ -301,7 +301,7 @@ impl Read for Txn {
         direction: Direction,
     ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
         let (from, until) = store_range(self.owner, from, until);
-        let refusal = self.spend(work::RANGE_OPENED + work::of_bytes(from.len() + until.len()));
+        let refusal = self.spend(work::of_range(from.len() + until.len()));
         let rows = refusal.is_ok().then(|| self.metered_rows(from, until, direction));
         refusal.err().map(Err).into_iter().chain(rows.into_iter().flatten())
     }

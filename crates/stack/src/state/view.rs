@@ -82,8 +82,9 @@ impl View {
         until: Option<&[u8]>,
         direction: Direction,
     ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
-        let (refusal, meter) = (self.spend(work::RANGE_OPENED).err(), self.meter.as_deref());
         let (from, until) = store_range(self.owner, from, until);
+        let refusal = self.spend(work::of_range(from.len() + until.len())).err();
+        let meter = self.meter.as_deref();
         let rows = refusal.is_none().then(|| match meter.is_some_and(ReadMeter::is_brief) {
             true => self.snapshot.range_at_once(&from, &until, direction),
             false => self.snapshot.range(&from, &until, direction),

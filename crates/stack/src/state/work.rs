@@ -9,9 +9,9 @@ pub type Work = u64;
 /// For each byte of a key, a value, a command or an answer.
 const BYTE: Work = 2;
 const ROW_LOOKED_UP: Work = 512;
-const ROW_SCANNED: Work = 256;
+const ROW_SCANNED: Work = 384;
 const ROW_WRITTEN: Work = 1536;
-pub(crate) const RANGE_OPENED: Work = 4096;
+const RANGE_OPENED: Work = 4096;
 /// For a row that a range passes because its own entry has deleted it.
 pub(crate) const DELETION_PASSED: Work = 128;
 pub(crate) const EVENT: Work = 512;
@@ -31,6 +31,11 @@ pub(crate) fn of_bytes(bytes: usize) -> Work {
 
 pub(crate) fn of_lookup(bytes: usize) -> Work {
     ROW_LOOKED_UP + of_bytes(bytes)
+}
+
+/// Its bounds are copied and compared many times over.
+pub(crate) fn of_range(bounds_bytes: usize) -> Work {
+    RANGE_OPENED + 4 * of_bytes(bounds_bytes)
 }
 
 pub(crate) fn of_scan(bytes: usize) -> Work {

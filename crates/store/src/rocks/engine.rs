@@ -28,6 +28,8 @@ impl RocksEngine {
         let mut table = BlockBasedOptions::default();
         table.set_block_cache(&self.blocks);
         table.set_bloom_filter(10.0, false);
+        // The index is in memory, and would otherwise repeat whatever prefix the keys share.
+        table.set_index_block_restart_interval(16);
 
         // Else each file that is being written takes 70 MB, however little it will hold.
         let options = Options::default().get_options_from_string("allow_fallocate=false");

@@ -11,6 +11,8 @@ use crate::pb::request_op::Request;
 use crate::pb::{self, SortOrder};
 
 pub(super) const REQUEST_BYTES_MAX: usize = 3 << 19;
+/// A store keeps the first key of each of its blocks in memory. etcd has no such limit.
+const KEY_BYTES_MAX: usize = 32 << 10;
 const OPS_MAX: usize = 128;
 /// In all of a request's nested transactions. Every replica decodes them before any is metered.
 const OPS_IN_ALL_MAX: usize = 8192;
@@ -27,7 +29,7 @@ pub(super) fn check(request: &Request) -> Result<(), Refusal> {
 }
 
 pub(super) fn check_range(range: &pb::RangeRequest) -> Result<(), Refusal> {
-    refuse_if(range.key.is_empty(), EmptyKey)?;
+    check_span(&range.key, &range.range_end)?;
     let sort = SortOrder::try_from(range.sort_order).and(SortTarget::try_from(range.sort_target));
     refuse_if(sort.is_err(), InvalidSort)
 }
@@ -48,22 +50,28 @@ pub(super) fn writes(request: &Request) -> bool {
 fn check_form(request: &Request, ops_left: usize, nesting_left: usize) -> Result<(), Refusal> {
     match request {
         Request::Range(range) => check_range(range),
-        Request::Delete(delete) => refuse_if(delete.key.is_empty(), EmptyKey),
+        Request::Delete(delete) => check_span(&delete.key, &delete.range_end),
         Request::Put(put) => {
-            refuse_if(put.key.is_empty(), EmptyKey)?;
+            check_span(&put.key, &[])?;
             refuse_if(put.ignore_value && !put.value.is_empty(), ValueProvided)?;
             refuse_if(put.ignore_lease && put.lease != 0, LeaseProvided)
         }
         Request::Txn(txn) => {
             let ops = txn.compare.len().max(txn.success.len()).max(txn.failure.len());
             refuse_if(ops > ops_left || nesting_left == 0, TooManyOps)?;
-            refuse_if(txn.compare.iter().any(|compare| compare.key.is_empty()), EmptyKey)?;
+            txn.compare.iter().try_for_each(|it| check_span(&it.key, &it.range_end))?;
             txn.success.iter().chain(&txn.failure).try_for_each(|op| {
                 let nested = op.request.as_ref().ok_or(KeyNotFound)?;
                 check_form(nested, ops_left - ops, nesting_left - 1)
             })
         }
     }
+}
+
+/// The end of a range may be a key and one byte more.
+fn check_span(key: &[u8], range_end: &[u8]) -> Result<(), Refusal> {
+    refuse_if(key.is_empty(), EmptyKey)?;
+    refuse_if(key.len().max(range_end.len().saturating_sub(1)) > KEY_BYTES_MAX, RequestTooLarge)
 }
 
 fn count_ops(txn: &pb::TxnRequest) -> usize {

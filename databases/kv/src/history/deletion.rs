@@ -3,7 +3,6 @@
 //! Until a key's change is recorded, its row stays as it was, and this hides it. Watchers of those
 //! keys wait, since a revision must reach them whole.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{Fault, Read, Txn};
 
@@ -11,14 +10,12 @@ use super::{Revision, Span, Stamp, Version};
 
 const DELETION: &[u8] = b"d";
 
-/// There is one at a time.
+/// There is one at a time. Every command on a key reads it, so its span is short.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Deletion {
     pub span: Span,
     /// Its revision, and the index for the next of its changes.
     pub next: Stamp,
-    /// It hides no key before this.
-    pub recorded_until: Bytes,
 }
 
 impl Deletion {

@@ -195,8 +195,13 @@ fn current_row(key: &[u8]) -> Vec<u8> {
 
 /// Sorts by key and then by stamp: a key's zero is written as 0 1, and its end as 0 0.
 fn past_row(key: &[u8], ended: Stamp) -> Vec<u8> {
-    let parts: Vec<_> = key.split(|&byte| byte == 0).collect();
-    ended.after(&[&[PAST], &parts.join(&[0, 1][..])[..], &[0, 0]].concat())
+    let mut row = vec![PAST];
+    for part in key.split_inclusive(|&byte| byte == 0) {
+        row.extend_from_slice(part);
+        row.extend(part.ends_with(&[0]).then_some(1));
+    }
+    row.extend([0, 0]);
+    ended.after(&row)
 }
 
 fn parse_past_row(row: &[u8]) -> Result<(Bytes, Revision), Fault> {

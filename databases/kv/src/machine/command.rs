@@ -24,7 +24,9 @@ pub enum Command {
         from: Bytes,
     },
     /// Records more of a large deletion. A timer sends it.
-    Record,
+    Record {
+        from: Bytes,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

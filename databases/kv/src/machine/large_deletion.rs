@@ -14,6 +14,7 @@ use crate::refusal::Checked;
 
 /// So many are deleted in the ordinary way, and are one step of a larger deletion.
 const KEYS_AT_ONCE: usize = 2000;
+const BOUND_BYTES_MAX: usize = 1024;
 
 impl Edit<'_> {
     /// Does nothing unless the deletion is large. It must be the whole of its command.
@@ -22,7 +23,8 @@ impl Edit<'_> {
         request: &pb::DeleteRequest,
     ) -> Checked<Option<pb::DeleteResponse>> {
         let span = Span::new(&request.key, &request.range_end);
-        if request.prev_kv || span.is_one_key() {
+        let has_long_bounds = request.key.len().max(request.range_end.len()) > BOUND_BYTES_MAX;
+        if request.prev_kv || span.is_one_key() || has_long_bounds {
             return Ok(None);
         }
         let (is_busy, mut count) = (Deletion::load(self.txn)?.is_some(), 0);
@@ -36,14 +38,14 @@ impl Edit<'_> {
         let change = Change { stamp: self.next, key: span.from.clone(), before: None, after: None };
         self.events.push(Arc::new(Event { change, value: None }));
         self.totals.revision = self.next.revision;
-        self.go_on_later(Deletion { recorded_until: span.from.clone(), span, next: self.next });
+        self.go_on_later(span.from.clone(), Deletion { span, next: self.next });
         let (header, deleted) = (header(self.totals.revision), count as i64);
         Ok(Some(pb::DeleteResponse { header, deleted, prev_kvs: Vec::new() }))
     }
 
-    pub(super) fn record_deletions(&mut self) -> Checked {
+    pub(super) fn record_deletions(&mut self, from: Bytes) -> Checked {
         let Some(mut deletion) = Deletion::load(self.txn)? else { return Ok(()) };
-        let rest = Span { from: deletion.recorded_until.clone(), ..deletion.span.clone() };
+        let rest = Span { from, ..deletion.span.clone() };
         let mut rows = Vec::new();
         for row in Version::all_stored(self.txn, &rest) {
             rows.push(row?);
@@ -55,7 +57,7 @@ impl Edit<'_> {
         let last = rows.len().saturating_sub(1);
         for (done, (key, version)) in rows.into_iter().enumerate() {
             if done > 0 && (done == last || self.txn.is_step_over()) {
-                self.go_on_later(Deletion { recorded_until: key, ..deletion });
+                self.go_on_later(key, deletion);
                 return Ok(());
             }
             self.record_if_hidden(&mut deletion, key, version);
@@ -87,9 +89,10 @@ impl Edit<'_> {
         is_hidden
     }
 
-    fn go_on_later(&mut self, deletion: Deletion) {
+    fn go_on_later(&mut self, from: Bytes, deletion: Deletion) {
         deletion.save(self.txn);
-        let (at, command) = (self.txn.now() + STEP_PAUSE, Addressed::to::<Kv>(&Command::Record));
+        let (at, command) =
+            (self.txn.now() + STEP_PAUSE, Addressed::to::<Kv>(&Command::Record { from }));
         self.txn.ask(Timer::Set { key: Bytes::from_static(b"deletion"), at, command });
     }
 }

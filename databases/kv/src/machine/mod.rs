@@ -64,7 +64,7 @@ impl Database for Kv {
             Command::Compact(revision) => edit.compact(revision)?,
             Command::Sweep => edit.sweep()?,
             Command::Detach { id, from } => edit.detach(id, from)?,
-            Command::Record => edit.record_deletions()?,
+            Command::Record { from } => edit.record_deletions(from)?,
         }
         if edit.totals != before {
             edit.totals.save(edit.txn);

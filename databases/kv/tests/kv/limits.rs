@@ -126,3 +126,14 @@ fn a_put_that_keeps_the_value_of_a_key_just_deleted_changes_nothing() {
         assert_eq!(rig.door.range(everything()).await.unwrap().kvs[0].value, "value");
     });
 }
+
+#[test]
+fn a_very_long_key_is_refused() {
+    simulate(async |rig| {
+        rig.door.put(put(vec![0; 32 << 10], "")).await.unwrap();
+        let key = Bytes::from(vec![0; (32 << 10) + 1]);
+        assert_eq!(rig.door.put(put(key.clone(), "")).await.unwrap_err().code(), InvalidArgument);
+        let range = rig.door.range(pb::RangeRequest { key, ..everything() }).await;
+        assert_eq!(range.unwrap_err().code(), InvalidArgument);
+    });
+}

@@ -95,7 +95,7 @@ pub fn verify_tells_a_move_from_a_loss_and_from_divergence(sim: &Sim) -> Result<
         let ids = &scene.system.site.nodes;
         let new = *ids.iter().find(|node| !scene.servers.contains(node)).expect("one is spare");
         let (mover, to) = (scene.node(new), [&scene.servers[..GROUP - 1], &[new]].concat());
-        scene.cluster.machine(new).set_disk_latency(TROUBLE_TIME..TROUBLE_TIME + ms(1));
+        scene.cluster.machine(new).set_isolated_work_hung(true);
         let _moving = sim.host().spawn(async move { drop(mover.move_shard(SHARD, to).await) });
         sim.sleep(ms(3000)).await;
         let verify =

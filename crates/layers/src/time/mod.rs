@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use serde::{Deserialize, Serialize};
 use stratum_stack::{
-    Addressed, Context, Entry, Fault, Layer, Outcome, Proposal, Read, Txn, View, WallTime,
+    Addressed, Context, Entry, Fault, Layer, Outcome, Proposal, Read, Tag, Txn, View, WallTime,
 };
 use stratum_types::wire;
 use tokio::sync::Notify;
@@ -177,6 +178,12 @@ impl Time {
     }
 }
 
+/// Every timer's row is kept in memory, so a long key is replaced by its digest.
+fn row_of(asker: Tag, key: &[u8]) -> Bytes {
+    let digest = (key.len() >= SHA256_OUTPUT_LEN).then(|| digest(&SHA256, key));
+    [TIMER, &asker.bytes(), digest.as_ref().map_or(key, AsRef::as_ref)].concat().into()
+}
+
 impl Layer for Time {
     const NAME: &'static str = "time";
     type Header = Header;
@@ -210,7 +217,7 @@ impl Layer for Time {
     fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
         for (asker, timer) in txn.take_asks() {
             let (Timer::Set { key, .. } | Timer::Cancel { key }) = &timer;
-            let row = Bytes::from([TIMER, &asker.bytes(), key].concat());
+            let row = row_of(asker, key);
             self.remove_timer(txn, row.clone())?;
             if let Timer::Set { at, command, .. } = timer {
                 txn.put_value(&row, &(at, command));

@@ -94,7 +94,7 @@ fn the_last_of_a_disk_is_left_so_that_the_storage_can_open_again_and_be_trimmed(
             rig.submit(records(loglet(1, 0), tail..tail + 20));
             rig.drain().await;
             tail += 20;
-            assert!(rig.disk_bytes() < DISK_BYTES * 15 / 16);
+            assert!(rig.disk_bytes() < DISK_BYTES * 15 / 16, "{:?}", rig.machine.files());
         }
         rig.restart().await;
         rig.submit(Write::Forget { log: LogId(1), before: SegmentNumber(1) });

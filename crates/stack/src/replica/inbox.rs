@@ -79,16 +79,29 @@ struct Queues {
     round_size: RoundSize,
     /// Layers' own entries, each with the number of layers that it has to pass.
     urgent: Vec<(usize, Proposal)>,
-    in_flight: BTreeMap<u64, (Class, ReplyTo)>,
+    in_flight: BTreeMap<u64, InFlight>,
     /// By class.
     in_flight_counts: [usize; 4],
+    in_flight_bytes: [usize; 4],
     tickets_issued: u64,
     /// Only layers may still propose.
     closing: bool,
     closed: bool,
 }
 
+struct InFlight {
+    class: Class,
+    bytes: usize,
+    reply_to: ReplyTo,
+}
+
 impl Queues {
+    /// A command that is larger than a round counts as several.
+    fn has_room_in_flight(&self, class: Class, entries_max: usize) -> bool {
+        let bytes_max = ENTRIES_IN_FLIGHT_MAX * self.round_size.weight_max();
+        self.in_flight(class) < entries_max && self.in_flight_bytes[class as usize] < bytes_max
+    }
+
     fn in_flight(&self, class: Class) -> usize {
         self.in_flight_counts[class as usize]
     }
@@ -157,7 +170,9 @@ impl Inbox {
         let in_flight = queues.in_flight(Class::Common);
         if !queues.has_waiting() {
             Backlog::None
-        } else if queues.common.is_empty() || in_flight >= ENTRIES_IN_FLIGHT_MAX {
+        } else if queues.common.is_empty()
+            || !queues.has_room_in_flight(Class::Common, ENTRIES_IN_FLIGHT_MAX)
+        {
             Backlog::Blocked
         } else if queues.common.weight() >= queues.round_size.weight_max() {
             Backlog::Full
@@ -179,7 +194,7 @@ impl Inbox {
         let mut queues = self.queues.lock();
         let is_shared = now < queues.others_about_until;
         let most = if is_shared { BULKY_IN_FLIGHT_AMONG_OTHERS_MAX } else { ENTRIES_IN_FLIGHT_MAX };
-        let may_go = !queues.bulky.is_empty() && queues.in_flight(Class::Bulky) < most;
+        let may_go = !queues.bulky.is_empty() && queues.has_room_in_flight(Class::Bulky, most);
         may_go.then(|| queues.bulky.take_round(round_size::WEIGHT_MAX, now))
     }
 
@@ -224,7 +239,8 @@ impl Inbox {
         let ticket = Ticket { proposer: self.proposer, number: queues.tickets_issued, costly_turn };
         proposal.prepend(&ticket);
         let (entry, reply_to) = proposal.into_entry();
-        queues.in_flight.insert(ticket.number, (class, reply_to));
+        queues.in_flight.insert(ticket.number, InFlight { class, bytes: entry.len(), reply_to });
+        queues.in_flight_bytes[class as usize] += entry.len();
         queues.in_flight_counts[class as usize] += 1;
         (ticket, entry)
     }
@@ -235,7 +251,11 @@ impl Inbox {
 
     pub(super) fn finish(&self, ticket: Ticket, outcome: Outcome) {
         let mut queues = self.queues.lock();
-        let Some((class, reply_to)) = queues.in_flight.remove(&ticket.number) else { return };
+        let Some(InFlight { class, bytes, reply_to }) = queues.in_flight.remove(&ticket.number)
+        else {
+            return;
+        };
+        queues.in_flight_bytes[class as usize] -= bytes;
         queues.in_flight_counts[class as usize] -= 1;
         if queues.has_waiting() {
             self.stirred.notify_one();
@@ -248,7 +268,7 @@ impl Inbox {
     pub(super) fn abandon_in_flight(&self) {
         let _abandoned = {
             let mut queues = self.queues.lock();
-            queues.in_flight_counts = Default::default();
+            (queues.in_flight_counts, queues.in_flight_bytes) = Default::default();
             std::mem::take(&mut queues.in_flight)
         };
         self.stirred.notify_one();

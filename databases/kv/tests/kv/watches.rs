@@ -146,17 +146,17 @@ fn watchers_that_make_dealing_too_costly_read_the_history_and_nobody_misses_an_e
     simulate(async |rig| {
         let mut bystander = watch(&rig, false).await;
         // Each must be compared with every key, and has none of them.
-        let (key, range_end) = (vec![b'a'; 64 << 10].into(), "c".into());
+        let (key, range_end) = (vec![b'a'; 32 << 10].into(), "c".into());
         let create = pb::WatchCreate { key, range_end, ..Default::default() };
         let requests = creating(std::iter::repeat_n(create, WATCHERS));
         let mut greedy = rig.door.clone().watch(requests, false);
         for _ in 0..WATCHERS {
             assert!(next(&mut greedy).await.created);
         }
-        let puts = (0..10).map(|n| pb::request_op::Request::Put(put(vec![n; 64 << 10], "")));
+        let puts = (0..20).map(|n| pb::request_op::Request::Put(put(vec![n; 32 << 10], "")));
         let success = puts.map(|put| pb::RequestOp { request: Some(put) }).collect();
         rig.door.txn(pb::TxnRequest { success, ..Default::default() }).await.unwrap();
-        assert_eq!(revisions(&next(&mut bystander).await), [3; 10]);
+        assert_eq!(revisions(&next(&mut bystander).await), [3; 20]);
         assert_eq!(rig.sim.marked("kv.dealing_cut_short"), 1);
 
         rig.door.put(put("b", "")).await.unwrap();

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use stratum_stack::Read;
+
 use super::{Create, Edit, Effect, Step, roots};
 use crate::model::acl::permission::{ADMIN, CREATE, DELETE, READ, WRITE};
 use crate::model::acl::{Acl, Credentials};
@@ -34,7 +36,7 @@ impl Edit<'_> {
     fn create(&mut self, create: Create, session: SessionId, who: &Credentials) -> Checked<Effect> {
         let (lifetime, is_sequential) = create.mode(session)?;
         let (parent_path, name) = path::split(&create.path)?;
-        let acl = create.acl.resolve(who)?;
+        let acl = self.resolve(create.acl, who)?;
         let mut parent = Node::open(self.txn, parent_path, who, CREATE)?;
         let suffix =
             if is_sequential { format!("{:010}", parent.children_made) } else { "".into() };
@@ -62,6 +64,11 @@ impl Edit<'_> {
         parent.children_made = parent.children_made.wrapping_add(1);
         self.save_parent(parent_path, parent);
         Ok(Effect::Created(path, stat))
+    }
+
+    fn resolve(&self, acl: Acl, who: &Credentials) -> Checked<Acl> {
+        self.txn.spend(2 * acl.work(0))?;
+        Ok(acl.resolve(who)?)
     }
 
     fn delete(&mut self, path: &str, version: i32, who: &Credentials) -> Checked<Effect> {
@@ -137,7 +144,7 @@ impl Edit<'_> {
         who: &Credentials,
     ) -> Checked<Effect> {
         path::validate(path)?;
-        let acl = acl.resolve(who)?;
+        let acl = self.resolve(acl, who)?;
         let mut node = Node::open(self.txn, path, who, ADMIN)?;
         check_version(node.acl_version, version)?;
         node.acl_version = node.acl_version.wrapping_add(1);

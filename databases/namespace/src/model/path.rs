@@ -7,13 +7,20 @@ pub const ROOT: &str = "/";
 /// Each change is matched against the watches on all of its node's ancestors, which takes this many
 /// passes over its path. ZooKeeper has no such limit.
 pub const DEPTH_MAX: usize = 128;
+/// A path is in several keys, and a store keeps some of those in memory. Service registries put whole
+/// URLs in names, so it is generous.
+const BYTES_MAX: usize = 32 << 10;
 
-/// Accepts what ZooKeeper accepts, up to that depth.
+/// Accepts what ZooKeeper accepts, up to that depth and length.
 pub fn validate(path: &str) -> Result<(), Code> {
     let is_name = |name: &str| !matches!(name, "" | "." | "..") && !name.contains(is_forbidden);
     let is_valid =
         path == ROOT || path.strip_prefix('/').is_some_and(|rest| rest.split('/').all(is_name));
-    if !is_too_deep(path) && is_valid { Ok(()) } else { Err(Code::BadArguments) }
+    if path.len() <= BYTES_MAX && !is_too_deep(path) && is_valid {
+        Ok(())
+    } else {
+        Err(Code::BadArguments)
+    }
 }
 
 /// No node can have such a path, so a watch on one would never fire.

@@ -9,6 +9,10 @@ import (
 // checkSessionOrder wants a session's writes applied once and in the order sent, also across
 // connections, and of each connection's writes a prefix.
 func checkSessionOrder(history History, report Report) {
+	shortages := history.done(Shortage)
+	isShortOfRoom := func(op *Op) bool {
+		return slices.ContainsFunc(shortages, func(it *Op) bool { return op.Return > it.Call && op.Call < it.Return })
+	}
 	for _, listing := range history.done(ListQueue) {
 		placeOf := map[int]int{}
 		for _, name := range listing.Names {
@@ -23,6 +27,10 @@ func checkSessionOrder(history History, report Report) {
 		for _, op := range history.where(func(op *Op) bool { return op.Kind == Enqueue && op.Key == listing.Key }) {
 			place, isApplied := placeOf[op.Sent]
 			switch {
+			case op.Outcome == Refused && isApplied:
+				report("a refused create was applied", op)
+			case op.Outcome == Refused:
+			case !isApplied && op.Outcome == Unknown && (op.Size == tooManySteps || isShortOfRoom(op)): // its refusal may have been lost
 			case !isApplied && op.Outcome == Done:
 				report("an acknowledged create was lost", op)
 			case !isApplied:

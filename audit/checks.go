@@ -39,6 +39,9 @@ var checks = []Check{
 	{"drops", checkDrops, "graceful", []func(History){exhume}},
 	{"leases", checkLeases, "graceful", []func(History){loseLeasedKey, keepLeasedKey, refuseRenewal}},
 	{"locks", checkLocks, "graceful", []func(History){holdTogether}},
+	{"bulk", checkBulk, "bulk", []func(History){splitDeletion, hideDeletedKey, miscountDeletion, tearRange, applyRefusedFill, revokeEarly}},
+	{"revisions", checkRevisions, "bulk", []func(History){staleRange}},
+	{"crowds", checkCrowds, "bulk", []func(History){keepCrowd, thinCrowd, loseHeirloom}},
 	{"restores", checkRestores, "backup", []func(History){restoreTooMuch, restoreTooLittle}},
 	{"rights", checkRights, "tls", []func(History){letIn}},
 	{"no-anomaly", checkNoAnomaly, "seals", []func(History){crash}},
@@ -63,7 +66,7 @@ func (c Check) violations(history History) (text string, count int) {
 func judge(history History) (text string) {
 	isWhole := len(history.done(Verify)) > 0
 	for _, c := range checks {
-		if !isWhole && slices.Contains([]string{"saved", "rows", "queries", "feeds", "expiry"}, c.name) {
+		if !isWhole && slices.Contains([]string{"saved", "rows", "queries", "feeds", "expiry", "bulk"}, c.name) {
 			continue // these need the last reads
 		}
 		if found, count := c.violations(history); count > 0 {

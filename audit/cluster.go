@@ -29,16 +29,17 @@ type Node struct {
 
 type Cluster struct {
 	*Recorder
-	Nodes  []*Node // those that should be running between rounds
-	Certs  string
-	spares []*Node // those that have not joined yet
-	all    []*Node // with the spares, and those that are gone for good
-	binary string
-	dir    string
-	port   int
-	up     *exec.Cmd
-	load   *Load
-	etcd   *exec.Cmd // for a log to be switched to
+	Nodes   []*Node // those that should be running between rounds
+	Certs   string
+	spares  []*Node // those that have not joined yet
+	all     []*Node // with the spares, and those that are gone for good
+	mounted []*Node // those with a file system of their own
+	binary  string
+	dir     string
+	port    int
+	up      *exec.Cmd
+	load    *Load
+	etcd    *exec.Cmd // for a log to be switched to
 }
 
 type Shard struct {
@@ -136,6 +137,9 @@ func (c *Cluster) stop() {
 		c.up.Wait()
 	}
 	c.removeFirewall()
+	for _, node := range c.mounted {
+		run("", "umount", "--lazy", node.disk())
+	}
 }
 
 func (node *Node) signal(signal syscall.Signal) {
@@ -234,11 +238,17 @@ func (c *Cluster) verify() {
 				ID      string
 				OK      bool
 				Digests map[string]string
+				Moving  []string
 			}
 		}
 		before := c.shards()
 		op := &Op{Kind: Verify, Call: c.now()}
 		err := pick(c.Nodes).ask("POST", "/v1/verify", nil, &verdict, 30*time.Second)
+		for i, shard := range verdict.Shards { // Stratum's own excuse for a missing digest is not taken on trust
+			if len(shard.Moving) > 0 {
+				verdict.OK, verdict.Shards[i].OK = false, false
+			}
+		}
 		op.Applied, op.Note = verdict.OK, fmt.Sprint(verdict, err)
 		views, isExcused := slices.Concat(before, c.shards()), false
 		for _, shard := range verdict.Shards {

@@ -16,14 +16,14 @@ const (
 )
 
 func under(prefix string) Message {
-	return Message{}.text(1, prefix).text(2, prefix[:len(prefix)-1]+"0")
+	return Message{}.text(1, prefix).text(2, prefix[:len(prefix)-1]+string(prefix[len(prefix)-1]+1))
 }
 
 func revisionOf(response Message) uint64 { return response.at(1, 3).uint() }
 
 func etcdChange(pair Message) Change {
 	value, _ := strconv.ParseInt(string(pair.at(5)), 10, 64)
-	return Change{Key: string(pair.at(1)), Version: pair.at(3).uint(), Value: value}
+	return Change{Key: string(pair.at(1)), Version: pair.at(3).uint(), Value: value, Lease: int64(pair.at(6).uint())}
 }
 
 // An etcd counter is the version of a key, which counts its puts.
@@ -182,6 +182,7 @@ func (l *Load) readEtcdBack(running []*Node) {
 	for _, door := range doorsOf(running, l.etcd) {
 		l.lastly(door, etcdObserve)
 		l.lastly(door, listLeased)
+		l.lastly(door, func() Call { return bulkRange(bulk, 0) })
 		l.lastly(door, func() Call { return etcdQuery(0) })
 	}
 }

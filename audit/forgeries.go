@@ -113,3 +113,50 @@ func restoreTooMuch(h History)   { h.forge(h.last(Observe, isRestored, on("plain
 func restoreTooLittle(h History) { h.forge(h.done(Observe).where(isRestored)[0]).Counts[0].N-- }
 
 func letIn(h History) { h.forge(h.where(isTrespass)[0]).Outcome = Done }
+
+func isLarge(op *Op) bool { return op.Size > 2000 }
+
+// toldOfDeletion is the first watcher's response that has the last large deletion.
+func toldOfDeletion(h History) (response *Op, isOfIt func(Change) bool) {
+	sweep := h.last(Sweep, isLarge)
+	isOfIt = func(it Change) bool { return it.Version == sweep.Version }
+	return h.last(Told, on(bulk), func(op *Op) bool { return slices.ContainsFunc(op.Changes, isOfIt) }), isOfIt
+}
+
+// Part of a deletion comes in a response of its own.
+func splitDeletion(h History) {
+	response, isOfIt := toldOfDeletion(h)
+	at, cut := slices.Index(h, response), slices.IndexFunc(response.Changes, isOfIt)+1
+	first, second := *response, *response
+	first.Changes, second.Changes = response.Changes[:cut], response.Changes[cut:]
+	h[at-1], h[at] = &first, &second
+}
+
+func hideDeletedKey(h History) {
+	response, isOfIt := toldOfDeletion(h)
+	at := slices.IndexFunc(response.Changes, isOfIt)
+	own := h.forge(response)
+	own.Changes = slices.Delete(own.Changes, at, at+1)
+}
+
+func miscountDeletion(h History) { h.forge(h.last(Sweep, isLarge)).Size-- }
+func tearRange(h History)        { h.forge(h.last(Census, isLarge)).Digest++ }
+func applyRefusedFill(h History) { h.forge(h.last(Fill, isLarge)).Outcome = Refused }
+func staleRange(h History)       { h.forge(h.last(Census, isFinal)).Version /= 2 }
+func loseHeirloom(h History)     { h.forge(h.last(Headcount)).Names = nil }
+
+// Each revoking is answered at the revision that gave its lease the keys.
+func revokeEarly(h History) {
+	fills := bySession(h.done(Fill))
+	for _, op := range h.done(Evict).where(func(op *Op) bool { return fills[op.Session] != nil }) {
+		h.forge(op).Version = fills[op.Session].Version
+	}
+}
+
+func keepCrowd(h History) { h.forge(h.last(Headcount)).Counts = []Count{{h.last(Gather).Key, 1}} }
+
+func thinCrowd(h History) {
+	for _, op := range h.done(Headcount).where(func(op *Op) bool { return len(op.Counts) > 0 }) {
+		h.forge(op).Counts[0].N--
+	}
+}

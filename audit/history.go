@@ -41,12 +41,24 @@ const (
 	ListLeased Kind = "list-leased"
 	Hold       Kind = "hold" // from Call to Return a client had the lock, and its lease
 
+	// Thousands of etcd keys at once. Version is the answer's revision, and Session a lease.
+	Fill   Kind = "fill"   // Size keys were given the value in Changes; its lease lasts at least until Timeout
+	Sweep  Kind = "sweep"  // a range deletion, of Size keys
+	Evict  Kind = "evict"  // a lease was revoked
+	Census Kind = "census" // a range, of Size keys
+	Told   Kind = "told"   // as Watched
+
+	Gather    Kind = "gather"    // a multi made thousands of ephemeral nodes
+	Inherit   Kind = "inherit"   // another session made one of them its own
+	Headcount Kind = "headcount" // Counts: how many each session has; Names: those that may be inherited
+
 	Exhume   Kind = "exhume"   // a read of a dropped table's row; Applied: it was found
 	Trespass Kind = "trespass" // a call without the right to it; Done: it was served. Applied: it had the right
 
 	Fault    Kind = "fault"
 	Outage   Kind = "outage"   // from Call to Return the log had no majority
 	Bearable Kind = "bearable" // from Call to Return there were faults that a shard should ride out
+	Shortage Kind = "shortage" // from Call to Return most disks were full, or had just been
 	Healthy  Kind = "healthy"  // /healthz answered 200
 	Verify   Kind = "verify"
 	Anomaly  Kind = "anomaly" // a crash, a reply that breaks the protocol, or no recovery
@@ -71,6 +83,9 @@ type Op struct {
 	Counts       []Count `json:",omitzero"`
 	Final        bool    `json:",omitzero"` // sent after every write had ended
 	Note         string  `json:",omitzero"`
+	Costly       bool    `json:",omitzero"` // it was made to be much work
+	Size         int     `json:",omitzero"`
+	Digest       uint64  `json:",omitzero"`
 
 	Mutations []Mutation `json:",omitzero"`
 	Applied   bool       `json:",omitzero"`
@@ -107,6 +122,7 @@ type Change struct {
 	Key       string
 	Version   uint64
 	Value     int64
+	Lease     int64   `json:",omitzero"`
 	How       string  `json:",omitzero"` // "existing" or "expired"
 	IfVersion *uint64 `json:",omitzero"`
 }

@@ -16,11 +16,11 @@ type Load struct {
 	etcd   []*Door
 	serial atomic.Int64 // numbers values, watches and leases
 
-	watchers  sync.WaitGroup
-	watchedTo atomic.Uint64 // the revision that the first watcher of etcd has reached
-	isLast    atomic.Bool   // the ledgers will not change again
-	stopped   atomic.Bool
-	clients   sync.WaitGroup
+	watchers     sync.WaitGroup
+	bulkWatchers []*Watcher
+	isLast       atomic.Bool // the ledgers will not change again
+	stopped      atomic.Bool
+	clients      sync.WaitGroup
 }
 
 func (l *Load) isRunning() bool { return !l.stopped.Load() && l.ctx.Err() == nil }
@@ -54,11 +54,14 @@ func startLoad(ctx context.Context, c *Cluster, scenario Scenario) *Load {
 		l.clients.Go(func() { l.churnRows(churning, i/4) })
 	}
 	for _, queue := range queues {
-		l.clients.Go(func() { l.enqueue(queue) })
+		l.clients.Go(func() { l.enqueue(queue, scenario.isBulky) })
 	}
 	l.clients.Go(l.liveAndDie)
 	l.clients.Go(l.listOwners)
 	l.startEtcd()
+	if scenario.isBulky {
+		l.startBulk()
+	}
 	l.startLedger()
 	if !scenario.isBackedUp { // moments around a change of tables cannot be restored
 		l.clients.Go(l.rebuildIndex)

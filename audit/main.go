@@ -120,7 +120,7 @@ func audit(ctx context.Context, scenario Scenario, binary string, port int) (tex
 
 // record runs the scenario to its end, or to the first trouble.
 func record(ctx context.Context, c *Cluster, scenario Scenario) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(*seconds)*time.Second+200*time.Second)
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(*seconds+200+30*scenario.rounds)*time.Second)
 	defer func() {
 		cancel()
 		c.stop()
@@ -145,7 +145,7 @@ func record(ctx context.Context, c *Cluster, scenario Scenario) (err error) {
 	if scenario.isBackedUp {
 		c.startBackup()
 	}
-	for number, end := 0, c.now()+time.Duration(*seconds)*time.Second; c.now() < end; number++ {
+	for number, end := 0, c.now()+time.Duration(*seconds)*time.Second; c.now() < end || number < scenario.rounds; number++ {
 		must(ctx.Err())
 		sleep(700) // long enough for a lease to be taken
 		scenario.round(c, number)
@@ -177,6 +177,34 @@ func checkCoverage(history History, scenario Scenario) error {
 		Post, Query, Watched, Lease, Renew, ListLeased, Hold} {
 		if count := len(history.done(kind)); count < 10 {
 			return fmt.Errorf("only %d ops of kind %s succeeded", count, kind)
+		}
+	}
+	if scenario.isBulky {
+		return checkBulkCoverage(history)
+	}
+	return nil
+}
+
+func checkBulkCoverage(history History) error {
+	costly := history.where(func(op *Op) bool { return op.Costly })
+	rejected := costly.where(func(op *Op) bool { return op.Outcome == Refused && (isTooMuch(op.Note) || op.Note == "error -8") })
+	isEtcd := func(op *Op) bool { return strings.HasPrefix(op.Key, "kv/") }
+	isTable := func(op *Op) bool { return op.WriteID != "" }
+	isTree := func(op *Op) bool { return op.Kind == Enqueue }
+	for what, ops := range map[string]History{
+		"large deletions": history.done(Sweep).where(func(op *Op) bool { return op.Size > 2000 }),
+		"revoked leases":  history.done(Evict),
+		"crowds":          history.done(Gather),
+		"heirs":           history.done(Inherit),
+		"costly writes":   costly.done(Increment).where(isTable),
+		"costly Txns":     costly.done(Increment).where(isEtcd),
+		"costly multis":   costly.done(Enqueue),
+		"rejected writes": rejected.where(isTable),
+		"rejected Txns":   rejected.where(isEtcd),
+		"rejected multis": rejected.where(isTree),
+	} {
+		if len(ops) < 3 {
+			return fmt.Errorf("only %d %s", len(ops), what)
 		}
 	}
 	return nil

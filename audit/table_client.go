@@ -155,7 +155,7 @@ func (d *Door) end(call Call, outcome Outcome, response Message) {
 	}
 }
 
-// unary waits for the answer. Only two of etcd's errors prove that nothing changed.
+// unary waits for the answer. Only a few errors prove that nothing changed.
 func (d *Door) unary(ctx context.Context, call Call) {
 	var response Message
 	call.op.Node, call.op.Call = d.node.ID, d.now()
@@ -163,7 +163,8 @@ func (d *Door) unary(ctx context.Context, call Call) {
 	switch call.op.Note = status.Convert(err).Message(); {
 	case err == nil || call.op.Token != 0 && status.Code(err) == codes.Aborted:
 		d.end(call, Done, response)
-	case call.op.Note == "etcdserver: no leader" || call.op.Note == "etcdserver: too many requests":
+	case call.op.Note == "etcdserver: no leader" || call.op.Note == "etcdserver: too many requests",
+		call.op.Note == "etcdserver: mvcc: database space exceeded", call.op.Costly && isTooMuch(call.op.Note):
 		d.end(call, Refused, nil)
 	default:
 		d.end(call, Unknown, nil)
@@ -238,7 +239,7 @@ func (d *Door) take(call Call, reply Message) {
 	case failure.at(1).uint() == 0:
 		d.end(call, Unknown, nil)
 	default:
-		if code := failure.at(1).uint(); code != 3 && code != 4 { // not REFUSED or OVERLOADED
+		if code := failure.at(1).uint(); code != 3 && code != 4 && !(call.op.Costly && isTooMuch(call.op.Note)) { // not REFUSED or OVERLOADED
 			d.note(Anomaly, d.node.ID+" told a sound request not to retry: "+call.op.Note)
 		}
 		d.end(call, Refused, nil)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -15,8 +17,9 @@ import (
 type Watcher struct {
 	*Load
 	template Op
-	cursor   Message // of a table
-	next     uint64  // revision of etcd
+	cursor   Message       // of a table
+	next     uint64        // revision of etcd
+	reached  atomic.Uint64 // the same, for others to read
 	isDone   bool
 }
 
@@ -24,13 +27,18 @@ const overtaken = "told that compaction had overtaken it"
 
 // Each ledger has one watcher from its start, and others that begin while nodes fail.
 func (l *Load) startWatchers() {
-	begin := func(scope string, isWhole bool) {
+	begin := func(scope string, isWhole bool) *Watcher {
 		w := &Watcher{Load: l, template: Op{Kind: Watched, Key: scope, Watch: isWhole, Session: l.serial.Add(1)}}
 		l.watchers.Go(w.run)
+		return w
 	}
-	begin(etcdLedger, true)
-	l.repeat(1000, func() { // slow watchers are overtaken, but never the first
-		if reached := l.watchedTo.Load(); reached > 1500 {
+	whole := begin(etcdLedger, true)
+	l.repeat(1000, func() { // slow watchers are overtaken, but never the first, nor those of the bulk keys
+		reached := whole.reached.Load()
+		for _, w := range l.bulkWatchers {
+			reached = min(reached, w.reached.Load())
+		}
+		if reached > 1500 {
 			l.invoke(anyUp(l.etcd), etcdKV+"Compact", Message{}.number(1, reached-1500))
 		}
 	})
@@ -61,7 +69,7 @@ func (w *Watcher) call(patience time.Duration) {
 	defer time.AfterFunc(patience, cancel).Stop()
 	base := w.template
 	base.Call, base.Final = w.now(), w.isLast.Load()
-	if w.template.Key == etcdLedger {
+	if strings.HasPrefix(base.Key, "kv/") {
 		w.followEtcd(ctx, base)
 	} else {
 		w.followTable(ctx, base)
@@ -109,7 +117,7 @@ func (w *Watcher) followEtcd(ctx context.Context, base Op) {
 		return
 	}
 	door := anyUp(w.etcd)
-	stream, err := door.stream(ctx, "/etcdserverpb.Watch/Watch", Message{}.bytes(1, under(etcdLedger).number(3, w.next).number(4, 1)))
+	stream, err := door.stream(ctx, "/etcdserverpb.Watch/Watch", Message{}.bytes(1, under(base.Key).number(3, w.next).number(4, 1)))
 	for response := (Message{}); err == nil && !w.isDone && stream.RecvMsg(&response) == nil; {
 		op := base
 		for _, event := range response.all(11) {
@@ -130,9 +138,7 @@ func (w *Watcher) followEtcd(ctx context.Context, base Op) {
 		case !isCreated || w.next == 0:
 			w.next = max(w.next, revisionOf(response)+1)
 		}
-		if base.Watch {
-			w.watchedTo.Store(w.next)
-		}
+		w.reached.Store(w.next)
 		op.Node, op.Applied = door.node.ID, w.next > revisionOf(latest)
 		w.finish(&op, Done)
 		w.isDone = op.Final && op.Applied

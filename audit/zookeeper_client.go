@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -28,8 +29,9 @@ func (p *Packet) takeText() string { return string(p.take(max(0, p.takeInt()))) 
 
 const (
 	opCreate, opGetData, opSetData, opChildren, opPing, opClose, opSetWatches = 1, 4, 5, 8, 11, -11, 101
+	opDelete, opMulti                                                         = 2, 14
 	xidEvent, xidPing, xidSetWatches                                          = -1, -2, -8
-	errNodeExists, errSessionExpired                                          = -110, -112
+	errNodeExists, errSessionExpired, errQuotaExceeded                        = -110, -112, -125
 )
 
 type Request struct {
@@ -146,6 +148,7 @@ func (s *Session) send(requests []Request) {
 }
 
 func (s *Session) collect(requests []Request) bool {
+	areDone := true
 	for len(requests) > 0 && s.conn != nil {
 		reply, err := s.receive()
 		if err != nil {
@@ -153,6 +156,10 @@ func (s *Session) collect(requests []Request) bool {
 			break
 		}
 		xid, zxid, code, request := reply.takeInt(), reply.takeLong(), reply.takeInt(), requests[0]
+		if xid == request.op.Sent && zxid < s.lastZxid && code != errSessionExpired { // the rest of the reply is judged too
+			s.note(Anomaly, fmt.Sprintf("after zxid %d, %v got zxid %d, error %d", s.lastZxid, request.op, zxid, code))
+			zxid = s.lastZxid
+		}
 		switch {
 		case xid == xidEvent:
 			s.takeEvent(reply)
@@ -160,12 +167,19 @@ func (s *Session) collect(requests []Request) bool {
 			s.expire()
 		case xid == xidSetWatches && code == 0:
 			s.isRestoring = false
-		case s.isRestoring || xid != request.op.Sent || zxid < s.lastZxid || code != 0 && code != errNodeExists:
+		case s.isRestoring || xid != request.op.Sent || !slices.Contains([]int{0, errNodeExists, errQuotaExceeded}, code):
 			s.note(Anomaly, fmt.Sprintf("after zxid %d, %v got xid %d, zxid %d, error %d", s.lastZxid, request.op, xid, zxid, code))
 			s.hangUp()
 		default:
-			if s.lastZxid, requests = zxid, requests[1:]; request.decode != nil {
+			if s.lastZxid, requests = zxid, requests[1:]; code == errQuotaExceeded {
+				request.op.Note = fmt.Sprint("error ", code)
+			} else if request.decode != nil {
 				request.decode(request.op, reply)
+			}
+			if request.op.Note != "" {
+				s.finish(request.op, Refused)
+				areDone = false
+				continue
 			}
 			if request.op.Watch {
 				s.watches[request.op.Key] = request.op.Counts[0].N
@@ -176,7 +190,7 @@ func (s *Session) collect(requests []Request) bool {
 	for _, request := range requests {
 		s.finish(request.op, Unknown)
 	}
-	return len(requests) == 0
+	return areDone && len(requests) == 0
 }
 
 func (s *Session) takeEvent(event Packet) {
@@ -194,6 +208,23 @@ func (s *Session) takeEvent(event Packet) {
 func create(kind Kind, key, path string, flags int) Request {
 	open := Packet{}.text(path).text("").int(1).int(31).text("world").text("anyone")
 	return Request{&Op{Kind: kind, Key: key}, opCreate, open.int(flags), nil}
+}
+
+func remove(path string) Request { return Request{opcode: opDelete, body: Packet{}.text(path).int(-1)} }
+
+// andThen adds a step to the body of a multi.
+func andThen(body Packet, request Request) Packet {
+	return append(append(body.int(request.opcode), 0).int(-1), request.body...)
+}
+
+// multi notes the error if it failed, which makes it refused.
+func multi(op *Op, body Packet) Request {
+	return Request{op, opMulti, append(body.int(-1), 1).int(-1), func(op *Op, reply Packet) {
+		if reply.takeInt() == -1 {
+			reply.take(5)
+			op.Note = fmt.Sprint("error ", reply.takeInt())
+		}
+	}}
 }
 
 func takeVersion(op *Op, stat Packet) {

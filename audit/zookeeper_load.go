@@ -77,12 +77,15 @@ func (l *Load) countAndWatch() {
 }
 
 // enqueue pipelines sequential creates, whose numbers show the order in which they were applied.
-func (l *Load) enqueue(queue string) {
+func (l *Load) enqueue(queue string, isCostly bool) {
 	s := l.roaming(steadyTimeout)
 	s.stayAlive(func() {
 		var requests []Request
 		for i := range 12 {
 			requests = append(requests, create(Enqueue, queue, fmt.Sprint(queue, "/", s.sent+1+i, "-"), sequential))
+		}
+		if at := rand.IntN(4 * len(requests)); isCostly && at < len(requests) {
+			requests[at] = costlyEnqueue(requests[at], pick([]int{600, 600, 600, 600, tooManySteps}))
 		}
 		if s.conn != nil && rand.IntN(20) == 0 {
 			// It moves with writes in flight, which must not overtake those that it sends next.
@@ -175,7 +178,7 @@ func (l *Load) listOwners() {
 func (l *Load) makeTree() {
 	s := l.roaming(steadyTimeout)
 	defer s.hangUp()
-	for _, paths := range [][]string{{owners}, counterPaths, queues} {
+	for _, paths := range [][]string{{owners, crowds}, counterPaths, queues} {
 		for _, path := range paths {
 			s.insist(func() Request { return create("", path, path, 0) })
 		}
@@ -195,5 +198,6 @@ func (l *Load) readTreeBack() {
 	for _, queue := range queues {
 		s.insist(func() Request { return final(children(ListQueue, queue)) })
 	}
+	s.insist(func() Request { return final(headcount()) })
 	s.insist(func() Request { return final(children(ListOwners, owners)) })
 }

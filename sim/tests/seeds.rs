@@ -4,8 +4,8 @@ use stratum_host::sim::Sim;
 use stratum_sim::runner::{self, Report, Simulation};
 
 const FAULTS: &str = "kill power_loss power_loss_of_all crash_while_writing pause clock_change \
-    partition one_way_cuts slow_links slow_disk full_disk failing_sync empty_disk old_disk \
-    bit_flips ambush disk_recovered lasting_loss disk_replaced";
+    partition one_way_cuts slow_links slow_disk hung_disk full_disk failing_sync empty_disk \
+    old_disk bit_flips ambush disk_recovered lasting_loss disk_replaced";
 
 /// So many seeds of each simulation run twice, and must do exactly the same.
 const REPLAYED_SEEDS: u64 = 8;
@@ -34,9 +34,11 @@ fn the_log_keeps_its_promises() {
     assert_reached(&report, "operator", "sealed moved abandoned trimmed");
     assert_reached(&report, "log", "failover appends_sent_again barrier_started_over swap_lost");
     assert_reached(&report, "native", "sequencer_vouched tail_repaired store_for_another_life");
-    assert_reached(&report, "native", "server_skipped forward_relayed");
+    assert_reached(&report, "native", "server_skipped forward_relayed sealing_out");
+    assert_reached(&report, "fault", "kill_beside_the_newly_dead old_disk_beside_the_long_dead");
     assert_reached(&report, "copies", "backfilled read_from_peer released");
     assert_reached(&report, "storage", "failed file_recycled hole_recovered records_relocated");
+    assert_reached(&report, "storage", "reopened");
 }
 
 #[test]
@@ -53,6 +55,7 @@ fn the_meta_store_keeps_its_promises() {
     assert_reached(&report, "fault", FAULTS);
     assert_reached(&report, "meta", "fenced leader_spared restart_awaits_quorum stepped_aside");
     assert_reached(&report, "meta", "compacted snapshot_received corrupt_file member_failed");
+    assert_reached(&report, "meta", "proof_confirmed sealing_out");
 }
 
 #[test]
@@ -105,6 +108,15 @@ fn the_cluster_looks_after_itself() {
     assert_reached(&report, "operator", "drained resized");
     assert_reached(&report, "cluster", "store_discarded");
     assert_reached(&report, "upkeep", "seeds_replaced bad_disk_replaced");
+}
+
+#[test]
+fn a_node_that_makes_no_progress_gives_up_its_leads_and_heals_by_itself() {
+    let report = run(stratum_sim::stack::simulate_stalls, 22);
+    assert_reached(&report, "stall", "stepped_down sequencer_handed_over");
+    assert_reached(&report, "storage", "reopened");
+    assert_reached(&report, "meta", "disk_hung member_healed");
+    assert_reached(&report, "cluster", "replica_healed started_on_full_disk");
 }
 
 #[test]

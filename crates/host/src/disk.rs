@@ -4,6 +4,8 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use crate::Watermark;
+
 /// A node's data folder. Paths are relative to it.
 ///
 /// Every call may block, so make it inside [`Host::unblock`](crate::Host::unblock). A loss of
@@ -30,6 +32,11 @@ pub trait Disk: Send + Sync {
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
 
+    /// The watermark of this name that the machine keeps for this folder.
+    fn watermark(&self, name: &'static str) -> Watermark;
+
+    fn space(&self) -> io::Result<DiskSpace>;
+
     /// The whole of a small file, or `None` if there is no such file.
     fn read_whole(&self, path: &Path) -> io::Result<Option<Vec<u8>>> {
         let file = match self.open(path) {
@@ -49,6 +56,26 @@ pub trait Disk: Send + Sync {
         file.sync()?;
         self.rename(&draft, path)?;
         self.sync_dir(path.parent().unwrap_or(Path::new("")))
+    }
+}
+
+/// Of the file system that the data folder is on, leaving out what is kept for root, as `df` does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskSpace {
+    pub size_bytes: u64,
+    pub free_bytes: u64,
+}
+
+impl DiskSpace {
+    /// What log files and flushes may still take. They leave the last of a disk alone, since a node
+    /// must write a little in order to open its files again, and to delete those that it can spare.
+    pub fn room_to_grow(self) -> u64 {
+        self.free_bytes.saturating_sub((self.size_bytes / 8).min(32 << 20))
+    }
+
+    /// For one who has no room to grow.
+    pub fn exhausted() -> io::Error {
+        rustix::io::Errno::NOSPC.into()
     }
 }
 

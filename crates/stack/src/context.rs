@@ -12,7 +12,9 @@ use stratum_types::{NodeId, Position};
 use tokio::sync::watch;
 
 use crate::replica::Shared;
-use crate::{Condition, Failure, Fault, Layer, Log, Outcome, Proposal, Tag, Trimmed, View, skip};
+use crate::{
+    Condition, DiskQuota, Failure, Fault, Layer, Log, Outcome, Proposal, Tag, Trimmed, View, skip,
+};
 
 /// Given to a layer when it is made.
 pub struct Context<L> {
@@ -61,6 +63,11 @@ impl<L: Layer> Context<L> {
         self.shared.condition.subscribe()
     }
 
+    /// Whether this replica has [stepped down](crate::Replica::set_stepped_down).
+    pub fn is_stepped_down(&self) -> bool {
+        self.shared.check_in_service().is_err()
+    }
+
     /// Makes the player ask [`Layer::hold`] again.
     pub fn nudge(&self) {
         self.shared.nudged.notify_one();
@@ -83,6 +90,11 @@ impl<L: Layer> Context<L> {
     /// Replaces the state of a [stranded](Condition::Stranded) replica, which then plays on.
     pub async fn install(&self, checkpoint: Box<dyn Incoming>) -> Result<(), Fault> {
         self.shared.rescue(|| checkpoint.install()).await
+    }
+
+    /// Empties the store of a [stranded](Condition::Stranded) replica, to make room for another.
+    pub async fn discard_store(&self) -> Result<(), Fault> {
+        self.shared.discard_store().await
     }
 
     /// Asks that the log be kept from `position` on, for as long as the result is.
@@ -121,6 +133,10 @@ impl<L: Layer> Context<L> {
 
     pub fn log(&self) -> &dyn Log {
         &*self.shared.log
+    }
+
+    pub fn quota(&self) -> &DiskQuota {
+        &self.shared.quota
     }
 
     /// Like [`Log::read`], but only entries that this replica has applied, each in the form in which

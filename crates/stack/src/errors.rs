@@ -34,6 +34,9 @@ pub enum FailureKind {
     Moved,
     /// A later holder of its lock has been here. It can never succeed.
     Superseded,
+    /// The disks have no room for a command of its [`Priority`](crate::Priority). Try again once
+    /// something has been deleted.
+    DiskFull,
     /// It is more work than one request may be. It can succeed only in parts.
     OverBudget,
     /// It is more work than its entry had room for. Only layers see this: the stack sends it again.
@@ -52,6 +55,9 @@ pub enum Fault {
     /// Its state cannot be trusted. It stops, and rebuilds from a peer or from the log.
     #[error("{0}")]
     Damaged(String),
+    /// Its store cannot use the disk. It stops, and its node starts another once the disk works.
+    #[error("{0}")]
+    Disk(String),
     /// Rebuilding would not help. It stops until an operator has seen to it.
     #[error("{0}")]
     Fatal(String),
@@ -66,7 +72,9 @@ impl From<StoreError> for Fault {
         match error {
             StoreError::Damaged(_) => Self::Damaged(error.to_string()),
             StoreError::Slow => Self::OverBudget,
-            StoreError::Disk(_) => Self::Fatal(format!("{error}; mend the disk, then restart")),
+            StoreError::Disk(_) => Self::Disk(format!(
+                "{error}; it resumes by itself once the disk has room, and works"
+            )),
         }
     }
 }

@@ -21,6 +21,7 @@ mod proposal;
 mod query;
 mod replica;
 mod skip;
+mod space;
 mod stack;
 mod state;
 pub mod testing;
@@ -38,6 +39,9 @@ pub use ownership::{Ownership, Place, Slice};
 pub use proposal::{Proposal, ReplyTo};
 pub use replica::{Condition, Load, Rebuild, Replica, StuckEntry, Sweep};
 pub use skip::Skip;
+pub use space::{
+    Claim, DiskBudget, DiskQuota, Headroom, Priority, QuotaGroups, Shortfall, mebibytes,
+};
 pub use stack::{Parts, Stack};
 pub use state::{Era, Mark, Read, Tally, Txn, View, Work};
 pub use stratum_host::WallTime;

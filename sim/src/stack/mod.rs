@@ -13,6 +13,7 @@
 //! namespace  ZooKeeper clients, with watches and a lock
 //! kv         etcd clients, with watches and leases, in runs of their own
 //! splits     an operator who splits shards, in runs of their own
+//! stalls     disks that hang or fill, and replicas that halt, one at a time, in runs of their own
 //! tables     a table with a feed, an index and rows that expire, in runs of their own
 //! upkeep     repairs, drains and a controller that is struck at each step, in runs of their own
 //! status     what an operator is told of a quiet cluster in trouble, in runs of their own
@@ -35,6 +36,7 @@ mod operator;
 #[cfg(test)]
 mod scenarios;
 mod splits;
+mod stalls;
 pub mod status;
 mod stores;
 mod table;
@@ -64,6 +66,7 @@ use self::kv::EtcdClients;
 use self::namespace::ZooKeeperClients;
 use self::node::Process;
 use self::splits::Splits;
+pub use self::stalls::simulate_stalls;
 use self::tables::Tables;
 use self::upkeep::Upkeep;
 use self::workload::{Stage, Workload};
@@ -97,6 +100,8 @@ enum Hazard {
     FrozenClocks,
     /// One replica's state goes wrong, and only the checksum layer can tell.
     Divergence,
+    /// Nodes stay up and make no progress, and nothing else goes wrong.
+    Stall,
 }
 
 pub fn simulate(sim: &Sim) -> Result<(), String> {
@@ -160,9 +165,13 @@ fn run(sim: &Sim, draw: impl Fn(&Sim) -> StackSystem) -> Result<(), String> {
         let _clients = system.start_clients();
 
         let nemesis = Nemesis::new(&cluster, HarmedDisks::default());
-        system.site.call_operators();
-        system.inflict_faults(&nemesis).await;
-        system.site.dismiss_operators();
+        if system.hazard == Hazard::Stall {
+            system.stall(&cluster).await;
+        } else {
+            system.site.call_operators();
+            system.inflict_faults(&nemesis).await;
+            system.site.dismiss_operators();
+        }
         if system.upkeep.is_some() {
             system.check_upkeep(&cluster).await;
         }
@@ -281,7 +290,7 @@ impl StackSystem {
         let mut faults = match self.hazard {
             Hazard::Amnesia => Fault::ALL.into(),
             Hazard::FrozenClocks => [&Fault::ALL[..], &[Fault::Freeze; 8]].concat(),
-            Hazard::Divergence => Fault::without_amnesia(),
+            Hazard::Divergence | Hazard::Stall => Fault::without_amnesia(),
         };
         faults.push(Fault::LongIsolation);
         faults.extend((self.hazard != Hazard::Divergence).then_some(Fault::ForeignDisk));

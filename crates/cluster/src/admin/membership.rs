@@ -121,9 +121,14 @@ impl Node {
 
     /// Like [`drain`](Self::drain), but does not wait.
     pub async fn begin_drain(&self, node: NodeId) -> Result<(), AdminError> {
+        let rooms = self.survey_rooms().await;
         self.amend_roll(node, |map, mut roll| {
             if roll.draining.insert(node) {
                 check_drain(map, &roll, node, &self.meta().status().members)?;
+                for (&shard, record) in &map.shards {
+                    let copies = record.destination().replicas.contains(&node).into();
+                    rooms.check_copies(shard, map.nodes_free_for(record), copies)?;
+                }
             }
             Ok(roll)
         })
@@ -167,9 +172,9 @@ impl Node {
     }
 
     pub(super) fn serve_presence(&self) -> Handler {
-        let failure = self.storage().failure();
+        let node = self.clone();
         self.peers()
-            .serve(move |_, AreYouThere, responder| responder.reply(&failure.borrow().is_none()))
+            .serve(move |_, AreYouThere, responder| responder.reply(&node.disk_failure().is_none()))
     }
 }
 

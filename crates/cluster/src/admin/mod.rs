@@ -9,6 +9,7 @@ mod membership;
 mod moves;
 mod orders;
 mod recovery;
+mod room;
 mod skipping;
 mod status;
 mod switching;
@@ -52,6 +53,7 @@ impl Node {
             self.serve_reports(),
             self.speak_for_group(),
             self.serve_presence(),
+            self.serve_fitness(),
             self.serve_inspections(),
         ]
     }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::backup::Backup;
 use stratum_layers::lease::Lease;
 use stratum_net::{Handler, Message, Request};
-use stratum_stack::{Replica, StuckEntry};
+use stratum_stack::{Headroom, Priority, Replica, StuckEntry};
 use stratum_types::{LogId, NodeId, Position};
 
 use crate::Node;
@@ -36,6 +36,8 @@ pub(crate) struct Reports {
 pub struct DiskHealth {
     /// Of the file system that the data folder is on.
     pub used_percent: Option<u8>,
+    /// Rounded, so that it seldom changes.
+    pub headroom: Option<Headroom>,
     /// Why the node can no longer write its log, if it cannot.
     pub failure: Option<String>,
     /// The committed entries that it holds and their logs have lost.
@@ -53,6 +55,8 @@ pub(crate) struct Report {
     pub playing: Option<Playing>,
     pub stuck: Option<StuckEntry>,
     pub has_disk_failed: bool,
+    /// The highest priority that the shard has no disk space for.
+    pub refused: Option<Priority>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -74,13 +78,17 @@ impl Node {
 
     pub(crate) fn reports(&self) -> Reports {
         let hosted = self.hosted().borrow().clone();
-        let failure = self.storage().failure().borrow().as_ref().map(ToString::to_string);
+        let failure = self.disk_failure();
         let has_failed = failure.is_some();
         let lost_entries =
             self.loglets().losses().borrow().values().map(ToString::to_string).collect();
+        let (space, headroom) = (self.disk_budget().space(), self.disk_budget().last_headroom());
+        let used_percent =
+            space.map(|it| (100.0 - 100.0 * it.free_bytes as f64 / it.size_bytes as f64) as u8);
         Reports {
             disk: DiskHealth {
-                used_percent: *self.disk_used_percent().lock(),
+                used_percent,
+                headroom: space.map(|_| headroom.rounded()),
                 failure,
                 lost_entries,
             },
@@ -89,11 +97,6 @@ impl Node {
                 .map(|(shard, hosted)| (shard, report(hosted, has_failed)))
                 .collect(),
         }
-    }
-
-    /// For the program to call now and then, since only it knows what the disk is.
-    pub fn note_disk_use(&self, percent: u8) {
-        *self.disk_used_percent().lock() = Some(percent);
     }
 }
 
@@ -106,7 +109,7 @@ impl Report {
 
 fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
     let outage = hosted.outage();
-    let Hosted { log, replica, load, stall } = hosted;
+    let Hosted { log, quota, replica, load, stall } = hosted;
     let status = log.status();
     let stuck = replica.as_ref().ok().and_then(|replica| replica.as_ref()?.stuck_entry());
     let playing =
@@ -119,11 +122,13 @@ fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
         playing: playing.ok().flatten(),
         stuck,
         has_disk_failed,
+        refused: quota.refused(),
     }
 }
 
 fn playing(replica: &Replica, load: ShardLoad) -> Result<Playing, String> {
     let applied = replica.condition().borrow().view().map_err(|why| why.message)?.position();
+    replica.check_in_service().map_err(|why| why.message)?;
     let off = replica.switches().into_iter().filter(|(_, on)| !on);
     Ok(Playing {
         applied,

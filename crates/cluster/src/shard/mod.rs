@@ -10,9 +10,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_host::Task;
+use stratum_host::{DiskRetry, Task};
 use stratum_log::VirtualLog;
-use stratum_stack::{Parts, Replica};
+use stratum_stack::{DiskQuota, Parts, Replica};
 use stratum_store::Store;
 use stratum_types::{LogId, NodeId};
 use tokio::sync::watch;
@@ -29,6 +29,7 @@ const REOPEN_PAUSE: Duration = Duration::from_millis(500);
 #[derive(Clone)]
 pub(crate) struct Hosted {
     pub log: VirtualLog,
+    pub quota: DiskQuota,
     /// `Ok(None)` on a mere log server, and for a bare log.
     pub replica: Result<Option<Replica>, String>,
     /// As of the last second.
@@ -50,6 +51,10 @@ impl Node {
 
     pub fn log(&self, shard: LogId) -> Option<VirtualLog> {
         self.hosted().borrow().get(&shard).map(|hosted| hosted.log.clone())
+    }
+
+    pub fn quota(&self, shard: LogId) -> Option<DiskQuota> {
+        self.hosted().borrow().get(&shard).map(|hosted| hosted.quota.clone())
     }
 
     pub fn replica(&self, shard: LogId) -> Option<Replica> {
@@ -92,9 +97,12 @@ impl Node {
         let _closing = CloseAll(self);
         // Clients and the lease follow the sequencer, and a replica that is not playing serves neither.
         let (hosted, departure) = (self.hosted().subscribe(), self.departure().subscribe());
+        let stalls = self.stalls().clone();
         let (lost, mut losses) = (self.loglets().losses(), self.loglets().losses());
         self.loglets().avoid_sequencing_while(move || {
-            *departure.borrow()
+            let has_failed = stalls.lock().has_failed();
+            has_failed
+                || *departure.borrow()
                 || !lost.borrow().is_empty()
                 || hosted.borrow().values().any(Hosted::is_rebuilding)
         });
@@ -143,15 +151,22 @@ impl Node {
         let (meta, loglets) = (self.meta().clone(), self.loglets().clone());
         let log =
             VirtualLog::open(self.host().clone(), shard, meta, loglets, Default::default()).await;
+        let quota = DiskQuota::new(shard, self.disk_budget().clone());
+        let _surveying = self.host().spawn(self.clone().survey_disks(
+            quota.clone(),
+            log.clone(),
+            replicas.clone(),
+        ));
         let show = |replica| {
-            let hosted =
-                Hosted { log: log.clone(), replica, load: ShardLoad::default(), stall: None };
+            let (log, quota) = (log.clone(), quota.clone());
+            let hosted = Hosted { log, quota, replica, load: ShardLoad::default(), stall: None };
             self.hosted().send_modify(|all| _ = all.insert(shard, hosted));
         };
         show(Ok(None));
         let _watching = self.host().spawn(self.clone().watch_progress(shard));
         let gauge = self.serving_gauge(shard);
         let _zeroing = Task::stopped_by(move || _ = gauge.set(0));
+        let mut retry = DiskRetry::default();
         while replicas.wait_for(|replicas| replicas.contains(&self.id())).await.is_ok() {
             let store = self.open_store(shard, |why| show(Err(why))).await;
             let log = Arc::new(ShardLog {
@@ -161,12 +176,20 @@ impl Node {
                 replicas: replicas.clone(),
                 peers: self.peers().clone(),
             });
-            let parts = Parts { shard, log, store, peers: self.peers().clone() };
+            let parts =
+                Parts { shard, log, store, peers: self.peers().clone(), quota: quota.clone() };
             let (replica, _running) = (self.settings().stack)(parts).start();
             show(Ok(Some(replica.clone())));
+            let healing = async {
+                replica.until_disk_failed().await;
+                retry.until_writable(self.host()).await;
+                tracing::info!("the disk works again, so the replica of {shard} starts over");
+                self.host().mark("cluster.replica_healed");
+            };
             tokio::select! {
                 biased;
                 _ = replicas.wait_for(|replicas| !replicas.contains(&self.id())) => {}
+                () = healing => {}
                 () = self.attend_splits(&replica) => {}
             }
             show(Ok(None));
@@ -176,7 +199,7 @@ impl Node {
     /// Tries until it can. If the shard has only just left this node, a reader or a transfer may
     /// still hold its store, which cannot be open twice.
     async fn open_store(&self, shard: LogId, complain: impl Fn(String)) -> Arc<dyn Store> {
-        let mut last_error = None;
+        let (mut last_error, began) = (None, self.host().now());
         loop {
             let node = self.clone();
             let opening = move || {
@@ -188,7 +211,8 @@ impl Node {
                 Err(error) => error,
             };
             self.host().mark("cluster.store_reopened");
-            if last_error.replace(error.clone()).as_ref() != Some(&error) {
+            let has_lasted = self.host().now() - began >= REOPEN_PAUSE;
+            if has_lasted && last_error.replace(error.clone()).as_ref() != Some(&error) {
                 tracing::error!("cannot open the store of {shard} yet: {error}");
                 complain(format!("{error}; if this lasts, mend the disk"));
             }

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::{Disk, File};
+use crate::{Disk, DiskSpace, File, Watermark};
 
 pub(super) struct Folder {
     root: PathBuf,
@@ -73,6 +73,34 @@ impl Disk for Folder {
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
         fs::File::open(self.root.join(dir))?.sync_all()
+    }
+
+    fn watermark(&self, name: &'static str) -> Watermark {
+        super::watermark::open(&self.root, name).unwrap_or_else(|error| {
+            tracing::warn!(
+                "cannot keep a watermark in /dev/shm ({error}), so after a restart this node \
+                 will need more of the others to be up; mount a tmpfs there that it may write to"
+            );
+            Watermark::default()
+        })
+    }
+
+    fn space(&self) -> io::Result<DiskSpace> {
+        DiskSpace::at(&self.root)
+    }
+}
+
+impl DiskSpace {
+    /// Of the file system that `path` is on.
+    pub fn at(path: &Path) -> io::Result<Self> {
+        let disk = rustix::fs::statvfs(path)?;
+        // Some file systems have no size, and say so with zeros.
+        if disk.f_blocks == 0 {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
+        let [used, free_bytes] = [disk.f_blocks.saturating_sub(disk.f_bfree), disk.f_bavail]
+            .map(|blocks| blocks.saturating_mul(disk.f_frsize));
+        Ok(Self { size_bytes: used.saturating_add(free_bytes), free_bytes })
     }
 }
 

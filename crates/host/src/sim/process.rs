@@ -10,9 +10,10 @@ use rand::Rng;
 
 use super::clock::Sleep;
 use super::executor::Crashed;
-use super::world::{ProcessId, Shared};
+use super::world::{MachineState, ProcessId, Shared};
 use crate::{Disk, Host, Instant, Machine, Network, Task, WallTime};
 
+const THAW_CHECK: Duration = Duration::from_millis(50);
 const THREAD_WAKE_UP: Range<Duration> = Duration::from_micros(10)..Duration::from_micros(100);
 
 #[derive(Clone)]
@@ -26,11 +27,20 @@ pub(super) fn host(world: &Shared, id: ProcessId) -> Host {
 }
 
 impl Process {
-    fn run_after(&self, delay: Range<Duration>, work: Box<dyn FnOnce() + Send>) {
+    fn run_after(
+        &self,
+        delay: Range<Duration>,
+        hangs: fn(&MachineState) -> bool,
+        work: Box<dyn FnOnce() + Send>,
+    ) {
+        let Self { world, id } = self.clone();
         let delay = self.world.lock().between(delay);
         let wait = Sleep::for_true_time(&self.world, delay);
         let task = async move {
             wait.await;
+            while hangs(&world.lock().machines[id.machine]) {
+                Sleep::for_true_time(&world, THAW_CHECK).await;
+            }
             work();
         };
         self.spawn(Box::pin(task)).detach();
@@ -68,11 +78,11 @@ impl Machine for Process {
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         let latency = self.world.lock().machines[self.id.machine].drive.latency.clone();
-        self.run_after(latency, work);
+        self.run_after(latency, |machine| machine.drive.hung, work);
     }
 
     fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>) {
-        self.run_after(THREAD_WAKE_UP, work);
+        self.run_after(THREAD_WAKE_UP, |machine| machine.isolated_work_hangs, work);
     }
 
     fn network(&self) -> &dyn Network {

@@ -18,6 +18,7 @@ use stratum_host::{Disk, Host};
 use stratum_types::{DataOwner, DiskId};
 
 use super::format::{self, FileNumber, Found, Listed, Manifest, Salt};
+use super::lineage::Lineage;
 use super::state::{Files, LogFile, State};
 
 /// Nothing of this may be shown until a new manifest is saved, since the ID may be new.
@@ -85,6 +86,11 @@ impl Recovery {
         let next = used.max().map_or(FileNumber(1), |&last| last + 1);
         let files = self.files.into_iter().map(|(number, scanned)| (number, scanned.file));
         self.state.files = Files::recovered(files.collect(), next);
+        let watermark = disk.watermark("log");
+        let found = manifest.filter(|it| it.disk_id == disk_id).map(|it| it.lineage);
+        let recovered = self.state.files.iter().map(|(_, file)| file.listed);
+        self.state.lineage = Lineage::begin(&self.host, &watermark, found, recovered);
+        self.state.watermark = watermark;
         Ok(Recovered { owner: self.owner, disk_id, state: self.state })
     }
 

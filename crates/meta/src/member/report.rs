@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use openraft::ServerState;
 use serde::{Deserialize, Serialize};
+use stratum_host::DiskPace;
 use stratum_types::NodeId;
 
 use super::{Member, Standing};
 use crate::protocol::request;
 use crate::raft::{Ballot, LogId, MemberId, Membership};
+use crate::storage::Tokens;
 
 /// Asks for a report, and changes nothing.
 #[derive(Clone, Serialize, Deserialize)]
@@ -29,6 +31,8 @@ pub struct Report {
     pub is_standing: bool,
     /// The leader that it is in touch with.
     pub follows: Option<NodeId>,
+    pub is_disk_hung: bool,
+    pub tokens: Tokens,
 }
 
 impl Member {
@@ -40,6 +44,8 @@ impl Member {
             _ => None,
         };
         let awaits_votes = self.candidacy.awaits_votes(self.host().now());
+        let is_disk_hung = self.host().disk_pace() == DiskPace::Hung;
+        let tokens = self.storage.read(|contents| contents.issued.clone());
         let reporting = self.raft.with_raft_state(move |state| Report {
             id,
             ballot: state.vote_ref().leader_id,
@@ -49,6 +55,8 @@ impl Member {
             is_leading: state.server_state == ServerState::Leader,
             is_standing: state.server_state == ServerState::Candidate && awaits_votes,
             follows,
+            is_disk_hung,
+            tokens,
         });
         reporting.await.ok()
     }

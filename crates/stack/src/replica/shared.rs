@@ -18,7 +18,7 @@ use super::load::Counts;
 use super::stuck::Stuck;
 use crate::query::ReadTurns;
 use crate::state::RangeCache;
-use crate::{Failure, FailureKind, Fault, Log, Parts, View};
+use crate::{DiskQuota, Failure, FailureKind, Fault, Log, Parts, View};
 
 /// A read that this replica cannot catch up to by then is better off at another.
 const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(2);
@@ -56,6 +56,7 @@ pub(crate) struct Shared {
     pub log: Arc<dyn Log>,
     pub store: Arc<dyn Store>,
     pub peers: Peers,
+    pub quota: DiskQuota,
     pub metrics: Metrics,
     pub inbox: Inbox,
     /// Set when the replica starts.
@@ -73,6 +74,8 @@ pub(crate) struct Shared {
     pub pins: Mutex<Vec<Position>>,
     pub is_leaving: AtomicBool,
     pub left: Notify,
+    pub is_stepped_down: AtomicBool,
+    pub disk_failed: Notify,
     /// A fault found outside the player, until the player has stopped for it.
     fault: Mutex<Option<Fault>>,
     reported: Notify,
@@ -81,7 +84,7 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(Parts { shard, log, store, peers }: Parts) -> Self {
+    pub fn new(Parts { shard, log, store, peers, quota }: Parts) -> Self {
         let metrics = peers.host().metrics().labelled("shard", shard);
         Self {
             postponed: metrics
@@ -89,6 +92,7 @@ impl Shared {
             work: metrics
                 .counter("work", "What the meter counted in applying, in rough nanoseconds"),
             shard,
+            quota,
             log,
             store,
             metrics,
@@ -102,6 +106,8 @@ impl Shared {
             pins: Mutex::default(),
             is_leaving: AtomicBool::new(false),
             left: Notify::new(),
+            is_stepped_down: AtomicBool::new(false),
+            disk_failed: Notify::new(),
             fault: Mutex::default(),
             reported: Notify::new(),
             replacing_store: Default::default(),
@@ -112,11 +118,13 @@ impl Shared {
     }
 
     pub fn view(&self) -> Result<View, Failure> {
+        self.check_in_service()?;
         self.condition.borrow().view().cloned()
     }
 
     /// The view is held still meanwhile, so that it is the very one that is vouched for.
     pub fn view_if(&self, vouches: impl FnOnce() -> bool) -> Option<View> {
+        self.check_in_service().ok()?;
         self.condition.borrow().view().ok().filter(|_| vouches()).cloned()
     }
 
@@ -195,6 +203,15 @@ impl Shared {
     pub(super) fn resume(&self, view: View) {
         *self.fault.lock() = None;
         self.condition.send_replace(Condition::Playing(view));
+    }
+
+    /// Empties the store of a replica that is stranded, and stays so.
+    pub async fn discard_store(&self) -> Result<(), Fault> {
+        let (_alone, store) = (self.replacing_store.lock().await, self.store.clone());
+        if matches!(*self.condition.borrow(), Condition::Stranded(_)) {
+            self.peers.host().unblock(move || store.clear()).await?;
+        }
+        Ok(())
     }
 
     /// Changes the store of a stranded replica, and has it load that. Does nothing if it has been

@@ -3,6 +3,7 @@
 //! A store may forget whatever was not flushed, so this loses nothing that the store below would
 //! have kept. A hot key, however often it is written, reaches that store once a batch.
 
+mod below;
 mod buffer;
 mod handover;
 mod snapshot;
@@ -10,15 +11,17 @@ mod snapshot;
 use std::any::Any;
 use std::collections::VecDeque;
 use std::ops::Bound::Unbounded;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use stratum_host::Host;
 
+use self::below::{DroppedAside, KnownSize};
 use self::buffer::{Buffer, Serial};
 use self::handover::Handover;
 use self::snapshot::{SharedBuffer, Strata};
-use crate::{Change, Checkpoint, Direction, Incoming, Snapshot, Store, StoreError};
+use crate::{Change, Checkpoint, Direction, Footprint, Incoming, Snapshot, Store, StoreError};
 
 /// It holds two buffers at most: one that fills, and one that drains.
 #[derive(Clone)]
@@ -26,8 +29,10 @@ pub struct Buffered(Arc<Inner>);
 
 struct Inner {
     host: Host,
-    below: Arc<dyn Store>,
+    below: DroppedAside<Arc<dyn Store>>,
+    below_size: Arc<KnownSize>,
     buffer_bytes_max: usize,
+    deletions: AtomicU64,
     state: Mutex<State>,
     /// Held while the store below is changed. It is taken before `state`.
     writing_below: Mutex<()>,
@@ -45,10 +50,14 @@ impl Buffered {
     pub fn new(host: Host, below: impl Store + 'static, buffer_bytes_max: usize) -> Self {
         let below: Arc<dyn Store> = Arc::new(below);
         let state = Mutex::new(State::over(&host, below.snapshot()));
+        let below_size = Arc::<KnownSize>::default();
+        below_size.measure(&*below);
         Self(Arc::new(Inner {
+            below: DroppedAside::new(&host, below),
+            below_size,
             host,
-            below,
             buffer_bytes_max,
+            deletions: AtomicU64::new(0),
             state,
             writing_below: Mutex::new(()),
         }))
@@ -56,6 +65,11 @@ impl Buffered {
 
     fn is_full(&self, state: &State) -> bool {
         state.now.filling.buffer.read().bytes() >= self.0.buffer_bytes_max
+    }
+
+    fn buffered_bytes(&self) -> u64 {
+        let now = self.0.state.lock().now.clone();
+        now.buffers().map(|shared| shared.buffer.read().bytes() as u64).sum()
     }
 
     fn is_congested(&self) -> bool {
@@ -77,7 +91,8 @@ impl Buffered {
             (Unbounded, Unbounded),
             Direction::Forward,
         ))?;
-        let below = self.0.below.snapshot();
+        let below = Arc::new(DroppedAside::new(&self.0.host, self.0.below.snapshot()));
+        self.measure_below();
         let now = &mut self.0.state.lock().now;
         (now.draining, now.below) = (None, below);
         Ok(())
@@ -100,7 +115,13 @@ impl Buffered {
         self.forget_handover();
         replace()?;
         *self.0.state.lock() = State::over(&self.0.host, self.0.below.snapshot());
+        self.measure_below();
         Ok(())
+    }
+
+    /// *Slow.*
+    fn measure_below(&self) {
+        self.0.below_size.measure(&**self.0.below);
     }
 
     fn strata(&self) -> Arc<Strata> {
@@ -114,6 +135,7 @@ impl Buffered {
 impl State {
     fn over(host: &Host, below: Arc<dyn Snapshot>) -> Self {
         let filling = SharedBuffer::new(host, Buffer::default());
+        let below = Arc::new(DroppedAside::new(host, below));
         let now = Strata { serial: Serial::default(), filling, draining: None, below };
         Self { now, readers: VecDeque::new(), handover: None }
     }
@@ -156,7 +178,12 @@ impl Store for Buffered {
         state.now.serial.0 += 1;
         let mut buffer = state.now.filling.buffer.write();
         buffer.forget_before(oldest);
-        changes.for_each(|change| buffer.put(state.now.serial, change));
+        let mut deletions = 0;
+        for change in changes {
+            deletions += u64::from(change.1.is_none());
+            buffer.put(state.now.serial, change);
+        }
+        self.0.deletions.fetch_add(deletions, Relaxed);
         Ok(())
     }
 
@@ -182,13 +209,20 @@ impl Store for Buffered {
     }
 
     fn size(&self) -> u64 {
-        let now = self.0.state.lock().now.clone();
-        let buffered: usize = now.buffers().map(|shared| shared.buffer.read().bytes()).sum();
-        self.0.below.size() + buffered as u64
+        self.buffered_bytes() + self.0.below_size.get(&self.0.host, &self.0.below)
+    }
+
+    fn footprint(&self) -> Footprint {
+        let (buffered, below) = (self.buffered_bytes(), self.0.below.footprint());
+        Footprint { unflushed_bytes: buffered + below.unflushed_bytes, ..below }
+    }
+
+    fn deletions(&self) -> u64 {
+        self.0.deletions.load(Relaxed)
     }
 
     fn reclaim(&self) -> Result<(), StoreError> {
-        self.drain_all().and_then(|()| self.0.below.reclaim())
+        self.drain_all().and_then(|()| self.0.below.reclaim()).inspect(|()| self.measure_below())
     }
 
     fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {

@@ -89,6 +89,9 @@ pub struct Tuning {
     pub clients_memory_mib: usize,
     /// And of any one: all who show the same name, or without TLS all who call from one address.
     pub one_client_memory_mib: usize,
+    /// What tables may not use of the disk, beyond the room that compaction needs. The default is a
+    /// fifth of the disk up to 1 GiB, and 2 GiB more for each TiB.
+    pub disk_reserve_mib: Option<u64>,
     /// How many of a log's disks may silently go back to older copies at once. With 1, any four
     /// of five recover from a total loss of power; with 2 that takes all five.
     pub rollbacks_tolerated: usize,
@@ -148,6 +151,7 @@ impl Default for Tuning {
             store_memory_mib: 2048,
             clients_memory_mib: MemoryLimits::default().node_bytes >> 20,
             one_client_memory_mib: MemoryLimits::default().client_bytes >> 20,
+            disk_reserve_mib: None,
             rollbacks_tolerated: 1,
             lease_term: lease.term,
             flush_every: trim.flush_every,

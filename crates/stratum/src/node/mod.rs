@@ -3,19 +3,20 @@
 mod backups;
 pub mod config;
 mod console;
-mod disk_use;
 mod doors;
 mod extension;
 pub mod findings;
 pub mod grants;
 pub mod http;
 pub(crate) mod huge_pages;
+mod log_writer;
 pub mod members;
 mod needs;
 pub mod network;
 mod stores;
 mod tree;
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -33,6 +34,7 @@ use tracing_subscriber::EnvFilter;
 use self::config::{Config, LogFormat, Port};
 pub use self::doors::listen;
 pub use self::extension::{Extension, serve_http_door};
+use self::log_writer::LogWriter;
 use self::stores::RocksStores;
 
 #[derive(clap::Args)]
@@ -50,7 +52,7 @@ impl Args {
         huge_pages::forgo();
         let config = Config::read(&self.config)?;
         let format = config.tuning.log_format;
-        prepare_process(format);
+        let mut log = prepare_process(format)?;
         // One thread runs every protocol, so that a round of messages is never handed from core
         // to core.
         let runtime = real::event_loop()?;
@@ -61,21 +63,24 @@ impl Args {
         std::mem::forget(runtime);
         if let Err(error) = &served {
             match format {
-                LogFormat::Text => eprintln!("stratum: {error:#}"),
+                LogFormat::Text => log.write_all(format!("stratum: {error:#}\n").as_bytes())?,
                 LogFormat::Json => tracing::error!("{error:#}"),
             }
         }
+        log.finish();
         signal_hook::low_level::exit(served.is_err().into())
     }
 }
 
-fn prepare_process(format: LogFormat) {
+fn prepare_process(format: LogFormat) -> std::io::Result<LogWriter> {
+    let log = LogWriter::start(std::io::stderr())?;
+    let (writer, last_words) = (log.clone(), log.clone());
     let filter = EnvFilter::try_from_default_env()
         .unwrap_or_else(|_| "info,openraft=off,object_store=off".into());
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_ansi(false)
-        .with_writer(std::io::stderr);
+        .with_writer(move || writer.clone());
     match format {
         LogFormat::Text => logger.init(),
         LogFormat::Json => logger.json().flatten_event(true).init(),
@@ -84,6 +89,7 @@ fn prepare_process(format: LogFormat) {
     // A node that has lost a task may look alive and be wrong. Its peers cope with a dead one.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        last_words.finish();
         report(panic);
         if !stratum_host::is_panic_contained() {
             std::process::abort();
@@ -94,6 +100,7 @@ fn prepare_process(format: LogFormat) {
     let _ = signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default());
 
     allow_all_open_files();
+    Ok(log)
 }
 
 /// Raises this process's limit as far as it is allowed to.
@@ -119,7 +126,6 @@ async fn serve(
     tracing::info!("{} has started; its console is at {http}/", config.node);
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });
-    let _measuring = host.spawn(disk_use::keep_measuring(node.clone(), config.data.clone()));
     let _browsing = tree::serve_peers(&node);
     let (tables, tables_as_json) = doors::open_tables(&node, &config);
     let paths = http::routes(node.clone(), &config).merge(tables_as_json);
@@ -153,6 +159,7 @@ fn settings(
         controller: config.tuning.controller(),
         stores: Arc::new(RocksStores::new(host, config)?),
         spread_reads_above: config.tuning.spread_reads_above(),
+        disk_reserve_bytes: config.tuning.disk_reserve_mib.map(|it| it.saturating_mul(1 << 20)),
         stack: Arc::new(move |parts| {
             doors::databases(extension.stack(standard_layers(parts, layers)))
         }),

@@ -15,12 +15,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratum_stack::{Database, Txn};
+use stratum_stack::{Database, Priority, Txn};
 
 pub use self::command::{Command, Event, Proto, Reply};
 pub(crate) use self::plan::read_only;
 pub(crate) use self::range::range;
 use crate::history::{Change, Lease, Revision, Stamp, Totals, Version};
+use crate::pb::request_op::Request;
 use crate::refusal::Checked;
 use crate::{Refusal, pb};
 
@@ -37,6 +38,14 @@ impl Database for Kv {
     type Reply = Reply;
     type Rejection = Refusal;
     type Event = Arc<Event>;
+
+    fn priority_of(command: &Command) -> Priority {
+        match command {
+            Command::Write(Proto(op)) if may_put(op) => Priority::Coordination,
+            Command::Grant { .. } => Priority::Coordination,
+            _ => Priority::Cleanup,
+        }
+    }
 
     fn apply(
         &self,
@@ -61,6 +70,14 @@ impl Database for Kv {
             edit.totals.save(edit.txn);
         }
         Ok(Reply { revision: edit.totals.revision, op: Proto(pb::ResponseOp { response }) })
+    }
+}
+
+fn may_put(op: &pb::RequestOp) -> bool {
+    match &op.request {
+        Some(Request::Put(_)) => true,
+        Some(Request::Txn(it)) => it.success.iter().chain(&it.failure).any(may_put),
+        Some(Request::Range(_) | Request::Delete(_)) | None => false,
     }
 }
 

@@ -16,7 +16,7 @@ use self::file_system::{FileId, FileSystem};
 use super::executor::Crashed;
 use super::process::Process;
 use super::world::Crash;
-use crate::{Disk, File};
+use crate::{Disk, DiskSpace, File, Watermark};
 
 /// A machine's files at some instant. Taking and keeping one is cheap.
 #[derive(Clone, Default)]
@@ -32,9 +32,11 @@ impl DiskCopy {
 /// A machine's files, and the faults set on them.
 pub(super) struct Drive {
     pub files: FileSystem,
+    pub size_bytes: u64,
     pub latency: Range<Duration>,
     pub full: bool,
     pub sync_failing: bool,
+    pub hung: bool,
     /// How many more changes succeed before this crash.
     pub crash_ahead: Option<(u32, Crash)>,
 }
@@ -43,9 +45,11 @@ impl Default for Drive {
     fn default() -> Self {
         Self {
             files: FileSystem::default(),
+            size_bytes: 1 << 40,
             latency: Duration::from_micros(100)..Duration::from_millis(2),
             full: false,
             sync_failing: false,
+            hung: false,
             crash_ahead: None,
         }
     }
@@ -60,7 +64,9 @@ impl Process {
         if !world.is_alive(self.id) {
             return Err(io::Error::other("the simulated process has crashed"));
         }
-        call(&mut world.machines[self.id.machine].drive, &mut world.random)
+        let drive = &mut world.machines[self.id.machine].drive;
+        assert!(!drive.hung, "NoTaskBlocks: a task used a hung disk outside `Host::unblock`");
+        call(drive, &mut world.random)
     }
 
     fn change_drive<T>(
@@ -128,6 +134,21 @@ impl Disk for Process {
             false => drive.files.sync_dir(dir),
         })
     }
+
+    fn watermark(&self, name: &'static str) -> Watermark {
+        let mut world = self.world.lock();
+        match world.is_alive(self.id) {
+            true => world.machines[self.id.machine].watermarks.entry(name).or_default().clone(),
+            false => Watermark::default(),
+        }
+    }
+
+    fn space(&self) -> io::Result<DiskSpace> {
+        self.use_drive(|&mut Drive { ref files, size_bytes, full, .. }, _| {
+            let used = if full { size_bytes } else { files.sizes().iter().map(|it| it.1).sum() };
+            Ok(DiskSpace { size_bytes, free_bytes: size_bytes.saturating_sub(used) })
+        })
+    }
 }
 
 fn sync_failure() -> io::Error {
@@ -185,9 +206,9 @@ impl File for OpenFile {
 
 impl Drop for OpenFile {
     fn drop(&mut self) {
-        let _crashed = self.process.use_drive(|drive, _| {
-            drive.files.close(self.id);
-            Ok(())
-        });
+        let (world, process) = (&mut *self.process.world.lock(), self.process.id);
+        if world.is_alive(process) {
+            world.machines[process.machine].drive.files.close(self.id);
+        }
     }
 }

@@ -122,6 +122,7 @@ impl Connection<'_> {
         let bytes = self.socket.output().len() - before;
         self.expect_copying(bytes);
         self.answered += 1;
+        self.writes.last_zxid = zxid;
         let traffic = &self.door.traffic;
         traffic.sent.inc();
         traffic.outstanding.dec();

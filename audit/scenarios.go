@@ -57,7 +57,7 @@ var scenarios = []Scenario{
 	{name: "meta-down", nodes: 8, shards: 1, tune: trimming, round: loseMetaStore},
 	{name: "threads", nodes: 5, shards: 3, tune: trimming + ",threads=4", round: mixFaults},
 	{name: "switches", nodes: 5, shards: 1, tune: trimming + `,threads=2,lease_term="1s"`, round: switchLeases},
-	{name: "restarts", nodes: 5, shards: 1, tune: plain, round: restartBesideTheDead, rounds: 6},
+	{name: "restarts", nodes: 5, shards: 1, tune: plain, round: restartBesideTheDead, rounds: 7},
 	{name: "hang-fill", nodes: 5, shards: 1, tune: trimming, round: hangAndFill, rounds: 7, isBulky: true},
 	{name: "foreign", nodes: 5, shards: 1, tune: plain, round: startOnForeignFolder, rounds: 6},
 	{name: "bulk", nodes: 5, shards: 1, tune: trimming, round: disturbBulk, rounds: 10, isBulky: true},

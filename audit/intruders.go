@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -63,6 +65,7 @@ type Intruder struct {
 	node        *Node // with the intruder's certificate
 	table, etcd *Door
 	cluster     string
+	secret      string // every intruder knows it, so that only TLS keeps it out
 	patience    time.Duration
 	peerPort    int
 }
@@ -106,16 +109,19 @@ func (c *Cluster) intruder(name string, identity *tls.Config, node *Node) Intrud
 	must(err)
 	own := &Node{ID: node.ID, Host: node.Host, HTTP: node.HTTP, Table: node.Table, ZooKeeper: node.ZooKeeper, Etcd: node.Etcd, tls: identity}
 	patience := map[bool]time.Duration{true: 5 * time.Second, false: time.Second}[name == entitled]
-	return Intruder{Load: c.load, patience: patience, name: name, node: own, cluster: strings.Split(string(config), `"`)[1], peerPort: c.port + 4}
+	quoted := strings.Split(string(config), `"`)
+	return Intruder{Load: c.load, patience: patience, name: name, node: own, cluster: quoted[1], secret: quoted[3], peerPort: c.port + 4}
 }
 
 const entitled = "entitled"
 
-// tryPeerPort says hello as n99 would, and is served if the verdict is that it may go on.
+// tryPeerPort says hello as a blank n99 would, and is served if the verdict is that it may go on.
 func (i Intruder) tryPeerPort() {
 	text := func(it string) string { return string(rune(len(it))) + it }
 	to, _ := strconv.Atoi(i.node.ID[1:])
-	hello := []byte(text(i.cluster) + "\x63\x01\x01" + text("127.0.0.1:1") + string(rune(to)) + "\x00")
+	identity, signer := text(i.cluster)+"\x63\x01\x01"+text("127.0.0.1:1"), hmac.New(sha256.New, []byte(i.secret))
+	signer.Write([]byte(identity))
+	hello := []byte(identity + "\x00" + text(string(signer.Sum(nil))) + string(rune(to)) + "\x00")
 	words := binary.LittleEndian.AppendUint32([]byte("stratum\x03\xff"), uint32(len(hello)))
 	words = append(binary.LittleEndian.AppendUint32(words, uint32(xxh3.Hash(hello))), hello...)
 	answer, err := i.say(fmt.Sprint(i.node.Host, ":", i.peerPort), words)

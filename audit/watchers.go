@@ -16,11 +16,12 @@ import (
 // ops are Watch if it began with all that there was, and Applied if they said that it had caught up.
 type Watcher struct {
 	*Load
-	template Op
-	cursor   Message       // of a table
-	next     uint64        // revision of etcd
-	reached  atomic.Uint64 // the same, for others to read
-	isDone   bool
+	template  Op
+	cursor    Message       // of a table
+	next      uint64        // revision of etcd
+	reached   atomic.Uint64 // the same, for others to read
+	hasListed bool          // it has had the rows that a table began with
+	isDone    bool
 }
 
 const overtaken = "told that compaction had overtaken it"
@@ -50,7 +51,7 @@ func (l *Load) startWatchers() {
 		}
 	})
 	first := &Watcher{Load: l, template: Op{Kind: Watched, Key: "t", Watch: true, Session: l.serial.Add(1)}}
-	for first.cursor == nil && l.ctx.Err() == nil {
+	for !first.hasListed && l.ctx.Err() == nil { // or rows might come and expire before its listing, seen by no watcher
 		first.call(100 * time.Millisecond)
 	}
 	l.watchers.Go(first.run)
@@ -96,7 +97,7 @@ func (w *Watcher) followTable(ctx context.Context, base Op) {
 			op.Changes = append(op.Changes, change)
 		}
 		w.finish(&op, Done)
-		w.isDone = op.Final && op.Applied
+		w.isDone, w.hasListed = op.Final && op.Applied, w.hasListed || op.Applied
 		if !op.Final && w.isLast.Load() {
 			return
 		}

@@ -205,6 +205,8 @@ Found on the way:
 - A restarted MetaStore member gave up its proof when members with bad disks answered its survey and could not answer its fence.
 - A snapshot never ended while the only other replica's disk hung: its donor waited for a second digest, from a replica that said for
   ever that it was at work. `upkeep` seed 2 found it once the simulation had hung disks.
+- [The third audit](third-audit.md) found two new replies with too early a number: a large lease's revocation, and a ZooKeeper write
+  that was refused as a connection's first.
 - 42 of 1,500 `tables` seeds did not replay: the jobs of a watch woke in a random order.
 - In the simulator's own checks: it did not wait for delayed attempts to connect, `upkeep` raced with a split, and a frozen clock
   met a lease that had been left on.

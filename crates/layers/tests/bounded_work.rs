@@ -174,7 +174,8 @@ fn of_costly_entries_that_are_in_the_log_together_only_the_first_does_anything()
         let small = send(shard, (NODES, 2), Command::Put(1));
         land_what_waits().await;
         assert_eq!(small.await.unwrap().number, u64::from(NODES) + 2);
-        assert!(sim.marked("stack.overtaken") >= u64::from(NODES - 1));
+        sim.sleep(Duration::from_millis(100)).await;
+        assert_eq!(sim.marked("stack.overtaken"), u64::from(NODES * (NODES - 1)));
         nodes().for_each(|node| shard.log.land_appends(node));
         sim.sleep(Duration::from_secs(1)).await;
     });

@@ -290,6 +290,7 @@ fn a_confirmed_renewal_is_honoured_under_random_faults() {
         // The judge may be n1 for long, so every seed goes on until the faults have reached one.
         while steps < 300 || sim.marked("liveness.gap") == 0 {
             steps += 1;
+            assert!(steps < 3000, "the faults never reach a judge");
             let (node, other) = (2 + sim.below(4) as u32, 1 + sim.below(5) as u32);
             match sim.below(12) {
                 0 => shard.isolate(node),

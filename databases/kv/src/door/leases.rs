@@ -40,12 +40,16 @@ impl Door {
     pub async fn revoke(&self, request: pb::LeaseId) -> Result<pb::Done, Status> {
         let reply = self.propose(Command::Revoke(request.id)).await?;
         // A lease of very many keys loses them in steps, and the answer says that all are gone.
-        let mut revision = reply.revision;
-        while self.sound(Lease::is_ending(&self.stale_view()?, request.id))? {
+        let mut view = self.stale_view()?;
+        loop {
+            let revision = self.sound(Totals::load(&view))?.revision;
+            // The view is older than the answer only if the replica has been rebuilt since.
+            if revision >= reply.revision && !self.sound(Lease::is_ending(&view, request.id))? {
+                return Ok(pb::Done { header: self.header(revision) });
+            }
             self.host.sleep(STEPS_CHECK).await;
-            revision = self.sound(Totals::load(&self.fresh_view().await?))?.revision;
+            view = self.fresh_view().await?;
         }
-        Ok(pb::Done { header: self.header(revision) })
     }
 
     pub fn keep_alive(

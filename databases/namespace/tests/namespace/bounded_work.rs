@@ -7,7 +7,7 @@ use stratum_namespace::model::acl::Grant;
 use stratum_namespace::protocol::opcode::*;
 
 use crate::support::calls::*;
-use crate::support::client::{Client, Session};
+use crate::support::client::{Client, Session, refused};
 use crate::support::cluster::simulate;
 
 const EPHEMERALS: i32 = 5000;
@@ -45,6 +45,27 @@ fn a_multi_that_is_too_much_work_fails_whole_and_its_session_goes_on() {
         let parts = client.reply().await.unwrap().unwrap().parts;
         assert_eq!((parts.len(), parts[0].1), (5000, Code::BadArguments as i32));
         assert_eq!(client.reply().await.unwrap().unwrap().version(), 1);
+    });
+}
+
+#[test]
+fn a_refusal_on_a_new_connection_bears_no_older_zxid_than_the_session_has_seen() {
+    simulate(async |cluster| {
+        let mut old = cluster.client(2).await;
+        create_with_long_acl(&mut old, "/a").await;
+        let unknowing = Session { last_seen: Default::default(), ..old.session.clone() };
+        let mut new = cluster.connect(3, &unknowing).await.unwrap();
+        new.ask(multi(MULTI, (0..5000).map(|_| set("/a", "")))).await.unwrap();
+        assert!(new.session.last_seen >= old.session.last_seen);
+    });
+}
+
+#[test]
+fn a_very_long_path_is_refused() {
+    simulate(async |cluster| {
+        let (mut client, path) = (cluster.client(2).await, format!("/{}", "x".repeat(32 << 10)));
+        assert_eq!(client.ask(create(&path, PERSISTENT)).await, refused(Code::BadArguments));
+        client.ok(create(&path[..32 << 10], PERSISTENT)).await;
     });
 }
 

@@ -98,8 +98,8 @@ fn after_a_snapshot_the_tree_tells_of_writes_and_of_the_watched_nodes_own_deleti
 fn a_door_remembers_only_so_many_deletions() {
     simulate(async |cluster| {
         let old = having_made(cluster, &["/a", "/a/first", "/a/last", "/b"]).await;
-        let long = format!("/b/{}", "x".repeat(400_000));
-        let churn = vec![multi(MULTI, [create(&long, PERSISTENT), delete(&long)]); 25];
+        let long = format!("/b/{}", "x".repeat(32_000));
+        let churn = vec![multi(MULTI, [create(&long, PERSISTENT), delete(&long)]); 320];
         change(cluster, [vec![delete("/a/first")], churn, vec![delete("/a/last")]].concat()).await;
 
         let mut client = resume(cluster, 2, &old, [&[], &["/a"]]).await;

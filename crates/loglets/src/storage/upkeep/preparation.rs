@@ -45,6 +45,7 @@ impl Preparer {
         shared: &Shared,
     ) -> io::Result<Option<(FileNumber, LogFile)>> {
         let Shared { host, settings, state, .. } = shared;
+        let written_before = self.written_bytes;
         let (number, spare, bytes_per_second) = {
             let state = &mut *state.lock();
             if state.files.has_ready() {
@@ -60,7 +61,9 @@ impl Preparer {
         }
         let disk = host.disk();
         let space = host.unblock(move || disk.space()).await.ok();
-        let room = space.map_or(u64::MAX, DiskSpace::room_to_grow);
+        // The writer goes on in its file until the next is ready, and so may overrun both.
+        let overrun = 2 * (self.written_bytes - written_before);
+        let room = space.map_or(u64::MAX, |it| it.room_to_grow().saturating_sub(overrun));
         let size_max = space.map_or(u64::MAX, |it| room.min(it.size_bytes / FILES_PER_DISK_MIN));
         // Two small files are made regardless, so that the storage can open and be told of a trim.
         self.files_made += 1;

@@ -83,7 +83,7 @@ impl<'a> Connection<'a> {
             backlog: VecDeque::new(),
             backlog_bytes: 0,
             serving_bytes: 0,
-            writes: Writes::default(),
+            writes: Writes::since(tenure.since),
             received: 0,
             answered: 0,
             fresh_until: 0,

@@ -28,7 +28,7 @@ pub(super) struct Writes {
     bytes: usize,
     /// The number of the first in flight.
     first: u64,
-    /// The latest that the client has been sent in a reply.
+    /// The latest that the client has been sent in a reply, or may have been before it connected.
     pub last_zxid: Zxid,
     /// Runs out when those in flight are to be sent again.
     pause: Option<BoxFuture<'static, ()>>,
@@ -45,6 +45,11 @@ struct Write {
 }
 
 impl Writes {
+    /// For a connection that took its session at `zxid`.
+    pub fn since(zxid: Zxid) -> Self {
+        Self { last_zxid: zxid, ..Self::default() }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.in_flight.is_empty()
     }

@@ -13,11 +13,11 @@ pub async fn run_aside<T: Send + 'static>(
     work: impl Future<Output = T> + Send + 'static,
     bytes_of: fn(&T) -> usize,
 ) -> Result<(T, Charge), OverBudget> {
-    let (account, (done, result)) = (account.clone(), oneshot::channel());
-    let _working = host.spawn(async move {
+    let (payer, (done, result)) = (account.clone(), oneshot::channel());
+    let _working = host.spawn(account.schedule(host, async move {
         let found = work.await;
-        let _ = done.send(account.try_hold(bytes_of(&found)).map(|charge| (found, charge)));
-    });
+        let _ = done.send(payer.try_hold(bytes_of(&found)).map(|charge| (found, charge)));
+    }));
     match result.await {
         Ok(result) => result,
         // The task was dropped, which happens only as the node ends.

@@ -14,7 +14,7 @@ use hyper::server::conn::http2;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use stratum_access::{Admission, Denied, Entrance, Needs, OverBudget, Permit};
+use stratum_access::{Account, Admission, Denied, Entrance, Needs, OverBudget, Permit};
 use stratum_host::Host;
 use tokio::sync::oneshot;
 use tonic::Status;
@@ -56,17 +56,11 @@ pub(crate) fn over_budget(why: OverBudget) -> Status {
 
 /// Serves until it is dropped, which closes every connection. A method is reached only by callers
 /// who have what the entrance says that it needs. Calls, their messages and their replies are
-/// charged to the caller's account, so a method need charge only what it keeps besides.
+/// charged to the caller's account, so a method need charge only what it keeps besides. They
+/// run in the caller's share of the thread, and so must any task that a method starts for it.
 pub async fn serve_grpc(host: Host, entrance: impl Into<Entrance>, routes: Routes) {
     let mut entrance = entrance.into();
     let service = TowerToHyperService::new(routes.prepare());
-    let mut http = http2::Builder::new(Spawner(host.clone()));
-    http.initial_stream_window_size(STREAM_WINDOW)
-        .initial_connection_window_size(CONNECTION_WINDOW)
-        .max_frame_size(FRAME_BYTES_MAX)
-        .max_concurrent_streams(STREAMS_MAX)
-        .timer(TokioTimer::new())
-        .keep_alive_interval(KEEP_ALIVE);
     let mut connections = FuturesUnordered::new();
     loop {
         let accepted = tokio::select! {
@@ -76,8 +70,8 @@ pub async fn serve_grpc(host: Host, entrance: impl Into<Entrance>, routes: Route
         };
         match accepted {
             Ok((admission, client)) => {
-                let (http, service, needs) = (http.clone(), service.clone(), entrance.needs);
-                let serving = serve_connection(host.clone(), admission, http, service, needs);
+                let (service, needs) = (service.clone(), entrance.needs);
+                let serving = serve_connection(host.clone(), admission, service, needs);
                 connections.push(run_as_task(&host, async move {
                     if let Err(error) = serving.await {
                         tracing::debug!(client, %error, "a gRPC client's connection broke");
@@ -95,7 +89,6 @@ pub async fn serve_grpc(host: Host, entrance: impl Into<Entrance>, routes: Route
 async fn serve_connection(
     host: Host,
     admission: Admission,
-    http: http2::Builder<Spawner>,
     service: TowerToHyperService<Routes>,
     needs: Needs,
 ) -> std::io::Result<()> {
@@ -123,6 +116,13 @@ async fn serve_connection(
             })
         }))
     });
+    let mut http = http2::Builder::new(Spawner(host.clone(), permit.account().clone()));
+    http.initial_stream_window_size(STREAM_WINDOW)
+        .initial_connection_window_size(CONNECTION_WINDOW)
+        .max_frame_size(FRAME_BYTES_MAX)
+        .max_concurrent_streams(STREAMS_MAX)
+        .timer(TokioTimer::new())
+        .keep_alive_interval(KEEP_ALIVE);
     let mut serving = pin!(http.serve_connection(stream, guarded));
     let serving = poll_fn(|context| {
         let polled = serving.as_mut().poll(context);
@@ -132,7 +132,7 @@ async fn serve_connection(
     tokio::select! {
         biased;
         () = until_evicted(&host, &permit) => Err(std::io::Error::other(OverBudget)),
-        served = serving => served.map_err(std::io::Error::other),
+        served = permit.account().schedule(&host, serving) => served.map_err(std::io::Error::other),
         () = permit.until_narrowed() => Ok(()),
     }
 }
@@ -155,10 +155,10 @@ where
 
 /// Runs each HTTP/2 stream as a task, which ends by itself when its connection does.
 #[derive(Clone)]
-struct Spawner(Host);
+struct Spawner(Host, Account);
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Spawner {
     fn execute(&self, stream: F) {
-        self.0.spawn(stream).detach();
+        self.0.spawn(self.1.schedule(&self.0, stream)).detach();
     }
 }

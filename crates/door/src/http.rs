@@ -76,10 +76,12 @@ async fn attend(host: Host, admission: Admission, needs: Needs, has_tls: bool, r
         )
     });
     let mut http = http1::Builder::new();
+    let serving =
+        http.max_buf_size(BUFFER_BYTES_MAX).serve_connection(TokioIo::new(stream), guarded);
     tokio::select! {
         biased;
         () = until_evicted(&host, &permit) => {}
-        _ = http.max_buf_size(BUFFER_BYTES_MAX).serve_connection(TokioIo::new(stream), guarded) => {}
+        _ = permit.account().schedule(&host, serving) => {}
         () = permit.until_narrowed() => {}
     }
 }

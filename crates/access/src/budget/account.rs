@@ -1,6 +1,7 @@
 //! What one connection holds.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::thread::ThreadId;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -10,6 +11,7 @@ use tokio::sync::Notify;
 
 use super::Client;
 use super::pool::Counted;
+use super::run_queue::RunQueue;
 
 /// A charge up to this size is never refused.
 pub const SMALL_BYTES_MAX: usize = 64 << 10;
@@ -30,6 +32,8 @@ pub(super) struct Connection {
     numbers: [u64; 2],
     balance: Mutex<Balance>,
     evicted: Notify,
+    /// Its client's, on the thread that serves it.
+    run_queue: OnceLock<(ThreadId, Arc<RunQueue>)>,
 }
 
 #[derive(Default)]
@@ -63,6 +67,7 @@ impl Account {
             client_id,
             balance: Mutex::default(),
             evicted: Notify::new(),
+            run_queue: OnceLock::new(),
         })))
     }
 
@@ -108,6 +113,14 @@ impl Account {
             Some(wait) => host.sleep(wait).await,
             None => stratum_host::yield_now().await,
         }
+    }
+
+    /// The client's queue on this thread, and the connection's number in it.
+    pub(super) fn run_queue(&self) -> Option<(Arc<RunQueue>, u64)> {
+        let (connection, thread) = (self.0.as_ref()?, std::thread::current().id());
+        let look_up = || connection.client.run_queue_on(thread);
+        let (usual, queue) = connection.run_queue.get_or_init(|| (thread, look_up()));
+        Some((if *usual == thread { queue.clone() } else { look_up() }, connection.numbers[0]))
     }
 
     pub fn is_evicted(&self) -> bool {

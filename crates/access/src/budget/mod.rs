@@ -9,14 +9,16 @@
 //!   shared evenly, so a connection that holds little is not refused because others hold much.
 //! - If the pool overflows all the same, the connections that hold most are evicted.
 //!
-//! `journal/admission.md` has the reasons.
+//! `journal/admission.md` has the reasons. A client's time on a thread is shared by `run_queue`.
 
 mod account;
 mod pool;
+mod run_queue;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
+use std::thread::ThreadId;
 
 use parking_lot::Mutex;
 use stratum_host::Instant;
@@ -24,6 +26,7 @@ use stratum_types::ClientId;
 
 pub use self::account::{Account, Charge, OverBudget, SMALL_BYTES_MAX};
 use self::pool::Pool;
+use self::run_queue::RunQueue;
 
 #[derive(Clone, Copy, Debug)]
 pub struct MemoryLimits {
@@ -57,6 +60,7 @@ struct Client {
     pool: Pool,
     /// When the work that [`Account::pace`] has let through will have been paid for.
     busy_until: Mutex<Instant>,
+    run_queues: Mutex<Vec<(ThreadId, Arc<RunQueue>)>>,
 }
 
 impl Default for Budget {
@@ -100,6 +104,7 @@ impl Budget {
                 node: self.0.clone(),
                 pool: Pool::new(self.0.client_bytes),
                 busy_until: Mutex::new(Instant::after_boot(Default::default())),
+                run_queues: Mutex::default(),
             });
             clients.insert(name.into(), Arc::downgrade(&client));
             client
@@ -115,6 +120,16 @@ impl Budget {
 impl Client {
     fn pools(&self) -> [&Pool; 2] {
         [&self.pool, &self.node.pool]
+    }
+
+    fn run_queue_on(&self, thread: ThreadId) -> Arc<RunQueue> {
+        let mut queues = self.run_queues.lock();
+        let known = queues.iter().position(|(of, _)| *of == thread);
+        let index = known.unwrap_or_else(|| {
+            queues.push((thread, Arc::default()));
+            queues.len() - 1
+        });
+        queues[index].1.clone()
     }
 }
 

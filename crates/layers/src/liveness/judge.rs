@@ -29,7 +29,7 @@ const WAITING_MAX: usize = 65_536;
 /// The reports that wait for the next beat.
 #[derive(Default)]
 pub(super) struct Docket {
-    waiting: Mutex<Vec<(Responder<Report>, Option<Key>)>>,
+    waiting: Mutex<Vec<(Responder<Report>, Vec<Key>)>>,
     urgent: Notify,
 }
 
@@ -79,11 +79,11 @@ impl Liveness {
                 watched.renewed = watched.renewed + (now - watched.renewed).saturating_sub(age);
             }
         }
-        let mut waiting = self.docket.waiting.lock();
+        let (mut waiting, is_urgent) = (self.docket.waiting.lock(), !report.asked.is_empty());
         if waiting.len() < WAITING_MAX {
             waiting.push((responder, report.asked));
         }
-        if report.asked.is_some() {
+        if is_urgent {
             self.docket.urgent.notify_one();
         }
     }
@@ -107,8 +107,9 @@ impl Liveness {
             let mut pause = BEAT;
             if let Some(position) = position {
                 for (responder, asked) in waiting {
-                    let left = asked.and_then(|key| self.state.lock().deadline(key, alert_since));
-                    responder.reply(&Receipt { position, left: left.map(|end| end - now) });
+                    let left = |key| Some(self.state.lock().deadline(key, alert_since)? - now);
+                    let left = asked.into_iter().map(left).collect();
+                    responder.reply(&Receipt { position, left });
                 }
                 let mut keys = self.state.lock().overdue(alert_since, now);
                 if !keys.is_empty() {

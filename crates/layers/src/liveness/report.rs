@@ -19,15 +19,16 @@ const ASK_WAIT_MAX: Duration = Duration::from_secs(5);
 pub(super) struct Report {
     /// Each with how long ago, so that sending it again and again keeps nobody alive.
     pub renewed: Vec<(Key, Duration)>,
-    /// Someone waits to hear how long this one has left.
-    pub asked: Option<Key>,
+    /// Someone waits to hear how long these have left.
+    pub asked: Vec<Key>,
 }
 
 /// The sender was still the judge after the report came, with the log at `position`.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Receipt {
     pub position: Position,
-    pub left: Option<Duration>,
+    /// For each that was asked about.
+    pub left: Vec<Option<Duration>>,
 }
 
 impl Message for Report {
@@ -69,21 +70,27 @@ impl Liveness {
 
     /// Renews a watch, and waits until that has counted. `false` means that it is not watched.
     pub async fn keep_alive_confirmed<D: Database>(&self, id: u64) -> Result<bool, Failure> {
-        let key = (Tag::of(D::NAME), id);
-        Ok(self.ask(key, vec![(key, Duration::ZERO)]).await?.is_some())
+        Ok(self.keep_all_alive_confirmed::<D>(&[id]).await?[0])
+    }
+
+    /// The same for each of several, with one message to the judge.
+    pub async fn keep_all_alive_confirmed<D: Database>(
+        &self,
+        ids: &[u64],
+    ) -> Result<Vec<bool>, Failure> {
+        let asked = Vec::from_iter(ids.iter().map(|&id| (const { Tag::of(D::NAME) }, id)));
+        let renewed = asked.iter().map(|&key| (key, Duration::ZERO)).collect();
+        Ok(self.ask(Report { renewed, asked }).await?.iter().map(Option::is_some).collect())
     }
 
     /// How long a watch has left, by the judge's count. `None` means that it is not watched.
     pub async fn time_left<D: Database>(&self, id: u64) -> Result<Option<Duration>, Failure> {
-        self.ask((Tag::of(D::NAME), id), Vec::new()).await
+        let asked = vec![(Tag::of(D::NAME), id)];
+        Ok(self.ask(Report { renewed: Vec::new(), asked }).await?[0])
     }
 
-    async fn ask(
-        &self,
-        key: Key,
-        renewed: Vec<(Key, Duration)>,
-    ) -> Result<Option<Duration>, Failure> {
-        let (host, report) = (self.context.host(), Report { renewed, asked: Some(key) });
+    async fn ask(&self, report: Report) -> Result<Vec<Option<Duration>>, Failure> {
+        let host = self.context.host();
         let asking = async {
             loop {
                 if let Some(receipt) = self.deliver(&report).await {
@@ -110,7 +117,7 @@ impl Liveness {
                 renewals.confirmed.get_or_insert(sent);
                 renewals.unconfirmed.iter().map(|(&key, &at)| (key, sent - at)).collect()
             };
-            if self.deliver(&Report { renewed, asked: None }).await.is_some() {
+            if self.deliver(&Report { renewed, asked: Vec::new() }).await.is_some() {
                 let mut renewals = self.renewals.lock();
                 renewals.confirmed = Some(sent);
                 renewals.unconfirmed.retain(|_, at| *at >= sent);
@@ -128,7 +135,7 @@ impl Liveness {
                 .lock()
                 .watched
                 .is_empty()
-                .then_some(Receipt { position, left: None });
+                .then_some(Receipt { position, left: vec![None; report.asked.len()] });
         }
         let judge = self.state.lock().term.judge?;
         let receipt = self.context.peers().call(judge, report, GAP_MAX).await.ok()?;

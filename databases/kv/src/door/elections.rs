@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use prost::Message;
-use stratum_access::Permit;
+use stratum_access::Charge;
 use stratum_door::run_aside;
 use tonic::Status;
 
@@ -42,32 +43,14 @@ impl Door {
     /// Every leader from now on, and every value that each proclaims.
     pub async fn observe(
         self: Arc<Self>,
-        permit: Permit,
         pb::LeaderRequest { name }: pb::LeaderRequest,
     ) -> Result<Streaming<pb::LeaderResponse>, Status> {
-        let first = self.leader_at(&name, 0).await?;
-        let pb::RangeRequest { key, range_end, .. } = line(&name, SortOrder::Ascend);
-        let start_revision = first.header.unwrap_or_default().revision + 1;
-        let watch = pb::WatchCreate { key, range_end, start_revision, ..Default::default() };
-        let account = permit.account().clone();
-        let changes =
-            self.clone().changes(permit, watch).chain(stream::iter([Err(Compacted.into())]));
-        let later = changes.and_then(move |revision| {
-            let (door, name, account) = (self.clone(), name.clone(), account.clone());
-            async move {
-                let host = door.host.clone();
-                let reading = async move { door.leader_at(&name, revision).await };
-                let bytes_of = |read: &Result<_, _>| read.as_ref().map_or(0, Message::encoded_len);
-                run_aside(&host, &account, reading, bytes_of).await.map_err(|_| overloaded())?.0
-            }
-        });
-        let mut told = None;
-        let is_news = move |now: &pb::LeaderResponse| {
-            // Not the value, which would be kept for as long as the stream lasts.
-            let now = now.kv.as_ref().map(|kv| (kv.key.clone(), kv.mod_revision));
-            future::ready(std::mem::replace(&mut told, now) != told && told.is_some())
-        };
-        Ok(stream::iter([Ok(first)]).chain(later).try_filter(is_news).boxed())
+        let mut observer = Observer { door: self, name, leader: None, changes: None };
+        let first = observer.look(0).await?;
+        let later =
+            stream::try_unfold(observer, |mut it| async { Ok(Some((it.next().await?, it))) });
+        let looks = stream::iter([Ok(first)]).chain(later);
+        Ok(looks.try_filter_map(|(it, _charge)| future::ok(it.kv.is_some().then_some(it))).boxed())
     }
 
     async fn leader_at(
@@ -78,6 +61,46 @@ impl Door {
         let mut found =
             self.range(pb::RangeRequest { revision, ..line(name, SortOrder::Ascend) }).await?;
         Ok(pb::LeaderResponse { header: found.header, kv: found.kvs.pop() })
+    }
+}
+
+/// Whoever joins the line is behind its leader. So while there is one, only its key is watched, and
+/// the line is not read again for each newcomer.
+struct Observer {
+    door: Arc<Door>,
+    name: Bytes,
+    leader: Option<Bytes>,
+    /// There are none before the first look.
+    changes: Option<Streaming<Revision>>,
+}
+
+impl Observer {
+    async fn next(&mut self) -> Result<(pb::LeaderResponse, Charge), Status> {
+        let changes = self.changes.as_mut().expect("it has looked once");
+        let revision = changes.try_next().await?.ok_or(Compacted)?;
+        self.look(revision).await
+    }
+
+    /// Zero is the newest revision.
+    async fn look(&mut self, revision: Revision) -> Result<(pb::LeaderResponse, Charge), Status> {
+        let (door, name) = (self.door.clone(), self.name.clone());
+        let reading = async move { door.leader_at(&name, revision).await };
+        let bytes_of = |read: &Result<_, _>| read.as_ref().map_or(0, Message::encoded_len);
+        let read = run_aside(&self.door.host, &self.door.account, reading, bytes_of).await;
+        let (found, charge) = read.map_err(|_| overloaded())?;
+        let found = found?;
+        // Copied, so that it cannot keep the value for as long as the stream lasts.
+        let leader = found.kv.as_ref().map(|kv| Bytes::copy_from_slice(&kv.key));
+        if self.changes.is_none() || leader != self.leader {
+            let pb::RangeRequest { key, range_end, .. } = line(&self.name, SortOrder::Ascend);
+            let (key, range_end) = leader.clone().map_or((key, range_end), |it| (it, Bytes::new()));
+            let seen =
+                if revision == 0 { found.header.unwrap_or_default().revision } else { revision };
+            let watch =
+                pb::WatchCreate { key, range_end, start_revision: seen + 1, ..Default::default() };
+            (self.leader, self.changes) = (leader, Some(self.door.clone().changes(watch)));
+        }
+        Ok((found, charge))
     }
 }
 

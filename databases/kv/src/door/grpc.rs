@@ -44,7 +44,7 @@ async fn dispatch(State(door): State<Arc<Door>>, request: Request) -> Response {
     let (permit, requests) =
         (&permit_of(&request).clone(), requests_of(&request, MESSAGE_BYTES_MAX));
     drop(request);
-    let door = &door.for_client(permit.account().client());
+    let door = &door.for_client(permit.account().clone());
     let call = Call { door, permit, requests };
     match uri.path() {
         "/etcdserverpb.KV/Range" => call.read(|it| door.range(it)).await,
@@ -57,9 +57,7 @@ async fn dispatch(State(door): State<Arc<Door>>, request: Request) -> Response {
         }
         "/etcdserverpb.Lease/LeaseGrant" => call.unary(|it| door.grant(it)).await,
         "/etcdserverpb.Lease/LeaseRevoke" => call.unary(|it| door.revoke_within(permit, it)).await,
-        "/etcdserverpb.Lease/LeaseKeepAlive" => {
-            call.stream(|it| door.clone().keep_alive(permit.account().clone(), it))
-        }
+        "/etcdserverpb.Lease/LeaseKeepAlive" => call.stream(|it| door.clone().keep_alive(it)),
         "/etcdserverpb.Lease/LeaseTimeToLive" => {
             call.read(|it| door.time_to_live_within(permit, it)).await
         }
@@ -136,7 +134,7 @@ impl Call<'_> {
     async fn observe(mut self) -> Answer {
         let request: pb::LeaderRequest = self.request(&[]).await?;
         self.requests.charge_decoded(0, NAME_COPIES * request.name.len()).map_err(as_etcd)?;
-        self.replies(self.door.clone().observe(self.permit.clone(), request).await?)
+        self.replies(self.door.clone().observe(request).await?)
     }
 
     fn stream<In: Payload, Out: Message + 'static>(

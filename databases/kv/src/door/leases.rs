@@ -4,12 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use stratum_access::Account;
 use tonic::Status;
 
-use super::{Door, STEPS_CHECK, Streaming, no_leader, overloaded, translate};
+use super::{Door, STEPS_CHECK, Streaming, no_leader, translate};
 use crate::Refusal::TtlTooLarge;
 use crate::history::{Deletion, Lease, Totals, Version};
 use crate::machine::Command;
@@ -20,11 +18,8 @@ const TTL_SECONDS_MAX: i64 = 9_000_000_000;
 /// It outlasts a failover, and leaves the client of a node that is cut off time to find another.
 const RENEWAL_WAIT_MAX: Duration = Duration::from_secs(2);
 const RENEWALS_AT_ONCE: usize = 128;
-/// More at once than this wait for their client's turn.
-const RENEWALS_USUAL: usize = 2;
-/// About what one takes.
-const RENEWAL_BYTES: usize = 4 << 10;
-const RENEWAL_TIME: Duration = Duration::from_micros(5);
+/// About what one takes, as a request, a report and an answer.
+const RENEWAL_BYTES: usize = 256;
 
 impl Door {
     pub async fn grant(&self, request: pb::GrantRequest) -> Result<pb::LeaseResponse, Status> {
@@ -50,19 +45,14 @@ impl Door {
 
     pub fn keep_alive(
         self: Arc<Self>,
-        account: Account,
         requests: Streaming<pb::LeaseId>,
     ) -> Streaming<pb::LeaseResponse> {
         let renew_all = move |leases: Vec<pb::LeaseId>| {
-            let (door, account) = (self.clone(), account.clone());
+            let door = self.clone();
             async move {
-                if leases.len() > RENEWALS_USUAL {
-                    account.pace(&door.host, RENEWAL_TIME * leases.len() as u32).await;
-                }
-                let _charge =
-                    account.try_hold(RENEWAL_BYTES * leases.len()).map_err(|_| overloaded())?;
-                let renewed = join_all(leases.into_iter().map(|it| door.renew(it))).await;
-                Ok(stream::iter(renewed))
+                let charge = door.account.hold(RENEWAL_BYTES * leases.len());
+                let renewed = stream::iter(door.renew_all(&leases).await?);
+                Ok::<_, Status>(renewed.map(move |it| (&charge, Ok(it)).1))
             }
         };
         let batches = requests.try_ready_chunks(RENEWALS_AT_ONCE).map_err(|failed| failed.1);
@@ -70,21 +60,29 @@ impl Door {
     }
 
     /// The lease lasts for the TTL in the answer, from this call. It is zero if there is no lease.
-    pub async fn renew(
-        &self,
-        pb::LeaseId { id }: pb::LeaseId,
-    ) -> Result<pb::LeaseResponse, Status> {
-        let renewing = self.liveness.keep_alive_confirmed::<Kv>(id.cast_unsigned());
+    pub async fn renew(&self, lease: pb::LeaseId) -> Result<pb::LeaseResponse, Status> {
+        Ok(self.renew_all(&[lease]).await?.remove(0))
+    }
+
+    async fn renew_all(&self, leases: &[pb::LeaseId]) -> Result<Vec<pb::LeaseResponse>, Status> {
+        let ids = Vec::from_iter(leases.iter().map(|lease| lease.id.cast_unsigned()));
+        let renewing = self.liveness.keep_all_alive_confirmed::<Kv>(&ids);
         let renewed = self.host.timeout(RENEWAL_WAIT_MAX, renewing).await;
-        let is_renewed = renewed.map_err(|_| no_leader())?.map_err(translate)?;
-        // A replica that is rebuilding may have forgotten the lease, and must not say that it is gone.
-        let mut view = self.stale_view()?;
-        if is_renewed && self.sound(Lease::load(&view, id))?.is_none() {
-            view = self.fresh_view().await?;
+        let renewed = renewed.map_err(|_| no_leader())?.map_err(translate)?;
+        // A replica that is rebuilding may have forgotten a lease, and must not say that it is gone.
+        let (mut view, mut is_fresh, mut answers) = (self.stale_view()?, false, Vec::new());
+        for (&pb::LeaseId { id }, is_renewed) in leases.iter().zip(renewed) {
+            let mut lease = self.sound(Lease::load(&view, id))?.filter(|_| is_renewed);
+            if is_renewed && lease.is_none() && !is_fresh {
+                (view, is_fresh) = (self.fresh_view().await?, true);
+                lease = self.sound(Lease::load(&view, id))?;
+            }
+            let ttl = lease.map_or(0, |lease| lease.ttl_seconds);
+            answers.push(pb::LeaseResponse { header: None, id, ttl });
         }
-        let lease = self.sound(Lease::load(&view, id))?.filter(|_| is_renewed);
         let header = self.header(self.sound(Totals::load(&view))?.revision);
-        Ok(pb::LeaseResponse { header, id, ttl: lease.map_or(0, |lease| lease.ttl_seconds) })
+        answers.iter_mut().for_each(|answer| answer.header = header);
+        Ok(answers)
     }
 
     pub async fn time_to_live(

@@ -1,6 +1,7 @@
 //! The Lock service. The keys are laid out as by etcd's `concurrency` package, so the two mix:
 //! each contender has a key under the lock's name, and the oldest key holds it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -61,7 +62,7 @@ impl Door {
                 let _or_with_its_lease = door.leave(leader, joined).await;
             }
         };
-        self.host.spawn(contending).detach();
+        self.host.spawn(self.account.schedule(&self.host, contending)).detach();
         answered.await.map_err(|_| timed_out())?
     }
 
@@ -120,6 +121,7 @@ impl Door {
     ) -> Result<Option<pb::Header>, Status> {
         let just_ahead = pb::RangeRequest {
             max_create_revision: place.rev - 1,
+            keys_only: true,
             ..line(&place.name, SortOrder::Descend)
         };
         loop {
@@ -139,8 +141,9 @@ impl Door {
             };
             let Some(ahead) = found.kvs.into_iter().next() else { return Ok(look.header) };
             let start_revision = look.header.unwrap_or_default().revision + 1;
-            let watch = pb::WatchCreate { key: ahead.key, start_revision, ..Default::default() };
-            self.clone().changes(Permit::UNLIMITED, watch).try_next().await?;
+            let (key, filters) = (ahead.key, vec![pb::event::Kind::Put.into()]);
+            let watch = pb::WatchCreate { key, filters, start_revision, ..Default::default() };
+            self.clone().changes(watch).try_next().await?;
         }
     }
 
@@ -156,17 +159,16 @@ impl Door {
         self.txn(pb::TxnRequest { compare, success, failure: Vec::new() }).await
     }
 
-    /// The revision of each event of one watch. It ends if the watch is cancelled.
-    pub(super) fn changes(
-        self: Arc<Self>,
-        permit: Permit,
-        watch: pb::WatchCreate,
-    ) -> Streaming<Revision> {
+    /// Each revision in which one watch has events. It ends if the watch is cancelled. The caller
+    /// has checked the client's rights.
+    pub(super) fn changes(self: Arc<Self>, watch: pb::WatchCreate) -> Streaming<Revision> {
         let create = pb::WatchRequest { request: Some(watch_request::Request::Create(watch)) };
         let revisions = |response: pb::WatchResponse| {
             let changed = response.events.into_iter().flat_map(|event| event.kv);
-            stream::iter(changed.map(|kv| Ok(kv.mod_revision)))
+            // Collected, so that the values are not kept.
+            stream::iter(changed.map(|kv| kv.mod_revision).collect::<BTreeSet<_>>()).map(Ok)
         };
+        let permit = Permit::UNLIMITED.charging(self.account.clone());
         let responses = self.watch_within(permit, stream::iter([Ok(create)]).boxed(), false);
         let open = responses.try_take_while(|response| future::ok(!response.canceled));
         open.map_ok(revisions).try_flatten().boxed()

@@ -19,9 +19,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::BoxStream;
+use stratum_access::Account;
 use stratum_host::{Counter, Host, Task};
 use stratum_layers::liveness::Liveness;
-use stratum_stack::{Abort, ClientId, Failure, FailureKind, Fault, Handle, View};
+use stratum_stack::{Abort, Failure, FailureKind, Fault, Handle, View};
 use stratum_types::NodeId;
 use tonic::Status;
 
@@ -54,7 +55,7 @@ pub struct Settings {
 /// The API, as one client has it.
 pub struct Door {
     shared: Arc<Shared>,
-    client: ClientId,
+    account: Account,
 }
 
 impl std::ops::Deref for Door {
@@ -93,12 +94,13 @@ impl Door {
             handle,
             settings,
         });
-        let door = Arc::new(Self { shared, client: ClientId::default() });
+        let door = Arc::new(Self { shared, account: Account::UNLIMITED });
         (door.clone(), door.host.spawn(door.clone().keep_up(cutting_off)))
     }
 
-    fn for_client(&self, client: ClientId) -> Arc<Self> {
-        Arc::new(Self { shared: self.shared.clone(), client })
+    /// The same door, at a client's expense.
+    pub fn for_client(&self, account: Account) -> Arc<Self> {
+        Arc::new(Self { shared: self.shared.clone(), account })
     }
 
     fn header(&self, revision: Revision) -> Option<pb::Header> {
@@ -107,8 +109,11 @@ impl Door {
     }
 
     async fn propose(&self, command: Command) -> Result<Reply, Status> {
-        let proposing =
-            self.handle.propose(&command).by(self.client).giving_way_above(SMALL_BYTES_MAX);
+        let proposing = self
+            .handle
+            .propose(&command)
+            .by(self.account.client())
+            .giving_way_above(SMALL_BYTES_MAX);
         Ok(self.patiently(proposing.into_future()).await??)
     }
 
@@ -134,7 +139,8 @@ impl Door {
         read: impl Fn(&View, &Totals) -> Checked<T> + Send + Sync + 'static,
     ) -> Result<(Revision, T), Status> {
         let totals = self.sound(Totals::load(&view))?;
-        let reading = self.handle.query(self.client, view, move |view| read(view, &totals));
+        let reading =
+            self.handle.query(self.account.client(), view, move |view| read(view, &totals));
         let found = self.patiently(reading).await?;
         match found {
             Ok(found) => Ok((totals.revision, found)),

@@ -58,7 +58,7 @@ fit in a client's budget.
 **Swelling is counted before decoding.** An empty item is two bytes of protobuf or three of JSON, and about 200 in
 memory. A skim of the fields refuses a message with far more than its method allows.
 
-**Costly steps are paced, by estimates.** Restoring ZooKeeper watches, reading etcd history and renewing many leases
+**Costly steps are paced, by estimates** (since replaced by [measured shares](fair-threads.md)). Restoring ZooKeeper watches, reading etcd history and renewing many leases
 reserve time on the client's own clock first. Measured times would differ between runs of a simulation, and would blame
 a client for the machine's load. A semaphore would be held by streams that nobody polls.
 

@@ -1,5 +1,6 @@
 //! What a client can make a server hold, over real HTTP/2 and HTTP/1.1 on pipes in memory.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::Router;
@@ -196,6 +197,35 @@ async fn what_cannot_be_refused_is_charged_and_costs_its_client_connections() {
         until(|| greedy.iter().any(|client| client.connection.is_finished())).await;
         assert!(modest.echo(100).await.is_ok());
     }
+}
+
+#[tokio::test]
+async fn a_clients_streams_take_turns_with_another_clients() {
+    const STREAMS: usize = 300;
+    static BEGUN: AtomicUsize = AtomicUsize::new(0);
+    static POLLS: AtomicUsize = AtomicUsize::new(0);
+    let spin = || async {
+        BEGUN.fetch_add(1, Relaxed);
+        while POLLS.fetch_add(1, Relaxed) < usize::MAX {
+            stratum_host::yield_now().await;
+        }
+    };
+    let count_ahead = || async {
+        let before = POLLS.load(Relaxed);
+        stratum_host::yield_now().await;
+        (POLLS.load(Relaxed) - before).to_string()
+    };
+    let routes = Router::new().route("/spin", post(spin)).route("/ahead", post(count_ahead));
+    let server = Server::start(|host, entrance| serve_grpc(host, entrance, routes.into()));
+    let (mut greedy, mut open) = (server.connect("greedy").await, Vec::new());
+    for _ in 0..STREAMS {
+        open.push(greedy.call("/spin", 0, 0).await);
+    }
+    until(|| BEGUN.load(Relaxed) == STREAMS).await;
+    let (response, _body) = server.connect("modest").await.call("/ahead", 0, 0).await.unwrap();
+    let ahead = response.await.unwrap().into_body().data().await.unwrap().unwrap();
+    let ahead: usize = str::from_utf8(&ahead).unwrap().parse().unwrap();
+    assert!(ahead < STREAMS / 2, "{ahead}");
 }
 
 #[tokio::test]

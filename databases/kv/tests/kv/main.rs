@@ -2,6 +2,7 @@
 //! calls. The rest is in `crates/stratum/tests/processes/kv.rs` and `sim/src/stack/kv`.
 
 mod compaction;
+mod crowds;
 mod large_deletions;
 mod limits;
 mod locks;

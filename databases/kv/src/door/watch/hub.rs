@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::Mutex;
-use stratum_access::{Account, Charge};
+use stratum_access::{Account, Budget, Charge};
 use stratum_stack::{Feed, Handle, Played};
 use tokio::sync::Notify;
 
@@ -17,10 +17,12 @@ use crate::machine::Event;
 
 const MAILBOX_BYTES_MAX: usize = 4 << 20;
 /// All streams wait while events are dealt. After about this many steps, some 20 ms, the rest are
-/// left for each watcher to read from the history, at its own client's pace.
+/// left for each watcher to read from the history, in its own client's share of a thread.
 const DEALING_STEPS_MAX: usize = 1 << 19;
 /// Hashing or comparing this much of a key counts as a step.
 const STEP_BYTES: usize = 256;
+/// A post takes a lock and a charge, and mostly misses the cache.
+const POST_STEPS: usize = 6;
 
 pub struct Hub {
     handle: Handle<Kv>,
@@ -69,11 +71,16 @@ impl Hub {
         Self { handle, feed, state: Mutex::new(State { revision, ..State::default() }) }
     }
 
+    /// It has a share of its thread, like a client, since clients can keep it busy without end.
     pub async fn keep_dealing(&self) {
-        loop {
-            self.feed.ready().await;
-            self.deal(&mut self.state.lock());
-        }
+        let dealing = async {
+            loop {
+                self.feed.ready().await;
+                self.deal(&mut self.state.lock());
+                stratum_host::yield_now().await;
+            }
+        };
+        Budget::default().open_account("hub").schedule(self.handle.host(), dealing).await
     }
 
     pub fn open_mailbox(&self, account: &Account) -> Arc<Mailbox> {
@@ -154,6 +161,7 @@ impl State {
                 steps += 1 + span.from.len().min(key.len()) / STEP_BYTES;
                 if span.contains(key) {
                     mailbox.post(id, event);
+                    steps += POST_STEPS;
                 }
             }
         }

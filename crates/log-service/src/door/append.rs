@@ -24,6 +24,9 @@ use crate::{AppendRequest, BATCH_ENTRIES_MAX, pb};
 const UNANSWERED_BYTES_MAX: usize = 16 << 20;
 /// About what an entry takes beside its payload, so that empty ones count too.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
+/// An entry in flight counts for this much at least, since each node that it passes spends more on
+/// an empty one than on that many bytes of a large one.
+const ENTRY_WEIGHT_MIN: usize = 768;
 /// A stream with nothing unanswered may send this much past a flood on other streams.
 const LONE_BYTES_MAX: usize = 4 << 10;
 
@@ -115,7 +118,8 @@ impl Appending {
 
     fn append(&self, entry: Bytes, flight: Arc<Flight>) {
         let (window, number) = (self.window.clone(), self.window.admit(weight(&entry)));
-        match self.quota.admit(Priority::Data, weight(&entry), self.host.now()) {
+        match self.quota.admit(Priority::Data, entry.len() + ENTRY_OVERHEAD_BYTES, self.host.now())
+        {
             Ok(()) => self.log.append(entry, move |outcome| {
                 if outcome.is_ok() {
                     flight.has_committed.store(true, Relaxed);
@@ -131,7 +135,7 @@ impl Appending {
 }
 
 fn weight(entry: &Bytes) -> usize {
-    entry.len() + ENTRY_OVERHEAD_BYTES
+    (entry.len() + ENTRY_OVERHEAD_BYTES).max(ENTRY_WEIGHT_MIN)
 }
 
 /// The unanswered entries. A refusal is decided at once, and waits here for those before it.

@@ -15,11 +15,11 @@ use stratum_log::{SegmentNumber, VirtualLog};
 use stratum_types::LogId;
 use tokio::sync::Notify;
 
-/// 200 MB/s, if an append takes 10 ms.
-const WINDOW_BYTES_MIN: usize = 2 << 20;
+/// 200 MB/s, if an append takes 5 ms.
+const WINDOW_BYTES_MIN: usize = 1 << 20;
 /// With the entry that passes it, this is what the log takes from one node, so it refuses none.
 const WINDOW_BYTES_MAX: usize = 22 << 20;
-const QUEUEING_TOLERATED: Duration = Duration::from_millis(40);
+const QUEUEING_TOLERATED: Duration = Duration::from_millis(25);
 
 /// The windows of the logs that are being appended to.
 #[derive(Default)]
@@ -104,7 +104,7 @@ impl Drop for Flight {
         state.in_flight_bytes -= self.bytes;
         if self.has_committed.load(Relaxed) {
             // A large flight's time is mostly that of its own bytes.
-            if self.bytes <= WINDOW_BYTES_MIN {
+            if self.bytes <= 2 * WINDOW_BYTES_MIN {
                 state.best = Some(state.best.map_or(taken, |best| best.min(taken)));
             }
             let best = state.best.unwrap_or_default();
@@ -148,7 +148,7 @@ mod tests {
     #[test]
     fn a_busy_log_is_given_little_to_queue_and_a_distant_one_all_that_it_takes() {
         let at_100_mb_a_second = |bytes| Duration::from_nanos(10) * bytes as u32;
-        assert!(settled_bytes(at_100_mb_a_second) < 11 << 20);
+        assert!(settled_bytes(at_100_mb_a_second) < 7 << 20);
         assert_eq!(settled_bytes(|_| Duration::from_millis(300)), WINDOW_BYTES_MAX);
     }
 }

@@ -36,7 +36,7 @@ use std::time::Duration;
 pub use across::{Across, Relay};
 pub use rights::needs;
 pub use server::{Services, open};
-use stratum_access::OverBudget;
+use stratum_access::{Account, OverBudget};
 use stratum_host::{Counter, Host, Task};
 use stratum_stack::{Directory, Failure, FailureKind};
 use stratum_table_api::pb::{self, Code};
@@ -49,6 +49,11 @@ use crate::Table;
 
 /// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// About what it takes to decode one field of a write, check it, and encode it again.
+const FIELD_TIME: Duration = Duration::from_nanos(700);
+/// Clients share a thread by turns. A step longer than this would make too long a turn, so it also
+/// leaves the thread idle for as long.
+const UNPACED_WORK_MAX: Duration = Duration::from_millis(20);
 
 /// What all of a node's calls share.
 struct Door {
@@ -86,6 +91,13 @@ impl Door {
             host,
             directory,
             secret,
+        }
+    }
+
+    /// Comes before a step that cannot be interrupted, with an estimate of its `work`.
+    async fn pace(&self, account: &Account, work: Duration) {
+        if work > UNPACED_WORK_MAX {
+            account.pace(&self.host, work).await;
         }
     }
 

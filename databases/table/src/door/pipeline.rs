@@ -3,10 +3,12 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::Stream;
 use prost::{DecodeError, Message};
+use stratum_access::{Account, Charge};
 use stratum_door::{permit_of, requests_of};
 use stratum_host::Instant;
 use stratum_table_api::Batch;
@@ -17,15 +19,15 @@ use tonic::{Status, Streaming};
 use super::backlog::{Backlog, Taken};
 use super::exchange::Exchange;
 use super::forward::Caller;
-use super::{Door, checks};
+use super::{Door, FIELD_TIME, UNPACED_WORK_MAX, checks};
 
 /// The calls taken in one turn share their barriers, whichever messages they came in.
 const TURN_CALLS_MAX: usize = 1024;
 const TURN_BYTES_MAX: usize = 1 << 20;
 /// Refusing a call costs next to nothing, as long as it is not decoded.
 const TURN_SHED_MAX: usize = 8 * TURN_CALLS_MAX;
-/// What a `Call` adds to its request: a tag, and a field's key and length.
-const CALL_OVERHEAD_MAX: usize = 16;
+/// What a `Call` adds to its request: a tag, a client, and a field's key and length.
+const CALL_OVERHEAD_MAX: usize = 25;
 
 pub(super) struct Pipeline {
     door: Arc<Door>,
@@ -33,6 +35,10 @@ pub(super) struct Pipeline {
     exchange: Exchange,
     /// The last turn stopped at a limit, so other tasks go first.
     is_busy: bool,
+    /// A node's stream has none, since it carries the calls of many clients, who were paced there.
+    paced: Option<Account>,
+    /// A write that ended the last turn, with how long it will take to decode.
+    wide_write: Option<(Bytes, Duration, Charge)>,
 }
 
 /// A call's tag, for when the rest cannot be decoded or should not be.
@@ -48,7 +54,9 @@ impl Pipeline {
             Exchange::new(door.clone(), Caller::of(&request), permit_of(&request).clone());
         let charge = permit_of(&request).account().hold(0);
         let backlog = Backlog::new(requests_of(&request, MESSAGE_BYTES_MAX), charge);
-        Self { exchange, door, backlog, is_busy: false }
+        let is_client = Caller::of(&request) == Caller::Client;
+        let paced = is_client.then(|| permit_of(&request).account().clone());
+        Self { exchange, door, backlog, is_busy: false, paced, wide_write: None }
     }
 
     pub fn into_replies(self) -> impl Stream<Item = Result<Batch, Status>> {
@@ -62,6 +70,12 @@ impl Pipeline {
             if std::mem::take(&mut self.is_busy) {
                 tokio::task::yield_now().await;
             }
+            if let Some((call, work, charge)) = self.wide_write.take() {
+                self.door.pace(charge.account(), work).await;
+                if let Err(error) = self.decode(call) {
+                    self.backlog.end_with(Failure::malformed(&error).into());
+                }
+            }
             poll_fn(|context| self.poll_turn(context)).await;
             if let Some(replies) = self.exchange.outbox.take() {
                 return Ok(Some(replies));
@@ -74,7 +88,9 @@ impl Pipeline {
 
     /// The output ends as the input did, once every call has its reply.
     fn ended(&self) -> Option<&Result<(), Status>> {
-        self.backlog.ended().filter(|_| self.exchange.outbox.is_settled())
+        self.backlog
+            .ended()
+            .filter(|_| self.exchange.outbox.is_settled() && self.wide_write.is_none())
     }
 
     /// Pending only if there is nothing to send and nothing more to do.
@@ -100,6 +116,9 @@ impl Pipeline {
                 Some(Taken::ToServe(call)) if !is_door_overloaded => {
                     (served, bytes) = (served + 1, bytes + call.len());
                     self.admit(call)?;
+                    if self.wide_write.is_some() {
+                        break;
+                    }
                 }
                 Some(Taken::ToServe(call) | Taken::ToShed(call)) => {
                     shed += 1;
@@ -114,21 +133,34 @@ impl Pipeline {
 
     /// Fails only if the call has not even a tag to answer.
     fn admit(&mut self, call: Bytes) -> Result<(), DecodeError> {
-        let bytes = call.len();
-        let failure = if bytes > WRITE_BYTES_MAX + CALL_OVERHEAD_MAX {
-            Failure::oversized(bytes)
-        } else if let Err(failure) = checks::encoded_write(&call, checks::IN_CALL) {
-            failure
-        } else {
-            match Call::decode(call.clone()) {
-                Ok(Call { tag, client, request: Some(request) }) => {
-                    self.exchange.admit_for(client, tag, bytes, request);
-                    return Ok(());
-                }
-                Ok(_) => Code::Invalid.because("the call is empty; set its get, scan or write"),
-                Err(error) => Failure::malformed(&error),
-            }
+        if call.len() > WRITE_BYTES_MAX + CALL_OVERHEAD_MAX {
+            return self.turn_away(Failure::oversized(call.len()), call);
+        }
+        let work = match checks::encoded_write(&call, checks::IN_CALL) {
+            Ok(fields) => FIELD_TIME * fields as u32,
+            Err(failure) => return self.turn_away(failure, call),
         };
+        let Some(account) = self.paced.as_ref().filter(|_| work > UNPACED_WORK_MAX) else {
+            return self.decode(call);
+        };
+        let charge = account.hold(call.len());
+        self.wide_write = Some((call, work, charge));
+        Ok(())
+    }
+
+    fn decode(&mut self, call: Bytes) -> Result<(), DecodeError> {
+        let failure = match Call::decode(call.clone()) {
+            Ok(Call { tag, client, request: Some(request) }) => {
+                self.exchange.admit_for(client, tag, call.len(), request);
+                return Ok(());
+            }
+            Ok(_) => Code::Invalid.because("the call is empty; set its get, scan or write"),
+            Err(error) => Failure::malformed(&error),
+        };
+        self.turn_away(failure, call)
+    }
+
+    fn turn_away(&mut self, failure: Failure, call: Bytes) -> Result<(), DecodeError> {
         self.exchange.outbox.turn_away(TagOnly::decode(call)?.tag, failure);
         Ok(())
     }

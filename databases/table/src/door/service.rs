@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use prost::Message;
-use stratum_access::{Account, Keys, Right};
+use stratum_access::{Keys, Right};
 use stratum_door::{encode_protobuf, permit_of, stream_replies};
 use stratum_layers::sessions::SessionId;
 use stratum_stack::{Dataset, DatasetId, Doors};
@@ -22,13 +22,12 @@ use tonic::{Request, Response, Status, Streaming};
 use super::exchange::{COLUMN_BYTES, Exchange};
 use super::forward::Caller;
 use super::pipeline::Pipeline;
-use super::{Across, Door, batch_get, checks, no_such_table, over_budget, rights, translate};
+use super::{
+    Across, Door, FIELD_TIME, batch_get, checks, no_such_table, over_budget, rights, translate,
+};
 
 /// New shards may have to be started for it.
 const CREATE_WAIT_MAX: Duration = Duration::from_secs(30);
-/// About what it takes to decode one column of a write, check it, and encode it again.
-const FIELD_TIME: Duration = Duration::from_nanos(400);
-const ORDINARY_WORK_MAX: Duration = Duration::from_millis(1);
 
 pub(super) struct Service(pub Arc<Door>);
 
@@ -97,7 +96,7 @@ impl TableStore for Service {
             return Err(pb::Failure::oversized(encoded.len()).into());
         }
         let fields = checks::encoded_write(&encoded, checks::IN_WRITE)?;
-        self.pace(account, FIELD_TIME * fields as u32).await;
+        self.0.pace(account, FIELD_TIME * fields as u32).await;
         account.check_room_for(fields * COLUMN_BYTES).map_err(over_budget)?;
         let write = pb::WriteRequest::decode(encoded).map_err(|it| pb::Failure::malformed(&it))?;
         self.write_decoded(request.map(|_| write)).await.map(Response::new)
@@ -208,13 +207,6 @@ impl Service {
         match self.call_alone(request.map(call::Request::Write)).await? {
             reply::Response::Write(response) => Ok(response),
             other => Err(failed(other)),
-        }
-    }
-
-    /// Waits for the client's turn, if the `work` that comes next is far above an ordinary call's.
-    pub async fn pace(&self, account: &Account, work: Duration) {
-        if work > ORDINARY_WORK_MAX {
-            account.pace(&self.0.host, work).await;
         }
     }
 

@@ -99,7 +99,7 @@ impl Call {
         if items > ITEMS_MAX {
             return Err(invalid(format!("a body may have {ITEMS_MAX} items; split it")));
         }
-        self.service.pace(account, ITEM_TIME * items as u32).await;
+        self.service.0.pace(account, ITEM_TIME * items as u32).await;
         (account.check_room_for(items * ITEM_BYTES))
             .map_err(|why| tonic::Status::from(over_budget(why)))?;
         serde_json::from_slice(&std::mem::take(&mut self.body))

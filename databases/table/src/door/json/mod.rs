@@ -47,9 +47,10 @@ async fn serve(
     request: Request,
 ) -> Response {
     let (answering, answer) = oneshot::channel();
-    let _working = door.host.clone().spawn(async move {
+    let (host, account) = (door.host.clone(), permit.account().clone());
+    let _working = host.spawn(account.schedule(&host, async move {
         let _ = answering.send(dispatch(Service(door), permit, request).await.into_response());
-    });
+    }));
     answer.await.unwrap_or_else(|_| Failed::stopping().into_response())
 }
 

@@ -27,7 +27,7 @@ impl Call {
         let (account, rows) = (self.permit.account(), Vec::from_iter(rows.into_iter().map(Row)));
         let bytes = rows.iter().map(|row| row.0.len()).sum();
         let _charge = account.hold(bytes);
-        self.service.pace(account, BYTE_TIME * bytes as u32).await;
+        self.service.0.pace(account, BYTE_TIME * bytes as u32).await;
         rows
     }
 }

@@ -35,7 +35,8 @@ pub(super) async fn watch(mut call: Call) -> Answer {
     let first = responses.next().await.ok_or_else(Failed::stopping)??;
     let mut responses = stream::iter([Ok(first)]).chain(responses);
     let (sender, mut receiver) = mpsc::channel(1);
-    let reading = call.service.0.host.clone().spawn(async move {
+    let (host, account) = (call.service.0.host.clone(), call.permit.account().clone());
+    let reading = host.spawn(account.schedule(&host, async move {
         while let Ok(room) = sender.reserve().await
             && let Some(response) = responses.next().await
         {
@@ -48,7 +49,7 @@ pub(super) async fn watch(mut call: Call) -> Answer {
                 return;
             }
         }
-    });
+    }));
     let body = stream::poll_fn(move |context| {
         let _reading = &reading;
         receiver.poll_recv(context).map(|lines| lines.map(|(_, it)| Ok::<_, Infallible>(it)))

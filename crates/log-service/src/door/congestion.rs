@@ -20,6 +20,11 @@ const WINDOW_BYTES_MIN: usize = 1 << 20;
 /// With the entry that passes it, this is what the log takes from one node, so it refuses none.
 const WINDOW_BYTES_MAX: usize = 22 << 20;
 const QUEUEING_TOLERATED: Duration = Duration::from_millis(25);
+/// A smaller window does nothing against an entry beyond this. If that takes longer than is
+/// tolerated, it keeps the window full for a while afterwards.
+const LARGE_BYTES_MIN: usize = 2 * WINDOW_BYTES_MIN;
+const LARGE_TIME_TOLERATED: Duration = Duration::from_millis(60);
+const PAUSE_MAX: Duration = Duration::from_secs(1);
 
 /// The windows of the logs that are being appended to.
 #[derive(Default)]
@@ -45,6 +50,7 @@ pub(super) struct Flight {
     bytes: usize,
     began: Instant,
     is_window_used: bool,
+    has_large_entry: bool,
     /// A refusal says nothing about how long the log takes.
     pub has_committed: AtomicBool,
 }
@@ -68,6 +74,15 @@ impl CongestionWindow {
         Arc::new(Self { host: host.clone(), state: Mutex::new(state), opened: Notify::new() })
     }
 
+    /// Waiters are woken whenever there is room, since the window may have just grown.
+    fn release(&self, bytes: usize) {
+        let mut state = self.state.lock();
+        state.in_flight_bytes -= bytes;
+        if state.in_flight_bytes < state.window_bytes {
+            self.opened.notify_waiters();
+        }
+    }
+
     /// Takes the first of some entries, by their weights, until the window is full. Says how many.
     /// The first `free_bytes` are taken even if it is full already.
     pub fn take(
@@ -81,43 +96,66 @@ impl CongestionWindow {
             state.best = None;
         }
         let room = state.window_bytes.saturating_sub(state.in_flight_bytes);
-        let (mut count, mut bytes) = (0, 0);
+        let (mut count, mut bytes, mut has_large_entry) = (0, 0, false);
         for weight in weights {
             if bytes >= room && bytes + weight > free_bytes {
                 break;
             }
             (count, bytes) = (count + 1, bytes + weight);
+            has_large_entry |= weight > LARGE_BYTES_MIN;
         }
         state.in_flight_bytes += bytes;
         let is_window_used = 2 * state.in_flight_bytes >= state.window_bytes;
         (count > 0).then(|| {
             let (window, began, has_committed) = (self.clone(), self.host.now(), false.into());
-            (count, Arc::new(Flight { window, bytes, began, is_window_used, has_committed }))
+            (
+                count,
+                Arc::new(Flight {
+                    window,
+                    bytes,
+                    began,
+                    is_window_used,
+                    has_large_entry,
+                    has_committed,
+                }),
+            )
         })
+    }
+}
+
+impl State {
+    /// Learns from a flight that was committed, and says how much longer it is to be counted.
+    fn adjust(&mut self, flight: &Flight, taken: Duration) -> Duration {
+        if flight.bytes <= LARGE_BYTES_MIN {
+            self.best = Some(self.best.map_or(taken, |best| best.min(taken)));
+        }
+        let queueing = taken.saturating_sub(self.best.unwrap_or_default() * 3 / 2);
+        let window_bytes = if queueing > QUEUEING_TOLERATED {
+            self.window_bytes.saturating_sub(flight.bytes / 2)
+        } else {
+            self.window_bytes + if flight.is_window_used { flight.bytes / 2 } else { 0 }
+        };
+        self.window_bytes = window_bytes.clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX);
+        let pause = PAUSE_MAX.min(4 * queueing.saturating_sub(LARGE_TIME_TOLERATED));
+        if flight.has_large_entry { pause } else { Duration::ZERO }
     }
 }
 
 impl Drop for Flight {
     fn drop(&mut self) {
-        let (taken, mut state) = (self.window.host.now() - self.began, self.window.state.lock());
-        let was_full = state.in_flight_bytes >= state.window_bytes;
-        state.in_flight_bytes -= self.bytes;
-        if self.has_committed.load(Relaxed) {
-            // A large flight's time is mostly that of its own bytes.
-            if self.bytes <= 2 * WINDOW_BYTES_MIN {
-                state.best = Some(state.best.map_or(taken, |best| best.min(taken)));
-            }
-            let best = state.best.unwrap_or_default();
-            let window_bytes = if taken > best + best / 2 + QUEUEING_TOLERATED {
-                state.window_bytes.saturating_sub(self.bytes / 2)
-            } else {
-                state.window_bytes + if self.is_window_used { self.bytes / 2 } else { 0 }
-            };
-            state.window_bytes = window_bytes.clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX);
+        let (window, bytes) = (self.window.clone(), self.bytes);
+        let pause = match self.has_committed.load(Relaxed) {
+            true => window.state.lock().adjust(self, window.host.now() - self.began),
+            false => Duration::ZERO,
+        };
+        if pause.is_zero() {
+            return window.release(bytes);
         }
-        if was_full && state.in_flight_bytes < state.window_bytes {
-            self.window.opened.notify_waiters();
-        }
+        let releasing = async move {
+            window.host.sleep(window.host.jitter(pause)).await;
+            window.release(bytes);
+        };
+        self.window.host.spawn(releasing).detach();
     }
 }
 

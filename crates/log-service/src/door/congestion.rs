@@ -105,7 +105,8 @@ impl CongestionWindow {
             has_large_entry |= weight > LARGE_BYTES_MIN;
         }
         state.in_flight_bytes += bytes;
-        let is_window_used = 2 * state.in_flight_bytes >= state.window_bytes;
+        // It grows well beyond what is usual, so that a hiccup does not hold up a steady load.
+        let is_window_used = 8 * state.in_flight_bytes >= state.window_bytes;
         (count > 0).then(|| {
             let (window, began, has_committed) = (self.clone(), self.host.now(), false.into());
             (

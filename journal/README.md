@@ -21,6 +21,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Sessions under a flood, and after a wrong clock](sessions-under-floods-and-wrong-clocks.md)
 - [Isolating apply, and skipping an entry](isolating-apply.md)
 - [Bounded work](bounded-work.md)
+- [Wide rows and bare logs](wide-rows-and-bare-logs.md)
 - [Splitting a shard by forking its store](splitting-by-forking.md)
 - [Many snapshots at once](many-snapshots-at-once.md)
 

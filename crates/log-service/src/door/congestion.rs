@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 const WINDOW_BYTES_MIN: usize = 1 << 20;
 /// With the entry that passes it, this is what the log takes from one node, so it refuses none.
 const WINDOW_BYTES_MAX: usize = 22 << 20;
-const QUEUEING_TOLERATED: Duration = Duration::from_millis(25);
+const QUEUEING_TOLERATED: Duration = Duration::from_millis(40);
 /// A smaller window does nothing against an entry beyond this. If that takes longer than is
 /// tolerated, it keeps the window full for a while afterwards.
 const LARGE_BYTES_MIN: usize = 2 * WINDOW_BYTES_MIN;
@@ -187,7 +187,7 @@ mod tests {
     #[test]
     fn a_busy_log_is_given_little_to_queue_and_a_distant_one_all_that_it_takes() {
         let at_100_mb_a_second = |bytes| Duration::from_nanos(10) * bytes as u32;
-        assert!(settled_bytes(at_100_mb_a_second) < 7 << 20);
+        assert!(settled_bytes(at_100_mb_a_second) < 9 << 20);
         assert_eq!(settled_bytes(|_| Duration::from_millis(300)), WINDOW_BYTES_MAX);
     }
 }

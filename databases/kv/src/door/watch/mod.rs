@@ -5,8 +5,9 @@
 //! posts. If that breaks off, it is behind again. So it misses nothing until it is compacted away,
 //! and then it is told.
 //!
-//! Pages of history begin small, and double while there is more. A stream yields often, so that it
-//! keeps within its client's share of the thread.
+//! Pages of history begin small, and double while there is more. All but the smallest are paced for
+//! each client: thousands of streams would else outrun their sockets, and have their client evicted.
+//! A stream yields often, so that it keeps within its client's share of the thread.
 
 mod hub;
 mod page;
@@ -38,6 +39,8 @@ const PAGE_BYTES_MIN: usize = 4 << 10;
 const PAGE_BYTES: usize = 1 << 20;
 /// A revision with twice this in events ends the watch.
 const PAGE_BYTES_MAX: usize = 32 << 20;
+/// A client catches up at 250 MB a second at most.
+const BYTE_TIME: Duration = Duration::from_nanos(2);
 /// Other tasks get a turn after this much work. A watcher's turn counts for `TURN_BYTES` at least.
 const YIELD_BYTES: usize = 8 << 10;
 const TURN_BYTES: usize = 128;
@@ -201,6 +204,9 @@ impl Stream {
             watcher.next = first.change.stamp.revision;
         } else {
             page_bytes = watcher.page_bytes;
+            if page_bytes > PAGE_BYTES_MIN {
+                self.permit.account().pace(&self.door.host, BYTE_TIME * page_bytes as u32).await;
+            }
             // Before the view is taken, so that no event falls between the two.
             needed = needed.max(self.door.hub.subscribe(&self.mailbox, id, &watcher.span));
         }

@@ -16,7 +16,7 @@ shared, with a load average of 25 to 110, so the waits are rough.
 | 200 unread followers of 8 MB entries | 100 | 20 | 2,027 | 166 |
 | empty entries, through five nodes | 450 | 100 | 339 | 160 |
 | entries of 256 KB, likewise | 970 | 170 | 296 | 177 |
-| entries of 8 MB, likewise | 750 to 950 | **310 to 330** | 155 | 150 |
+| entries of 8 MB, likewise | 750 to 950 | **310 to 370** | 155 | 150 |
 
 ## What we chose
 

@@ -12,11 +12,11 @@ the waits are rough.
 
 | the client | longest wait before, ms | after | growth before, MB | after |
 | --- | --- | --- | --- | --- |
-| 60,000 etcd watchers in 4,000 streams, and puts | 1,910 | W1 | 248 | W2 |
-| 8,000 contenders for a lock, who then leave | 1,518 | 100 to 260 | 217 | 200 |
-| 10,000 observers, and 1,250 keys put | 430 | 22 | 312 | 168 |
+| 60,000 etcd watchers in 4,000 streams, and puts | 1,910 | 70 | 248 | 200 |
+| 8,000 contenders for a lock, who then leave | 1,518 | 65 to 200 | 217 | 180 to 220 |
+| 10,000 observers, and 1,250 keys put | 430 | 35 to 50 | 312 | 160 |
 | 5,000 streams that replay history | 141 | 12 to 26 | 98 | 92 to 147 |
-| 750,000 lease renewals | 37 | 15 | 53 | 16 |
+| 750,000 lease renewals | 37 | 15 to 47 | 53 | 19 |
 
 ## Options
 
@@ -39,6 +39,7 @@ took 19 to 21 µs a call, against 22 to 23 before. At 100,000 table operations a
 ## What was etcd's own
 
 - An observer read the whole line again for each event in it. Newcomers cannot displace a leader, so it now watches only the leader's key.
+- A contender's task and watch were charged to nobody.
 - Each renewal was a message to another node. Those that arrive together now share one.
 - The hub counted a post as one step, though it takes six times as long, and dealt outside anybody's share.
 

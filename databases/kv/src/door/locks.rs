@@ -20,6 +20,8 @@ use crate::pb::{self, SortOrder, watch_request};
 
 /// For the lease of a contender that brought none.
 const TTL_SECONDS: i64 = 60;
+/// About what a contender's task and its reads take. They may outlast its call.
+const CONTENDER_BYTES: usize = 16 << 10;
 
 impl Door {
     pub async fn lock(
@@ -43,6 +45,7 @@ impl Door {
     ) -> Result<pb::CampaignResponse, Status> {
         let (door, (mut answer, answered)) = (self.clone(), oneshot::channel());
         let contending = async move {
+            let _charge = door.account.hold(CONTENDER_BYTES);
             let (leader, joined) = match door.join(request).await {
                 Ok(place) => place,
                 Err(status) => return drop(answer.send(Err(status))),

@@ -42,7 +42,7 @@ fn an_observer_reads_the_line_only_when_its_leader_changes() {
 }
 
 #[test]
-fn a_contender_is_charged_for_its_watch() {
+fn a_contender_is_charged_for_its_task_and_its_watch() {
     simulate(async |rig| {
         let budget = Budget::default();
         let door = rig.door.for_client(budget.open_account("client"));
@@ -50,7 +50,7 @@ fn a_contender_is_charged_for_its_watch() {
         door.lock(request.clone()).await.unwrap();
         let mut waiting = Box::pin(door.lock(request));
         assert!(rig.sim.host().timeout(A_WHILE, &mut waiting).await.is_err());
-        assert!(budget.bytes() > 10_000);
+        assert!(budget.bytes() > 30_000);
         drop(waiting);
         rig.sim.sleep(A_WHILE).await;
         assert_eq!(budget.bytes(), 0);

@@ -23,6 +23,8 @@ const WAITING_MAX: usize = 32_768;
 const WAITING_BYTES_MAX: usize = 24 << 20;
 /// While fewer clients than this wait, another's first command would be in the next round.
 const FEW_CLIENTS: usize = 64;
+/// A client with less than this waiting, as a few small commands, has not made the queue.
+const MODEST_WEIGHT_MAX: u64 = round_size::weight(4, 0) as u64;
 
 /// A command's place in the queue: the virtual time at which its client's earlier commands will
 /// have been served, and then the order of arrival.
@@ -63,8 +65,10 @@ impl Lane {
             self.shedding_until = now + SHEDDING_LASTS;
         }
         let is_full = self.commands.len() >= WAITING_MAX || self.bytes >= WAITING_BYTES_MAX;
+        let is_greedy = |served_by: &u64| *served_by >= self.virtual_now + MODEST_WEIGHT_MAX;
         (must_shed || is_full)
-            && (self.served_by.len() >= FEW_CLIENTS || self.served_by.contains_key(&client))
+            && (self.served_by.len() >= FEW_CLIENTS
+                || self.served_by.get(&client).is_some_and(is_greedy))
     }
 
     pub fn push(&mut self, proposal: Proposal, now: Instant) {
@@ -172,5 +176,16 @@ mod tests {
         }
         let round = Vec::from_iter(lane.take_round(ROUND, now).iter().map(|it| it.bytes()[0]));
         assert_eq!(round[..5], [1, 0, 2, 0, 3]);
+    }
+
+    #[test]
+    fn a_full_lane_takes_a_few_commands_from_another_client_and_not_just_one() {
+        let (mut lane, now) = (Lane::default(), Instant::default());
+        for client in [1, 2] {
+            while !lane.must_refuse(ClientId(client), ROUND, now) {
+                lane.push(command(client, 0), now);
+            }
+        }
+        assert_eq!(lane.commands.len(), WAITING_MAX + 4);
     }
 }

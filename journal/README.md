@@ -10,6 +10,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Log storage](log-storage.md)
 - [The MetaStore](meta-store.md), and [its restart rule](meta-store-restart-rule.md)
 - [Restarting beside the dead](restarting-beside-the-dead.md)
+- [Sealing out a node whose disk is bad](sealing-out-bad-disks.md)
 - [The peer network](peer-network.md)
 - [Whose disk is this, and has anything been lost?](identity-of-disks-and-nodes.md)
 

@@ -1,7 +1,9 @@
 //! Noticing that the disk hangs, and that one which refused writes takes them again.
 //!
-//! A hang is found by timing the writes that the node makes anyway, so an idle node does no I/O.
+//! A hang is found by timing the writes that the node makes anyway. An idle one makes a small write
+//! for the purpose, but only while a quorum counts on its disk.
 
+use std::convert::Infallible;
 use std::io;
 use std::path::Path;
 use std::time::Duration;
@@ -16,6 +18,10 @@ const HUNG_AFTER: Duration = Duration::from_secs(3);
 const SLOW_AFTER: Duration = Duration::from_secs(1);
 /// How long a slow write is remembered, which bridges the gaps between such writes.
 const SLOW_MEMORY: Duration = Duration::from_secs(5);
+
+/// With `HUNG_AFTER` and a ping, this is how long a bad disk may go unknown to its peers.
+const IDLE_PROBE_PERIOD: Duration = Duration::from_secs(1);
+const IDLE_PROBE_PATH: &str = "idle-probe";
 
 const PROBE_PATH: &str = "probe";
 const PROBE_BYTES: usize = 2 << 20;
@@ -37,6 +43,8 @@ pub(crate) struct DiskHealth {
     writes: watch::Sender<Writes>,
     /// Probes take turns, so that they never need more room than one does.
     probing: Mutex<()>,
+    /// Held by the one that probes for all who ask.
+    idle_probing: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -44,6 +52,9 @@ struct Writes {
     /// When each unfinished one began, oldest first.
     unfinished: Vec<Instant>,
     slow_until: Instant,
+    last_began: Instant,
+    has_probe_failed: bool,
+    has_log_failed: bool,
 }
 
 impl Host {
@@ -55,10 +66,13 @@ impl Host {
         W: FnOnce() -> T + Send + 'static,
     {
         let (host, began) = (self.clone(), self.now());
-        self.disk_health.writes.send_modify(|writes| writes.unfinished.push(began));
+        self.disk_health.writes.send_modify(|writes| {
+            writes.unfinished.push(began);
+            writes.last_began = began;
+        });
         self.unblock(move || {
             let (outcome, now) = (write(), host.now());
-            host.disk_health.writes.send_modify(|Writes { unfinished, slow_until }| {
+            host.disk_health.writes.send_modify(|Writes { unfinished, slow_until, .. }| {
                 unfinished.remove(unfinished.iter().position(|it| *it == began).expect("it began"));
                 if now - began >= SLOW_AFTER {
                     *slow_until = now + SLOW_MEMORY;
@@ -74,6 +88,38 @@ impl Host {
             wait if wait >= HUNG_AFTER => DiskPace::Hung,
             wait if wait >= SLOW_AFTER || now < writes.slow_until => DiskPace::Slow,
             _ => DiskPace::Prompt,
+        }
+    }
+
+    /// Whether the disk hangs or refuses writes, so that no quorum should count on this node.
+    pub fn has_bad_disk(&self) -> bool {
+        let Writes { has_probe_failed, has_log_failed, .. } = *self.disk_health.writes.borrow();
+        has_probe_failed || has_log_failed || self.disk_pace() == DiskPace::Hung
+    }
+
+    /// Log storage needs more of a disk than a probe does, and takes longer to recover.
+    pub fn set_log_failed(&self, has_failed: bool) {
+        self.disk_health.writes.send_modify(|writes| writes.has_log_failed = has_failed);
+    }
+
+    /// Keeps [`has_bad_disk`](Self::has_bad_disk) true to the disk while nothing else is written.
+    /// Any number of these cost as much as one.
+    pub async fn probe_disk_while_idle(&self) -> Infallible {
+        let _alone = self.disk_health.idle_probing.lock().await;
+        let writes = &self.disk_health.writes;
+        loop {
+            let due = writes.borrow().last_began + IDLE_PROBE_PERIOD;
+            if self.now() < due && !writes.borrow().has_probe_failed {
+                self.sleep_until(due).await;
+                continue;
+            }
+            self.while_disk_hangs().await;
+            let (disk, writes) = (self.disk(), writes.clone());
+            let probing = self.unblock_timed(move || {
+                let has_failed = probe(&*disk, IDLE_PROBE_PATH, 1).is_err();
+                writes.send_modify(|writes| writes.has_probe_failed = has_failed);
+            });
+            tokio::join!(biased; probing, self.sleep(IDLE_PROBE_PERIOD));
         }
     }
 
@@ -111,7 +157,7 @@ impl DiskRetry {
         let _alone = host.disk_health.probing.lock().await;
         loop {
             let disk = host.disk();
-            if host.unblock(move || probe(&*disk)).await.is_ok() {
+            if host.unblock(move || probe(&*disk, PROBE_PATH, PROBE_BYTES)).await.is_ok() {
                 return self.last = Some((host.now(), pause));
             }
             host.sleep(PROBE_PAUSE).await;
@@ -120,10 +166,10 @@ impl DiskRetry {
 }
 
 /// The file has no name while it holds anything, so a crash gives its room back.
-fn probe(disk: &dyn Disk) -> io::Result<()> {
-    let file = disk.create(Path::new(PROBE_PATH))?;
-    disk.remove(Path::new(PROBE_PATH))?;
-    file.write_at(0, &vec![0; PROBE_BYTES])?;
+fn probe(disk: &dyn Disk, path: &str, bytes: usize) -> io::Result<()> {
+    let file = disk.create(Path::new(path))?;
+    disk.remove(Path::new(path))?;
+    file.write_at(0, &vec![0; bytes])?;
     file.sync()
 }
 

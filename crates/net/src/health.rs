@@ -51,6 +51,7 @@ impl Health {
 pub(crate) struct Vitals {
     health: Health,
     incarnation: Option<Incarnation>,
+    has_bad_disk: bool,
     ticks_unanswered: u32,
     /// How many more ticks the link counts as busy, after its last message.
     ticks_busy: u32,
@@ -61,6 +62,10 @@ pub(crate) struct Vitals {
 }
 
 impl Vitals {
+    fn known(&self) -> (Health, Option<Incarnation>, bool) {
+        (self.health, self.incarnation, self.has_bad_disk && self.health.is_up())
+    }
+
     fn is_watched(&self) -> bool {
         self.idle_ticks_watched > 0
     }
@@ -107,7 +112,12 @@ impl Peers {
         if node == self.me() { Some(self.identity().incarnation) } else { self.watch(node).1 }
     }
 
-    fn watch(&self, node: NodeId) -> (Health, Option<Incarnation>) {
+    /// Whether `node` is up, and says that its disk hangs or refuses writes.
+    pub fn has_bad_disk(&self, node: NodeId) -> bool {
+        if node == self.me() { self.host().has_bad_disk() } else { self.watch(node).2 }
+    }
+
+    fn watch(&self, node: NodeId) -> (Health, Option<Incarnation>, bool) {
         let link = self.link(node);
         let mut vitals = link.vitals.lock();
         let is_new = !vitals.is_watched();
@@ -115,7 +125,7 @@ impl Peers {
             vitals.health = Health::Unknown; // what was known may be hours old
         }
         vitals.idle_ticks_watched = IDLE_TICKS_WATCHED;
-        let known = (vitals.health, vitals.incarnation);
+        let known = vitals.known();
         drop(vitals);
         if is_new {
             self.note_use(&link);
@@ -144,10 +154,11 @@ impl Peers {
             && self.address(caller.node).as_ref() != Some(&caller.address)
     }
 
-    pub(crate) fn found_up(&self, link: &Link, incarnation: Incarnation) {
+    pub(crate) fn found_up(&self, link: &Link, incarnation: Incarnation, has_bad_disk: bool) {
         self.update(link, |vitals| {
             vitals.health = Health::Up;
             vitals.incarnation = Some(incarnation);
+            vitals.has_bad_disk = has_bad_disk;
             vitals.ticks_unanswered = 0;
         });
     }
@@ -158,15 +169,16 @@ impl Peers {
 
     fn update(&self, link: &Link, change: impl FnOnce(&mut Vitals)) {
         let mut vitals = link.vitals.lock();
-        let before = (vitals.health, vitals.incarnation);
+        let before = vitals.known();
         change(&mut vitals);
-        let after = (vitals.health, vitals.incarnation);
+        let after = vitals.known();
         if !vitals.is_watched() {
             return;
         }
         drop(vitals);
         if before != after {
-            tracing::info!("{} is {:?}", link.node, after.0);
+            let disk = if after.2 { ", with a bad disk" } else { "" };
+            tracing::info!("{} is {:?}{disk}", link.node, after.0);
             self.announce_health_change();
         }
         if after.0.is_down() && !before.0.is_down() {
@@ -184,8 +196,11 @@ impl Peers {
     }
 
     pub(crate) async fn watch_health(self) {
-        let mut next_idle_tick = self.host().now();
+        let (mut next_idle_tick, mut had_bad_disk) = (self.host().now(), false);
         loop {
+            if replace(&mut had_bad_disk, self.host().has_bad_disk()) != had_bad_disk {
+                self.announce_health_change();
+            }
             let idle_tick = self.host().now() >= next_idle_tick;
             if idle_tick {
                 next_idle_tick = self.host().now() + IDLE_TICK;

@@ -16,6 +16,8 @@ use crate::handshake::{self, HANDSHAKE_TIME_MAX, Hello};
 use crate::strand::{STRANDS, Strand};
 use crate::{CallError, Message, Peers};
 
+type Pong = (Incarnation, bool, [Option<CallId>; STRANDS]);
+
 /// Accepting fails when the process is out of files; this lets some close.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
@@ -154,7 +156,7 @@ impl Peers {
                 link.post(
                     Strand::CONTROL,
                     Envelope::Pong,
-                    &(self.identity().incarnation, in_doubt),
+                    &(self.identity().incarnation, self.host().has_bad_disk(), in_doubt),
                 );
             }
             Envelope::Pong => self.hear_pong(from, wire::decode(body)?),
@@ -183,8 +185,8 @@ impl Peers {
         Ok(())
     }
 
-    fn hear_pong(&self, from: NodeId, (life, in_doubt): (Incarnation, [Option<CallId>; STRANDS])) {
-        self.found_up(&self.link(from), life);
+    fn hear_pong(&self, from: NodeId, (life, has_bad_disk, in_doubt): Pong) {
+        self.found_up(&self.link(from), life, has_bad_disk);
         for strand in Strand::all() {
             if let Some(last) = in_doubt[strand.index()] {
                 self.calls().abandon_up_to(from, strand, last);

@@ -203,8 +203,8 @@ impl Peers {
         )
     }
 
-    /// Changes whenever some node's [`health`](Self::health) or
-    /// [`incarnation`](Self::incarnation) does, and now and then for no reason.
+    /// Changes whenever some node's [`health`](Self::health), [`incarnation`](Self::incarnation) or
+    /// [disk](Self::has_bad_disk) does, and now and then for no reason.
     pub fn health_changes(&self) -> watch::Receiver<()> {
         self.shared.health_changes.subscribe()
     }

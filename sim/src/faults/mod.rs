@@ -166,12 +166,12 @@ impl Nemesis {
     }
 
     /// Takes two nodes out, each in some way, until they are brought back. Returns the rest.
-    fn take_out_minority(&self, may_stay_up: bool) -> Vec<NodeId> {
+    fn take_out_minority(&self) -> Vec<NodeId> {
         let victims = self.victims(2, 2);
         self.announce("fault.lasting_loss", &victims);
         for &node in &victims {
             self.cluster.hold_down(node, 10 * RECOVERY_TIME_MAX);
-            match self.sim().below(if may_stay_up { 7 } else { 4 }) {
+            match self.sim().below(7) {
                 0 => self.cluster.machine(node).kill(),
                 1 => self.cluster.machine(node).lose_power(),
                 2 => self.cluster.machine(node).pause(),

@@ -19,11 +19,10 @@ impl Nemesis {
     pub async fn leave_bare_majority(&self, site: &Site) -> Vec<NodeId> {
         let (sim, scene) = (self.sim(), self.sim().below(3));
         if scene == 0 {
-            return self.take_out_minority(true);
+            return self.take_out_minority();
         }
         sim.sleep(CALM).await;
-        // Only a silent node is sealed out, and not one that runs on with a bad disk.
-        let survivors = self.take_out_minority(scene == 1);
+        let survivors = self.take_out_minority();
         let mut restarted = survivors.clone();
         sim.shuffle(&mut restarted);
         restarted.truncate(1 + sim.below(3) as usize);

@@ -15,6 +15,7 @@ impl Copies {
         let mut retry = DiskRetry::default();
         loop {
             self.storage.until_failed().await;
+            self.host().set_log_failed(true);
             retry.until_writable(self.host()).await;
             match self.storage.reopen(|| self.start_over()).await {
                 Ok(()) => tracing::info!("the disk works again, and log storage has resumed"),
@@ -25,6 +26,7 @@ impl Copies {
 
     /// Also repeats the writes that nobody waited for, which may have been refused.
     fn start_over(&self) {
+        self.host().set_log_failed(false);
         self.peers.begin_incarnation(self.storage.incarnation());
         for (&log, copies) in self.logs.lock().iter() {
             copies.segments.values().for_each(|copy| copy.forget_unsaved());

@@ -60,6 +60,11 @@ pub(crate) fn open(
         native.until_ended(|native| async move { native.monitor().await }),
         native.until_ended(|native| async move { native.watch_for_stalls().await }),
     ];
+    if native.roster.contains(native.peers().me()) {
+        let probing =
+            |it: Arc<Native>| async move { match it.host().probe_disk_while_idle().await {} };
+        tasks.push(native.until_ended(probing));
+    }
     if native.roster.sequencer == native.peers().me() {
         let patience = service.settings.seal_out_after;
         tasks.push(native.until_ended(|it| async move { it.watch_for_deaths(patience).await }));

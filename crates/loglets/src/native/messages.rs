@@ -129,6 +129,8 @@ pub(super) struct Outlook {
     pub witness: Witness,
     /// Those that it does not know to be down, with their lives if it knows them.
     pub reaches: Vec<(NodeId, Option<Incarnation>)>,
+    /// Those of them whose disks hang or refuse writes.
+    pub bad_disks: Vec<NodeId>,
 }
 
 /// Is in force when it arrives, and answered when it is durable.

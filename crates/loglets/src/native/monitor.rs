@@ -28,7 +28,7 @@ const TICKS_TO_STALL: u32 = 8;
 pub(super) struct Symptoms {
     stopped: bool,
     stalled: bool,
-    /// So many servers have long been down that a restart of another would have to wait for them.
+    /// So many servers have long been down, or had bad disks, that a restart of another would wait.
     short_handed: bool,
 }
 
@@ -54,11 +54,12 @@ impl Native {
         }
     }
 
-    /// A new segment does not await the servers that were down when it opened.
+    /// A new segment does not await the servers that were down, or had bad disks, when it opened.
     pub async fn watch_for_deaths(&self, patience: Duration) {
         let until_short = async |wanted: bool| {
             let mut health = self.peers().health_changes();
-            while self.is_short_without(|node| self.is_down(node)) != wanted {
+            let is_lost = |node| self.is_down(node) || self.peers().has_bad_disk(node);
+            while self.is_short_without(is_lost) != wanted {
                 let _ = health.changed().await;
             }
         };
@@ -145,7 +146,10 @@ impl Native {
         let outlooks = Outlooks::gather(self.peers(), self.roster.nodes().collect(), enough).await;
         let halted = |why| Some(Condition::Halted { why, turn });
         let impaired = |why, turn| Some(Condition::Impaired { why, turn });
-        let is_silent = |node| outlooks.life_of(node).is_none();
+        let is_lost = |node| {
+            outlooks.life_of(node).is_none()
+                || outlooks.should_spare(node, self.roster.servers.len())
+        };
         let Some(life) = outlooks.life_of(sequencer) else {
             return halted(format!("the sequencer {sequencer} does not answer"));
         };
@@ -164,9 +168,9 @@ impl Native {
             // Others reach it, and will relay. A change is worth making only if it can suit
             // everybody, or else the next node to be left out would undo it.
             impaired(format!("{me} cannot reach the sequencer {sequencer}"), turn)
-        } else if self.symptoms.borrow().short_handed && self.is_short_without(is_silent) {
+        } else if self.symptoms.borrow().short_handed && self.is_short_without(is_lost) {
             self.host().mark("native.sealing_out");
-            let dead = list(self.roster.nodes().filter(|node| is_silent(*node)));
+            let dead = list(self.roster.nodes().filter(|node| is_lost(*node)));
             impaired(format!("going on without {dead}"), Duration::ZERO)
         } else {
             None
@@ -177,12 +181,13 @@ impl Native {
     /// once, even on an idle log, keeps suspects from piling up.
     fn diagnose_returns(&self, turn: Duration) -> Option<Condition> {
         let me = self.peers().me();
+        let is_back = |node| self.is_in_another_life(node) && !self.peers().has_bad_disk(node);
         let (node, turn) = if !self.roster.contains(me) {
             return None;
-        } else if self.is_in_another_life(me) {
+        } else if is_back(me) {
             (me, Duration::ZERO)
         } else {
-            (self.roster.nodes().find(|node| self.is_in_another_life(*node))?, GRACE + turn)
+            (self.roster.nodes().find(|node| is_back(*node))?, GRACE + turn)
         };
         Some(Condition::Impaired { why: format!("{node} is back"), turn })
     }

@@ -25,6 +25,9 @@ pub(crate) async fn plan(
     };
     let outlooks = Outlooks::gather(peers, servers.clone(), enough).await;
 
+    let is_spared =
+        |node| Some(node) != change.sequencer && outlooks.should_spare(node, servers.len());
+
     // A server that has just come back has catching up to do, and who reaches it says only who has
     // noticed it yet. Among those with time to spare reach comes first, so that a partial
     // partition ends with a sequencer that nobody minds.
@@ -35,7 +38,8 @@ pub(crate) async fn plan(
         let spread = (place + log.0 as usize) % servers.len();
         let is_incumbent = Some(node) == current.sequencer;
         let reach = outlooks.reached_by(node).filter(|&other| !is_back(other)).count();
-        let fitness = (outlooks.answered(node), !is_back(node), !outlooks.is_busy(node), reach);
+        let is_able = outlooks.answered(node) && !is_spared(node);
+        let fitness = (is_able, !is_back(node), !outlooks.is_busy(node), reach);
         (fitness, is_incumbent, Some(node) != shunned, spread)
     };
     let best = servers.iter().enumerate().max_by_key(merit).map(|(_, node)| *node);
@@ -43,7 +47,8 @@ pub(crate) async fn plan(
         let silent = list(servers.iter().copied().filter(|node| !outlooks.answered(*node)));
         return Err(Unavailable(format!("a new segment needs more of {silent} to answer")));
     };
-    let servers = servers.iter().map(|&node| (node, outlooks.life_of(node))).collect();
+    let life = |node| outlooks.life_of(node).filter(|_| !is_spared(node));
+    let servers = servers.iter().map(|&node| (node, life(node))).collect();
     Ok(Roster { sequencer, servers }.config())
 }
 

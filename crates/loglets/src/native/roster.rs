@@ -16,7 +16,7 @@ use super::KIND;
 pub(super) struct Roster {
     /// One of the servers. It orders records only in the life that is recorded for it.
     pub sequencer: NodeId,
-    /// A server that was not there when the segment opened has no life recorded.
+    /// A server that was down or had a bad disk when the segment opened has no life recorded.
     pub servers: Vec<(NodeId, Option<Incarnation>)>,
 }
 

@@ -138,9 +138,11 @@ impl Service {
     fn survey(&self, Survey(nodes): Survey, responder: Responder<Survey>) {
         if !self.copies.storage.has_failed() {
             let reached = nodes.into_iter().filter(|node| !self.peers().health(*node).is_down());
+            let bad_disks =
+                reached.clone().filter(|node| self.peers().has_bad_disk(*node)).collect();
             let reaches = reached.map(|node| (node, self.peers().incarnation(node))).collect();
             let is_busy = self.is_busy.get().is_some_and(|is_busy| is_busy());
-            responder.reply(&Outlook { is_busy, witness: self.witness(), reaches });
+            responder.reply(&Outlook { is_busy, witness: self.witness(), reaches, bad_disks });
         }
     }
 

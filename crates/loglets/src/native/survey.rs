@@ -9,7 +9,7 @@ use stratum_net::Peers;
 use stratum_types::{Incarnation, NodeId};
 
 use super::messages::{Outlook, Survey};
-use super::roster::Witness;
+use super::roster::{Witness, majority};
 
 const SURVEY_TIME_MAX: Duration = Duration::from_secs(1);
 /// Once enough have answered, how much longer those that seem to be up are given.
@@ -63,6 +63,18 @@ impl Outlooks {
     pub fn life_of(&self, node: NodeId) -> Option<Incarnation> {
         let own_word = self.0.get(&node).map(|outlook| outlook.witness.life);
         own_word.or_else(|| self.sightings().find_map(|(seen, life)| life.filter(|_| seen == node)))
+    }
+
+    /// Whether a new segment on `servers` nodes should go without this one: it has a bad disk, and a
+    /// majority has not. Disks that are all as bad are kept, since no segment could do better.
+    pub fn should_spare(&self, node: NodeId, servers: usize) -> bool {
+        let able = self.0.keys().filter(|node| !self.has_bad_disk(**node));
+        self.has_bad_disk(node) && able.count() >= majority(servers)
+    }
+
+    fn has_bad_disk(&self, node: NodeId) -> bool {
+        let says_so = |outlook: &Outlook| outlook.bad_disks.contains(&node);
+        self.0.get(&node).map_or_else(|| self.0.values().any(says_so), says_so)
     }
 
     /// The surveyed nodes that this one can reach.

@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use futures::FutureExt;
+use stratum_host::sim::SimMachine;
 use stratum_log::Change;
 
 use crate::cluster::{Cluster, FIVE, ms, segment, simulate, simulate_seeds};
@@ -123,6 +124,40 @@ fn not_even_an_old_disk_waits_for_the_long_dead() {
             cluster.start(&servers[..dead]).await;
             cluster.settle(servers).await;
             cluster.check(servers).await;
+        });
+    }
+}
+
+#[test]
+fn a_server_that_lost_power_does_not_wait_for_disks_long_bad_and_they_are_taken_back_once_mended() {
+    let faults =
+        [SimMachine::set_disk_hung, SimMachine::set_disk_full, SimMachine::set_sync_failing];
+    for (servers, bad) in BARE_MAJORITIES {
+        simulate(&[], async |cluster| {
+            found_and_lose(cluster, servers, 0).await;
+            let (bad, left) = servers.split_at(bad);
+            bad.iter().for_each(|&node| cluster.sim.pick(&faults)(&cluster.machine(node), true));
+            // On an idle log, only a probe can find the bad disks.
+            if cluster.sim.chance(0.5) {
+                cluster.append(left[1], 5).await;
+            }
+            cluster.sim.sleep(ms(16_000)).await;
+            let segment = cluster.log(left[1]).status().segment;
+            cluster.sim.sleep(ms(25_000)).await;
+            assert_eq!(cluster.log(left[1]).status().segment, segment, "it goes on sealing");
+
+            cluster.machine(left[0]).lose_power();
+            cluster.start(&left[..1]).await;
+            cluster.settle(left).await;
+            cluster.append(left[0], 5).await;
+
+            for &node in bad {
+                faults.iter().for_each(|set| set(&cluster.machine(node), false));
+            }
+            cluster.settle(servers).await;
+            left[1..].iter().for_each(|&node| cluster.machine(node).lose_power());
+            cluster.append(bad[0], 5).await;
+            cluster.check(&[bad, &left[..1]].concat()).await;
         });
     }
 }

@@ -31,7 +31,14 @@ pub struct Canvass {
     /// The leader that asked the candidate to take over, if one did.
     invited_by: Option<Ballot>,
 }
-request!(Canvass, "meta.canvass", Stamp);
+request!(Canvass, "meta.canvass", Support);
+
+#[derive(Serialize, Deserialize)]
+pub struct Support {
+    stamp: Stamp,
+    /// It may fail to write its vote, and the bid would then have to run out.
+    has_bad_disk: bool,
+}
 
 /// This member's latest bid for leadership. Raft's network takes each voter's stamp from here.
 #[derive(Default)]
@@ -80,13 +87,18 @@ impl Member {
         let ask = |id| async move { (id, self.call(id, canvass.clone(), CANVASS_TIME_MAX).await) };
         let others = me.membership.voter_ids().filter(|&id| id != self.id);
         let mut asking: Vec<_> = others.map(ask).map(Box::pin).collect();
-        let mut stamps = BTreeMap::new();
+        let (mut stamps, mut last_resort) = (BTreeMap::new(), Vec::new());
         while !majority(&me.membership, |id| id == self.id || stamps.contains_key(&id)) {
             if asking.is_empty() {
-                return None;
+                stamps.extend([last_resort.pop()?]);
+                continue;
             }
-            let ((voter, stamp), _, rest) = select_all(asking).await;
-            stamps.extend(stamp.map(|stamp| (voter, stamp)));
+            let ((voter, support), _, rest) = select_all(asking).await;
+            match support {
+                Some(Support { stamp, has_bad_disk: false }) => _ = stamps.insert(voter, stamp),
+                Some(Support { stamp, has_bad_disk: true }) => last_resort.push((voter, stamp)),
+                None => {}
+            }
             asking = rest;
         }
         let expires = self.host().now() + BID_TIME_MAX;
@@ -96,7 +108,7 @@ impl Member {
     }
 
     /// Gives this member's stamp to a candidate that it would vote for.
-    pub(super) async fn answer_canvass(&self, canvass: Canvass) -> Option<Stamp> {
+    pub(super) async fn answer_canvass(&self, canvass: Canvass) -> Option<Support> {
         let me = self.report().await?;
         if canvass.last_log < self.gate.admission().least_electable(me.last_log)? {
             return None;
@@ -109,7 +121,7 @@ impl Member {
             self.host().mark("meta.leader_defended");
             return None;
         }
-        Some(self.gate.stamp().await)
+        Some(Support { stamp: self.gate.stamp().await, has_bad_disk: self.host().has_bad_disk() })
     }
 
     /// The report of whoever this member voted for with `ballot`, if that one leads or may yet.

@@ -74,9 +74,10 @@ impl Member {
         self.probe_leader(winner, PROBE_TIME_MAX).await.filter(|report| report.is_leading)
     }
 
-    /// A leader that has just stepped aside goes last.
+    /// A leader that has just stepped aside goes last, but for those with bad disks.
     fn place_in_line(&self, vote: Vote) -> u32 {
-        let place = |id: MemberId| (id.node == vote.leader_id.node_id.node, id);
+        let has_led = |id: MemberId| id.node == vote.leader_id.node_id.node;
+        let place = |id: MemberId| (self.peers().has_bad_disk(id.node), has_led(id), id);
         let is_ahead =
             |id: &MemberId| place(*id) < place(self.id) && !self.peers().health(id.node).is_down();
         self.server().membership_config.voter_ids().filter(is_ahead).count() as u32

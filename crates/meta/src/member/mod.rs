@@ -141,10 +141,10 @@ impl Member {
     /// Runs until Raft stops, and says why it did.
     async fn run(&self) -> String {
         let duties = async {
-            self.poll_after_restart().await;
+            let is_proven = self.poll_after_restart().await;
             let spreading = self.node.feed.spread_view();
             let catching_up = async {
-                self.reach_floor().await;
+                self.reach_floor(is_proven).await;
                 self.collect_tokens().await;
             };
             tokio::join!(biased; self.keep_a_leader(), catching_up, self.keep_roster(), spreading)
@@ -153,6 +153,7 @@ impl Member {
         tokio::select! {
             biased;
             (never, ..) = duties => match never {},
+            never = self.host().probe_disk_while_idle() => match never {},
             last = metrics.wait_until(|metrics| metrics.running_state.is_err()) => {
                 let fatal = last.ok().and_then(|last| last.running_state.err());
                 fatal.unwrap_or(Fatal::Stopped).to_string()

@@ -10,7 +10,8 @@
 //!
 //! That best log is the member's *floor*. Until its own log gets there, it elects nobody below.
 //!
-//! Only if too few answer the survey does it fall back on a [proof](super::proof).
+//! Only if too few answer either round, or its floor is out of reach, does it fall back on a
+//! [proof](super::proof). The survey decides whether it has one, since the fence changes the tokens.
 //!
 //! [`Stamp`]: super::Stamp
 
@@ -65,8 +66,8 @@ fn fence_for(surveyed: &[Report]) -> Result<(Ballot, Option<&Report>), Awaited> 
 }
 
 impl Member {
-    /// Only a member that can write answers. The asker gives up its proof when it sees a large
-    /// quorum, and would be left with nothing if that could not then answer the fence.
+    /// Only a member that can write answers. Else the asker would begin a fence that cannot end,
+    /// and have no proof for its next restart until it had collected the tokens again.
     pub(super) async fn answer_survey(&self, Survey { node, boot }: Survey) -> Option<Report> {
         if self.gate.hear_of_restart(node, boot).await {
             let unchanged = self.storage.read(|contents| contents.issued.of(node));
@@ -88,35 +89,40 @@ impl Member {
         self.report().await
     }
 
-    /// Returns once this member may vote and acknowledge.
-    pub(super) async fn poll_after_restart(&self) {
+    /// Returns once this member may vote and acknowledge, and says whether it has a proof.
+    pub(super) async fn poll_after_restart(&self) -> bool {
         let mut tries = 0;
         while self.gate.admission() == Admission::None {
             let mut health = self.peers().health_changes();
-            if let Err(awaited) = self.rejoin().await {
-                self.host().mark("meta.restart_awaits_quorum");
-                self.node.stand(Standing::Polling { awaited });
-                let pause = backoff(RETRY_MIN, tries, RETRY_MAX);
-                let _ = self.host().timeout(pause, health.changed()).await;
-                tries += 1;
+            match self.rejoin().await {
+                Ok(is_proven) => return is_proven,
+                Err(awaited) => self.node.stand(Standing::Polling { awaited }),
             }
+            self.host().mark("meta.restart_awaits_quorum");
+            let pause = backoff(RETRY_MIN, tries, RETRY_MAX);
+            let _ = self.host().timeout(pause, health.changed()).await;
+            tries += 1;
         }
+        false
     }
 
-    async fn rejoin(&self) -> Result<(), Awaited> {
+    async fn rejoin(&self) -> Result<bool, Awaited> {
         let surveyed = self.survey().await?;
-        if self.check_large_quorum(&surveyed).is_ok() || !self.is_proven_by(&surveyed) {
-            return self.fence_off(&surveyed).await;
+        let is_proven = self.is_proven_by(&surveyed);
+        match self.fence_off(&surveyed, is_proven).await {
+            Ok(()) => return Ok(is_proven),
+            Err(awaited) if !is_proven => return Err(awaited),
+            Err(_) => {}
         }
         // A life elsewhere may have answered another member's fence, though it took no other part.
         self.adopt(fence_for(&surveyed)?.0).await.ok_or_else(Awaited::new)?;
         self.host().mark("meta.proof_confirmed");
         self.gate.admit(Admission::Full);
-        Ok(())
+        Ok(true)
     }
 
     /// Returns once this member's disk holds a log as good as its floor.
-    pub(super) async fn reach_floor(&self) {
+    pub(super) async fn reach_floor(&self, is_proven: bool) {
         while let Admission::Above { floor } = self.gate.admission() {
             let mut metrics = self.raft.data_metrics();
             let reaching = metrics.wait_until(|metrics| metrics.last_log >= floor);
@@ -132,9 +138,14 @@ impl Member {
             if *self.node.standing.borrow() == Standing::Leaderless
                 && let Ok(surveyed) = self.survey().await
                 && best_log(&surveyed) < floor
-                && self.fence_off(&surveyed).await.is_ok()
             {
-                self.host().mark("meta.floor_lowered");
+                if self.fence_off(&surveyed, is_proven).await.is_ok() {
+                    self.host().mark("meta.floor_lowered");
+                } else if is_proven {
+                    self.host().mark("meta.floor_waived");
+                    self.gate.admit(Admission::Full);
+                    self.check_leader.notify_one();
+                }
             }
         }
     }
@@ -143,13 +154,15 @@ impl Member {
         self.poll(Survey { node: self.id.node, boot: self.node.boot }).await
     }
 
-    async fn fence_off(&self, surveyed: &[Report]) -> Result<(), Awaited> {
+    async fn fence_off(&self, surveyed: &[Report], is_proven: bool) -> Result<(), Awaited> {
         self.check_large_quorum(surveyed)?;
         let (ballot, leader) = fence_for(surveyed)?;
-        // Its own answer to the fence makes this durable.
-        self.storage.change(Change::ResetTokens(self.host().random()));
+        if !is_proven {
+            // Its own answer to the fence makes this durable.
+            self.storage.change(Change::ResetTokens(self.host().random()));
+        }
         let fenced = self.poll(Fence(self.id.node, ballot)).await?;
-        self.check_large_quorum(&fenced)?;
+        self.check_large_quorum(&fenced).inspect_err(|_| self.host().mark("meta.fence_failed"))?;
         self.host().mark(if leader.is_some() { "meta.leader_spared" } else { "meta.fenced" });
         self.gate.admit(Admission::Above { floor: best_log(fenced.iter().chain(leader)) });
         Ok(())

@@ -6,6 +6,7 @@
 //! When so many members have long been silent that a restart of another would have to wait for them,
 //! one is *sealed out*: it is a learner until it answers again. Five voters become four, or three
 //! become two, so a majority takes as many as before, and a [large quorum](super::large_quorum) one fewer.
+//! A node with a bad disk does not answer [`Enlist`], and so counts as silent.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -46,7 +47,7 @@ impl Member {
     }
 
     /// Whether the store is open, with the whole roster voting and nobody else. A node that is
-    /// sealed out and still down counts as voting, since it will once it is back.
+    /// sealed out and still lost counts as voting, since it will once it is back.
     pub(super) fn is_settled(&self) -> bool {
         self.has_whole_roster() && self.node.feed.read(|registers| registers.is_open)
     }
@@ -54,10 +55,15 @@ impl Member {
     fn has_whole_roster(&self) -> bool {
         let committed = self.server().committed_membership_config;
         let [voters] = &committed.get_joint_config()[..] else { return false };
-        let away = sealed_out(&committed).filter(|id| self.peers().health(id.node).is_down());
+        let away = sealed_out(&committed).filter(|id| self.is_lost(id.node));
         let mut nodes = Vec::from_iter(voters.iter().copied().chain(away).map(|id| id.node));
         nodes.sort();
         self.node.feed.read(|registers| nodes.iter().eq(registers.roster.keys()))
+    }
+
+    /// Whether it is down or has a bad disk. The leader is woken when that changes.
+    fn is_lost(&self, node: NodeId) -> bool {
+        self.peers().health(node).is_down() || self.peers().has_bad_disk(node)
     }
 
     async fn reconcile(&self) {
@@ -67,7 +73,10 @@ impl Member {
                 Progress::NothingToDo => return,
                 Progress::Made => tries = 0,
                 Progress::Awaited => {
-                    let pause = backoff(RETRY_MIN, tries, RETRY_MAX);
+                    let (now, patience) = (self.host().now(), self.node.settings.seal_out_after);
+                    let due = short_since.map(|since| since + patience).filter(|due| now < *due);
+                    let longest = due.map_or(RETRY_MAX, |due| RETRY_MAX.min(due - now));
+                    let pause = backoff(RETRY_MIN, tries, RETRY_MAX).min(longest);
                     let _ = self.host().timeout(pause, self.check_roster.notified()).await;
                     tries += 1;
                 }
@@ -79,14 +88,21 @@ impl Member {
         let (roster, is_open) = self.node.feed.read(|it| (it.roster.clone(), it.is_open));
         let enlisted = self.enlist(&roster).await;
         let membership = self.server().membership_config;
-        let is_accounted_for =
-            |node: &NodeId| enlisted.contains_key(node) || self.peers().health(*node).is_down();
+        let is_accounted_for = |node: &NodeId| enlisted.contains_key(node) || self.is_lost(*node);
         let whole = whole_target(&roster, &enlisted, &membership);
         let mut target = whole.clone().unwrap_or_else(|| present_target(&enlisted, &membership));
 
         let now = self.host().now();
         let is_steady = whole.is_some() && membership.voter_ids().eq(target.keys().copied());
         let dispensable = self.dispensable(&enlisted, &membership).filter(|_| is_steady);
+        if dispensable.is_some()
+            && self.host().has_bad_disk()
+            && let Some(heir) = membership.voter_ids().find(|id| enlisted.get(&id.node) == Some(id))
+        {
+            // It could not write the change, and its successor would begin the wait anew.
+            self.hand_over(heir.node).await;
+            return Progress::Awaited;
+        }
         *short_since = dispensable.and(short_since.or(Some(now)));
         if short_since.is_some_and(|since| now - since >= self.node.settings.seal_out_after) {
             self.host().mark("meta.sealing_out");

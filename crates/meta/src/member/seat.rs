@@ -136,6 +136,7 @@ impl Seat {
     fn enlist(self: &Arc<Self>, Enlist(founding): Enlist, responder: Responder<Enlist>) {
         if let Some(taken) = self.take(Contents::blank(founding, self.fresh), Admission::Full)
             && !matches!(*self.node.standing.borrow(), Standing::Failed(_))
+            && !self.node.peers.host().has_bad_disk()
         {
             responder.reply(&taken.id);
         }

@@ -39,7 +39,8 @@ pub struct Found {
 }
 request!(Found, "meta.found", Founding);
 
-/// Asks which member of this store a node is. An empty node becomes a new one.
+/// Asks which member of this store a node is. An empty node becomes a new one. One that
+/// cannot write does not answer.
 #[derive(Serialize, Deserialize)]
 pub struct Enlist(pub Founding);
 request!(Enlist, "meta.enlist", MemberId);

@@ -34,7 +34,7 @@ pub(super) struct Circumstances {
     /// The newest membership and the committed one.
     memberships: [Option<LogId>; 2],
     is_outside: bool,
-    members: BTreeMap<MemberId, (Health, Option<Incarnation>)>,
+    members: BTreeMap<MemberId, (Health, Option<Incarnation>, bool)>,
 }
 
 impl Member {
@@ -83,7 +83,7 @@ impl Member {
         let (server, view, peers) = (self.server(), self.node.directory.view(), self.peers());
         let newest = &server.membership_config;
         self.learn_addresses(newest);
-        let vitals = |node| (peers.health(node), peers.incarnation(node));
+        let vitals = |node| (peers.health(node), peers.incarnation(node), peers.has_bad_disk(node));
         Circumstances {
             vote: server.vote,
             is_leader: server.state == ServerState::Leader,

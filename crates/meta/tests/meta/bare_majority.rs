@@ -1,5 +1,12 @@
 //! Restarts while as many members are dead as can be.
 
+use std::cell::Cell;
+use std::sync::Arc;
+
+use stratum_host::sim::SimMachine;
+use stratum_log::{MetaStore, Version};
+use stratum_meta::Meta;
+
 use crate::cluster::{Cluster, for_seeds, ids, millis};
 
 /// Founds the store on `size` nodes, writes to it, and kills a minority. Returns the dead and the rest.
@@ -60,6 +67,82 @@ fn not_even_an_old_disk_waits_for_the_long_dead_and_they_vote_again_once_back() 
             cluster.until_caught_up(1..=size).await;
             left[1..].iter().for_each(|&node| cluster.machine(node).kill());
             assert_eq!(cluster.read(dead[0], "k").await.unwrap().value, "after");
+        });
+    }
+}
+
+#[test]
+fn a_member_that_was_only_killed_does_not_wait_for_one_that_dies_between_its_survey_and_fence() {
+    let deaths_in_between = Cell::new(0);
+    for_seeds(0..40, 5, async |cluster| {
+        cluster.found(5).await;
+        cluster.put(1, "k", "before").await.unwrap();
+        let [dead, dying, restarted, a, b] = cluster.others(&[]);
+        cluster.machine(dead).kill();
+        cluster.sim.sleep(millis(1000)).await;
+        cluster.machine(dying).set_disk_latency(millis(50)..millis(51));
+        cluster.boot(restarted).await;
+        cluster.sim.sleep(cluster.sim.between(millis(0)..millis(200))).await;
+        cluster.machine(dying).kill();
+        cluster.until_caught_up([restarted, a, b]).await;
+        assert_eq!(cluster.read(restarted, "k").await.unwrap().value, "before");
+        deaths_in_between.update(|it| it + cluster.sim.marked("meta.fence_failed"));
+    });
+    assert!(deaths_in_between.get() > 0);
+}
+
+#[test]
+fn a_member_that_was_only_killed_does_not_wait_for_an_entry_that_died_with_the_leader() {
+    let floors_waived = Cell::new(0);
+    for_seeds(0..40, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [dead, restarted, a, b] = cluster.others(&[leader]);
+        cluster.machine(dead).kill();
+        cluster.sim.sleep(millis(1000)).await;
+        cluster.machine(restarted).set_disk_latency(millis(20)..millis(21));
+        cluster.boot(restarted).await;
+        [a, b].iter().for_each(|&node| cluster.cut_both_ways(leader, node));
+        let uncommitted = async |meta: Arc<Meta>| meta.swap("k", Version::ZERO, "v".into()).await;
+        let dying = async {
+            cluster.sim.sleep(cluster.sim.between(millis(0)..millis(200))).await;
+            cluster.machine(leader).lose_power();
+        };
+        futures::join!(cluster.try_on(leader, uncommitted), dying);
+        cluster.sim.sleep(millis(3000)).await;
+        cluster.until_caught_up([restarted, a, b]).await;
+        cluster.put(restarted, "j", "after").await.unwrap();
+        floors_waived.update(|it| it + cluster.sim.marked("meta.floor_waived"));
+    });
+    assert!(floors_waived.get() > 0);
+}
+
+/// Nothing is written meanwhile, so only a probe can find the bad disks.
+#[test]
+fn a_member_that_lost_power_does_not_wait_for_disks_long_bad_and_they_vote_again_once_mended() {
+    let faults =
+        [SimMachine::set_disk_hung, SimMachine::set_disk_full, SimMachine::set_sync_failing];
+    for size in [3, 5] {
+        for_seeds(0..30, size, async |cluster| {
+            cluster.found(size).await;
+            cluster.put(1, "k", "before").await.unwrap();
+            cluster.sim.sleep(millis(1000)).await;
+            let mut bad = Vec::from_iter(1..=size);
+            cluster.sim.shuffle(&mut bad);
+            let left = bad.split_off(size as usize / 2);
+            bad.iter().for_each(|&node| cluster.sim.pick(&faults)(&cluster.machine(node), true));
+            cluster.sim.sleep(millis(16_000)).await;
+            cluster.machine(left[0]).lose_power();
+            cluster.boot(left[0]).await;
+            cluster.until_caught_up(left.clone()).await;
+            cluster.put(left[0], "k", "after").await.unwrap();
+
+            for &node in &bad {
+                faults.iter().for_each(|set| set(&cluster.machine(node), false));
+            }
+            cluster.until("they vote", || bad.iter().all(|&it| cluster.status(it).voting)).await;
+            cluster.until_caught_up(1..=size).await;
+            left[1..].iter().for_each(|&node| cluster.machine(node).kill());
+            assert_eq!(cluster.read(bad[0], "k").await.unwrap().value, "after");
         });
     }
 }

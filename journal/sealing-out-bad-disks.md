@@ -1,0 +1,38 @@
+# Sealing out a node whose disk is bad
+
+2027-01-01. Code: `crates/host/src/disk_health.rs`, `crates/net/src/health.rs`, `crates/loglets/src/native/{plan,monitor}.rs`,
+`crates/meta/src/member/{roster,restart,election}.rs`.
+
+## The problem
+[Sealing out](restarting-beside-the-dead.md) went by silence, and a node with a [hung](nodes-that-make-no-progress.md) or
+[failed](healing-after-a-failed-write.md) disk goes on answering. It cannot write a seal or a fence, though. So beside two such
+nodes, a third that lost power waited for them, with three good disks of five. The simulation's ending found it, and
+was narrowed for a while to leave it out.
+
+## Options (reasoned)
+| option | verdict |
+| --- | --- |
+| Such a node testifies from memory. | It needs no wait, but is a new rule of trust for both models, and a hung disk cannot supply records for a repair. |
+| The leader judges by acknowledgements. | An idle log has none, and probing each log is traffic that grows with idle shards. |
+| **The node says so in its pongs, and counts as silent where sealing out is decided.** | Chosen. It costs one byte, and no message. |
+
+Who is left out of a segment, or made a learner, was always the leader's free choice, so the models need no new rule.
+A segment does without bad disks only if a majority has good ones. Else disks that are all slow would be sealed for nothing.
+
+An idle node did not know that its disk was bad, and the MetaStore is nearly always idle. So a log server or member that has
+written nothing for a second writes and syncs one byte, in a nameless file. That is one probe for a node, however many shards
+it has. A failed probe stops nothing, so reads go on when every disk is full. Peers know within 5 s: a second to the probe,
+three to call it hung, and one to the next ping.
+
+**What I got wrong.** I had thought that elections were unaffected. But a candidate asks only the first majority that answers
+its pre-vote, and a bad disk answers that as fast as any. Each bid that counted on one stalled for 3 to 5 s. Such members are
+now the last resort. A leader whose own disk is bad hands over before the wait begins, since its successor would begin it anew.
+
+## A proof outlasts a fence that fails
+A member that was only killed gave up its proof as soon as a large quorum answered its survey. If one of those then died, it
+could neither fence nor prove. So it was if the leader died with the entry that was its floor.
+
+Always using the proof would mend both. But the fence also catches a machine that was put back with its memory, which the proof
+cannot. So the member still fences, and remembers that the survey confirmed its proof. From then on it is what the model calls
+a follower, which may take part at any time. Its fence only raises ballots and changes tokens, and its floor only holds it back.
+For the same reason it no longer voids the tokens that it gave to others.

@@ -121,6 +121,15 @@ impl History {
         self.record.lock().events.push((self.sim.elapsed(), id, event));
     }
 
+    /// Says that a write was answered in its turn with a refusal for want of disk space. Those that
+    /// were to follow it must still follow what it did. Returns that.
+    pub fn pass_over(&self, id: CallId) -> Option<CallId> {
+        let calls = &mut self.record.lock().calls;
+        let earlier = calls[id].follows;
+        calls.iter_mut().filter(|it| it.follows == Some(id)).for_each(|it| it.follows = earlier);
+        earlier
+    }
+
     /// Fails the run unless `order`, which lists a write each time it took effect, explains it all.
     pub fn finish(&self, order: &[CallId]) {
         if let Err((checker, how)) = self.record.lock().judge(order) {

@@ -8,12 +8,13 @@ use stratum_namespace::testing::client::Answer;
 use crate::stack::history::{Call, CallId, Event, Key, Seen, Write};
 
 pub const RECEIPTS: &str = "/receipts";
-/// It is never deleted, so an update of it is never rejected.
+/// It is never deleted, so an update of it is rejected only for want of disk space.
 pub const ALWAYS_THERE: Key = 0;
 pub const DELETE: Write = Write { deletes: true, ..Write::UPDATE };
 
 const NO_NODE: i32 = Code::NoNode as i32;
 const NODE_EXISTS: i32 = Code::NodeExists as i32;
+const QUOTA_EXCEEDED: i32 = Code::QuotaExceeded as i32;
 
 pub fn path(key: Key) -> String {
     format!("/{key}")
@@ -41,6 +42,13 @@ pub fn outcome(call: Call, answer: &Answer) -> Event {
             _ => Event::Applied(Vec::new()),
         },
         (_, Err(_)) => Event::Refused,
+    }
+}
+
+pub fn is_out_of_space(answer: &Answer) -> bool {
+    match answer {
+        Ok(body) => matches!(body.parts.first(), Some((ERROR, QUOTA_EXCEEDED, _))),
+        Err(code) => *code == QUOTA_EXCEEDED,
     }
 }
 

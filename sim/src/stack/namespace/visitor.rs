@@ -217,7 +217,15 @@ impl Visitor {
 
     fn take_answer(&mut self, purpose: Purpose, answer: &Answer) {
         match purpose {
-            Purpose::Register(id, call) => self.record(id, call, answer),
+            Purpose::Register(id, call) => {
+                self.record(id, call, answer);
+                if registers::is_out_of_space(answer) {
+                    let earlier = self.clients.history.pass_over(id);
+                    if self.last_update == Some(id) {
+                        self.last_update = earlier;
+                    }
+                }
+            }
             Purpose::Watch(id, call) => {
                 self.record(id, call, answer);
                 self.watches().set(call.key, id, answer);

@@ -10,7 +10,7 @@ use stratum_types::NodeId;
 use super::majority::outage;
 use super::snapshots::{await_rescue, await_transfer, small_plan, strand};
 use super::{Plan, QUICK_TRIM};
-use crate::commands::chaos::stage::disks::{Backup, fill, flip_bits};
+use crate::commands::chaos::stage::disks::{Backup, files_in, fill, flip_bits};
 use crate::commands::chaos::stage::{Fault, Stage};
 use crate::scratch_cluster::eventually;
 
@@ -72,6 +72,13 @@ fn damage_at_rest(stage: &mut Stage, random: &mut SmallRng) -> anyhow::Result<()
         [("log", ".log"), ("log", ""), ("stores", ".sst"), ("stores", ""), ("meta", ""), ("", "")]
     {
         let victim = stage.sequencer()?;
+        // A store has no table file until its first flush.
+        eventually(|| {
+            let files = files_in(&stage.data(victim).join(folder));
+            let has_one = files.iter().any(|(path, _)| path.to_string_lossy().ends_with(ending));
+            ensure!(has_one, "{victim} has no `{folder}/*{ending}` to damage");
+            Ok(())
+        })?;
         stage.with_fault(Fault::Kill, &[victim], |stage| {
             stage.marked(format!("flip {folder}/*{ending}"), |stage| {
                 flip_bits(&stage.data(victim).join(folder), ending, random)

@@ -5,8 +5,9 @@
 //! posts. If that breaks off, it is behind again. So it misses nothing until it is compacted away,
 //! and then it is told.
 //!
-//! Pages of history begin small, and double while there is more. All but the smallest wait for the
-//! client's turn, so that its catching up takes a bounded part of the node, with however many watchers.
+//! Pages of history begin small, and double while there is more. All but the smallest are paced for
+//! each client: thousands of streams would else outrun their sockets, and have their client evicted.
+//! A stream yields often, so that it keeps within its client's share of the thread.
 
 mod hub;
 mod page;
@@ -38,7 +39,7 @@ const PAGE_BYTES_MIN: usize = 4 << 10;
 const PAGE_BYTES: usize = 1 << 20;
 /// A revision with twice this in events ends the watch.
 const PAGE_BYTES_MAX: usize = 32 << 20;
-/// About how long a byte of a page takes.
+/// A client catches up at 250 MB a second at most.
 const BYTE_TIME: Duration = Duration::from_nanos(2);
 /// Other tasks get a turn after this much work. A watcher's turn counts for `TURN_BYTES` at least.
 const YIELD_BYTES: usize = 8 << 10;
@@ -253,9 +254,6 @@ impl Stream {
                 watcher.page_bytes = PAGE_BYTES_MIN;
                 self.is_stalled = true;
                 self.behind.insert(id);
-                let wasted = page.map_or(0, |page| page.work as u32);
-                drop((view, posted));
-                self.permit.account().pace(&self.door.host, BYTE_TIME * wasted).await;
             }
         }
         Ok(())

@@ -37,6 +37,7 @@ pub use layer::Layer;
 pub use log::{Log, Members, Trimmed, Urgency};
 pub use ownership::{Ownership, Place, Slice};
 pub use proposal::{Proposal, ReplyTo};
+pub use query::Turns;
 pub use replica::{Condition, Load, Rebuild, Replica, StuckEntry, Sweep};
 pub use skip::Skip;
 pub use space::{

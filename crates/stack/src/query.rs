@@ -85,18 +85,20 @@ impl Default for ReadTurns {
     }
 }
 
-struct Turns {
+/// Limits how many things are done at once, in all and for each client.
+pub struct Turns {
     all: Arc<Semaphore>,
     each_max: usize,
     by_client: Mutex<BTreeMap<ClientId, Arc<Semaphore>>>,
 }
 
 impl Turns {
-    fn new(all_max: usize, each_max: usize) -> Self {
+    pub fn new(all_max: usize, each_max: usize) -> Self {
         Self { all: Arc::new(Semaphore::new(all_max)), each_max, by_client: Mutex::default() }
     }
 
-    async fn take(&self, client: ClientId) -> [OwnedSemaphorePermit; 2] {
+    /// The turn lasts until the result is dropped.
+    pub async fn take(&self, client: ClientId) -> [OwnedSemaphorePermit; 2] {
         let never_closed = "the semaphore is never closed";
         let own = self.of(client).acquire_owned().await.expect(never_closed);
         [own, self.all.clone().acquire_owned().await.expect(never_closed)]

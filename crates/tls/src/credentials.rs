@@ -12,6 +12,7 @@ use stratum_types::Principal;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
+use crate::handshakes::Progress;
 use crate::read_ahead::ReadAhead;
 use crate::trust::Trust;
 use crate::{Files, Pems, Secured, Subject, invalid, unix_seconds};
@@ -92,13 +93,27 @@ impl Credentials {
     where
         S: AsyncRead + AsyncWrite + Unpin,
     {
-        let hello = LazyConfigAcceptor::new(Acceptor::default(), ReadAhead::new(stream)).await?;
+        self.answer(stream, None).await
+    }
+
+    pub(crate) async fn answer<S>(
+        &self,
+        stream: S,
+        progress: Option<Arc<Progress>>,
+    ) -> io::Result<Secured<S>>
+    where
+        S: AsyncRead + AsyncWrite + Unpin,
+    {
+        let mut stream = ReadAhead::new(stream);
+        stream.handshake = progress;
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
         let (generation, trust) = (self.generation(), self.trust());
         // gRPC clients insist on being told "h2", and offer nothing else that matters. Browsers and
         // curl offer HTTP/1.1 too, which is what the HTTP port speaks.
         let offers = hello.client_hello().alpn().into_iter().flatten().any(|it| it == b"http/1.1");
         let config = if offers { &trust.answering_http1 } else { &trust.answering };
-        let stream = hello.into_stream(config.clone()).await?;
+        let mut stream = hello.into_stream(config.clone()).await?;
+        stream.get_mut().0.handshake = None;
         Secured::new(stream.into(), self.clone(), generation, None)
     }
 

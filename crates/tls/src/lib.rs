@@ -1,7 +1,8 @@
 //! Certificates, and connections that prove who is at each end.
 //!
 //! An [`Authority`] makes certificates. [`Credentials`] are one party's, as read from its
-//! [`Files`], and make a [`Secured`] stream of a plain one. Clients use a [`Dialer`].
+//! [`Files`], and make a [`Secured`] stream of a plain one. Clients use a [`Dialer`], and nodes
+//! answer through [`Handshakes`].
 //!
 //! Both ends always show a certificate. Its common name says who it is: a node if its
 //! organizational unit is `stratum-node`, and otherwise a client.
@@ -10,6 +11,7 @@ mod authority;
 mod credentials;
 mod dialer;
 mod files;
+mod handshakes;
 mod read_ahead;
 mod secured;
 mod subject;
@@ -19,6 +21,7 @@ pub use authority::{Authority, Validity};
 pub use credentials::Credentials;
 pub use dialer::{Dialer, Stream};
 pub use files::{Files, Pems};
+pub use handshakes::{HandshakeLimits, Handshakes, Source};
 pub use secured::Secured;
 pub use subject::Subject;
 

@@ -4,9 +4,14 @@
 use std::io::{self, IoSlice};
 use std::mem::MaybeUninit;
 use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+
+use crate::handshakes::{Progress, RECEIVED_BYTES_MAX};
+use crate::invalid;
 
 const READ_BYTES_MAX: usize = 64 << 10;
 
@@ -14,15 +19,23 @@ pub(crate) struct ReadAhead<S> {
     socket: S,
     ahead: Vec<u8>,
     used: usize,
+    /// While the caller is a stranger, what it sends is counted and limited.
+    pub handshake: Option<Arc<Progress>>,
 }
 
 impl<S> ReadAhead<S> {
     pub fn new(socket: S) -> Self {
-        Self { socket, ahead: Vec::new(), used: 0 }
+        Self { socket, ahead: Vec::new(), used: 0, handshake: None }
     }
 
     pub fn has_more(&self) -> bool {
         !self.ahead.is_empty()
+    }
+
+    fn note_write(&self) {
+        if let Some(handshake) = &self.handshake {
+            handshake.is_answered.store(true, Relaxed);
+        }
     }
 }
 
@@ -31,8 +44,14 @@ impl<S: AsyncRead + Unpin> ReadAhead<S> {
     #[inline(never)]
     fn poll_socket(&mut self, context: &mut Context, into: &mut ReadBuf) -> Poll<io::Result<()>> {
         let mut space = [MaybeUninit::uninit(); READ_BYTES_MAX];
-        let mut read = ReadBuf::uninit(&mut space);
+        let received = self.handshake.as_ref().map(|it| &it.received);
+        let room = received.map_or(READ_BYTES_MAX, |it| RECEIVED_BYTES_MAX - it.load(Relaxed));
+        if room == 0 {
+            return Poll::Ready(Err(invalid("the handshake is too long; send fewer certificates")));
+        }
+        let mut read = ReadBuf::uninit(&mut space[..room]);
         ready!(Pin::new(&mut self.socket).poll_read(context, &mut read))?;
+        received.map(|it| it.fetch_add(read.filled().len(), Relaxed));
         self.ahead = read.filled()[hand_over(read.filled(), into)..].into();
         Poll::Ready(Ok(()))
     }
@@ -67,6 +86,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ReadAhead<S> {
         context: &mut Context,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        self.note_write();
         Pin::new(&mut self.socket).poll_write(context, bytes)
     }
 
@@ -75,6 +95,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ReadAhead<S> {
         context: &mut Context,
         parts: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
+        self.note_write();
         Pin::new(&mut self.socket).poll_write_vectored(context, parts)
     }
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::time::{Duration, SystemTime};
 
-use stratum_tls::{Authority, Credentials, Secured, Validity};
+use stratum_tls::{Authority, Credentials, HandshakeLimits, Handshakes, Secured, Source, Validity};
 use stratum_types::{NodeId, Principal};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
@@ -110,4 +110,30 @@ async fn a_node_keeps_its_certificate_if_the_new_one_would_cut_it_off() {
     assert_eq!(parties.node.own(), first);
     assert!(renew("n1.example").unwrap());
     assert!(parties.node.own().expires > first.expires);
+}
+
+const SOURCE: Source = Source { listener: 0, address: None };
+
+#[tokio::test]
+async fn stalled_handshakes_make_room_for_a_newcomer() {
+    let parties = Parties::new();
+    let limits = HandshakeLimits { threads: 2, count_max: usize::MAX, bytes_max: 16 << 20 };
+    let handshakes = Handshakes::new(limits);
+    let (mut stalled, mut callers) = (tokio::task::JoinSet::new(), Vec::new());
+    for _ in 0..3000 {
+        let (mut near, far) = duplex(3000);
+        near.write_all(b"\x16\x03\x01\x10\x00half a hello").await.unwrap();
+        callers.push(near);
+        let (handshakes, node) = (handshakes.clone(), parties.node.clone());
+        stalled.spawn(async move { handshakes.accept(node, far, SOURCE).await.is_err() });
+    }
+    for _ in 0..900 {
+        assert!(stalled.join_next().await.unwrap().unwrap());
+    }
+    let (client, (near, far)) = (parties.client(Authority::days(1)), duplex(3000));
+    let accepting = handshakes.accept(parties.node.clone(), far, SOURCE);
+    let (mut near, mut far) = tokio::try_join!(client.connect(near, ADDRESS), accepting).unwrap();
+    // It is no longer held to what a stranger may send.
+    let (sent, mut received) = (vec![1; 100_000], vec![0; 100_000]);
+    tokio::try_join!(near.write_all(&sent), far.read_exact(&mut received)).unwrap();
 }

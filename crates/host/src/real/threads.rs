@@ -18,7 +18,8 @@ pub(super) static ISOLATED: LazyLock<Runtime> = LazyLock::new(|| {
 });
 
 thread_local! {
-    static IS_FURTHER_THREAD: Cell<bool> = const { Cell::new(false) };
+    /// The name of the further threads that this is one of.
+    static GROUP: Cell<&'static str> = const { Cell::new("") };
 }
 
 /// `host`, but with its tasks dealt out to `count` new threads, which start when first needed.
@@ -41,9 +42,9 @@ impl Threads {
     fn start_thread(&self) -> Handle {
         let runtime = Builder::new_current_thread().enable_all().build();
         let runtime = runtime.expect("no event loop could be made; raise the limit on open files");
-        let handle = runtime.handle().clone();
-        let thread = std::thread::Builder::new().name(self.name.into()).spawn(move || {
-            IS_FURTHER_THREAD.set(true);
+        let (handle, name) = (runtime.handle().clone(), self.name);
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+            GROUP.set(name);
             runtime.block_on(std::future::pending::<()>());
         });
         thread.expect("no thread could be started; raise the limit on threads");
@@ -53,7 +54,7 @@ impl Threads {
 
 impl Machine for Threads {
     fn spawn(&self, task: BoxFuture<'static, ()>) -> Task {
-        let running = if IS_FURTHER_THREAD.get() {
+        let running = if GROUP.get() == self.name {
             tokio::spawn(task)
         } else {
             let next = &self.runtimes[self.dealt.fetch_add(1, Relaxed) % self.runtimes.len()];

@@ -3,6 +3,7 @@
 use anyhow::Context;
 use axum::Router;
 use stratum_cluster::{Node, Purpose};
+use stratum_host::real;
 use stratum_stack::{Database, Handle, Replica, Stack};
 
 use super::config::{Config, Port};
@@ -36,10 +37,11 @@ pub async fn serve_http_door<D: Database>(
     config: &Config,
     routes: impl Fn(Handle<D>) -> Router,
 ) -> anyhow::Result<()> {
+    let host = real::on_threads(node.host(), "extension", config.tuning.threads);
     let serve = async |replica: Replica| {
         let database = replica.database().context("add the database in `Extension::stack`")?;
         let entrance = listen(node, config, Port::Extension).await?;
-        match stratum_door::serve_http(node.host().clone(), entrance, routes(database)).await {}
+        match stratum_door::serve_http(host.clone(), entrance, routes(database)).await {}
     };
     node.while_replica_of(Purpose::HOME, &serve).await
 }

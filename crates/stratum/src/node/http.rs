@@ -1,7 +1,8 @@
 //! The HTTP endpoints. A failure is a status code and a sentence.
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, Request, State};
 use axum::http::{StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -10,27 +11,38 @@ use stratum_cluster::{
     AdminError, Event, Founding, Node, NodeStatus, Overview, Purpose, Recovered, ReplicaFigures,
     ShardStatus, SkipRequest, Verification,
 };
+use stratum_host::Host;
 use stratum_log::{Chain, Change};
 use stratum_types::{LogId, NodeId};
+use tokio::sync::oneshot;
 
 use super::config::Config;
 use super::findings::{self, Finding};
+use super::shared_pages::shared;
 
 const PROMETHEUS_TEXT: &str = "text/plain; version=0.0.4; charset=utf-8";
 
 /// All but those that `needs.rs` lists are for the cluster's administrators.
-pub(super) fn routes(node: Node, config: &Config) -> Router {
+pub(super) fn routes(node: Node, config: &Config, threads: &Host) -> Router {
     Router::new()
-        .route("/healthz", get(health))
-        .route("/metrics", get(metrics))
-        .route("/v1/status", get(status))
-        .route("/v1/history", get(history))
+        .route("/healthz", shared(threads, get(health)))
+        .route("/metrics", shared(threads, get(metrics)))
+        .route("/v1/status", shared(threads, get(status)))
+        .route("/v1/history", shared(threads, get(history)))
+        .route("/v1/shards/{id}/chain", shared(threads, get(chain)))
+        .route("/v1/shards/{id}/figures", shared(threads, get(figures)))
+        .merge(super::tree::routes(&node))
+        .merge(super::console::routes())
+        .merge(administration(&node, config))
+        .with_state(node)
+}
+
+fn administration(node: &Node, config: &Config) -> Router<Node> {
+    Router::new()
         .route("/v1/init", post(init))
         .route("/v1/recover", post(recover))
         .route("/v1/losses", post(assess_losses))
         .route("/v1/verify", post(verify))
-        .route("/v1/shards/{id}/chain", get(chain))
-        .route("/v1/shards/{id}/figures", get(figures))
         .route("/v1/shards/{id}/seal", post(seal))
         .route("/v1/shards/{id}/skip", post(skip_entry))
         .route("/v1/shards/{id}/split", post(split_shard))
@@ -38,11 +50,16 @@ pub(super) fn routes(node: Node, config: &Config) -> Router {
         .route("/v1/shards/{id}/move", post(move_shard))
         .route("/v1/shards/{id}/layers/{layer}", post(switch_layer))
         .merge(super::grants::routes())
-        .merge(super::backups::routes(&node))
+        .merge(super::backups::routes(node))
         .merge(super::members::routes(config))
-        .merge(super::tree::routes())
-        .merge(super::console::routes())
-        .with_state(node)
+        .route_layer(from_fn_with_state(node.host().clone(), on_protocol_thread))
+}
+
+/// What changes the cluster runs where the protocols do, as it does in a simulation.
+async fn on_protocol_thread(State(host): State<Host>, request: Request, next: Next) -> Response {
+    let (answer, answered) = oneshot::channel();
+    let _answering = host.spawn(async move { drop(answer.send(next.run(request).await)) });
+    answered.await.unwrap_or_else(|_| StatusCode::SERVICE_UNAVAILABLE.into_response())
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

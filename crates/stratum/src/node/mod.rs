@@ -13,6 +13,7 @@ mod log_writer;
 pub mod members;
 mod needs;
 pub mod network;
+mod shared_pages;
 mod stores;
 mod tree;
 
@@ -128,13 +129,14 @@ async fn serve(
     let _backing_up = host.spawn(async move { backups.run().await });
     let _browsing = tree::serve_peers(&node);
     let (tables, tables_as_json) = doors::open_tables(&node, &config);
-    let paths = http::routes(node.clone(), &config).merge(tables_as_json);
+    let http_threads = real::on_threads(&host, "http", config.tuning.threads);
+    let paths = http::routes(node.clone(), &config, &http_threads).merge(tables_as_json);
     let paths = paths.layer(axum::middleware::map_response(console::confine));
     tokio::select! {
         biased;
         stopped = leave_when_told(&node) => stopped,
         why = node.until_refused() => anyhow::bail!(why),
-        never = serve_http(host.clone(), operators, paths) => match never {},
+        never = serve_http(http_threads, operators, paths) => match never {},
         failed = doors::serve(&node, &config, tables) => failed,
         Err(failure) = extension.serve(&node, &config) => Err(failure),
     }

@@ -1,18 +1,22 @@
 //! The node's network. All of its ports and calls go through it, so either all have TLS or none.
 
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::ensure;
 use async_trait::async_trait;
+use rustix::process::{Resource, getrlimit};
 use stratum_host::real::Tcp;
 use stratum_host::{Connection, Handshake, Host, Listener, Network, Spare};
-use stratum_tls::{Credentials, Secured};
+use stratum_tls::{Credentials, HandshakeLimits, Handshakes, Secured, Source};
 use stratum_types::Principal;
 
 use super::config::{Config, Port};
 
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
+/// For all ports together. It is room for 12,000 silent callers, or 5,000 who have been answered.
+const HANDSHAKES_BYTES_MAX: usize = 96 << 20;
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
 
 /// The node's own, if it has TLS. If not, it may listen only on loopback, or when told to.
@@ -64,26 +68,51 @@ pub(super) async fn keep_reloading(host: Host, credentials: Credentials) {
 /// With credentials, it speaks only TLS.
 pub fn over(tcp: Tcp, credentials: Option<Credentials>) -> Box<dyn Network> {
     match credentials {
-        Some(credentials) => Box::new(Tls { plain: tcp, credentials }),
+        Some(credentials) => Box::new(Tls { plain: tcp, credentials, handshakes: handshakes() }),
         None => Box::new(tcp),
     }
 }
 
-struct Tls<T> {
-    plain: T,
+/// Strangers get a quarter of the cores, and half of the open files, at most.
+fn handshakes() -> Handshakes {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
+    let threads = (cores / 4).clamp(1, 4);
+    Handshakes::new(HandshakeLimits {
+        threads,
+        count_max: files / 2,
+        bytes_max: HANDSHAKES_BYTES_MAX,
+    })
+}
+
+struct Tls {
+    plain: Tcp,
     credentials: Credentials,
+    handshakes: Handshakes,
+}
+
+struct TlsPort {
+    plain: Box<dyn Listener>,
+    id: u64,
+    credentials: Credentials,
+    handshakes: Handshakes,
+}
+
+impl Tls {
+    fn secure(&self, plain: Box<dyn Listener>) -> Box<dyn Listener> {
+        let (credentials, handshakes) = (self.credentials.clone(), self.handshakes.clone());
+        Box::new(TlsPort { plain, id: rand::random(), credentials, handshakes })
+    }
 }
 
 #[async_trait]
-impl Network for Tls<Tcp> {
+impl Network for Tls {
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        let plain = self.plain.listen(address).await?;
-        Ok(Box::new(Tls { plain, credentials: self.credentials.clone() }))
+        Ok(self.secure(self.plain.listen(address).await?))
     }
 
     async fn listen_sparing(&self, address: &str, spare: Spare) -> io::Result<Box<dyn Listener>> {
-        let plain = self.plain.listen_sparing(address, spare).await?;
-        Ok(Box::new(Tls { plain, credentials: self.credentials.clone() }))
+        Ok(self.secure(self.plain.listen_sparing(address, spare).await?))
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
@@ -98,10 +127,14 @@ impl Network for Tls<Tcp> {
 }
 
 #[async_trait]
-impl Listener for Tls<Box<dyn Listener>> {
+impl Listener for TlsPort {
     async fn accept(&mut self) -> io::Result<(Handshake, String)> {
-        let ((plain, from), credentials) = (self.plain.accept().await?, self.credentials.clone());
-        Ok((handshake(async move { credentials.accept(plain.await?.0).await }), from))
+        let (plain, from) = self.plain.accept().await?;
+        let (credentials, handshakes) = (self.credentials.clone(), self.handshakes.clone());
+        let address = from.parse().ok().as_ref().map(SocketAddr::ip);
+        let source = Source { listener: self.id, address };
+        let securing = async move { handshakes.accept(credentials, plain.await?.0, source).await };
+        Ok((handshake(securing), from))
     }
 }
 

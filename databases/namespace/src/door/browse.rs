@@ -2,7 +2,7 @@
 //! authenticated.
 
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Abort, Failure, Handle, View};
+use stratum_stack::{Abort, ClientId, Failure, Handle, View};
 
 use crate::Namespace;
 use crate::model::acl::{Credentials, permission::READ};
@@ -10,6 +10,8 @@ use crate::model::{Checked, Code, Data, Stat, path};
 use crate::tree::{Node, children};
 
 const CHILDREN_MAX: u32 = 1000;
+/// A page ends with the name that takes it past this.
+const NAMES_BYTES_MAX: usize = 256 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub struct Sight {
@@ -21,13 +23,14 @@ pub struct Sight {
     pub next: Option<u32>,
 }
 
-/// A linearizable read.
+/// A linearizable read of bounded size. The caller must limit how many one client has under way.
 pub async fn browse(
     namespace: &Handle<Namespace>,
-    path: &str,
+    path: String,
     from: u32,
 ) -> Result<Result<Sight, Code>, Failure> {
-    match look(&namespace.read().await?, path, from) {
+    let view = namespace.read().await?;
+    match namespace.query(ClientId::default(), view, move |view| look(view, &path, from)).await? {
         Ok(sight) => Ok(Ok(sight)),
         Err(Abort::Rejected(code)) => Ok(Err(code)),
         Err(Abort::Fault(fault)) => Err(namespace.report(fault)),
@@ -38,7 +41,11 @@ fn look(view: &View, path: &str, from: u32) -> Checked<Sight> {
     path::validate(path)?;
     let node = Node::open(view, path, &Credentials::of(None), READ)?;
     let end = from.saturating_add(CHILDREN_MAX).min(node.child_count());
-    let names = if from < end { children::names_in(view, path, from..end)? } else { Vec::new() };
+    let names = match from < end {
+        true => children::names_in(view, path, from..end, NAMES_BYTES_MAX)?,
+        false => Vec::new(),
+    };
+    let end = from + names.len() as u32;
     let mut children =
         Vec::from_iter(names.iter().map(|it| String::from_utf8_lossy(it).into_owned()));
     children.sort();

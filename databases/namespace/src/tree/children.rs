@@ -49,12 +49,27 @@ pub fn names(store: &impl Read, path: &str, node: &Node) -> Result<Vec<Bytes>, F
         let name = |slot| store.get(&slot_key(path, slot))?.ok_or_else(empty_slot);
         return (0..node.children).map(name).collect();
     }
-    names_in(store, path, 0..node.children)
+    names_in(store, path, 0..node.children, usize::MAX)
 }
 
-pub fn names_in(store: &impl Read, path: &str, slots: Range<u32>) -> Result<Vec<Bytes>, Fault> {
+/// It stops early once it has more than `bytes_max`.
+pub fn names_in(
+    store: &impl Read,
+    path: &str,
+    slots: Range<u32>,
+    bytes_max: usize,
+) -> Result<Vec<Bytes>, Fault> {
     let (first, end) = (slot_key(path, slots.start), slot_key(path, slots.end));
-    store.range(&first, Some(&end), Direction::Forward).map(|row| Ok(row?.1)).collect()
+    let (mut names, mut bytes) = (Vec::new(), 0);
+    for row in store.range(&first, Some(&end), Direction::Forward) {
+        let name = row?.1;
+        bytes += name.len();
+        names.push(name);
+        if bytes > bytes_max {
+            break;
+        }
+    }
+    Ok(names)
 }
 
 /// How many nodes are below one that is not the root. It reads a row for each.

@@ -64,6 +64,22 @@ fn assert_refused(alert: &str, attempt: impl Fn() -> io::Result<u8>) {
 }
 
 #[test]
+fn no_port_keeps_a_long_unfinished_hello() {
+    let cluster = start(1, &["--tls"]);
+    let hello = [&b"\x01\x00\xff\x00"[..], &[0; 44_996]].concat();
+    let records = hello.chunks(15_000).flat_map(|it| [b"\x16\x03\x01\x3a\x98", it].concat());
+    let records = Vec::from_iter(records);
+    for (port, question) in PORTS {
+        let address = &config(&cluster, N1).address(port);
+        eventually(|| Ok(ask_as(&cluster.dialer(), address, question)?)).unwrap();
+        let asking = async { ask(&mut TcpStream::connect(address).await?, &records).await };
+        // A socket that is closed with bytes unread is reset. One that timed out had read them all.
+        let end = block_on(asking).expect_err("it was answered").kind();
+        assert_ne!(end, io::ErrorKind::UnexpectedEof, "{address}");
+    }
+}
+
+#[test]
 fn every_port_refuses_a_missing_expired_foreign_or_revoked_certificate() {
     let cluster = start(1, &["--tls"]);
     let (folder, node) = (certs(&cluster), config(&cluster, N1));

@@ -30,3 +30,22 @@ fn the_console_gives_only_what_was_granted() {
     assert!(is_denied(&|| watcher.post("/v1/tree", &path)));
     assert!(is_denied(&|| watcher.get("/console/../v1/access")));
 }
+
+#[test]
+fn a_page_of_the_tree_is_short_however_long_its_names_are() {
+    let cluster = &start(1, &["--tls"]);
+    allowed(cluster, "root", "ns set /a b");
+    let names = Vec::from_iter((10..30).map(|number| number.to_string().repeat(15_000)));
+    for name in &names {
+        allowed(cluster, "root", &format!("ns set /a/{name} b"));
+    }
+    let root = AdminClient::new(vec![cluster.node(N1).http.clone()], &dialer(cluster, "root"));
+    let (mut from, mut listed) = (json!(0), Vec::new());
+    while !from.is_null() {
+        let page: Json = root.post("/v1/tree", &json!({"path": "/a", "from": from})).unwrap();
+        assert!(page.to_string().len() < 300_000);
+        listed.extend(page["children"].as_array().unwrap().clone());
+        from = page["next"].clone();
+    }
+    assert!(listed == names);
+}

@@ -1,6 +1,6 @@
 //! The unfinished handshakes: which goes next, and which is dropped when there are too many.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
 
@@ -25,6 +25,7 @@ pub(super) struct Backlog<J> {
     bytes_max: usize,
     bytes: usize,
     added: u64,
+    wakes: u64,
     hasher: RandomState,
     entries: BTreeMap<Id, Entry<J>>,
     shares: BTreeMap<Source, Share>,
@@ -38,40 +39,43 @@ struct Entry<J> {
     job: Option<J>,
     bytes: usize,
     is_answered: bool,
-    is_woken: bool,
+    /// Which wake it was, if there has been one since it was last taken.
+    woken: Option<u64>,
 }
 
 /// It is kept while it has bytes or is in line.
 #[derive(Default)]
 struct Share {
     bytes: usize,
-    /// The numbers of those that are woken and not away, after whether they have been answered. The
+    /// Those that are woken and not away, by whether they have been answered and then by wake. The
     /// last goes first: work that was begun is finished, and a newcomer is not behind a flood.
-    ready: BTreeSet<(bool, u64)>,
+    ready: BTreeMap<(bool, u64), Id>,
     is_in_line: bool,
 }
 
 impl<J> Backlog<J> {
     pub fn new(count_max: usize, bytes_max: usize) -> Self {
         let (hasher, entries, shares, line) = Default::default();
-        Self { count_max, bytes_max, bytes: 0, added: 0, hasher, entries, shares, line }
+        Self { count_max, bytes_max, bytes: 0, added: 0, wakes: 0, hasher, entries, shares, line }
     }
 
     /// The job is ready. Also returns those that were dropped to make room.
     pub fn add(&mut self, source: Source, job: J, bytes: usize) -> (Id, Vec<J>) {
         self.added += 1;
         let id = self.id_of(self.added);
-        let entry = Entry { source, job: None, bytes: 0, is_answered: false, is_woken: true };
+        let entry = Entry { source, job: None, bytes: 0, is_answered: false, woken: None };
         self.entries.insert(id, entry);
+        self.wake(id);
         (id, self.put_back(id, job, bytes, false))
     }
 
     pub fn wake(&mut self, id: Id) {
         let Some(entry) = self.entries.get_mut(&id) else { return };
-        entry.is_woken = true;
+        self.wakes += 1;
+        let woken = *entry.woken.get_or_insert(self.wakes);
         if entry.job.is_some() {
             let share = self.shares.entry(entry.source).or_default();
-            share.ready.insert((entry.is_answered, id.1));
+            share.ready.insert((entry.is_answered, woken), id);
             if !std::mem::replace(&mut share.is_in_line, true) {
                 self.line.push_back(entry.source);
             }
@@ -83,15 +87,14 @@ impl<J> Backlog<J> {
         loop {
             let source = self.line.pop_front()?;
             let share = self.shares.get_mut(&source).expect("a source in line has a share");
-            let Some((_, number)) = share.ready.pop_last() else {
+            let Some((_, id)) = share.ready.pop_last() else {
                 share.is_in_line = false;
                 self.forget_if_unused(source);
                 continue;
             };
             self.line.push_back(source);
-            let id = self.id_of(number);
             let entry = self.entries.get_mut(&id).expect("what is removed is not ready");
-            entry.is_woken = false;
+            entry.woken = None;
             return Some((id, entry.job.take().expect("what is away is not ready")));
         }
     }
@@ -103,7 +106,7 @@ impl<J> Backlog<J> {
         share.bytes = share.bytes - entry.bytes + bytes;
         self.bytes = self.bytes - entry.bytes + bytes;
         (entry.job, entry.bytes, entry.is_answered) = (Some(job), bytes, is_answered);
-        if entry.is_woken {
+        if entry.woken.is_some() {
             self.wake(id);
         }
         let mut evicted = Vec::new();
@@ -116,7 +119,7 @@ impl<J> Backlog<J> {
     pub fn remove(&mut self, id: Id) -> Option<J> {
         let entry = self.entries.remove(&id)?;
         let share = self.shares.get_mut(&entry.source).expect("an entry has bytes in its share");
-        share.ready.remove(&(entry.is_answered, id.1));
+        entry.woken.and_then(|woken| share.ready.remove(&(entry.is_answered, woken)));
         share.bytes -= entry.bytes;
         self.bytes -= entry.bytes;
         self.forget_if_unused(entry.source);

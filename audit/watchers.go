@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,23 +16,30 @@ import (
 // ops are Watch if it began with all that there was, and Applied if they said that it had caught up.
 type Watcher struct {
 	*Load
-	template Op
-	cursor   Message // of a table
-	next     uint64  // revision of etcd
-	isDone   bool
+	template  Op
+	cursor    Message       // of a table
+	next      uint64        // revision of etcd
+	reached   atomic.Uint64 // the same, for others to read
+	hasListed bool          // it has had the rows that a table began with
+	isDone    bool
 }
 
 const overtaken = "told that compaction had overtaken it"
 
 // Each ledger has one watcher from its start, and others that begin while nodes fail.
 func (l *Load) startWatchers() {
-	begin := func(scope string, isWhole bool) {
+	begin := func(scope string, isWhole bool) *Watcher {
 		w := &Watcher{Load: l, template: Op{Kind: Watched, Key: scope, Watch: isWhole, Session: l.serial.Add(1)}}
 		l.watchers.Go(w.run)
+		return w
 	}
-	begin(etcdLedger, true)
-	l.repeat(1000, func() { // slow watchers are overtaken, but never the first
-		if reached := l.watchedTo.Load(); reached > 1500 {
+	whole := begin(etcdLedger, true)
+	l.repeat(1000, func() { // slow watchers are overtaken, but never the first, nor those of the bulk keys
+		reached := whole.reached.Load()
+		for _, w := range l.bulkWatchers {
+			reached = min(reached, w.reached.Load())
+		}
+		if reached > 1500 {
 			l.invoke(anyUp(l.etcd), etcdKV+"Compact", Message{}.number(1, reached-1500))
 		}
 	})
@@ -42,7 +51,7 @@ func (l *Load) startWatchers() {
 		}
 	})
 	first := &Watcher{Load: l, template: Op{Kind: Watched, Key: "t", Watch: true, Session: l.serial.Add(1)}}
-	for first.cursor == nil && l.ctx.Err() == nil {
+	for !first.hasListed && l.ctx.Err() == nil { // or rows might come and expire before its listing, seen by no watcher
 		first.call(100 * time.Millisecond)
 	}
 	l.watchers.Go(first.run)
@@ -61,7 +70,7 @@ func (w *Watcher) call(patience time.Duration) {
 	defer time.AfterFunc(patience, cancel).Stop()
 	base := w.template
 	base.Call, base.Final = w.now(), w.isLast.Load()
-	if w.template.Key == etcdLedger {
+	if strings.HasPrefix(base.Key, "kv/") {
 		w.followEtcd(ctx, base)
 	} else {
 		w.followTable(ctx, base)
@@ -88,7 +97,7 @@ func (w *Watcher) followTable(ctx context.Context, base Op) {
 			op.Changes = append(op.Changes, change)
 		}
 		w.finish(&op, Done)
-		w.isDone = op.Final && op.Applied
+		w.isDone, w.hasListed = op.Final && op.Applied, w.hasListed || op.Applied
 		if !op.Final && w.isLast.Load() {
 			return
 		}
@@ -109,7 +118,7 @@ func (w *Watcher) followEtcd(ctx context.Context, base Op) {
 		return
 	}
 	door := anyUp(w.etcd)
-	stream, err := door.stream(ctx, "/etcdserverpb.Watch/Watch", Message{}.bytes(1, under(etcdLedger).number(3, w.next).number(4, 1)))
+	stream, err := door.stream(ctx, "/etcdserverpb.Watch/Watch", Message{}.bytes(1, under(base.Key).number(3, w.next).number(4, 1)))
 	for response := (Message{}); err == nil && !w.isDone && stream.RecvMsg(&response) == nil; {
 		op := base
 		for _, event := range response.all(11) {
@@ -130,9 +139,7 @@ func (w *Watcher) followEtcd(ctx context.Context, base Op) {
 		case !isCreated || w.next == 0:
 			w.next = max(w.next, revisionOf(response)+1)
 		}
-		if base.Watch {
-			w.watchedTo.Store(w.next)
-		}
+		w.reached.Store(w.next)
 		op.Node, op.Applied = door.node.ID, w.next > revisionOf(latest)
 		w.finish(&op, Done)
 		w.isDone = op.Final && op.Applied

@@ -33,6 +33,9 @@ about 0.5 ms, so in order of arrival a newcomer would wait for seconds behind a 
 What is dropped is of the address that holds most, at random, sparing the latest. Dropping the oldest would let a storm of slow
 clients thrash, each retry dropping the next to finish.
 
+With the cryptography moved, such a flood at the peers' port still held bystanders for 240 to 1,000 ms, since accepting is on the
+protocols' thread. A port now yields after 16 connections, and the table of files is grown at the start. Together they made it 40 to 130.
+
 **What is left.** A hello does not show who is honest. While a flood of 10,000 a second kept all four threads busy, newcomers from
 the flood's own address took 14 ms at the median, and one in ten was not in within 3 s. We guessed that ordering by wake, and not by
 arrival, would mend that. It did not.

@@ -15,6 +15,8 @@ use crate::{Connection, Handshake, Listener, Network, Spare, without_handshake};
 
 /// Room for a reconnect storm. The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
+/// In a storm, the thread sees to its other sockets after this many.
+const ACCEPTS_PER_TURN: u64 = 16;
 
 pub struct Tcp {
     /// The address to dial from, if it matters.
@@ -42,7 +44,7 @@ impl Network for Tcp {
         })?;
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let files_max = limit - limit / 64 * spare.sixty_fourths;
-        Ok(Box::new(Port { listener: socket.listen(BACKLOG)?, files_max }))
+        Ok(Box::new(Port { listener: socket.listen(BACKLOG)?, files_max, accepted: 0 }))
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
@@ -57,13 +59,19 @@ impl Network for Tcp {
 struct Port {
     listener: TcpListener,
     files_max: u64,
+    accepted: u64,
 }
 
 #[async_trait]
 impl Listener for Port {
     async fn accept(&mut self) -> io::Result<(Handshake, String)> {
         loop {
+            if self.accepted == ACCEPTS_PER_TURN {
+                self.accepted = 0;
+                tokio::task::yield_now().await;
+            }
             let (stream, from) = self.listener.accept().await?;
+            self.accepted += 1;
             // A new file takes the lowest free number, so all the numbers below it are in use.
             if (stream.as_raw_fd() as u64) < self.files_max {
                 let stream = Accepted::Unclaimed(Some(stream.into_std()?));
@@ -76,7 +84,7 @@ impl Listener for Port {
 /// For a socket that is already bound, as to a port of the kernel's choosing.
 impl From<TcpListener> for Box<dyn Listener> {
     fn from(listener: TcpListener) -> Self {
-        Box::new(Port { listener, files_max: u64::MAX })
+        Box::new(Port { listener, files_max: u64::MAX, accepted: 0 })
     }
 }
 

@@ -74,6 +74,8 @@ impl Args {
 }
 
 fn prepare_process(format: LogFormat) -> std::io::Result<LogWriter> {
+    allow_all_open_files();
+    grow_file_table();
     let log = LogWriter::start(std::io::stderr())?;
     let (writer, last_words) = (log.clone(), log.clone());
     let filter = EnvFilter::try_from_default_env()
@@ -99,8 +101,6 @@ fn prepare_process(format: LogFormat) -> std::io::Result<LogWriter> {
 
     // Catching this makes a file that may not grow an error of that write, as a full disk is.
     let _ = signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default());
-
-    allow_all_open_files();
     Ok(log)
 }
 
@@ -108,6 +108,13 @@ fn prepare_process(format: LogFormat) -> std::io::Result<LogWriter> {
 pub fn allow_all_open_files() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Linux doubles the table on demand. Once there are threads, that blocks whichever is accepting a
+/// connection for tens of milliseconds.
+fn grow_file_table() {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).clamp(1, 1 << 16);
+    let _closed_at_once = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), files as i32 - 1);
 }
 
 async fn serve(

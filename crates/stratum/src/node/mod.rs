@@ -13,6 +13,7 @@ mod log_writer;
 pub mod members;
 mod needs;
 pub mod network;
+mod shared_pages;
 mod stores;
 mod tree;
 
@@ -73,6 +74,8 @@ impl Args {
 }
 
 fn prepare_process(format: LogFormat) -> std::io::Result<LogWriter> {
+    allow_all_open_files();
+    grow_file_table();
     let log = LogWriter::start(std::io::stderr())?;
     let (writer, last_words) = (log.clone(), log.clone());
     let filter = EnvFilter::try_from_default_env()
@@ -98,8 +101,6 @@ fn prepare_process(format: LogFormat) -> std::io::Result<LogWriter> {
 
     // Catching this makes a file that may not grow an error of that write, as a full disk is.
     let _ = signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default());
-
-    allow_all_open_files();
     Ok(log)
 }
 
@@ -107,6 +108,13 @@ fn prepare_process(format: LogFormat) -> std::io::Result<LogWriter> {
 pub fn allow_all_open_files() {
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Linux doubles the table on demand. Once there are threads, that blocks whichever is accepting a
+/// connection for tens of milliseconds.
+fn grow_file_table() {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).clamp(1, 1 << 16);
+    let _closed_at_once = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), files as i32 - 1);
 }
 
 async fn serve(
@@ -128,13 +136,14 @@ async fn serve(
     let _backing_up = host.spawn(async move { backups.run().await });
     let _browsing = tree::serve_peers(&node);
     let (tables, tables_as_json) = doors::open_tables(&node, &config);
-    let paths = http::routes(node.clone(), &config).merge(tables_as_json);
+    let http_threads = real::on_threads(&host, "http", config.tuning.threads);
+    let paths = http::routes(node.clone(), &config, &http_threads).merge(tables_as_json);
     let paths = paths.layer(axum::middleware::map_response(console::confine));
     tokio::select! {
         biased;
         stopped = leave_when_told(&node) => stopped,
         why = node.until_refused() => anyhow::bail!(why),
-        never = serve_http(host.clone(), operators, paths) => match never {},
+        never = serve_http(http_threads, operators, paths) => match never {},
         failed = doors::serve(&node, &config, tables) => failed,
         Err(failure) = extension.serve(&node, &config) => Err(failure),
     }

@@ -64,10 +64,11 @@ async fn serve_grpc(
 async fn serve_zookeeper(node: &Node, config: &Config) -> anyhow::Result<()> {
     use stratum_namespace::door;
 
+    let host = real::on_threads(node.host(), "zookeeper", config.tuning.threads);
     let serve = async |replica: Replica| {
         let namespace = replica.database().expect("every stack has the namespace");
         let listener = listen(node, config, Port::ZooKeeper).await?;
-        door::serve(namespace, listener, door::Settings::default()).await;
+        door::serve(host.clone(), namespace, listener, door::Settings::default()).await;
         Ok(())
     };
     node.while_replica_of(Purpose::HOME, &serve).await

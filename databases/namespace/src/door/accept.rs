@@ -99,10 +99,11 @@ async fn attend(
     let why = match admission.await {
         Ok((stream, permit)) if permit.allows(Right::Read, WHOLE) => {
             let greeted = || drop(report.send(Progress::Greeted(number)));
+            let account = permit.account();
             tokio::select! {
                 biased;
                 () = until_evicted(door.host(), &permit) => Hangup::NoRoom,
-                why = converse(&door, stream, &permit, address, greeted) => why,
+                why = account.schedule(door.host(), converse(&door, stream, &permit, address, greeted)) => why,
                 () = permit.until_narrowed() => Hangup::Denied,
             }
         }

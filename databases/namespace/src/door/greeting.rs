@@ -17,14 +17,12 @@ use crate::machine::{Command, Connect};
 use crate::model::acl::Credentials;
 use crate::model::{Password, Tenure, Zxid};
 use crate::protocol::handshake::{Hello, Welcome};
-use crate::protocol::jute::frame;
+use crate::protocol::jute::{Input, frame};
 use crate::tree::{Session, Totals};
 
 const HELLO_WAIT: Duration = Duration::from_secs(10);
 /// A real one takes 45.
 const HELLO_BYTES_MAX: usize = 1024;
-/// About how long it takes to list one client.
-const LISTING_TIME: Duration = Duration::from_nanos(500);
 
 impl Door {
     /// A four-letter word is answered here, and goes no further.
@@ -33,18 +31,14 @@ impl Door {
             loop {
                 socket.receive().await?;
                 let word = socket.received().first_chunk().copied();
-                if word.as_ref() == Some(b"stat") {
-                    let clients = self.traffic.connections.get() as u32;
-                    socket.account().pace(self.host(), LISTING_TIME * clients).await;
-                }
                 if let Some(text) = word.and_then(|word| self.answer_word(&word)) {
                     socket.account().check_room_for(text.len())?;
                     socket.output().extend_from_slice(text.as_bytes());
                     socket.charge(0);
                     return Err(Hangup::Finished);
                 }
-                if let Some((hello, _)) = socket.take_frame(HELLO_BYTES_MAX)? {
-                    return Ok(hello);
+                if let Some(hello) = socket.take_frame(HELLO_BYTES_MAX)? {
+                    return Ok(Input(&hello).read()?);
                 }
             }
         };

@@ -1,6 +1,8 @@
 //! How the rest of the node reaches one connection. Nothing here ever waits for the client.
 
-use std::collections::VecDeque;
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 use std::sync::Arc;
 use std::task::{Context, Waker};
 
@@ -24,17 +26,66 @@ const CHARGE_STEP_BYTES: usize = 1 << 10;
 /// A write's number in its connection, and what came of it.
 pub(super) type Outcome = (u64, Result<Answer<Namespace>, Failure>);
 
+/// A notice, and its number in the order of all that the hub has heard.
+pub(super) type Numbered = (u64, Arc<Notice>);
+
+/// What one watch has to tell, in order. It is never empty.
+pub(super) struct NoticeList {
+    notices: Box<[Numbered]>,
+    bytes: usize,
+    /// What each of its readers pays, until it has read all of it.
+    cost: usize,
+}
+
+impl NoticeList {
+    pub fn new(notices: Vec<Numbered>, readers: usize) -> Arc<Self> {
+        let bytes = notices.iter().map(|(_, notice)| weight(notice)).sum();
+        let shared = size_of::<Self>() + size_of_val(&*notices) + bytes;
+        let cost = 2 * size_of::<Cursor>() + shared / readers;
+        Arc::new(Self { notices: notices.into(), bytes, cost })
+    }
+}
+
+/// How far a list has been read. The greatest is the one whose next notice is the oldest.
+struct Cursor {
+    number: u64,
+    index: usize,
+    list: Arc<NoticeList>,
+}
+
+impl Ord for Cursor {
+    fn cmp(&self, other: &Self) -> Ordering {
+        other.number.cmp(&self.number)
+    }
+}
+
+impl PartialOrd for Cursor {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Cursor {
+    fn eq(&self, other: &Self) -> bool {
+        self.number == other.number
+    }
+}
+
+impl Eq for Cursor {}
+
 pub(super) struct Mailbox(Mutex<Contents>);
 
 struct Contents {
-    /// In zxid order, each with what this connection pays for it.
-    notices: VecDeque<(Arc<Notice>, usize)>,
+    lists: BinaryHeap<Cursor>,
+    /// The number of the last notice taken. Two lists may have the same.
+    taken: u64,
     notice_bytes: usize,
     cost: usize,
     charge: Charge,
     outcomes: Vec<Outcome>,
     fresh_until: u64,
-    dismissal: Option<Hangup>,
+    /// With the number of the last notice before it.
+    dismissal: Option<(Hangup, u64)>,
     has_news: bool,
     waker: Option<Waker>,
     /// The hub has promised to call `wake`.
@@ -45,7 +96,8 @@ struct Contents {
 impl Mailbox {
     pub fn new(account: &Account) -> Self {
         Self(Mutex::new(Contents {
-            notices: VecDeque::new(),
+            lists: BinaryHeap::new(),
+            taken: 0,
             notice_bytes: 0,
             cost: 0,
             charge: account.hold(0),
@@ -58,19 +110,15 @@ impl Mailbox {
         }))
     }
 
-    /// Its `hearers` share the cost of the notice. Fails if more than `bytes_max` of notifications
-    /// wait, or the client has no room. The connection sleeps on until it is woken.
-    pub fn post(
-        &self,
-        notice: &Arc<Notice>,
-        hearers: usize,
-        bytes_max: usize,
-    ) -> Result<(), Hangup> {
-        let (contents, weight) = (&mut *self.0.lock(), weight(notice));
-        let cost = 2 * size_of::<(Arc<Notice>, usize)>() + weight / hearers;
-        contents.notice_bytes += weight;
-        contents.cost += cost;
-        contents.notices.push_back((notice.clone(), cost));
+    /// Fails if more than `bytes_max` of notifications wait, or the client has no room. The
+    /// connection sleeps on until it is woken.
+    pub fn post(&self, lists: Vec<Arc<NoticeList>>, bytes_max: usize) -> Result<(), Hangup> {
+        let contents = &mut *self.0.lock();
+        for list in lists {
+            contents.notice_bytes += list.bytes;
+            contents.cost += list.cost;
+            contents.lists.push(Cursor { number: list.notices[0].0, index: 0, list });
+        }
         if contents.notice_bytes > bytes_max {
             return Err(Hangup::TooSlow);
         }
@@ -78,8 +126,8 @@ impl Mailbox {
     }
 
     /// The connection must send nothing more. It too sleeps on until it is woken.
-    pub fn dismiss(&self, why: Hangup) {
-        self.0.lock().dismissal.get_or_insert(why);
+    pub fn dismiss(&self, why: Hangup, last_notice: u64) {
+        self.0.lock().dismissal.get_or_insert((why, last_notice));
     }
 
     /// True once between two calls of [`wake`](Self::wake).
@@ -135,21 +183,37 @@ impl Mailbox {
     /// The next notice up to `zxid`. After a dismissal some may be missing, so that comes instead.
     pub fn take_notice(&self, zxid: Zxid, is_closing: bool) -> Result<Option<Arc<Notice>>, Hangup> {
         let contents = &mut *self.0.lock();
-        match contents.dismissal {
-            Some(Hangup::SessionEnded) if is_closing => {}
-            Some(why) => return Err(why),
-            None => {}
-        }
-        let Some((notice, cost)) = contents.notices.pop_front_if(|(it, _)| it.zxid <= zxid) else {
-            return Ok(None);
+        let last = match contents.dismissal {
+            Some((Hangup::SessionEnded, last)) if is_closing => last,
+            Some((why, _)) => return Err(why),
+            None => u64::MAX,
         };
-        contents.notice_bytes -= weight(&notice);
-        contents.cost -= cost;
-        contents.charge.set(contents.cost / CHARGE_STEP_BYTES * CHARGE_STEP_BYTES);
-        if contents.notices.is_empty() {
-            contents.notices.shrink_to(8);
+        while let Some((number, notice)) = contents.pop_notice(last, zxid) {
+            if std::mem::replace(&mut contents.taken, number) != number {
+                return Ok(Some(notice));
+            }
         }
-        Ok(Some(notice))
+        Ok(None)
+    }
+}
+
+impl Contents {
+    fn pop_notice(&mut self, last: u64, zxid: Zxid) -> Option<Numbered> {
+        let is_due = |it: &Cursor| it.number <= last && it.list.notices[it.index].1.zxid <= zxid;
+        let mut cursor = self.lists.peek_mut().filter(|it| is_due(it))?;
+        let next = cursor.list.notices[cursor.index].clone();
+        self.notice_bytes -= weight(&next.1);
+        cursor.index += 1;
+        if let Some(&(number, _)) = cursor.list.notices.get(cursor.index) {
+            cursor.number = number;
+            return Some(next);
+        }
+        self.cost -= PeekMut::pop(cursor).list.cost;
+        self.charge.set(self.cost / CHARGE_STEP_BYTES * CHARGE_STEP_BYTES);
+        if self.lists.is_empty() {
+            self.lists.shrink_to(4);
+        }
+        Some(next)
     }
 }
 

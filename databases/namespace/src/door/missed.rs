@@ -36,26 +36,25 @@ pub(super) struct Absence {
 
 impl Absence {
     /// In the order of the changes, so a parent is made before its child, and deleted after it.
-    /// It also says how many nodes it compared.
-    pub fn missed(&self, view: &View) -> Result<(Vec<(Change, String)>, usize), Fault> {
-        let (mut missed, mut compared) = (self.deleted(view)?, self.deletions.len());
+    pub fn missed(&self, view: &View) -> Result<Vec<(Change, String)>, Fault> {
+        let mut missed = self.deleted(view)?;
         match Node::load(view, &self.path)? {
             Some(node) => {
                 missed.extend(self.written(&self.path, &node));
                 missed.extend(self.new_children(&node));
                 missed.extend(self.perhaps_lost_children(&self.path, &node));
                 if self.is_recursive() && self.may_read(&node) {
-                    compared += self.compare_below(view, &mut missed)?;
+                    self.compare_below(view, &mut missed)?;
                 }
             }
             None if self.deletions.iter().any(|deletion| deletion.path == self.path) => {}
             None => missed.extend(self.perhaps_deleted(view)?),
         }
         missed.sort_by_key(|(zxid, ..)| *zxid);
-        Ok((missed.into_iter().map(|(_, change, path)| (change, path)).collect(), compared))
+        Ok(missed.into_iter().map(|(_, change, path)| (change, path)).collect())
     }
 
-    fn compare_below(&self, view: &View, missed: &mut Vec<Missed>) -> Result<usize, Fault> {
+    fn compare_below(&self, view: &View, missed: &mut Vec<Missed>) -> Result<(), Fault> {
         let (mut unlistable, mut count, mut bytes) = (BTreeSet::new(), 0, 0);
         // A parent comes before its children.
         for row in Node::all_below(view, &self.path) {
@@ -74,7 +73,7 @@ impl Absence {
                 missed.extend(self.perhaps_lost_children(&path, &node));
             }
         }
-        Ok(count)
+        Ok(())
     }
 
     fn deleted(&self, view: &View) -> Result<Vec<Missed>, Fault> {

@@ -24,7 +24,7 @@ mod words;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join3};
 use stratum_access::{Entrance, Resource};
 use stratum_host::Host;
 use stratum_layers::liveness::Liveness;
@@ -62,31 +62,36 @@ impl Default for Settings {
     }
 }
 
-/// Serves until it is dropped, which closes every connection.
+/// Serves until it is dropped, which closes every connection. Connections, and all else that takes
+/// the hub's lock, run on `host`, which may have other threads than the replica's.
 ///
 /// # Panics
 /// If the stack has no liveness layer.
-pub async fn serve(handle: Handle<Namespace>, entrance: impl Into<Entrance>, settings: Settings) {
+pub async fn serve(
+    host: Host,
+    handle: Handle<Namespace>,
+    entrance: impl Into<Entrance>,
+    settings: Settings,
+) {
     let door = Arc::new(Door {
         liveness: handle.layer().expect("the namespace needs the liveness layer"),
         hub: Hub::new(handle.clone(), settings),
         barriers: Barriers::default(),
         traffic: Traffic::new(handle.host().metrics().labelled("shard", handle.replica().shard())),
+        host,
         handle,
         settings,
     });
-    let host = door.host();
     let _tasks = [
-        host.spawn(door.clone().keep_notifying()),
-        host.spawn(door.clone().keep_passing_barriers()),
-        host.spawn(door.clone().keep_patrolling()),
-        host.spawn(door.clone().wake_all_when_leaving()),
+        door.host.spawn(door.clone().keep_up()),
+        door.handle.host().spawn(door.clone().keep_passing_barriers()),
     ];
     accept::keep_accepting(&door, entrance.into()).await;
 }
 
 /// What all of one listener's connections share.
 struct Door {
+    host: Host,
     handle: Handle<Namespace>,
     liveness: Arc<Liveness>,
     hub: Hub,
@@ -97,11 +102,13 @@ struct Door {
 
 impl Door {
     fn host(&self) -> &Host {
-        self.handle.host()
+        &self.host
     }
 
-    async fn keep_notifying(self: Arc<Self>) {
-        self.hub.keep_notifying().await;
+    /// In one task, so that a node without clients starts one thread for it.
+    async fn keep_up(self: Arc<Self>) {
+        join3(self.hub.keep_notifying(), self.keep_patrolling(), self.wake_all_when_leaving())
+            .await;
     }
 
     fn keep_alive(&self, session: SessionId) {

@@ -1,6 +1,5 @@
 //! Sends clients away from a node that cannot serve them, while they still have time to move.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use super::Door;
@@ -18,12 +17,12 @@ pub(super) fn patience(timeout: Duration) -> Duration {
 
 impl Door {
     /// Each connection then hangs up as soon as it owes its client nothing.
-    pub(super) async fn wake_all_when_leaving(self: Arc<Self>) {
+    pub(super) async fn wake_all_when_leaving(&self) {
         self.handle.replica().until_leaving().await;
         self.hub.wake_all();
     }
 
-    pub(super) async fn keep_patrolling(self: Arc<Self>) {
+    pub(super) async fn keep_patrolling(&self) {
         let patience_min = patience(self.settings.session_timeout_min);
         loop {
             let (confirmed, now) = (self.liveness.confirmed(), self.host().now());

@@ -10,7 +10,6 @@ use stratum_host::Connection;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::hangup::Hangup;
-use crate::protocol::jute::{Decode, Input};
 
 const READ_BYTES_MAX: usize = 32 << 10;
 /// With TLS, one read may give no more.
@@ -101,11 +100,8 @@ impl Socket {
         self.input.unused()
     }
 
-    /// Decodes the next frame if all of it has arrived, and says how long it was.
-    pub fn take_frame<T: Decode>(
-        &mut self,
-        bytes_max: usize,
-    ) -> Result<Option<(T, usize)>, Hangup> {
+    /// The next frame, if all of it has arrived.
+    pub fn take_frame(&mut self, bytes_max: usize) -> Result<Option<Box<[u8]>>, Hangup> {
         let Some((prefix, rest)) = self.input.unused().split_first_chunk() else { return Ok(None) };
         let length = u32::from_be_bytes(*prefix) as usize;
         if length > bytes_max {
@@ -119,9 +115,9 @@ impl Socket {
             return Ok(None);
         };
         self.admitted = 0;
-        let message = Input(frame).read()?;
+        let frame = frame.into();
         self.input.advance(prefix.len() + length);
-        Ok(Some((message, length)))
+        Ok(Some(frame))
     }
 
     /// Append to this. It all goes out together, at the next flush.

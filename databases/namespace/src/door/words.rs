@@ -1,7 +1,10 @@
 //! The four-letter words, which monitoring tools send in place of a handshake. They tell of this
 //! replica as it is, and ask no other node.
 
+use std::time::Duration;
+
 use super::Door;
+use crate::model::SessionId;
 use crate::tree::Totals;
 
 /// Clients read this to learn which requests they may send.
@@ -13,7 +16,7 @@ struct Status {
     totals: Totals,
     mode: &'static str,
     watches: usize,
-    clients: Vec<String>,
+    clients: Vec<(String, SessionId, Duration)>,
 }
 
 impl Door {
@@ -34,7 +37,14 @@ impl Door {
             b"conf" => self.conf(),
             b"srvr" => if_serving(&|status| format!("{title}{}", self.summary(&status))),
             b"stat" => if_serving(&|status| {
-                format!("{title}Clients:\n{}\n{}", status.clients.concat(), self.summary(&status))
+                let clients = status.clients.iter().map(|(address, session, timeout)| {
+                    format!(" /{address}[1](sid={:#x},to={})\n", session.0, timeout.as_millis())
+                });
+                format!(
+                    "{title}Clients:\n{}\n{}",
+                    String::from_iter(clients),
+                    self.summary(&status)
+                )
             }),
             b"mntr" => if_serving(&|status| self.mntr(&status)),
             _ => return None,
@@ -52,10 +62,8 @@ impl Door {
         };
         let (moment, (watches, clients)) = (self.hub)
             .at_moment(|_, clients| {
-                let listed = clients.iter().take_while(|_| with_clients).map(|client| {
-                    let (session, timeout) = (client.tenure.session.0, client.timeout.as_millis());
-                    format!(" /{}[1](sid={session:#x},to={timeout})\n", client.address)
-                });
+                let listed = clients.iter().take_while(|_| with_clients);
+                let listed = listed.map(|it| (it.address.clone(), it.tenure.session, it.timeout));
                 Ok((clients.watch_count(), listed.collect()))
             })
             .ok()?;

@@ -12,11 +12,13 @@ use serde::{Deserialize, Serialize};
 pub type Data = Option<bytes::Bytes>;
 
 /// Numbers the commands that took effect, from one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Zxid(pub i64);
 
 /// The zxid of the command that opened the session, so none is used twice.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub i64);
 
 impl SessionId {
@@ -29,7 +31,7 @@ impl SessionId {
 pub type Password = [u8; 16];
 
 /// One connection's hold on a session. Only the newest may act for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Tenure {
     pub session: SessionId,
     /// The command that gave this connection the session.

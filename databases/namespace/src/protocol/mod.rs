@@ -10,7 +10,7 @@ pub mod reply;
 mod request;
 
 pub use request::{
-    AddMode, Incoming, Query, Request, SetWatches, Shape, Tagged, WatchKind, WatchRequest,
+    AddMode, Query, Request, SetWatches, Shape, Tagged, WatchKind, WatchRequest, is_ping,
 };
 
 /// ZooKeeper's default `jute.maxbuffer`.

@@ -5,14 +5,6 @@ use super::opcode::*;
 use crate::machine::{Create, Step};
 use crate::model::{Code, Data, Zxid};
 
-/// Any frame after the handshake.
-#[derive(Debug)]
-pub enum Incoming {
-    /// It is answered at once, out of turn.
-    Ping,
-    Request(Tagged),
-}
-
 /// A request, and the number that its reply must carry.
 #[derive(Debug)]
 pub struct Tagged {
@@ -119,32 +111,51 @@ impl Request {
     }
 }
 
-/// Only a frame too short for a header is an error. Any other gets an answer.
-impl Decode for Incoming {
-    fn decode(input: &mut Input) -> Result<Self, Garbled> {
+impl Tagged {
+    /// Only a frame too short for a header is an error. Any other gets an answer. Unless the client
+    /// `may_write`, a write is refused by its header, and the rest is not read.
+    pub fn decode(frame: &[u8], may_write: bool) -> Result<Self, Garbled> {
+        let input = &mut Input(frame);
         let (xid, opcode) = input.read()?;
-        if opcode == PING {
-            return Ok(Self::Ping);
-        }
-        let request = request(opcode, input).unwrap_or(Request::Refused(Code::MarshallingError));
-        Ok(Self::Request(Tagged { xid, request }))
+        let request = match write(opcode) {
+            Some(_) if !may_write => Ok(Request::Refused(Code::NoAuth)),
+            Some(write) => write(opcode, input),
+            None => request(opcode, input),
+        };
+        Ok(Self { xid, request: request.unwrap_or(Request::Refused(Code::MarshallingError)) })
     }
 }
 
+/// A ping is answered at once, out of turn.
+pub fn is_ping(frame: &[u8]) -> Result<bool, Garbled> {
+    let (_xid, opcode): (i32, i32) = Input(frame).read()?;
+    Ok(opcode == PING)
+}
+
+type Decoder = fn(i32, &mut Input) -> Result<Request, Garbled>;
+
+/// How to decode the request, if it is a write.
+fn write(opcode: i32) -> Option<Decoder> {
+    Some(match opcode {
+        CREATE | CREATE2 | CREATE_CONTAINER | CREATE_TTL | DELETE | SET_DATA => {
+            |opcode, input| Ok(Request::Write(vec![step(opcode, input)?], Shape::Single(opcode)))
+        }
+        SET_ACL => |opcode, input| {
+            let (path, acl, version) = input.read()?;
+            Ok(Request::Write(vec![Step::SetAcl { path, acl, version }], Shape::Single(opcode)))
+        },
+        MULTI => |_, input| {
+            let (opcodes, steps) = multi(input, step)?;
+            Ok(Request::Write(steps, Shape::Multi(opcodes)))
+        },
+        _ => return None,
+    })
+}
+
+/// Any request but a write.
 fn request(opcode: i32, input: &mut Input) -> Result<Request, Garbled> {
     let plain = |query| Request::Read { query, watch: false };
     Ok(match opcode {
-        CREATE | CREATE2 | CREATE_CONTAINER | CREATE_TTL | DELETE | SET_DATA => {
-            Request::Write(vec![step(opcode, input)?], Shape::Single(opcode))
-        }
-        SET_ACL => {
-            let (path, acl, version) = input.read()?;
-            Request::Write(vec![Step::SetAcl { path, acl, version }], Shape::Single(opcode))
-        }
-        MULTI => {
-            let (opcodes, steps) = multi(input, step)?;
-            Request::Write(steps, Shape::Multi(opcodes))
-        }
         CLOSE_SESSION => Request::Close,
 
         EXISTS => Request::Read { query: Query::Exists(input.read()?), watch: input.read()? },

@@ -3,16 +3,19 @@
 
 use std::time::Duration;
 
+use stratum_host::Host;
 use stratum_namespace::door::Settings;
 use stratum_namespace::model::acl::Grant;
 use stratum_namespace::model::{Code, Zxid, path};
-use stratum_namespace::protocol::FRAME_BYTES_MAX;
+use stratum_namespace::protocol::jute::Encode;
 use stratum_namespace::protocol::opcode::*;
+use stratum_namespace::protocol::{FRAME_BYTES_MAX, Request, Tagged};
 use tokio::io::AsyncReadExt;
 
 use crate::support::calls::*;
 use crate::support::client::{Client, Refusal, Session, TIMEOUT, refused, say};
 use crate::support::cluster::{Cluster, address, simulate, simulate_with, simulate_within};
+use crate::support::real::Stratum;
 
 /// Runs `abuse` on a connection of its own, while another client watches everything.
 fn harmlessly(settings: Settings, abuse: impl AsyncFn(&Cluster, Client)) {
@@ -133,9 +136,7 @@ fn one_client_cannot_fill_memory_with_watches_on_however_many_connections() {
         }
         modest.ok(create("/a", PERSISTENT)).await;
         assert_eq!(modest.take_events().await.len(), 1);
-        let counts = say(&cluster.sim.host(), &address(1), b"mntr").await;
-        let watches = counts.lines().find_map(|line| line.strip_prefix("zk_watch_count\t"));
-        assert!(watches.unwrap().parse::<usize>().unwrap() * 10_000 < BYTES_MAX);
+        assert!(watch_count(&cluster.sim.host(), &address(1)).await * 10_000 < BYTES_MAX);
         cluster.assert_ran("namespace.too_many_watches");
 
         drop(hoarders);
@@ -159,26 +160,48 @@ fn a_path_that_is_too_deep_can_be_neither_made_nor_watched() {
     });
 }
 
+/// On a real thread, since turns are measured, and a simulated poll takes no time.
+#[tokio::test]
+async fn restoring_very_many_watches_leaves_the_thread_to_others_in_between() {
+    const WATCHES: usize = 60_000;
+    let server = Stratum::on_threads(1).await;
+    let open = async || Client::open(&server.host, &server.address).await;
+    let (mut greedy, mut other) = (open().await, open().await);
+    let paths = Vec::from_iter((0..WATCHES).map(|number| format!("/{number}")));
+    let paths = Vec::from_iter(paths.iter().map(String::as_str));
+    greedy.send([set_lasting_watches(Zxid(i64::MAX), &[], &paths)]).await;
+    let mut writes_in_between = 0;
+    while let count @ ..WATCHES = watch_count(&server.host, &server.address).await {
+        writes_in_between += usize::from(count > 0);
+        other.ok(set("/", "")).await;
+    }
+    assert!(writes_in_between > 0 && greedy.reply().await.is_some());
+}
+
+async fn watch_count(host: &Host, address: &str) -> usize {
+    let counts = say(host, address, b"mntr").await;
+    let watches = counts.lines().find_map(|line| line.strip_prefix("zk_watch_count\t"));
+    watches.unwrap().parse().unwrap()
+}
+
 #[test]
-fn restoring_very_many_watches_leaves_the_thread_to_others_in_between() {
-    simulate(async |cluster| {
-        let (mut greedy, mut other) = (cluster.client(1).await, cluster.client(1).await);
-        let paths = Vec::from_iter((0..2000).map(|number| format!("/{number}").repeat(64)));
-        let paths = Vec::from_iter(paths.iter().map(String::as_str));
-        greedy.send([set_lasting_watches(Zxid(i64::MAX), &paths, &[])]).await;
-        let restored = greedy.reply();
-        let others = async {
-            for _ in 0..10 {
-                other.ok(set("/", "")).await;
-            }
-        };
-        tokio::pin!(restored);
-        tokio::select! {
-            biased;
-            _ = &mut restored => panic!("it was not paced"),
-            () = others => assert!(restored.await.is_some()),
-        }
+fn a_request_that_swells_beyond_the_budget_as_it_is_decoded_is_not_begun() {
+    simulate_within(4 << 20, async |cluster| {
+        let (mut client, grants) = (cluster.client(1).await, vec![Grant::to_anyone(31); 40_000]);
+        client.send([call(CREATE, ("/a", "", grants, PERSISTENT))]).await;
+        assert_eq!(client.next().await, None);
+        cluster.sim.sleep(Duration::from_secs(1)).await;
+        assert_eq!(cluster.client(1).await.ask(exists("/a")).await, refused(Code::NoNode));
     });
+}
+
+#[test]
+fn a_readers_write_is_refused_by_its_header() {
+    let mut header = Vec::new();
+    (7, CREATE).encode(&mut header);
+    let answer = |may_write| Tagged::decode(&header, may_write).unwrap().request;
+    assert!(matches!(answer(false), Request::Refused(Code::NoAuth)));
+    assert!(matches!(answer(true), Request::Refused(Code::MarshallingError)));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Seeded fuzzing: of the decoder alone, and of everything behind it.
 
 use rand::Rng;
-use stratum_namespace::protocol::Incoming;
+use stratum_namespace::protocol::Tagged;
 use stratum_namespace::protocol::handshake::Hello;
 use stratum_namespace::protocol::jute::{Encode, Input};
 use stratum_namespace::protocol::opcode::*;
@@ -43,7 +43,7 @@ fn the_decoder_answers_any_frame_that_has_a_header() {
         let (mut call, mut frame) = (any_call(&mut workload), Vec::new());
         mutate(&mut workload, &mut call);
         (1, &call).encode(&mut frame);
-        Input(&frame).read::<Incoming>().unwrap_or_else(|_| panic!("no answer to {call:?}"));
+        Tagged::decode(&frame, true).unwrap_or_else(|_| panic!("no answer to {call:?}"));
         let _ = Input(&frame).read::<Hello>();
     }
 }

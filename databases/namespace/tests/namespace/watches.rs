@@ -10,7 +10,7 @@ use stratum_namespace::protocol::opcode::*;
 
 use crate::support::calls::*;
 use crate::support::client::{Client, Message, event};
-use crate::support::cluster::{Cluster, NODES, simulate, simulate_with};
+use crate::support::cluster::{Cluster, NODES, simulate, simulate_with, simulate_within};
 
 #[test]
 fn an_event_comes_after_the_reply_that_set_its_watch_and_before_any_that_shows_its_change() {
@@ -192,5 +192,45 @@ fn one_change_reaches_a_crowd() {
             assert_eq!(client.next().await, Some(Message::Event(event(Data, "/"))));
         }
         assert_eq!(crowd[0].ok(get("/")).await.text(), "news");
+    });
+}
+
+#[test]
+fn a_crowd_shares_the_notices_of_a_large_multi() {
+    simulate_within(1 << 20, async |cluster| {
+        let mut crowd = join_all((0..50).map(|_| cluster.client(2))).await;
+        join_all(crowd.iter_mut().map(|client| client.ok(watch_recursively("/")))).await;
+        cluster.client(1).await.ok(multi(MULTI, vec![set("/", ""); 1000])).await;
+        for client in &mut crowd {
+            assert_eq!(client.take_events().await.len(), 1000);
+        }
+        assert_eq!(cluster.budgets[1].bytes(), 0);
+    });
+}
+
+#[test]
+fn overlapping_watches_tell_of_each_change_once_and_in_order_and_count_once_against_the_limit() {
+    let settings = Settings { notification_bytes_max: 1000, ..Settings::default() };
+    simulate_with(settings, async |cluster| {
+        let (mut writer, mut watcher) = (cluster.client(1).await, cluster.client(2).await);
+        // The second sorts between the first and its children.
+        let paths = ["/a", "/a-", "/a/b", "/a/b/c", "/ab"];
+        writer.ok(multi(MULTI, paths.map(|path| create(path, PERSISTENT)))).await;
+        for path in ["/a", "/a/b", "/a/b/c", "/ab"] {
+            watcher.ok(watch_recursively(path)).await;
+        }
+        for watch in
+            [get_and_watch("/a-"), get_and_watch("/a/b"), call(GET_CHILDREN, ("/a/b", true))]
+        {
+            watcher.ok(watch).await;
+        }
+        let changed = [paths; 4].concat();
+        writer
+            .ok(multi(MULTI, changed.iter().map(|it| set(it, "")).chain([delete("/a/b/c")])))
+            .await;
+        let heard = changed.iter().enumerate().filter(|&(n, &path)| path != "/a-" || n == 1);
+        let mut expected = Vec::from_iter(heard.map(|(_, path)| event(Data, path)));
+        expected.extend([event(Deleted, "/a/b/c"), event(Children, "/a/b")]);
+        assert_eq!(watcher.take_events().await, expected);
     });
 }

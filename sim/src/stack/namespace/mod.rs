@@ -132,7 +132,13 @@ impl Workload for ZooKeeperClients {
             let namespace = replica.database::<Namespace>().expect("it is served here");
             let address = door_address(replica.node());
             let listener = namespace.host().network().listen(&address).await;
-            door::serve(namespace, listener.expect("a free port"), Default::default()).await;
+            door::serve(
+                namespace.host().clone(),
+                namespace,
+                listener.expect("a free port"),
+                Default::default(),
+            )
+            .await;
         };
         Some(host.spawn(async move { node.while_replica_of(Purpose::HOME, serve).await }))
     }

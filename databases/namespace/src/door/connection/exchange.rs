@@ -3,27 +3,32 @@
 
 use std::future::poll_fn;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
-use super::Connection;
+use stratum_host::yield_now;
+
+use super::{Connection, ITEM_BYTES};
 use crate::door::hangup::Hangup;
 use crate::model::acl::permission::READ;
 use crate::model::{Code, Zxid};
 use crate::protocol::jute::Encode;
-use crate::protocol::{FRAME_BYTES_MAX, Incoming, reply};
+use crate::protocol::{FRAME_BYTES_MAX, is_ping, reply};
 
 /// With this much waiting, the socket is left unread, and TCP slows the client down.
 const BACKLOG_MAX: usize = 1024;
 const BACKLOG_BYTES_MAX: usize = 1 << 20;
-/// About what a request, or an item of one, takes besides its bytes.
-const ITEM_BYTES: usize = 128;
 /// One request in this many is timed.
 const TIMED_EVERY: u64 = 64;
+
+/// A connection that has more to do leaves the thread to others after this long.
+const TURN_TIME: Duration = Duration::from_micros(200);
 
 const LATEST: Zxid = Zxid(i64::MAX);
 
 impl Connection<'_> {
     pub(super) async fn until(&mut self, is_met: impl Fn(&Self) -> bool) -> Result<(), Hangup> {
         while !is_met(self) {
+            self.yield_if_turn_is_over().await?;
             poll_fn(|context| self.poll_progress(context)).await?;
             self.finish_writes()?;
             self.notify_while_there_is_room()?;
@@ -50,6 +55,19 @@ impl Connection<'_> {
         }
     }
 
+    /// Call it between steps. First it sends what is ready, and charges for what is left. It tells
+    /// of no change.
+    pub(super) async fn yield_if_turn_is_over(&mut self) -> Result<(), Hangup> {
+        let now = self.door.host().now();
+        if now - *self.turn_began.get_or_insert(now) >= TURN_TIME {
+            let _ = poll_fn(|context| Poll::Ready(self.poll_progress(context))).await?;
+            self.mailbox.remind();
+            self.turn_began = None;
+            yield_now().await;
+        }
+        Ok(())
+    }
+
     /// Ready when anything has happened that the connection may be waiting for.
     fn poll_progress(&mut self, context: &mut Context) -> Poll<Result<(), Hangup>> {
         let was_congested = self.socket.is_congested();
@@ -63,7 +81,11 @@ impl Connection<'_> {
         self.retry_writes_when_due(context);
         self.charge();
         let has_news = self.mailbox.has_news(context);
-        if has_input || is_relieved || has_news { Poll::Ready(Ok(())) } else { Poll::Pending }
+        if has_input || is_relieved || has_news {
+            return Poll::Ready(Ok(()));
+        }
+        self.turn_began = None;
+        Poll::Pending
     }
 
     pub(super) fn charge(&mut self) {
@@ -82,16 +104,15 @@ impl Connection<'_> {
         if self.backlog.is_empty() {
             self.backlog.shrink_to(4);
         }
-        while let Some((incoming, bytes)) = self.socket.take_frame(FRAME_BYTES_MAX)? {
+        while let Some(frame) = self.socket.take_frame(FRAME_BYTES_MAX)? {
             traffic.received.inc();
-            let Incoming::Request(request) = incoming else {
+            if is_ping(&frame)? {
                 reply::pong(self.socket.output());
                 traffic.sent.inc();
                 continue;
-            };
-            let bytes = bytes + ITEM_BYTES * request.request.items();
-            self.backlog.push_back((request, bytes));
-            self.backlog_bytes += bytes;
+            }
+            self.backlog_bytes += frame.len() + ITEM_BYTES;
+            self.backlog.push_back(frame);
             self.received += 1;
             traffic.outstanding.inc();
             if self.timed.is_none() && self.received % TIMED_EVERY == 1 {
@@ -117,10 +138,7 @@ impl Connection<'_> {
         encode: impl FnOnce(&mut Vec<u8>),
     ) -> Result<(), Hangup> {
         self.notify_up_to(zxid)?;
-        let before = self.socket.output().len();
         encode(self.socket.output());
-        let bytes = self.socket.output().len() - before;
-        self.expect_copying(bytes);
         self.answered += 1;
         self.writes.last_zxid = zxid;
         let traffic = &self.door.traffic;

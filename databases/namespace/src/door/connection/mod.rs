@@ -11,9 +11,8 @@ mod writes;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
-use stratum_access::{Permit, Right};
+use stratum_access::{Permit, Right, SMALL_BYTES_MAX};
 use stratum_host::Instant;
 use stratum_stack::ClientId;
 
@@ -28,15 +27,8 @@ use crate::model::{Code, Tenure, Zxid};
 use crate::protocol::{Request, Shape, Tagged, opcode};
 use crate::tree::Session;
 
-/// A client that pipelines leaves other tasks a turn after this many requests.
-const STEPS_PER_TURN: u64 = 128;
-/// Work beyond an ordinary request's is done in turns of about this length, at the client's pace.
-const TURN_TIME: Duration = Duration::from_micros(200);
-/// About how long it takes to copy a byte, and to decode or look up one item of a list.
-const BYTE_TIME: Duration = Duration::from_nanos(1);
-const ITEM_TIME: Duration = Duration::from_micros(1);
-/// A request or a reply up to this size is ordinary.
-const ORDINARY_BYTES_MAX: usize = 16 << 10;
+/// About what a request, or an item of one, takes besides its bytes.
+const ITEM_BYTES: usize = 128;
 
 pub(super) struct Connection<'a> {
     door: &'a Door,
@@ -44,8 +36,8 @@ pub(super) struct Connection<'a> {
     mailbox: Arc<Mailbox>,
     tenure: Tenure,
     credentials: Credentials,
-    /// Requests that have arrived and have not been begun, each with what it takes in memory.
-    backlog: VecDeque<(Tagged, usize)>,
+    /// Requests that have arrived and have not been begun. They are not decoded until then.
+    backlog: VecDeque<Box<[u8]>>,
     backlog_bytes: usize,
     /// Of the request that is being served.
     serving_bytes: usize,
@@ -57,9 +49,8 @@ pub(super) struct Connection<'a> {
     fresh_until: u64,
     /// The request that is being timed, and when it arrived.
     timed: Option<(u64, Instant)>,
-    steps: u64,
-    /// The work beyond the ordinary that has not been paced yet.
-    unpaced: Duration,
+    /// Since when it has had the thread.
+    turn_began: Option<Instant>,
     is_closing: bool,
     /// The session has been closed, and its client has yet to be told.
     closed_at: Option<Zxid>,
@@ -88,8 +79,7 @@ impl<'a> Connection<'a> {
             answered: 0,
             fresh_until: 0,
             timed: None,
-            steps: 0,
-            unpaced: Duration::ZERO,
+            turn_began: None,
             is_closing: false,
             closed_at: None,
         }
@@ -103,20 +93,27 @@ impl<'a> Connection<'a> {
             if self.should_move() {
                 return Err(Hangup::Finished);
             }
-            if let Some((mut request, bytes)) = self.backlog.pop_front() {
-                self.backlog_bytes -= bytes;
-                self.serving_bytes = bytes;
-                self.expect_copying(bytes);
-                self.pace().await?;
-                if matches!(request.request, Request::Write(..))
-                    && !permit.allows(Right::Write, WHOLE)
-                {
-                    request.request = Request::Refused(Code::NoAuth);
-                }
-                self.serve(request, bytes).await?;
+            self.yield_if_turn_is_over().await?;
+            if let Some(request) = self.begin_request(permit)? {
+                self.serve(request, self.serving_bytes).await?;
                 self.serving_bytes = 0;
             }
         }
+    }
+
+    /// A request may swell as it is decoded. That is charged, or refused, before the thread turns
+    /// to anything else.
+    fn begin_request(&mut self, permit: &Permit) -> Result<Option<Tagged>, Hangup> {
+        let Some(frame) = self.backlog.pop_front() else { return Ok(None) };
+        self.backlog_bytes -= frame.len() + ITEM_BYTES;
+        let request = Tagged::decode(&frame, permit.allows(Right::Write, WHOLE))?;
+        let swelling = ITEM_BYTES * request.request.items();
+        self.serving_bytes = frame.len() + swelling;
+        if swelling > SMALL_BYTES_MAX {
+            self.socket.account().check_room_for(swelling)?;
+            self.charge();
+        }
+        Ok(Some(request))
     }
 
     fn client(&self) -> ClientId {
@@ -177,26 +174,6 @@ impl<'a> Connection<'a> {
     async fn acknowledge(&mut self, xid: i32, result: Result<(), Code>) -> Result<(), Hangup> {
         self.until(|this| this.writes.is_empty()).await?;
         self.reply(xid, Zxid::default(), result)
-    }
-
-    fn expect_copying(&mut self, bytes: usize) {
-        if bytes > ORDINARY_BYTES_MAX {
-            self.unpaced += BYTE_TIME * bytes as u32;
-        }
-    }
-
-    /// Call it between steps. All connections share a thread with the node's protocols.
-    async fn pace(&mut self) -> Result<(), Hangup> {
-        self.steps += 1;
-        if self.unpaced >= TURN_TIME {
-            let (account, work) =
-                (self.socket.account().clone(), std::mem::take(&mut self.unpaced));
-            // Boxed, since every idle connection would otherwise keep room for it.
-            Box::pin(self.meanwhile(account.pace(self.door.host(), work))).await?;
-        } else if self.steps.is_multiple_of(STEPS_PER_TURN) {
-            stratum_host::yield_now().await;
-        }
-        Ok(())
     }
 }
 

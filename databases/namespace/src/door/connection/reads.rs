@@ -1,20 +1,17 @@
 //! Reads, and the watches that come with them.
 
-use stratum_access::SMALL_BYTES_MAX;
 use stratum_stack::{Abort, FailureKind, View};
 
-use super::{BYTE_TIME, Connection, TURN_TIME};
+use super::Connection;
 use crate::door::hangup::Hangup;
 use crate::door::hub::{Mode, Moment};
 use crate::door::queries::{Reader, weight};
-use crate::model::acl::permission::READ;
-use crate::model::{Checked, Code};
+use crate::model::acl::{Credentials, permission::READ};
+use crate::model::{Checked, Code, SessionId};
 use crate::protocol::Query;
 use crate::protocol::reply::Found;
 use crate::tree::Node;
 
-/// What a read that is not brief is taken to answer, until that is known.
-const LONG_READ_BYTES: usize = 512 << 10;
 /// A small multiRead may ask for the same large node again and again. Its reply is encoded in one go.
 const MULTI_BYTES_MAX: usize = 16 << 20;
 
@@ -35,11 +32,6 @@ impl Connection<'_> {
     }
 
     pub(super) async fn read(&mut self, xid: i32, query: Query, watch: bool) -> Result<(), Hangup> {
-        // The size of their answers does not show how much they read.
-        if matches!(query, Query::Multi(_) | Query::Descendants(_) | Query::Ephemerals { .. }) {
-            self.unpaced += TURN_TIME / 2;
-            self.pace().await?;
-        }
         self.until_fresh().await?;
         let (Moment { view, zxid }, answer) = if watch {
             self.read_and_watch(&query)?
@@ -48,12 +40,11 @@ impl Connection<'_> {
             let answer = self.answer_if_short(&moment.view, &query);
             (moment, answer)
         };
-        let bytes = |answer: &Checked<Found>| answer.as_ref().map_or(0, weight);
-        let expected_bytes = answer.as_ref().map_or(LONG_READ_BYTES, bytes);
-        let answer = match answer.filter(|_| expected_bytes <= SMALL_BYTES_MAX) {
+        let answer = match answer {
             Some(answer) => answer,
-            None => Box::pin(self.answer_in_turn(view, query, expected_bytes)).await?,
+            None => Box::pin(self.answer_aside(view, query)).await?,
         };
+        self.socket.account().check_room_for(answer.as_ref().map_or(0, weight))?;
         match answer {
             Ok(found) => self.reply(xid, zxid, Ok(found)),
             Err(Abort::Rejected(code)) => self.reply(xid, zxid, Err::<(), _>(code)),
@@ -86,41 +77,42 @@ impl Connection<'_> {
     }
 
     fn answer_if_short(&self, view: &View, query: &Query) -> Option<Checked<Found>> {
-        let (session, who) = (self.tenure.session, &self.credentials);
-        view.briefly(|view| Reader { view, session, who }.answer(query))
+        view.briefly(|view| answer(view, self.tenure.session, &self.credentials, query))
     }
 
-    /// A large answer is made when it is the client's turn, so that none is kept while it waits.
-    async fn answer_in_turn(
-        &mut self,
-        view: View,
-        query: Query,
-        expected_bytes: usize,
-    ) -> Result<Checked<Found>, Hangup> {
-        self.unpaced += TURN_TIME.max(BYTE_TIME * expected_bytes as u32);
-        self.pace().await?;
+    async fn answer_aside(&mut self, view: View, query: Query) -> Result<Checked<Found>, Hangup> {
         let (session, who) = (self.tenure.session, self.credentials.clone());
-        let read = move |view: &View| match (Reader { view, session, who: &who }).answer(&query) {
-            Ok(found @ Found::Multi(_)) if weight(&found) > MULTI_BYTES_MAX => None,
-            answer => Some(answer),
-        };
-        let answer = self.query(view, read).await?.flatten();
-        let answer = answer.unwrap_or(Err(Code::MarshallingError.into()));
-        self.socket.account().check_room_for(answer.as_ref().map_or(0, weight))?;
-        Ok(answer)
+        let read = move |view: &View| answer(view, session, &who, &query);
+        let answer = self.query(view, read, |answer| answer.as_ref().map_or(0, weight)).await?;
+        Ok(answer.unwrap_or(Err(Code::MarshallingError.into())))
     }
 
-    /// Runs a read that may take many rows. There is no answer if it takes too many.
+    /// Runs a read that may take many rows. There is no answer if it takes too many. The answer is
+    /// charged while it waits for this connection's turn, and must then be sent.
     pub(super) async fn query<T: Send + 'static>(
         &mut self,
         view: View,
         read: impl Fn(&View) -> T + Send + Sync + 'static,
+        bytes_of: fn(&T) -> usize,
     ) -> Result<Option<T>, Hangup> {
-        let door = self.door;
+        let (door, account) = (self.door, self.socket.account().clone());
         door.host().mark("namespace.long_read");
+        let read = move |view: &View| {
+            let found = read(view);
+            account.try_hold(bytes_of(&found)).map(|charge| (found, charge))
+        };
         match self.meanwhile(door.handle.query(self.client(), view, read)).await? {
             Err(failure) if failure.kind == FailureKind::OverBudget => Ok(None),
-            found => Ok(Some(found?)),
+            found => Ok(Some(found??.0)),
         }
+    }
+}
+
+fn answer(view: &View, session: SessionId, who: &Credentials, query: &Query) -> Checked<Found> {
+    match (Reader { view, session, who }).answer(query)? {
+        found @ Found::Multi(_) if weight(&found) > MULTI_BYTES_MAX => {
+            Err(Code::MarshallingError.into())
+        }
+        found => Ok(found),
     }
 }

@@ -1,6 +1,6 @@
 //! The requests that are only about watches.
 
-use super::{BYTE_TIME, Connection, ITEM_TIME};
+use super::Connection;
 use crate::door::hangup::Hangup;
 use crate::door::hub::{Clients, Mode, Moment};
 use crate::door::missed::Absence;
@@ -8,9 +8,6 @@ use crate::model::{Change, Code, Tenure, Zxid, path};
 use crate::protocol::reply::{self, Found};
 use crate::protocol::{AddMode, SetWatches, WatchKind, WatchRequest};
 use crate::tree::Node;
-
-/// With more nodes than about this, a comparison leaves the thread.
-const COMPARED_HERE_MAX: usize = 1000;
 
 /// What a one-time watch was set on.
 #[derive(Clone, Copy)]
@@ -55,17 +52,13 @@ impl Connection<'_> {
             [(Watched::Data, data), (Watched::Absence, absent), (Watched::Children, children)]
         {
             for path in paths {
-                self.unpaced += 2 * ITEM_TIME;
-                self.pace().await?;
+                self.yield_if_turn_is_over().await?;
                 self.restore_one(watched, &path, last_seen)?;
             }
         }
         for (mode, paths) in [(AddMode::Persistent, persistent), (AddMode::Recursive, recursive)] {
             for path in paths.into_iter().filter(|path| !path::is_too_deep(path)) {
-                // It may have to look for the nearest node above.
-                let look_up = |above: &str| ITEM_TIME + BYTE_TIME * above.len() as u32;
-                self.unpaced += 8 * ITEM_TIME + path::lineage(&path).map(look_up).sum();
-                self.pace().await?;
+                self.yield_if_turn_is_over().await?;
                 self.restore_lasting(path, mode, last_seen).await?;
             }
         }
@@ -101,24 +94,22 @@ impl Connection<'_> {
         since: Zxid,
     ) -> Result<(), Hangup> {
         let (door, who) = (self.door, self.credentials.clone());
-        let (Moment { view, zxid }, (absence, seen)) = door.hub.at_moment(|_, clients| {
+        let (Moment { view, zxid }, absence) = door.hub.at_moment(|_, clients| {
             add_lasting(clients, self.tenure, &path, mode)?;
-            let (deletions, seen) =
+            let deletions =
                 clients.deletions.after(since, &path, matches!(mode, AddMode::Recursive));
             let has_all_deletions = clients.deletions.has_all_after(since);
-            Ok((Absence { path, mode, since, who, deletions, has_all_deletions }, seen))
+            Ok(Absence { path, mode, since, who, deletions, has_all_deletions })
         })?;
-        self.unpaced += ITEM_TIME * seen as u32 / 16;
         // If there is too much to compare, it is told no more than that something has changed.
         let in_short = vec![(Change::Children, absence.path.clone())];
-        let comparing = self.query(view, move |view| absence.missed(view));
-        let missed = comparing.await?.unwrap_or(Ok((in_short, COMPARED_HERE_MAX)));
+        let bytes_of = |missed: &Result<Vec<(Change, String)>, _>| {
+            missed.iter().flatten().map(|(_, path)| path.len() + size_of_val(path)).sum()
+        };
+        let comparing = self.query(view, move |view| absence.missed(view), bytes_of);
+        let missed = comparing.await?.unwrap_or(Ok(in_short));
         self.notify_up_to(zxid)?;
-        let (missed, compared) = missed.map_err(|fault| door.handle.report(fault))?;
-        let bytes = missed.iter().map(|(_, path)| path.len() + size_of_val(path)).sum();
-        self.socket.account().check_room_for(bytes)?;
-        self.unpaced += ITEM_TIME * (compared.min(COMPARED_HERE_MAX) + missed.len() / 8) as u32;
-        for (change, path) in missed {
+        for (change, path) in missed.map_err(|fault| door.handle.report(fault))? {
             door.host().mark("namespace.missed_by_lasting_watch");
             reply::notification(self.socket.output(), change, &path);
         }

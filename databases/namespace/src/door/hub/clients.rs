@@ -8,11 +8,12 @@ use stratum_access::Charge;
 use stratum_host::Instant;
 
 use super::deletions::Deletions;
+use super::fan_out::{FanOut, Hearer};
 use super::watches::{Mode, Watches, watch_bytes};
 use crate::door::Settings;
 use crate::door::hangup::Hangup;
 use crate::door::mailbox::Mailbox;
-use crate::machine::{Event, Notice};
+use crate::machine::Event;
 use crate::model::{Change, SessionId, Tenure, path};
 
 pub(in crate::door) struct Client {
@@ -31,6 +32,8 @@ pub(in crate::door) struct Clients {
     by_session: BTreeMap<SessionId, Client>,
     watches: Watches,
     pub deletions: Deletions,
+    /// How many notices there have been.
+    notices: u64,
     /// Those to be woken, each once at most.
     line: VecDeque<Arc<Mailbox>>,
 }
@@ -81,7 +84,7 @@ impl Clients {
 impl Clients {
     pub(super) fn new(settings: Settings) -> Self {
         let (by_session, watches, deletions, line) = Default::default();
-        Self { settings, by_session, watches, deletions, line }
+        Self { settings, by_session, watches, deletions, notices: 0, line }
     }
 
     /// Any earlier connection of the session went when this one's event was heard.
@@ -95,14 +98,32 @@ impl Clients {
         }
     }
 
-    pub(super) fn hear(&mut self, event: &Event) {
-        self.deletions.begin_at(event.zxid());
-        match event {
-            Event::Node(notice) => self.notify(notice),
-            Event::Connected(tenure) => self.dismiss(tenure.session, Hangup::SessionMoved),
-            Event::Ended(session, _) => self.dismiss(*session, Hangup::SessionEnded),
-            Event::Quiet(_) => {}
+    /// Each client gets its part of all these events at once.
+    pub(super) fn hear<'a>(&mut self, events: impl Iterator<Item = &'a Event>) {
+        let (mut fan_out, mut leavers) = (FanOut::default(), Vec::new());
+        for event in events {
+            self.deletions.begin_at(event.zxid());
+            let (session, why) = match event {
+                Event::Node(notice) => {
+                    if notice.change == Change::Deleted {
+                        self.deletions.add(notice);
+                    }
+                    self.notices += 1;
+                    fan_out.add(&mut self.watches, self.notices, notice);
+                    continue;
+                }
+                Event::Connected(tenure) => (tenure.session, Hangup::SessionMoved),
+                Event::Ended(session, _) => (*session, Hangup::SessionEnded),
+                Event::Quiet(_) => continue,
+            };
+            // It stays to the end, since one that closed its session hears of what came before.
+            if let Some(client) = self.by_session.get(&session) {
+                client.mailbox.dismiss(why, self.notices);
+                leavers.push((session, why));
+            }
         }
+        fan_out.deal(|tenure, hearer| self.notify(tenure, hearer));
+        leavers.into_iter().for_each(|(session, why)| self.dismiss(session, why));
     }
 
     pub(super) fn dismiss_all(&mut self, why: Hangup, chosen: impl Fn(&Client) -> bool) {
@@ -129,28 +150,20 @@ impl Clients {
         self.has_line()
     }
 
-    fn notify(&mut self, notice: &Arc<Notice>) {
-        if notice.change == Change::Deleted {
-            self.deletions.add(notice);
-        }
-        let hearers = self.watches.fire(notice.change, &notice.path);
-        for &(Tenure { session, since }, used_up) in &hearers {
-            let client = self.by_session.get_mut(&session).filter(|it| it.tenure.since == since);
-            let Some(Client { mailbox, watches: charge, .. }) = client else { continue };
-            charge.set(charge.bytes() - used_up * watch_bytes(&notice.path));
-            if let Err(why) =
-                mailbox.post(notice, hearers.len(), self.settings.notification_bytes_max)
-            {
-                self.dismiss(session, why);
-            } else if mailbox.join_line() {
-                self.line.push_back(mailbox.clone());
-            }
+    fn notify(&mut self, tenure: Tenure, Hearer { lists, used_up }: Hearer) {
+        let client = self.by_session.get_mut(&tenure.session).filter(|it| it.tenure == tenure);
+        let Some(Client { mailbox, watches: charge, .. }) = client else { return };
+        charge.set(charge.bytes() - self.watches.release(tenure, used_up));
+        if let Err(why) = mailbox.post(lists, self.settings.notification_bytes_max) {
+            self.dismiss(tenure.session, why);
+        } else if mailbox.join_line() {
+            self.line.push_back(mailbox.clone());
         }
     }
 
     fn dismiss(&mut self, session: SessionId, why: Hangup) {
         if let Some(mailbox) = self.remove(session) {
-            mailbox.dismiss(why);
+            mailbox.dismiss(why, self.notices);
             self.line.extend(mailbox.join_line().then_some(mailbox));
         }
     }

@@ -23,17 +23,15 @@ pub(in crate::door) struct Deletions {
 }
 
 impl Deletions {
-    /// The last deletion of each node at `top`, or below it, that came after `since`. It also says
-    /// how many it had to look at.
-    pub fn after(&self, since: Zxid, top: &str, and_below: bool) -> (Vec<Arc<Notice>>, usize) {
-        let (prefix, mut seen) = (path::join(top, ""), 0);
+    /// The last deletion of each node at `top`, or below it, that came after `since`.
+    pub fn after(&self, since: Zxid, top: &str, and_below: bool) -> Vec<Arc<Notice>> {
+        let prefix = path::join(top, "");
         let has_news = self.oldest_first.back().is_some_and(|newest| newest.zxid > since);
         let below = (self.last_by_path)
             .range::<str, _>((Bound::Excluded(prefix.as_str()), Bound::Unbounded))
             .take_while(|(path, _)| and_below && has_news && path.starts_with(&prefix));
         let all = self.last_by_path.get(top).into_iter().chain(below.map(|(_, notice)| notice));
-        let after = all.inspect(|_| seen += 1).filter(|notice| notice.zxid > since).cloned();
-        (after.collect(), seen)
+        all.filter(|notice| notice.zxid > since).cloned().collect()
     }
 
     pub fn has_all_after(&self, since: Zxid) -> bool {

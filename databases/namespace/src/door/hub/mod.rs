@@ -6,6 +6,7 @@
 
 mod clients;
 mod deletions;
+mod fan_out;
 mod watches;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -21,8 +22,8 @@ use crate::machine::Event;
 use crate::model::{Tenure, Zxid};
 use crate::tree::{Session, Totals};
 
-/// Each client that is woken makes a system call, so other tasks get a turn after this many, or
-/// some 15 ms. With short turns, those who were told first read again before the last are told.
+/// The lock is let go after waking this many. With short turns, those who were told first read again
+/// before the last are told.
 const WAKES_PER_TURN: usize = 1024;
 
 pub(super) struct Hub {
@@ -127,17 +128,16 @@ impl Hub {
     }
 
     fn follow_feed(&self, state: &mut State) {
-        while let Some(run) = self.feed.try_next() {
-            if run.after_gap {
+        let runs = Vec::from_iter(std::iter::from_fn(|| self.feed.try_next()));
+        for runs in runs.chunk_by(|_, next| !next.after_gap) {
+            if runs[0].after_gap {
                 // They connect again, and their watches are then compared with the tree.
                 state.clients.dismiss_all(Hangup::Gap, |_| true);
                 state.clients.deletions = Default::default();
             }
-            for event in run.events.iter() {
-                state.zxid = event.zxid();
-                state.clients.hear(event);
-            }
-            state.position = run.view.position();
+            let events = runs.iter().flat_map(|run| run.events.iter());
+            state.clients.hear(events.inspect(|event| state.zxid = event.zxid()));
+            state.position = runs[runs.len() - 1].view.position();
             if state.clients.has_line() {
                 self.line_formed.notify_one();
             }

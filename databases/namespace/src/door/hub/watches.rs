@@ -6,14 +6,14 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use stratum_access::Charge;
 
-use crate::model::{Change, Tenure, path};
+use crate::model::Tenure;
 
 /// Roughly what a watch takes in the two indexes, if no other is on its path.
 pub(super) fn watch_bytes(path: &str) -> usize {
     448 + path.len()
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(in crate::door) enum Mode {
     /// Fires once, when the node comes, changes or goes.
     Data,
@@ -31,9 +31,14 @@ impl Mode {
     pub const OF_CHILDREN: &[Self] = &[Self::Children, Self::LastingChildren];
     pub const ALL: &[Self] =
         &[Self::Data, Self::Children, Self::LastingData, Self::LastingChildren, Self::Recursive];
+
+    pub fn fires_once(self) -> bool {
+        matches!(self, Self::Data | Self::Children)
+    }
 }
 
-type Held = BTreeSet<(Mode, Arc<str>)>;
+pub(super) type Watch = (Mode, Arc<str>);
+type Held = BTreeSet<Watch>;
 
 /// They belong to a connection, and not to its session.
 #[derive(Default)]
@@ -72,7 +77,7 @@ impl Watches {
     pub fn remove(&mut self, holder: Tenure, mode: Mode, path: &str) -> bool {
         let was_there = self.unlist(holder, mode, path);
         if was_there {
-            self.release(holder, &(mode, path.into()));
+            self.release(holder, [&(mode, path.into())]);
         }
         was_there
     }
@@ -99,39 +104,31 @@ impl Watches {
         }
     }
 
-    /// Who is to hear of a change, each once, and how many of their one-time watches it uses up.
-    pub fn fire(&mut self, change: Change, path: &str) -> Vec<(Tenure, usize)> {
-        let modes = match change {
-            Change::Created | Change::Data => Mode::OF_DATA,
-            Change::Children => Mode::OF_CHILDREN,
-            Change::Deleted => Mode::ALL,
-        };
-        let (mut hearers, lasting) = (Vec::new(), |&holder: &Tenure| (holder, 0));
-        for &mode in modes {
-            let table = &mut self.by_path[mode as usize];
-            match mode {
-                _ if table.is_empty() => {}
-                Mode::Data | Mode::Children => {
-                    let Some((path, holders)) = table.remove_entry(path) else { continue };
-                    let watch = (mode, path);
-                    holders.iter().for_each(|&holder| self.release(holder, &watch));
-                    hearers.extend(holders.into_iter().map(|holder| (holder, 1)));
-                }
-                Mode::LastingData | Mode::LastingChildren => {
-                    hearers.extend(table.get(path).into_iter().flatten().map(lasting));
-                }
-                Mode::Recursive => {
-                    let holders = path::lineage(path).filter_map(|path| table.get(path));
-                    hearers.extend(holders.flatten().map(lasting));
-                }
-            }
+    /// Who has this watch. One that fires once is used up, and each holder's must be
+    /// [released](Self::release).
+    pub(super) fn fire(&mut self, mode: Mode, path: &str) -> Option<(Watch, Vec<Tenure>)> {
+        let table = &mut self.by_path[mode as usize];
+        let (shared, holders) = table.get_key_value(path)?;
+        let fired = ((mode, shared.clone()), holders.iter().copied().collect());
+        if mode.fires_once() {
+            table.remove(path);
         }
-        hearers.sort_unstable();
-        hearers.dedup_by(|(holder, used_up), (first, total)| {
-            *total += if holder == first { *used_up } else { 0 };
-            holder == first
-        });
-        hearers
+        Some(fired)
+    }
+
+    pub fn has_any(&self, mode: Mode) -> bool {
+        !self.by_path[mode as usize].is_empty()
+    }
+
+    /// Accounts for watches that have left `by_path`, and says how many bytes they took.
+    pub(super) fn release<'a>(
+        &mut self,
+        holder: Tenure,
+        watches: impl IntoIterator<Item = &'a Watch>,
+    ) -> usize {
+        let Some(held) = self.by_holder.get_mut(&holder) else { return 0 };
+        let released = watches.into_iter().filter(|watch| held.remove(watch));
+        released.inspect(|_| self.count -= 1).map(|(_, path)| watch_bytes(path)).sum()
     }
 
     /// Takes a watch out of `by_path`, and says whether it was there.
@@ -143,12 +140,5 @@ impl Watches {
             table.remove(path);
         }
         was_there
-    }
-
-    /// Accounts for a watch that has left `by_path`.
-    fn release(&mut self, holder: Tenure, watch: &(Mode, Arc<str>)) {
-        if let Some(held) = self.by_holder.get_mut(&holder) {
-            self.count -= usize::from(held.remove(watch));
-        }
     }
 }

@@ -111,7 +111,7 @@ impl Cluster {
             let mut entrance = Entrance::from(listener);
             entrance.budget = Budget::new(limits);
             budgets.push(entrance.budget.clone());
-            doors.push(host.spawn(door::serve(handle, entrance, settings)));
+            doors.push(host.spawn(door::serve(host.clone(), handle, entrance, settings)));
         }
         // Until the nodes have compared their calendars, log time stands still.
         sim.sleep(Duration::from_secs(1)).await;

@@ -4,7 +4,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_host::real::unused_address;
+use stratum_host::real::{on_threads, unused_address};
 use stratum_host::{Host, Task};
 use stratum_namespace::{Namespace, door};
 use stratum_net::{Identity, Peers};
@@ -28,6 +28,10 @@ pub struct Stratum {
 
 impl Stratum {
     pub async fn start() -> Self {
+        Self::on_threads(4).await
+    }
+
+    pub async fn on_threads(count: usize) -> Self {
         let folder = TempDir::new().unwrap();
         let host = stratum_host::real::host(folder.path(), None).unwrap();
         let (node, peer_address) = (NodeId(1), unused_address());
@@ -49,7 +53,8 @@ impl Stratum {
         let address = unused_address();
         let listener = host.network().listen(&address).await.unwrap();
         let handle = replica.database::<Namespace>().unwrap();
-        let serving = host.spawn(door::serve(handle, listener, door::Settings::default()));
+        let threads = on_threads(&host, "zookeeper", count);
+        let serving = host.spawn(door::serve(threads, handle, listener, door::Settings::default()));
         Self { address, host, _running: ([serving, playing], folder) }
     }
 }

@@ -91,14 +91,10 @@ pub struct SetWatches {
 }
 
 impl Request {
-    /// How many things it lists. One of a few bytes may take a hundred when it is decoded.
+    /// How many things a read lists. One of a few bytes may take a hundred when it is decoded.
+    /// A write is never kept so.
     pub fn items(&self) -> usize {
-        let of_step = |step: &Step| match step {
-            Step::Create(Create { acl, .. }) | Step::SetAcl { acl, .. } => 1 + acl.entries(),
-            _ => 1,
-        };
         match self {
-            Self::Write(steps, _) => steps.iter().map(of_step).sum(),
             Self::Read { query: Query::Multi(parts), .. } => parts.len(),
             Self::Watch(WatchRequest::Restore(it)) => {
                 [&it.data, &it.absent, &it.children, &it.persistent, &it.recursive]

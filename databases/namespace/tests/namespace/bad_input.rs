@@ -185,13 +185,10 @@ async fn watch_count(host: &Host, address: &str) -> usize {
 }
 
 #[test]
-fn a_request_that_swells_beyond_the_budget_as_it_is_decoded_is_not_begun() {
+fn a_write_that_would_swell_beyond_the_budget_is_not_kept_decoded() {
     simulate_within(4 << 20, async |cluster| {
         let (mut client, grants) = (cluster.client(1).await, vec![Grant::to_anyone(31); 40_000]);
-        client.send([call(CREATE, ("/a", "", grants, PERSISTENT))]).await;
-        assert_eq!(client.next().await, None);
-        cluster.sim.sleep(Duration::from_secs(1)).await;
-        assert_eq!(cluster.client(1).await.ask(exists("/a")).await, refused(Code::NoNode));
+        client.ok(call(CREATE, ("/a", "", grants, PERSISTENT))).await;
     });
 }
 

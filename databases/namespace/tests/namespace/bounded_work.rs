@@ -110,3 +110,15 @@ fn an_expiry_deletes_very_many_nodes_in_steps() {
         assert!(seen.windows(2).all(|pair| pair[0] - pair[1] < 2000));
     });
 }
+
+#[test]
+fn large_and_small_writes_keep_their_sessions_order_without_being_sent_again() {
+    simulate(async |cluster| {
+        let (mut client, large) = (cluster.client(2).await, "x".repeat(100_000));
+        client.send((0..40).map(|n| set("/", if n % 5 < 3 { &large } else { "" }))).await;
+        for version in 1..=40 {
+            assert_eq!(client.reply().await.unwrap().unwrap().version(), version);
+        }
+        assert_eq!(cluster.sim.marked("namespace.overloaded"), 0);
+    });
+}

@@ -21,7 +21,6 @@ use super::hangup::Hangup;
 use super::mailbox::Mailbox;
 use super::socket::Socket;
 use super::{Door, WHOLE};
-use crate::machine::Command;
 use crate::model::acl::Credentials;
 use crate::model::{Code, Tenure, Zxid};
 use crate::protocol::{Request, Shape, Tagged, opcode};
@@ -94,26 +93,14 @@ impl<'a> Connection<'a> {
                 return Err(Hangup::Finished);
             }
             self.yield_if_turn_is_over().await?;
-            if let Some(request) = self.begin_request(permit)? {
-                self.serve(request, self.serving_bytes).await?;
+            if let Some(frame) = self.backlog.pop_front() {
+                self.backlog_bytes -= frame.len() + ITEM_BYTES;
+                self.serving_bytes = frame.len();
+                let request = Tagged::decode(&frame, permit.allows(Right::Write, WHOLE))?;
+                self.serve(request, frame).await?;
                 self.serving_bytes = 0;
             }
         }
-    }
-
-    /// A request may swell as it is decoded. That is charged, or refused, before the thread turns
-    /// to anything else.
-    fn begin_request(&mut self, permit: &Permit) -> Result<Option<Tagged>, Hangup> {
-        let Some(frame) = self.backlog.pop_front() else { return Ok(None) };
-        self.backlog_bytes -= frame.len() + ITEM_BYTES;
-        let request = Tagged::decode(&frame, permit.allows(Right::Write, WHOLE))?;
-        let swelling = ITEM_BYTES * request.request.items();
-        self.serving_bytes = frame.len() + swelling;
-        if swelling > SMALL_BYTES_MAX {
-            self.socket.account().check_room_for(swelling)?;
-            self.charge();
-        }
-        Ok(Some(request))
     }
 
     fn client(&self) -> ClientId {
@@ -125,13 +112,20 @@ impl<'a> Connection<'a> {
         self.answered == self.received && self.door.handle.replica().is_leaving()
     }
 
-    async fn serve(&mut self, Tagged { xid, request }: Tagged, bytes: usize) -> Result<(), Hangup> {
+    async fn serve(
+        &mut self,
+        Tagged { xid, request }: Tagged,
+        frame: Box<[u8]>,
+    ) -> Result<(), Hangup> {
+        // What it takes now that it is decoded is charged before the thread turns to anything else.
+        let swelling = ITEM_BYTES * request.items();
+        if swelling > SMALL_BYTES_MAX {
+            self.socket.account().check_room_for(swelling)?;
+            self.serving_bytes += swelling;
+            self.charge();
+        }
         match request {
-            Request::Write(steps, shape) => {
-                let (tenure, credentials) = (self.tenure, self.credentials.clone());
-                let bytes = bytes + credentials.bytes();
-                self.write(xid, Command::Write { tenure, credentials, steps }, shape, bytes).await
-            }
+            Request::Write(steps, shape) => self.write(xid, frame, shape, Some(steps)).await,
             Request::Read { query, watch } => self.read(xid, query, watch).await,
             Request::Watch(request) => self.manage_watches(xid, request).await,
             Request::Auth { scheme, secret } => {
@@ -142,7 +136,7 @@ impl<'a> Connection<'a> {
             Request::Close => {
                 self.is_closing = true;
                 let shape = Shape::Single(opcode::CLOSE_SESSION);
-                self.write(xid, Command::Close(self.tenure), shape, bytes).await?;
+                self.write(xid, frame, shape, None).await?;
                 self.until(|this| this.writes.is_empty()).await?;
                 if let Some(zxid) = self.closed_at {
                     Box::pin(self.until_cleared()).await?;

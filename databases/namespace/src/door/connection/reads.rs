@@ -1,5 +1,8 @@
 //! Reads, and the watches that come with them.
 
+use std::time::Duration;
+
+use stratum_access::SMALL_BYTES_MAX;
 use stratum_stack::{Abort, FailureKind, View};
 
 use super::Connection;
@@ -12,6 +15,10 @@ use crate::protocol::Query;
 use crate::protocol::reply::Found;
 use crate::tree::Node;
 
+/// Paces a client's large answers to 500 MB a second.
+const BYTE_TIME: Duration = Duration::from_nanos(1);
+/// What a read that is not brief is taken to answer, until that is known.
+const LONG_READ_BYTES: usize = 512 << 10;
 /// A small multiRead may ask for the same large node again and again. Its reply is encoded in one go.
 const MULTI_BYTES_MAX: usize = 16 << 20;
 
@@ -40,11 +47,11 @@ impl Connection<'_> {
             let answer = self.answer_if_short(&moment.view, &query);
             (moment, answer)
         };
-        let answer = match answer {
+        let bytes = answer.as_ref().map_or(LONG_READ_BYTES, bytes_of);
+        let answer = match answer.filter(|_| bytes <= SMALL_BYTES_MAX) {
             Some(answer) => answer,
-            None => Box::pin(self.answer_aside(view, query)).await?,
+            None => Box::pin(self.answer_in_turn(view, query, bytes)).await?,
         };
-        self.socket.account().check_room_for(answer.as_ref().map_or(0, weight))?;
         match answer {
             Ok(found) => self.reply(xid, zxid, Ok(found)),
             Err(Abort::Rejected(code)) => self.reply(xid, zxid, Err::<(), _>(code)),
@@ -80,10 +87,19 @@ impl Connection<'_> {
         view.briefly(|view| answer(view, self.tenure.session, &self.credentials, query))
     }
 
-    async fn answer_aside(&mut self, view: View, query: Query) -> Result<Checked<Found>, Hangup> {
+    /// A client's large answers are made at a limited rate, so that a crowd which asks for the same
+    /// can read them before they fill its budget. None is kept while it waits.
+    async fn answer_in_turn(
+        &mut self,
+        view: View,
+        query: Query,
+        expected_bytes: usize,
+    ) -> Result<Checked<Found>, Hangup> {
+        let account = self.socket.account().clone();
+        self.meanwhile(account.pace(self.door.host(), BYTE_TIME * expected_bytes as u32)).await?;
         let (session, who) = (self.tenure.session, self.credentials.clone());
         let read = move |view: &View| answer(view, session, &who, &query);
-        let answer = self.query(view, read, |answer| answer.as_ref().map_or(0, weight)).await?;
+        let answer = self.query(view, read, bytes_of).await?;
         Ok(answer.unwrap_or(Err(Code::MarshallingError.into())))
     }
 
@@ -106,6 +122,10 @@ impl Connection<'_> {
             found => Ok(Some(found??.0)),
         }
     }
+}
+
+fn bytes_of(answer: &Checked<Found>) -> usize {
+    answer.as_ref().map_or(0, weight)
 }
 
 fn answer(view: &View, session: SessionId, who: &Credentials, query: &Query) -> Checked<Found> {

@@ -3,21 +3,26 @@
 //! They are numbered for the sessions layer, which applies one only after all before it. So if the
 //! first is refused as overload, none of the rest took effect, and all can be sent again. So
 //! can those that came too early, because one before them was much work and was postponed.
+//!
+//! Large writes give way to other clients' small ones, in a lane of their own. A connection's writes
+//! in flight are all in one lane, so that none overtakes another.
 
 use std::collections::VecDeque;
 use std::task::Context;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
+use stratum_access::SMALL_BYTES_MAX;
 use stratum_layers::sessions::InOrder;
 use stratum_stack::{Answer, Failure, FailureKind};
 
-use super::Connection;
+use super::{Connection, ITEM_BYTES};
 use crate::Namespace;
 use crate::door::hangup::Hangup;
-use crate::machine::{Command, Rejection, Reply};
+use crate::machine::{Command, Rejection, Reply, Step};
+use crate::model::acl::Credentials;
 use crate::model::{Code, Zxid};
-use crate::protocol::{Shape, reply};
+use crate::protocol::{Request, Shape, Tagged, opcode, reply};
 
 const IN_FLIGHT_MAX: usize = 1024;
 const IN_FLIGHT_BYTES_MAX: usize = 2 << 20;
@@ -37,11 +42,33 @@ pub(super) struct Writes {
 struct Write {
     xid: i32,
     shape: Shape,
-    command: Command,
-    bytes: usize,
+    /// Kept in place of the command, which may be ten times larger.
+    frame: Box<[u8]>,
+    credentials: Credentials,
     /// How many requests had arrived when it was proposed. It is a read barrier for those.
     freshens: u64,
     outcome: Option<Result<Answer<Namespace>, Failure>>,
+}
+
+impl Write {
+    fn bytes(&self) -> usize {
+        self.frame.len() + self.credentials.bytes() + ITEM_BYTES
+    }
+
+    fn is_large(&self) -> bool {
+        self.frame.len() > SMALL_BYTES_MAX
+    }
+
+    fn is_close(&self) -> bool {
+        matches!(self.shape, Shape::Single(opcode::CLOSE_SESSION))
+    }
+
+    fn decode(&self) -> Vec<Step> {
+        match Tagged::decode(&self.frame, true) {
+            Ok(Tagged { request: Request::Write(steps, _), .. }) => steps,
+            _ => unreachable!("it has been decoded before"),
+        }
+    }
 }
 
 impl Writes {
@@ -72,9 +99,12 @@ impl Writes {
         self.in_flight.back().map_or(0, |write| write.freshens)
     }
 
-    fn has_room(&self) -> bool {
+    fn has_room_for(&self, next: &Write) -> bool {
         let is_stalled = self.in_flight.front().is_some_and(|write| write.outcome.is_some());
-        self.in_flight.len() < IN_FLIGHT_MAX && self.bytes < IN_FLIGHT_BYTES_MAX && !is_stalled
+        self.in_flight.back().is_none_or(|last| last.is_large() == next.is_large())
+            && self.in_flight.len() < IN_FLIGHT_MAX
+            && self.bytes < IN_FLIGHT_BYTES_MAX
+            && !is_stalled
     }
 
     fn note_outcome(&mut self, sequence: u64, mut outcome: Result<Answer<Namespace>, Failure>) {
@@ -97,7 +127,7 @@ impl Writes {
         };
         let Some(mut write) = self.in_flight.pop_front_if(is_settled) else { return Ok(None) };
         self.first += 1;
-        self.bytes -= write.bytes;
+        self.bytes -= write.bytes();
         let refuse = |code| Ok(Err(Rejection { zxid: self.last_zxid, code, step: 0 }));
         let answer = write.outcome.take().map(|outcome| match outcome {
             Err(Failure { kind: FailureKind::OverBudget, .. }) => refuse(Code::BadArguments),
@@ -109,30 +139,42 @@ impl Writes {
 }
 
 impl Connection<'_> {
+    /// A close has no `steps`.
     pub(super) async fn write(
         &mut self,
         xid: i32,
-        command: Command,
+        frame: Box<[u8]>,
         shape: Shape,
-        bytes: usize,
+        steps: Option<Vec<Step>>,
     ) -> Result<(), Hangup> {
-        self.until(|this| this.writes.has_room()).await?;
-        let write = Write { xid, shape, command, bytes, freshens: self.received, outcome: None };
+        let credentials = self.credentials.clone();
+        let mut write = Write { xid, shape, frame, credentials, freshens: 0, outcome: None };
+        let steps = steps.filter(|_| self.writes.has_room_for(&write));
+        self.until(|this| this.writes.has_room_for(&write)).await?;
+        write.freshens = self.received;
+        self.writes.bytes += write.bytes();
         self.writes.in_flight.push_back(write);
-        self.writes.bytes += bytes;
-        self.propose(self.writes.in_flight.len() - 1);
+        self.propose(self.writes.in_flight.len() - 1, steps);
         Ok(())
     }
 
-    fn propose(&mut self, index: usize) {
+    /// Decodes the write's `steps` again if they are not at hand.
+    fn propose(&mut self, index: usize, steps: Option<Vec<Step>>) {
         let client = self.client();
         let (write, sequence) =
             (&mut self.writes.in_flight[index], self.writes.first + index as u64);
         let (session, epoch) = (self.tenure.session.number(), self.tenure.since.0.cast_unsigned());
         let mailbox = self.mailbox.clone();
         write.outcome = None;
-        (self.door.handle.propose(&write.command))
+        let command = if write.is_close() {
+            Command::Close(self.tenure)
+        } else {
+            let steps = steps.unwrap_or_else(|| write.decode());
+            Command::Write { tenure: self.tenure, credentials: write.credentials.clone(), steps }
+        };
+        (self.door.handle.propose(&command))
             .by(client)
+            .giving_way_above(if write.is_large() { 0 } else { usize::MAX })
             .with(InOrder { session, epoch, sequence })
             .then(move |outcome| mailbox.answer((sequence, outcome)));
     }
@@ -148,7 +190,7 @@ impl Connection<'_> {
         }
         self.door.hub.moment()?;
         while let Some((write, answer)) = self.writes.pop_answered()? {
-            if let (Command::Close(_), Ok(reply)) = (&write.command, &answer) {
+            if let (true, Ok(reply)) = (write.is_close(), &answer) {
                 self.closed_at = Some(reply.zxid);
                 continue;
             }
@@ -169,7 +211,7 @@ impl Connection<'_> {
 
     pub(super) fn retry_writes_when_due(&mut self, context: &mut Context) {
         if self.writes.pause.take_if(|pause| pause.poll_unpin(context).is_ready()).is_some() {
-            (0..self.writes.in_flight.len()).for_each(|index| self.propose(index));
+            (0..self.writes.in_flight.len()).for_each(|index| self.propose(index, None));
         }
     }
 }

@@ -11,6 +11,8 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::hangup::Hangup;
 
+/// A request is charged this many times its length: as it came, and as a command in a queue.
+pub(super) const COPIES: usize = 2;
 const READ_BYTES_MAX: usize = 32 << 10;
 /// With TLS, one read may give no more.
 const TLS_RECORD_BYTES: usize = 16 << 10;
@@ -26,7 +28,7 @@ pub(super) struct Socket {
     input: Buffer,
     output: Buffer,
     charge: Charge,
-    /// The length of the frame that is arriving, once there has been found room for it.
+    /// The room that has been found for the frame that is arriving.
     admitted: usize,
     was_read_full: bool,
 }
@@ -109,8 +111,8 @@ impl Socket {
         }
         let Some(frame) = rest.get(..length) else {
             if self.admitted == 0 {
-                self.charge.account().check_room_for(length)?;
-                self.admitted = length;
+                self.charge.account().check_room_for(COPIES * length)?;
+                self.admitted = COPIES * length;
             }
             return Ok(None);
         };

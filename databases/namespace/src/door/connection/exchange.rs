@@ -9,6 +9,7 @@ use stratum_host::yield_now;
 
 use super::{Connection, ITEM_BYTES};
 use crate::door::hangup::Hangup;
+use crate::door::socket::COPIES;
 use crate::model::acl::permission::READ;
 use crate::model::{Code, Zxid};
 use crate::protocol::jute::Encode;
@@ -89,7 +90,8 @@ impl Connection<'_> {
     }
 
     pub(super) fn charge(&mut self) {
-        self.socket.charge(self.backlog_bytes + self.serving_bytes + self.writes.bytes());
+        self.socket
+            .charge(COPIES * (self.backlog_bytes + self.writes.bytes()) + self.serving_bytes);
     }
 
     fn has_room(&self) -> bool {

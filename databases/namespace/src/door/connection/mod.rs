@@ -19,7 +19,7 @@ use stratum_stack::ClientId;
 use self::writes::Writes;
 use super::hangup::Hangup;
 use super::mailbox::Mailbox;
-use super::socket::Socket;
+use super::socket::{COPIES, Socket};
 use super::{Door, WHOLE};
 use crate::model::acl::Credentials;
 use crate::model::{Code, Tenure, Zxid};
@@ -95,7 +95,7 @@ impl<'a> Connection<'a> {
             self.yield_if_turn_is_over().await?;
             if let Some(frame) = self.backlog.pop_front() {
                 self.backlog_bytes -= frame.len() + ITEM_BYTES;
-                self.serving_bytes = frame.len();
+                self.serving_bytes = COPIES * frame.len();
                 let request = Tagged::decode(&frame, permit.allows(Right::Write, WHOLE))?;
                 self.serve(request, frame).await?;
                 self.serving_bytes = 0;

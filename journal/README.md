@@ -62,7 +62,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Reading cold rows away from the door](cold-reads.md)
 - [Overload](overload.md)
 - [Admission: one memory budget for every frontend](admission.md)
-- [Fair threads: a run queue for each client](fair-threads.md)
+- [Fair threads: a run queue for each client](fair-threads.md), and [ZooKeeper on them](zookeeper-on-fair-threads.md)
 - [Catching up on separate machines](catching-up-on-separate-machines.md)
 - [Relaying a flood](relaying-a-flood.md)
 

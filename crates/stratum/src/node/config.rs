@@ -81,7 +81,7 @@ impl<'de> Deserialize<'de> for Secret {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The threads that gRPC connections are dealt out to. The protocols have one of their own.
+    /// The threads that each database's connections are dealt out to. The protocols have their own.
     pub threads: usize,
     /// Five eighths go to caches that all shards share. Each busy shard may buffer a quarter more.
     pub store_memory_mib: usize,

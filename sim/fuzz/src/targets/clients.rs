@@ -14,7 +14,7 @@ use stratum_log_service::{AppendRequest, BATCH_ENTRIES_MAX};
 use stratum_namespace::model::Zxid;
 use stratum_namespace::protocol::handshake::Hello;
 use stratum_namespace::protocol::jute::{Encode, Input};
-use stratum_namespace::protocol::{Incoming, opcode};
+use stratum_namespace::protocol::{Tagged, opcode};
 use stratum_namespace::testing::calls;
 use stratum_namespace::testing::client::{Session, TIMEOUT};
 use stratum_table_api::{Batch, pb};
@@ -73,7 +73,7 @@ pub(super) const ZOOKEEPER: Target = Target {
         let requests = steps().into_iter().chain(others).map(|call| encoded((1, &call)));
         requests.chain([encoded(Session::new(TIMEOUT).hello())]).collect()
     },
-    run: |input| drop((Input(input).read::<Incoming>(), Input(input).read::<Hello>())),
+    run: |input| drop((Tagged::decode(input, true), Input(input).read::<Hello>())),
     rounds: 300_000,
 };
 

@@ -26,7 +26,7 @@ pub struct Call {
     pub write: Option<Write>,
     /// The calls of one such session take effect in the order sent.
     pub ordered_session: Option<i64>,
-    /// A write that cannot be rejected, and that this one must not overtake even if it is lost.
+    /// A write that only a full disk can reject, and that this one must not overtake even if it is lost.
     pub follows: Option<CallId>,
 }
 
@@ -70,6 +70,8 @@ pub struct History {
 struct Record {
     calls: Vec<Call>,
     events: Vec<(Duration, CallId, Event)>,
+    /// Writes that were answered, in their turn, that the disks were full.
+    without_room: Vec<CallId>,
 }
 
 /// Is given the writes in the order that they took effect, and says how a promise was broken.
@@ -119,6 +121,10 @@ impl History {
     pub fn record(&self, id: CallId, event: Event) {
         tracing::debug!("{}: call {id}: {event:?}", self.name);
         self.record.lock().events.push((self.sim.elapsed(), id, event));
+    }
+
+    pub fn note_no_room(&self, id: CallId) {
+        self.record.lock().without_room.push(id);
     }
 
     /// Fails the run unless `order`, which lists a write each time it took effect, explains it all.

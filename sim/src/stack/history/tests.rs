@@ -9,6 +9,7 @@ const OK: Event = Applied(Vec::new());
 enum Step {
     Begin(Call),
     End(CallId, Event),
+    NoRoom(CallId),
 }
 use Step::*;
 
@@ -19,6 +20,7 @@ fn objector<const N: usize>(steps: [Step; N], order: &[CallId]) -> &'static str 
         match step {
             Begin(call) => drop(history.begin(call)),
             End(id, event) => history.record(id, event),
+            NoRoom(id) => history.note_no_room(id),
         }
     }
     history.record.lock().judge(order).err().map_or("", |(checker, _)| checker)
@@ -40,6 +42,10 @@ fn each_broken_promise_about_writes_is_caught_by_its_own_checker() {
         objector([Begin(PUT), Begin(Call { follows: Some(0), ..PUT })], &[1]),
         "SessionOrder"
     );
+    let after = |id| Begin(Call { follows: Some(id), ..PUT });
+    assert_eq!(objector([Begin(PUT), after(0), End(0, Refused)], &[1]), "SessionOrder");
+    assert_eq!(objector([Begin(PUT), after(0), End(0, Refused), NoRoom(0)], &[1]), "");
+    assert_eq!(objector([Begin(PUT), after(0), after(1), NoRoom(1)], &[2]), "SessionOrder");
 }
 
 #[test]

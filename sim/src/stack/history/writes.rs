@@ -45,7 +45,9 @@ pub fn session_order(record: &Record, order: &[CallId]) -> Result<(), String> {
     for &id in order {
         let call = record.calls[id];
         let before = call.ordered_session.and_then(|session| latest.insert(session, id));
-        let overtaken = call.follows.filter(|earlier| !applied.contains(earlier));
+        let mut earlier = std::iter::successors(call.follows, |&id| record.calls[id].follows);
+        let awaited = earlier.find(|id| !record.without_room.contains(id));
+        let overtaken = awaited.filter(|id| !applied.contains(id));
         if let Some(other) = before.filter(|&before| before > id).or(overtaken) {
             return Err(format!("call {id} took effect out of turn with call {other}"));
         }

@@ -14,6 +14,7 @@ pub const DELETE: Write = Write { deletes: true, ..Write::UPDATE };
 
 const NO_NODE: i32 = Code::NoNode as i32;
 const NODE_EXISTS: i32 = Code::NodeExists as i32;
+const QUOTA_EXCEEDED: i32 = Code::QuotaExceeded as i32;
 
 pub fn path(key: Key) -> String {
     format!("/{key}")
@@ -42,6 +43,10 @@ pub fn outcome(call: Call, answer: &Answer) -> Event {
         },
         (_, Err(_)) => Event::Refused,
     }
+}
+
+pub fn found_no_room(answer: &Answer) -> bool {
+    answer.as_ref().is_ok_and(|body| matches!(body.parts[..], [(ERROR, QUOTA_EXCEEDED, _), ..]))
 }
 
 /// The writes, in the order that these receipts were made.

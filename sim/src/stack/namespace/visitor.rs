@@ -244,6 +244,9 @@ impl Visitor {
         } else if call.write.is_none() {
             watches.check(call.key, answer).unwrap_or_else(|how| panic!("{how}"));
         }
+        if registers::found_no_room(answer) {
+            self.clients.history.note_no_room(id);
+        }
         self.clients.history.record(id, outcome);
     }
 

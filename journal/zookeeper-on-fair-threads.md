@@ -44,9 +44,11 @@ again if it must be sent again.
 
 - The first yield came before the output was charged. 1,000 connections each made a reply and yielded: 1.9 GB.
 - We deleted the pacing of large answers, and put it back. It is also what lets a crowd read one large node without filling its budget.
+- A sweep of seeds failed `SessionOrder`. The check took an update to be beyond refusal, but a full disk had refused one, in its turn.
 - With nothing refused for swelling, a writer's 100 large creates took 292 MB. A request is now charged twice, as at the gRPC frontends: 213 MB.
 
 ## What is left
 
-Sets of 60 KB from all five nodes still held a bystander for 0.9 s. They do not give way, and a proposal batch is sized by the time to apply it, not to
-replicate it, so each node may have 8 MB in the log ahead of a small write. That belongs to the stack.
+Sets of 60 KB from all five nodes still held a bystander for 0.6 to 0.9 s. They do not give way, and a proposal batch is sized by the time to apply it, not to
+replicate it, so each node may have 8 MB in the log ahead of a small write. That belongs to the stack. With 1 MB in
+flight at most, the wait was 181 ms and no fewer sets were answered. We did not keep that, since it would slow a shard whose replicas are far apart.

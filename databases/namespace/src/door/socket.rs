@@ -10,8 +10,9 @@ use stratum_host::Connection;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
 use super::hangup::Hangup;
-use crate::protocol::jute::{Decode, Input};
 
+/// A request is charged this many times its length: as it came, and as a command in a queue.
+pub(super) const COPIES: usize = 2;
 const READ_BYTES_MAX: usize = 32 << 10;
 /// With TLS, one read may give no more.
 const TLS_RECORD_BYTES: usize = 16 << 10;
@@ -27,7 +28,7 @@ pub(super) struct Socket {
     input: Buffer,
     output: Buffer,
     charge: Charge,
-    /// The length of the frame that is arriving, once there has been found room for it.
+    /// The room that has been found for the frame that is arriving.
     admitted: usize,
     was_read_full: bool,
 }
@@ -101,11 +102,8 @@ impl Socket {
         self.input.unused()
     }
 
-    /// Decodes the next frame if all of it has arrived, and says how long it was.
-    pub fn take_frame<T: Decode>(
-        &mut self,
-        bytes_max: usize,
-    ) -> Result<Option<(T, usize)>, Hangup> {
+    /// The next frame, if all of it has arrived.
+    pub fn take_frame(&mut self, bytes_max: usize) -> Result<Option<Box<[u8]>>, Hangup> {
         let Some((prefix, rest)) = self.input.unused().split_first_chunk() else { return Ok(None) };
         let length = u32::from_be_bytes(*prefix) as usize;
         if length > bytes_max {
@@ -113,15 +111,15 @@ impl Socket {
         }
         let Some(frame) = rest.get(..length) else {
             if self.admitted == 0 {
-                self.charge.account().check_room_for(length)?;
-                self.admitted = length;
+                self.charge.account().check_room_for(COPIES * length)?;
+                self.admitted = COPIES * length;
             }
             return Ok(None);
         };
         self.admitted = 0;
-        let message = Input(frame).read()?;
+        let frame = frame.into();
         self.input.advance(prefix.len() + length);
-        Ok(Some((message, length)))
+        Ok(Some(frame))
     }
 
     /// Append to this. It all goes out together, at the next flush.

@@ -45,11 +45,8 @@ pub fn outcome(call: Call, answer: &Answer) -> Event {
     }
 }
 
-pub fn is_out_of_space(answer: &Answer) -> bool {
-    match answer {
-        Ok(body) => matches!(body.parts.first(), Some((ERROR, QUOTA_EXCEEDED, _))),
-        Err(code) => *code == QUOTA_EXCEEDED,
-    }
+pub fn found_no_room(answer: &Answer) -> bool {
+    answer.as_ref().is_ok_and(|body| matches!(body.parts[..], [(ERROR, QUOTA_EXCEEDED, _), ..]))
 }
 
 /// The writes, in the order that these receipts were made.

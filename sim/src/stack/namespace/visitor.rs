@@ -217,15 +217,7 @@ impl Visitor {
 
     fn take_answer(&mut self, purpose: Purpose, answer: &Answer) {
         match purpose {
-            Purpose::Register(id, call) => {
-                self.record(id, call, answer);
-                if registers::is_out_of_space(answer) {
-                    let earlier = self.clients.history.pass_over(id);
-                    if self.last_update == Some(id) {
-                        self.last_update = earlier;
-                    }
-                }
-            }
+            Purpose::Register(id, call) => self.record(id, call, answer),
             Purpose::Watch(id, call) => {
                 self.record(id, call, answer);
                 self.watches().set(call.key, id, answer);
@@ -251,6 +243,9 @@ impl Visitor {
             self.clients.just_written.send_replace(call.key);
         } else if call.write.is_none() {
             watches.check(call.key, answer).unwrap_or_else(|how| panic!("{how}"));
+        }
+        if registers::found_no_room(answer) {
+            self.clients.history.note_no_room(id);
         }
         self.clients.history.record(id, outcome);
     }

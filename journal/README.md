@@ -66,6 +66,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Admission: one memory budget for every frontend](admission.md)
 - [Handshakes and the HTTP port](handshakes.md)
 - [Fair threads: a run queue for each client](fair-threads.md), and [ZooKeeper on them](zookeeper-on-fair-threads.md)
+- [What isolation cost](what-isolation-cost.md)
 - [Catching up on separate machines](catching-up-on-separate-machines.md)
 - [Relaying a flood](relaying-a-flood.md)
 

@@ -209,8 +209,8 @@ Found on the way:
   that was refused as a connection's first.
 - Nodes that ran on with bad disks were [never sealed out](sealing-out-bad-disks.md), so a third that lost power waited for them. An election
   stalled for seconds if it counted on one. A member that was only killed lost its proof if a peer died during its fence.
-- The MetaStore's model found that a life on another machine could forget a fence, before any code had that rule.
-- On a small disk, RocksDB set 70 MB aside for each store, deletes freed nothing until a compaction chanced by, and a full minority never reopened.
+- The MetaStore's model found that a member with a proof could [answer another's fence and forget it](restarting-beside-the-dead.md).
+- On a small disk, RocksDB set 70 MB aside for each file, deletes freed no space, and a full minority never reopened.
 - [A search for costly inputs](costly-inputs.md) found nineteen more kinds after all of the twenty-eight were mended.
 - Our first yield in ZooKeeper's connections came before their output was charged, and 1,000 of them took 1.9 GB.
 - 42 of 1,500 `tables` seeds did not replay: the jobs of a watch woke in a random order.

@@ -37,7 +37,7 @@ Thousands of samples, in 8 s at 1 kHz, over five nodes:
 | disk | 2.6 | 2.9 | 2.6 |
 
 The meter, the budgets and the run queues hardly show: gRPC has them all, and costs what it did. It is waking threads that costs.
-Over a third of the ZooKeeper threads' time is in the kernel's scheduler, and the protocols' thread pays a system call for
+Over a third of the ZooKeeper threads' time is in the kernel's scheduler, and the protocols' thread seems to pay a system call for
 each connection that it wakes after a read barrier.
 
 ## Wrong guesses

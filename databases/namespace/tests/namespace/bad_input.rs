@@ -163,6 +163,17 @@ fn a_path_that_is_too_deep_can_be_neither_made_nor_watched() {
 /// On a real thread, since turns are measured, and a simulated poll takes no time.
 #[tokio::test]
 async fn restoring_very_many_watches_leaves_the_thread_to_others_in_between() {
+    // A busy machine may not run the writer during one restore. If it never yields, none fits in any.
+    let mut writes = 0;
+    for _ in 0..20 {
+        if writes < 10 {
+            writes += writes_during_a_restore().await;
+        }
+    }
+    assert!(writes >= 10);
+}
+
+async fn writes_during_a_restore() -> usize {
     const WATCHES: usize = 60_000;
     let server = Stratum::on_threads(1).await;
     let open = async || Client::open(&server.host, &server.address).await;
@@ -171,11 +182,16 @@ async fn restoring_very_many_watches_leaves_the_thread_to_others_in_between() {
     let paths = Vec::from_iter(paths.iter().map(String::as_str));
     greedy.send([set_lasting_watches(Zxid(i64::MAX), &[], &paths)]).await;
     let mut writes_in_between = 0;
+    let (mut before, began) = (0, std::time::Instant::now());
     while let count @ ..WATCHES = watch_count(&server.host, &server.address).await {
-        writes_in_between += usize::from(count > 0);
+        // The last write both began and ended while only some were restored.
+        writes_in_between += usize::from(before > 0);
+        before = count;
         other.ok(set("/", "")).await;
+        assert!(began.elapsed().as_secs() < 300, "the watches are never restored");
     }
-    assert!(writes_in_between > 0 && greedy.reply().await.is_some());
+    assert!(greedy.reply().await.is_some());
+    writes_in_between
 }
 
 async fn watch_count(host: &Host, address: &str) -> usize {

@@ -55,6 +55,7 @@ fn a_refusal_on_a_new_connection_bears_no_older_zxid_than_the_session_has_seen()
         create_with_long_acl(&mut old, "/a").await;
         let unknowing = Session { last_seen: Default::default(), ..old.session.clone() };
         let mut new = cluster.connect(3, &unknowing).await.unwrap();
+        new.ok(set_watches(Default::default(), &[], &[], &[])).await;
         new.ask(multi(MULTI, (0..5000).map(|_| set("/a", "")))).await.unwrap();
         assert!(new.session.last_seen >= old.session.last_seen);
     });

@@ -142,7 +142,7 @@ impl Connection<'_> {
         self.notify_up_to(zxid)?;
         encode(self.socket.output());
         self.answered += 1;
-        self.writes.last_zxid = zxid;
+        self.writes.last_zxid = self.writes.last_zxid.max(zxid);
         let traffic = &self.door.traffic;
         traffic.sent.inc();
         traffic.outstanding.dec();

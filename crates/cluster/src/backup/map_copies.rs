@@ -22,7 +22,7 @@ const FOLDER: &str = "map";
 /// Holds the newest copy's number, so that its loss shows.
 const HEAD: &str = "map-head";
 /// How far shards' clocks may be from the one that timed a look.
-pub(super) const MARGIN: Duration = Duration::from_millis(500);
+pub const MARGIN: Duration = Duration::from_millis(500);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) struct SavedMap {

@@ -16,6 +16,7 @@ use stratum_log::MetaStore;
 use stratum_stack::Replica;
 
 pub use self::contents::{Contents, RestorePoint};
+pub use self::map_copies::MARGIN;
 pub use self::plan::{BackupStatus, Destination, Plan};
 use self::plan::{PLAN, PlanRecord};
 pub use self::restore::Restoration;

@@ -2,6 +2,7 @@
 
 mod place;
 pub mod restore;
+mod waiting;
 
 use std::time::{Duration, Instant};
 
@@ -12,11 +13,10 @@ use stratum_layers::backup::Schedule;
 use stratum_stack::WallTime;
 
 use self::place::{Moment, Place, shown};
+use self::waiting::Waiting;
 use crate::admin_client::AdminClient;
 use crate::cluster_file::Target;
 
-/// Clocks are a little apart, and the moments just after a split cannot be restored.
-const CLOCK_ALLOWANCE: Duration = Duration::from_millis(600);
 const POLL_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
@@ -110,25 +110,19 @@ fn print_status(status: &BackupStatus) {
 }
 
 fn wait(admin: &AdminClient, timeout: Duration) -> anyhow::Result<WallTime> {
-    let began = Instant::now();
-    let catch_up = || {
-        let mut goal = None;
-        loop {
-            let awaited = match status(admin) {
-                Ok(status) => {
-                    status.plan.as_ref().context("backups are off; use `stratum backup start`")?;
-                    let goal = *goal.get_or_insert(status.now + CLOCK_ALLOWANCE);
-                    match parts(&status).find(|&(_, time)| time < Some(goal)) {
-                        Some((part, _)) => format!("{part} is not saved yet"),
-                        None => return Ok(goal),
-                    }
+    let (began, mut waiting) = (Instant::now(), Waiting::default());
+    loop {
+        let awaited = match status(admin) {
+            Ok(status) => {
+                status.plan.as_ref().context("backups are off; use `stratum backup start`")?;
+                match waiting.note(&status) {
+                    Ok(moment) => return Ok(moment),
+                    Err(awaited) => awaited,
                 }
-                Err(why) => why.to_string(),
-            };
-            ensure!(began.elapsed() < timeout, "{awaited}");
-            std::thread::sleep(POLL_PAUSE);
-        }
-    };
-    // The first goal may be from before a shard's first snapshot. The second is after them all.
-    catch_up().and_then(|_| catch_up())
+            }
+            Err(why) => why.to_string(),
+        };
+        ensure!(began.elapsed() < timeout, "{awaited}");
+        std::thread::sleep(POLL_PAUSE);
+    }
 }

@@ -53,3 +53,19 @@ No lost write and no stale read. Two replies bore the wrong number in their head
 | a store copied to other nodes; a third that restarts in `majority-loss` | sound: their scenes need a blank stamp and a reboot |
 | `upkeep`; `full-disk`; the simulator's drain; records that a failed disk refused | as strict, or stricter |
 | the simulations' ending with two nodes out | harder, but two seeds in three now first wait 7 s for the MetaStore's tokens, which the guarantees do not mention |
+
+## Repeated at 0721f79
+
+By another outsider: 25.8 million operations, no lost write and no stale read, and 27 of 29 scenarios.
+
+1. **The zxid 0 was only half mended.** The reply to `SetWatches` bears none, and that was remembered as the latest.
+2. **`stratum backup wait` gave a moment in the middle of a split**, which cannot be restored. It made two passes whatever happened, and
+   now wants the same shards through both. `the_moment_is_clear_of_a_split_whenever_that_comes`.
+
+| changed test | finding |
+| --- | --- |
+| `verify_tells_a_move_from_a_loss_and_from_divergence` | the same assertions, but the newcomer's apply hangs and not its disk. A move onto a frozen disk was tried by hand, and verified |
+| the simulation's `SessionOrder` | rightly passes over a write that was told that the disks are full. Nothing checks that they were |
+| the audit's sessions | looser: it accepts `QuotaExceeded` in every scenario |
+| restoring very many watches | had become looser; it again wants ten whole writes in between |
+| `flipped-bits`, and the tests that had keys over 32 KiB | as strict |

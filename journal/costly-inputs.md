@@ -23,9 +23,16 @@ list: time by the clock on the frontends, and counts at the store in apply, wher
 
 ## What is left
 
-- **Writes of about 60 KB, through every node.** A proposal batch is sized by the time to apply it and not to replicate it.
-- **Entries of 8 MB to a bare log, through every node.** Each crosses a link whole.
-- **Hundreds of busy connections.** A connection's fixed memory is in no budget.
+At 0721f79, 32 of the testers' 35 scripts pass, in one run each, beside a compiler. These do not, and the last was found while mending another:
 
-The first two want the same cure, a bound on each client's bytes in the links between nodes. The search has not been repeated with
+| the client | cost | why |
+| --- | --- | --- |
+| appends entries of 8 MB to a bare log, through every node | 426 ms | each crosses a link whole |
+| keeps 200 connections to one node busy | 322 MB | probably each one's fixed memory, which is in no budget |
+| leaves etcd transactions' answers of 28 MB unread | 276 ms | not known |
+| writes 60 KB at a time, through every node | 600 to 900 ms | a proposal batch is sized by the time to apply it, and not to replicate it |
+
+A flood of ZooKeeper multis that are over the budget passed this time, and took 332 ms in an earlier run.
+
+The first and last want the same cure, a bound on each client's bytes in the links between nodes. The search has not been repeated with
 fresh eyes, and the first one suggests that it would find more.

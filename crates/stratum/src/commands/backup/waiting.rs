@@ -49,10 +49,11 @@ mod tests {
     fn the_moment_is_clear_of_a_split_whenever_that_comes() {
         let (look_every, margin) = (300, MARGIN.as_millis() as u64);
         for (begins, lasts) in (1000..7000).step_by(50).flat_map(|at| [(at, 20), (at, 900)]) {
-            let is_look = |at: &u64| at % look_every == 0 && !(begins..begins + lasts).contains(at);
+            let is_look =
+                |at: &u64| at.is_multiple_of(look_every) && !(begins..begins + lasts).contains(at);
             let last_look = |now: u64| (0..=now).rfind(is_look).unwrap();
             let status = |now: u64| {
-                let shards = (1..=1 + u32::from(now >= begins)).map(|id| LogId(id.into()));
+                let shards = (1..=1 + u32::from(now >= begins)).map(LogId);
                 let shards = shards.map(|id| (id, Some(WallTime(now)))).collect();
                 let map = Some(WallTime(last_look(now)));
                 BackupStatus { plan: None, map, shards, now: WallTime(now) }

@@ -67,5 +67,8 @@ By another outsider: 25.8 million operations, no lost write and no stale read, a
 | `verify_tells_a_move_from_a_loss_and_from_divergence` | the same assertions, but the newcomer's apply hangs and not its disk. A move onto a frozen disk was tried by hand, and verified |
 | the simulation's `SessionOrder` | rightly passes over a write that was told that the disks are full. Nothing checks that they were |
 | the audit's sessions | looser: it accepts `QuotaExceeded` in every scenario |
-| restoring very many watches | had become looser; it again wants ten whole writes in between |
+| restoring very many watches | looser than at db85ba0, when it was deterministic: it wants ten whole writes during one restore of 60,000, in any of twenty tries on a real thread |
 | `flipped-bits`, and the tests that had keys over 32 KiB | as strict |
+
+At 5de6904, with both mended, a third outsider ran it again: 28.8 million operations, and all 29 held. By reading, it found two narrower ways for
+`backup wait` to be wrong: a whole split within one call for status, and a node whose clock is behind. Both are mended, and no test stages either.

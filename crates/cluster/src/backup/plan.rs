@@ -91,6 +91,8 @@ impl Backups {
             return Ok(BackupStatus { plan: None, map: None, shards: BTreeMap::new(), now });
         };
         vault.check().await?;
+        // Read first, so that the shards below include all that this copy has.
+        let map = MapCopy::latest(&vault).await?;
         self.node.refresh_map().await.map_err(unavailable)?;
         let mut shards = self.node.map().shards.clone();
         shards.retain(|_, record| matches!(record.purpose, Purpose::Databases(_)));
@@ -103,7 +105,6 @@ impl Backups {
         };
         let reaches = stream::iter(Vec::from_iter(shards.into_keys())).map(reach);
         let shards = reaches.buffered(READS_AT_ONCE).try_collect().await?;
-        let map = MapCopy::latest(&vault).await?;
         Ok(BackupStatus { plan: Some(plan), map: map.map(|copy| copy.until), shards, now })
     }
 

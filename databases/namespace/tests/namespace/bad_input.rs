@@ -163,14 +163,13 @@ fn a_path_that_is_too_deep_can_be_neither_made_nor_watched() {
 /// On a real thread, since turns are measured, and a simulated poll takes no time.
 #[tokio::test]
 async fn restoring_very_many_watches_leaves_the_thread_to_others_in_between() {
-    // A busy machine may not run the writer during one restore. If it never yields, none fits in any.
-    let mut writes = 0;
+    // A busy machine may not run the writer during some restore. With long turns, none has room for ten.
     for _ in 0..20 {
-        if writes < 10 {
-            writes += writes_during_a_restore().await;
+        if writes_during_a_restore().await >= 10 {
+            return;
         }
     }
-    assert!(writes >= 10);
+    panic!("no restore let ten writes through");
 }
 
 async fn writes_during_a_restore() -> usize {

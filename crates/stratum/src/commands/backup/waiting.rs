@@ -27,7 +27,9 @@ impl Waiting {
         if !status.shards.keys().eq(&self.shards) {
             *self = Self { shards: status.shards.keys().copied().collect(), ..Self::default() };
         }
-        let goal = *self.goal.get_or_insert(status.now + CLOCK_ALLOWANCE);
+        // The answering node's clock may be behind the one that timed the map.
+        let now = status.map.map_or(status.now, |saved| saved.max(status.now));
+        let goal = *self.goal.get_or_insert(now + CLOCK_ALLOWANCE);
         // A split that begins later still takes a margin off the end of what was saved before it.
         let needed = if self.has_met_a_goal { goal + MARGIN } else { goal };
         if let Some((part, _)) = parts(status).find(|&(_, time)| time < Some(needed)) {

@@ -72,3 +72,6 @@ By another outsider: 25.8 million operations, no lost write and no stale read, a
 
 At 5de6904, with both mended, a third outsider ran it again: 28.8 million operations, and all 29 held. By reading, it found two narrower ways for
 `backup wait` to be wrong: a whole split within one call for status, and a node whose clock is behind. Both are mended, and no test stages either.
+
+The run after that, at dc4e368, failed `hang-fill`: **a `LeaseRevoke` that had taken effect was answered "no leader"**, which means refused. Its lease
+went in steps, and the majority was lost while the frontend waited for the last. Any failure after the first step is now "timed out". No test stages it yet.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tonic::Status;
 
-use super::{Door, STEPS_CHECK, Streaming, no_leader, translate};
+use super::{Door, STEPS_CHECK, Streaming, no_leader, timed_out, translate};
 use crate::Refusal::TtlTooLarge;
 use crate::history::{Deletion, Lease, Totals, Version};
 use crate::machine::Command;
@@ -34,12 +34,17 @@ impl Door {
 
     pub async fn revoke(&self, request: pb::LeaseId) -> Result<pb::Done, Status> {
         let reply = self.propose(Command::Revoke(request.id)).await?;
-        // A lease of very many keys loses them in steps, and the answer says that all are gone.
+        // It has taken effect, so no failure from here on may pass for a refusal.
+        self.until_ended(request, reply.revision).await.map_err(|_| timed_out())
+    }
+
+    /// A lease of very many keys loses them in steps, and the answer says that all are gone.
+    async fn until_ended(&self, request: pb::LeaseId, begun: i64) -> Result<pb::Done, Status> {
         let mut view = self.stale_view()?;
         loop {
             let revision = self.sound(Totals::load(&view))?.revision;
             // The view is older than the answer only if the replica has been rebuilt since.
-            if revision >= reply.revision && !self.sound(Lease::is_ending(&view, request.id))? {
+            if revision >= begun && !self.sound(Lease::is_ending(&view, request.id))? {
                 return Ok(pb::Done { header: self.header(revision) });
             }
             self.host.sleep(STEPS_CHECK).await;

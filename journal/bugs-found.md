@@ -207,6 +207,7 @@ Found on the way:
   ever that it was at work. `upkeep` seed 2 found it once the simulation had hung disks.
 - [The third audit](third-audit.md) found two new replies with too early a number: a large lease's revocation, and a ZooKeeper write
   that was refused as a connection's first. Its repeat found the second only half mended, and that `stratum backup wait` could name a moment in a split.
+  A later run found a large lease's revocation refused after it had taken effect.
 - Nodes that ran on with bad disks were [never sealed out](sealing-out-bad-disks.md), so a third that lost power waited for them. An election
   stalled for seconds if it counted on one. A member that was only killed lost its proof if a peer died during its fence.
 - The MetaStore's model found that a member with a proof could [answer another's fence and forget it](restarting-beside-the-dead.md).

@@ -27,7 +27,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Many snapshots at once](many-snapshots-at-once.md)
 
 **The databases**
-- [The table's keys and rows](table-keys-and-rows.md), and [its door](table-door.md)
+- [The table's keys and rows](table-keys-and-rows.md), and [its frontend](table-door.md)
 - [The table's change feed, indexes, expiry and drops](table-feed-and-indexes.md)
 - [Going back, and names used twice](going-back-and-names-used-twice.md)
 - [JSON over HTTP, and the Python client](json-and-python.md)
@@ -61,7 +61,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Beats, fewer rounds and gentle compaction](beats-and-gentle-compaction.md)
 - [Leases against barriers](leases-against-barriers.md)
 - [Three replicas against five](three-replicas-against-five.md)
-- [Reading cold rows away from the door](cold-reads.md)
+- [Reading cold rows away from the frontend](cold-reads.md)
 - [Overload](overload.md)
 - [Admission: one memory budget for every frontend](admission.md)
 - [Handshakes and the HTTP port](handshakes.md)

@@ -8,7 +8,7 @@ median node had 200 open files, up from 45.
 
 ## What we chose
 - **Groups of 32 IDs.** A group's first node relays the MetaStore's watches down, and gathers reports up
-  (`crates/cluster/src/fleet`). Both carry only what changed. Groups by rank would suit sparse IDs, but each
+  (`cluster/cluster/src/fleet`). Both carry only what changed. Groups by rank would suit sparse IDs, but each
   join would reshuffle them all. We did not try gossip: `/v1/status` has to be fresh, and a pull through
   32 speakers took 5 to 250 ms at 200 nodes.
 - **Changes under a prefix go out in rounds 100 ms apart**, but a log's own nodes hear of its chain at once.

@@ -28,7 +28,7 @@ machine was shared, with a load average of 50 to 95, so the waits are rough. "Ki
 ## What we chose
 **One budget, in two pools.** Everything held for a client is a `Charge` to its connection's `Account`, which counts in
 the client's pool and the node's. The account travels in the `Permit`, which already went everywhere that a client's
-work goes. That is why the budget is in `crates/access`, and only the servers that use it are in `crates/door`.
+work goes. That is why the budget is in `base/access`, and only the servers that use it are in `base/frontend`.
 
 **A client without TLS is an address**, and not a connection. With a budget for each connection, one program could
 take the node's whole gigabyte by opening seven. Connections of one client are still protected from each other.
@@ -48,10 +48,10 @@ counted holders that never let go: after six, nothing is free.
 
 **Streams go past tonic.** Its buffers keep the size of the largest message for as long as a stream lasts. 25 idle
 pipelines that had each carried 20 MB held 504 MB. Charging for that would have spent honest clients' budgets for
-good, so the door frames streamed messages itself. It must parse their prefixes anyway.
+good, so the frontend frames streamed messages itself. It must parse their prefixes anyway.
 
 **HTTP/2's windows are estimated.** Hyper does not say what it holds, and a server on `h2` itself would have had to
-redo hyper's keep-alives and resets. So the door counts bytes in and bytes taken, and bounds the difference by the
+redo hyper's keep-alives and resets. So the frontend counts bytes in and bytes taken, and bounds the difference by the
 bodies that have been woken and not read dry. The windows were halved, to 2 MB and 8 MB, so that 80 saturated streams
 fit in a client's budget.
 

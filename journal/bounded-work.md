@@ -1,6 +1,6 @@
 # Bounded work
 
-*2027-01-01.* Code: `crates/stack/src/state/{work,meter,read_meter,range_cache}.rs`, `replica/{costly,lane}.rs` and `query.rs`.
+*2027-01-01.* Code: `replica/stack/src/state/{work,meter,read_meter,range_cache}.rs`, `replica/{costly,lane}.rs` and `query.rs`.
 
 ## The problem
 

@@ -4,7 +4,7 @@
 The first version used RocksDB plainly: one write batch a run, and a get for every read. Offered
 112,500 ops/s of `kestrel.json` it collapsed, with a p50 of 1.2 s and the leaseholder's thread at 100%.
 The top of the profile was the kernel clearing fresh pages (17%), the memtable's skip list (10%) and
-LZ4 (6%). With reads alone at Zipf 0.99, RocksDB took 63% of the leaseholder's time and the door 11%.
+LZ4 (6%). With reads alone at Zipf 0.99, RocksDB took 63% of the leaseholder's time and the frontend 11%.
 
 Five replicas each paid the skip list for every write, though most writes were to keys that would be
 written again before the next flush. Scans then stepped over those dead versions.

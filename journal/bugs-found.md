@@ -24,7 +24,7 @@ None lost or reordered data. Seeds are those of the commit on which each was fou
 
 The peer network's first bugs are in [peer-network](peer-network.md).
 
-## By `stratum chaos`, on real processes
+## By `stratum-lab chaos`, on real processes
 None broke a promise about data.
 
 - **A move gave up at half a second's silence** (`meta-store-down`, on a starved machine). It took the first failed

@@ -26,7 +26,7 @@ hide every stale read younger than that.
 - **Slowness** is a process stopped for 90 ms in every 100, or 15% packet loss. The kernel here had no netem.
 
 ## Can it fail?
-Each check has a unit test that fails it. We also planted five of `sim/traps` in real nodes, in small runs:
+Each check has a unit test that fails it. We also planted five of `testing/sim/traps` in real nodes, in small runs:
 
 | planted | result |
 | --- | --- |

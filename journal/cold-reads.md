@@ -1,10 +1,10 @@
-# Reading cold rows away from the door
+# Reading cold rows away from the frontend
 
 ## The problem
 Every earlier benchmark had its rows in memory. The first run on a shard of 22 GB, with 5.5 GB of memory, did 15,000
 of the 28,125 operations a second that one of Kestrel's shards takes, on under one core of eight.
 
-A get that missed the row cache read the disk on the door's thread. So a node asked its disk for at most four things
+A get that missed the row cache read the disk on the frontend's thread. So a node asked its disk for at most four things
 at once, one connection for one, and every hot read and every write's reply waited behind them.
 
 We first blamed the client's single connection, and then the machines. Sixteen connections gave a read p99 of 1,358
@@ -15,13 +15,13 @@ and 390 ms. Taking turns with those runs, the same with `threads = 32` gave 33 a
   read still waits behind a cold one, and `threads` also sets when reads are spread.
 - **Answer cold gets on another thread.** Their replies would have to be kept for a client that does not read, and
   the checks for splits and dropped tables would be in two places. Not built.
-- **Only warm them on another thread.** The door asks for a row "at once". If it is cold, a blocking thread reads it and
+- **Only warm them on another thread.** The frontend asks for a row "at once". If it is cold, a blocking thread reads it and
   throws it away, and the get rejoins the queue of large reads, where it is checked and read anew. It costs a second
   lookup, in the cache, and cannot change an answer. A hit costs what it did.
 
 We built the last: eight gets to a hand-off, 32 threads for a node, and a get that waits 250 ms for one is shed.
 
-| With four door threads | Before | After |
+| With four frontend threads | Before | After |
 | --- | --- | --- |
 | Read p99 at 28,125 a second, Zipf 0.99 | 1,358 and 390 ms | 77 ms |
 | Uniform reads done of 30,000 offered, and their p99 | 17,509; 6,255 ms | 28,813; 380 ms |

@@ -28,5 +28,5 @@ nobody can register. Holding every client to that would have broken scrapes and 
 so `render` renames the counters' descriptions. Alerts use gauges of the whole node, set at each scrape, because a
 shard's own series stays at its last value when the shard moves away.
 
-**Wasted.** A second JSON door for tables was written for the browser, while another was being written for `curl`. It
+**Wasted.** A second JSON frontend for tables was written for the browser, while another was being written for `curl`. It
 was thrown away.

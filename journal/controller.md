@@ -42,6 +42,6 @@ Reading the old move showed one more: a new server could vouch for its copy befo
 when it had nothing to vouch for. It is now told which segment it must know.
 
 ## Measured
-`stratum chaos self-repair`, at 20,000 operations a second on a machine at load 70, once: a drain of the sequencer or
+`stratum-lab chaos self-repair`, at 20,000 operations a second on a machine at load 70, once: a drain of the sequencer or
 of a follower stalled clients 49 ms at most, and five copies were back 5 s after two deaths, of which 3 s is the
 wait. Its store is about a megabyte, so this says nothing of the time to copy a large one.

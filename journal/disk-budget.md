@@ -53,5 +53,5 @@ one bad disk stop a shard.
 - A new node granted itself unlimited credit until its first survey.
 
 ## Power
-`stratum chaos power-loss` gives each node an ext4 on a loop device, and shuts it down unflushed. We ran it with `fsync` made
+`stratum-lab chaos power-loss` gives each node an ext4 on a loop device, and shuts it down unflushed. We ran it with `fsync` made
 to do nothing for all files, for the log's alone, and for the stores' alone. Each broke "acknowledged writes are kept".

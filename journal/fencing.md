@@ -5,7 +5,7 @@ out a token, and nothing took it. This was reasoned, not measured.
 
 **Where the token is checked.**
 - *Against the namespace, at each write.* It would be exact across shards, but the lock is on another log, so the check and
-  the write are not atomic, and the pause only moves into our door.
+  the write are not atomic, and the pause only moves into our frontend.
 - *In the table, as a condition on a row.* Clients can do that today, one partition at a time, and each database would build
   it again.
 - *In a layer, against the highest token that the shard has seen.* Atomic with the write, and a write with no fence pays one
@@ -14,7 +14,7 @@ out a token, and nothing took it. This was reasoned, not measured.
 
 **Above sessions**, so that a retry of a write that was in time gets its first answer.
 
-**Lock names are per table.** The door puts the table's ID in front. Otherwise whoever may write one table could shut any lock
+**Lock names are per table.** The frontend puts the table's ID in front. Otherwise whoever may write one table could shut any lock
 on its shard for ever, with the highest token.
 
 **A refusal after an attempt with no answer is still "unknown".** We first took `CODE_FENCED` to settle a write. But after a

@@ -1,7 +1,7 @@
 # Whose disk is this, and has anything been lost?
 
-2027-01-01. Code: `crates/types/src/owner.rs`, `crates/net/src/strangers.rs`, `crates/cluster/src/stamps.rs`,
-`crates/loglets/src/copies/losses.rs`.
+2027-01-01. Code: `base/types/src/owner.rs`, `base/net/src/strangers.rs`, `cluster/cluster/src/stamps.rs`,
+`log/loglets/src/copies/losses.rs`.
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # The independent audit
 
-The code is `audit/`, and the list of promises is `docs/guarantees.md`. Both are by someone who wrote none
+The code is `testing/audit/`, and the list of promises is `docs/guarantees.md`. Both are by someone who wrote none
 of the system.
 
 ## The problem
@@ -66,7 +66,7 @@ first commit, so the earlier version could not be compared, and only the test as
 
 ## The second audit
 
-Another stranger to the code extended it at c6add37, for etcd's door, feeds, indexes, expiry, fencing, splits, repair,
+Another stranger to the code extended it at c6add37, for etcd's frontend, feeds, indexes, expiry, fencing, splits, repair,
 drains, switches, restores and TLS. Every scenario runs every client, so each feature meets each fault.
 
 - **One model serves feeds, indexes, scans, etcd's ranges and watches, and restores.** Each value is written once, so

@@ -4,7 +4,7 @@
 Protobuf's own JSON form would have needed no code for each call, but has keys in base64 and values as
 `{"integer": "8"}`, which nobody wants to type. Rows look as the command line already printed them, from one module.
 Numbers are parsed from their text, since a JSON parser rounds an integer that is too large to a real. The HTTP port
-shares a thread with the protocols, so the work is handed to the door's.
+shares a thread with the protocols, so the work is handed to the frontend's.
 
 **Pages have a budget of their own.** An unread page sits in the HTTP/2 library, where no code of ours could count
 it, so its bytes now carry their share and give it back when they are freed. Nothing frees them until the connection

@@ -29,7 +29,7 @@ stack needed no code at all. The price is that a layer cannot see entries that i
 
 **How a database asks for a timer.** Passing it a handle to the time layer would make the contract
 name every layer. It leaves a typed request in the transaction (`txn.ask`), which is rolled back
-with a rejection, and whichever layer knows that type takes it. Likewise a door attaches a typed
+with a rejection, and whichever layer knows that type takes it. Likewise a frontend attaches a typed
 value to a proposal. A value that no layer takes refuses the proposal: a write that asked for
 deduplication must never quietly go without.
 

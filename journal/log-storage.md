@@ -1,6 +1,6 @@
 # Log storage
 
-The code is `crates/loglets/src/storage`. The figures come from `examples/storage_bench.rs`, on one
+The code is `log/loglets/src/storage`. The figures come from `examples/storage_bench.rs`, on one
 shared 32-core virtual machine (ext4 without a journal, mounted with `discard`) while other builds
 and tests used the same disk. Single runs unless a range is given: trust only large differences.
 

@@ -1,6 +1,6 @@
 # The loglet protocol
 
-Code: `crates/log/src/loglet.rs` (the contract), `crates/loglets/src/native/`, `crates/loglets/src/copies/`.
+Code: `log/log/src/loglet.rs` (the contract), `log/loglets/src/native/`, `log/loglets/src/copies/`.
 Unless a number is given, a choice here was reasoned, not measured.
 
 ## The problem
@@ -91,7 +91,7 @@ the successor happened to fail first in that story. It now has a test of its own
 
 Five single-threaded nodes in one process on loopback, real fsync, a MetaStore in memory, 600 B records,
 open loop, 8 s a run. **The 32-core machine had a load of 20 to 57 from other work**, so the tails say more
-about the scheduler than about the log; `stratum bench log` on a quiet machine is the real measure.
+about the scheduler than about the log; `stratum-lab log` on a quiet machine is the real measure.
 
 | run | p50 | p99 | worst |
 | --- | --- | --- | --- |

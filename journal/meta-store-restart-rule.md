@@ -1,6 +1,6 @@
 # The MetaStore's restart rule
 
-`crates/meta/src/member/{restart,large_quorum,gate}.rs`. The model is in
+`log/meta/src/member/{restart,large_quorum,gate}.rs`. The model is in
 [protocol-models.md](protocol-models.md).
 
 ## The problem

@@ -1,6 +1,6 @@
 # The MetaStore
 
-`crates/meta`: versioned registers on openraft 0.10.2, inside every node's process. The restart rule
+`log/meta`: versioned registers on openraft 0.10.2, inside every node's process. The restart rule
 has [its own entry](meta-store-restart-rule.md).
 
 ## The problem

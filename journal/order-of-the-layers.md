@@ -1,7 +1,7 @@
 # The order of the layers
 
 Bottom up: observe, snapshot, trim, lease, checksum, time, liveness, batching, sessions, fencing, then the
-databases (`crates/cluster/src/shard/layers.rs`). This was reasoned, not measured.
+databases (`cluster/cluster/src/shard/layers.rs`). This was reasoned, not measured.
 
 Two rules fix nearly all of it.
 

@@ -5,7 +5,7 @@ The design was reasoned, and the alternatives were not built. What was measured 
 ## The problem
 ZooKeeper gets its ordering from one thread that applies each write and then sends its events and its
 reply. Here the player knows nothing of clients and must never wait for one, it applies a whole run
-at once, and reads go around it. The door has to put the order together again.
+at once, and reads go around it. The frontend has to put the order together again.
 
 ## One session's requests
 A connection is one task, which takes requests in order. Writes are proposed at once, numbered for the
@@ -16,7 +16,7 @@ sessions layer. Anything else waits for the writes before it, and holds back tho
   one commit for each pair.
 - **A write is a barrier.** If it was proposed after a read arrived, then once it is applied here so is
   all that the read must see. A read that is pipelined behind a write costs no round trip.
-- **Overload.** The first idea was a door-wide limit on writes in flight. But a table shares the shard's
+- **Overload.** The first idea was a frontend-wide limit on writes in flight. But a table shares the shard's
   inbox, so no limit of ours rules out a refusal. Instead the connection keeps its commands. If one is
   refused as overload, the numbering guarantees that no later one applied, so it pauses and sends them all
   again, and meanwhile its backlog fills and the socket goes unread. Any other failure closes it.
@@ -59,13 +59,13 @@ between two connections, and at first neither did we. The options, reasoned and 
 | compare the tree with that zxid | at most one event a node, however long ago; but a deleted node leaves no name |
 | keep deleted names in the store | exact, but every lock release would cost a row, and something must sweep them |
 | send "children changed" for the parent of a deleted node | recursive watchers are promised never to get that event |
-| **compare the tree, and have each door remember its latest deletions** | chosen: every door hears every event anyway |
+| **compare the tree, and have each frontend remember its latest deletions** | chosen: every frontend hears every event anyway |
 
 What is still missed is in `docs/namespace.md`. Curator's caches read again after a reconnect, and
 pass their test with the extra events.
 
 ## Several threads
-The door was written to be correct on several threads, and had only ever run on one. On four, two of four
+The frontend was written to be correct on several threads, and had only ever run on one. On four, two of four
 new tests failed at once. The player shows a run, and only then answers the writes in it. On one thread
 nothing comes between the two. On several, a connection woke for the events, found no answers yet, and sent
 the events of later changes ahead of the reply to an earlier write. No event came late, but a client could
@@ -132,7 +132,7 @@ The gap between the first two rows suggests that about 7 µs of a lone get is it
 wake-up. A notification needs a write each too, so one thread is unlikely to reach 10,000 watchers in much
 under 100 ms here. That was not profiled.
 
-It has been since, with `stratum bench sessions`: with all 10,000 on one busy node, 65% of that node's samples
+It has been since, with `stratum-lab sessions`: with all 10,000 on one busy node, 65% of that node's samples
 were inside `send`, where loopback also does the receiver's work. Figures from a quiet machine are in
 `docs/benchmarks.md`.
 

@@ -5,8 +5,8 @@ thread can be off its core for 170 ms. Those show behaviour, not speed. The quie
 `docs/benchmarks.md`.
 
 ## The problem
-A door that was short of CPU simply read more slowly. Calls queued in HTTP/2's windows, where nobody
-could see them, until clients timed out and sent them again, and the door then served both copies.
+A frontend that was short of CPU simply read more slowly. Calls queued in HTTP/2's windows, where nobody
+could see them, until clients timed out and sent them again, and the frontend then served both copies.
 Its only limits were counts of calls that it had let in, which never filled.
 
 ## What to shed by
@@ -18,7 +18,7 @@ Reasoned; only the chosen way was built.
 | a deadline in each call | needs clocks that agree, and clients that send one |
 | CPU use | a busy core with no queue is not overloaded |
 | CoDel: late for a whole interval | right idea, but one large burst is late for a whole interval too |
-| **late for an interval of arrivals as well, and not shrinking** | chosen: `Congestion`, in `crates/host` |
+| **late for an interval of arrivals as well, and not shrinking** | chosen: `Congestion`, in `base/host` |
 
 To have a wait to measure, a stream now takes its messages from HTTP/2 at once (up to 16 MB) and
 stamps them. In overload it refuses whichever are over 10 ms old, by reading only their tags and
@@ -39,13 +39,13 @@ there.
   empties the queue, which ends the overload, which lets the queue grow back. It now keeps eight
   rounds waiting.
 - **The first runs measured the benchmark.** With 16,384 operations in flight a thread, it became a
-  closed loop before the door had made up its mind.
+  closed loop before the frontend had made up its mind.
 
 ## Bugs that got onto main
 - **Calls were shed for nothing**, about one in a thousand, at any load. The quiet run showed it: the
   referee counted hundreds of refusals in phases that had no queue. The run queue said "not shedding"
-  as "shedding until now", and another door thread had read its clock a moment earlier. The tests'
-  doors have one thread, and the client's retries hid it from `stratum bench`.
+  as "shedding until now", and another frontend thread had read its clock a moment earlier. The tests'
+  frontends have one thread, and the client's retries hid it from `stratum bench`.
 - **Writes waited 220 to 240 ms at p50 in overload**, which is a full lane. We saw two causes by
   reading, and fixed both without a quiet run to confirm either. One prompt round ended the lane's
   overload, even if shedding had made it prompt. And the client sent a refused write to another node,
@@ -75,24 +75,24 @@ never get a 4 MB write over a slow network. So the connection stays, and each ca
 ## A slow follower
 Trimming waited for any replica that moved at all, so one that was slower than the log kept all of it,
 for ever. A replica must now reach where the others were within five minutes, again and again. If not,
-the log is trimmed past it and it takes a snapshot. Its table door passes calls on while it is over
+the log is trimmed past it and it takes a snapshot. Its table frontend passes calls on while it is over
 500 ms behind, where each used to wait up to 2 s.
 
 ## Small requests first
-- In the door, scans and rows over 32 KB are set aside, and get 128 KB of each turn after the small.
+- In the frontend, scans and rows over 32 KB are set aside, and get 128 KB of each turn after the small.
 - In the inbox, table writes over 32 KB have a lane of their own, with two entries in flight while
   others are about. It is opt-in, since the namespace depends on order.
 - The Rust client sends scans and large writes on a second connection.
 
 A large reply that has begun still holds up its stream until it is sent.
 
-## The door's other gaps
+## The frontend's other gaps
 Reads keep a position, not a view, and take the newest view when they are answered. So a client that
 reads nothing pins no old data. All streams share a budget of 256 MB. Unknown
 tables share one refresh each 50 ms. gRPC health asks what `/healthz` asks.
 
 ## Not solved
-- A refusal is not "at once": 35 to 65 ms at p50 in the quiet runs, where the door tolerates 10. We did
+- A refusal is not "at once": 35 to 65 ms at p50 in the quiet runs, where the frontend tolerates 10. We did
   not find where the rest goes. The benchmark itself had 11 to 19 of the 32 cores.
 - The referee sends a refused write to another node, so its overload can put five replicas' rounds in
   the log, not one's.

@@ -6,8 +6,8 @@ and insist that each is caught.
 
 ## How
 Switches in the code, behind a feature, would put thirty wrong branches in front of every reader.
-So a trap is a patch of a line or two in `sim/traps/`, which names a check and how it must fail.
-`sim/traps/plant` applies each to a copy of the tree. Patches have no lines of context, so that only
+So a trap is a patch of a line or two in `testing/sim/traps/`, which names a check and how it must fail.
+`testing/sim/traps/plant` applies each to a copy of the tree. Patches have no lines of context, so that only
 a change to the very line breaks one, and a test says when that has happened.
 
 At first any failure counted, and two traps were "caught" falsely: one by a real bug in the MetaStore

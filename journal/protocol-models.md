@@ -3,7 +3,7 @@
 Three sets of rules in Stratum are our own reasoning and come from no paper: how the MetaStore and
 the log survive a disk that silently goes back in time, and a lease that any node may write under.
 A random simulation is unlikely to hit runs that need fifteen particular steps in order, so
-`sim/models` searches small versions of each exhaustively, with stateright.
+`testing/models` searches small versions of each exhaustively, with stateright.
 
 A model that finds nothing may be checking nothing. So each rule has a named weakening, and a test
 that finds a counterexample with it, in the same bounds where the design has none. There are 44.

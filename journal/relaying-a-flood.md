@@ -1,6 +1,6 @@
 # Relaying a flood
 
-Code: `crates/loglets/src/native/{fanout,relays,stream}.rs`, and `databases/table/api/src/link/ledger.rs`.
+Code: `log/loglets/src/native/{fanout,relays,stream}.rs`, and `databases/table/api/src/link/pending_calls.rs`.
 The figures are in [benchmarks](../docs/benchmarks.md#one-shard-at-150-mbs).
 
 ## The problem

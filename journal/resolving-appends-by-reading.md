@@ -1,6 +1,6 @@
 # Resolving appends by reading
 
-Code: `crates/log/src/virtual_log/appender.rs`. The choice was reasoned, not measured.
+Code: `log/log/src/virtual_log/appender.rs`. The choice was reasoned, not measured.
 
 ## The problem
 

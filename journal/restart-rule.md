@@ -1,6 +1,6 @@
 # The restart rule for log servers
 
-Code: `crates/loglets/src/native/roster.rs`. Tests: `crates/loglets/tests/log/disks.rs`. The MetaStore has a
+Code: `log/loglets/src/native/membership.rs`. Tests: `log/loglets/tests/log/disks.rs`. The MetaStore has a
 rule of its own. The choices here were reasoned, then checked by the model (`protocol-models.md`).
 
 ## The problem

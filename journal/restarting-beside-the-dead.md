@@ -1,7 +1,7 @@
 # Restarting beside the dead
 
-2027-01-01. Code: `crates/host/src/watermark.rs`, `crates/loglets/src/storage/lineage.rs`,
-`crates/loglets/src/native/{roster,monitor}.rs`, `crates/meta/src/member/{proof,roster}.rs`.
+2027-01-01. Code: `base/host/src/watermark.rs`, `log/loglets/src/storage/lineage.rs`,
+`log/loglets/src/native/{roster,monitor}.rs`, `log/meta/src/member/{proof,roster}.rs`.
 
 ## The problem
 
@@ -67,7 +67,7 @@ They came first. Each guard has a weakening that breaks a promise, in bounds whe
 | --- | --- |
 | log `ProofOfIdentityOnly` | An old copy passes for intact, and three seals miss an entry. |
 | log `WatermarkAfterAck` | The same, with a copy from just before the last store. |
-| log `ProofOfAnyLife` | It rolls back, restarts again, and proves that the second restart lost nothing. |
+| log `ProofOfAnyIncarnation` | It rolls back, restarts again, and proves that the second restart lost nothing. |
 | log `IntactTakesAppends` | It forgets a seal, and gives an entry its third copy. |
 | `ProofOfIdentityOnly` | A leader rolls back, and wins its ballot again. |
 | `ProofBelowFloor` | A member restarts before it has caught up, and forgets its floor. |

@@ -1,7 +1,7 @@
 # Sealing out a node whose disk is bad
 
-2027-01-01. Code: `crates/host/src/disk_health.rs`, `crates/net/src/health.rs`, `crates/loglets/src/native/{plan,monitor}.rs`,
-`crates/meta/src/member/{roster,restart,election}.rs`.
+2027-01-01. Code: `base/host/src/disk_health.rs`, `base/net/src/health.rs`, `log/loglets/src/native/{plan,monitor}.rs`,
+`log/meta/src/member/{roster,restart,election}.rs`.
 
 ## The problem
 [Sealing out](restarting-beside-the-dead.md) went by silence, and a node with a [hung](nodes-that-make-no-progress.md) or

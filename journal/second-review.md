@@ -4,7 +4,7 @@ By someone who wrote none of the system, nor [the first audit](independent-audit
 
 ## The problem
 The simulation runs neither threads nor RocksDB, and nobody but their author had read the store, the
-player, the lease, trimming, snapshots, moves, or the table's door since it got threads. Several fault
+player, the lease, trimming, snapshots, moves, or the table's frontend since it got threads. Several fault
 tests had also been changed by their own authors.
 
 ## What reading found
@@ -48,7 +48,7 @@ say nothing about speed, and the referee's limits on it were switched off.
 
 | | result |
 | --- | --- |
-| `audit/run`, 12 scenarios | every promise held, over 8.0 million answered operations; 18 of 18 forgeries caught |
+| `testing/audit/run`, 12 scenarios | every promise held, over 8.0 million answered operations; 18 of 18 forgeries caught |
 | the referee's `lease-pause`, `seal-storm`, `failover`, `lost-disks` and `majority-loss`, on 5 nodes and on 9 | 10 of 10 kept the promises |
 | kazoo's suite, on 5 nodes | 297 of 297 |
 

@@ -58,12 +58,12 @@ The sweep took 100 s, which would be 12 minutes for 37 million rows. The stores 
 saw, and 3.2 GB after. For six seconds of the sweep writes alone were slow. We did not find out whether that was
 compaction or the other users of the disk.
 
-`stratum chaos splits` at full rate, on seven nodes at load 75, kept every promise and missed the limit: the slowest
+`stratum-lab chaos splits` at full rate, on seven nodes at load 75, kept every promise and missed the limit: the slowest
 table write in a split took 340 ms. The p99 of that whole run, faults included, was 470 ms, and the replicas forked
 within 6 ms of each other. It needs a quiet machine.
 
 The simulation found no bug in 12,000 seeds. We distrusted that, and planted six
-(`sim/traps/27-*`). It catches the two that it was tried on by seed 11. The other four have tests of their own.
+(`testing/sim/traps/27-*`). It catches the two that it was tried on by seed 11. The other four have tests of their own.
 
 ## Hot keys
 A split cannot cool one key. Spreading reads always would cost [more CPU and a round

@@ -10,7 +10,7 @@ MetaStore could already hand over. Each step has a second, and any may be skippe
 **A whole cluster.** A node hands over only if a majority answers that it is staying. Otherwise five nodes that are
 all told to stop would seal for nobody. `stratum up` sends SIGINT, which stops at once.
 
-**ZooKeeper's clients** cannot be told to move, only hung up on. The door's way of dismissing a client drops its
+**ZooKeeper's clients** cannot be told to move, only hung up on. The frontend's way of dismissing a client drops its
 watches and cuts off its answers, so it is not used: a connection hangs up when it owes nothing. A request that
 crosses that hang-up still gets a lost connection. The first trial under outside load had 2 in 600,000 operations.
 
@@ -24,6 +24,6 @@ would have been dropped silently by an older one. That now stops the replica.
 | load | longest stall | failed table requests | other |
 | --- | --- | --- | --- |
 | the referee's `kestrel-small.json`, 60 s at 10,000 ops/s | 58, 49 and 47 ms | 0 | no failure of any kind, no expired session |
-| `stratum chaos rolling-restart`, 20,000 ops/s | 19, 21 and 21 ms | 0 | 3, 0 and 1 namespace requests failed |
+| `stratum-lab chaos rolling-restart`, 20,000 ops/s | 19, 21 and 21 ms | 0 | 3, 0 and 1 namespace requests failed |
 
 The first trial, on a machine that many builds kept busy, stalled for 676 ms, and its read p99 was 252 ms.

@@ -1,11 +1,11 @@
-# The table store's door, its client and its benchmark
+# The table store's frontend, its client and its benchmark
 
 The choices were reasoned, not measured against each other. The figures at the end are from a shared
 32-core machine with a load average of 35 to 60, so trust the costs a core more than the latencies.
 
 ## One task a stream
 The usual shape is a task that reads calls, a task or future for each call, and a channel to the
-response. Wake-ups are our main cost, so the door has none of those: all of a stream's state lives
+response. Wake-ups are our main cost, so the frontend has none of those: all of a stream's state lives
 in its response, and HTTP/2's own task drives it. A turn takes up to 1,024 calls, gets one view for
 each shard, and answers until 128 KB or 512 replies are ready. Writes come back through one mailbox
 and share one timer, since their deadlines come in order.
@@ -32,7 +32,7 @@ so that a firewall between nodes cuts forwarding too.
 A client must leave a paused node quickly, and must not drop a good connection because one shard is
 failing over. HTTP/2's keep-alive would tell the two apart, but an open pipeline never counts as
 idle, so it would wake idle nodes for ever. Instead a link that is owed replies and hears nothing
-sends an empty call, which a door refuses at once. Silence is counted in ticks, so a client that was
+sends an empty call, which a frontend refuses at once. Silence is counted in ticks, so a client that was
 itself paused blames nobody. The same tick expires calls, so none has a timer.
 
 ## Figures
@@ -44,12 +44,12 @@ itself paused blames nobody. The same tick expires calls, so none has a timer.
 
 None of these runs met the 5 ms limit. In the first row the benchmark was the limit, at about 250,000
 ops/s a thread. In the second, the leaseholder's profile was 63% RocksDB (with its `memcmp` and
-locks), 11% kernel, 11% door, protobuf and HTTP/2, and 15% other, half of it copying. So the next gain
-for reads is a cache of hot rows, not the door. Killing the sequencer at 20,000 ops/s stalled reads
+locks), 11% kernel, 11% frontend, protobuf and HTTP/2, and 15% other, half of it copying. So the next gain
+for reads is a cache of hot rows, not the frontend. Killing the sequencer at 20,000 ops/s stalled reads
 for 165 ms; pausing it delayed them by up to 826 ms, of which 750 is the client's limit on silence.
 
 ## Bugs found
-The door's and the client's tests passed on their first run, which proves little. So four faults were
+The frontend's and the client's tests passed on their first run, which proves little. So four faults were
 put in on purpose, and each failed a test: reads without a barrier, writes without an ID, a forwarded
 write sent again, and no backpressure. Both real bugs were in the benchmark, and were found by
 reading its output:
@@ -60,6 +60,6 @@ reading its output:
   times from when operations began to wait.
 
 ## Known limits
-The first door had no budget for a whole node, kept views for clients that read nothing, refreshed
+The first frontend had no budget for a whole node, kept views for clients that read nothing, refreshed
 the directory for every unknown table, and always said that it was healthy. It also let overload
 queue unseen. `overload.md` tells how each was put right, and what is left.

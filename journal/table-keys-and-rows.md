@@ -35,7 +35,7 @@ of each reaches the store for a whole run of entries.
 ## Rows
 A row is stored as the protobuf `Row` without its key: the version, then the columns in order of name.
 Protobuf messages can be joined end to end, so a get writes the key, copies the stored bytes and is
-done. The version is first so that `if_version` decodes nothing else. The door encodes the columns
+done. The version is first so that `if_version` decodes nothing else. The frontend encodes the columns
 once, and each replica only copies them; an add is the one command that decodes a row. Maps are
 `BTreeMap`s, since prost would otherwise encode them in a different order on each replica.
 
@@ -44,7 +44,7 @@ The price: the stored format is tied to `table.proto`, which may only ever be ad
 ## What one write may cost
 The contract limits a request to 4 MiB, and that does not limit its work. A few kilobytes of adds to
 one 1 MiB row would have every replica decode hundreds of megabytes and keep them as the session's
-answer. So apply also counts the bytes that a write reads (32 MiB) and returns (3 MiB), and the door
+answer. So apply also counts the bytes that a write reads (32 MiB) and returns (3 MiB), and the frontend
 allows 10,000 mutations. These limits decide what is applied, so changing the first two needs a new
 command variant.
 

@@ -21,4 +21,4 @@ a follower that outruns the leaseholder (2 seeds, as a stale read). The first wa
 deterministic", which would have sent its author looking in the wrong place. The kit now says that the layers differ.
 
 The table, the namespace, kv and the queue all passed at the first try. Their own workloads stay, since those go through the
-doors and check meaning. The kit shares its retry loop with them, and moving that left every seed's fingerprint as it was.
+frontends and check meaning. The kit shares its retry loop with them, and moving that left every seed's fingerprint as it was.

@@ -7,7 +7,7 @@ option below was built and measured against another; they were weighed by counti
 Nothing below the contract changed for it. Leases are the liveness layer's watches, compaction is a timer,
 linearizable reads are `Handle::read`, and catching up after a snapshot is the feed's `after_gap`. What it did
 lack was above: the HTTP/2 server, the memory budget and the ending of unread streams were private to the
-table's door. They moved to `crates/door`.
+table's frontend. They moved to `base/frontend`.
 
 **One flaw is still open.** A command is applied in one piece, on the thread that also runs the node's protocols.
 `etcdctl check perf --load l` ends by deleting all that it wrote, 275,000 keys in our run, which held every
@@ -31,15 +31,15 @@ snapshot and a new watch are one case: it is behind. etcd has synced, unsynced a
 ## Compaction by default
 etcd keeps everything until a client compacts, and its quota stops it in the end. With no quota, that would fill
 disks which tables and the namespace share. Every etcd client must already cope with compaction, so an hour is
-kept. The door proposes it, not a timer in the log, so that the period is a node's setting and no part of the state.
+kept. The frontend proposes it, not a timer in the log, so that the period is a node's setting and no part of the state.
 
 ## What the tests found
 - The differential test: when one transaction puts a key and then deletes it, which etcd's check for duplicates
   lets by, `prev_kv` is of the revision before, not of that put. And the Lock service's code for an unknown lease.
-- The simulation, in 19 of its first 100 seeds: watches outlived a door whose replica had moved away. They went
+- The simulation, in 19 of its first 100 seeds: watches outlived a frontend whose replica had moved away. They went
   silent, and kept the store from being opened again.
 - The Go client's STM: see [bugs found](bugs-found.md#in-the-key-value-store).
-- Bugs planted by hand in the door, against 200 seeds: ignoring the feed's gaps failed 3, confirming renewals that
+- Bugs planted by hand in the frontend, against 200 seeds: ignoring the feed's gaps failed 3, confirming renewals that
   no judge had heard failed 2, and stale reads failed 191. The first was too rare, and now has a test of its own.
   Taking out the two filters against repeated events failed none: the simulation's watchers never start ahead.
 

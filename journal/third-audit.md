@@ -1,6 +1,6 @@
 # The third audit
 
-2027-01-01, at db85ba0, by someone who wrote none of the system. Code: `audit/{scenarios_disks,bulk_load,check_bulk}.go`.
+2027-01-01, at db85ba0, by someone who wrote none of the system. Code: `testing/audit/{scenarios_disks,bulk_load,check_bulk}.go`.
 
 ## What is promised, and what judges it
 
@@ -30,7 +30,7 @@ revision. A range is recorded as a count and a sum of hashes. On a build without
 No lost write and no stale read. Two replies bore the wrong number in their header:
 
 1. **`LeaseRevoke` answered with the revision of its first step**, 3140, though 885 keys went at 3144. The steps had ended
-   before the door first looked, so it never read the revision again. A range at the answer's revision still has those keys.
+   before the frontend first looked, so it never read the revision again. A range at the answer's revision still has those keys.
 2. **A refused ZooKeeper write bore zxid 0** if its connection had had no other reply yet, though its session had seen 17847.
 
 ## Its own mistakes

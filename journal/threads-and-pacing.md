@@ -21,7 +21,7 @@ may be noise. The cores at a fixed 100,000 ops/s are steadier. Each row changes 
 | 3 ms pace (write p50 goes from 4.5 to 9 ms) | 3.2–3.3 | 125,000 | 33,800 |
 | followers read by the log's barrier | 4.6–4.7 | 125,000 | 25,400 |
 | one thread a node, table reads spread over all five | 3.9–4.0 | 106,000 | 23,600 |
-| the ZooKeeper door on a thread of its own | 4.6 | 188,000 | 32,300 |
+| the ZooKeeper frontend on a thread of its own | 4.6 | 188,000 | 32,300 |
 | the whole node on a work-stealing runtime of 4 threads | 5.3–5.7 | 88,000 | 16,000 |
 
 The work-stealing run was the one that the host disturbed most, but an earlier pair, before pacing,

@@ -1,10 +1,10 @@
 # TLS and rights
 
-**The problem.** Every port was open, and doors, methods and endpoints were being added by the dozen as this was
+**The problem.** Every port was open, and frontends, methods and endpoints were being added by the dozen as this was
 written. A check that each author must remember would be forgotten once.
 
 **Where TLS goes.** Under `host`'s `Network`, so that no protocol knows of it and the simulation runs as before.
-`accept` no longer gives a stream but a handshake, which gives a stream and a principal. A door cannot get the one
+`accept` no longer gives a stream but a handshake, which gives a stream and a principal. A frontend cannot get the one
 without the other, and a slow caller holds up only its own task. The simulation therefore never runs TLS; real
 processes do.
 

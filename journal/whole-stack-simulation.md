@@ -2,7 +2,7 @@
 
 ## The problem
 Each crate's tests stand on a fake of the one below. The promises are about all of them at once:
-a lease while the log fails over, a snapshot while the shard moves. `sim/src/stack` runs real nodes
+a lease while the log fails over, a snapshot while the shard moves. `testing/sim/src/stack` runs real nodes
 under the faults of the log's simulation, and judges only by what clients were told.
 
 ## Checking linearizability
@@ -20,7 +20,7 @@ then places each answer at the earliest state that explains it. That is stricter
 linearizability, since the order must be the log's own across all keys, which is what we promise.
 
 A database that can play three registers with receipts (the `Registers` trait, 60 lines for the
-table) gets all of these checkers. One with its own door implements `Workload`, as the namespace does.
+table) gets all of these checkers. One with its own frontend implements `Workload`, as the namespace does.
 
 ## Sessions that must not expire
 "Never expires a client that reconnects in time" is hard to judge from outside. So the clients are
@@ -48,5 +48,5 @@ keep the one profile. Health is asked for only when wanted, and states are compa
 in 32 and at every load.
 
 ## What it leaves out
-The table's gRPC door and its client, RocksDB, more than one thread in a node, and overload. A pause
+The table's gRPC frontend and its client, RocksDB, more than one thread in a node, and overload. A pause
 falls between two polls, so the windows inside one lease read are the lease model's to cover.

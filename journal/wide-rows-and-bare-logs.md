@@ -1,6 +1,6 @@
 # Wide rows and bare logs
 
-*2027-01-01.* Code: `databases/table/api/src/shallow.rs`, `door/json/rows.rs`, `crates/log-service/src/door/{follow,congestion}.rs`.
+*2027-01-01.* Code: `databases/table/api/src/shallow.rs`, `frontend/json/rows.rs`, `log/log-service/src/frontend/{follow,congestion}.rs`.
 
 ## The problem
 

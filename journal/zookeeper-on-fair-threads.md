@@ -1,6 +1,6 @@
 # ZooKeeper on fair threads
 
-*2027-01-01.* Code: `databases/namespace/src/door`, above all `hub/fan_out.rs` and `connection/exchange.rs`.
+*2027-01-01.* Code: `databases/namespace/src/frontend`, above all `hub/fan_out.rs` and `connection/exchange.rs`.
 
 ## The problem
 

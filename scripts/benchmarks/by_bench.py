@@ -102,7 +102,7 @@ def stutter(pid, done):
 
 def log(rate=250_000):
     """Appends of 600 B to a bare log."""
-    run([STRATUM, "bench", "log", "--scratch", f"--rate={rate}"])
+    run([f"{STRATUM}-lab", "log", "--scratch", f"--rate={rate}"])
 
 
 FIGURES = [table, hot_key, lone, barriers, slow_follower, log]

@@ -1,4 +1,4 @@
-"""The cluster that `crates/stratum/tests/processes/python.rs` runs these tests against."""
+"""The cluster that `stratum/tests/processes/python.rs` runs these tests against."""
 
 import os
 

@@ -79,7 +79,9 @@ impl Routes {
 
     async fn fetch(self: Arc<Self>, client: Client) {
         let answer = self.ask(&client).await;
-        let resolve = |doors: &[String]| doors.iter().map(|door| client.nodes().at(door)).collect();
+        let resolve = |frontends: &[String]| {
+            frontends.iter().map(|frontend| client.nodes().at(frontend)).collect()
+        };
         let mut state = self.state.lock();
         (state.fetched, state.is_fetching) = (Some(Instant::now()), false);
         if let Some(routes) = answer.ok().filter(|routes| **routes != *state.known) {

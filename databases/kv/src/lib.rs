@@ -1,11 +1,11 @@
 //! A key-value store with revisions, watches and leases, for unmodified etcd clients.
 //!
 //! From the bottom: [`pb`] is the wire format, `history` lays keys and their past out in the store,
-//! [`machine`] reads and changes them, and the [`door`] serves that.
+//! [`machine`] reads and changes them, and the [`frontend`] serves that.
 //!
 //! The stack beneath needs two layers: time and liveness.
 
-pub mod door;
+pub mod frontend;
 mod history;
 pub mod machine;
 mod refusal;

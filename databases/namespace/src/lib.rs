@@ -2,11 +2,11 @@
 //! clients. Unlike ZooKeeper's, every read is linearizable.
 //!
 //! From the bottom: [`model`] has the words, `tree` lays them out in the store, [`machine`]
-//! changes the tree, [`protocol`] is ZooKeeper's wire format, and the [`door`] serves it.
+//! changes the tree, [`protocol`] is ZooKeeper's wire format, and the [`frontend`] serves it.
 //!
 //! The stack beneath needs three layers: time, liveness and sessions.
 
-pub mod door;
+pub mod frontend;
 pub mod machine;
 pub mod model;
 pub mod protocol;

@@ -1,9 +1,9 @@
 //! The table store: rows of typed columns, found by a partition key and ordered by a sort key.
 //!
-//! `state/` is the deterministic state machine, [`Table`], and how it lays out its data. `door/`
-//! speaks gRPC and finds each call's shard. Neither knows how a shard is replicated.
+//! `state/` is the deterministic state machine, [`Table`], and how it lays out its data.
+//! `frontend/` speaks gRPC and finds each call's shard. Neither knows how a shard is replicated.
 
-pub mod door;
+pub mod frontend;
 mod state;
 
 pub use state::{

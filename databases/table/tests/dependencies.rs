@@ -7,7 +7,7 @@ use std::process::Command;
 /// The only crates of ours that a database may reach, besides those in its own folder. A list of
 /// what is allowed also catches crates that have not been written yet.
 const ALLOWED: &[&str] = &[
-    "stratum-door",
+    "stratum-frontend",
     "stratum-stack",
     "stratum-layers",
     "stratum-store",
@@ -54,6 +54,6 @@ fn no_database_depends_on_what_is_under_the_stack() {
 
 #[test]
 fn the_check_notices_crates_that_do() {
-    assert!(forbidden_dependencies(&repository().join("crates/loglets")).contains("stratum-log"));
-    assert!(forbidden_dependencies(&repository().join("crates/store")).contains("librocksdb-sys"));
+    assert!(forbidden_dependencies(&repository().join("log/loglets")).contains("stratum-log"));
+    assert!(forbidden_dependencies(&repository().join("replica/store")).contains("librocksdb-sys"));
 }

@@ -66,7 +66,7 @@ impl stratum::Extension for Faulty {
 
     async fn serve(&self, node: &Node, config: &Config) -> anyhow::Result<()> {
         let routes = Router::new().route("/count", get(read).post(write));
-        node::serve_http_door(node, config, |counter| routes.clone().with_state(counter)).await
+        node::serve_http_frontend(node, config, |counter| routes.clone().with_state(counter)).await
     }
 }
 

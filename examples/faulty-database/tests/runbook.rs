@@ -6,7 +6,7 @@ use std::process::Command;
 use anyhow::{Context, ensure};
 use stratum::admin_client::AdminClient;
 use stratum::node::config::{Config, Port};
-use stratum::scratch_cluster::{ScratchCluster, comes_true, eventually};
+use stratum_lab::scratch_cluster::{ScratchCluster, comes_true, eventually};
 use stratum_stack::StuckEntry;
 use stratum_types::NodeId;
 

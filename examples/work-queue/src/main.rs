@@ -1,4 +1,4 @@
-//! `stratum`, with the queue in every node and an HTTP door to it.
+//! `stratum`, with the queue in every node and an HTTP frontend to it.
 
 use std::process::ExitCode;
 use std::time::Duration;
@@ -29,15 +29,15 @@ impl stratum::Extension for WithQueue {
             .route("/sessions", post(open_session))
             .route("/queue", get(read).post(write));
         let secret = config.secret.0.clone();
-        node::serve_http_door(node, config, |queue| {
-            routes.clone().with_state(Door { queue, secret: secret.clone() })
+        node::serve_http_frontend(node, config, |queue| {
+            routes.clone().with_state(Frontend { queue, secret: secret.clone() })
         })
         .await
     }
 }
 
 #[derive(Clone)]
-struct Door {
+struct Frontend {
     queue: Handle<Queue>,
     secret: String,
 }
@@ -52,12 +52,14 @@ struct Once {
 
 type Response<T> = Result<Json<T>, (StatusCode, String)>;
 
-async fn open_session(State(door): State<Door>) -> Json<String> {
-    Json(hex::encode(SessionId::issue(door.queue.host(), door.secret.as_bytes()).to_bytes()))
+async fn open_session(State(frontend): State<Frontend>) -> Json<String> {
+    Json(hex::encode(
+        SessionId::issue(frontend.queue.host(), frontend.secret.as_bytes()).to_bytes(),
+    ))
 }
 
 async fn write(
-    State(Door { queue, secret }): State<Door>,
+    State(Frontend { queue, secret }): State<Frontend>,
     Query(Once { session, request }): Query<Once>,
     Json(command): Json<Command>,
 ) -> Response<Answer<Queue>> {
@@ -69,7 +71,7 @@ async fn write(
     answer.map_err(late)?.map(Json).map_err(failed)
 }
 
-async fn read(State(Door { queue, .. }): State<Door>) -> Response<Option<Job>> {
+async fn read(State(Frontend { queue, .. }): State<Frontend>) -> Response<Option<Job>> {
     let view = queue.read().await.map_err(failed)?;
     next_job(&view).map(Json).map_err(|fault| failed(queue.report(fault)))
 }

@@ -7,14 +7,14 @@ use std::thread;
 use serde_json::{Value, json};
 use stratum::admin_client::AdminClient;
 use stratum::node::config::{Config, Port};
-use stratum::scratch_cluster::{ScratchCluster, comes_true, eventually};
+use stratum_lab::scratch_cluster::{ScratchCluster, comes_true, eventually};
 use stratum_types::NodeId;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_queue");
 const JOBS: usize = 300;
 const WORKERS: usize = 3;
 
-fn doors(cluster: &ScratchCluster) -> Vec<String> {
+fn frontends(cluster: &ScratchCluster) -> Vec<String> {
     let config = |node| Config::read(&cluster.folder().join(format!("{node}.toml"))).unwrap();
     cluster.ids().into_iter().map(|node| config(node).address(Port::Extension)).collect()
 }
@@ -29,8 +29,8 @@ struct Client {
 
 impl Client {
     fn new(cluster: &ScratchCluster) -> Self {
-        let node = |door| AdminClient::new(vec![door], &cluster.dialer());
-        let nodes = Vec::from_iter(doors(cluster).into_iter().map(node));
+        let node = |frontend| AdminClient::new(vec![frontend], &cluster.dialer());
+        let nodes = Vec::from_iter(frontends(cluster).into_iter().map(node));
         let session = eventually(|| nodes[0].post("/sessions", &())).unwrap();
         Self { nodes, turn: 0, session, request: 0 }
     }
@@ -104,10 +104,12 @@ fn the_tutorials_commands_print_what_it_shows() {
     let tutorial = include_str!("../../../docs/write-a-database.md");
     let (_, transcript) = tutorial.split_once("```console\n").unwrap();
     let mut transcript = transcript.split_once("```").unwrap().0.to_owned();
-    for (index, door) in doors(&cluster).iter().enumerate() {
-        transcript = transcript.replace(&format!("localhost:70{index}9"), door);
-        eventually(|| AdminClient::new(vec![door.clone()], &cluster.dialer()).get_text("/queue"))
-            .unwrap();
+    for (index, frontend) in frontends(&cluster).iter().enumerate() {
+        transcript = transcript.replace(&format!("localhost:70{index}9"), frontend);
+        eventually(|| {
+            AdminClient::new(vec![frontend.clone()], &cluster.dialer()).get_text("/queue")
+        })
+        .unwrap();
     }
     let (commands, shown): (Vec<_>, Vec<_>) =
         transcript.lines().partition(|it| it.starts_with("$ "));

@@ -1,4 +1,5 @@
-//! A deletion of very many keys, which has taken effect and is still being written into the history.
+//! A deletion of very many keys, which has taken effect and is still being written into the
+//! history.
 //!
 //! Until a key's change is recorded, its row stays as it was, and this hides it. Watchers of those
 //! keys wait, since a revision must reach them whole.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratum_layers::liveness::Watch;
+use stratum_layers::liveness::KeepAlive;
 use stratum_layers::time::Timer;
 use stratum_stack::Addressed;
 
@@ -23,14 +23,14 @@ impl Edit<'_> {
         Lease { ttl_seconds }.save(self.txn, id);
         let timeout = Duration::from_secs(ttl_seconds.unsigned_abs());
         let on_expiry = Addressed::to::<Kv>(&Command::Revoke(id));
-        self.txn.ask(Watch::Start { id: id.cast_unsigned(), timeout, on_expiry });
+        self.txn.ask(KeepAlive::Start { id: id.cast_unsigned(), timeout, on_expiry });
         Ok(())
     }
 
     pub(super) fn revoke(&mut self, id: LeaseId) -> Checked {
         Lease::load(self.txn, id)?.ok_or(LeaseNotFound)?;
         Lease::erase(self.txn, id);
-        self.txn.ask(Watch::Stop { id: id.cast_unsigned() });
+        self.txn.ask(KeepAlive::Stop { id: id.cast_unsigned() });
         self.detach(id, Bytes::new())
     }
 

@@ -25,7 +25,8 @@ use crate::pb::request_op::Request;
 use crate::refusal::Checked;
 use crate::{Refusal, pb};
 
-/// Puts each step of a long piece of work in an entry of its own, so that other commands come between.
+/// Puts each step of a long piece of work in an entry of its own, so that other commands come
+/// between.
 const STEP_PAUSE: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -103,7 +104,7 @@ impl Edit<'_> {
     }
 }
 
-/// The door fills in the rest, on the outermost answer.
+/// The frontend fills in the rest, on the outermost answer.
 fn header(revision: Revision) -> Option<pb::Header> {
     Some(pb::Header { revision, ..Default::default() })
 }

@@ -14,26 +14,26 @@ const A_WHILE: Duration = Duration::from_secs(1);
 #[test]
 fn an_observer_reads_the_line_only_when_its_leader_changes() {
     simulate(async |rig| {
-        let (door, host) = (&rig.door, rig.sim.host());
+        let (frontend, host) = (&rig.frontend, rig.sim.host());
         let request = pb::LeaderRequest { name: "e".into() };
-        let mut leaders = door.clone().observe(request).await.unwrap();
+        let mut leaders = frontend.clone().observe(request).await.unwrap();
         let mut next = async || {
             let told = host.timeout(A_WHILE, leaders.try_next()).await.ok()?;
             told.unwrap()?.kv.map(|kv| kv.value)
         };
-        door.put(put("e/first", "1")).await.unwrap();
+        frontend.put(put("e/first", "1")).await.unwrap();
         assert_eq!(next().await.unwrap(), "1");
         // Such long keys make the line too much to read briefly.
         for n in 0..100 {
-            door.put(put(format!("e/{n:020000}"), n.to_string())).await.unwrap();
+            frontend.put(put(format!("e/{n:020000}"), n.to_string())).await.unwrap();
         }
         assert_eq!((next().await, rig.sim.marked("stack.read_aside")), (None, 0));
 
         // It hears of each, though all are over before it looks.
         let delete = |key: String| pb::DeleteRequest { key: key.into(), ..Default::default() };
-        door.put(put("e/first", "proclaimed")).await.unwrap();
-        door.delete(delete("e/first".into())).await.unwrap();
-        door.delete(delete(format!("e/{:020000}", 0))).await.unwrap();
+        frontend.put(put("e/first", "proclaimed")).await.unwrap();
+        frontend.delete(delete("e/first".into())).await.unwrap();
+        frontend.delete(delete(format!("e/{:020000}", 0))).await.unwrap();
         for value in ["proclaimed", "0", "1"] {
             assert_eq!(next().await.unwrap(), value);
         }
@@ -45,10 +45,10 @@ fn an_observer_reads_the_line_only_when_its_leader_changes() {
 fn a_contender_is_charged_for_its_task_and_its_watch() {
     simulate(async |rig| {
         let budget = Budget::default();
-        let door = rig.door.for_client(budget.open_account("client"));
+        let frontend = rig.frontend.for_client(budget.open_account("client"));
         let request = pb::CampaignRequest { name: vec![1; 10_000].into(), ..Default::default() };
-        door.lock(request.clone()).await.unwrap();
-        let mut waiting = Box::pin(door.lock(request));
+        frontend.lock(request.clone()).await.unwrap();
+        let mut waiting = Box::pin(frontend.lock(request));
         assert!(rig.sim.host().timeout(A_WHILE, &mut waiting).await.is_err());
         assert!(budget.bytes() > 30_000);
         drop(waiting);
@@ -63,11 +63,11 @@ fn renewals_in_bulk_take_little_memory_and_each_has_its_own_answer() {
         let budget = Budget::new(MemoryLimits { client_bytes: 1 << 20, ..Default::default() });
         let account = budget.open_account("client");
         for id in [1, 3] {
-            rig.door.grant(pb::GrantRequest { id, ttl: 100 * id }).await.unwrap();
+            rig.frontend.grant(pb::GrantRequest { id, ttl: 100 * id }).await.unwrap();
         }
         let renew = async |_| {
             let leases = stream::iter((0..400).map(|n| Ok(pb::LeaseId { id: n % 4 })));
-            let answers = rig.door.for_client(account.clone()).keep_alive(leases.boxed());
+            let answers = rig.frontend.for_client(account.clone()).keep_alive(leases.boxed());
             answers.map_ok(|it| it.ttl).try_collect::<Vec<_>>().await.unwrap()
         };
         for ttls in join_all((0..20).map(renew)).await {

@@ -13,29 +13,30 @@ const KEYS: u32 = 30_000;
 
 async fn count_at(rig: &Rig, revision: i64) -> i64 {
     let request = pb::RangeRequest { revision, count_only: true, ..everything() };
-    rig.door.range(request).await.unwrap().count
+    rig.frontend.range(request).await.unwrap().count
 }
 
 #[test]
 fn it_is_seen_whole_by_reads_writes_leases_and_watchers_while_it_is_under_way() {
     simulate(async |rig| {
         let mut responses = watch(&rig, false).await;
-        let lease = rig.door.grant(pb::GrantRequest { ttl: 600, id: 0 }).await.unwrap().id;
+        let lease = rig.frontend.grant(pb::GrantRequest { ttl: 600, id: 0 }).await.unwrap().id;
         put_many(&rig, KEYS, 0).await;
-        let leased = rig.door.put(pb::PutRequest { lease, ..put("leased", "") }).await.unwrap();
+        let leased = rig.frontend.put(pb::PutRequest { lease, ..put("leased", "") }).await.unwrap();
         let (before, all) = (leased.header.unwrap().revision, i64::from(KEYS) + 2);
         let meanwhile = async {
             while count_at(&rig, 0).await == all {}
             assert_eq!((count_at(&rig, 0).await, count_at(&rig, before).await), (0, all));
             let asking = pb::TimeToLiveRequest { id: lease, keys: true };
-            assert!(rig.door.time_to_live(asking).await.unwrap().keys.is_empty());
-            rig.door.revoke(pb::LeaseId { id: lease }).await.unwrap();
-            let again = rig.door.put(pb::PutRequest { prev_kv: true, ..put("k9999", "") }).await;
+            assert!(rig.frontend.time_to_live(asking).await.unwrap().keys.is_empty());
+            rig.frontend.revoke(pb::LeaseId { id: lease }).await.unwrap();
+            let again =
+                rig.frontend.put(pb::PutRequest { prev_kv: true, ..put("k9999", "") }).await;
             assert_eq!(again.unwrap().prev_kv, None);
-            assert_eq!(rig.door.range(everything()).await.unwrap().kvs[0].version, 1);
+            assert_eq!(rig.frontend.range(everything()).await.unwrap().kvs[0].version, 1);
             rig.sim.elapsed()
         };
-        let (deleted, looked) = tokio::join!(rig.door.delete(delete_everything()), meanwhile);
+        let (deleted, looked) = tokio::join!(rig.frontend.delete(delete_everything()), meanwhile);
         assert!(looked + Duration::from_millis(50) < rig.sim.elapsed(), "it was over too soon");
         let deleted = deleted.unwrap();
         assert_eq!((deleted.deleted, deleted.header.unwrap().revision), (all, before + 1));
@@ -60,19 +61,20 @@ fn it_is_seen_whole_by_reads_writes_leases_and_watchers_while_it_is_under_way() 
 #[test]
 fn a_compaction_that_overtakes_it_still_frees_every_row() {
     simulate(async |rig| {
-        rig.door.put(put("k0", "")).await.unwrap();
+        rig.frontend.put(put("k0", "")).await.unwrap();
         put_many(&rig, 8 * KEYS / 3, 0).await;
         let compacting = async {
             while count_at(&rig, 0).await > 0 {}
-            let revision = rig.door.put(put("kept", "")).await.unwrap().header.unwrap().revision;
-            rig.door.compact(pb::CompactRequest { revision }).await.unwrap();
+            let revision =
+                rig.frontend.put(put("kept", "")).await.unwrap().header.unwrap().revision;
+            rig.frontend.compact(pb::CompactRequest { revision }).await.unwrap();
             rig.shard.log.delay_appends(stratum_types::NodeId(1));
             rig.sim.sleep(Duration::from_secs(2)).await;
             rig.shard.log.land_appends(stratum_types::NodeId(1));
         };
-        tokio::join!(rig.door.delete(delete_everything()), compacting).0.unwrap();
+        tokio::join!(rig.frontend.delete(delete_everything()), compacting).0.unwrap();
         rig.sim.sleep(Duration::from_secs(10)).await;
         assert!(rig.shard.contents(1).await.len() < 10);
-        assert_eq!(rig.door.status(pb::Empty {}).await.unwrap().db_size, 4);
+        assert_eq!(rig.frontend.status(pb::Empty {}).await.unwrap().db_size, 4);
     });
 }

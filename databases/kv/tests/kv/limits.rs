@@ -12,17 +12,17 @@ fn a_range_that_is_too_large_is_refused_whole_and_can_be_had_in_parts() {
     simulate(async |rig| {
         let value = Bytes::from(vec![0; 1 << 20]);
         for n in 0..130 {
-            rig.door.put(put(vec![n], value.clone())).await.unwrap();
+            rig.frontend.put(put(vec![n], value.clone())).await.unwrap();
         }
-        assert_eq!(rig.door.range(everything()).await.unwrap_err().code(), ResourceExhausted);
+        assert_eq!(rig.frontend.range(everything()).await.unwrap_err().code(), ResourceExhausted);
         let with_values = pb::DeleteRequest { prev_kv: true, ..delete_everything() };
-        assert_eq!(rig.door.delete(with_values).await.unwrap_err().code(), ResourceExhausted);
+        assert_eq!(rig.frontend.delete(with_values).await.unwrap_err().code(), ResourceExhausted);
 
         let last =
             pb::RangeRequest { limit: 2, sort_order: SortOrder::Descend.into(), ..everything() };
-        let last = rig.door.range(last).await.unwrap();
+        let last = rig.frontend.range(last).await.unwrap();
         assert_eq!((last.kvs[1].key[0], last.more, last.count), (128, true, 130));
-        assert_eq!(rig.door.delete(delete_everything()).await.unwrap().deleted, 130);
+        assert_eq!(rig.frontend.delete(delete_everything()).await.unwrap().deleted, 130);
     });
 }
 
@@ -30,7 +30,7 @@ fn a_range_that_is_too_large_is_refused_whole_and_can_be_had_in_parts() {
 pub async fn put_many(rig: &Rig, keys: u32, lease: i64) {
     for first in (0..keys).step_by(100) {
         let put = |n: u32| Request::Put(pb::PutRequest { lease, ..put(format!("k{n}"), "") });
-        rig.door.txn(all_of((first..first + 100).map(put))).await.unwrap();
+        rig.frontend.txn(all_of((first..first + 100).map(put))).await.unwrap();
     }
 }
 
@@ -47,20 +47,20 @@ fn many_times(request: Request) -> impl Iterator<Item = Request> {
 #[test]
 fn a_lease_of_very_many_keys_ends_at_once_and_loses_them_in_steps() {
     simulate(async |rig| {
-        let grant = || rig.door.grant(pb::GrantRequest { ttl: 600, id: -1 });
+        let grant = || rig.frontend.grant(pb::GrantRequest { ttl: 600, id: -1 });
         grant().await.unwrap();
         put_many(&rig, 10_000, -1).await;
-        let before = rig.door.put(put("other", "")).await.unwrap().header.unwrap().revision;
+        let before = rig.frontend.put(put("other", "")).await.unwrap().header.unwrap().revision;
         let meanwhile = async {
-            while rig.door.range(everything()).await.unwrap().count > 10_000 {}
+            while rig.frontend.range(everything()).await.unwrap().count > 10_000 {}
             assert_eq!(grant().await.unwrap_err().message(), "etcdserver: lease already exists");
-            let late = rig.door.put(pb::PutRequest { lease: -1, ..put("late", "") }).await;
+            let late = rig.frontend.put(pb::PutRequest { lease: -1, ..put("late", "") }).await;
             assert_eq!(late.unwrap_err().code(), NotFound);
-            rig.door.put(put("k9999", "kept")).await.unwrap();
+            rig.frontend.put(put("k9999", "kept")).await.unwrap();
         };
-        let (revoked, ()) = tokio::join!(rig.door.revoke(pb::LeaseId { id: -1 }), meanwhile);
+        let (revoked, ()) = tokio::join!(rig.frontend.revoke(pb::LeaseId { id: -1 }), meanwhile);
         assert!(revoked.unwrap().header.unwrap().revision >= before + 4);
-        assert_eq!(rig.door.range(everything()).await.unwrap().count, 2);
+        assert_eq!(rig.frontend.range(everything()).await.unwrap().count, 2);
         grant().await.unwrap();
     });
 }
@@ -71,8 +71,8 @@ fn a_transaction_that_ranges_again_and_again_over_what_it_deleted_is_refused() {
         put_many(&rig, 5000, 0).await;
         let ranges = many_times(Request::Range(everything()));
         let poison = all_of([Request::Delete(delete_everything())].into_iter().chain(ranges));
-        assert_eq!(rig.door.txn(poison).await.unwrap_err().code(), ResourceExhausted);
-        assert_eq!(rig.door.range(everything()).await.unwrap().count, 5000);
+        assert_eq!(rig.frontend.txn(poison).await.unwrap_err().code(), ResourceExhausted);
+        assert_eq!(rig.frontend.range(everything()).await.unwrap().count, 5000);
     });
 }
 
@@ -82,7 +82,7 @@ fn a_read_that_counts_again_and_again_is_refused() {
         put_many(&rig, 5000, 0).await;
         let counts =
             many_times(Request::Range(pb::RangeRequest { count_only: true, ..everything() }));
-        assert_eq!(rig.door.txn(all_of(counts)).await.unwrap_err().code(), ResourceExhausted);
+        assert_eq!(rig.frontend.txn(all_of(counts)).await.unwrap_err().code(), ResourceExhausted);
     });
 }
 
@@ -90,11 +90,11 @@ fn a_read_that_counts_again_and_again_is_refused() {
 fn a_small_transaction_with_a_huge_answer_is_refused() {
     simulate(async |rig| {
         for n in 0..20 {
-            rig.door.put(put(vec![n], vec![0; 1_400_000])).await.unwrap();
+            rig.frontend.put(put(vec![n], vec![0; 1_400_000])).await.unwrap();
         }
         let greedy = all_of([Request::Put(put("z", "")), Request::Range(everything())]);
-        assert_eq!(rig.door.txn(greedy).await.unwrap_err().code(), ResourceExhausted);
-        assert_eq!(rig.door.range(everything()).await.unwrap().kvs.len(), 20);
+        assert_eq!(rig.frontend.txn(greedy).await.unwrap_err().code(), ResourceExhausted);
+        assert_eq!(rig.frontend.range(everything()).await.unwrap().kvs.len(), 20);
     });
 }
 
@@ -107,7 +107,7 @@ fn a_transaction_is_either_too_deep_or_answered() {
         };
         let mut txn = branch(Request::Put(pb::PutRequest { prev_kv: true, ..put("key", "") }));
         for depth in 1..100 {
-            let code = rig.door.txn(txn.clone()).await.err().map(|status| status.code());
+            let code = rig.frontend.txn(txn.clone()).await.err().map(|status| status.code());
             assert_eq!(code, (depth > 32).then_some(InvalidArgument), "at depth {depth}");
             txn = branch(Request::Txn(txn));
         }
@@ -117,23 +117,26 @@ fn a_transaction_is_either_too_deep_or_answered() {
 #[test]
 fn a_put_that_keeps_the_value_of_a_key_just_deleted_changes_nothing() {
     simulate(async |rig| {
-        rig.door.put(put("key", "value")).await.unwrap();
+        rig.frontend.put(put("key", "value")).await.unwrap();
         let keep = pb::PutRequest { ignore_value: true, ..put("key", "") };
         let steps = [Request::Delete(delete_everything()), Request::Put(keep)];
         let success = steps.map(|step| pb::RequestOp { request: Some(step) }).into();
-        let refused = rig.door.txn(pb::TxnRequest { success, ..Default::default() }).await;
+        let refused = rig.frontend.txn(pb::TxnRequest { success, ..Default::default() }).await;
         assert_eq!(refused.unwrap_err().message(), "etcdserver: key not found");
-        assert_eq!(rig.door.range(everything()).await.unwrap().kvs[0].value, "value");
+        assert_eq!(rig.frontend.range(everything()).await.unwrap().kvs[0].value, "value");
     });
 }
 
 #[test]
 fn a_very_long_key_is_refused() {
     simulate(async |rig| {
-        rig.door.put(put(vec![0; 32 << 10], "")).await.unwrap();
+        rig.frontend.put(put(vec![0; 32 << 10], "")).await.unwrap();
         let key = Bytes::from(vec![0; (32 << 10) + 1]);
-        assert_eq!(rig.door.put(put(key.clone(), "")).await.unwrap_err().code(), InvalidArgument);
-        let range = rig.door.range(pb::RangeRequest { key, ..everything() }).await;
+        assert_eq!(
+            rig.frontend.put(put(key.clone(), "")).await.unwrap_err().code(),
+            InvalidArgument
+        );
+        let range = rig.frontend.range(pb::RangeRequest { key, ..everything() }).await;
         assert_eq!(range.unwrap_err().code(), InvalidArgument);
     });
 }

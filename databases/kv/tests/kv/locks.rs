@@ -1,20 +1,21 @@
-//! A client gives up on a call for a lock at one node, and asks again at another with the same lease.
+//! A client gives up on a call for a lock at one node, and asks again at another with the same
+//! lease.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use stratum_host::Task;
-use stratum_kv::door::Door;
+use stratum_kv::frontend::Frontend;
 use stratum_kv::pb;
 use stratum_types::NodeId;
 use tokio::sync::oneshot;
 use tonic::{Code, Status};
 
 use self::Step::*;
-use crate::{Rig, everything, open_door, simulate};
+use crate::{Rig, everything, open_frontend, simulate};
 
-/// The node of the rig's door.
+/// The node of the rig's frontend.
 const SLOW: NodeId = NodeId(2);
 const RIVAL: i64 = 1;
 const CLIENT: i64 = 2;
@@ -46,10 +47,10 @@ struct Call {
     _calling: Task,
 }
 
-async fn ask(rig: &Rig, door: &Arc<Door>, lease: i64) -> Call {
-    let (door, (answering, answer)) = (door.clone(), oneshot::channel());
+async fn ask(rig: &Rig, frontend: &Arc<Frontend>, lease: i64) -> Call {
+    let (frontend, (answering, answer)) = (frontend.clone(), oneshot::channel());
     let request = pb::CampaignRequest { name: "lock".into(), lease, ..Default::default() };
-    let calling = async move { drop(answering.send(door.lock(request).await)) };
+    let calling = async move { drop(answering.send(frontend.lock(request).await)) };
     let call = Call { answer, _calling: rig.sim.host().spawn(calling) };
     settle(rig).await;
     call
@@ -62,13 +63,15 @@ async fn settle(rig: &Rig) {
 /// Grants both leases, and gives the rival the lock.
 async fn begin(rig: &Rig) -> pb::UnlockRequest {
     for id in [RIVAL, CLIENT] {
-        rig.door.grant(pb::GrantRequest { id, ttl: 600 }).await.unwrap();
+        rig.frontend.grant(pb::GrantRequest { id, ttl: 600 }).await.unwrap();
     }
-    pb::UnlockRequest { key: ask(rig, &rig.door, RIVAL).await.answer.await.unwrap().unwrap().key }
+    pb::UnlockRequest {
+        key: ask(rig, &rig.frontend, RIVAL).await.answer.await.unwrap().unwrap().key,
+    }
 }
 
-async fn leases_in_line(door: &Door) -> Vec<i64> {
-    door.range(everything()).await.unwrap().kvs.iter().map(|kv| kv.lease).collect()
+async fn leases_in_line(frontend: &Frontend) -> Vec<i64> {
+    frontend.range(everything()).await.unwrap().kvs.iter().map(|kv| kv.lease).collect()
 }
 
 #[test]
@@ -77,10 +80,10 @@ fn a_call_that_was_given_up_never_takes_the_lock_from_its_retry() {
         [RivalUnlocks, FirstPutLands, NodeHearsThatItWasGivenUp, CleanUpLands, ClientAsksAgain];
     for order in orders(&steps) {
         simulate(async |rig| {
-            let (log, (other, _open)) = (&rig.shard.log, open_door(&rig.shard, 3));
+            let (log, (other, _open)) = (&rig.shard.log, open_frontend(&rig.shard, 3));
             let unlock = begin(&rig).await;
             log.delay_appends(SLOW);
-            let (mut first, mut retry) = (Some(ask(&rig, &rig.door, CLIENT).await), None);
+            let (mut first, mut retry) = (Some(ask(&rig, &rig.frontend, CLIENT).await), None);
             for step in &order {
                 match step {
                     // Whichever comes first lands the put.
@@ -115,10 +118,10 @@ fn a_holder_that_asks_again_and_gives_up_still_holds() {
     simulate(async |rig| {
         begin(&rig).await;
         rig.shard.log.hold_barriers(true);
-        drop(ask(&rig, &rig.door, RIVAL).await);
+        drop(ask(&rig, &rig.frontend, RIVAL).await);
         settle(&rig).await;
         rig.shard.log.hold_barriers(false);
-        assert_eq!(leases_in_line(&rig.door).await, [RIVAL]);
+        assert_eq!(leases_in_line(&rig.frontend).await, [RIVAL]);
     });
 }
 
@@ -126,11 +129,12 @@ fn a_holder_that_asks_again_and_gives_up_still_holds() {
 fn a_client_that_gives_up_its_retry_too_leaves_the_line() {
     simulate(async |rig| {
         begin(&rig).await;
-        let calls = [ask(&rig, &rig.door, CLIENT).await, ask(&rig, &rig.door, CLIENT).await];
+        let calls =
+            [ask(&rig, &rig.frontend, CLIENT).await, ask(&rig, &rig.frontend, CLIENT).await];
         for (call, line) in calls.into_iter().zip([&[RIVAL, CLIENT][..], &[RIVAL]]) {
             drop(call);
             settle(&rig).await;
-            assert_eq!(leases_in_line(&rig.door).await, line);
+            assert_eq!(leases_in_line(&rig.frontend).await, line);
         }
     });
 }
@@ -138,12 +142,12 @@ fn a_client_that_gives_up_its_retry_too_leaves_the_line() {
 #[test]
 fn a_put_that_lands_after_its_client_has_come_and_gone_is_taken_back() {
     simulate(async |rig| {
-        rig.door.unlock(begin(&rig).await).await.unwrap();
+        rig.frontend.unlock(begin(&rig).await).await.unwrap();
         rig.shard.log.delay_appends(SLOW);
-        drop(ask(&rig, &rig.door, CLIENT).await);
+        drop(ask(&rig, &rig.frontend, CLIENT).await);
         settle(&rig).await;
         rig.shard.log.land_appends(SLOW);
         settle(&rig).await;
-        assert!(leases_in_line(&rig.door).await.is_empty());
+        assert!(leases_in_line(&rig.frontend).await.is_empty());
     });
 }

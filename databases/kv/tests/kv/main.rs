@@ -1,5 +1,5 @@
 //! What a comparison with etcd cannot show: limits, compaction's work, slow watchers and late
-//! calls. The rest is in `crates/stratum/tests/processes/kv.rs` and `sim/src/stack/kv`.
+//! calls. The rest is in `stratum/tests/processes/kv.rs` and `testing/sim/src/stack/kv`.
 
 mod compaction;
 mod crowds;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use stratum_host::Task;
 use stratum_host::sim::Sim;
-use stratum_kv::door::{Door, Settings};
+use stratum_kv::frontend::{Frontend, Settings};
 use stratum_kv::{Kv, pb};
 use stratum_layers::batching::Batching;
 use stratum_layers::liveness::Liveness;
@@ -29,11 +29,11 @@ const HISTORY: Duration = Duration::from_secs(600);
 struct Rig {
     sim: Sim,
     shard: TestShard,
-    door: Arc<Door>,
+    frontend: Arc<Frontend>,
     open: Task,
 }
 
-/// Runs a test against the door of one of three replicas.
+/// Runs a test against the frontend of one of three replicas.
 fn simulate(test: impl AsyncFnOnce(Rig)) {
     let sim = Sim::new(0);
     sim.set_time_limit(10 * HISTORY);
@@ -49,15 +49,15 @@ fn simulate(test: impl AsyncFnOnce(Rig)) {
                 .serve(Kv)
         };
         let shard = TestShard::start(&sim, 3, stack).await;
-        let (door, open) = open_door(&shard, 2);
-        test(Rig { sim, shard, door, open }).await;
+        let (frontend, open) = open_frontend(&shard, 2);
+        test(Rig { sim, shard, frontend, open }).await;
     });
 }
 
-fn open_door(shard: &TestShard, node: u32) -> (Arc<Door>, Task) {
+fn open_frontend(shard: &TestShard, node: u32) -> (Arc<Frontend>, Task) {
     let kv = shard.database::<Kv>(node);
     let settings = Settings { cluster_id: 1, history: HISTORY, url_of: Box::new(|_| None) };
-    Door::open(kv.host().clone(), kv, settings)
+    Frontend::open(kv.host().clone(), kv, settings)
 }
 
 fn put(key: impl Into<Bytes>, value: impl Into<Bytes>) -> pb::PutRequest {

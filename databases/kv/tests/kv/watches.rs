@@ -1,7 +1,7 @@
 use futures::{StreamExt, stream};
 use stratum_access::{Budget, MemoryLimits, Permit};
 use stratum_kv::Kv;
-use stratum_kv::door::Streaming;
+use stratum_kv::frontend::Streaming;
 use stratum_kv::machine::{Command, Proto};
 use stratum_kv::pb::{self, watch_request::Request};
 
@@ -14,9 +14,9 @@ pub async fn watch(rig: &Rig, wants_leader: bool) -> Responses {
     let create =
         pb::WatchCreate { key: ZERO, range_end: ZERO, progress_notify: true, ..Default::default() };
     let requests = stream::iter([Ok(pb::WatchRequest { request: Some(Request::Create(create)) })]);
-    let mut responses = rig.door.clone().watch(requests.boxed(), wants_leader);
+    let mut responses = rig.frontend.clone().watch(requests.boxed(), wants_leader);
     assert!(next(&mut responses).await.created);
-    rig.door.put(put("first", "")).await.unwrap();
+    rig.frontend.put(put("first", "")).await.unwrap();
     assert_eq!(revisions(&next(&mut responses).await), [2]);
     responses
 }
@@ -32,7 +32,7 @@ pub fn revisions(response: &pb::WatchResponse) -> Vec<i64> {
 /// Revisions 3 to 102, which are more than a mailbox holds.
 async fn flood(rig: &Rig) {
     for n in 0..100 {
-        rig.door.put(put(vec![n; 30_000], vec![0; 100_000])).await.unwrap();
+        rig.frontend.put(put(vec![n; 30_000], vec![0; 100_000])).await.unwrap();
     }
 }
 
@@ -41,7 +41,7 @@ fn a_watcher_that_stops_reading_gets_every_event_later_and_each_revision_whole()
     simulate(async |rig| {
         let (mut responses, mut told) = (watch(&rig, false).await, Vec::new());
         flood(&rig).await;
-        rig.door.delete(delete_everything()).await.unwrap();
+        rig.frontend.delete(delete_everything()).await.unwrap();
         while told.last() != Some(&103) {
             let page = revisions(&next(&mut responses).await);
             assert!(page.iter().filter(|&&revision| revision < 103).count() < 10);
@@ -50,7 +50,7 @@ fn a_watcher_that_stops_reading_gets_every_event_later_and_each_revision_whole()
         assert_eq!(told, Vec::from_iter((3..=102).chain([103; 101])));
         assert_eq!(rig.sim.marked("kv.watch_fell_behind"), 1);
 
-        rig.door.put(put("last", "")).await.unwrap();
+        rig.frontend.put(put("last", "")).await.unwrap();
         assert_eq!(revisions(&next(&mut responses).await), [104]);
         let progress = next(&mut responses).await;
         assert_eq!((progress.header.unwrap().revision, progress.events.len()), (104, 0));
@@ -61,13 +61,13 @@ fn a_watcher_that_stops_reading_gets_every_event_later_and_each_revision_whole()
 fn a_watcher_that_compaction_overtakes_is_told_and_one_that_keeps_up_is_not() {
     simulate(async |rig| {
         let mut slow = watch(&rig, false).await;
-        rig.door.put(put("key", "")).await.unwrap();
-        rig.door.put(put("key", "")).await.unwrap();
-        rig.door.compact(pb::CompactRequest { revision: 4 }).await.unwrap();
+        rig.frontend.put(put("key", "")).await.unwrap();
+        rig.frontend.put(put("key", "")).await.unwrap();
+        rig.frontend.compact(pb::CompactRequest { revision: 4 }).await.unwrap();
         assert_eq!(revisions(&next(&mut slow).await), [3, 4]);
 
         flood(&rig).await;
-        rig.door.compact(pb::CompactRequest { revision: 50 }).await.unwrap();
+        rig.frontend.compact(pb::CompactRequest { revision: 50 }).await.unwrap();
         let told = next(&mut slow).await;
         assert_eq!((told.canceled, told.compact_revision), (true, 50));
     });
@@ -85,7 +85,7 @@ fn a_watcher_misses_no_event_that_its_node_got_in_a_snapshot() {
         rig.shard.heal();
         rig.shard.contents(2).await;
         assert_eq!(rig.sim.marked("snapshot.installed"), 1);
-        rig.door.put(put("key", "")).await.unwrap();
+        rig.frontend.put(put("key", "")).await.unwrap();
         assert_eq!(revisions(&next(&mut responses).await), [3, 4]);
     });
 }
@@ -103,7 +103,7 @@ fn watchers_are_sent_away_from_a_node_that_is_cut_off() {
 }
 
 #[test]
-fn watches_end_with_their_door() {
+fn watches_end_with_their_frontend() {
     simulate(async |rig| {
         let mut responses = watch(&rig, false).await;
         drop(rig.open);
@@ -126,7 +126,7 @@ fn one_client_cannot_fill_memory_with_watches_on_however_many_streams() {
             let create = pb::WatchCreate { key: vec![1; KEY_BYTES].into(), ..Default::default() };
             let permit = Permit::UNLIMITED.charging(budget.open_account(client));
             let requests = creating([create].into_iter());
-            let mut responses = rig.door.clone().watch_within(permit, requests, false);
+            let mut responses = rig.frontend.clone().watch_within(permit, requests, false);
             (!next(&mut responses).await.canceled).then_some(responses)
         };
         let mut taken = Vec::new();
@@ -149,17 +149,17 @@ fn watchers_that_make_dealing_too_costly_read_the_history_and_nobody_misses_an_e
         let (key, range_end) = (vec![b'a'; 32 << 10].into(), "c".into());
         let create = pb::WatchCreate { key, range_end, ..Default::default() };
         let requests = creating(std::iter::repeat_n(create, WATCHERS));
-        let mut greedy = rig.door.clone().watch(requests, false);
+        let mut greedy = rig.frontend.clone().watch(requests, false);
         for _ in 0..WATCHERS {
             assert!(next(&mut greedy).await.created);
         }
         let puts = (0..20).map(|n| pb::request_op::Request::Put(put(vec![n; 32 << 10], "")));
         let success = puts.map(|put| pb::RequestOp { request: Some(put) }).collect();
-        rig.door.txn(pb::TxnRequest { success, ..Default::default() }).await.unwrap();
+        rig.frontend.txn(pb::TxnRequest { success, ..Default::default() }).await.unwrap();
         assert_eq!(revisions(&next(&mut bystander).await), [3; 20]);
         assert_eq!(rig.sim.marked("kv.dealing_cut_short"), 1);
 
-        rig.door.put(put("b", "")).await.unwrap();
+        rig.frontend.put(put("b", "")).await.unwrap();
         assert_eq!(revisions(&next(&mut bystander).await), [4]);
         for _ in 0..WATCHERS {
             assert_eq!(revisions(&next(&mut greedy).await), [4]);

@@ -7,18 +7,18 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::model::acl::{Acl, Credentials};
-use crate::model::{Change, Code, Data, Password, SessionId, Stat, Tenure, Zxid};
+use crate::model::{Change, Code, ConnectionEpoch, Data, Password, SessionId, Stat, Zxid};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     Connect(Connect),
     /// Takes all of the steps, or none.
     Write {
-        tenure: Tenure,
+        epoch: ConnectionEpoch,
         credentials: Credentials,
         steps: Vec<Step>,
     },
-    Close(Tenure),
+    Close(ConnectionEpoch),
     /// From the liveness layer: the session's client has been silent for too long.
     Expire(SessionId),
     /// From a timer: this container or TTL node may be due to go.
@@ -82,14 +82,15 @@ pub struct Rejection {
     pub step: usize,
 }
 
-/// News for the doors.
+/// News for the frontends.
 #[derive(Clone, Debug)]
 pub enum Event {
     Node(Arc<Notice>),
     /// Any earlier connection of the session is void.
-    Connected(Tenure),
+    Connected(ConnectionEpoch),
     Ended(SessionId, Zxid),
-    /// A command that no watch waits for, such as a new ACL. Doors learn each zxid from an event.
+    /// A command that no watch waits for, such as a new ACL. Frontends learn each zxid from an
+    /// event.
     Quiet(Zxid),
 }
 
@@ -107,7 +108,7 @@ impl Event {
     pub fn zxid(&self) -> Zxid {
         match self {
             Self::Node(notice) => notice.zxid,
-            Self::Connected(tenure) => tenure.since,
+            Self::Connected(epoch) => epoch.since,
             Self::Ended(_, zxid) | Self::Quiet(zxid) => *zxid,
         }
     }

@@ -81,17 +81,17 @@ impl Edit<'_> {
         }
         match command {
             Command::Connect(connect) => self.connect(connect),
-            Command::Write { tenure, credentials, steps } => {
-                Session::check(self.txn, tenure)?;
+            Command::Write { epoch, credentials, steps } => {
+                Session::check(self.txn, epoch)?;
                 for step in steps {
-                    let effect = self.take_step(step, tenure.session, &credentials)?;
+                    let effect = self.take_step(step, epoch.session, &credentials)?;
                     self.effects.push(effect);
                 }
                 Ok(())
             }
-            Command::Close(tenure) => {
-                Session::check(self.txn, tenure)?;
-                self.end_session(tenure.session)
+            Command::Close(epoch) => {
+                Session::check(self.txn, epoch)?;
+                self.end_session(epoch.session)
             }
             Command::Expire(session) => self.end_session(session),
             Command::Reap(path) => self.reap(&path),

@@ -11,7 +11,8 @@ use super::{Command, Edit, Namespace};
 use crate::model::{Checked, Code};
 use crate::tree::{Lifetime, Node};
 
-/// An emptied container stays this long, so that a busy lock's parent is not remade for each holder.
+/// An emptied container stays this long, so that a busy lock's parent is not remade for each
+/// holder.
 const CONTAINER_GRACE: Duration = Duration::from_millis(50);
 
 impl Edit<'_> {

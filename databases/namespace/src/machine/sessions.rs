@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use stratum_layers::liveness::Watch;
+use stratum_layers::liveness::KeepAlive;
 use stratum_layers::sessions;
 use stratum_layers::time::Timer;
 use stratum_stack::Addressed;
 
 use super::{Command, Connect, Edit, Event, Namespace};
-use crate::model::{Checked, Code, SessionId, Tenure, Zxid};
+use crate::model::{Checked, Code, ConnectionEpoch, SessionId, Zxid};
 use crate::tree::{Node, Session, ephemerals};
 
 /// Puts each step in an entry of its own, so that other commands come between.
@@ -18,24 +18,24 @@ const PATHS_LISTED_MAX: usize = 4096;
 
 impl Connect {
     /// What the connection holds, once this has taken effect as `zxid`.
-    pub fn tenure(&self, zxid: Zxid) -> Tenure {
-        Tenure { session: self.resume.unwrap_or(SessionId(zxid.0)), since: zxid }
+    pub fn epoch(&self, zxid: Zxid) -> ConnectionEpoch {
+        ConnectionEpoch { session: self.resume.unwrap_or(SessionId(zxid.0)), since: zxid }
     }
 }
 
 impl Edit<'_> {
     pub(super) fn connect(&mut self, connect: Connect) -> Checked {
-        let (tenure, password) = (connect.tenure(self.zxid), connect.password);
-        let id = tenure.session;
+        let (epoch, password) = (connect.epoch(self.zxid), connect.password);
+        let id = epoch.session;
         if connect.resume.is_none() {
             self.totals.sessions += 1;
         } else if !Session::admits(self.txn, id, &password)? {
             return Err(Code::SessionExpired.into());
         }
-        Session { password, held_since: tenure.since }.save(self.txn, id);
+        Session { password, held_since: epoch.since }.save(self.txn, id);
         let on_expiry = Addressed::to::<Namespace>(&Command::Expire(id));
-        self.txn.ask(Watch::Start { id: id.number(), timeout: connect.timeout, on_expiry });
-        self.events.push(Event::Connected(tenure));
+        self.txn.ask(KeepAlive::Start { id: id.number(), timeout: connect.timeout, on_expiry });
+        self.events.push(Event::Connected(epoch));
         Ok(())
     }
 
@@ -44,7 +44,7 @@ impl Edit<'_> {
         self.clear(id, "")?;
         Session::erase(self.txn, id);
         self.totals.sessions -= 1;
-        self.txn.ask(Watch::Stop { id: id.number() });
+        self.txn.ask(KeepAlive::Stop { id: id.number() });
         self.txn.ask(sessions::Ended(id.number()));
         self.events.push(Event::Ended(id, self.zxid));
         Ok(())

@@ -48,7 +48,7 @@ pub enum Acl {
 pub struct Credentials {
     /// The `ip` scheme knows only IPv4, as in ZooKeeper 3.8.
     pub address: Option<Ipv4Addr>,
-    /// Each is `user:hash`. Passwords never leave the door.
+    /// Each is `user:hash`. Passwords never leave the frontend.
     digests: Vec<String>,
 }
 

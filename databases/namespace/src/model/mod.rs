@@ -32,7 +32,7 @@ pub type Password = [u8; 16];
 
 /// One connection's hold on a session. Only the newest may act for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Tenure {
+pub struct ConnectionEpoch {
     pub session: SessionId,
     /// The command that gave this connection the session.
     pub since: Zxid,

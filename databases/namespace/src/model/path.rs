@@ -7,8 +7,8 @@ pub const ROOT: &str = "/";
 /// Each change is matched against the watches on all of its node's ancestors, which takes this many
 /// passes over its path. ZooKeeper has no such limit.
 pub const DEPTH_MAX: usize = 128;
-/// A path is in several keys, and a store keeps some of those in memory. Service registries put whole
-/// URLs in names, so it is generous.
+/// A path is in several keys, and a store keeps some of those in memory. Service registries put
+/// whole URLs in names, so it is generous.
 const BYTES_MAX: usize = 32 << 10;
 
 /// Accepts what ZooKeeper accepts, up to that depth and length.

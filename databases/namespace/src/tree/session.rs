@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use stratum_stack::{Fault, Read, Txn};
 
 use super::{Key, key};
-use crate::model::{Checked, Code, Password, SessionId, Tenure, Zxid};
+use crate::model::{Checked, Code, ConnectionEpoch, Password, SessionId, Zxid};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Session {
@@ -46,9 +46,9 @@ impl Session {
     }
 
     /// Passes if the connection still holds its session.
-    pub fn check(store: &impl Read, tenure: Tenure) -> Checked {
-        let session = Self::load(store, tenure.session)?.ok_or(Code::SessionExpired)?;
-        if session.held_since == tenure.since { Ok(()) } else { Err(Code::SessionMoved.into()) }
+    pub fn check(store: &impl Read, epoch: ConnectionEpoch) -> Checked {
+        let session = Self::load(store, epoch.session)?.ok_or(Code::SessionExpired)?;
+        if session.held_since == epoch.since { Ok(()) } else { Err(Code::SessionMoved.into()) }
     }
 }
 

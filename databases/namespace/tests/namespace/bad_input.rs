@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use stratum_host::Host;
-use stratum_namespace::door::Settings;
+use stratum_namespace::frontend::Settings;
 use stratum_namespace::model::acl::Grant;
 use stratum_namespace::model::{Code, Zxid, path};
 use stratum_namespace::protocol::jute::Encode;
@@ -163,7 +163,8 @@ fn a_path_that_is_too_deep_can_be_neither_made_nor_watched() {
 /// On a real thread, since turns are measured, and a simulated poll takes no time.
 #[tokio::test]
 async fn restoring_very_many_watches_leaves_the_thread_to_others_in_between() {
-    // A busy machine may not run the writer during some restore. With long turns, none has room for ten.
+    // A busy machine may not run the writer during some restore. With long turns, none has room for
+    // ten.
     for _ in 0..20 {
         if writes_during_a_restore().await >= 10 {
             return;

@@ -95,7 +95,7 @@ fn after_a_snapshot_the_tree_tells_of_writes_and_of_the_watched_nodes_own_deleti
 }
 
 #[test]
-fn a_door_remembers_only_so_many_deletions() {
+fn a_frontend_remembers_only_so_many_deletions() {
     simulate(async |cluster| {
         let old = having_made(cluster, &["/a", "/a/first", "/a/last", "/b"]).await;
         let long = format!("/b/{}", "x".repeat(32_000));

@@ -3,6 +3,7 @@
 mod bad_input;
 mod bounded_work;
 mod differential;
+mod four_letter;
 mod fuzz;
 mod lasting_watches;
 mod ordering;
@@ -11,4 +12,3 @@ mod sessions;
 mod support;
 mod threads;
 mod watches;
-mod words;

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use stratum_namespace::door::Settings;
+use stratum_namespace::frontend::Settings;
 use stratum_namespace::model::Change::{Children, Created, Data, Deleted};
 use stratum_namespace::protocol::opcode::*;
 

@@ -1,4 +1,4 @@
-//! Reaching a node's door.
+//! Reaching a node's frontend.
 
 use std::io;
 

@@ -1,4 +1,4 @@
-//! The table store's gRPC protocol: what its door and its clients have in common.
+//! The table store's gRPC protocol: what its frontend and its clients have in common.
 //!
 //! `table.proto` is the contract, and [`pb`] is made from it. A [`Link`] is the calling end of a
 //! pipeline, for a client and for a node that forwards.

@@ -13,7 +13,8 @@
 //! address = hash length partition sort
 //! ```
 //! Numbers are big-endian. So a table is one range of keys, and so are the rows of any range of its
-//! hashes. After a split each half deletes the keys with the other's hashes, and keeps all the rest.
+//! hashes. After a split each half deletes the keys with the other's hashes, and keeps all the
+//! rest.
 
 use std::ops::RangeInclusive;
 
@@ -84,7 +85,7 @@ pub fn after(prefix: &[u8]) -> Key {
 /// Adds what the addresses of a partition's rows begin with.
 pub fn push_partition(name: &[u8], key: &mut Key) {
     key.extend_from_slice(&partition_hash(name).to_be_bytes());
-    // The door lets in no name that is longer than this can say.
+    // The frontend lets in no name that is longer than this can say.
     key.extend_from_slice(&(name.len() as u16).to_be_bytes());
     key.extend_from_slice(name);
 }

@@ -18,7 +18,7 @@ const ROW_EXPIRY: u32 = 4;
 const KEY_PARTITION: u32 = 1;
 const KEY_SORT: u32 = 2;
 
-/// The `columns` fields of a `Row` message. The door encodes them once, for all replicas.
+/// The `columns` fields of a `Row` message. The frontend encodes them once, for all replicas.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Columns(pub(super) Bytes);
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use stratum_host::sim::Sim;
 use stratum_stack::{FailureKind, Handle, Read};
-use stratum_table::door::Across;
+use stratum_table::frontend::Across;
 use stratum_table::{Change, Columns, Command, Mutation, Rejection, Table};
 use stratum_table_api::pb::{self, Code, Value, value::Kind};
 

@@ -99,7 +99,7 @@ fn random_writes_and_reads_match_the_model_on_every_replica() {
 }
 
 #[test]
-fn commands_that_no_door_would_send_do_not_stop_a_replica() {
+fn commands_that_no_frontend_would_send_do_not_stop_a_replica() {
     let sim = Sim::new(1);
     sim.run(async {
         let shard = start(&sim).await;

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use stratum_stack::{Dataset, DatasetId, Directory, Doors, Failure, Handle};
+use stratum_stack::{Dataset, DatasetId, Directory, Failure, Frontends, Handle};
 use stratum_table::Table;
-use stratum_table::door::Across;
+use stratum_table::frontend::Across;
 use stratum_types::LogId;
 
 use crate::writes::TABLES;
@@ -70,11 +70,11 @@ impl Directory<Table> for OneShard {
         Some(self.replica.clone())
     }
 
-    fn doors(&self, _: LogId) -> Doors {
-        Doors::default()
+    fn frontends(&self, _: LogId) -> Frontends {
+        Frontends::default()
     }
 
-    fn own_door(&self) -> &str {
+    fn own_frontend(&self) -> &str {
         ""
     }
 }

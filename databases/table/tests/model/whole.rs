@@ -11,7 +11,7 @@ use futures::StreamExt;
 use stratum_host::sim::Sim;
 use stratum_stack::DatasetId;
 use stratum_stack::testing::TestShard;
-use stratum_table::door::Across;
+use stratum_table::frontend::Across;
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::row_change::Kind as Happened;
 use stratum_table_api::pb::{self, Code, Key, Row, Value, value::Kind};

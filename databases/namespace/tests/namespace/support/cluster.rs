@@ -1,4 +1,4 @@
-//! Three simulated nodes, each with a door.
+//! Three simulated nodes, each with a frontend.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -14,7 +14,7 @@ use stratum_layers::quota::Quota;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::snapshot::{self, Snapshot};
 use stratum_layers::time::Time;
-use stratum_namespace::{Namespace, door};
+use stratum_namespace::{Namespace, frontend};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{Entry, FailureKind, Fault, Layer, Outcome, Parts, Proposal, Stack, Txn};
 
@@ -71,25 +71,25 @@ pub struct Cluster {
     pub sim: Sim,
     pub shard: TestShard,
     pub budgets: Vec<Budget>,
-    _doors: Vec<Task>,
+    _frontends: Vec<Task>,
 }
 
 /// Runs a test on a new cluster for each of a few seeds.
 pub fn simulate(test: impl AsyncFn(&Cluster)) {
-    simulate_with(door::Settings::default(), test);
+    simulate_with(frontend::Settings::default(), test);
 }
 
-pub fn simulate_with(settings: door::Settings, test: impl AsyncFn(&Cluster)) {
+pub fn simulate_with(settings: frontend::Settings, test: impl AsyncFn(&Cluster)) {
     simulate_all(settings, MemoryLimits::default(), test);
 }
 
 /// All of a test's connections are one client's, since they come from one address.
 pub fn simulate_within(client_bytes: usize, test: impl AsyncFn(&Cluster)) {
     let limits = MemoryLimits { client_bytes, ..Default::default() };
-    simulate_all(door::Settings::default(), limits, test);
+    simulate_all(frontend::Settings::default(), limits, test);
 }
 
-fn simulate_all(settings: door::Settings, limits: MemoryLimits, test: impl AsyncFn(&Cluster)) {
+fn simulate_all(settings: frontend::Settings, limits: MemoryLimits, test: impl AsyncFn(&Cluster)) {
     for seed in 0..SEEDS {
         let sim = Sim::new(seed);
         sim.run(async { test(&Cluster::start(&sim, settings, limits).await).await });
@@ -101,8 +101,8 @@ pub fn address(node: u32) -> String {
 }
 
 impl Cluster {
-    pub async fn start(sim: &Sim, settings: door::Settings, limits: MemoryLimits) -> Self {
-        let (shard, mut doors) = (TestShard::start(sim, NODES, stack).await, Vec::new());
+    pub async fn start(sim: &Sim, settings: frontend::Settings, limits: MemoryLimits) -> Self {
+        let (shard, mut frontends) = (TestShard::start(sim, NODES, stack).await, Vec::new());
         let mut budgets = Vec::new();
         for node in 1..=NODES {
             let handle = shard.database::<Namespace>(node);
@@ -111,11 +111,11 @@ impl Cluster {
             let mut entrance = Entrance::from(listener);
             entrance.budget = Budget::new(limits);
             budgets.push(entrance.budget.clone());
-            doors.push(host.spawn(door::serve(host.clone(), handle, entrance, settings)));
+            frontends.push(host.spawn(frontend::serve(host.clone(), handle, entrance, settings)));
         }
-        // Until the nodes have compared their calendars, log time stands still.
+        // Until the nodes have compared their wall clocks, log time stands still.
         sim.sleep(Duration::from_secs(1)).await;
-        Self { sim: sim.clone(), shard, budgets, _doors: doors }
+        Self { sim: sim.clone(), shard, budgets, _frontends: frontends }
     }
 
     pub async fn client(&self, node: u32) -> Client {

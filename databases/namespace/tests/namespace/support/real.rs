@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use stratum_host::real::{on_threads, unused_address};
 use stratum_host::{Host, Task};
-use stratum_namespace::{Namespace, door};
+use stratum_namespace::{Namespace, frontend};
 use stratum_net::{Identity, Peers};
 use stratum_stack::testing::FakeLog;
 use stratum_stack::{DiskQuota, Parts};
@@ -54,7 +54,8 @@ impl Stratum {
         let listener = host.network().listen(&address).await.unwrap();
         let handle = replica.database::<Namespace>().unwrap();
         let threads = on_threads(&host, "zookeeper", count);
-        let serving = host.spawn(door::serve(threads, handle, listener, door::Settings::default()));
+        let serving =
+            host.spawn(frontend::serve(threads, handle, listener, frontend::Settings::default()));
         Self { address, host, _running: ([serving, playing], folder) }
     }
 }

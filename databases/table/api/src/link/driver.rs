@@ -45,7 +45,7 @@ impl<D: Dial> Driver<D> {
             if let Err(broken) = ended {
                 self.shared.suspect.store(true, Relaxed);
                 let why = root_cause(&*broken);
-                self.shared.ledger.lock().end_stream(why.into());
+                self.shared.calls.lock().end_stream(why.into());
                 sleep(REDIAL_PAUSE).await;
             }
         }
@@ -53,9 +53,9 @@ impl<D: Dial> Driver<D> {
 
     async fn converse(&self, heard: &AtomicBool) -> Result<Infallible, Broken> {
         let shared = self.shared.clone();
-        let stream = shared.ledger.lock().stream();
-        shared.ledger.lock().ping();
-        let calls = futures::stream::poll_fn(move |cx| shared.ledger.lock().poll_batch(stream, cx));
+        let stream = shared.calls.lock().stream();
+        shared.calls.lock().ping();
+        let calls = futures::stream::poll_fn(move |cx| shared.calls.lock().poll_batch(stream, cx));
         let request = tonic::Request::from_parts(self.metadata.clone(), Default::default(), calls);
         let mut stub = stub(&self.address, self.dial.clone());
         let mut replies = stub.pipeline(request).await?.into_inner();
@@ -70,9 +70,9 @@ impl<D: Dial> Driver<D> {
     fn hand_out(&self, batch: Batch) -> Result<(), Broken> {
         let replies = batch.map(|reply| shallow::Reply::decode(reply?));
         let replies = replies.collect::<Result<Vec<_>, _>>()?;
-        let mut ledger = self.shared.ledger.lock();
+        let mut calls = self.shared.calls.lock();
         for reply in replies {
-            ledger.answer(reply.tag, reply.response.ok_or("a reply was of an unknown kind")?);
+            calls.answer(reply.tag, reply.response.ok_or("a reply was of an unknown kind")?);
         }
         Ok(())
     }
@@ -82,9 +82,9 @@ impl<D: Dial> Driver<D> {
         loop {
             self.watch_until_settled(heard).await?;
             let is_idle = timeout(IDLE_MAX, self.shared.needed.notified()).await.is_err();
-            let mut ledger = self.shared.ledger.lock();
-            if is_idle && ledger.is_settled() {
-                ledger.end_stream("the link was idle".into());
+            let mut calls = self.shared.calls.lock();
+            if is_idle && calls.is_settled() {
+                calls.end_stream("the link was idle".into());
                 return Ok(());
             }
         }
@@ -95,19 +95,19 @@ impl<D: Dial> Driver<D> {
         let mut silence = Duration::ZERO;
         loop {
             sleep(TICK).await;
-            let mut ledger = self.shared.ledger.lock();
+            let mut calls = self.shared.calls.lock();
             silence = if heard.swap(false, Relaxed) { Duration::ZERO } else { silence + TICK };
             let is_quiet = silence >= self.silence_max / QUIET_DIVISOR;
             self.shared.suspect.fetch_or(is_quiet, Relaxed);
-            ledger.expire(Instant::now(), is_quiet);
+            calls.expire(Instant::now(), is_quiet);
             if silence >= self.silence_max {
                 return Err(format!("the node said nothing for {silence:?}").into());
             }
-            if ledger.is_settled() && silence.is_zero() {
+            if calls.is_settled() && silence.is_zero() {
                 return Ok(());
             }
             if !silence.is_zero() {
-                ledger.ping();
+                calls.ping();
             }
         }
     }

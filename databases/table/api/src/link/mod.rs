@@ -1,8 +1,8 @@
-//! The calling end of a pipeline. `ledger` is the calls in flight, and `driver` is the task that
+//! The calling end of a pipeline. `calls` is the calls in flight, and `driver` is the task that
 //! moves them.
 
 mod driver;
-mod ledger;
+mod pending_calls;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use tonic::metadata::MetadataMap;
 
 use self::driver::Driver;
-use self::ledger::Ledger;
+use self::pending_calls::PendingCalls;
 use crate::pb::call::Request;
 use crate::pb::reply::Response;
 use crate::{Dial, shallow};
@@ -29,7 +29,7 @@ pub struct Link {
 
 #[derive(Default)]
 struct Shared {
-    ledger: Mutex<Ledger>,
+    calls: Mutex<PendingCalls>,
     /// The last stream broke or this one is quiet, and the node has not been heard from since.
     suspect: AtomicBool,
     /// There is a call to watch over, or somebody wants to know whether the node is back.
@@ -103,11 +103,11 @@ impl Link {
         request: &Request,
         patience: Patience,
     ) -> impl Future<Output = Result<shallow::reply::Response, Lost>> + Send + use<> {
-        let mut ledger = self.shared.ledger.lock();
-        if ledger.is_settled() {
+        let mut calls = self.shared.calls.lock();
+        if calls.is_settled() {
             self.shared.needed.notify_one();
         }
-        let reply = ledger.add(client, request, patience);
+        let reply = calls.add(client, request, patience);
         async {
             let closed =
                 |_| Err(Lost { may_have_arrived: true, why: "the link was closed".into() });
@@ -128,6 +128,6 @@ impl Link {
 impl Drop for Link {
     fn drop(&mut self) {
         self.driver.abort();
-        self.shared.ledger.lock().end_stream("the link was closed".into());
+        self.shared.calls.lock().end_stream("the link was closed".into());
     }
 }

@@ -21,7 +21,8 @@ use crate::state::listing::{self, Room};
 /// How far a reader has come with some hashes. It is in the cursors that clients keep.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
-    /// It has the changes up to this version, as that era had them. With none, it starts at the last.
+    /// It has the changes up to this version, as that era had them. With none, it starts at the
+    /// last.
     pub after: Option<(Era, u64)>,
     /// It still wants the rows from this address on.
     pub copy_from: Option<Bytes>,

@@ -1,0 +1,61 @@
+//! A port whose connections come with permits.
+
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use stratum_host::{Connection, Host, Listener};
+use stratum_types::Principal;
+
+use crate::{Budget, Gate, Needs, Permit};
+
+/// A node that has just started, and cannot reach the MetaStore, sends clients elsewhere after
+/// this.
+const GRANTS_WAIT: Duration = Duration::from_secs(2);
+
+/// Await it in the connection's own task, for the caller may take its time.
+pub type Admission = BoxFuture<'static, io::Result<(Box<dyn Connection>, Permit)>>;
+
+/// For a port that speaks HTTP or gRPC, `needs` lists the paths that are not for administrators.
+pub struct Entrance {
+    listener: Box<dyn Listener>,
+    gate: Option<(Host, Gate)>,
+    pub needs: Needs,
+    pub has_tls: bool,
+    pub budget: Budget,
+}
+
+impl Entrance {
+    pub fn new(host: Host, listener: Box<dyn Listener>, gate: Gate) -> Self {
+        Self { budget: gate.budget(), gate: Some((host, gate)), ..listener.into() }
+    }
+
+    /// The next caller, and the address that it came from.
+    pub async fn accept(&mut self) -> io::Result<(Admission, String)> {
+        let (handshake, from) = self.listener.accept().await?;
+        let (gate, budget) = (self.gate.clone(), self.budget.clone());
+        let machine = from.rsplit_once(':').map_or(&*from, |(machine, _port)| machine).to_owned();
+        let admission = async move {
+            let (stream, principal) = handshake.await?;
+            let permit = match gate {
+                _ if principal == Principal::Anyone => Some(Permit::UNLIMITED),
+                Some((host, gate)) => host.timeout(GRANTS_WAIT, gate.permit(&principal)).await.ok(),
+                None => None,
+            };
+            let permit = permit.ok_or(ErrorKind::PermissionDenied)?;
+            let account = match principal {
+                Principal::Anyone => budget.open_anonymous_account(&machine),
+                named => budget.open_account(&named.to_string()),
+            };
+            Ok((stream, permit.charging(account)))
+        };
+        Ok((Box::pin(admission), from))
+    }
+}
+
+/// For a port without TLS, as in tests. It has no gate, so it turns away whoever has a name.
+impl From<Box<dyn Listener>> for Entrance {
+    fn from(listener: Box<dyn Listener>) -> Self {
+        Self { listener, gate: None, needs: |_| None, has_tls: false, budget: Budget::default() }
+    }
+}

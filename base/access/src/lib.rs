@@ -1,0 +1,18 @@
+//! Who may read, write and administer what.
+//!
+//! A client has [`Grant`]s, which a node's [`Gate`] keeps. A frontend takes its connections from an
+//! [`Entrance`], each with a [`Permit`], and asks that before it does anything for the caller.
+//! Whatever no grant covers is refused. The permit also has the connection's [`Account`], to which
+//! the frontend charges all that it holds for the caller, within the node's [`Budget`].
+
+mod budget;
+mod entrance;
+mod gate;
+mod grant;
+mod permit;
+
+pub use budget::{Account, Budget, Charge, MemoryLimits, OverBudget, SMALL_BYTES_MAX};
+pub use entrance::{Admission, Entrance};
+pub use gate::Gate;
+pub use grant::{CLUSTER, Grant, Keys, Resource, Right};
+pub use permit::{Denied, Need, Needs, Permit};

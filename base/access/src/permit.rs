@@ -1,0 +1,114 @@
+//! What the caller on one connection may do.
+
+use std::sync::Arc;
+
+use stratum_types::Principal;
+
+use crate::gate::Holder;
+use crate::{Account, Grant, Resource, Right};
+
+/// It follows the client's grants as they change. Without TLS, asking it costs one branch.
+#[derive(Clone)]
+pub struct Permit {
+    limits: Option<Limits>,
+    account: Account,
+}
+
+#[derive(Clone)]
+struct Limits {
+    holder: Arc<Holder>,
+    /// How often the holder had lost a grant when it connected.
+    losses: u64,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{caller} lacks the right `{lacking}` for this; `stratum access grant` gives rights")]
+pub struct Denied {
+    caller: Principal,
+    lacking: Grant,
+}
+
+/// What an HTTP path or a gRPC method asks of its callers, before its handler runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Need {
+    /// It tells nothing, or its handler asks the permit. Its requests are small.
+    Certificate,
+    /// Its handler asks the permit about what a request touches in this database. Only a caller
+    /// with some right there may send a large one.
+    Database(&'static str),
+    Cluster(Right),
+}
+
+/// Says what a path needs. A path that it does not know is for the cluster's administrators.
+pub type Needs = fn(path: &str) -> Option<Need>;
+
+impl Permit {
+    pub const UNLIMITED: Self = Self { limits: None, account: Account::UNLIMITED };
+
+    pub(crate) fn of(holder: Arc<Holder>) -> Self {
+        let losses = *holder.losses.borrow();
+        Self { limits: Some(Limits { holder, losses }), ..Self::UNLIMITED }
+    }
+
+    pub fn charging(self, account: Account) -> Self {
+        Self { account, ..self }
+    }
+
+    pub fn account(&self) -> &Account {
+        &self.account
+    }
+
+    #[inline]
+    pub fn allows(&self, right: Right, resource: Resource) -> bool {
+        self.limits.as_ref().is_none_or(|limits| limits.holder.may(right, resource))
+    }
+
+    #[inline]
+    pub fn check(&self, right: Right, resource: Resource) -> Result<(), Denied> {
+        match &self.limits {
+            Some(Limits { holder, .. }) if !holder.may(right, resource) => {
+                Err(Denied::new(holder, right, resource))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// With no stated need, only the cluster's administrators pass.
+    pub fn check_need(&self, need: Option<Need>) -> Result<(), Denied> {
+        match need.unwrap_or(Need::Cluster(Right::Admin)) {
+            Need::Certificate | Need::Database(_) => Ok(()),
+            Need::Cluster(right) => self.check(right, Resource::CLUSTER),
+        }
+    }
+
+    /// Whether a request that is not small is worth buffering. A small one goes to its handler
+    /// in any case, which can say more exactly what the caller lacks.
+    pub fn check_large(&self, need: Option<Need>) -> Result<(), Denied> {
+        match (need, &self.limits) {
+            (Some(Need::Certificate), _) => self.check(Right::Admin, Resource::CLUSTER),
+            (Some(Need::Database(name)), Some(limits)) if !limits.holder.has_grant_on(name) => {
+                self.check(Right::Read, Resource::all_of(name))
+            }
+            _ => self.check_need(need),
+        }
+    }
+
+    /// Ends when the client loses any grant. The frontend then closes the connection, so that no
+    /// watch or stream outlives the right that it was opened with.
+    pub async fn until_narrowed(&self) {
+        let Some(Limits { holder, losses }) = &self.limits else {
+            return std::future::pending().await;
+        };
+        let mut changes = holder.losses.subscribe();
+        Box::pin(async { _ = changes.wait_for(|now| now != losses).await }).await;
+    }
+}
+
+impl Denied {
+    #[cold]
+    fn new(holder: &Holder, right: Right, Resource { database, name, .. }: Resource) -> Self {
+        let name = (!name.is_empty()).then(|| format!("{name:.256}"));
+        let lacking = Grant { right, on: database.into(), name, prefix: String::new() };
+        Self { caller: Principal::Client(holder.name.clone()), lacking }
+    }
+}

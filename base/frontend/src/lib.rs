@@ -1,0 +1,38 @@
+//! What the frontends of different databases have in common: servers that check a caller's rights
+//! and memory budget before they buffer anything for it, and charge it for all that they hold.
+
+mod aside;
+mod counted_io;
+mod fields;
+mod grpc;
+mod http;
+mod replies;
+mod requests;
+mod unread;
+mod window;
+
+pub use aside::run_aside;
+pub use fields::count_fields;
+pub use grpc::{permit_of, refuse, serve_grpc};
+pub use http::serve_http;
+pub use replies::{Encode, encode_protobuf, send_replies, send_reply, stream_replies};
+pub use requests::{Requests, requests_of};
+use stratum_access::Permit;
+use stratum_host::Host;
+
+/// A request is charged this many times its length: as it came, and as a command or a copy.
+const COPIES: usize = 2;
+/// About what a header, or a decoded field of a message, takes besides its bytes.
+const FIELD_BYTES: usize = 256;
+
+fn head_bytes(head: &axum::http::request::Parts) -> usize {
+    let headers = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len() + 128);
+    head.uri.path_and_query().map_or(0, |path| path.as_str().len()) + headers.sum::<usize>()
+}
+
+/// Ends when the connection must be closed, because it holds most of a budget that has overflowed.
+pub async fn until_evicted(host: &Host, permit: &Permit) {
+    permit.account().until_evicted().await;
+    let help = "Connections closed because their client, or all clients, held too much memory";
+    host.metrics().counter("client_evictions", help).inc();
+}

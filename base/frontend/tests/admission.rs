@@ -1,0 +1,256 @@
+//! What a client can make a server hold, over real HTTP/2 and HTTP/1.1 on pipes in memory.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Bytes;
+use axum::extract::Request;
+use axum::routing::post;
+use futures::future::{pending, poll_fn, ready};
+use futures::{FutureExt, StreamExt};
+use h2::client::{ResponseFuture, SendRequest};
+use h2::{RecvStream, SendStream};
+use stratum_access::{Budget, Entrance, Gate, Grant, MemoryLimits, Need, Right};
+use stratum_frontend::{Requests, requests_of, send_replies, send_reply, serve_grpc, serve_http};
+use stratum_host::{Connection, Handshake, Host, Listener, Task};
+use stratum_types::Principal;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::sync::mpsc;
+use tonic::{Code, Status};
+
+const MB: usize = 1 << 20;
+const CLIENT_BYTES: usize = 16 * MB;
+
+struct Pipes(mpsc::UnboundedReceiver<(DuplexStream, Principal)>);
+
+#[tonic::async_trait]
+impl Listener for Pipes {
+    async fn accept(&mut self) -> std::io::Result<(Handshake, String)> {
+        let Some((pipe, principal)) = self.0.recv().await else { return pending().await };
+        let pipe: Box<dyn Connection> = Box::new(pipe);
+        Ok((ready(Ok((pipe, principal))).boxed(), "pipe:1".into()))
+    }
+}
+
+/// The clients "greedy" and "modest" have a right to its database, and any other has none.
+struct Server {
+    budget: Budget,
+    pipes: mpsc::UnboundedSender<(DuplexStream, Principal)>,
+    _serving: Task,
+    _folder: tempfile::TempDir,
+}
+
+impl Server {
+    fn start<F>(serve: impl FnOnce(Host, Entrance) -> F) -> Self
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let (_folder, gate) = (tempfile::tempdir().unwrap(), Gate::default());
+        let host = stratum_host::real::host(_folder.path(), None).unwrap();
+        let grant = Grant { right: Right::Read, on: "db".into(), name: None, prefix: "".into() };
+        ["greedy", "modest"].into_iter().for_each(|it| gate.set(it, vec![grant.clone()]));
+        gate.mark_filled();
+        let budget = Budget::new(MemoryLimits { client_bytes: CLIENT_BYTES, ..Default::default() });
+        gate.set_budget(budget.clone());
+        let (pipes, accepted) = mpsc::unbounded_channel();
+        let mut entrance = Entrance::new(host.clone(), Box::new(Pipes(accepted)), gate);
+        entrance.needs = |_| Some(Need::Database("db"));
+        Self {
+            budget,
+            pipes,
+            _serving: host.spawn(serve(host.clone(), entrance).map(drop)),
+            _folder,
+        }
+    }
+
+    fn grpc() -> Self {
+        fn requests(request: Request) -> Requests {
+            requests_of(&tonic::Request::from_http(request), 8 * MB)
+        }
+        Self::start(|host, entrance| {
+            let echoing = host.clone();
+            let echo = move |request| {
+                ready(send_replies(&echoing, requests(request).boxed(), |it, to| {
+                    to.extend_from_slice(&it)
+                }))
+            };
+            let routes = Router::new()
+                .route("/echo", post(echo))
+                .route("/deaf", post(|_: Request| pending::<()>()))
+                .route("/large", post(|| ready(send_reply(vec![0u8; MB]))));
+            serve_grpc(host, entrance, routes.into())
+        })
+    }
+
+    fn pipe(&self, client: &str) -> DuplexStream {
+        let (near, far) = tokio::io::duplex(64 << 10);
+        self.pipes.send((far, Principal::Client(client.into()))).unwrap();
+        near
+    }
+
+    async fn connect(&self, client: &str) -> Client {
+        let (calls, connection) = h2::client::handshake(self.pipe(client)).await.unwrap();
+        Client { calls, connection: tokio::spawn(connection) }
+    }
+
+    async fn until_holding(&self, is_met: impl Fn(usize) -> bool) {
+        until(|| is_met(self.budget.bytes())).await;
+    }
+}
+
+async fn until(is_met: impl Fn() -> bool) {
+    let waiting = async {
+        while !is_met() {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), waiting).await.expect("it never came true");
+}
+
+struct Client {
+    calls: SendRequest<Bytes>,
+    connection: tokio::task::JoinHandle<Result<(), h2::Error>>,
+}
+
+type Call = (ResponseFuture, SendStream<Bytes>);
+
+impl Client {
+    /// Begins a message of `length` bytes, and sends `sent` of them.
+    async fn call(&mut self, path: &str, length: usize, sent: usize) -> Option<Call> {
+        poll_fn(|context| self.calls.poll_ready(context)).await.ok()?;
+        let request = Request::post(format!("http://node{path}")).body(()).unwrap();
+        let (response, mut body) = self.calls.send_request(request, false).ok()?;
+        let message = [&[0], &(length as u32).to_be_bytes()[..], &vec![0; sent]].concat();
+        body.send_data(message.into(), false).ok()?;
+        Some((response, body))
+    }
+
+    /// The call stays open.
+    async fn echo(&mut self, length: usize) -> Result<(RecvStream, SendStream<Bytes>), Code> {
+        let (response, body) = self.call("/echo", length, length).await.unwrap();
+        let (mut replies, mut received) = (response.await.unwrap().into_body(), 0);
+        while received < length {
+            let Some(chunk) = replies.data().await else { return Err(code(replies).await) };
+            let bytes = chunk.unwrap().len();
+            replies.flow_control().release_capacity(bytes).unwrap();
+            received += bytes;
+        }
+        Ok((replies, body))
+    }
+}
+
+async fn code(mut replies: RecvStream) -> Code {
+    Status::from_header_map(&replies.trailers().await.unwrap().unwrap()).unwrap().code()
+}
+
+#[tokio::test]
+async fn a_large_message_is_refused_by_its_length_if_its_sender_has_no_rights() {
+    let server = Server::grpc();
+    let mut stranger = server.connect("stranger").await;
+    let (response, _body) = stranger.call("/echo", MB, 0).await.unwrap();
+    let refused =
+        tokio::time::timeout(Duration::from_secs(30), code(response.await.unwrap().into_body()));
+    assert_eq!(refused.await, Ok(Code::PermissionDenied));
+    assert!(stranger.echo(100).await.is_ok());
+}
+
+#[tokio::test]
+async fn unfinished_messages_spend_only_their_own_clients_budget() {
+    let (server, mut unfinished) = (Server::grpc(), Vec::new());
+    for _ in 0..20 {
+        let mut greedy = server.connect("greedy").await;
+        let call = greedy.call("/echo", MB, 1000).await;
+        assert!(greedy.echo(100).await.is_ok());
+        unfinished.push((greedy, call));
+    }
+    assert!((CLIENT_BYTES / 2..CLIENT_BYTES).contains(&server.budget.bytes()));
+    assert_eq!(server.connect("greedy").await.echo(MB).await.err(), Some(Code::ResourceExhausted));
+    assert!(server.connect("modest").await.echo(4 * MB).await.is_ok());
+    unfinished.iter().for_each(|(greedy, _)| greedy.connection.abort());
+    server.until_holding(|bytes| bytes == 0).await;
+}
+
+#[tokio::test]
+async fn a_stream_that_has_carried_large_messages_holds_nothing_for_them() {
+    let (server, mut open) = (Server::grpc(), Vec::new());
+    let mut client = server.connect("modest").await;
+    for _ in 0..30 {
+        open.push(client.echo(MB).await.unwrap());
+    }
+    server.until_holding(|bytes| bytes < MB).await;
+}
+
+/// What waits in HTTP/2's windows, replies that are not read, and calls themselves.
+#[tokio::test]
+async fn what_cannot_be_refused_is_charged_and_costs_its_client_connections() {
+    for (path, bytes, calls) in [("/deaf", MB, 6), ("/large", 0, 6), ("/deaf", 0, 300)] {
+        let (server, mut greedy, mut open) = (Server::grpc(), Vec::new(), Vec::new());
+        let mut modest = server.connect("greedy").await;
+        for _ in 0..4 {
+            let mut client = server.connect("greedy").await;
+            for _ in 0..calls {
+                open.push(client.call(path, bytes, bytes).await);
+            }
+            greedy.push(client);
+        }
+        until(|| greedy.iter().any(|client| client.connection.is_finished())).await;
+        assert!(modest.echo(100).await.is_ok());
+    }
+}
+
+#[tokio::test]
+async fn a_clients_streams_take_turns_with_another_clients() {
+    const STREAMS: usize = 300;
+    static BEGUN: AtomicUsize = AtomicUsize::new(0);
+    static POLLS: AtomicUsize = AtomicUsize::new(0);
+    let spin = || async {
+        BEGUN.fetch_add(1, Relaxed);
+        while POLLS.fetch_add(1, Relaxed) < usize::MAX {
+            stratum_host::yield_now().await;
+        }
+    };
+    let count_ahead = || async {
+        let before = POLLS.load(Relaxed);
+        stratum_host::yield_now().await;
+        (POLLS.load(Relaxed) - before).to_string()
+    };
+    let routes = Router::new().route("/spin", post(spin)).route("/ahead", post(count_ahead));
+    let server = Server::start(|host, entrance| serve_grpc(host, entrance, routes.into()));
+    let (mut greedy, mut open) = (server.connect("greedy").await, Vec::new());
+    for _ in 0..STREAMS {
+        open.push(greedy.call("/spin", 0, 0).await);
+    }
+    until(|| BEGUN.load(Relaxed) == STREAMS).await;
+    let (response, _body) = server.connect("modest").await.call("/ahead", 0, 0).await.unwrap();
+    let ahead = response.await.unwrap().into_body().data().await.unwrap().unwrap();
+    let ahead: usize = str::from_utf8(&ahead).unwrap().parse().unwrap();
+    assert!(ahead < STREAMS / 2, "{ahead}");
+}
+
+#[tokio::test]
+async fn an_http_body_is_refused_by_its_length_for_want_of_rights_or_of_room() {
+    let routes = Router::new().route("/", post(|_: Bytes| ready(())));
+    let server = Server::start(|host, entrance| serve_http(host, entrance, routes));
+    let begin = async |client, length: usize| {
+        let mut pipe = server.pipe(client);
+        let head = format!("POST / HTTP/1.1\r\ncontent-length: {length}\r\n\r\n");
+        pipe.write_all(head.as_bytes()).await.unwrap();
+        pipe
+    };
+    let status = async |mut pipe: DuplexStream| {
+        let mut line = [0; 12];
+        tokio::time::timeout(Duration::from_secs(30), pipe.read_exact(&mut line))
+            .await
+            .unwrap()
+            .unwrap();
+        String::from_utf8(line[9..].into()).unwrap()
+    };
+    assert_eq!(status(begin("stranger", MB).await).await, "403");
+    let _unfinished = begin("greedy", 5 * MB).await;
+    server.until_holding(|bytes| bytes >= 5 * MB).await;
+    assert_eq!(status(begin("greedy", 5 * MB).await).await, "429");
+    let mut modest = begin("modest", MB).await;
+    modest.write_all(&vec![0; MB]).await.unwrap();
+    assert_eq!(status(modest).await, "200");
+}

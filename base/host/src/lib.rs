@@ -1,0 +1,43 @@
+//! Everything that protocol code may know of the world: a clock, tasks, a network, a disk and
+//! randomness. The same code runs on a [`real`] host and on a [`sim`]ulated one.
+//!
+//! A seed replays exactly only if protocol code keeps to these rules:
+//! - no `std::time`, `tokio::time`, `tokio::spawn`, `std::fs`, threads or other randomness;
+//! - every `tokio::select!` is `biased`;
+//! - nothing depends on the order of a hash map, or on an address in memory.
+//!
+//! The channels and locks of `tokio::sync` need no runtime, and are fine. But a `watch` channel
+//! wakes its receivers in a random order, so futures of one task that wait on the same one belong
+//! in a [`FutureSet`], and not in a `FuturesUnordered`. `stratum-sim --replay` finds a breach.
+
+mod congestion;
+mod contain;
+mod current;
+mod disk;
+mod disk_health;
+mod future_set;
+mod host;
+mod logical_time;
+mod metrics;
+mod network;
+mod pace;
+pub mod real;
+mod rounds;
+pub mod sim;
+mod task;
+mod time;
+mod watermark;
+
+pub use congestion::{Congestion, Wait};
+pub use contain::is_panic_contained;
+pub use disk::{Disk, DiskSpace, File};
+pub use disk_health::{DiskPace, DiskRetry, is_out_of_room};
+pub use future_set::FutureSet;
+pub use host::{Host, Machine, TimedOut};
+pub use metrics::{Counter, Gauge, Histogram, Metrics};
+pub use network::{Connection, Handshake, Listener, Network, Spare, without_handshake};
+pub use pace::Pace;
+pub use rounds::Rounds;
+pub use task::{Task, yield_now};
+pub use time::{Instant, WallTime};
+pub use watermark::Watermark;

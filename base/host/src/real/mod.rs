@@ -1,0 +1,88 @@
+//! The host of a real process: tokio, TCP and a folder.
+
+mod disk;
+mod event_loop;
+mod network;
+mod threads;
+mod watermark;
+
+use std::io;
+use std::net::IpAddr;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::future::BoxFuture;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::Handle;
+
+pub use self::event_loop::event_loop;
+pub use self::network::{Tcp, unused_address};
+pub use self::threads::on_threads;
+use crate::{Disk, Host, Instant, Machine, Network, Task, WallTime};
+
+/// A host on the current tokio runtime that keeps its files in `data`, which it locks against
+/// other processes. It dials from `source` if there is one.
+pub fn host(data: &Path, source: Option<IpAddr>) -> io::Result<Host> {
+    host_on(Box::new(Tcp { source }), data)
+}
+
+/// The same on another network, such as one with TLS.
+pub fn host_on(network: Box<dyn Network>, data: &Path) -> io::Result<Host> {
+    Ok(Host::new(Arc::new(RealMachine {
+        runtime: Handle::current(),
+        network,
+        disk: Arc::new(disk::Folder::lock(data)?),
+    })))
+}
+
+struct RealMachine {
+    runtime: Handle,
+    network: Box<dyn Network>,
+    disk: Arc<disk::Folder>,
+}
+
+impl Machine for RealMachine {
+    fn now(&self) -> Instant {
+        // The monotonic clock stops while the machine is suspended, which would stretch a lease.
+        let reading = clock_gettime(ClockId::Boottime);
+        Instant::after_boot(Duration::new(reading.tv_sec as u64, reading.tv_nsec as u32))
+    }
+
+    fn wall_time(&self) -> WallTime {
+        WallTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+    }
+
+    fn sleep_until(&self, deadline: Instant) -> BoxFuture<'static, ()> {
+        Box::pin(tokio::time::sleep(deadline - self.now()))
+    }
+
+    fn random(&self) -> u64 {
+        rand::random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) -> Task {
+        let running = self.runtime.spawn(task);
+        Task::stopped_by(move || running.abort())
+    }
+
+    fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
+        self.runtime.spawn_blocking(work);
+    }
+
+    fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>) {
+        threads::ISOLATED.spawn_blocking(work);
+    }
+
+    fn note_busy(&self) {
+        event_loop::note_busy();
+    }
+
+    fn network(&self) -> &dyn Network {
+        &*self.network
+    }
+
+    fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+}

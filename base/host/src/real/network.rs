@@ -1,0 +1,156 @@
+//! TCP.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::os::fd::AsRawFd;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use async_trait::async_trait;
+use rustix::process::{Resource, getrlimit};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+
+use crate::{Connection, Handshake, Listener, Network, Spare, without_handshake};
+
+/// Room for a reconnect storm. The kernel lowers it to `net.core.somaxconn`.
+const BACKLOG: u32 = 65_535;
+/// In a storm, the thread sees to its other sockets after this many.
+const ACCEPTS_PER_TURN: u64 = 16;
+
+pub struct Tcp {
+    /// The address to dial from, if it matters.
+    pub source: Option<IpAddr>,
+}
+
+async fn socket_for(address: &str) -> io::Result<(TcpSocket, SocketAddr)> {
+    let resolved = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let socket = if resolved.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    socket.set_nodelay(true)?; // accepted sockets inherit it
+    socket.set_reuseaddr(true)?;
+    Ok((socket, resolved))
+}
+
+#[async_trait]
+impl Network for Tcp {
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        self.listen_sparing(address, Spare::NOTHING).await
+    }
+
+    async fn listen_sparing(&self, address: &str, spare: Spare) -> io::Result<Box<dyn Listener>> {
+        let (socket, resolved) = socket_for(address).await?;
+        socket.bind(resolved).map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
+        })?;
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let files_max = limit - limit / 64 * spare.sixty_fourths;
+        Ok(Box::new(Port { listener: socket.listen(BACKLOG)?, files_max, accepted: 0 }))
+    }
+
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
+        let (socket, resolved) = socket_for(address).await?;
+        if let Some(source) = self.source {
+            socket.bind(SocketAddr::new(source, 0))?;
+        }
+        Ok(Box::new(socket.connect(resolved).await?))
+    }
+}
+
+struct Port {
+    listener: TcpListener,
+    files_max: u64,
+    accepted: u64,
+}
+
+#[async_trait]
+impl Listener for Port {
+    async fn accept(&mut self) -> io::Result<(Handshake, String)> {
+        loop {
+            if self.accepted == ACCEPTS_PER_TURN {
+                self.accepted = 0;
+                tokio::task::yield_now().await;
+            }
+            let (stream, from) = self.listener.accept().await?;
+            self.accepted += 1;
+            // A new file takes the lowest free number, so all the numbers below it are in use.
+            if (stream.as_raw_fd() as u64) < self.files_max {
+                let stream = Accepted::Unclaimed(Some(stream.into_std()?));
+                return Ok((without_handshake(Box::new(stream)), from.to_string()));
+            }
+        }
+    }
+}
+
+/// For a socket that is already bound, as to a port of the kernel's choosing.
+impl From<TcpListener> for Box<dyn Listener> {
+    fn from(listener: TcpListener) -> Self {
+        Box::new(Port { listener, files_max: u64::MAX, accepted: 0 })
+    }
+}
+
+/// It joins the event loop of the thread that first uses it, not of the one that accepted it.
+enum Accepted {
+    Unclaimed(Option<std::net::TcpStream>),
+    Claimed(TcpStream),
+}
+
+impl Accepted {
+    fn claim(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        match self {
+            Self::Claimed(stream) => Ok(Pin::new(stream)),
+            Self::Unclaimed(stream) => {
+                let stream = stream.take().ok_or(io::ErrorKind::NotConnected)?;
+                *self = Self::Claimed(TcpStream::from_std(stream)?);
+                self.claim()
+            }
+        }
+    }
+}
+
+impl AsyncRead for Accepted {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        into: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        self.get_mut().claim()?.poll_read(context, into)
+    }
+}
+
+impl AsyncWrite for Accepted {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.get_mut().claim()?.poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        parts: &[io::IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        self.get_mut().claim()?.poll_write_vectored(context, parts)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        self.get_mut().claim()?.poll_shutdown(context)
+    }
+}
+
+/// A loopback address for a test to listen on. Asking the system for a free port and letting go of
+/// it is a race, since the next to ask, or to dial, may get the same. This draws one of four
+/// million addresses instead, with a port below those that the system gives out.
+pub fn unused_address() -> String {
+    let [_, second, third, fourth] = rand::random::<u32>().to_be_bytes();
+    format!("127.{}.{third}.{}:19999", second | 0xc0, fourth.clamp(1, 254))
+}

@@ -1,0 +1,196 @@
+//! Accepts connections, and hands each frame to its handler.
+
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use parking_lot::RwLock;
+use stratum_host::{Connection, Handshake, Listener};
+use stratum_types::wire::{self, Malformed};
+use stratum_types::{ClusterId, Incarnation, NodeId};
+
+use crate::calls::CallId;
+use crate::frame::{Envelope, FRAME_BYTES_MAX, Reader, Route};
+use crate::handshake::{self, HANDSHAKE_TIME_MAX, Hello};
+use crate::strand::{STRANDS, Strand};
+use crate::{CallError, Message, Peers};
+
+type Pong = (Incarnation, bool, [Option<CallId>; STRANDS]);
+
+/// Accepting fails when the process is out of files; this lets some close.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+type Handle = dyn Fn(NodeId, Option<CallId>, &[u8]) -> Result<(), Malformed> + Send + Sync;
+
+struct Listening {
+    handle: Arc<Handle>,
+    reaches_blank_nodes: bool,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Handlers(Arc<RwLock<foldhash::HashMap<Route, Listening>>>);
+
+/// Messages reach a handler for as long as this is kept, or until another takes its place.
+#[must_use = "dropping a handler stops its messages"]
+pub struct Handler {
+    handlers: Handlers,
+    route: Route,
+    handle: Weak<Handle>,
+}
+
+impl Handlers {
+    pub fn add<M: Message>(&self, topic: u32, handle: Arc<Handle>) -> Handler {
+        let (route, reaches_blank_nodes) = (Route::of::<M>(topic), M::REACHES_BLANK_NODES);
+        let handler = Handler { handlers: self.clone(), route, handle: Arc::downgrade(&handle) };
+        let _replaced = self.0.write().insert(route, Listening { handle, reaches_blank_nodes });
+        handler
+    }
+
+    fn find(&self, route: Route, is_outsider: bool) -> Option<Arc<Handle>> {
+        let handlers = self.0.read();
+        let found = handlers.get(&route).filter(|it| it.reaches_blank_nodes || !is_outsider);
+        found.map(|it| it.handle.clone())
+    }
+}
+
+impl Drop for Handler {
+    fn drop(&mut self) {
+        let mut handlers = self.handlers.0.write();
+        let current = handlers.get(&self.route).map(|it| Arc::downgrade(&it.handle));
+        if current.is_some_and(|current| current.ptr_eq(&self.handle)) {
+            // The closure may own other handlers, whose drops take the lock.
+            let _removed = handlers.remove(&self.route);
+            drop(handlers);
+        }
+    }
+}
+
+/// A handler often holds its own [`Handler`], and a simulation ends many thousands of nodes.
+struct DropHandlers(Handlers);
+
+impl Drop for DropHandlers {
+    fn drop(&mut self) {
+        let _unlocked_first = std::mem::take(&mut *self.0.0.write());
+    }
+}
+
+impl Peers {
+    pub(crate) async fn accept_from(self, mut listener: Box<dyn Listener>) {
+        let _when_the_node_ends = DropHandlers(self.handlers().clone());
+        loop {
+            match listener.accept().await {
+                Ok((caller, from)) => self.host().spawn(self.clone().admit(caller, from)).detach(),
+                Err(_) => self.host().sleep(ACCEPT_PAUSE).await,
+            }
+        }
+    }
+
+    async fn admit(self, arriving: Handshake, origin: String) {
+        let admitting = async {
+            let (mut stream, caller) = arriving.await?;
+            handshake::admit(&mut stream, &caller, &self).await.map(|hello| (stream, hello))
+        };
+        match self.host().timeout(HANDSHAKE_TIME_MAX, admitting).await {
+            Ok(Ok((stream, Hello { from, cluster, strand, .. }))) => {
+                self.set_address(from.node, from.address);
+                self.note_caller(from.node);
+                let link = self.link(from.node);
+                let reader =
+                    self.host().spawn(self.clone().read(stream, from.node, cluster, strand));
+                let _replaced = link.readers.lock()[strand.index()].replace(reader);
+                // It may have just come back, and somebody may be waiting for that.
+                link.ping();
+            }
+            Ok(Err(error)) if error.kind() == io::ErrorKind::InvalidData => {
+                if self.is_new_complaint(&error) {
+                    tracing::warn!("refused a connection from {origin}: {error}");
+                }
+            }
+            Ok(Err(_)) | Err(_) => {}
+        }
+    }
+
+    async fn read(
+        self,
+        mut stream: Box<dyn Connection>,
+        from: NodeId,
+        mut cluster: Option<ClusterId>,
+        strand: Strand,
+    ) {
+        let mut reader = Reader::default();
+        let complaint = loop {
+            match reader.next(&mut stream, FRAME_BYTES_MAX).await {
+                Ok(frame) => {
+                    // Either end may have joined a cluster since the handshake.
+                    if let Err(why) = self.check_cluster(from, cluster) {
+                        break why;
+                    } else if let Err(error) = self.deliver(from, &mut cluster, strand, frame) {
+                        break error.to_string();
+                    }
+                }
+                Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                    break error.to_string();
+                }
+                Err(_) => return,
+            }
+        };
+        tracing::warn!("closed a connection from {from}: {complaint}");
+    }
+
+    /// `cluster` is the one that the sender has said it is in.
+    pub(crate) fn deliver(
+        &self,
+        from: NodeId,
+        cluster: &mut Option<ClusterId>,
+        strand: Strand,
+        mut frame: BytesMut,
+    ) -> Result<(), Malformed> {
+        let (envelope, body) = wire::decode_prefix(&frame)?;
+        let is_outsider = cluster.is_some() && *cluster != self.owner().cluster();
+        match envelope {
+            Envelope::Joined(joined) => *cluster = Some(joined),
+            Envelope::Ping => {
+                let link = self.link(from);
+                let in_doubt = link.callee.lock().map(|callee| callee.last_in_doubt);
+                link.post(
+                    Strand::CONTROL,
+                    Envelope::Pong,
+                    &(self.identity().incarnation, self.host().has_bad_disk(), in_doubt),
+                );
+            }
+            Envelope::Pong => self.hear_pong(from, wire::decode(body)?),
+            Envelope::Message(route) => {
+                if let Some(handle) = self.handlers().find(route, is_outsider) {
+                    handle(from, None, body)?;
+                }
+            }
+            Envelope::Request(route, id) => {
+                let link = self.link(from);
+                link.callee.lock()[strand.index()].last_heard = Some(id);
+                match self.handlers().find(route, is_outsider) {
+                    Some(handle) => handle(from, Some(id), body)?,
+                    None => {
+                        self.note_use(&link);
+                        link.post(strand, Envelope::Unanswered(id), &());
+                    }
+                }
+            }
+            Envelope::Reply(id) => {
+                frame.advance(frame.len() - body.len());
+                self.calls().finish(id, Ok(frame));
+            }
+            Envelope::Unanswered(id) => self.calls().finish(id, Err(CallError::Unanswered(from))),
+        }
+        Ok(())
+    }
+
+    fn hear_pong(&self, from: NodeId, (incarnation, has_bad_disk, in_doubt): Pong) {
+        self.found_up(&self.link(from), incarnation, has_bad_disk);
+        for strand in Strand::all() {
+            if let Some(last) = in_doubt[strand.index()] {
+                self.calls().abandon_up_to(from, strand, last);
+            }
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! Messages between nodes, and knowing who answers.
+//!
+//! All of a node's logs and shards share one [`Peers`]. It promises little, so that it never has
+//! to wait: a message arrives intact or not at all, and those on one [`Lane`] to one node
+//! usually arrive in order. Any may be lost, or be very late. Protocols resend for themselves.
+
+mod calls;
+mod dial;
+mod duplicate_id;
+mod frame;
+mod handshake;
+mod health;
+mod inbound;
+mod link;
+mod message;
+mod peers;
+mod strand;
+mod strangers;
+
+pub use calls::{CallError, Responder};
+pub use handshake::Identity;
+pub use health::Health;
+pub use inbound::Handler;
+pub use message::{Lane, Message, Request};
+pub use peers::Peers;
+pub use strangers::Affiliation;

@@ -1,0 +1,241 @@
+//! The way to one node: a bounded queue and a connection for each strand.
+//!
+//! A connection carries frames one way only, from the node that dialled it. Two nodes therefore
+//! never have to agree on whose connection to keep, and each closes its own when it has no more use
+//! for it.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::Serialize;
+use stratum_host::{Host, Task};
+use stratum_types::NodeId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::Notify;
+
+use crate::calls::Callee;
+use crate::dial::Dialled;
+use crate::frame::{self, Envelope, FRAME_BYTES_MAX, Reader, SPARE_BYTES_MAX};
+use crate::health::Vitals;
+use crate::strand::{STRANDS, Strand};
+use crate::{Peers, dial};
+
+/// What a strand holds for a node that is not reading. Later frames are dropped.
+const QUEUE_BYTES_MAX: usize = 16 << 20;
+/// A connection this new is not reset: a distant node may not have had time to answer on it.
+const YOUTH: Duration = Duration::from_millis(1500);
+const REDIAL_PAUSE: Duration = Duration::from_millis(40);
+/// A dormant link's connection is closed after carrying nothing for once or twice this long.
+const DISUSE: Duration = Duration::from_secs(4);
+
+pub(crate) struct Link {
+    pub node: NodeId,
+    pub vitals: Mutex<Vitals>,
+    /// Whether anything but a ping was sent since the last look.
+    used: AtomicBool,
+    outboxes: [Outbox; STRANDS],
+    /// What reads the node's connections to us. A new one replaces one that may be half dead.
+    pub readers: Mutex<[Option<Task>; STRANDS]>,
+    pub callee: Mutex<[Callee; STRANDS]>,
+}
+
+#[derive(Default)]
+struct Outbox {
+    frames: Mutex<Vec<u8>>,
+    filled: Notify,
+    reset: Notify,
+    /// Whether frames were taken since the last look.
+    has_carried: AtomicBool,
+    /// Whether some that were taken have yet to be written, and would be lost with the connection.
+    is_writing: AtomicBool,
+}
+
+impl Link {
+    pub fn open(peers: &Peers, node: NodeId) -> Arc<Self> {
+        let link = Arc::new(Self {
+            node,
+            vitals: Mutex::default(),
+            used: AtomicBool::new(false),
+            outboxes: Default::default(),
+            readers: Mutex::default(),
+            callee: Mutex::default(),
+        });
+        for strand in Strand::all() {
+            peers.host().spawn(link.clone().carry(peers.clone(), strand)).detach();
+        }
+        link
+    }
+
+    /// Queues a frame, unless the queue is full.
+    pub fn post(&self, strand: Strand, envelope: Envelope, body: &impl Serialize) -> bool {
+        let outbox = &self.outboxes[strand.index()];
+        let mut frames = outbox.frames.lock();
+        let queued = frames.len();
+        if queued >= QUEUE_BYTES_MAX {
+            return false;
+        }
+        frame::write(&mut frames, &(envelope, body));
+        if frames.len() - queued > FRAME_BYTES_MAX {
+            tracing::error!(?envelope, "dropped a message that is too large for a frame");
+            frames.truncate(queued);
+            return false;
+        }
+        drop(frames);
+        if queued == 0 {
+            outbox.filled.notify_one();
+        }
+        true
+    }
+
+    pub fn ping(&self) {
+        self.post(Strand::CONTROL, Envelope::Ping, &());
+    }
+
+    /// Says whether this is the first use since the last look.
+    pub fn mark_use(&self) -> bool {
+        !self.used.load(Relaxed) && !self.used.swap(true, Relaxed)
+    }
+
+    pub fn is_marked_used(&self) -> bool {
+        self.used.load(Relaxed)
+    }
+
+    pub fn take_use(&self) -> bool {
+        self.used.swap(false, Relaxed)
+    }
+
+    /// Drops the connections. After a cut, a new one works sooner than TCP's backoff would allow.
+    pub fn reset(&self) {
+        self.outboxes.iter().for_each(|outbox| outbox.reset.notify_waiters());
+    }
+
+    async fn carry(self: Arc<Self>, peers: Peers, strand: Strand) {
+        let outbox = &self.outboxes[strand.index()];
+        if self.node == peers.me() {
+            return Box::pin(outbox.loop_back(&peers, strand)).await;
+        }
+        let (host, mut last_complaint) = (peers.host(), String::new());
+        loop {
+            outbox.until_filled().await;
+            // Boxed, since most strands of most links wait above for ever.
+            let error = match Box::pin(self.connect_and_pour(&peers, strand)).await {
+                Ok(()) => continue,
+                // The node came back just as the dial ran out. Nothing was sent, so nothing is
+                // lost.
+                Err(error) if error.kind() == io::ErrorKind::TimedOut && self.seems_up() => {
+                    peers.note_use(&self); // so that pings find out if it is not up after all
+                    continue;
+                }
+                Err(error) => error,
+            };
+            self.drop_queue(&peers, strand);
+            if dial::found_nobody(&error) {
+                peers.found_gone(&self);
+            }
+            if error.kind() == io::ErrorKind::InvalidData && error.to_string() != last_complaint {
+                last_complaint = error.to_string();
+                tracing::warn!("cannot talk to {}: {error}", self.node);
+            }
+            host.sleep(host.jitter(REDIAL_PAUSE)).await;
+        }
+    }
+
+    /// Fails if it cannot connect.
+    async fn connect_and_pour(&self, peers: &Peers, strand: Strand) -> io::Result<()> {
+        let outbox = &self.outboxes[strand.index()];
+        let dialled = dial::dial(peers, self.node, strand).await?;
+        tokio::select! {
+            biased;
+            () = outbox.pour_into(peers, dialled) => {
+                self.drop_queue(peers, strand);
+                // If the node died, dialling again will say so at once.
+                self.ping();
+            }
+            () = self.until_disused(peers.host(), outbox) => outbox.frames.lock().shrink_to_fit(),
+        }
+        Ok(())
+    }
+
+    async fn until_disused(&self, host: &Host, outbox: &Outbox) {
+        loop {
+            host.sleep(DISUSE).await;
+            let is_spent = !outbox.has_carried.swap(false, Relaxed)
+                && !outbox.is_writing.load(Relaxed)
+                && self.is_dormant();
+            if is_spent {
+                return;
+            }
+        }
+    }
+
+    fn drop_queue(&self, peers: &Peers, strand: Strand) {
+        *self.outboxes[strand.index()].frames.lock() = Vec::new();
+        peers.calls().abandon(self.node, strand);
+        let callee = &mut self.callee.lock()[strand.index()];
+        callee.last_in_doubt = callee.last_heard;
+    }
+}
+
+impl Outbox {
+    async fn until_filled(&self) {
+        while self.frames.lock().is_empty() {
+            self.filled.notified().await;
+        }
+    }
+
+    /// Swaps everything that is queued for the emptied `batch`.
+    async fn take(&self, batch: &mut Vec<u8>) {
+        batch.clear();
+        batch.shrink_to(SPARE_BYTES_MAX);
+        self.is_writing.store(false, Relaxed);
+        self.until_filled().await;
+        self.is_writing.store(true, Relaxed);
+        self.has_carried.store(true, Relaxed);
+        std::mem::swap(batch, &mut self.frames.lock());
+    }
+
+    /// Writes until the connection is closed, broken or reset.
+    async fn pour_into(&self, peers: &Peers, (stream, mut announced): Dialled) {
+        let (mut from_peer, mut to_peer) = tokio::io::split(stream);
+        let writing = async {
+            let mut batch = Vec::new();
+            while to_peer.write_all(&batch).await.is_ok() {
+                self.take(&mut batch).await;
+                // This must come before all that was sent since the node joined.
+                if let (None, Some(cluster)) = (announced, peers.owner().cluster()) {
+                    let mut joined = Vec::new();
+                    frame::write(&mut joined, &Envelope::Joined(cluster));
+                    batch.splice(..0, joined);
+                    announced = Some(cluster);
+                }
+            }
+        };
+        let reset = async {
+            peers.host().sleep(YOUTH).await;
+            self.reset.notified().await;
+        };
+        tokio::select! {
+            biased;
+            () = reset => {}
+            _ = from_peer.read_u8() => {} // the peer never writes, so this is the close
+            () = writing => {}
+        }
+    }
+
+    /// Delivers what a node sends itself from a task, so that a sender may hold its own locks.
+    async fn loop_back(&self, peers: &Peers, strand: Strand) {
+        let (mut batch, mut reader) = (Vec::new(), Reader::default());
+        loop {
+            self.take(&mut batch).await;
+            let mut frames = &batch[..];
+            while let Ok(frame) = reader.next(&mut frames, FRAME_BYTES_MAX).await {
+                let delivered = peers.deliver(peers.me(), &mut None, strand, frame);
+                delivered.expect("a node can read its own messages");
+            }
+            stratum_host::yield_now().await;
+        }
+    }
+}

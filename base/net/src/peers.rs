@@ -1,0 +1,300 @@
+//! The handle that protocols send and receive through.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use serde::Serialize;
+use stratum_host::Host;
+use stratum_types::{DataOwner, Incarnation, LogId, NodeId, wire};
+use tokio::sync::{Notify, watch};
+
+use crate::calls::{CallId, Calls};
+use crate::frame::{Envelope, Route};
+use crate::inbound::Handlers;
+use crate::link::Link;
+use crate::strand::Strand;
+use crate::{Affiliation, CallError, Handler, Identity, Message, Request, Responder};
+
+const RECENT_CALLERS_MAX: usize = 4;
+
+/// A node's way to the others, and to itself. Clones share it, and it lasts as long as the node.
+#[derive(Clone)]
+pub struct Peers {
+    shared: Arc<Shared>,
+    /// Zero for the node as a whole, or else one more than a log's number.
+    topic: u32,
+}
+
+struct Shared {
+    host: Host,
+    me: NodeId,
+    identity: RwLock<Arc<Identity>>,
+    affiliation: Affiliation,
+    addresses: RwLock<BTreeMap<NodeId, String>>,
+    links: RwLock<BTreeMap<NodeId, Arc<Link>>>,
+    /// Those to other nodes that are not dormant.
+    active_links: Mutex<BTreeMap<NodeId, Arc<Link>>>,
+    handlers: Handlers,
+    calls: Calls,
+    health_changes: watch::Sender<()>,
+    last_complaint: Mutex<String>,
+    duplicate_refusals: watch::Sender<String>,
+    /// By the node that turned this one away as a stranger.
+    refusals: Mutex<BTreeMap<NodeId, String>>,
+    /// Newest first.
+    recent_callers: Mutex<Vec<NodeId>>,
+    /// Wakes the watch on health when a quiet link is used.
+    link_used: Notify,
+}
+
+impl Peers {
+    /// Starts a node that is blank, and has no secret.
+    pub async fn start(host: Host, identity: Identity, listen: &str) -> io::Result<Self> {
+        let affiliation = Affiliation::new(DataOwner::blank(identity.node), b"");
+        Self::start_as(host, identity, affiliation, listen).await
+    }
+
+    /// Starts listening on `listen`, which is where `identity.address` leads.
+    pub async fn start_as(
+        host: Host,
+        identity: Identity,
+        affiliation: Affiliation,
+        listen: &str,
+    ) -> io::Result<Self> {
+        let listener = host.network().listen(listen).await?;
+        let shared = Shared {
+            calls: Calls::new(host.random()),
+            host: host.clone(),
+            me: identity.node,
+            identity: RwLock::new(Arc::new(identity)),
+            affiliation,
+            addresses: RwLock::default(),
+            links: RwLock::default(),
+            active_links: Mutex::default(),
+            handlers: Handlers::default(),
+            health_changes: watch::Sender::new(()),
+            last_complaint: Mutex::default(),
+            duplicate_refusals: watch::Sender::default(),
+            refusals: Mutex::default(),
+            recent_callers: Mutex::default(),
+            link_used: Notify::new(),
+        };
+        let peers = Self { shared: Arc::new(shared), topic: 0 };
+        host.spawn(peers.clone().accept_from(listener)).detach();
+        host.spawn(peers.clone().watch_health()).detach();
+        Ok(peers)
+    }
+
+    /// The same peers, for one log or shard: what is sent through the result reaches only the
+    /// handlers that were added for the same `log`.
+    pub fn about(&self, log: LogId) -> Self {
+        Self { shared: self.shared.clone(), topic: log.0.wrapping_add(1) }
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.shared.me
+    }
+
+    pub fn identity(&self) -> Arc<Identity> {
+        self.shared.identity.read().clone()
+    }
+
+    /// Makes this node count as restarted, here at once and elsewhere from its next pong.
+    /// It is for a node that has had to read its disk again, after a write to it failed.
+    pub fn begin_incarnation(&self, incarnation: Incarnation) {
+        Arc::make_mut(&mut self.shared.identity.write()).incarnation = incarnation;
+        self.announce_health_change();
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.shared.host
+    }
+
+    /// Says where a node listens. A node that calls us says so itself.
+    pub fn set_address(&self, node: NodeId, address: String) {
+        self.shared.addresses.write().insert(node, address);
+    }
+
+    pub fn address(&self, node: NodeId) -> Option<String> {
+        self.shared.addresses.read().get(&node).cloned()
+    }
+
+    /// The last few nodes that opened a connection to this one, newest first.
+    pub fn recent_callers(&self) -> Vec<NodeId> {
+        self.shared.recent_callers.lock().clone()
+    }
+
+    pub(crate) fn note_caller(&self, node: NodeId) {
+        let mut callers = self.shared.recent_callers.lock();
+        callers.retain(|&other| other != node);
+        callers.insert(0, node);
+        callers.truncate(RECENT_CALLERS_MAX);
+    }
+
+    pub(crate) fn affiliation(&self) -> &Affiliation {
+        &self.shared.affiliation
+    }
+
+    pub(crate) fn refusals(&self) -> &Mutex<BTreeMap<NodeId, String>> {
+        &self.shared.refusals
+    }
+
+    pub(crate) fn duplicate_refusals(&self) -> &watch::Sender<String> {
+        &self.shared.duplicate_refusals
+    }
+
+    /// Queues a message. It never waits: `false` means that the queue was full.
+    pub fn send<M: Message>(&self, to: NodeId, message: &M) -> bool {
+        let envelope = Envelope::Message(Route::of::<M>(self.topic));
+        self.post::<M>(to, Strand::first_of(M::LANE), envelope, message)
+    }
+
+    /// Sends a request now, and returns a future for its reply. A reply belongs to this very
+    /// call, so it was made after the call began.
+    pub fn call<R: Request>(
+        &self,
+        to: NodeId,
+        request: &R,
+        limit: Duration,
+    ) -> impl Future<Output = Result<R::Reply, CallError>> + Send + use<R> {
+        let (id, answered) = self.calls().begin(to, R::LANE);
+        let call = OpenCall { peers: self.clone(), id };
+        let envelope = Envelope::Request(Route::of::<R>(self.topic), id);
+        if !self.post::<R>(to, Strand::of_call(R::LANE, id), envelope, request) {
+            self.calls().forget(id);
+        }
+        async move {
+            let answer = call.peers.host().timeout(limit, answered).await;
+            let answer = answer.map_err(|_| CallError::TimedOut(to))?;
+            let reply = answer.map_err(|_| CallError::Unreachable(to))??;
+            drop(call);
+            wire::decode(&reply).map_err(|error| {
+                tracing::warn!("{to} sent a bad reply: {error}");
+                CallError::Unanswered(to)
+            })
+        }
+    }
+
+    /// Handles every `M`. The handler runs on the connection's task, so it must be brief.
+    pub fn on<M: Message>(&self, handle: impl Fn(NodeId, M) + Send + Sync + 'static) -> Handler {
+        self.handlers().add::<M>(
+            self.topic,
+            Arc::new(move |from, _, body| wire::decode(body).map(|message| handle(from, message))),
+        )
+    }
+
+    /// Handles every `R`, like [`on`](Self::on). The responder may be kept and used later.
+    pub fn serve<R: Request>(
+        &self,
+        handle: impl Fn(NodeId, R, Responder<R>) + Send + Sync + 'static,
+    ) -> Handler {
+        let peers = self.clone();
+        self.handlers().add::<R>(
+            self.topic,
+            Arc::new(move |from, id, body| {
+                if let Some(id) = id {
+                    handle(from, wire::decode(body)?, Responder::new(peers.clone(), from, id));
+                }
+                Ok(())
+            }),
+        )
+    }
+
+    /// Changes whenever some node's [`health`](Self::health), [`incarnation`](Self::incarnation) or
+    /// [disk](Self::has_bad_disk) does, and now and then for no reason.
+    pub fn health_changes(&self) -> watch::Receiver<()> {
+        self.shared.health_changes.subscribe()
+    }
+
+    /// Sends an `M`, or an answer to one.
+    pub(crate) fn post<M: Message>(
+        &self,
+        to: NodeId,
+        by: Strand,
+        head: Envelope,
+        body: &impl Serialize,
+    ) -> bool {
+        let link = self.link(to);
+        if M::IS_ROUTINE {
+            self.note_routine_use(&link)
+        } else {
+            self.note_use(&link)
+        }
+        link.post(by, head, body)
+    }
+
+    pub(crate) fn note_use(&self, link: &Arc<Link>) {
+        if link.mark_use() {
+            self.rouse(link);
+            self.shared.link_used.notify_one();
+        }
+    }
+
+    /// Must follow whatever ends a link's dormancy, with its vitals unlocked.
+    pub(crate) fn rouse(&self, link: &Arc<Link>) {
+        if link.node != self.me() {
+            self.shared.active_links.lock().entry(link.node).or_insert_with(|| link.clone());
+        }
+    }
+
+    pub(crate) fn set_dormant_links_aside(&self) {
+        self.shared.active_links.lock().retain(|_, link| !link.is_dormant());
+    }
+
+    pub(crate) fn existing_link(&self, node: NodeId) -> Option<Arc<Link>> {
+        self.shared.links.read().get(&node).cloned()
+    }
+
+    pub(crate) fn link(&self, node: NodeId) -> Arc<Link> {
+        if let Some(link) = self.existing_link(node) {
+            return link;
+        }
+        let mut links = self.shared.links.write();
+        let link = links.entry(node).or_insert_with(|| Link::open(self, node));
+        if node != self.me() {
+            link.ping();
+        }
+        link.clone()
+    }
+
+    pub(crate) fn active_links(&self) -> Vec<Arc<Link>> {
+        self.shared.active_links.lock().values().cloned().collect()
+    }
+
+    pub(crate) async fn until_used(&self) {
+        self.shared.link_used.notified().await;
+    }
+
+    pub(crate) fn announce_health_change(&self) {
+        self.shared.health_changes.send_replace(());
+    }
+
+    /// Whether a refused caller is news. One that is misconfigured calls many times a second.
+    pub(crate) fn is_new_complaint(&self, complaint: &io::Error) -> bool {
+        let complaint = complaint.to_string();
+        std::mem::replace(&mut *self.shared.last_complaint.lock(), complaint.clone()) != complaint
+    }
+
+    pub(crate) fn calls(&self) -> &Calls {
+        &self.shared.calls
+    }
+
+    pub(crate) fn handlers(&self) -> &Handlers {
+        &self.shared.handlers
+    }
+}
+
+/// Forgets a call whose caller has stopped waiting.
+struct OpenCall {
+    peers: Peers,
+    id: CallId,
+}
+
+impl Drop for OpenCall {
+    fn drop(&mut self) {
+        self.peers.calls().forget(self.id);
+    }
+}

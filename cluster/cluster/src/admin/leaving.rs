@@ -1,0 +1,121 @@
+//! Stopping so that clients barely notice. All of it is a courtesy: a node may be killed at any
+//! step, or skip them all, and that costs only a failover.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use stratum_layers::lease::Lease;
+use stratum_log::{Change, MetaStore, VirtualLog};
+use stratum_net::{Handler, Message, Request};
+use stratum_stack::Replica;
+use stratum_types::NodeId;
+
+use crate::Node;
+
+/// For each step that waits on other nodes, which may be stopping too, or gone.
+const STEP_TIME_MAX: Duration = Duration::from_secs(1);
+const ANSWER_WAIT: Duration = Duration::from_millis(300);
+const LEASE_CHECK: Duration = Duration::from_millis(5);
+/// For frontends to see that their replica is leaving, and to send their clients away.
+const NOTICE: Duration = Duration::from_millis(150);
+/// For the last answers to reach their sockets.
+const LAST_WORDS: Duration = Duration::from_millis(100);
+
+#[derive(Serialize, Deserialize)]
+struct AreYouStaying;
+
+impl Message for AreYouStaying {
+    const NAME: &'static str = "cluster.are_you_staying";
+}
+
+impl Request for AreYouStaying {
+    type Reply = bool;
+}
+
+impl Node {
+    /// Hands over whatever this node leads, and answers what it has taken on. That takes a third of
+    /// a second, and under five whatever happens. The node is then good only for stopping.
+    pub async fn leave(&self) {
+        self.departure().send_replace(true);
+        let hosted = Vec::from_iter(self.hosted().borrow().values().cloned());
+        let replicas = Vec::from_iter(hosted.iter().filter_map(|it| it.replica.clone().ok()?));
+
+        let logs = join_all(hosted.iter().map(|hosted| self.hand_over_log(&hosted.log)));
+        self.step("hand over its sequencers", logs).await;
+        self.step("hand over the MetaStore", self.hand_over_meta_store()).await;
+        let leases = join_all(replicas.iter().map(|replica| self.until_lease_is_gone(replica)));
+        self.step("give up its leases", leases).await;
+
+        replicas.iter().for_each(Replica::announce_leaving);
+        self.host().sleep(NOTICE).await;
+        let commands = join_all(replicas.iter().map(Replica::finish_commands));
+        self.step("finish its writes", commands).await;
+        self.host().sleep(LAST_WORDS).await;
+    }
+
+    pub(crate) fn is_leaving(&self) -> bool {
+        *self.departure().borrow()
+    }
+
+    pub(super) fn serve_leavers(&self) -> Handler {
+        let departure = self.departure().subscribe();
+        self.peers()
+            .serve(move |_, AreYouStaying, responder| responder.reply(&!*departure.borrow()))
+    }
+
+    async fn step(&self, what: &str, work: impl Future) {
+        if self.host().timeout(STEP_TIME_MAX, work).await.is_err() {
+            tracing::warn!("{} could not {what} in time, and stops all the same", self.id());
+        }
+    }
+
+    /// Those of `nodes` that will stay, if they are a majority. With fewer, nothing would go on.
+    async fn successors(&self, nodes: &[NodeId]) -> Option<Vec<NodeId>> {
+        let up = nodes.iter().filter(|&&node| !self.peers().health(node).is_down());
+        let ask = async |&node: &NodeId| {
+            (self.peers().call(node, &AreYouStaying, ANSWER_WAIT).await == Ok(true)).then_some(node)
+        };
+        let staying = Vec::from_iter(join_all(up.map(ask)).await.into_iter().flatten());
+        (staying.len() > nodes.len() / 2).then_some(staying)
+    }
+
+    /// The loglet picks the next sequencer, and avoids nodes that are leaving.
+    async fn hand_over_log(&self, log: &VirtualLog) {
+        let live = log.chain().live().config.clone();
+        if live.sequencer == Some(self.id())
+            && self.successors(&live.servers).await.is_some()
+            && let Err(why) =
+                log.reconfigure(Change::because(format!("{} is stopping", self.id()))).await
+        {
+            tracing::warn!("could not hand over {}: {why}", log.id());
+        }
+    }
+
+    async fn hand_over_meta_store(&self) {
+        if self.meta().leader() != Some(self.id()) {
+            return;
+        }
+        let successors = self.successors(&self.meta().status().members).await.unwrap_or_default();
+        let sequenced_by = |&node: &NodeId| {
+            let hosted = self.hosted().borrow();
+            hosted
+                .values()
+                .filter(|it| it.log.chain().live().config.sequencer == Some(node))
+                .count()
+        };
+        if let Some(successor) = successors.into_iter().min_by_key(sequenced_by)
+            && let Err(why) = self.meta().hand_over_leadership(successor).await
+        {
+            tracing::warn!("could not hand over the MetaStore: {why}");
+        }
+    }
+
+    /// A holder that no longer leads lets go by itself. If it left first, all would wait it out.
+    async fn until_lease_is_gone(&self, replica: &Replica) {
+        let Some(lease) = replica.layer::<Lease>() else { return };
+        while replica.members().leader != self.id() && lease.holder() == Some(self.id()) {
+            self.host().sleep(LEASE_CHECK).await;
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! What only a node of the shard can do, and getting one to do it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_layers::checksum::Checksum;
+use stratum_log::{Change, SegmentNumber};
+use stratum_net::{Handler, Message, Request};
+use stratum_stack::{DatasetId, DatasetState, FailureKind, StuckEntry};
+use stratum_types::{LogId, NodeId, Position};
+
+use super::recovery::PROBE_WAIT;
+use super::{AdminError, unavailable};
+use crate::Node;
+use crate::split::SplitStep;
+
+/// Long enough to digest a large store. A node that dies is given up on much sooner.
+const ORDER_WAIT: Duration = Duration::from_secs(600);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Order(pub LogId, pub Task);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Task {
+    Reconfigure(Change),
+    Switch {
+        layer: String,
+        on: bool,
+    },
+    Verify,
+    /// Succeeds once the node holds all of the log, and a durable store that is up to date.
+    Settle {
+        is_replica: bool,
+        /// Its word counts only if it has heard of this segment.
+        since: SegmentNumber,
+    },
+    /// Succeeds if the node could answer a linearizable read, and its replica has taken a write.
+    Probe,
+    /// The steps of [`super::recovery`].
+    PlayOut,
+    SkipGap,
+    Split(SplitStep),
+    /// Of the database with this name.
+    DescribeDatasets(String, Vec<DatasetId>),
+    /// Asks which entry has halted the node's replica, if any.
+    Stuck,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Done {
+    Plainly,
+    /// Each replica's digest at that position, if it gave one.
+    Verified(Position, BTreeMap<NodeId, Option<String>>),
+    At(Position),
+    Datasets(Vec<DatasetState>),
+    Stuck {
+        entry: Option<StuckEntry>,
+        applied: Position,
+    },
+}
+
+impl Message for Order {
+    const NAME: &'static str = "cluster.order";
+}
+
+impl Request for Order {
+    type Reply = Result<Done, AdminError>;
+}
+
+impl Node {
+    /// Seals a shard's live segment and opens the next. Returns once appends flow again.
+    pub async fn reconfigure(&self, shard: LogId, change: Change) -> Result<(), AdminError> {
+        self.delegate(shard, Task::Reconfigure(change)).await.map(drop)
+    }
+
+    pub async fn switch_layer(
+        &self,
+        shard: LogId,
+        layer: String,
+        on: bool,
+    ) -> Result<(), AdminError> {
+        self.delegate(shard, Task::Switch { layer, on }).await.map(drop)
+    }
+
+    /// Tries the shard's nodes in turn, this one first, until one is able to answer.
+    pub(crate) async fn delegate(&self, shard: LogId, task: Task) -> Result<Done, AdminError> {
+        let mut nodes = self.replicas_of(shard).await?;
+        nodes.retain(|&node| !self.peers().health_if_watched(node).is_down());
+        nodes.sort_by_key(|&node| node != self.id());
+        let mut first_error = None;
+        for node in nodes {
+            match self.order(node, Order(shard, task.clone())).await {
+                Err(error @ AdminError::Unavailable(_)) => _ = first_error.get_or_insert(error),
+                answer => return answer,
+            }
+        }
+        Err(first_error.unwrap_or_else(|| unavailable(format!("no node of {shard} answers"))))
+    }
+
+    pub(crate) async fn replicas_of(&self, shard: LogId) -> Result<Vec<NodeId>, AdminError> {
+        if !self.map().shards.contains_key(&shard) {
+            self.refresh_map().await.map_err(unavailable)?;
+        }
+        let replicas = self.map().shards.get(&shard).map(|record| record.replicas.clone());
+        replicas.ok_or_else(|| {
+            AdminError::NotFound(format!("there is no shard {shard}; see /v1/status"))
+        })
+    }
+
+    pub(crate) async fn order(&self, node: NodeId, order: Order) -> <Order as Request>::Reply {
+        self.peers().call(node, &order, ORDER_WAIT).await.map_err(unavailable)?
+    }
+
+    pub(crate) fn serve_orders(&self) -> Handler {
+        let node = self.clone();
+        self.peers().serve(move |_, order: Order, responder| {
+            let obeying = node.clone();
+            node.host().spawn(async move { responder.reply(&obeying.obey(order).await) }).detach();
+        })
+    }
+
+    async fn obey(&self, Order(shard, task): Order) -> Result<Done, AdminError> {
+        let not_here = |what| unavailable(format!("{} has no {what} of {shard}", self.id()));
+        let replica = || self.replica(shard).ok_or_else(|| not_here("replica"));
+        let log = || self.log(shard).ok_or_else(|| not_here("log"));
+        match task {
+            Task::Reconfigure(change) => log()?.reconfigure(change).await.map_err(unavailable)?,
+            Task::Switch { layer, on } => {
+                replica()?.switch(&layer, on).await.map_err(|failure| match failure.kind {
+                    FailureKind::Invalid => AdminError::Invalid(failure.message),
+                    _ => unavailable(failure),
+                })?;
+            }
+            Task::Verify => {
+                // One that is still being filled leaves it to the next.
+                replica()?.catch_up().await.map_err(unavailable)?;
+                let checksum =
+                    replica()?.layer::<Checksum>().ok_or_else(|| not_here("checksum layer"))?;
+                let verdict = checksum.verify().await;
+                return Ok(Done::Verified(verdict.position, verdict.digests));
+            }
+            Task::Settle { is_replica, since } => {
+                if log()?.chain().live().number < since {
+                    return Err(not_here("news"));
+                }
+                self.check_shard(shard, is_replica).await.map_err(unavailable)?;
+                if is_replica {
+                    replica()?.flush().await.map_err(unavailable)?;
+                }
+            }
+            Task::Probe => {
+                let hosted = self.hosted_shard(shard).ok_or_else(|| not_here("log"))?;
+                let writer = self.runs_stack(shard).then(replica).transpose()?;
+                let probed = self.host().timeout(PROBE_WAIT, hosted.probe(writer.as_ref())).await;
+                let late = |_| Err(hosted.outage().unwrap_or("a probe gets no answer".into()));
+                probed.unwrap_or_else(late).map_err(unavailable)?;
+            }
+            Task::PlayOut => {
+                log()?.barrier().await.map_err(unavailable)?;
+                return Ok(replica()?.play_out().await.map_or(Done::Plainly, Done::At));
+            }
+            Task::Split(split_step) => self.run_split_step(shard, split_step).await?,
+            Task::DescribeDatasets(database, datasets) => {
+                let states = replica()?.dataset_states(&database, datasets).await;
+                return states.map(Done::Datasets).map_err(unavailable);
+            }
+            Task::Stuck => {
+                let replica = replica()?;
+                let (entry, applied) = (replica.stuck_entry(), replica.furthest_applied());
+                return Ok(Done::Stuck { entry, applied });
+            }
+            Task::SkipGap => {
+                let start = log()?.chain().live().start;
+                log()?.trim(start).await.map_err(unavailable)?;
+                replica()?.skip_to(start).await.map_err(unavailable)?;
+            }
+        }
+        Ok(Done::Plainly)
+    }
+}

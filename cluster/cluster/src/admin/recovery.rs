@@ -1,0 +1,242 @@
+//! An operator's way on, when disks that a shard or the MetaStore awaits will never return.
+//!
+//! The log may have holes, and a store may be ahead of it or behind its trim point. One procedure
+//! covers all of that, and leaves the shard in a state that it once had:
+//! 1. The log is sealed on whatever servers answer, and goes on after a [`GAP`].
+//! 2. Each replica plays as far as it can. None can cross the gap, so none serves.
+//! 3. The gap is trimmed away, and the store that got furthest skips it.
+//! 4. Every other store is now behind the trim point, even one that returns next year, and is
+//!    replaced by a snapshot.
+//!
+//! The child of an unfinished split may have no store yet. So it comes after its parent, which
+//! forks into it before step 2.
+//!
+//! If this is cut short the shard is still down, and the same command starts it over.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use futures::stream::{FuturesUnordered, StreamExt};
+use serde::{Deserialize, Serialize};
+use stratum_log::{Chain, Change, MetaStore, Swap, Versioned};
+use stratum_types::{LogId, NodeId, Position};
+
+use super::orders::{Done, Order, Task};
+use super::{AdminError, Overview, ShardStatus, unavailable};
+use crate::map::{Key, Roll, SplitPlan};
+use crate::split::SplitStep;
+use crate::{Node, Purpose};
+
+/// More entries than lost disks can have held and the others not.
+pub(super) const GAP: u64 = 1_000_000_000_000;
+
+/// How long a shard is given to show that it works, so that a failover does not pass for a loss.
+pub(super) const PROBE_WAIT: Duration = Duration::from_secs(5);
+/// The same, once the others have been recovered.
+const SERVE_WAIT: Duration = Duration::from_secs(20);
+const RECOVERY_SURVEY_WAIT: Duration = Duration::from_secs(5);
+/// For nodes to open their logs and stores, once there is a MetaStore again.
+const START_WAIT: Duration = Duration::from_secs(60);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Recovered {
+    pub meta_store: bool,
+    /// With the node whose store it goes on from, and how far that had got, unless it is a bare
+    /// log.
+    pub shards: BTreeMap<LogId, Option<(NodeId, Position)>>,
+}
+
+impl Node {
+    /// An overview of only the shards that [`recover`](Self::recover) would act on.
+    pub async fn assess_losses(&self) -> Overview {
+        let mut overview = self.overview().await;
+        if overview.meta_store_down.is_some() || overview.shards.iter().any(|it| it.down.is_some())
+        {
+            self.host().sleep(PROBE_WAIT).await;
+            overview = self.overview().await;
+        }
+        let probes = overview.shards.iter_mut().map(async |shard| {
+            let failure = self.probe(shard, PROBE_WAIT).await.err();
+            shard.down = failure.map(|why| shard.down.take().unwrap_or(why.to_string()));
+        });
+        join_all(probes).await;
+        overview.shards.retain(|shard| shard.down.is_some());
+        overview
+    }
+
+    /// Goes on without whatever is awaited. Acknowledged writes that only it holds are lost.
+    /// It succeeds only once every shard has shown that it serves.
+    pub async fn recover(&self) -> Result<Recovered, AdminError> {
+        let Overview { meta_store_down, shards, .. } = self.assess_losses().await;
+        let gap = |purpose: &Purpose| if matches!(purpose, Purpose::Bare(_)) { 0 } else { GAP };
+        let mut gaps: BTreeMap<_, _> = shards.iter().map(|it| (it.id, gap(&it.purpose))).collect();
+        if meta_store_down.is_some() {
+            self.rebuild_meta_store(&gaps).await?;
+        }
+        // No replica could play such a shard out, and skipping its entry loses far less.
+        let is_stuck = |it: &&ShardStatus| !it.stuck.is_empty() && it.replicas.is_empty();
+        shards.iter().filter(is_stuck).for_each(|stuck| _ = gaps.remove(&stuck.id));
+        let (children, others): (Vec<_>, Vec<_>) =
+            gaps.into_iter().partition(|&(shard, _)| self.map().split_making(shard).is_some());
+        let mut shards = BTreeMap::new();
+        for generation in [others, children] {
+            let recoveries = generation.into_iter().map(async |(shard, gap)| {
+                let recovered = self.recover_shard(shard, gap).await;
+                Ok((shard, recovered.map_err(|why| unavailable(format!("{shard}: {why}")))?))
+            });
+            let recovered = join_all(recoveries).await.into_iter();
+            shards.extend(recovered.collect::<Result<Vec<_>, AdminError>>()?);
+        }
+        self.until_all_serve().await?;
+        Ok(Recovered { meta_store: meta_store_down.is_some(), shards })
+    }
+
+    async fn until_all_serve(&self) -> Result<(), AdminError> {
+        let shards = self.overview().await.shards;
+        let probes = shards.iter().map(async |shard| {
+            let failure = |why| format!("{} does not serve: {why}; see `stratum status`", shard.id);
+            self.probe(shard, SERVE_WAIT).await.map_err(|why| unavailable(failure(why)))
+        });
+        try_join_all(probes).await.map(drop)
+    }
+
+    /// It needs no MetaStore, and succeeds if any of the shard's nodes can serve it.
+    async fn probe(&self, shard: &ShardStatus, patience: Duration) -> Result<(), AdminError> {
+        if self.map().chains.get(&shard.id).is_some_and(Chain::is_doubted) {
+            return Err(unavailable("an earlier recovery was cut short"));
+        }
+        let mut nodes = BTreeSet::from_iter(shard.replicas.iter().map(|replica| replica.node));
+        nodes.extend(&shard.log_servers);
+        nodes.extend(self.map().shards.get(&shard.id).into_iter().flat_map(|it| &it.replicas));
+        let through_any = || async {
+            let orders = nodes.iter().map(|&node| self.order(node, Order(shard.id, Task::Probe)));
+            let (mut answers, mut first_error) = (FuturesUnordered::from_iter(orders), None);
+            while let Some(answer) = answers.next().await {
+                let Err(why) = answer else { return Ok(()) };
+                first_error.get_or_insert(why);
+            }
+            Err(first_error.unwrap_or_else(|| unavailable("none of its nodes answers")))
+        };
+        self.retry_for(patience, through_any).await
+    }
+
+    /// The chain of a shard that is down may be an old one, so it is doubted from the start.
+    async fn rebuild_meta_store(&self, gaps: &BTreeMap<LogId, u64>) -> Result<(), AdminError> {
+        let members_know = self.meta().recovery_survey(&[], RECOVERY_SURVEY_WAIT).await.registers();
+        let nodes = Vec::from_iter(self.map_of(&members_know).nodes.into_keys());
+        let recovery_survey = self.meta().recovery_survey(&nodes, RECOVERY_SURVEY_WAIT).await;
+        let mut registers = recovery_survey.registers();
+        for (&shard, &gap) in gaps {
+            if let Some(register) = registers.get_mut(&Key::Chain(shard).to_string()) {
+                register.value = doubted(register, gap)?.encode();
+            }
+        }
+        recovery_survey.rebuild(registers).await.map_err(unavailable)?;
+        self.retry_for(START_WAIT, || self.refresh_map()).await.map_err(unavailable)
+    }
+
+    async fn recover_shard(
+        &self,
+        shard: LogId,
+        gap: u64,
+    ) -> Result<Option<(NodeId, Position)>, AdminError> {
+        self.doubt_chain(shard, gap).await?;
+        let change = Change { accept_loss: true, ..Change::because("an operator accepted a loss") };
+        self.retry_for(START_WAIT, || self.reconfigure(shard, change.clone())).await?;
+        if !self.runs_stack(shard) {
+            return Ok(None);
+        }
+        let replicas = self.replicas_of(shard).await?.into_iter();
+        let (absent, replicas): (Vec<_>, Vec<_>) =
+            replicas.partition(|&node| self.peers().health(node).is_down());
+        self.give_up_on(&absent).await?;
+        let unfinished = self.map().split_making(shard);
+        if let Some(plan) = unfinished {
+            self.retry_for(START_WAIT, || self.fork_everywhere(&plan, &replicas)).await?;
+        }
+        let reached = try_join_all(replicas.iter().map(|&node| self.play_out(shard, node))).await?;
+        let best = reached.into_iter().flatten().max_by_key(|&(_, position)| position);
+        let (node, position) = best.ok_or_else(|| unavailable("no replica can use its store"))?;
+        tracing::warn!("{shard} goes on from the store of {node}, at {position}");
+        self.order(node, Order(shard, Task::SkipGap)).await?;
+        self.until_settled(shard, &replicas).await?;
+        Ok(best)
+    }
+
+    /// Has them replaced, and no longer waited for, until they answer again.
+    async fn give_up_on(&self, nodes: &[NodeId]) -> Result<(), AdminError> {
+        let lose = |roll: Option<Roll>| {
+            let mut roll = roll.unwrap_or_default();
+            roll.lost.extend(nodes);
+            (!nodes.is_empty()).then_some(roll)
+        };
+        self.update(Key::Roll, lose).await.map(drop).map_err(unavailable)
+    }
+
+    /// Returns once each of `nodes` has given the child whatever its replica of the parent can.
+    async fn fork_everywhere(&self, plan: &SplitPlan, nodes: &[NodeId]) -> Result<(), AdminError> {
+        let fork = || Order(plan.parent, Task::Split(SplitStep::Fork(plan.fork.clone())));
+        // A replica stands at the fork until it has made it, so only then can it answer a repeat.
+        for &node in nodes.iter().chain(nodes.first()) {
+            self.order(node, fork()).await?;
+        }
+        Ok(())
+    }
+
+    async fn doubt_chain(&self, shard: LogId, gap: u64) -> Result<(), AdminError> {
+        let key = Key::Chain(shard).to_string();
+        let mut register = self.meta().read(&key).await.map_err(unavailable)?;
+        loop {
+            let chain = doubted(&register, gap)?;
+            let servers = &chain.live().config.servers;
+            let absent = servers.iter().filter(|&&node| self.peers().health(node).is_down());
+            let absent: Vec<_> = absent.map(NodeId::to_string).collect();
+            if !absent.is_empty() && absent.len() * 2 >= servers.len() {
+                let absent = absent.join(", ");
+                let why =
+                    format!("most log servers must run; start more of {absent}, if only empty");
+                return Err(unavailable(why));
+            }
+            let swapped = self.meta().swap(&key, register.version, chain.encode()).await;
+            match swapped.map_err(unavailable)? {
+                Swap::Done(_) => return Ok(()),
+                Swap::Lost(newer) => register = newer,
+            }
+        }
+    }
+
+    /// `None` for a store that is too damaged to use.
+    async fn play_out(
+        &self,
+        shard: LogId,
+        node: NodeId,
+    ) -> Result<Option<(NodeId, Position)>, AdminError> {
+        let playing = || self.order(node, Order(shard, Task::PlayOut));
+        match self.retry_for(START_WAIT, playing).await? {
+            Done::At(position) => Ok(Some((node, position))),
+            _ => Ok(None),
+        }
+    }
+
+    async fn retry_for<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        patience: Duration,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, E> {
+        let deadline = self.host().now() + patience;
+        loop {
+            match attempt().await {
+                Err(_) if self.host().now() < deadline => self.host().sleep(RETRY_PAUSE).await,
+                result => return result,
+            }
+        }
+    }
+}
+
+fn doubted(register: &Versioned, gap: u64) -> Result<Chain, AdminError> {
+    let mut chain = Chain::decode(&register.value).map_err(unavailable)?;
+    chain.doubt(gap);
+    Ok(chain)
+}

@@ -1,0 +1,237 @@
+//! The whole cluster at a glance. It answers quickly during faults too, with what it could learn.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_log::{Chain, SegmentNumber, Versioned};
+use stratum_stack::{Priority, StuckEntry};
+use stratum_types::{LogId, NodeId, Position};
+
+use super::membership::members_of;
+use super::recovery::GAP;
+use super::{AdminError, unavailable};
+use crate::fleet::{Census, Playing, Report};
+use crate::map::{Map, ShardRecord};
+use crate::{DiskHealth, Member, Move, Node, Purpose, ShardLoad};
+
+const REPORT_WAIT: Duration = Duration::from_millis(150);
+/// For a shard that is down. What each of its nodes says is among its problems.
+const REASONS_MAX: usize = 2;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Overview {
+    pub meta_store: stratum_meta::Status,
+    /// Why the MetaStore is down for everyone, if it is.
+    pub meta_store_down: Option<String>,
+    pub nodes: Vec<NodeStatus>,
+    pub shards: Vec<ShardStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    #[serde(flatten)]
+    pub member: Member,
+    pub answers: bool,
+    /// Why it will not talk to the node that was asked, if it has another secret or cluster.
+    pub refusal: Option<String>,
+    pub disk: DiskHealth,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub id: LogId,
+    pub purpose: Purpose,
+    /// The datasets with a range here, by database.
+    pub datasets: BTreeMap<String, Vec<String>>,
+    /// The databases that its replicas could serve, whether or not they keep anything here.
+    #[serde(skip)]
+    pub stack_top: Vec<String>,
+    pub segment: SegmentNumber,
+    pub loglet: String,
+    pub sequencer: Option<NodeId>,
+    pub log_servers: Vec<NodeId>,
+    pub trimmed: Position,
+    pub committed: Position,
+    pub leaseholders: Vec<NodeId>,
+    pub layers_off: Vec<String>,
+    pub load: ShardLoad,
+    /// How far its backup is behind its schedule.
+    pub backup_delay_seconds: u64,
+    /// The shard that it was split from.
+    pub parent: Option<LogId>,
+    /// The new shard of an unfinished split that it has a part in.
+    pub splitting: Option<LogId>,
+    /// Those that answered and are playing.
+    pub replicas: Vec<ReplicaStatus>,
+    /// The replicas that an entry has halted.
+    #[serde(default)]
+    pub stuck: BTreeMap<NodeId, StuckEntry>,
+    pub moving: Option<Move>,
+    /// What is wrong or unfinished, in words, by the node that says so or does not answer.
+    pub problems: BTreeMap<NodeId, String>,
+    /// The highest priority of command that its disks have no room for.
+    pub refused: Option<Priority>,
+    /// Why no node can serve it, if none can.
+    pub down: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub node: NodeId,
+    pub applied: Position,
+    /// How long committed entries wait for it.
+    pub lag_seconds: u64,
+}
+
+/// What each node that has one shard says of it.
+type Reports<'a> = BTreeMap<NodeId, &'a Report>;
+
+impl Node {
+    pub async fn overview(&self) -> Overview {
+        let mut meta_store = self.meta().status();
+        let (mut meta_store_down, mut surviving_map) = (None, None);
+        if !meta_store.caught_up {
+            // A node that has just started has no map, so it shows what the members' disks hold.
+            let recovery_survey = self.meta().recovery_survey(&[], REPORT_WAIT).await;
+            meta_store_down = recovery_survey.outage();
+            meta_store.members = recovery_survey.members().collect();
+            surviving_map = Some(self.map_of(&recovery_survey.registers()));
+        }
+        let nodes =
+            Vec::from_iter(surviving_map.as_ref().unwrap_or(&self.map()).nodes.keys().copied());
+        let mut census = Census::default();
+        if surviving_map.is_some() {
+            census = Census::take_directly(self.peers(), &nodes, REPORT_WAIT).await;
+        } else {
+            census.take(self.peers(), &nodes, REPORT_WAIT).await;
+        }
+        let own = self.map();
+        let map = surviving_map.as_ref().unwrap_or(&own);
+        let (mut reports, mut datasets) = (census.reports(), datasets_by_shard(map));
+        let describe = |(&id, record)| {
+            let reports = reports.remove(&id).unwrap_or_default();
+            let status = describe(id, record, map.chains.get(&id)?, &reports, &census);
+            let datasets = datasets.remove(&id).unwrap_or_default();
+            let down = why_down(&status, &reports, meta_store_down.as_deref());
+            Some(ShardStatus { datasets, down, ..status })
+        };
+        let shards = map.shards.iter().filter_map(describe).collect();
+        let nodes = members_of(map, &meta_store.members).into_iter().map(|member| {
+            let disk = census.disk_of(member.id).cloned();
+            let refusal = self.peers().refusal_by(member.id);
+            NodeStatus { member, answers: disk.is_some(), refusal, disk: disk.unwrap_or_default() }
+        });
+        Overview { nodes: nodes.collect(), meta_store, meta_store_down, shards }
+    }
+
+    /// A map of registers that may never have been committed. Only its addresses are taken in.
+    pub(super) fn map_of(&self, registers: &BTreeMap<String, Versioned>) -> Map {
+        let mut map = Map::default();
+        registers.iter().for_each(|(key, register)| map.absorb(key, register));
+        for (&node, record) in &map.nodes {
+            if self.peers().address(node).is_none() {
+                self.peers().set_address(node, record.peer_address.clone());
+            }
+        }
+        map
+    }
+
+    /// The newest chain of a shard's log that this node knows.
+    pub async fn chain(&self, shard: LogId) -> Result<Chain, AdminError> {
+        self.replicas_of(shard).await?;
+        let chain = self.map().chains.get(&shard).cloned();
+        chain.ok_or_else(|| unavailable(format!("{} has not yet heard of that chain", self.id())))
+    }
+}
+
+fn describe(
+    id: LogId,
+    record: &ShardRecord,
+    chain: &Chain,
+    reports: &Reports,
+    census: &Census,
+) -> ShardStatus {
+    let live = &chain.live().config;
+    let heard = || reports.iter().map(|(&node, &report)| (node, report));
+    let playing = || heard().filter_map(|(node, report)| Some((node, report.playing.as_ref()?)));
+    let foremost = playing().map(|(_, playing)| playing).max_by_key(|playing| playing.applied);
+    let silent =
+        record.replicas.iter().chain(&live.servers).filter(|&&node| !census.has_answered(node));
+    let complaints = heard().filter_map(|(node, report)| Some((node, report.problem.clone()?)));
+    ShardStatus {
+        id,
+        purpose: record.purpose.clone(),
+        datasets: BTreeMap::new(),
+        stack_top: foremost.map_or(Vec::new(), |playing| playing.databases.clone()),
+        segment: chain.live().number,
+        loglet: live.kind.clone(),
+        sequencer: live.sequencer,
+        log_servers: live.servers.clone(),
+        trimmed: chain.trimmed(),
+        committed: heard().map(|(_, report)| report.committed).fold(chain.live().start, Ord::max),
+        leaseholders: foremost.and_then(|playing| playing.leaseholder).into_iter().collect(),
+        layers_off: foremost.map_or(Vec::new(), |playing| playing.layers_off.clone()),
+        load: ShardLoad::of_all(playing().map(|(_, playing)| playing.load)),
+        backup_delay_seconds: playing().map(|(_, it)| it.backup_delay_seconds).fold(0, Ord::max),
+        parent: record.lineage.parent,
+        splitting: record.lineage.split.as_ref().map(|plan| plan.fork.child),
+        replicas: playing()
+            .map(|(node, it)| ReplicaStatus {
+                node,
+                applied: it.applied,
+                lag_seconds: it.lag_seconds,
+            })
+            .collect(),
+        problems: silent
+            .map(|&node| (node, "it does not answer".into()))
+            .chain(complaints)
+            .collect(),
+        stuck: heard().filter_map(|(node, report)| Some((node, report.stuck.clone()?))).collect(),
+        moving: record.moving.clone(),
+        refused: heard().filter_map(|(_, report)| report.refused).max(),
+        down: None,
+    }
+}
+
+fn why_down(
+    shard: &ShardStatus,
+    reports: &Reports,
+    meta_store_down: Option<&str>,
+) -> Option<String> {
+    let runs_stack = matches!(shard.purpose, Purpose::Databases(_));
+    // A recovery that was cut short leaves a gap, which only some nodes may have heard of.
+    let is_before_gap = |it: &Playing| it.applied + GAP / 2 <= shard.committed;
+    let serves =
+        |it: &&Report| it.is_serving(runs_stack) && !it.playing.as_ref().is_some_and(is_before_gap);
+    if reports.values().any(serves) {
+        return None;
+    }
+    let mut reasons = Vec::new();
+    for outage in reports.values().filter_map(|report| report.outage.as_deref()) {
+        if reasons.len() < REASONS_MAX && !reasons.contains(&outage) {
+            reasons.push(outage);
+        }
+    }
+    if reasons.is_empty() {
+        reasons.push(match reports.is_empty() {
+            true => "no node that answers has its log open",
+            false => "no replica that answers has a store from which it can play the log",
+        });
+    }
+    reasons.extend(meta_store_down);
+    Some(reasons.join("; "))
+}
+
+fn datasets_by_shard(map: &Map) -> BTreeMap<LogId, BTreeMap<String, Vec<String>>> {
+    let mut names = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+    for (database, datasets) in &map.datasets {
+        for (name, dataset) in datasets {
+            for shard in BTreeSet::from_iter(dataset.ranges.iter().map(|range| range.shard)) {
+                let here = names.entry(shard).or_default();
+                here.entry(database.clone()).or_default().push(name.clone());
+            }
+        }
+    }
+    names
+}

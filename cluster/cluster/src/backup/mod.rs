@@ -1,0 +1,104 @@
+//! Backups of the whole cluster. Each shard's layer ships the shard. This tells them where to
+//! (`plan`), saves the map beside them (`map_copies`), works out to which moments all of that can
+//! be restored together (`contents`), and founds a cluster on it (`restore`, `datasets`).
+
+mod contents;
+mod datasets;
+mod map_copies;
+mod plan;
+mod restore;
+
+use std::sync::Arc;
+
+use stratum_layers::backup::{Archive, Backup, BackupError, Clock, Job, Vault};
+use stratum_layers::time::Time;
+use stratum_log::MetaStore;
+use stratum_stack::Replica;
+
+pub use self::contents::{Contents, RestorePoint};
+pub use self::map_copies::MARGIN;
+pub use self::plan::{BackupStatus, Destination, Plan};
+use self::plan::{PLAN, PlanRecord};
+pub use self::restore::Restoration;
+use crate::{AdminError, Node};
+
+/// Reaches an archive with whatever credentials this node has. It does no I/O.
+pub type OpenArchive = Arc<dyn Fn(&Destination) -> Result<Arc<dyn Archive>, String> + Send + Sync>;
+
+/// One node's part in backups. Clones share it.
+#[derive(Clone)]
+pub struct Backups {
+    node: Node,
+    open: OpenArchive,
+}
+
+impl Backups {
+    pub fn new(node: Node, open: OpenArchive) -> Self {
+        Self { node, open }
+    }
+
+    /// Follows the cluster's plan. While there is none, this only waits for one.
+    pub async fn run(&self) {
+        let _restoring = self.serve_restores();
+        let mut register = self.node.meta().watch(PLAN);
+        loop {
+            let record = PlanRecord::decode(&register.borrow_and_update());
+            let working = async {
+                match record.and_then(|record| self.vault_of(record)) {
+                    Ok(Some((vault, plan))) => self.carry_out(&vault, &plan).await,
+                    Ok(None) => self.assign(|_| None),
+                    Err(why) => tracing::error!("this node cannot take part in backups: {why}"),
+                }
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                Ok(()) = register.changed() => {}
+                () = working => {}
+            }
+        }
+    }
+
+    async fn carry_out(&self, vault: &Vault, plan: &Plan) {
+        let job = |replica: &Replica| {
+            let (shard, vault, schedule) = (replica.shard(), vault.clone(), plan.schedule);
+            Some(Job { shard, vault, schedule, clock: clock_of(replica)? })
+        };
+        let assigning = async {
+            let mut hosted = self.node.hosted().subscribe();
+            loop {
+                self.assign(job);
+                let _ = hosted.changed().await;
+            }
+        };
+        futures::future::join(assigning, self.keep_copying_map(vault, plan.schedule)).await;
+    }
+
+    fn assign(&self, job: impl Fn(&Replica) -> Option<Job>) {
+        let hosted = self.node.hosted().borrow();
+        for replica in hosted.values().filter_map(|hosted| hosted.replica.as_ref().ok()?.as_ref()) {
+            if let Some(layer) = replica.layer::<Backup>() {
+                layer.assign(job(replica));
+            }
+        }
+    }
+
+    fn archive(&self, destination: &Destination) -> Result<Arc<dyn Archive>, AdminError> {
+        (self.open)(destination).map_err(AdminError::Invalid)
+    }
+}
+
+/// Backups tell time as the log does, which one wrong wall clock cannot move.
+fn clock_of(replica: &Replica) -> Option<Clock> {
+    let time = replica.layer::<Time>()?;
+    Some(Arc::new(move || time.stamp()))
+}
+
+impl From<BackupError> for AdminError {
+    fn from(error: BackupError) -> Self {
+        match error {
+            BackupError::Unavailable(why) => Self::Unavailable(why),
+            refusal => Self::Invalid(refusal.to_string()),
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! Looks after the cluster: replaces the dead, empties the drained, and evens out the rest.
+//!
+//! The MetaStore's leader is the controller. What it intends is in the map, and it changes that
+//! only by compare-and-swap, so it may die at any step, and two may act at once. No failover waits
+//! for it.
+//!
+//! ```text
+//! tally     who answers, and how large and busy each shard is
+//! absences  who has been away long enough to be replaced
+//! growth    what a shard weighs, and when it should split
+//! splitting has the heaviest such shard split
+//! plan      which moves to begin, and how many at a time
+//! mover     carries one out
+//! ```
+
+mod absences;
+mod growth;
+mod job;
+mod mover;
+mod plan;
+mod splitting;
+mod tally;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use stratum_host::{Instant, Task};
+use stratum_log::MetaStore;
+use stratum_stack::Headroom;
+use stratum_types::{LogId, NodeId};
+
+use self::absences::Absences;
+use self::job::Job;
+use self::plan::{Planner, Shard, Step};
+use self::tally::Tally;
+use crate::map::{Key, Map, Roll, ShardRecord};
+use crate::placement::{Layout, union};
+use crate::{Node, Purpose};
+
+const TICK: Duration = Duration::from_secs(1);
+/// Changes to the map bring the next round forward, but to no sooner than this.
+const ROUND_GAP_MIN: Duration = Duration::from_millis(50);
+/// A node that is taking on a shard is busy, and may well seem down for a moment.
+const NEWCOMER_SILENCE_MAX: Duration = Duration::from_secs(10);
+/// Time to copy some hundreds of gigabytes. Newcomers that need longer are passed over as long.
+const MOVE_TIME_MAX: Duration = Duration::from_secs(3600);
+
+#[derive(Clone, Copy, Debug)]
+pub struct ControllerSettings {
+    /// How long a node may be down before others take its place.
+    pub replace_after: Duration,
+    /// How long no node must have joined or left, before shards move to even things out.
+    pub balance_after: Duration,
+    pub split_above_bytes: u64,
+    /// In reads a second, where a write counts as five.
+    pub split_above_load: u64,
+}
+
+impl Default for ControllerSettings {
+    fn default() -> Self {
+        Self {
+            replace_after: Duration::from_secs(60),
+            balance_after: Duration::from_secs(30),
+            split_above_bytes: 32 << 30,
+            split_above_load: 200_000,
+        }
+    }
+}
+
+/// All that it remembers only makes it wait longer, or spares it work, if forgotten.
+struct Controller {
+    node: Node,
+    settings: ControllerSettings,
+    tally: Tally,
+    absences: Absences,
+    /// How many nodes were staying, and since when.
+    calm: (usize, Instant),
+    movers: BTreeMap<LogId, Mover>,
+    /// Nodes that answer and yet could not take a shard, and when that was found.
+    shunned: BTreeMap<NodeId, Instant>,
+    regrouping: Job,
+    splitting: Job,
+}
+
+struct Mover {
+    move_id: u64,
+    began: Instant,
+    _task: Task,
+}
+
+impl Node {
+    pub(crate) async fn control_while_leading(&self) {
+        let leads = || self.meta().leader() == Some(self.id());
+        let mut changes = self.map_changes();
+        loop {
+            while !leads() {
+                self.host().sleep(TICK).await;
+            }
+            // This node may only think that it leads, and its map may be old.
+            if self.refresh_map().await.is_err() {
+                self.host().sleep(TICK).await;
+                continue;
+            }
+            self.host().mark("controller.started");
+            let mut controller = Controller::new(self.clone());
+            while leads() {
+                changes.mark_unchanged();
+                controller.run_round().await;
+                self.host().sleep(ROUND_GAP_MIN).await;
+                let _ = self.host().timeout(TICK, changes.changed()).await;
+            }
+        }
+    }
+}
+
+impl Controller {
+    fn new(node: Node) -> Self {
+        let (settings, calm) = (node.settings().controller, (0, node.host().now()));
+        let (tally, absences, movers, shunned, regrouping, splitting) = Default::default();
+        Self { node, settings, tally, absences, calm, movers, shunned, regrouping, splitting }
+    }
+
+    async fn run_round(&mut self) {
+        self.follow_moves(self.node.host().now());
+        self.tally.renew(&self.node).await;
+        let now = self.node.host().now();
+        self.call_roll(now).await;
+
+        let silence_max = NEWCOMER_SILENCE_MAX.min(self.settings.replace_after);
+        let failed = self.absences.down_for(now, silence_max).chain(self.shunned.keys().copied());
+        let failed = BTreeSet::from_iter(failed);
+        let (layout, shards) = self.survey();
+        let is_calm = now - self.calm.1 >= self.settings.balance_after;
+
+        let mut planner = Planner::new(layout, &shards);
+        planner.redirect(&failed);
+        planner.mend();
+        if is_calm {
+            planner.improve();
+        }
+        self.regroup(planner.layout(), is_calm);
+        if is_calm {
+            self.split(planner.layout(), now);
+        }
+        let begin = |step: Step| {
+            let seen = shards.iter().find(|shard| shard.id == step.shard).expect("it was planned");
+            self.begin(seen, step)
+        };
+        join_all(planner.finish().into_iter().map(begin)).await;
+    }
+
+    /// Keeps one mover at work on each move that the map names.
+    fn follow_moves(&mut self, now: Instant) {
+        let map = self.node.map();
+        let moving = |shard: &LogId| map.shards.get(shard)?.moving.as_ref();
+        self.movers.retain(|shard, mover| moving(shard).is_some_and(|it| it.id == mover.move_id));
+        self.shunned.retain(|_, since| now - *since < MOVE_TIME_MAX);
+        for (&shard, moving) in map.shards.keys().filter_map(|id| Some((id, moving(id)?))) {
+            let mover = self.movers.entry(shard).or_insert_with(|| {
+                let task =
+                    self.node.host().spawn(self.node.clone().finish_move(shard, moving.clone()));
+                Mover { move_id: moving.id, began: now, _task: task }
+            });
+            if now - mover.began > MOVE_TIME_MAX {
+                mover.began = now;
+                self.shunned
+                    .extend(moving.to.newcomers(&moving.from).into_iter().map(|it| (it, now)));
+            }
+        }
+    }
+
+    /// Puts the nodes that stay dead on the map as lost, and takes off those that return.
+    async fn call_roll(&mut self, now: Instant) {
+        let (nodes, roll) = {
+            let map = self.node.map();
+            (map.nodes.len(), map.roll.clone())
+        };
+        self.absences.observe(now, &self.tally.down, nodes, &roll);
+        let lost = self.absences.lost(now, self.settings.replace_after, &roll);
+        let staying = nodes.saturating_sub(roll.draining.union(&lost).count());
+        if staying != self.calm.0 || self.absences.is_outage() {
+            self.calm = (staying, now);
+        }
+        if lost != roll.lost {
+            for node in lost.difference(&roll.lost) {
+                tracing::warn!("{node} has stayed down, so others will take its place");
+                self.node.host().mark("controller.node_lost");
+            }
+            let record =
+                |roll: Option<Roll>| Some(Roll { lost: lost.clone(), ..roll.unwrap_or_default() });
+            let _ = self.node.update(Key::Roll, record).await;
+        }
+    }
+
+    fn survey(&self) -> (Layout, Vec<Shard>) {
+        let map = self.node.map();
+        let describe = |(&id, record): (&LogId, &ShardRecord)| Shard {
+            id,
+            placement: record.placement(),
+            moving: record.moving.clone(),
+            replicas_wanted: map.replicas_wanted(record),
+            weight: self.tally.bulks.get(&id).copied().unwrap_or_default().weight(),
+            disk_bytes: Headroom::cost_of_store(self.tally.bulks.get(&id).map_or(0, |it| it.bytes)),
+            // Moving the namespace would make its clients reconnect.
+            is_anchored: record.is_pinned
+                || record.purpose == Purpose::HOME
+                || self.tally.is_sweeping(id),
+            is_busy: record.lineage.split.is_some() || is_confined(&map, record),
+            has_strayed: has_strayed(&map, id, record),
+        };
+        let mut layout =
+            map.layout(|node| self.tally.down.contains(&node) || self.shunned.contains_key(&node));
+        layout.set_headrooms(|node| self.tally.headroom_of(node));
+        (layout, map.shards.iter().map(describe).collect())
+    }
+
+    /// Does nothing if the shard is no longer as it was seen. The next round will see what it is.
+    async fn begin(&self, seen: &Shard, Step { shard, to, reason }: Step) {
+        let id = self.node.host().random();
+        let is_as_seen = |it: &ShardRecord| {
+            it.moving == seen.moving
+                && it.placement() == seen.placement
+                && it.lineage.split.is_none()
+        };
+        let send =
+            |record: Option<ShardRecord>| Some(record.filter(is_as_seen)?.sent(id, &to, reason));
+        if let Ok(true) = self.node.update(Key::Shard(shard), send).await {
+            tracing::info!("{shard} is to move to {:?} ({reason})", to.nodes());
+            self.node.host().mark(reason.mark());
+        }
+    }
+
+    fn regroup(&mut self, layout: &Layout, is_calm: bool) {
+        if self.regrouping.is_running() {
+            return;
+        }
+        let now = self.node.meta().status().members;
+        let Some(members) = plan::meta_members(layout, &now, is_calm).filter(|_| !now.is_empty())
+        else {
+            return;
+        };
+        let node = self.node.clone();
+        let regrouping = async move {
+            tracing::info!("the MetaStore is to move to {members:?}");
+            node.host().mark("controller.meta_store_moved");
+            if let Err(why) = node.meta().set_members(members).await {
+                tracing::warn!("the MetaStore has not moved yet: {why}");
+            }
+        };
+        self.regrouping = Job::start(self.node.host(), regrouping);
+    }
+}
+
+/// An operator has pinned it on one node, so it gets no more copies unless that node is to go.
+fn is_confined(map: &Map, record: &ShardRecord) -> bool {
+    record.is_pinned
+        && matches!(record.placement().nodes()[..], [only] if !map.roll.is_leaving(only))
+}
+
+/// A deposed controller's last order may arrive after its move was replaced by another.
+fn has_strayed(map: &Map, shard: LogId, record: &ShardRecord) -> bool {
+    let live = map.chains.get(&shard).map(|chain| &chain.live().config);
+    live.is_some_and(|it| {
+        !it.servers.is_empty() && union(&it.servers, &[]) != record.placement().servers
+    })
+}

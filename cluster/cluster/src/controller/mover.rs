@@ -1,0 +1,144 @@
+//! Carries out the move that a shard's record names.
+//!
+//! The shard grows before it shrinks, and every step may be taken again, so any controller can go
+//! on from wherever another stopped. Only the last step gives a copy up, and it is a swap that
+//! fails unless the record still names this very move.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stratum_log::{Chain, Change, LogletConfig, MetaStore, SegmentNumber, chain_key};
+use stratum_loglets::{local, native};
+use stratum_types::{LogId, NodeId};
+
+use crate::admin::unavailable;
+use crate::map::{Key, Move, Reason, ShardRecord};
+use crate::placement::majority;
+use crate::{AdminError, Node};
+
+const CHECK_PAUSE_MIN: Duration = Duration::from_millis(20);
+const CHECK_PAUSE_MAX: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+impl Node {
+    /// Tries until the move is over. If it cannot be, the planner puts another in its place.
+    pub(super) async fn finish_move(self, shard: LogId, moving: Move) {
+        while let Err(why) = self.try_moving(shard, &moving).await {
+            tracing::warn!("cannot move {shard} yet: {why}");
+            self.host().sleep(self.host().jitter(RETRY_PAUSE)).await;
+        }
+    }
+
+    async fn try_moving(&self, shard: LogId, moving: &Move) -> Result<(), AdminError> {
+        let Move { to, reason, .. } = moving;
+        let is_current = |record: &ShardRecord| record.moving.as_ref() == Some(moving);
+        // Only its owner can follow a local loglet, so there the log goes first.
+        let live = self.read_chain(shard).await?.live().config.clone();
+        if live.kind != local::KIND {
+            self.until_ready(shard, moving, &to.replicas, SegmentNumber::ZERO).await;
+            self.host().mark("move.replicas_ready");
+        }
+
+        // A controller that was paused must not send the log back to where it once was going.
+        if !self.read_shard(shard).await.map_err(unavailable)?.is_some_and(|it| is_current(&it)) {
+            return Ok(());
+        }
+        let mut live = self.read_chain(shard).await?.live().clone();
+        if let Some(change) = self.log_change(&live.config, moving) {
+            self.reconfigure(shard, change).await?;
+            self.host().mark("move.log_moved");
+            live = self.read_chain(shard).await?.live().clone();
+        }
+        self.until_ready(shard, moving, &to.nodes(), live.number).await;
+
+        if !has_servers(&self.read_chain(shard).await?.live().config, moving) {
+            return Err(unavailable("its log was sent elsewhere meanwhile"));
+        }
+        let arrive = |record: Option<ShardRecord>| Some(record.filter(is_current)?.arrived());
+        if self.update(Key::Shard(shard), arrive).await.map_err(unavailable)? {
+            tracing::info!("{shard} is now on {:?} ({reason})", to.nodes());
+            self.host().mark("move.finished");
+            self.host().metrics().counter("shard_moves", "Moves that this node finished").inc();
+        }
+        Ok(())
+    }
+
+    async fn read_chain(&self, shard: LogId) -> Result<Chain, AdminError> {
+        let register = self.meta().read(&chain_key(shard)).await.map_err(unavailable)?;
+        Chain::decode(&register.value).map_err(unavailable)
+    }
+
+    fn log_change(&self, live: &LogletConfig, moving: &Move) -> Option<Change> {
+        let Move { to, reason, .. } = moving;
+        // Clients and the lease follow the sequencer, so it had better have a replica.
+        let is_fit = |node: &NodeId| {
+            to.servers.contains(node)
+                && to.replicas.contains(node)
+                && !self.peers().health(*node).is_down()
+        };
+        let needs_telling = live.kind == native::KIND && to.replicas.len() < to.servers.len();
+        let sequencer = live.sequencer.iter().chain(&to.replicas).copied().find(is_fit);
+        let sequencer = sequencer.filter(|_| needs_telling);
+        let is_met =
+            has_servers(live, moving) && (sequencer.is_none() || sequencer == live.sequencer);
+        let change = Change::because(format!("the shard was moved ({reason})"));
+        (!is_met).then(|| Change { servers: Some(to.servers.clone()), sequencer, ..change })
+    }
+
+    /// Waits until those of `nodes` that are new to the shard, and a majority of its log servers
+    /// and of its replicas, hold all that they should. The rest are no worse off than they were.
+    /// An operator has named every node, and so every one that is up is waited for.
+    async fn until_ready(
+        &self,
+        shard: LogId,
+        moving: &Move,
+        nodes: &[NodeId],
+        since: SegmentNumber,
+    ) {
+        let Move { from, to, reason, .. } = moving;
+        let (newcomers, quorum) = (to.newcomers(from), majority(to.servers.len()));
+        let is_down = |node| self.peers().health(node).is_down();
+        let (mut ready, mut pause) = (BTreeMap::new(), CHECK_PAUSE_MIN);
+        loop {
+            // What a node said in an earlier incarnation may be about a disk that is gone.
+            ready.retain(|&node, incarnation| {
+                !is_down(node) && self.peers().incarnation(node) == *incarnation
+            });
+            let is_awaited = |&node: &NodeId| {
+                let is_needed =
+                    newcomers.contains(&node) || (*reason == Reason::Operator && !is_down(node));
+                is_needed && !ready.contains_key(&node)
+            };
+            let has_quorum = |group: &[NodeId]| {
+                let asked = group.iter().filter(|node| nodes.contains(node));
+                asked.clone().filter(|node| ready.contains_key(node)).count()
+                    >= quorum.min(asked.count())
+            };
+            if !nodes.iter().any(is_awaited) && has_quorum(&to.servers) && has_quorum(&to.replicas)
+            {
+                return;
+            }
+            let unready =
+                nodes.iter().filter(|&&node| !ready.contains_key(&node) && !is_down(node));
+            let asking = unready.map(async |&node| {
+                let incarnation = self.peers().incarnation(node);
+                let settled = self.settle(shard, node, to.replicas.contains(&node), since).await;
+                settled.is_ok().then_some((node, incarnation))
+            });
+            let settled = Vec::from_iter(join_all(asking).await.into_iter().flatten());
+            if settled.is_empty() {
+                self.host().sleep(pause).await;
+                pause = (pause + pause / 4).min(CHECK_PAUSE_MAX);
+            }
+            ready.extend(settled);
+        }
+    }
+}
+
+/// A log on an outside engine has no servers to move.
+fn has_servers(live: &LogletConfig, Move { to, .. }: &Move) -> bool {
+    let mut servers = live.servers.clone();
+    servers.sort();
+    servers == to.servers || servers.is_empty()
+}

@@ -1,0 +1,253 @@
+//! Decides which moves to begin, and which to send elsewhere. It only decides.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use stratum_stack::Priority;
+use stratum_types::{LogId, NodeId};
+
+use crate::map::{Move, Reason};
+use crate::placement::{COPIES, Layout, Placement, Weight, union};
+
+/// A move has one node read a whole store and another write it, each beside its usual work.
+const MOVES_PER_NODE_MAX: usize = 2;
+/// There may be one move under way for so many nodes: of any kind, and of those that can wait.
+const NODES_PER_MOVE: usize = 10;
+const NODES_PER_IDLE_MOVE: usize = 50;
+
+#[derive(Clone, Debug)]
+pub(super) struct Shard {
+    pub id: LogId,
+    /// Where it is, or was before the move that is under way.
+    pub placement: Placement,
+    pub moving: Option<Move>,
+    /// If not one on each log server.
+    pub replicas_wanted: Option<usize>,
+    pub weight: Weight,
+    /// What a copy of it takes of a disk.
+    pub disk_bytes: u64,
+    /// It is not moved merely to even things out.
+    pub is_anchored: bool,
+    /// Something else is being done to it, so it is not moved at all.
+    pub is_busy: bool,
+    /// Its log is not on the servers that its record names.
+    pub has_strayed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Step {
+    pub shard: LogId,
+    pub to: Placement,
+    pub reason: Reason,
+}
+
+pub(super) struct Planner<'a> {
+    /// It counts each shard where it is going.
+    layout: Layout,
+    shards: &'a [Shard],
+    /// How many moves each node has a part in.
+    engaged: BTreeMap<NodeId, usize>,
+    under_way: usize,
+    steps: Vec<Step>,
+    /// Some shard lacks something that it could have.
+    is_mending: bool,
+}
+
+impl Shard {
+    fn destination(&self) -> &Placement {
+        self.moving.as_ref().map_or(&self.placement, |moving| &moving.to)
+    }
+
+    /// Whether `node` has it already, or has the disk space for it. Repair may go into the reserve.
+    fn fits_on(&self, node: NodeId, layout: &Layout, reason: Reason) -> bool {
+        let priority =
+            if reason == Reason::Repair { Priority::Coordination } else { Priority::Data };
+        self.placement.contains(node)
+            || self.destination().contains(node)
+            || layout.fits(node, self.disk_bytes, priority)
+    }
+}
+
+impl<'a> Planner<'a> {
+    /// `layout` has the nodes, and no shards yet.
+    pub fn new(mut layout: Layout, shards: &'a [Shard]) -> Self {
+        shards.iter().for_each(|shard| layout.add(shard.destination(), shard.weight));
+        let (engaged, steps) = Default::default();
+        let mut planner = Self { layout, shards, engaged, steps, under_way: 0, is_mending: false };
+        for shard in shards {
+            // One that waits for a majority copies nothing, and must not hold the others up.
+            if shard.moving.is_some()
+                && planner.layout.has_majority_up(&shard.destination().servers)
+            {
+                planner.engage(shard, shard.destination());
+            }
+        }
+        planner
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    pub fn finish(self) -> Vec<Step> {
+        self.steps
+    }
+
+    /// Turns moves away from newcomers that have `failed` them, and from any node that is leaving.
+    pub fn redirect(&mut self, failed: &BTreeSet<NodeId>) {
+        for shard in self.shards {
+            let Some(Move { from, to, reason, .. }) = &shard.moving else { continue };
+            let (layout, newcomers) = (&self.layout, to.newcomers(from));
+            let must_go = |node| {
+                layout.presence(node).is_leaving
+                    || (newcomers.contains(&node) && failed.contains(&node))
+                    || !shard.fits_on(node, layout, Reason::Repair)
+            };
+            if !to.nodes().into_iter().any(must_go) {
+                continue;
+            }
+            let other = layout.mend(to, shard.replicas_wanted, &must_go);
+            let is_doomed = |to: &Placement| to.newcomers(from).into_iter().any(must_go);
+            let should_undo = is_doomed(&other) || (is_doomed(to) && *reason != Reason::Repair);
+            if should_undo && layout.has_majority_up(&from.servers) {
+                self.commit(shard, from.clone(), Reason::Undo);
+            } else if other != *to {
+                self.commit(shard, other, Reason::Repair);
+            }
+        }
+    }
+
+    /// Takes shards off the nodes that are leaving, and gives them the copies that they lack. Those
+    /// with the fewest copies alive go first.
+    pub fn mend(&mut self) {
+        let mut shards = self.movable();
+        let is_up = |node: &&NodeId| !self.layout.presence(**node).is_down;
+        shards.sort_by_cached_key(|shard| shard.placement.servers.iter().filter(is_up).count());
+        for shard in shards {
+            let (layout, now) = (&self.layout, &shard.placement);
+            let is_leaving = |node| layout.presence(node).is_leaving;
+            let is_whole = now.servers.len() >= COPIES
+                && now.replicas.len() == shard.replicas_wanted.unwrap_or(now.servers.len())
+                && !now.nodes().into_iter().any(is_leaving);
+            if is_whole && !shard.has_strayed {
+                continue;
+            }
+            if !self.has_slot(NODES_PER_MOVE, MOVES_PER_NODE_MAX) {
+                self.is_mending = true;
+                return;
+            }
+            let is_unfit = |node| is_leaving(node) || !shard.fits_on(node, layout, Reason::Repair);
+            let to = layout.mend(now, shard.replicas_wanted, &is_unfit);
+            if to != *now || shard.has_strayed {
+                self.is_mending = true;
+                self.begin(shard, to, Reason::Repair);
+            }
+        }
+    }
+
+    /// Spreads shards over more failure domains, and then evens out the nodes' burdens, unless
+    /// there is mending to do.
+    pub fn improve(&mut self) {
+        let mut shards = self.movable();
+        shards.retain(|it| it.placement.nodes().into_iter().all(|node| self.layout.is_open(node)));
+        let least = self.layout.least_crowding(COPIES);
+        for &shard in &shards {
+            let servers = &shard.placement.servers;
+            if self.may_improve()
+                && least.is_some_and(|least| least < self.layout.crowding(servers))
+                && let Some(servers) = self.layout.spread_group(servers)
+            {
+                self.begin_on(shard, servers, Reason::Spread);
+            }
+        }
+
+        let lightest_first = self.layout.by_burden();
+        let mut replicas = Vec::new();
+        for &shard in shards.iter().filter(|shard| !shard.is_anchored) {
+            replicas.extend(shard.placement.servers.iter().map(|&node| (node, shard)));
+        }
+        replicas.sort_by_key(|&(node, shard)| Reverse((self.layout.burden(node), shard.weight)));
+        for (heavy, shard) in replicas {
+            if !self.may_improve() || self.steps.iter().any(|step| step.shard == shard.id) {
+                continue;
+            }
+            self.layout.remove(&shard.placement, shard.weight);
+            let idle =
+                lightest_first.iter().copied().filter(|node| !self.engaged.contains_key(node));
+            let idle = idle.filter(|&node| shard.fits_on(node, &self.layout, Reason::Balance));
+            let servers = self.layout.relieve(heavy, (&shard.placement, shard.weight), idle);
+            self.layout.add(&shard.placement, shard.weight);
+            if let Some(servers) = servers {
+                self.begin_on(shard, servers, Reason::Balance);
+            }
+        }
+    }
+
+    fn movable(&self) -> Vec<&'a Shard> {
+        let is_free = |shard: &&Shard| shard.moving.is_none() && !shard.is_busy;
+        let works = |shard: &&Shard| self.layout.has_majority_up(&shard.placement.servers);
+        self.shards.iter().filter(is_free).filter(works).collect()
+    }
+
+    fn may_improve(&self) -> bool {
+        !self.is_mending && self.has_slot(NODES_PER_IDLE_MOVE, 1)
+    }
+
+    fn has_slot(&self, nodes_per_move: usize, at_least: usize) -> bool {
+        self.under_way < (self.layout.size() / nodes_per_move).max(at_least)
+    }
+
+    fn begin_on(&mut self, shard: &Shard, servers: Vec<NodeId>, reason: Reason) {
+        let (now, wanted) = (&shard.placement, shard.replicas_wanted);
+        self.begin(shard, self.layout.with_replicas(servers, now, wanted, &|_| false), reason);
+    }
+
+    /// A move whose nodes are busy waits its turn, and does not settle for a worse place.
+    fn begin(&mut self, shard: &Shard, to: Placement, reason: Reason) {
+        let is_busy = |node: &NodeId| self.engaged.get(node) >= Some(&MOVES_PER_NODE_MAX);
+        let fits = to.nodes().into_iter().all(|node| shard.fits_on(node, &self.layout, reason));
+        if fits && !self.parties(shard, &to).iter().any(is_busy) {
+            self.engage(shard, &to);
+            self.commit(shard, to, reason);
+        }
+    }
+
+    fn parties(&self, shard: &Shard, to: &Placement) -> Vec<NodeId> {
+        let mut parties = union(&shard.placement.servers, &to.newcomers(&shard.placement));
+        parties.retain(|&node| !self.layout.presence(node).is_down);
+        parties
+    }
+
+    fn engage(&mut self, shard: &Shard, to: &Placement) {
+        self.under_way += 1;
+        for node in to.newcomers(&shard.placement) {
+            self.layout.take_headroom(node, shard.disk_bytes);
+        }
+        for node in self.parties(shard, to) {
+            *self.engaged.entry(node).or_default() += 1;
+        }
+    }
+
+    fn commit(&mut self, shard: &Shard, to: Placement, reason: Reason) {
+        self.layout.remove(shard.destination(), shard.weight);
+        self.layout.add(&to, shard.weight);
+        self.steps.push(Step { shard: shard.id, to, reason });
+    }
+}
+
+/// The members that the MetaStore should have, if not these.
+pub(super) fn meta_members(
+    layout: &Layout,
+    now: &[NodeId],
+    may_improve: bool,
+) -> Option<Vec<NodeId>> {
+    let mended = layout.mend_group(now, &|node| layout.presence(node).is_leaving);
+    if mended != now {
+        return Some(mended);
+    }
+    let is_sound = now.iter().all(|&node| layout.is_open(node));
+    (may_improve && is_sound).then(|| layout.spread_group(now))?
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,163 @@
+use stratum_stack::Headroom;
+
+use super::*;
+use crate::placement::Presence;
+use crate::placement::tests::{ids, layout, most_in_one, on, place_many};
+
+const LOST: Presence = Presence { is_down: true, is_leaving: true };
+
+fn plain(nodes: u32) -> Layout {
+    layout(nodes, |_| (0, 0), |_| Presence::default())
+}
+
+fn losing(nodes: u32, is_lost: impl Fn(u32) -> bool) -> Layout {
+    layout(nodes, |n| (n % 3, 0), |n| if is_lost(n) { LOST } else { Presence::default() })
+}
+
+fn shards(placements: impl IntoIterator<Item = Placement>) -> Vec<Shard> {
+    let shard = |(id, placement)| Shard {
+        id: LogId(id),
+        placement,
+        moving: None,
+        replicas_wanted: None,
+        weight: Weight::IDLE,
+        disk_bytes: 100,
+        is_anchored: false,
+        is_busy: false,
+        has_strayed: false,
+    };
+    (0..).zip(placements).map(shard).collect()
+}
+
+fn plan(layout: &Layout, shards: &[Shard], failed: &[u32]) -> Vec<Step> {
+    let mut planner = Planner::new(layout.clone(), shards);
+    planner.redirect(&failed.iter().copied().map(NodeId).collect());
+    planner.mend();
+    planner.improve();
+    planner.finish()
+}
+
+/// Plans and finishes moves until there are none, and returns each round's.
+fn settle(layout: &Layout, shards: &mut [Shard]) -> Vec<Vec<Step>> {
+    let mut rounds = Vec::new();
+    while let steps @ [_, ..] = &plan(layout, shards, &[])[..] {
+        steps.iter().for_each(|step| shards[step.shard.0 as usize].placement = step.to.clone());
+        rounds.push(steps.to_vec());
+        assert!(rounds.len() < 1000, "it never settles");
+    }
+    rounds
+}
+
+fn replicas(shards: &[Shard], node: u32) -> usize {
+    shards.iter().filter(|shard| shard.placement.contains(NodeId(node))).count()
+}
+
+#[test]
+fn a_new_cluster_needs_no_move() {
+    for (nodes, count) in [(1, 1), (3, 4), (5, 16), (7, 1), (9, 2), (9, 8), (10, 3), (400, 81)] {
+        let placed = shards(place_many(&mut plain(nodes), count));
+        assert_eq!(plan(&plain(nodes), &placed, &[]), [], "{nodes} nodes, {count} shards");
+    }
+}
+
+#[test]
+fn a_tenth_of_a_thousand_nodes_are_replaced_at_a_bounded_pace() {
+    let mut shards = shards(place_many(&mut losing(1000, |_| false), 400));
+    let is_lost = |n: u32| (n.wrapping_mul(2_654_435_761) >> 7).is_multiple_of(10);
+    let layout = losing(1000, is_lost);
+    let works =
+        Vec::from_iter(shards.iter().map(|it| layout.has_majority_up(&it.placement.servers)));
+    let rounds = settle(&layout, &mut shards);
+    assert!(rounds.iter().all(|steps| steps.len() <= 100));
+    for (shard, works) in shards.iter().zip(works) {
+        let servers = &shard.placement.servers;
+        assert_eq!(servers.iter().all(|node| !is_lost(node.0)), works, "{shard:?}");
+        assert_eq!((servers.len(), most_in_one(servers, |n| n % 3)), (5, 2));
+    }
+}
+
+#[test]
+fn the_shard_with_the_fewest_copies_goes_first_and_no_node_is_swamped() {
+    let shards = shards([on(2..=6), on(2..=6), on(2..=6), on(1..=5)]);
+    let steps = plan(&losing(100, |n| n <= 2), &shards, &[]);
+    assert_eq!(Vec::from_iter(steps.iter().map(|step| step.shard.0)), [3, 0]);
+}
+
+#[test]
+fn a_node_that_is_only_down_sets_nothing_off() {
+    let layout = layout(9, |_| (0, 0), |n| Presence { is_down: n == 1, is_leaving: false });
+    assert_eq!(plan(&layout, &shards(vec![on(1..=5); 4]), &[]), []);
+}
+
+#[test]
+fn a_grown_cluster_gets_five_copies_and_even_shares() {
+    let mut shards = shards(vec![on([1]); 12]);
+    settle(&plain(5), &mut shards);
+    assert!(shards.iter().all(|shard| shard.placement == on(1..=5)));
+    let moves = settle(&plain(15), &mut shards).concat();
+    assert!((1..=15).all(|node| replicas(&shards, node) == 4));
+    // Eight moves of five replicas at most, so each new node takes four replicas and none moves
+    // twice.
+    assert_eq!(moves.len(), 8, "a shard takes all of its new replicas in one move");
+    assert_eq!(meta_members(&plain(7), &ids([1]), false), Some(ids(1..=5)));
+}
+
+#[test]
+fn busy_shards_part_and_anchored_ones_stay() {
+    let mut shards = shards([on(1..=5), on(1..=5), on(6..=10), on(6..=10)]);
+    (shards[0].weight, shards[1].weight) = (Weight(9000), Weight(9000));
+    shards[0].is_anchored = true;
+    settle(&plain(10), &mut shards);
+    assert_eq!([&shards[0].placement, &shards[1].placement], [&on(1..=5), &on(6..=10)]);
+}
+
+#[test]
+fn a_new_zone_is_put_to_use() {
+    let zone = |n: u32| (n - 1) / 5;
+    let layout = layout(15, |n| (zone(n), 0), |_| Presence::default());
+    let mut shards = shards([on(1..=5), on(3..=7)]);
+    settle(&layout, &mut shards);
+    assert!(shards.iter().all(|shard| most_in_one(&shard.placement.servers, zone) == 2));
+    let members = meta_members(&layout, &ids(1..=5), true).unwrap();
+    assert_eq!(most_in_one(&members, zone), 4);
+}
+
+#[test]
+fn a_repair_finds_another_newcomer_and_an_operators_move_is_undone() {
+    let layout =
+        layout(7, |_| (0, 0), |n| Presence { is_down: n == 1 || n == 6, is_leaving: n == 1 });
+    for (reason, to) in [(Reason::Repair, on([2, 3, 4, 5, 7])), (Reason::Operator, on(1..=5))] {
+        let mut shards = shards([on(1..=5)]);
+        shards[0].moving = Some(Move { id: 0, from: on(1..=5), to: on(2..=6), reason });
+        assert_eq!(plan(&layout, &shards, &[]), []);
+        assert_eq!(plan(&layout, &shards, &[6])[0].to, to);
+    }
+}
+
+#[test]
+fn a_move_does_not_wait_for_members_that_were_lost_on_the_way() {
+    let mut shards = shards([on(1..=5)]);
+    let to = on([1, 2, 3, 4, 6]);
+    shards[0].moving = Some(Move { id: 0, from: on(1..=5), to, reason: Reason::Balance });
+    let Step { to, reason, .. } = plan(&losing(9, |n| n <= 2), &shards, &[]).remove(0);
+    assert!(to.servers.len() == 5 && to.servers.iter().all(|node| node.0 > 2), "{to:?}");
+    assert_eq!(reason, Reason::Repair);
+}
+
+#[test]
+fn a_shard_goes_only_where_its_disk_has_room() {
+    let with_spare = |mut layout: Layout, spare: fn(u32) -> i64| {
+        layout
+            .set_headrooms(|node| Some(Headroom { spare_bytes: spare(node.0), reserve_bytes: 80 }));
+        layout
+    };
+    let (lost, two) = (losing(7, |node| node == 1), shards([on(1..=5), on(1..=5)]));
+    assert_eq!(plan(&with_spare(lost.clone(), |_| 50), &two, &[]), []);
+    // Repair may use half of the reserve, and then there is room for one of the two.
+    let steps = plan(&with_spare(lost, |node| if node == 7 { 70 } else { 0 }), &two, &[]);
+    assert_eq!(Vec::from_iter(steps.into_iter().map(|it| it.to)), [on([2, 3, 4, 5, 7])]);
+
+    assert_eq!(plan(&with_spare(plain(7), |_| 70), &two, &[]), []);
+    let steps = plan(&with_spare(plain(7), |node| if node == 7 { 110 } else { 0 }), &two, &[]);
+    assert!(steps[0].to.contains(NodeId(7)), "{steps:?}");
+}

@@ -1,0 +1,117 @@
+//! The map, as the frontend of a sharded database sees it.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use stratum_layers::lease::Lease;
+use stratum_log::MetaError;
+use stratum_stack::{
+    Database, Dataset, DatasetId, Directory, Failure, FailureKind, Frontends, Handle, Layer,
+};
+use stratum_types::{LogId, NodeId};
+
+use crate::Node;
+use crate::map::Key;
+
+/// Each shard costs every one of its replicas a store, so a slip of the finger must not make many.
+const SHARDS_PER_NODE_MAX: usize = 16;
+
+#[async_trait]
+impl<D: Database> Directory<D> for Node {
+    async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure> {
+        self.refresh_map().await.map_err(unavailable)?;
+        if Directory::<D>::find(self, name).is_some() {
+            return Ok(false);
+        }
+        let shards = self.shards_for_dataset(shards)?;
+        let created = self.create_dataset(D::NAME, name, shards).await;
+        created.map_err(|why| FailureKind::OutcomeUnknown.because(format!("{why}; try again")))
+    }
+
+    fn find(&self, name: &str) -> Option<Arc<Dataset>> {
+        self.map().datasets.get(D::NAME)?.get(name).cloned()
+    }
+
+    fn list(&self) -> Vec<(String, Arc<Dataset>)> {
+        self.map().datasets.get(D::NAME).cloned().into_iter().flatten().collect()
+    }
+
+    async fn annotate(
+        &self,
+        name: &str,
+        id: DatasetId,
+        old: &[u8],
+        new: &[u8],
+    ) -> Result<bool, Failure> {
+        let swap = |dataset: Option<Dataset>| {
+            let dataset = dataset.filter(|it| it.id == id && it.notes == old)?;
+            Some(Dataset { notes: new.into(), ..dataset })
+        };
+        self.update(Key::Dataset { database: D::NAME, name }, swap).await.map_err(unavailable)
+    }
+
+    async fn remove(&self, name: &str, id: DatasetId) -> Result<(), Failure> {
+        self.remove_dataset(D::NAME, name, id).await.map_err(unavailable)
+    }
+
+    async fn refresh(&self) -> Result<(), Failure> {
+        self.refresh_map().await.map_err(unavailable)
+    }
+
+    async fn check_health(&self) -> Result<(), Failure> {
+        self.health().await.map_err(|why| FailureKind::Unavailable.because(why))
+    }
+
+    fn replica(&self, shard: LogId) -> Option<Handle<D>> {
+        Node::replica(self, shard)?.database()
+    }
+
+    fn frontends(&self, shard: LogId) -> Frontends {
+        // Where this node has no replica to ask, it assumes the default.
+        let replica = Node::replica(self, shard);
+        let has_leases =
+            replica.is_none_or(|replica| replica.switches().contains(&(Lease::NAME, true)));
+
+        let map = self.map();
+        let mut replicas = map.shards.get(&shard).map_or(Vec::new(), |it| it.replicas.clone());
+        let is_down = |node: NodeId| self.peers().health_if_watched(node).is_down();
+        let leads = |node: NodeId| Some(node) == map.sequencer(shard);
+        replicas.sort_by_cached_key(|&node| (is_down(node), !leads(node)));
+        let holds = |first| map.sequencer(shard).is_none_or(|sequencer| sequencer == first);
+        let readers = match replicas.first() {
+            Some(&leader) if has_leases && holds(leader) && !map.hot.contains(&shard) => 1,
+            _ => replicas.iter().filter(|&&node| !is_down(node)).count(),
+        };
+        let frontends = |nodes: &[NodeId]| {
+            nodes
+                .iter()
+                .filter_map(|node| map.nodes.get(node)?.frontends.get(D::NAME).cloned())
+                .collect()
+        };
+        Frontends { readers: frontends(&replicas[..readers]), writers: frontends(&replicas) }
+    }
+
+    fn own_frontend(&self) -> &str {
+        self.settings().record.frontends.get(D::NAME).map_or("", String::as_str)
+    }
+}
+
+impl Node {
+    fn shards_for_dataset(&self, asked: u32) -> Result<u32, Failure> {
+        let map = self.map();
+        let unfounded = || FailureKind::Unavailable.because("the cluster has not been founded yet");
+        let usual = map.cluster.as_ref().ok_or_else(unfounded)?.shards_per_dataset;
+        let most =
+            usual.max((map.nodes.len() * SHARDS_PER_NODE_MAX / 5).max(SHARDS_PER_NODE_MAX) as u32);
+        match asked {
+            0 => Ok(usual),
+            _ if asked <= most => Ok(asked),
+            _ => Err(FailureKind::Invalid
+                .because(format!("ask for {most} shards or fewer, not {asked}"))),
+        }
+    }
+}
+
+fn unavailable(why: MetaError) -> Failure {
+    FailureKind::Unavailable.because(why.to_string())
+}

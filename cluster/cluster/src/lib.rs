@@ -1,0 +1,44 @@
+//! A node of the cluster, less its frontends. It knows no database: the program passes them in.
+//!
+//! ```text
+//! map        which nodes, shards and datasets there are; kept in the MetaStore
+//! shard      the logs and replicas that the map puts on this node
+//! fleet      how the map reaches a thousand nodes, and their reports come back
+//! directory  the map as a frontend sees it
+//! placement  which nodes a shard should be on
+//! controller moves shards there: repair, drains and balance
+//! bare       logs with no stack on them, for clients to use by name
+//! split      dividing a shard while it serves
+//! stamps     whose data folder and stores these are
+//! access     clients' grants
+//! admin      founding, status, and what an operator can do to a shard
+//! backup     copies of it all outside the cluster, and founding a cluster on one
+//! ```
+
+mod access;
+mod admin;
+pub mod backup;
+mod bare;
+mod controller;
+mod directory;
+mod fleet;
+mod logical_time;
+mod map;
+mod node;
+mod placement;
+mod register;
+mod shard;
+mod split;
+mod stalls;
+mod stamps;
+
+pub use admin::{
+    AdminError, Admission, Applicant, Founding, LevelFigures, Member, MemberState, NodeStatus,
+    Overview, Recovered, ReplicaFigures, ReplicaStatus, ShardStatus, SkipRequest, Verification,
+};
+pub use controller::ControllerSettings;
+pub use fleet::DiskHealth;
+pub use map::{Event, Move, NodeRecord, Purpose, Reason};
+pub use node::{Node, Settings};
+pub use placement::{Location, Placement};
+pub use shard::{LayerSettings, ShardLoad, Stores, standard_layers};

@@ -1,0 +1,111 @@
+//! What there is in the cluster, and where. Each record is one MetaStore register, in JSON so that
+//! it can gain fields. A node's copy may lag, and that may cost a hop but never an answer.
+
+mod dropped;
+mod edit;
+mod history;
+mod lineage;
+mod placing;
+mod records;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use stratum_log::{Chain, Version, Versioned};
+use stratum_stack::{Dataset, WallTime};
+use stratum_types::{LogId, NodeId};
+
+pub(crate) use self::dropped::{Dropped, DroppedDataset};
+pub(crate) use self::edit::to_json;
+pub use self::history::Event;
+use self::history::History;
+pub(crate) use self::lineage::{Lineage, SplitPlan};
+pub(crate) use self::placing::Roll;
+pub use self::placing::{Move, Reason};
+pub(crate) use self::records::{CHAINS, ClusterRecord, Key, RECORDS, ShardRecord};
+pub use self::records::{NodeRecord, Purpose};
+
+#[derive(Default)]
+pub(crate) struct Map {
+    pub cluster: Option<ClusterRecord>,
+    pub nodes: BTreeMap<NodeId, NodeRecord>,
+    pub roll: Roll,
+    pub shards: BTreeMap<LogId, ShardRecord>,
+    pub chains: BTreeMap<LogId, Chain>,
+    /// The shards whose reads are too many for one replica.
+    pub hot: BTreeSet<LogId>,
+    /// By database, then by name.
+    pub datasets: BTreeMap<String, BTreeMap<String, Arc<Dataset>>>,
+    pub history: History,
+    /// Zero unless some shard's time has been ahead of the wall clocks.
+    pub logical_time: WallTime,
+    versions: BTreeMap<String, Version>,
+}
+
+impl Map {
+    /// Takes in a register, unless a newer version is known.
+    pub fn absorb(&mut self, key: &str, register: &Versioned) {
+        let known = self.versions.entry(key.to_owned()).or_default();
+        if register.version <= *known {
+            return;
+        }
+        *known = register.version;
+        if let Err(error) = self.decode(key, &register.value) {
+            tracing::error!("cannot read {key:?} in the MetaStore ({error}); upgrade this node");
+        }
+    }
+
+    fn decode(&mut self, key: &str, value: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
+        match Key::parse(key) {
+            Some(Key::Cluster) => self.cluster = Some(serde_json::from_slice(value)?),
+            Some(Key::Roll) => {
+                let before = std::mem::replace(&mut self.roll, serde_json::from_slice(value)?);
+                self.history.note_roll(&before, &self.roll);
+            }
+            Some(Key::Node(id)) => _ = self.nodes.insert(id, serde_json::from_slice(value)?),
+            Some(Key::Shard(id)) => {
+                if let Some(before) = self.shards.insert(id, serde_json::from_slice(value)?) {
+                    self.history.note_shard(id, &before, &self.shards[&id]);
+                }
+            }
+            Some(Key::Chain(id)) => {
+                if let Some(before) = self.chains.insert(id, Chain::decode(value)?) {
+                    self.history.note_chain(id, &before, &self.chains[&id]);
+                }
+            }
+            Some(Key::Hot(id)) if serde_json::from_slice(value)? => _ = self.hot.insert(id),
+            Some(Key::Hot(id)) => _ = self.hot.remove(&id),
+            Some(Key::Dataset { database, name }) => {
+                let datasets = self.datasets.entry(database.into()).or_default();
+                match serde_json::from_slice(value)? {
+                    Some(dataset) => datasets.insert(name.into(), Arc::new(dataset)),
+                    None => datasets.remove(name),
+                };
+            }
+            Some(Key::LogicalTime) => self.logical_time = serde_json::from_slice(value)?,
+            Some(Key::LastDatasetId | Key::Dropped) | None => {}
+        }
+        Ok(())
+    }
+
+    /// Whether `node` must keep the shard's log open: as a replica, or as a server of any segment.
+    pub fn puts_log_on(&self, shard: LogId, node: NodeId) -> bool {
+        let mut segments = self.chains.get(&shard).into_iter().flat_map(Chain::segments);
+        self.shards.get(&shard).is_some_and(|record| record.replicas.contains(&node))
+            || segments.any(|segment| segment.config.servers.contains(&node))
+    }
+
+    pub fn sequencer(&self, shard: LogId) -> Option<NodeId> {
+        self.chains.get(&shard)?.live().config.sequencer
+    }
+
+    /// The unfinished split that this shard is the child of.
+    pub fn split_making(&self, child: LogId) -> Option<SplitPlan> {
+        self.shards.get(&child)?.lineage.split.clone().filter(|plan| plan.fork.child == child)
+    }
+
+    /// The shard whose purpose this is.
+    pub fn find_shard(&self, purpose: &Purpose) -> Option<LogId> {
+        self.shards.iter().find(|(_, record)| record.purpose == *purpose).map(|(&id, _)| id)
+    }
+}

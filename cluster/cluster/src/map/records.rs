@@ -1,0 +1,145 @@
+//! The map's registers, and their keys.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use stratum_log::chain_key;
+use stratum_stack::Skip;
+use stratum_types::{LogId, NodeId, Position};
+
+use super::{Lineage, Move};
+use crate::Location;
+
+/// What the keys of the map's own records begin with, and those of the logs' chains.
+pub(crate) const RECORDS: &str = "map/";
+pub(crate) const CHAINS: &str = "chain/";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ClusterRecord {
+    /// What a dataset gets when its creator leaves the choice to the cluster.
+    pub shards_per_dataset: u32,
+}
+
+/// Written by the node itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeRecord {
+    pub peer_address: String,
+    /// Where clients reach each database, by its name.
+    pub frontends: BTreeMap<String, String>,
+    #[serde(default)]
+    pub location: Location,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ShardRecord {
+    pub purpose: Purpose,
+    /// Who plays the log.
+    pub replicas: Vec<NodeId>,
+    #[serde(default)]
+    pub lineage: Lineage,
+    /// Who should store it; who does is in its chain. Old records leave it to mean the replicas.
+    #[serde(default)]
+    pub servers: Vec<NodeId>,
+    #[serde(default)]
+    pub moving: Option<Move>,
+    /// An operator's wish, in place of the usual number.
+    #[serde(default)]
+    pub replicas_wanted: Option<usize>,
+    /// An operator put it where it is, so it is not moved merely to even things out.
+    #[serde(default)]
+    pub is_pinned: bool,
+    /// What operators have had every replica leave out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub skips: Vec<Skip>,
+    /// A replica that was stuck has since applied up to here, so no earlier entry may be skipped.
+    #[serde(default)]
+    pub skips_closed_below: Position,
+}
+
+impl ShardRecord {
+    /// With a replica on each log server.
+    pub fn new(purpose: Purpose, servers: Vec<NodeId>) -> Self {
+        let (lineage, moving, replicas_wanted, is_pinned) = Default::default();
+        Self {
+            purpose,
+            replicas: servers.clone(),
+            servers,
+            lineage,
+            moving,
+            replicas_wanted,
+            is_pinned,
+            skips: Vec::new(),
+            skips_closed_below: Position::ZERO,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    /// Runs the stack. Datasets are spread over such shards in the order of this index, and the
+    /// databases that are not sharded live on the first.
+    Databases(u32),
+    /// A log with no stack on it, that clients append to and follow by this name.
+    Bare(String),
+}
+
+impl Purpose {
+    /// The shard of the databases that are not sharded.
+    pub const HOME: Self = Self::Databases(0);
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Key<'a> {
+    Cluster,
+    Roll,
+    Node(NodeId),
+    Shard(LogId),
+    Chain(LogId),
+    Hot(LogId),
+    Dataset {
+        database: &'a str,
+        name: &'a str,
+    },
+    LastDatasetId,
+    LogicalTime,
+    /// It lies outside [`RECORDS`], so that it is not sent to every node.
+    Dropped,
+}
+
+impl<'a> Key<'a> {
+    pub fn parse(key: &'a str) -> Option<Self> {
+        if let Some(shard) = key.strip_prefix(CHAINS) {
+            return shard.parse().ok().map(Self::Chain);
+        }
+        match key.strip_prefix(RECORDS)?.splitn(3, '/').collect::<Vec<_>>()[..] {
+            ["cluster"] => Some(Self::Cluster),
+            ["roll"] => Some(Self::Roll),
+            ["node", id] => id.parse().ok().map(Self::Node),
+            ["shard", id] => id.parse().ok().map(Self::Shard),
+            ["hot", id] => id.parse().ok().map(Self::Hot),
+            ["dataset", database, name] => Some(Self::Dataset { database, name }),
+            ["last-dataset-id"] => Some(Self::LastDatasetId),
+            ["logical-time"] => Some(Self::LogicalTime),
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Key<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Cluster => write!(f, "{RECORDS}cluster"),
+            Self::Roll => write!(f, "{RECORDS}roll"),
+            Self::Node(id) => write!(f, "{RECORDS}node/{id}"),
+            Self::Shard(id) => write!(f, "{RECORDS}shard/{id}"),
+            Self::Hot(id) => write!(f, "{RECORDS}hot/{id}"),
+            Self::Chain(id) => f.write_str(&chain_key(*id)),
+            Self::Dataset { database, name } => write!(f, "{RECORDS}dataset/{database}/{name}"),
+            Self::LastDatasetId => write!(f, "{RECORDS}last-dataset-id"),
+            Self::Dropped => f.write_str("dropped-datasets"),
+            Self::LogicalTime => write!(f, "{RECORDS}logical-time"),
+        }
+    }
+}

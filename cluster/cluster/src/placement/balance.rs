@@ -1,0 +1,54 @@
+//! Evens out what nodes have to do, one shard at a time.
+
+use std::cmp::Reverse;
+
+use stratum_types::NodeId;
+
+use super::{Layout, Placement, Weight, union, without};
+
+impl Layout {
+    /// The open nodes, lightest first.
+    pub fn by_burden(&self) -> Vec<NodeId> {
+        let mut nodes = Vec::from_iter(self.nodes().filter(|&node| self.is_open(node)));
+        nodes.sort_by_key(|&node| self.burden(node));
+        nodes
+    }
+
+    /// The log servers of a shard once its replica on `heavy` has gone to the first of `candidates`
+    /// that is worth it. They come lightest first, and the layout must not count this shard.
+    ///
+    /// Its other replicas that are worth moving go along. The newcomers then copy side by side,
+    /// from different donors, where a move for each would take five times as long and seal five
+    /// times.
+    pub fn relieve(
+        &self,
+        heavy: NodeId,
+        (now, weight): (&Placement, Weight),
+        candidates: impl Iterator<Item = NodeId> + Clone,
+    ) -> Option<Vec<NodeId>> {
+        let candidates = candidates.filter(|&node| !now.contains(node));
+        let swap =
+            |servers: &[NodeId], replica| self.swap(replica, (servers, weight), candidates.clone());
+        let servers = swap(&now.servers, heavy)?;
+        let mut others = without(&now.servers, &[heavy]);
+        others.sort_by_key(|&node| Reverse(self.burden(node)));
+        Some(others.into_iter().fold(servers, |it, replica| swap(&it, replica).unwrap_or(it)))
+    }
+
+    /// The other node must be lighter by over half the shard's weight, even with the shard left
+    /// out. So every swap makes the cluster more even, and load must change much to undo one.
+    fn swap(
+        &self,
+        heavy: NodeId,
+        (servers, weight): (&[NodeId], Weight),
+        candidates: impl Iterator<Item = NodeId>,
+    ) -> Option<Vec<NodeId>> {
+        let (rest, crowding) = (without(servers, &[heavy]), self.crowding(servers));
+        candidates
+            .filter(|node| !servers.contains(node))
+            .take_while(|&node| self.burden(node).0 + weight.0 / 2 < self.burden(heavy).0)
+            .filter(|&node| self.has_room(&rest, node))
+            .map(|node| union(&rest, &[node]))
+            .find(|servers| self.crowding(servers) <= crowding)
+    }
+}

@@ -1,0 +1,97 @@
+//! Putting this node on the map, unless another process already runs under its ID, or its config
+//! and its data folder are not of one cluster.
+
+use std::time::Duration;
+
+use stratum_meta::MEMBERS_MAX;
+use stratum_types::NodeId;
+
+use crate::map::{Key, Map};
+use crate::{Node, NodeRecord};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// Seeds may be out of date, and their addresses another cluster's. This is long enough for the
+/// node's own to call on it.
+const STRANGERS_DOUBT: Duration = Duration::from_secs(3);
+
+impl Node {
+    /// Says why this node must stop, if ever the cluster turns it away.
+    pub async fn until_refused(&self) -> String {
+        let mut refusal = self.refusal().subscribe();
+        let refusal = refusal.wait_for(Option::is_some).await.expect("the node holds the sender");
+        refusal.clone().unwrap_or_default()
+    }
+
+    /// A node that has once registered is never refused, so a newcomer cannot oust it.
+    pub(crate) async fn register(&self) {
+        let joining = async {
+            self.write_own_record().await;
+            self.until_map(|map| self.check_seeds(map).is_ok()).await;
+        };
+        let why = tokio::select! {
+            biased;
+            () = joining => return,
+            why = self.peers().until_refused_as_duplicate() => why,
+            why = self.until_refused_as_stranger() => why,
+        };
+        self.refusal().send_replace(Some(why));
+    }
+
+    /// The folder of a one-node cluster needs no peer's consent to serve. So no shard is opened
+    /// unless the map has most of the seeds that the config says the cluster was founded on.
+    pub(crate) fn check_seeds(&self, map: &Map) -> Result<(), String> {
+        let unknown = Vec::from_iter(self.first_seeds().filter(|it| !map.nodes.contains_key(it)));
+        if unknown.len() * 2 < self.first_seeds().count().max(1) {
+            return Ok(());
+        }
+        Err(format!(
+            "its seeds {unknown:?} have not joined the cluster of its data folder; if this lasts, \
+             either `seeds` or the folder is another cluster's"
+        ))
+    }
+
+    /// Why a seed has turned this node away, if any has.
+    pub(crate) fn refusals_by_seeds(&self) -> impl Iterator<Item = String> {
+        self.first_seeds().filter_map(|seed| self.peers().refusal_by(seed))
+    }
+
+    fn first_seeds(&self) -> impl Iterator<Item = NodeId> {
+        self.settings().seeds.keys().copied().take(MEMBERS_MAX)
+    }
+
+    /// A refusal says only that two nodes differ. This is the odd one if most seeds refuse it.
+    async fn until_refused_as_stranger(&self) -> String {
+        loop {
+            self.host().sleep(STRANGERS_DOUBT).await;
+            let mut refusals = Vec::from_iter(self.refusals_by_seeds());
+            if refusals.len() * 2 > self.first_seeds().count() {
+                return format!("most seeds turn this node away: {}", refusals.remove(0));
+            }
+            // Asking has them dialled.
+            self.first_seeds().for_each(|seed| _ = self.peers().health(seed));
+        }
+    }
+
+    async fn write_own_record(&self) {
+        self.until_map(|map| map.cluster.is_some()).await;
+        let own = &self.settings().record;
+        loop {
+            let known = self.map().nodes.get(&self.id()).cloned();
+            let elsewhere = known.as_ref().filter(|it| it.peer_address != own.peer_address);
+            let has_duplicate = match elsewhere {
+                Some(other) => self.peers().has_duplicate_at(&other.peer_address).await,
+                None => false,
+            };
+            let correct = |now: Option<NodeRecord>| {
+                (now == known && now.as_ref() != Some(own)).then(|| own.clone())
+            };
+            if !has_duplicate
+                && self.update(Key::Node(self.id()), correct).await.is_ok()
+                && self.map().nodes.get(&self.id()) == Some(own)
+            {
+                return;
+            }
+            self.host().sleep(self.host().jitter(RETRY_PAUSE)).await;
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! How large and how busy this node's replicas are, and spreading the reads of one that is too
+//! busy.
+//!
+//! Reads are cheapest at the leaseholder, so routes name it alone. A hot key cannot be split or
+//! moved away from its load, so beyond some rate the holder has routes name every replica. The
+//! others then ask it once for each batch of reads how far it has applied.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_host::Instant;
+use stratum_layers::reclaim::Reclaim;
+use stratum_layers::split::Split;
+use stratum_stack::{Claim, Load, Replica};
+use stratum_store::COMPACTION_BYTES_MAX;
+use stratum_types::LogId;
+
+use crate::Node;
+use crate::map::Key;
+
+const TICK: Duration = Duration::from_secs(1);
+/// Reads go back to the holder once they have been under half of the limit for this long.
+const COOLING_TIME: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardLoad {
+    pub bytes: u64,
+    /// One replica's own. A shard's are the sum of these.
+    pub reads_per_second: u64,
+    pub writes_per_second: u64,
+    /// `bytes` includes rows that a split has given to another shard, or that were dropped.
+    pub is_sweeping: bool,
+}
+
+impl ShardLoad {
+    /// The load of a shard, from that of each replica.
+    pub fn of_all(replicas: impl Iterator<Item = Self>) -> Self {
+        replicas.fold(Self::default(), |all, one| Self {
+            bytes: all.bytes.max(one.bytes),
+            reads_per_second: all.reads_per_second + one.reads_per_second,
+            writes_per_second: all.writes_per_second.max(one.writes_per_second),
+            is_sweeping: all.is_sweeping || one.is_sweeping,
+        })
+    }
+}
+
+struct Meter {
+    counts: Load,
+    read_at: Instant,
+    hot_at: Instant,
+    /// The room that the two halves of a split need, until each has rewritten its own rows.
+    _sweep: Option<Claim>,
+}
+
+impl Meter {
+    fn read(&mut self, replica: &Replica, now: Instant) -> ShardLoad {
+        let before = std::mem::replace(&mut self.counts, replica.load());
+        let seconds = (now - std::mem::replace(&mut self.read_at, now)).max(TICK).as_secs_f64();
+        let rate = |now: u64, before| (now.saturating_sub(before) as f64 / seconds) as u64;
+        ShardLoad {
+            bytes: self.counts.bytes,
+            reads_per_second: rate(self.counts.reads, before.reads),
+            writes_per_second: rate(self.counts.writes, before.writes),
+            is_sweeping: replica.layer::<Split>().is_some_and(|split| split.is_sweeping())
+                || replica.layer::<Reclaim>().is_some_and(|reclaim| reclaim.is_at_work()),
+        }
+    }
+}
+
+impl Node {
+    pub(crate) async fn measure_loads(&self) {
+        let mut meters = BTreeMap::<LogId, Meter>::new();
+        loop {
+            self.host().sleep(TICK).await;
+            let shards = Vec::from_iter(self.hosted().borrow().keys().copied());
+            meters.retain(|shard, _| shards.contains(shard));
+            for replica in shards.into_iter().filter_map(|shard| self.replica(shard)) {
+                let (shard, now) = (replica.shard(), self.host().now());
+                let first =
+                    || Meter { counts: replica.load(), read_at: now, hot_at: now, _sweep: None };
+                let meter = meters.entry(shard).or_insert_with(first);
+                let load = meter.read(&replica, now);
+                // As much as one compaction writes is counted for every store.
+                let unswept = (load.bytes / 2).saturating_sub(COMPACTION_BYTES_MAX);
+                meter._sweep = load.is_sweeping.then(|| self.disk_budget().claim(unswept));
+                // Nobody who waits for a change to what is hosted cares about this one.
+                self.hosted().send_if_modified(|hosted| {
+                    hosted.entry(shard).and_modify(|hosted| hosted.load = load);
+                    false
+                });
+                if replica.members().leader == self.id() {
+                    self.spread_reads_if_hot(&replica, load, meter).await;
+                }
+            }
+        }
+    }
+
+    async fn spread_reads_if_hot(&self, replica: &Replica, load: ShardLoad, meter: &mut Meter) {
+        let (shard, limit) = (replica.shard(), self.settings().spread_reads_above);
+        let was_hot = self.map().hot.contains(&shard);
+        let sharers = if was_hot { replica.members().replicas.len() as u64 } else { 1 };
+        let reads = load.reads_per_second * sharers;
+        if reads > limit / 2 {
+            meter.hot_at = meter.read_at;
+        }
+        let is_hot = reads > limit || (was_hot && meter.read_at - meter.hot_at < COOLING_TIME);
+        if is_hot != was_hot {
+            let noting = self.update(Key::Hot(shard), |_| Some(is_hot));
+            if let Ok(Ok(_)) = self.host().timeout(TICK, noting).await {
+                tracing::info!(is_hot, "the reads of {shard} are to be routed anew");
+            }
+        }
+    }
+}

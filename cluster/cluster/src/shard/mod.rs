@@ -1,0 +1,232 @@
+//! Keeps open the logs and replicas that the map puts on this node, and no others.
+
+mod layers;
+mod load;
+mod log;
+mod stores;
+mod watchdog;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratum_host::{DiskRetry, Task};
+use stratum_log::VirtualLog;
+use stratum_stack::{DiskQuota, Parts, Replica};
+use stratum_store::Store;
+use stratum_types::{LogId, NodeId};
+use tokio::sync::watch;
+
+pub use self::layers::{LayerSettings, standard_layers};
+pub use self::load::ShardLoad;
+use self::log::ShardLog;
+pub use self::stores::Stores;
+use crate::{Node, Purpose};
+
+const REOPEN_PAUSE: Duration = Duration::from_millis(500);
+
+/// What this node runs of one shard.
+#[derive(Clone)]
+pub(crate) struct Hosted {
+    pub log: VirtualLog,
+    pub quota: DiskQuota,
+    /// `Ok(None)` on a mere log server, and for a bare log.
+    pub replica: Result<Option<Replica>, String>,
+    /// As of the last second.
+    pub load: ShardLoad,
+    /// Why the [watchdog] holds that it has stopped making progress, if it does.
+    pub stall: Option<String>,
+}
+
+impl Hosted {
+    fn is_rebuilding(&self) -> bool {
+        matches!(&self.replica, Ok(Some(replica)) if replica.condition().borrow().view().is_err())
+    }
+}
+
+impl Node {
+    pub(crate) fn hosted_shard(&self, shard: LogId) -> Option<Hosted> {
+        self.hosted().borrow().get(&shard).cloned()
+    }
+
+    pub fn log(&self, shard: LogId) -> Option<VirtualLog> {
+        self.hosted().borrow().get(&shard).map(|hosted| hosted.log.clone())
+    }
+
+    pub fn quota(&self, shard: LogId) -> Option<DiskQuota> {
+        self.hosted().borrow().get(&shard).map(|hosted| hosted.quota.clone())
+    }
+
+    pub fn replica(&self, shard: LogId) -> Option<Replica> {
+        self.hosted().borrow().get(&shard)?.replica.clone().ok()?
+    }
+
+    /// The shard with this purpose, as far as this node has heard.
+    pub fn find_shard(&self, purpose: &Purpose) -> Option<LogId> {
+        self.map().find_shard(purpose)
+    }
+
+    pub(crate) fn runs_stack(&self, shard: LogId) -> bool {
+        self.map().shards.get(&shard).is_some_and(|it| matches!(it.purpose, Purpose::Databases(_)))
+    }
+
+    /// Runs `serve` whenever this node has a replica of the shard with this purpose, and stops it
+    /// when the replica goes elsewhere.
+    pub async fn while_replica_of<F: Future>(
+        &self,
+        purpose: Purpose,
+        serve: impl Fn(Replica) -> F,
+    ) -> F::Output {
+        let mut changes = self.hosted().subscribe();
+        let current = || self.replica(self.find_shard(&purpose)?);
+        loop {
+            let Some(replica) = current() else {
+                let _ = changes.changed().await;
+                continue;
+            };
+            let gone = async { while changes.changed().await.is_ok() && current().is_some() {} };
+            tokio::select! {
+                biased;
+                () = gone => {}
+                output = serve(replica) => return output,
+            }
+        }
+    }
+
+    pub(crate) async fn host_shards(&self) {
+        let _closing = CloseAll(self);
+        // Clients and the lease follow the sequencer, and a replica that is not playing serves
+        // neither.
+        let (hosted, departure) = (self.hosted().subscribe(), self.departure().subscribe());
+        let stalls = self.stalls().clone();
+        let (lost, mut losses) = (self.loglets().losses(), self.loglets().losses());
+        self.loglets().avoid_sequencing_while(move || {
+            let has_failed = stalls.lock().has_failed();
+            has_failed
+                || *departure.borrow()
+                || !lost.borrow().is_empty()
+                || hosted.borrow().values().any(Hosted::is_rebuilding)
+        });
+        self.until_map(|map| self.check_seeds(map).is_ok()).await;
+        let mut changes = self.map_changes();
+        let mut running = BTreeMap::new();
+        loop {
+            let wanted = self.wanted_shards();
+            running.retain(|shard, _| wanted.contains_key(shard));
+            self.hosted()
+                .send_modify(|hosted| hosted.retain(|shard, _| wanted.contains_key(shard)));
+            for (shard, replicas) in wanted {
+                let (told, _) = running.entry(shard).or_insert_with(|| {
+                    let (told, replicas) = watch::channel(Vec::new());
+                    (told, self.host().spawn(self.clone().host_shard(shard, replicas)))
+                });
+                told.send_replace(replicas);
+            }
+            tokio::select! {
+                biased;
+                _ = changes.changed() => {}
+                _ = losses.changed() => {}
+            }
+        }
+    }
+
+    /// Whether this node keeps its copies of a shard as evidence of a loss, and runs none of it.
+    fn is_quarantined(&self, shard: LogId) -> bool {
+        self.loglets().losses().borrow().contains_key(&shard)
+    }
+
+    /// The shards whose logs belong here, each with the nodes that run its stack.
+    pub(crate) fn wanted_shards(&self) -> BTreeMap<LogId, Vec<NodeId>> {
+        let map = self.map();
+        let here = map.shards.iter().filter(|&(&shard, _)| {
+            map.puts_log_on(shard, self.id()) && !self.is_quarantined(shard)
+        });
+        here.map(|(&shard, record)| match record.purpose {
+            Purpose::Databases(_) => (shard, record.replicas.clone()),
+            Purpose::Bare(_) => (shard, Vec::new()),
+        })
+        .collect()
+    }
+
+    async fn host_shard(self, shard: LogId, mut replicas: watch::Receiver<Vec<NodeId>>) {
+        let (meta, loglets) = (self.meta().clone(), self.loglets().clone());
+        let log =
+            VirtualLog::open(self.host().clone(), shard, meta, loglets, Default::default()).await;
+        let quota = DiskQuota::new(shard, self.disk_budget().clone());
+        let _surveying = self.host().spawn(self.clone().survey_disks(
+            quota.clone(),
+            log.clone(),
+            replicas.clone(),
+        ));
+        let show = |replica| {
+            let (log, quota) = (log.clone(), quota.clone());
+            let hosted = Hosted { log, quota, replica, load: ShardLoad::default(), stall: None };
+            self.hosted().send_modify(|all| _ = all.insert(shard, hosted));
+        };
+        show(Ok(None));
+        let _watching = self.host().spawn(self.clone().watch_progress(shard));
+        let gauge = self.serving_gauge(shard);
+        let _zeroing = Task::stopped_by(move || _ = gauge.set(0));
+        let mut retry = DiskRetry::default();
+        while replicas.wait_for(|replicas| replicas.contains(&self.id())).await.is_ok() {
+            let store = self.open_store(shard, |why| show(Err(why))).await;
+            let log = Arc::new(ShardLog {
+                node: self.clone(),
+                shard,
+                log: log.clone(),
+                replicas: replicas.clone(),
+                peers: self.peers().clone(),
+            });
+            let parts =
+                Parts { shard, log, store, peers: self.peers().clone(), quota: quota.clone() };
+            let (replica, _running) = (self.settings().stack)(parts).start();
+            show(Ok(Some(replica.clone())));
+            let healing = async {
+                replica.until_disk_failed().await;
+                retry.until_writable(self.host()).await;
+                tracing::info!("the disk works again, so the replica of {shard} starts over");
+                self.host().mark("cluster.replica_healed");
+            };
+            tokio::select! {
+                biased;
+                _ = replicas.wait_for(|replicas| !replicas.contains(&self.id())) => {}
+                () = healing => {}
+                () = self.attend_splits(&replica) => {}
+            }
+            show(Ok(None));
+        }
+    }
+
+    /// Tries until it can. If the shard has only just left this node, a reader or a transfer may
+    /// still hold its store, which cannot be open twice.
+    async fn open_store(&self, shard: LogId, complain: impl Fn(String)) -> Arc<dyn Store> {
+        let (mut last_error, began) = (None, self.host().now());
+        loop {
+            let node = self.clone();
+            let opening = move || {
+                let store = node.settings().stores.open(shard)?;
+                node.claim_store(shard, &*store).map(|()| store)
+            };
+            let error = match self.host().unblock(opening).await {
+                Ok(store) => return store,
+                Err(error) => error,
+            };
+            self.host().mark("cluster.store_reopened");
+            let has_lasted = self.host().now() - began >= REOPEN_PAUSE;
+            if has_lasted && last_error.replace(error.clone()).as_ref() != Some(&error) {
+                tracing::error!("cannot open the store of {shard} yet: {error}");
+                complain(format!("{error}; if this lasts, mend the disk"));
+            }
+            self.host().sleep(REOPEN_PAUSE).await;
+        }
+    }
+}
+
+/// Lets go of every log when the node stops.
+struct CloseAll<'a>(&'a Node);
+
+impl Drop for CloseAll<'_> {
+    fn drop(&mut self) {
+        self.0.hosted().send_replace(BTreeMap::new());
+    }
+}

@@ -1,0 +1,74 @@
+//! Splitting a shard in two while it serves. The child starts on its parent's nodes, as a fork of
+//! its stores, and can then be moved like any shard.
+//!
+//! ```text
+//! plan        chooses the child and its ranges, and writes them in the parent's record
+//! steps       carries a plan out. Each step can be repeated, by several nodes at once
+//! on_replicas the steps' work on a node of the shard
+//! stand_ins   replaces the replicas that a stalled split has lost
+//! handover    takes one replica across the fork
+//! ```
+
+mod handover;
+mod on_replicas;
+mod plan;
+mod stand_ins;
+mod steps;
+
+use std::time::Duration;
+
+use stratum_types::LogId;
+
+pub(crate) use self::on_replicas::SplitStep;
+use crate::{AdminError, Node};
+
+/// How long the shard's nodes leave a split to whoever began it, and then wait between tries.
+const TAKEOVER_PAUSE: Duration = Duration::from_secs(2);
+
+impl Node {
+    /// Gives the upper half of each of a shard's ranges to a new shard, and returns that. If a
+    /// split of it is unfinished, this finishes that one and begins no other.
+    pub async fn split_shard(&self, shard: LogId) -> Result<LogId, AdminError> {
+        let plan = self.plan_split(shard).await?;
+        self.carry_out(&plan).await.map_err(|why| {
+            let child = plan.fork.child;
+            AdminError::Unavailable(format!("{why}; the split into {child} will go on by itself"))
+        })?;
+        Ok(plan.fork.child)
+    }
+
+    /// As far as this node has heard.
+    pub fn is_splitting(&self, shard: LogId) -> bool {
+        self.map().shards.get(&shard).is_some_and(|record| record.lineage.split.is_some())
+    }
+
+    /// Runs beside each replica.
+    pub(crate) async fn attend_splits(&self, replica: &stratum_stack::Replica) {
+        futures::join!(
+            self.hand_over_at_forks(replica),
+            self.release_forgotten_children(replica),
+            self.finish_splits(replica.shard())
+        );
+    }
+
+    async fn finish_splits(&self, shard: LogId) {
+        let unfinished = || self.map().shards.get(&shard)?.lineage.split.clone();
+        let mut changes = self.map_changes();
+        loop {
+            let Some(plan) = unfinished().filter(|plan| plan.parent == shard) else {
+                let _ = changes.changed().await;
+                continue;
+            };
+            self.host().sleep(TAKEOVER_PAUSE + self.host().jitter(TAKEOVER_PAUSE)).await;
+            if unfinished().as_ref() == Some(&plan) {
+                match self.carry_out(&plan).await {
+                    Ok(()) => self.host().mark("split.taken_over"),
+                    Err(why) => {
+                        tracing::warn!("the split of {shard} is not finished yet: {why}");
+                        let _tried_again_next_time = self.add_stand_ins(&plan).await;
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! Deciding a split. Once the plan is in the parent's record, the split only goes forward.
+
+use stratum_layers::split::Fork;
+use stratum_log::{Chain, MetaError, MetaStore, Swap, Version};
+use stratum_stack::Slice;
+use stratum_types::{LogId, Position};
+
+use crate::admin::unavailable;
+use crate::map::{Key, Map, ShardRecord, SplitPlan};
+use crate::{AdminError, Node, Purpose};
+
+/// A child's log begins at a multiple of this, at least half of it past its parent's. That leaves
+/// room for the gaps of several recoveries before the fork.
+const GENERATION: u64 = 10_000_000_000_000;
+
+impl Node {
+    pub(super) async fn plan_split(&self, shard: LogId) -> Result<SplitPlan, AdminError> {
+        self.refresh_map().await.map_err(unavailable)?;
+        let chain = self.chain(shard).await?;
+        let record = self.map().shards[&shard].clone();
+        if let Some(plan) = record.lineage.split {
+            return Ok(plan);
+        }
+        // The ranges must be no older than the record, which may have just come by itself.
+        self.refresh_map().await.map_err(unavailable)?;
+        let slices = upper_halves(&self.map(), shard);
+        check(shard, &record, &slices)?;
+        self.survey_rooms().await.check_split(shard, &record.replicas)?;
+
+        let start = Position((chain.live().start.0 + GENERATION / 2).next_multiple_of(GENERATION));
+        let child = self.claim_log(Chain::starting_at(start, record.child_loglet(&chain))).await?;
+        let plan = SplitPlan { parent: shard, fork: Fork { child, start, slices } };
+        let mut planned = record.clone();
+        planned.lineage.children.push(child);
+        planned.lineage.split = Some(plan.clone());
+        // Every split changes the record, so if it is the same the ranges are too.
+        let begin = |now: Option<ShardRecord>| (now? == record).then(|| planned.clone());
+        if !self.update(Key::Shard(shard), begin).await.map_err(unavailable)? {
+            return Err(unavailable(format!("{shard} was changed meanwhile; try again")));
+        }
+        tracing::info!("{shard} is to split, and {child} to have half of it");
+        self.host().mark("split.planned");
+        Ok(plan)
+    }
+
+    /// Whether the ID is not to be had, given the answer to a try at making its chain. Only a
+    /// split's chain, or one that has been in use, has a trim point.
+    pub(crate) async fn is_claimed(&self, id: LogId, made: &Swap) -> Result<bool, MetaError> {
+        let (Swap::Done(register) | Swap::Lost(register)) = made;
+        if Chain::decode(&register.value).is_ok_and(|chain| chain.trimmed() == Position::ZERO) {
+            return Ok(false);
+        }
+        // If it has been in use, the maker must see what for.
+        self.update(Key::Shard(id), |_: Option<ShardRecord>| None).await?;
+        Ok(true)
+    }
+
+    /// Gives `chain` the lowest ID that has none. Nobody opens a log whose shard has no record, so
+    /// one that is claimed in vain costs only its ID.
+    async fn claim_log(&self, chain: Chain) -> Result<LogId, AdminError> {
+        for id in (1..).map(LogId).filter(|id| !self.map().shards.contains_key(id)) {
+            let key = Key::Chain(id).to_string();
+            let claim = self.meta().swap(&key, Version::ZERO, chain.encode());
+            if let Swap::Done(_) = claim.await.map_err(unavailable)? {
+                return Ok(id);
+            }
+        }
+        unreachable!("IDs do not run out")
+    }
+}
+
+fn check(shard: LogId, record: &ShardRecord, slices: &[Slice]) -> Result<(), AdminError> {
+    if record.moving.is_some() {
+        return Err(unavailable(format!("{shard} is moving; try again once it has arrived")));
+    }
+    let why = if !matches!(record.purpose, Purpose::Databases(_)) {
+        format!("{shard} is a bare log, which cannot be split")
+    } else if slices.is_empty() {
+        format!("{shard} holds no table, and only tables can be split")
+    } else {
+        return Ok(());
+    };
+    Err(AdminError::Invalid(why))
+}
+
+/// Hashes are even, so this is half of the rows.
+fn upper_halves(map: &Map, shard: LogId) -> Vec<Slice> {
+    let datasets = map.datasets.values().flat_map(|by_name| by_name.values());
+    let halves = datasets.filter_map(|dataset| {
+        let range = dataset.ranges.iter().find(|range| range.shard == shard)?;
+        let (kept, last_hash) = (range.first_hash.midpoint(range.last_hash), range.last_hash);
+        (kept < last_hash).then(|| Slice { dataset: dataset.id, first_hash: kept + 1, last_hash })
+    });
+    halves.collect()
+}
+
+impl ShardRecord {
+    /// On the parent's servers, and led by another of them, so that the split spreads load at once.
+    fn child_loglet(&self, parent: &Chain) -> stratum_log::LogletConfig {
+        let live = &parent.live().config;
+        let servers = self.placement().servers;
+        let after =
+            servers.iter().position(|&it| Some(it) == live.sequencer).map_or(0, |at| at + 1);
+        match servers[..] {
+            [only] => stratum_loglets::local::founding(only),
+            _ => {
+                let sequencer = servers[(after + self.lineage.children.len()) % servers.len()];
+                stratum_loglets::native::founding(servers, sequencer)
+            }
+        }
+    }
+}

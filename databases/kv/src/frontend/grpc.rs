@@ -1,0 +1,200 @@
+//! The frontend's methods, by their gRPC names.
+
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::response::Response;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use prost::Message;
+use stratum_access::Permit;
+use stratum_frontend::{
+    Requests, count_fields, encode_protobuf, permit_of, requests_of, send_replies, send_reply,
+};
+use stratum_stack::Replica;
+use tonic::service::Routes;
+use tonic::{Code, Status};
+
+use super::checks::{REQUEST_BYTES_MAX, operations, writes};
+use super::rights::{DENIED, Guarded};
+use super::{Frontend, Streaming, overloaded};
+use crate::Refusal::TooManyOps;
+use crate::pb;
+
+/// As in etcd, a request that is only a little too large gets as far as being told so.
+pub(super) const MESSAGE_BYTES_MAX: usize = REQUEST_BYTES_MAX + (512 << 10);
+/// For a request, with those nested in it. An operation has two.
+const FIELDS_MAX: usize = 1 << 17;
+/// Where they nest: a transaction's branches, and the transaction in an operation.
+const TXN_FIELDS: &[&[u32]] = &[&[2, 3], &[4]];
+/// A contender's name is in the keys and ranges of each of its steps.
+const NAME_COPIES: usize = 16;
+
+impl Frontend {
+    pub fn routes(self: Arc<Self>) -> Routes {
+        axum::Router::new().fallback(dispatch).with_state(self).into()
+    }
+}
+
+async fn dispatch(State(frontend): State<Arc<Frontend>>, request: Request) -> Response {
+    frontend.calls.inc();
+    let uri = request.uri().clone();
+    let wants_leader = request.headers().get("hasleader").is_some_and(|it| it == "true");
+    let request = tonic::Request::from_http(request);
+    let (permit, requests) =
+        (&permit_of(&request).clone(), requests_of(&request, MESSAGE_BYTES_MAX));
+    drop(request);
+    let frontend = &frontend.for_client(permit.account().clone());
+    let call = Call { frontend, permit, requests };
+    match uri.path() {
+        "/etcdserverpb.KV/Range" => call.read(|it| frontend.range(it)).await,
+        "/etcdserverpb.KV/Put" => call.unary(|it| frontend.put(it)).await,
+        "/etcdserverpb.KV/DeleteRange" => call.unary(|it| frontend.delete(it)).await,
+        "/etcdserverpb.KV/Txn" => call.txn().await,
+        "/etcdserverpb.KV/Compact" => call.unary(|it| frontend.compact(it)).await,
+        "/etcdserverpb.Watch/Watch" => {
+            call.stream(|it| frontend.clone().watch_within(permit.clone(), it, wants_leader))
+        }
+        "/etcdserverpb.Lease/LeaseGrant" => call.unary(|it| frontend.grant(it)).await,
+        "/etcdserverpb.Lease/LeaseRevoke" => {
+            call.unary(|it| frontend.revoke_within(permit, it)).await
+        }
+        "/etcdserverpb.Lease/LeaseKeepAlive" => call.stream(|it| frontend.clone().keep_alive(it)),
+        "/etcdserverpb.Lease/LeaseTimeToLive" => {
+            call.read(|it| frontend.time_to_live_within(permit, it)).await
+        }
+        "/etcdserverpb.Lease/LeaseLeases" => {
+            call.read(|it| frontend.leases_within(permit, it)).await
+        }
+        "/v3lockpb.Lock/Lock" => call.contend(|it| frontend.lock(it)).await,
+        "/v3lockpb.Lock/Unlock" => call.unary(|it| frontend.unlock(it)).await,
+        "/v3electionpb.Election/Campaign" => call.contend(|it| frontend.campaign(it)).await,
+        "/v3electionpb.Election/Proclaim" => call.unary(|it| frontend.proclaim(it)).await,
+        "/v3electionpb.Election/Resign" => call.unary(|it| frontend.resign(it)).await,
+        "/v3electionpb.Election/Leader" => call.read(|it| frontend.leader(it)).await,
+        "/v3electionpb.Election/Observe" => call.observe().await,
+        "/etcdserverpb.Cluster/MemberList" => call.unary(|it| frontend.members(it)).await,
+        "/etcdserverpb.Maintenance/Status" => call.unary(|it| frontend.status(it)).await,
+        "/etcdserverpb.Maintenance/Alarm" => call.unary(|it| frontend.alarm(it)).await,
+        "/etcdserverpb.Maintenance/Defragment" => call.unary(|it| frontend.defragment(it)).await,
+        path => Err(Status::unimplemented(format!("{path} is not served here; see docs/kv.md"))),
+    }
+    .unwrap_or_else(Status::into_http)
+}
+
+struct Call<'a> {
+    frontend: &'a Arc<Frontend>,
+    permit: &'a Permit,
+    requests: Requests,
+}
+
+type Answer = Result<Response, Status>;
+
+trait Payload: Message + Default + Guarded + 'static {}
+
+impl<M: Message + Default + Guarded + 'static> Payload for M {}
+
+impl Call<'_> {
+    async fn unary<In: Payload, Out: Message + 'static, F>(
+        mut self,
+        method: impl Fn(In) -> F,
+    ) -> Answer
+    where
+        F: Future<Output = Result<Out, Status>>,
+    {
+        let request = self.request(&[]).await?;
+        self.reply(method(request).await?, false)
+    }
+
+    async fn read<In: Payload, Out: Message + 'static, F>(
+        mut self,
+        method: impl Fn(In) -> F,
+    ) -> Answer
+    where
+        F: Future<Output = Result<Out, Status>>,
+    {
+        let request = self.request(&[]).await?;
+        self.reply(method(request).await?, true)
+    }
+
+    async fn txn(mut self) -> Answer {
+        let txn = self.request(TXN_FIELDS).await?;
+        let is_read = !operations(&txn).any(writes);
+        self.reply(self.frontend.txn(txn).await?, is_read)
+    }
+
+    async fn contend<Out: Message + 'static, F>(
+        mut self,
+        method: impl Fn(pb::CampaignRequest) -> F,
+    ) -> Answer
+    where
+        F: Future<Output = Result<Out, Status>>,
+    {
+        let request: pb::CampaignRequest = self.request(&[]).await?;
+        self.requests.charge_decoded(0, NAME_COPIES * request.name.len()).map_err(as_etcd)?;
+        self.reply(method(request).await?, false)
+    }
+
+    async fn observe(mut self) -> Answer {
+        let request: pb::LeaderRequest = self.request(&[]).await?;
+        self.requests.charge_decoded(0, NAME_COPIES * request.name.len()).map_err(as_etcd)?;
+        self.replies(self.frontend.clone().observe(request).await?)
+    }
+
+    fn stream<In: Payload, Out: Message + 'static>(
+        self,
+        method: impl Fn(Streaming<In>) -> Streaming<Out>,
+    ) -> Answer {
+        let permit = self.permit.clone();
+        let requests = self.requests.clone().map(move |it| decode(&permit, it.map_err(as_etcd)?));
+        self.replies(method(requests.boxed()))
+    }
+
+    /// The one request of a call that takes no stream.
+    async fn request<In: Payload>(&mut self, nested: &[&[u32]]) -> Result<In, Status> {
+        let message = self.requests.try_next().await.map_err(as_etcd)?;
+        let message = message.ok_or_else(|| Status::internal("the call has no request"))?;
+        self.requests.close();
+        let fields = count_fields(&message, nested, FIELDS_MAX);
+        if fields > FIELDS_MAX {
+            return Err(TooManyOps.into());
+        }
+        self.requests.charge_decoded(fields, 0).map_err(as_etcd)?;
+        decode(self.permit, message)
+    }
+
+    /// Only a read's answer can be refused for want of room.
+    fn reply(&self, answer: impl Message + 'static, is_read: bool) -> Answer {
+        if is_read {
+            self.permit.account().check_room_for(answer.encoded_len()).map_err(|_| overloaded())?;
+        }
+        Ok(send_reply(answer))
+    }
+
+    fn replies<Out: Message + 'static>(&self, answers: Streaming<Out>) -> Answer {
+        let answers = ended_if_leaving(self.frontend.handle.replica().clone(), answers);
+        Ok(send_replies(&self.frontend.host, answers, encode_protobuf))
+    }
+}
+
+fn decode<In: Payload>(permit: &Permit, message: Bytes) -> Result<In, Status> {
+    let request = In::decode(message).map_err(|why| Status::internal(why.to_string()))?;
+    request.check(permit).map(|()| request)
+}
+
+/// Gives a refusal of admission etcd's code or words, since its clients go by those.
+fn as_etcd(refusal: Status) -> Status {
+    match refusal.code() {
+        Code::OutOfRange => Status::resource_exhausted(refusal.message()),
+        Code::ResourceExhausted => overloaded(),
+        Code::PermissionDenied => Status::permission_denied(DENIED),
+        _ => refusal,
+    }
+}
+
+fn ended_if_leaving<T: Send + 'static>(replica: Replica, responses: Streaming<T>) -> Streaming<T> {
+    let stopped = Err(Status::unavailable("etcdserver: server stopped"));
+    let leaving = stream::once(async move { (replica.until_leaving().await, stopped).1 });
+    let ending = responses.map(Some).chain(stream::iter([None]));
+    stream::select(ending, leaving.map(Some)).scan((), |(), next| future::ready(next)).boxed()
+}

@@ -1,0 +1,127 @@
+//! Which right each request takes. A method cannot be served until its request says so here.
+
+use bytes::Bytes;
+use stratum_access::{Keys, Need, Permit, Resource, Right};
+use stratum_stack::Database;
+use tonic::Status;
+
+use super::Frontend;
+use super::locks::line;
+use crate::history::Span;
+use crate::pb::request_op::Request;
+use crate::{Kv, pb};
+
+/// As etcd words it, since its clients go by the words.
+pub(super) const DENIED: &str = "etcdserver: permission denied";
+
+type Checked = Result<(), Status>;
+
+/// Every method is open to whoever has a certificate, as far as its request is [`Guarded`].
+pub fn needs(_path: &str) -> Option<Need> {
+    Some(Need::Database(Kv::NAME))
+}
+
+pub(super) trait Guarded {
+    fn check(&self, permit: &Permit) -> Checked;
+}
+
+fn keys(permit: &Permit, right: Right, keys: Keys) -> Checked {
+    let is_allowed = permit.allows(right, Resource { keys, ..Resource::all_of(Kv::NAME) });
+    is_allowed.then_some(()).ok_or_else(|| Status::permission_denied(DENIED))
+}
+
+pub(super) fn span(permit: &Permit, right: Right, key: &Bytes, range_end: &Bytes) -> Checked {
+    if range_end.is_empty() {
+        return keys(permit, right, Keys::One(key));
+    }
+    let Span { from, until } = Span::new(key, range_end);
+    keys(permit, right, Keys::Range(&from, until.as_deref()))
+}
+
+/// To the keys of all who contend for a lock.
+fn contenders(permit: &Permit, right: Right, name: &[u8]) -> Checked {
+    let line = line(name, pb::SortOrder::Ascend);
+    span(permit, right, &line.key, &line.range_end)
+}
+
+macro_rules! guarded {
+    ($($request:ident: |$it:pat_param, $permit:ident| $check:expr;)+) => {$(
+        impl Guarded for pb::$request {
+            fn check(&self, $permit: &Permit) -> Checked {
+                let $it = self;
+                $check
+            }
+        }
+    )+};
+}
+
+guarded! {
+    RangeRequest: |it, permit| span(permit, Right::Read, &it.key, &it.range_end);
+    PutRequest: |it, permit| keys(permit, Right::Write, Keys::One(&it.key));
+    DeleteRequest: |it, permit| span(permit, Right::Write, &it.key, &it.range_end);
+    CompactRequest: |_, permit| keys(permit, Right::Admin, Keys::All);
+    // Each watch is checked as it is made, so that a refusal spares the stream's others.
+    WatchRequest: |_, permit| keys(permit, Right::Read, Keys::Any);
+    GrantRequest: |_, permit| keys(permit, Right::Write, Keys::Any);
+    LeaseId: |_, permit| keys(permit, Right::Write, Keys::Any);
+    TimeToLiveRequest: |_, permit| keys(permit, Right::Read, Keys::Any);
+    CampaignRequest: |it, permit| contenders(permit, Right::Write, &it.name);
+    UnlockRequest: |it, permit| keys(permit, Right::Write, Keys::One(&it.key));
+    ProclaimRequest: |it, permit| {
+        keys(permit, Right::Write, Keys::One(it.leader.as_ref().map_or(&[], |leader| &leader.key)))
+    };
+    LeaderRequest: |it, permit| contenders(permit, Right::Read, &it.name);
+    AlarmRequest: |_, permit| keys(permit, Right::Read, Keys::Any);
+    Empty: |_, permit| keys(permit, Right::Read, Keys::Any);
+}
+
+/// Both branches count, whichever is taken.
+impl Guarded for pb::TxnRequest {
+    fn check(&self, permit: &Permit) -> Checked {
+        keys(permit, Right::Read, Keys::Any)?;
+        self.compare.iter().try_for_each(|it| span(permit, Right::Read, &it.key, &it.range_end))?;
+        self.success.iter().chain(&self.failure).try_for_each(|op| match &op.request {
+            Some(Request::Range(range)) => range.check(permit),
+            Some(Request::Put(put)) => put.check(permit),
+            Some(Request::Delete(delete)) => delete.check(permit),
+            Some(Request::Txn(txn)) => txn.check(permit),
+            None => Ok(()),
+        })
+    }
+}
+
+/// The methods that reach keys by way of a lease.
+impl Frontend {
+    pub(super) async fn revoke_within(
+        &self,
+        permit: &Permit,
+        lease: pb::LeaseId,
+    ) -> Result<pb::Done, Status> {
+        if keys(permit, Right::Write, Keys::All).is_err() {
+            let held =
+                self.time_to_live(pb::TimeToLiveRequest { id: lease.id, keys: true }).await?;
+            held.keys.iter().try_for_each(|key| keys(permit, Right::Write, Keys::One(key)))?;
+        }
+        self.revoke(lease).await
+    }
+
+    pub(super) async fn time_to_live_within(
+        &self,
+        permit: &Permit,
+        request: pb::TimeToLiveRequest,
+    ) -> Result<pb::TimeToLiveResponse, Status> {
+        let held = self.time_to_live(request).await?;
+        held.keys.iter().try_for_each(|key| keys(permit, Right::Read, Keys::One(key)))?;
+        Ok(held)
+    }
+
+    /// Any writer who knows a lease's ID can keep it alive, so not everyone is told them.
+    pub(super) async fn leases_within(
+        &self,
+        permit: &Permit,
+        request: pb::Empty,
+    ) -> Result<pb::LeasesResponse, Status> {
+        keys(permit, Right::Read, Keys::All)?;
+        self.leases(request).await
+    }
+}

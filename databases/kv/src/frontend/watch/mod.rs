@@ -1,0 +1,311 @@
+//! The Watch service: one stream, and its watchers.
+//!
+//! A watcher is a cursor in the history. While it is behind it reads the store, a `page` at a time,
+//! and only as fast as its client takes them. Once it has caught up it lives on what the `hub`
+//! posts. If that breaks off, it is behind again. So it misses nothing until it is compacted away,
+//! and then it is told.
+//!
+//! Pages of history begin small, and double while there is more. All but the smallest are paced for
+//! each client: thousands of streams would else outrun their sockets, and have their client
+//! evicted. A stream yields often, so that it keeps within its client's share of the thread.
+
+mod hub;
+mod page;
+mod requests;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use stratum_access::{Charge, Permit};
+use stratum_host::Instant;
+use tonic::Status;
+
+pub(super) use self::hub::Hub;
+use self::hub::Mailbox;
+use self::page::Page;
+use super::{Frontend, Streaming, no_leader};
+use crate::history::{Change, Deletion, Revision, Span, Stamp, Totals};
+use crate::machine::Event;
+use crate::pb;
+
+const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
+/// For a watcher that is behind and cannot go on: the replica is rebuilding, memory is short, or a
+/// large deletion is still being recorded.
+const STALL_PAUSE: Duration = Duration::from_millis(50);
+const PAGE_BYTES_MIN: usize = 4 << 10;
+/// Pages grow beyond this only for a revision that needs it.
+const PAGE_BYTES: usize = 1 << 20;
+/// A revision with twice this in events ends the watch.
+const PAGE_BYTES_MAX: usize = 32 << 20;
+/// A client catches up at 250 MB a second at most.
+const BYTE_TIME: Duration = Duration::from_nanos(2);
+/// Other tasks get a turn after this much work. A watcher's turn counts for `TURN_BYTES` at least.
+const YIELD_BYTES: usize = 8 << 10;
+const TURN_BYTES: usize = 128;
+
+type WatchId = i64;
+/// In an answer that is about no one watch.
+const NO_WATCH: WatchId = -1;
+
+struct Watcher {
+    request: pb::WatchCreate,
+    span: Span,
+    /// It has been sent all that it wants before this. Unless it is behind, it has also been sent,
+    /// or is about to be, all up to [`Stream::heard`].
+    next: Revision,
+    /// It has had no events since progress was last reported.
+    is_quiet: bool,
+    /// For its next page of history.
+    page_bytes: usize,
+}
+
+struct Stream {
+    frontend: Arc<Frontend>,
+    permit: Permit,
+    requests: Streaming<pb::WatchRequest>,
+    mailbox: Arc<Mailbox>,
+    watchers: BTreeMap<WatchId, Watcher>,
+    watchers_charge: Charge,
+    next_id: WatchId,
+    behind: BTreeSet<WatchId>,
+    /// The mailbox has been emptied up to this revision.
+    heard: Revision,
+    /// Whose turn is still to come in this round, with the events that were posted to each.
+    turns: BTreeMap<WatchId, Vec<Arc<Event>>>,
+    outbox: VecDeque<pb::WatchResponse>,
+    /// For the events in `turns`, and for the page that is being made or is in `outbox`.
+    turns_charge: Charge,
+    page_charge: Charge,
+    /// Since it last let other tasks run.
+    work: usize,
+    is_stalled: bool,
+    owes_progress: bool,
+    progress_due: Instant,
+}
+
+impl Frontend {
+    /// A client that `wants_leader` gives up when its node is cut off. Any other finds another.
+    pub fn watch(
+        self: Arc<Self>,
+        requests: Streaming<pb::WatchRequest>,
+        wants_leader: bool,
+    ) -> Streaming<pb::WatchResponse> {
+        self.watch_within(Permit::UNLIMITED, requests, wants_leader)
+    }
+
+    /// [`watch`](Self::watch), with a client's rights and at its expense.
+    pub fn watch_within(
+        self: Arc<Self>,
+        permit: Permit,
+        requests: Streaming<pb::WatchRequest>,
+        wants_leader: bool,
+    ) -> Streaming<pb::WatchResponse> {
+        let mut cut_off = self.cut_off.clone();
+        cut_off.mark_unchanged();
+        let stream = Stream {
+            // A client that has no more to ask may still listen.
+            requests: requests.chain(stream::pending()).boxed(),
+            mailbox: self.hub.open_mailbox(permit.account()),
+            watchers: BTreeMap::new(),
+            watchers_charge: permit.account().hold(0),
+            next_id: 0,
+            behind: BTreeSet::new(),
+            heard: 0,
+            turns: BTreeMap::new(),
+            outbox: VecDeque::new(),
+            turns_charge: permit.account().hold(0),
+            page_charge: permit.account().hold(0),
+            work: 0,
+            is_stalled: false,
+            owes_progress: false,
+            progress_due: self.host.now() + PROGRESS_PAUSE,
+            frontend: self,
+            permit,
+        };
+        let responses =
+            stream::try_unfold(stream, |mut it| async { Ok(Some((it.respond().await?, it))) });
+        let explain = move |status: Status| match status.code() == tonic::Code::Unavailable {
+            true if !wants_leader => Status::unavailable("this node is cut off; try another"),
+            _ => status,
+        };
+        let served = responses.take_until(async move { cut_off.changed().await });
+        served.chain(stream::iter([Err(no_leader())])).map(move |it| it.map_err(explain)).boxed()
+    }
+}
+
+impl Stream {
+    async fn respond(&mut self) -> Result<pb::WatchResponse, Status> {
+        loop {
+            if let Some(response) = self.outbox.pop_front() {
+                return Ok(response);
+            }
+            self.page_charge.set(0);
+            self.work += TURN_BYTES;
+            if self.work >= YIELD_BYTES {
+                self.work = 0;
+                stratum_host::yield_now().await;
+            }
+            match self.turns.pop_first() {
+                Some((id, posted)) => self.take_turn(id, posted).await?,
+                None if self.report_progress() => {}
+                None => self.begin_round().await?,
+            }
+        }
+    }
+
+    async fn begin_round(&mut self) -> Result<(), Status> {
+        self.turns_charge.set(0);
+        let host = &self.frontend.host;
+        let pause = match std::mem::take(&mut self.is_stalled) {
+            true => host.sleep(STALL_PAUSE),
+            false if self.behind.is_empty() => host.sleep_until(self.progress_due),
+            false => Box::pin(stratum_host::yield_now()),
+        };
+        let request = tokio::select! {
+            biased;
+            request = self.requests.next() => request,
+            () = pause => None,
+            () = self.mailbox.filled.notified() => None,
+        };
+        if let Some(request) = request {
+            self.serve(request?).await?;
+        }
+
+        let (mail, revision) = self.frontend.hub.collect(&self.mailbox);
+        self.turns_charge = mail.charge;
+        for (id, event) in mail.events {
+            let at = event.change.stamp.revision;
+            let is_news = self.watchers.get(&id).is_some_and(|it| at >= it.next) && at > self.heard;
+            if is_news && !self.behind.contains(&id) {
+                self.turns.entry(id).or_default().push(event);
+            }
+        }
+        if let Some(whole) = mail.broken_after {
+            self.frontend.host.mark("kv.watch_fell_behind");
+            for (&id, watcher) in
+                self.watchers.iter_mut().filter(|(id, _)| self.behind.insert(**id))
+            {
+                let first_posted = self.turns.get(&id).map(|it| it[0].change.stamp.revision);
+                watcher.next = watcher.next.max(first_posted.unwrap_or(whole.max(self.heard) + 1));
+            }
+        }
+        self.heard = self.heard.max(revision);
+        self.turns.extend(self.behind.iter().map(|&id| (id, Vec::new())));
+        Ok(())
+    }
+
+    /// Sends a watcher one page: of what was `posted`, or of the history if it is behind.
+    async fn take_turn(&mut self, id: WatchId, posted: Vec<Arc<Event>>) -> Result<(), Status> {
+        let Some(watcher) = self.watchers.get_mut(&id) else { return Ok(()) };
+        let (mut needed, mut page_bytes) = (self.heard, PAGE_BYTES);
+        if let Some(first) = posted.first() {
+            watcher.next = first.change.stamp.revision;
+        } else {
+            page_bytes = watcher.page_bytes;
+            if page_bytes > PAGE_BYTES_MIN {
+                self.permit
+                    .account()
+                    .pace(&self.frontend.host, BYTE_TIME * page_bytes as u32)
+                    .await;
+            }
+            // Before the view is taken, so that no event falls between the two.
+            needed = needed.max(self.frontend.hub.subscribe(&self.mailbox, id, &watcher.span));
+        }
+        let view = self.frontend.stale_view()?;
+        let totals = self.frontend.sound(Totals::load(&view))?;
+        let (page, newest) = if totals.revision < needed {
+            (Ok(None), self.heard)
+        } else if !posted.is_empty() {
+            let changes = posted.iter().map(|it| Ok((it.change.clone(), it.value.clone())));
+            (Page::fill(watcher, &view, changes, page_bytes).map(Some), self.heard)
+        } else if self
+            .frontend
+            .sound(Deletion::load(&view))?
+            .is_some_and(|it| it.holds_up(&watcher.span, watcher.next))
+        {
+            (Ok(None), self.heard)
+        } else if watcher.next >= totals.compacted {
+            let changes = Change::since(&view, Stamp::first_of(watcher.next));
+            let changes = changes.map(|it| Ok((it?, None)));
+            (Page::fill(watcher, &view, changes, page_bytes).map(Some), totals.revision)
+        } else {
+            self.cancel(
+                id,
+                pb::WatchResponse { compact_revision: totals.compacted, ..Default::default() },
+            );
+            return Ok(());
+        };
+        let page = self.frontend.sound(page)?;
+        self.work += page.as_ref().map_or(0, |page| page.work);
+        let has_no_revision = page.as_ref().is_some_and(|page| page.rest == Some(watcher.next));
+        match page {
+            Some(_) if has_no_revision && page_bytes >= PAGE_BYTES_MAX => {
+                let cancel_reason = "one revision has too many events; read the keys again".into();
+                self.cancel(id, pb::WatchResponse { cancel_reason, ..Default::default() });
+            }
+            Some(page) if self.page_charge.try_set(page.bytes()).is_ok() => {
+                watcher.page_bytes = match page.rest {
+                    Some(_) if has_no_revision => 2 * page_bytes,
+                    Some(_) => (2 * page_bytes).min(PAGE_BYTES),
+                    None => PAGE_BYTES_MIN,
+                };
+                self.send(id, page, newest);
+            }
+            _ => {
+                watcher.page_bytes = PAGE_BYTES_MIN;
+                self.is_stalled = true;
+                self.behind.insert(id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Unless the page says otherwise, it has all of the watcher's events up to `newest`.
+    fn send(&mut self, watch_id: WatchId, page: Page, newest: Revision) {
+        let Some(watcher) = self.watchers.get_mut(&watch_id) else { return };
+        watcher.next = watcher.next.max(page.rest.unwrap_or(newest + 1));
+        watcher.is_quiet &= page.events.is_empty();
+        match page.rest {
+            Some(_) => self.behind.insert(watch_id),
+            None => self.behind.remove(&watch_id),
+        };
+        let header = self.frontend.header(watcher.next - 1);
+        let mut parts = page.parts(watcher.request.fragment).into_iter().peekable();
+        while let Some(events) = parts.next() {
+            let fragment = parts.peek().is_some();
+            self.outbox.push_back(pb::WatchResponse {
+                header,
+                watch_id,
+                fragment,
+                events,
+                ..Default::default()
+            });
+        }
+    }
+
+    /// Says whether there was any to report. A client resumes from the revision that it is told, so
+    /// no watcher may be short of it, or past it.
+    fn report_progress(&mut self) -> bool {
+        let (now, header) = (self.frontend.host.now(), self.frontend.header(self.heard));
+        let progress = |watch_id| pb::WatchResponse { header, watch_id, ..Default::default() };
+        let is_level =
+            |id: &WatchId, it: &Watcher| !self.behind.contains(id) && it.next <= self.heard + 1;
+        self.work += usize::from(self.owes_progress) * self.watchers.len() * TURN_BYTES / 16;
+        if self.owes_progress && self.watchers.iter().all(|(id, it)| is_level(id, it)) {
+            self.owes_progress = false;
+            self.outbox.push_back(progress(NO_WATCH));
+        }
+        if now >= self.progress_due {
+            self.progress_due = now + PROGRESS_PAUSE;
+            for (id, watcher) in &mut self.watchers {
+                let was_quiet = std::mem::replace(&mut watcher.is_quiet, true);
+                if was_quiet && watcher.request.progress_notify && is_level(id, watcher) {
+                    self.outbox.push_back(progress(*id));
+                }
+            }
+        }
+        !self.outbox.is_empty()
+    }
+}

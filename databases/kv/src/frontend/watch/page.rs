@@ -1,0 +1,86 @@
+//! One answer's worth of a watcher's events. A revision is never cut in two, since a client that
+//! reconnects goes on from the revision after the last that it saw.
+
+use bytes::Bytes;
+use prost::Message;
+use stratum_stack::{Fault, View};
+
+use super::Watcher;
+use crate::frontend::grpc::MESSAGE_BYTES_MAX;
+use crate::history::{Change, Revision, weight};
+use crate::pb::{self, event::Kind};
+
+#[derive(Default)]
+pub struct Page {
+    pub events: Vec<pb::Event>,
+    /// The size of the events that were made, and the weight of the changes that were looked at.
+    pub work: usize,
+    /// The first revision that did not fit.
+    pub rest: Option<Revision>,
+}
+
+impl Page {
+    /// Each change comes with its value, or else `view` has that. The page ends with the revision
+    /// that takes its work to `work_max`, or without one that would take it far beyond.
+    pub fn fill(
+        watcher: &Watcher,
+        view: &View,
+        changes: impl Iterator<Item = Result<(Change, Option<Bytes>), Fault>>,
+        work_max: usize,
+    ) -> Result<Self, Fault> {
+        let (mut page, mut last, mut whole_events) = (Self::default(), 0, 0);
+        for change in changes {
+            let (change, value) = change?;
+            let Change { stamp, key, after, .. } = change.clone();
+            if stamp.revision != last {
+                (last, whole_events) = (stamp.revision, page.events.len());
+                if page.work >= work_max {
+                    return Ok(Self { rest: Some(last), ..page });
+                }
+            } else if page.work >= 2 * work_max {
+                page.events.truncate(whole_events);
+                return Ok(Self { rest: Some(last), ..page });
+            }
+            page.work += weight(key.len());
+            let kind = if after.is_some() { Kind::Put } else { Kind::Delete }.into();
+            if !watcher.span.contains(&key) || watcher.request.filters.contains(&kind) {
+                continue;
+            }
+            let prev_kv =
+                match watcher.request.prev_kv.then(|| change.previous(view)).transpose()?.flatten()
+                {
+                    Some(old) => old.value_if_kept(view)?.map(|it| old.to_message(key.clone(), it)),
+                    None => None,
+                };
+            let kv = match after {
+                Some(new) => new.to_message(key, value.map_or_else(|| new.value(view), Ok)?),
+                None => pb::KeyValue { key, mod_revision: last, ..Default::default() },
+            };
+            let event = pb::Event { kind, kv: Some(kv), prev_kv };
+            page.work += event.encoded_len();
+            page.events.push(event);
+        }
+        Ok(page)
+    }
+
+    /// What it takes in memory.
+    pub fn bytes(&self) -> usize {
+        self.events.iter().map(|event| size_of_val(event) + event.encoded_len()).sum()
+    }
+
+    /// The events, in one part unless the client can put fragments together.
+    pub fn parts(self, may_fragment: bool) -> Vec<Vec<pb::Event>> {
+        let (mut parts, mut bytes) = (Vec::<Vec<_>>::new(), 0);
+        for event in self.events {
+            bytes += weight(event.encoded_len());
+            match parts.last_mut() {
+                Some(part) if !may_fragment || bytes <= MESSAGE_BYTES_MAX => part.push(event),
+                _ => {
+                    bytes = weight(event.encoded_len());
+                    parts.push(vec![event]);
+                }
+            }
+        }
+        parts
+    }
+}

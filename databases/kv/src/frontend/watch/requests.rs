@@ -1,0 +1,106 @@
+//! Creating and cancelling a stream's watchers.
+
+use bytes::Bytes;
+use stratum_access::Right;
+use tonic::Status;
+
+use super::{NO_WATCH, PAGE_BYTES_MIN, Stream, WatchId, Watcher};
+use crate::frontend::rights;
+use crate::history::{Span, Totals};
+use crate::pb::{self, event::Kind, watch_request::Request};
+
+/// About what a watcher takes in its stream and in the hub, besides its keys.
+const WATCHER_BYTES: usize = 1200;
+
+impl Stream {
+    pub(super) async fn serve(&mut self, request: pb::WatchRequest) -> Result<(), Status> {
+        match request.request {
+            Some(Request::Create(create)) => self.create(create).await?,
+            Some(Request::Cancel(cancel)) => self.cancel(cancel.watch_id, Default::default()),
+            Some(Request::Progress(_)) => self.owes_progress = true,
+            None => {}
+        }
+        Ok(())
+    }
+
+    async fn create(&mut self, mut request: pb::WatchCreate) -> Result<(), Status> {
+        let now = self.frontend.sound(Totals::load(&self.frontend.fresh_view().await?))?.revision;
+        // Copied, or they would keep the whole buffer that they came in.
+        request.key =
+            Bytes::copy_from_slice(if request.key.is_empty() { &[0] } else { &request.key });
+        request.range_end = Bytes::copy_from_slice(&request.range_end);
+        request.filters = [Kind::Put, Kind::Delete]
+            .map(i32::from)
+            .into_iter()
+            .filter(|kind| request.filters.contains(kind))
+            .collect();
+        let span = Span::new(&request.key, &request.range_end);
+        let header = self.frontend.header(now);
+        let created = pb::WatchResponse { header, created: true, ..Default::default() };
+        if let Some(why) = self.objection(&request, &span) {
+            let (watch_id, cancel_reason) = (NO_WATCH, why.into());
+            self.outbox.push_back(pb::WatchResponse {
+                watch_id,
+                canceled: true,
+                cancel_reason,
+                ..created
+            });
+            return Ok(());
+        }
+        let mut watch_id = request.watch_id;
+        while request.watch_id == 0
+            && (watch_id < self.next_id || self.watchers.contains_key(&watch_id))
+        {
+            watch_id = self.next_id.max(watch_id + 1);
+        }
+        if request.watch_id == 0 {
+            self.next_id = watch_id + 1;
+        }
+        let next = if request.start_revision == 0 { now + 1 } else { request.start_revision };
+        self.watchers_charge.set(self.watchers_charge.bytes() + bytes_of(&request));
+        let watcher = Watcher { request, span, next, is_quiet: true, page_bytes: PAGE_BYTES_MIN };
+        self.watchers.insert(watch_id, watcher);
+        self.behind.insert(watch_id);
+        self.outbox.push_back(pb::WatchResponse { watch_id, ..created });
+        Ok(())
+    }
+
+    fn objection(&self, request: &pb::WatchCreate, span: &Span) -> Option<&'static str> {
+        if rights::span(&self.permit, Right::Read, &request.key, &request.range_end).is_err() {
+            Some(rights::DENIED)
+        } else if request.start_revision < 0 {
+            Some("etcdserver: mvcc: required revision has been compacted")
+        } else if span.is_empty() {
+            Some("mvcc: watcher range is empty")
+        } else if request.watch_id != 0 && self.watchers.contains_key(&request.watch_id) {
+            Some("mvcc: duplicate watch ID provided on the WatchStream")
+        } else if !self.watchers_charge.allows(self.watchers_charge.bytes() + bytes_of(request)) {
+            Some("this client's watches hold too much of the node's memory; cancel some")
+        } else {
+            None
+        }
+    }
+
+    /// Ends a watch, with an answer that gives the `reason`.
+    pub(super) fn cancel(&mut self, watch_id: WatchId, reason: pb::WatchResponse) {
+        let Some(watcher) = self.watchers.remove(&watch_id) else { return };
+        self.frontend.hub.unsubscribe(&self.mailbox, watch_id, &watcher.span);
+        self.watchers_charge.set(self.watchers_charge.bytes() - bytes_of(&watcher.request));
+        self.behind.remove(&watch_id);
+        let header = self.frontend.header(self.heard);
+        self.outbox.push_back(pb::WatchResponse { header, watch_id, canceled: true, ..reason });
+    }
+}
+
+/// The span of one key has a second copy of it.
+fn bytes_of(request: &pb::WatchCreate) -> usize {
+    WATCHER_BYTES + 2 * request.key.len() + request.range_end.len()
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        for (&id, watcher) in &self.watchers {
+            self.frontend.hub.unsubscribe(&self.mailbox, id, &watcher.span);
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! What a connection does whenever it waits: takes in requests, answers pings, and sends what it
+//! has. Nothing is sent until then, so all that is ready shares one system call.
+
+use std::future::poll_fn;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use stratum_host::yield_now;
+
+use super::{Connection, ITEM_BYTES};
+use crate::frontend::hangup::Hangup;
+use crate::frontend::socket::COPIES;
+use crate::model::acl::permission::READ;
+use crate::model::{Code, Zxid};
+use crate::protocol::jute::Encode;
+use crate::protocol::{FRAME_BYTES_MAX, is_ping, reply};
+
+/// With this much waiting, the socket is left unread, and TCP slows the client down.
+const BACKLOG_MAX: usize = 1024;
+const BACKLOG_BYTES_MAX: usize = 1 << 20;
+/// One request in this many is timed.
+const TIMED_EVERY: u64 = 64;
+
+/// A connection that has more to do leaves the thread to others after this long.
+const TURN_TIME: Duration = Duration::from_micros(200);
+
+const LATEST: Zxid = Zxid(i64::MAX);
+
+impl Connection<'_> {
+    pub(super) async fn until(&mut self, is_met: impl Fn(&Self) -> bool) -> Result<(), Hangup> {
+        while !is_met(self) {
+            self.yield_if_turn_is_over().await?;
+            poll_fn(|context| self.poll_progress(context)).await?;
+            self.finish_writes()?;
+            self.notify_while_there_is_room()?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the answer to a read. Later changes stay untold, since a client takes note of a
+    /// watch only when it gets that answer.
+    pub(super) async fn meanwhile<T>(
+        &mut self,
+        work: impl Future<Output = T>,
+    ) -> Result<T, Hangup> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            tokio::select! {
+                biased;
+                result = &mut work => {
+                    self.mailbox.remind();
+                    return Ok(result);
+                }
+                progress = poll_fn(|context| self.poll_progress(context)) => progress?,
+            }
+        }
+    }
+
+    /// Call it between steps. First it sends what is ready, and charges for what is left. It tells
+    /// of no change.
+    pub(super) async fn yield_if_turn_is_over(&mut self) -> Result<(), Hangup> {
+        let now = self.frontend.host().now();
+        if now - *self.turn_began.get_or_insert(now) >= TURN_TIME {
+            let _ = poll_fn(|context| Poll::Ready(self.poll_progress(context))).await?;
+            self.mailbox.remind();
+            self.turn_began = None;
+            yield_now().await;
+        }
+        Ok(())
+    }
+
+    /// Ready when anything has happened that the connection may be waiting for.
+    fn poll_progress(&mut self, context: &mut Context) -> Poll<Result<(), Hangup>> {
+        let was_congested = self.socket.is_congested();
+        let _ = self.socket.poll_flush(context)?;
+        let is_relieved = was_congested && !self.socket.is_congested();
+        let has_input = self.has_room() && self.socket.poll_receive(context)?.is_ready();
+        if has_input || is_relieved {
+            self.frontend.keep_alive(self.epoch.session);
+            self.take_requests()?;
+        }
+        self.retry_writes_when_due(context);
+        self.charge();
+        let has_news = self.mailbox.has_news(context);
+        if has_input || is_relieved || has_news {
+            return Poll::Ready(Ok(()));
+        }
+        self.turn_began = None;
+        Poll::Pending
+    }
+
+    pub(super) fn charge(&mut self) {
+        self.socket
+            .charge(COPIES * (self.backlog_bytes + self.writes.bytes()) + self.serving_bytes);
+    }
+
+    fn has_room(&self) -> bool {
+        self.backlog.len() < BACKLOG_MAX
+            && self.backlog_bytes < BACKLOG_BYTES_MAX
+            && !self.socket.is_congested()
+            && (self.backlog.is_empty() || self.socket.has_room())
+    }
+
+    pub(super) fn take_requests(&mut self) -> Result<(), Hangup> {
+        let traffic = &self.frontend.traffic;
+        if self.backlog.is_empty() {
+            self.backlog.shrink_to(4);
+        }
+        while let Some(frame) = self.socket.take_frame(FRAME_BYTES_MAX)? {
+            traffic.received.inc();
+            if is_ping(&frame)? {
+                reply::pong(self.socket.output());
+                traffic.sent.inc();
+                continue;
+            }
+            self.backlog_bytes += frame.len() + ITEM_BYTES;
+            self.backlog.push_back(frame);
+            self.received += 1;
+            traffic.outstanding.inc();
+            if self.timed.is_none() && self.received % TIMED_EVERY == 1 {
+                self.timed = Some((self.received, self.frontend.host().now()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Answers the next request, which saw the namespace as it was at `zxid`.
+    pub(super) fn reply(
+        &mut self,
+        xid: i32,
+        zxid: Zxid,
+        result: Result<impl Encode, Code>,
+    ) -> Result<(), Hangup> {
+        self.reply_with(zxid, |output| reply::reply(output, xid, zxid, result))
+    }
+
+    pub(super) fn reply_with(
+        &mut self,
+        zxid: Zxid,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) -> Result<(), Hangup> {
+        self.notify_up_to(zxid)?;
+        encode(self.socket.output());
+        self.answered += 1;
+        self.writes.last_zxid = self.writes.last_zxid.max(zxid);
+        let traffic = &self.frontend.traffic;
+        traffic.sent.inc();
+        traffic.outstanding.dec();
+        if let Some((_, arrived)) = self.timed.take_if(|(number, _)| *number == self.answered) {
+            traffic.timed(self.frontend.host().now() - arrived);
+        }
+        Ok(())
+    }
+
+    pub(super) fn notify_up_to(&mut self, zxid: Zxid) -> Result<(), Hangup> {
+        while self.notify_once(zxid)? {}
+        Ok(())
+    }
+
+    /// What does not fit stays in the mailbox, where it is shared, and counted.
+    fn notify_while_there_is_room(&mut self) -> Result<(), Hangup> {
+        // A player on another thread shows a run before it answers the writes in it. So a notice
+        // may be newer than a reply that is still to come, and then that reply must go first.
+        let must_wait = |this: &Self| this.socket.is_congested() || this.writes.are_under_way();
+        while self.notify_once(if must_wait(self) { Zxid::default() } else { LATEST })? {}
+        Ok(())
+    }
+
+    fn notify_once(&mut self, up_to: Zxid) -> Result<bool, Hangup> {
+        let Some(notice) = self.mailbox.take_notice(up_to, self.is_closing)? else {
+            return Ok(false);
+        };
+        if notice.acl.check(&self.credentials, READ).is_ok() {
+            reply::notification(self.socket.output(), notice.change, &notice.path);
+            self.frontend.traffic.sent.inc();
+        }
+        Ok(true)
+    }
+}

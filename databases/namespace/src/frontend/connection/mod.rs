@@ -1,0 +1,179 @@
+//! One session's requests, taken in the order sent.
+//!
+//! Writes are proposed without waiting for each other. Anything else waits for the writes before
+//! it, and holds back the writes after it. While it waits, `exchange` keeps the socket moving.
+
+mod exchange;
+mod reads;
+mod watching;
+mod writes;
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use stratum_access::{Permit, Right, SMALL_BYTES_MAX};
+use stratum_host::Instant;
+use stratum_stack::ClientId;
+
+use self::writes::Writes;
+use super::hangup::Hangup;
+use super::mailbox::Mailbox;
+use super::socket::{COPIES, Socket};
+use super::{Frontend, WHOLE};
+use crate::model::acl::Credentials;
+use crate::model::{Code, ConnectionEpoch, Zxid};
+use crate::protocol::{Request, Shape, Tagged, opcode};
+use crate::tree::Session;
+
+/// About what a request, or an item of one, takes besides its bytes.
+const ITEM_BYTES: usize = 128;
+
+pub(super) struct Connection<'a> {
+    frontend: &'a Frontend,
+    socket: &'a mut Socket,
+    mailbox: Arc<Mailbox>,
+    epoch: ConnectionEpoch,
+    credentials: Credentials,
+    /// Requests that have arrived and have not been begun. They are not decoded until then.
+    backlog: VecDeque<Box<[u8]>>,
+    backlog_bytes: usize,
+    /// Of the request that is being served.
+    serving_bytes: usize,
+    writes: Writes,
+    /// How many requests have arrived, and how many have been answered. Pings do not count.
+    received: u64,
+    answered: u64,
+    /// This replica has applied all that was committed before this many requests had arrived.
+    fresh_until: u64,
+    /// The request that is being timed, and when it arrived.
+    timed: Option<(u64, Instant)>,
+    /// Since when it has had the thread.
+    turn_began: Option<Instant>,
+    is_closing: bool,
+    /// The session has been closed, and its client has yet to be told.
+    closed_at: Option<Zxid>,
+}
+
+impl<'a> Connection<'a> {
+    /// For a client that the hub has attached. Dropping this detaches it.
+    pub fn new(
+        frontend: &'a Frontend,
+        socket: &'a mut Socket,
+        mailbox: Arc<Mailbox>,
+        epoch: ConnectionEpoch,
+        credentials: Credentials,
+    ) -> Self {
+        Self {
+            frontend,
+            socket,
+            mailbox,
+            epoch,
+            credentials,
+            backlog: VecDeque::new(),
+            backlog_bytes: 0,
+            serving_bytes: 0,
+            writes: Writes::since(epoch.since),
+            received: 0,
+            answered: 0,
+            fresh_until: 0,
+            timed: None,
+            turn_began: None,
+            is_closing: false,
+            closed_at: None,
+        }
+    }
+
+    pub async fn run(mut self, permit: &Permit) -> Result<Infallible, Hangup> {
+        self.take_requests()?;
+        loop {
+            let has_work = |this: &Self| !this.backlog.is_empty() && !this.socket.is_congested();
+            self.until(|this| has_work(this) || this.should_move()).await?;
+            if self.should_move() {
+                return Err(Hangup::Finished);
+            }
+            self.yield_if_turn_is_over().await?;
+            if let Some(frame) = self.backlog.pop_front() {
+                self.backlog_bytes -= frame.len() + ITEM_BYTES;
+                self.serving_bytes = COPIES * frame.len();
+                let request = Tagged::decode(&frame, permit.allows(Right::Write, WHOLE))?;
+                self.serve(request, frame).await?;
+                self.serving_bytes = 0;
+            }
+        }
+    }
+
+    fn client(&self) -> ClientId {
+        self.socket.account().client()
+    }
+
+    /// The node is stopping, and the client is owed nothing, so it loses nothing by moving now.
+    fn should_move(&self) -> bool {
+        self.answered == self.received && self.frontend.handle.replica().is_leaving()
+    }
+
+    async fn serve(
+        &mut self,
+        Tagged { xid, request }: Tagged,
+        frame: Box<[u8]>,
+    ) -> Result<(), Hangup> {
+        // What it takes now that it is decoded is charged before the thread turns to anything else.
+        let swelling = ITEM_BYTES * request.items();
+        if swelling > SMALL_BYTES_MAX {
+            self.socket.account().check_room_for(swelling)?;
+            self.serving_bytes += swelling;
+            self.charge();
+        }
+        match request {
+            Request::Write(steps, shape) => self.write(xid, frame, shape, Some(steps)).await,
+            Request::Read { query, watch } => self.read(xid, query, watch).await,
+            Request::Watch(request) => self.manage_watches(xid, request).await,
+            Request::Auth { scheme, secret } => {
+                let result = self.credentials.authenticate(&scheme, &secret.unwrap_or_default());
+                self.acknowledge(xid, result).await?;
+                result.map_err(|_| Hangup::Finished)
+            }
+            Request::Close => {
+                self.is_closing = true;
+                let shape = Shape::Single(opcode::CLOSE_SESSION);
+                self.write(xid, frame, shape, None).await?;
+                self.until(|this| this.writes.is_empty()).await?;
+                if let Some(zxid) = self.closed_at {
+                    Box::pin(self.until_cleared()).await?;
+                    self.reply(xid, zxid, Ok(()))?;
+                }
+                Err(Hangup::Finished)
+            }
+            Request::Refused(code) => self.acknowledge(xid, Err(code)).await,
+            Request::Unknown => {
+                self.acknowledge(xid, Err(Code::Unimplemented)).await?;
+                Err(Hangup::Finished)
+            }
+        }
+    }
+
+    /// A session of very many ephemeral nodes loses them in steps, and its close is answered after.
+    async fn until_cleared(&mut self) -> Result<(), Hangup> {
+        let (frontend, session) = (self.frontend, self.epoch.session);
+        while Session::is_ending(&frontend.handle.read_stale()?, session)
+            .map_err(|fault| frontend.handle.report(fault))?
+        {
+            self.meanwhile(frontend.back_off()).await?;
+        }
+        Ok(())
+    }
+
+    /// Replies in turn, but with no zxid: a client that logs in on a new connection has yet to
+    /// restore its watches, and must not think that it has heard of everything up to now.
+    async fn acknowledge(&mut self, xid: i32, result: Result<(), Code>) -> Result<(), Hangup> {
+        self.until(|this| this.writes.is_empty()).await?;
+        self.reply(xid, Zxid::default(), result)
+    }
+}
+
+impl Drop for Connection<'_> {
+    fn drop(&mut self) {
+        self.frontend.hub.detach(self.epoch);
+        self.frontend.traffic.outstanding.dec_by((self.received - self.answered) as i64);
+    }
+}

@@ -1,0 +1,153 @@
+//! The requests that are only about watches.
+
+use super::Connection;
+use crate::frontend::hangup::Hangup;
+use crate::frontend::hub::{Clients, Mode, Moment};
+use crate::frontend::missed::Absence;
+use crate::model::{Change, Code, ConnectionEpoch, Zxid, path};
+use crate::protocol::reply::{self, Found};
+use crate::protocol::{AddMode, SetWatches, WatchKind, WatchRequest};
+use crate::tree::Node;
+
+/// What a one-time watch was set on.
+#[derive(Clone, Copy)]
+enum Watched {
+    Data,
+    Absence,
+    Children,
+}
+
+impl Connection<'_> {
+    pub(super) async fn manage_watches(
+        &mut self,
+        xid: i32,
+        request: WatchRequest,
+    ) -> Result<(), Hangup> {
+        self.until_fresh().await?;
+        let (hub, epoch) = (&self.frontend.hub, self.epoch);
+        let (moment, found) = match request {
+            WatchRequest::Restore(watches) => return Box::pin(self.restore(xid, *watches)).await,
+            WatchRequest::Add(path, _) if path::is_too_deep(&path) => {
+                return self.reply(xid, hub.moment()?.zxid, Err::<(), _>(Code::BadArguments));
+            }
+            WatchRequest::Add(path, mode) => {
+                let (Moment { zxid, .. }, ()) =
+                    hub.at_moment(|_, clients| add_lasting(clients, epoch, &path, mode))?;
+                // The body is an error code, which is always "none".
+                return self.reply(xid, zxid, Ok(Found::Number(0)));
+            }
+            WatchRequest::Check(path, kind) => {
+                hub.at_moment(|_, clients| Ok(clients.is_watching(epoch, modes(kind), &path)))?
+            }
+            WatchRequest::Remove(path, kind) => {
+                hub.at_moment(|_, clients| Ok(clients.unwatch(epoch, modes(kind), &path)))?
+            }
+        };
+        self.reply(xid, moment.zxid, if found { Ok(()) } else { Err(Code::NoWatcher) })
+    }
+
+    async fn restore(&mut self, xid: i32, watches: SetWatches) -> Result<(), Hangup> {
+        let SetWatches { last_seen, data, absent, children, persistent, recursive } = watches;
+        for (watched, paths) in
+            [(Watched::Data, data), (Watched::Absence, absent), (Watched::Children, children)]
+        {
+            for path in paths {
+                self.yield_if_turn_is_over().await?;
+                self.restore_one(watched, &path, last_seen)?;
+            }
+        }
+        for (mode, paths) in [(AddMode::Persistent, persistent), (AddMode::Recursive, recursive)] {
+            for path in paths.into_iter().filter(|path| !path::is_too_deep(path)) {
+                self.yield_if_turn_is_over().await?;
+                self.restore_lasting(path, mode, last_seen).await?;
+            }
+        }
+        // More of its watches may follow, so the client must not move its `last_seen` on yet.
+        self.acknowledge(xid, Ok(())).await
+    }
+
+    /// Fires a one-time watch if its change came while the client was away, or else sets it again.
+    fn restore_one(&mut self, watched: Watched, path: &str, last_seen: Zxid) -> Result<(), Hangup> {
+        let (moment, missed) = self.frontend.hub.at_moment(|view, clients| {
+            let node =
+                Node::load(view, path).map_err(|fault| self.frontend.handle.report(fault))?;
+            let missed = missed(watched, node.as_ref(), last_seen);
+            if missed.is_none() {
+                let is_of_children = matches!(watched, Watched::Children);
+                let mode = if is_of_children { Mode::Children } else { Mode::Data };
+                clients.watch(self.epoch, mode, path)?;
+            }
+            Ok(missed)
+        })?;
+        if let Some(change) = missed {
+            self.frontend.host().mark("namespace.missed_change");
+            self.notify_up_to(moment.zxid)?;
+            reply::notification(self.socket.output(), change, path);
+        }
+        Ok(())
+    }
+
+    /// Sets a persistent or recursive watch again, and tells it what it has missed.
+    async fn restore_lasting(
+        &mut self,
+        path: String,
+        mode: AddMode,
+        since: Zxid,
+    ) -> Result<(), Hangup> {
+        let (frontend, who) = (self.frontend, self.credentials.clone());
+        let (Moment { view, zxid }, absence) = frontend.hub.at_moment(|_, clients| {
+            add_lasting(clients, self.epoch, &path, mode)?;
+            let deletions =
+                clients.deletions.after(since, &path, matches!(mode, AddMode::Recursive));
+            let has_all_deletions = clients.deletions.has_all_after(since);
+            Ok(Absence { path, mode, since, who, deletions, has_all_deletions })
+        })?;
+        // If there is too much to compare, it is told no more than that something has changed.
+        let in_short = vec![(Change::Children, absence.path.clone())];
+        let bytes_of = |missed: &Result<Vec<(Change, String)>, _>| {
+            missed.iter().flatten().map(|(_, path)| path.len() + size_of_val(path)).sum()
+        };
+        let comparing = self.query(view, move |view| absence.missed(view), bytes_of);
+        let missed = comparing.await?.unwrap_or(Ok(in_short));
+        self.notify_up_to(zxid)?;
+        for (change, path) in missed.map_err(|fault| frontend.handle.report(fault))? {
+            frontend.host().mark("namespace.missed_by_lasting_watch");
+            reply::notification(self.socket.output(), change, &path);
+        }
+        // One request may name the same large subtree again and again.
+        self.charge();
+        Ok(())
+    }
+}
+
+fn add_lasting(
+    clients: &mut Clients,
+    epoch: ConnectionEpoch,
+    path: &str,
+    mode: AddMode,
+) -> Result<(), Hangup> {
+    let modes: &[_] = match mode {
+        AddMode::Persistent => &[Mode::LastingData, Mode::LastingChildren],
+        AddMode::Recursive => &[Mode::Recursive],
+    };
+    modes.iter().try_for_each(|&mode| clients.watch(epoch, mode, path))
+}
+
+fn missed(watched: Watched, node: Option<&Node>, last_seen: Zxid) -> Option<Change> {
+    match (watched, node) {
+        (Watched::Absence, node) => node.map(|_| Change::Created),
+        (_, None) => Some(Change::Deleted),
+        (Watched::Data, Some(node)) => (node.modified.0 > last_seen).then_some(Change::Data),
+        (Watched::Children, Some(node)) => {
+            (node.children_changed > last_seen).then_some(Change::Children)
+        }
+    }
+}
+
+fn modes(kind: WatchKind) -> &'static [Mode] {
+    match kind {
+        WatchKind::Children => Mode::OF_CHILDREN,
+        WatchKind::Data => Mode::OF_DATA,
+        WatchKind::Any => Mode::ALL,
+    }
+}

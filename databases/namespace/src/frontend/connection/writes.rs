@@ -1,0 +1,217 @@
+//! Writes, from their proposal to their reply.
+//!
+//! They are numbered for the sessions layer, which applies one only after all before it. So if the
+//! first is refused as overload, none of the rest took effect, and all can be sent again. So
+//! can those that came too early, because one before them was much work and was postponed.
+//!
+//! Large writes give way to other clients' small ones, in a lane of their own. A connection's
+//! writes in flight are all in one lane, so that none overtakes another.
+
+use std::collections::VecDeque;
+use std::task::Context;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use stratum_access::SMALL_BYTES_MAX;
+use stratum_layers::sessions::InOrder;
+use stratum_stack::{Answer, Failure, FailureKind};
+
+use super::{Connection, ITEM_BYTES};
+use crate::Namespace;
+use crate::frontend::hangup::Hangup;
+use crate::machine::{Command, Rejection, Reply, Step};
+use crate::model::acl::Credentials;
+use crate::model::{Code, Zxid};
+use crate::protocol::{Request, Shape, Tagged, opcode, reply};
+
+const IN_FLIGHT_MAX: usize = 1024;
+const IN_FLIGHT_BYTES_MAX: usize = 2 << 20;
+
+#[derive(Default)]
+pub(super) struct Writes {
+    in_flight: VecDeque<Write>,
+    bytes: usize,
+    /// The number of the first in flight.
+    first: u64,
+    /// The latest that the client has been sent in a reply, or may have been before it connected.
+    pub last_zxid: Zxid,
+    /// Runs out when those in flight are to be sent again.
+    pause: Option<BoxFuture<'static, ()>>,
+}
+
+struct Write {
+    xid: i32,
+    shape: Shape,
+    /// Kept in place of the command, which may be ten times larger.
+    frame: Box<[u8]>,
+    credentials: Credentials,
+    /// How many requests had arrived when it was proposed. It is a read barrier for those.
+    freshens: u64,
+    outcome: Option<Result<Answer<Namespace>, Failure>>,
+}
+
+impl Write {
+    fn bytes(&self) -> usize {
+        self.frame.len() + self.credentials.bytes() + ITEM_BYTES
+    }
+
+    fn is_large(&self) -> bool {
+        self.frame.len() > SMALL_BYTES_MAX
+    }
+
+    fn is_close(&self) -> bool {
+        matches!(self.shape, Shape::Single(opcode::CLOSE_SESSION))
+    }
+
+    fn decode(&self) -> Vec<Step> {
+        match Tagged::decode(&self.frame, true) {
+            Ok(Tagged { request: Request::Write(steps, _), .. }) => steps,
+            _ => unreachable!("it has been decoded before"),
+        }
+    }
+}
+
+impl Writes {
+    /// For a connection that took its session at `zxid`.
+    pub fn since(zxid: Zxid) -> Self {
+        Self { last_zxid: zxid, ..Self::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.in_flight.is_empty()
+    }
+
+    pub fn len(&self) -> u64 {
+        self.in_flight.len() as u64
+    }
+
+    /// Whether some write may have taken effect, and has not been replied to.
+    pub fn are_under_way(&self) -> bool {
+        !self.is_empty() && self.pause.is_none()
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// How many requests will be fresh once these writes are answered.
+    pub fn will_freshen(&self) -> u64 {
+        self.in_flight.back().map_or(0, |write| write.freshens)
+    }
+
+    fn has_room_for(&self, next: &Write) -> bool {
+        let is_stalled = self.in_flight.front().is_some_and(|write| write.outcome.is_some());
+        self.in_flight.back().is_none_or(|last| last.is_large() == next.is_large())
+            && self.in_flight.len() < IN_FLIGHT_MAX
+            && self.bytes < IN_FLIGHT_BYTES_MAX
+            && !is_stalled
+    }
+
+    fn note_outcome(&mut self, sequence: u64, mut outcome: Result<Answer<Namespace>, Failure>) {
+        let index = (sequence - self.first) as usize;
+        if let Err(Failure { kind: kind @ FailureKind::Expired, .. }) = &mut outcome
+            && index > 0
+            && !matches!(self.in_flight[index - 1].outcome, Some(Ok(_)))
+        {
+            *kind = FailureKind::Overloaded;
+        }
+        self.in_flight[index].outcome = Some(outcome);
+    }
+
+    /// The first write, if it has its answer. A failure that used up no number, and is not
+    /// overload, ends the connection.
+    fn pop_answered(&mut self) -> Result<Option<(Write, Answer<Namespace>)>, Hangup> {
+        let is_settled = |write: &mut Write| match &write.outcome {
+            Some(Err(failure)) => failure.kind != FailureKind::Overloaded,
+            outcome => outcome.is_some(),
+        };
+        let Some(mut write) = self.in_flight.pop_front_if(is_settled) else { return Ok(None) };
+        self.first += 1;
+        self.bytes -= write.bytes();
+        let refuse = |code| Ok(Err(Rejection { zxid: self.last_zxid, code, step: 0 }));
+        let answer = write.outcome.take().map(|outcome| match outcome {
+            Err(Failure { kind: FailureKind::OverBudget, .. }) => refuse(Code::BadArguments),
+            Err(Failure { kind: FailureKind::DiskFull, .. }) => refuse(Code::QuotaExceeded),
+            outcome => outcome,
+        });
+        Ok(answer.transpose()?.map(|answer| (write, answer)))
+    }
+}
+
+impl Connection<'_> {
+    /// A close has no `steps`.
+    pub(super) async fn write(
+        &mut self,
+        xid: i32,
+        frame: Box<[u8]>,
+        shape: Shape,
+        steps: Option<Vec<Step>>,
+    ) -> Result<(), Hangup> {
+        let credentials = self.credentials.clone();
+        let mut write = Write { xid, shape, frame, credentials, freshens: 0, outcome: None };
+        let steps = steps.filter(|_| self.writes.has_room_for(&write));
+        self.until(|this| this.writes.has_room_for(&write)).await?;
+        write.freshens = self.received;
+        self.writes.bytes += write.bytes();
+        self.writes.in_flight.push_back(write);
+        self.propose(self.writes.in_flight.len() - 1, steps);
+        Ok(())
+    }
+
+    /// Decodes the write's `steps` again if they are not at hand.
+    fn propose(&mut self, index: usize, steps: Option<Vec<Step>>) {
+        let client = self.client();
+        let (write, sequence) =
+            (&mut self.writes.in_flight[index], self.writes.first + index as u64);
+        let (session, since) = (self.epoch.session.number(), self.epoch.since.0.cast_unsigned());
+        let mailbox = self.mailbox.clone();
+        write.outcome = None;
+        let command = if write.is_close() {
+            Command::Close(self.epoch)
+        } else {
+            let steps = steps.unwrap_or_else(|| write.decode());
+            Command::Write { epoch: self.epoch, credentials: write.credentials.clone(), steps }
+        };
+        (self.frontend.handle.propose(&command))
+            .by(client)
+            .giving_way_above(if write.is_large() { 0 } else { usize::MAX })
+            .with(InOrder { session, epoch: since, sequence })
+            .then(move |outcome| mailbox.answer((sequence, outcome)));
+    }
+
+    /// Replies to the writes that have their answers, each after the notices up to its own.
+    pub(super) fn finish_writes(&mut self) -> Result<(), Hangup> {
+        let outcomes = self.mailbox.take_outcomes();
+        if outcomes.is_empty() {
+            return Ok(());
+        }
+        for (sequence, outcome) in outcomes {
+            self.writes.note_outcome(sequence, outcome);
+        }
+        self.frontend.hub.moment()?;
+        while let Some((write, answer)) = self.writes.pop_answered()? {
+            if let (true, Ok(reply)) = (write.is_close(), &answer) {
+                self.closed_at = Some(reply.zxid);
+                continue;
+            }
+            let (Ok(Reply { zxid, .. }) | Err(Rejection { zxid, .. })) = answer;
+            self.reply_with(zxid, |output| {
+                reply::written(output, write.xid, &write.shape, &answer)
+            })?;
+            self.fresh_until = self.fresh_until.max(write.freshens);
+        }
+        if self.writes.is_empty() {
+            self.writes.in_flight.shrink_to(4);
+        } else if self.writes.in_flight.iter().all(|write| write.outcome.is_some()) {
+            self.frontend.host().mark("namespace.overloaded");
+            self.writes.pause = Some(self.frontend.back_off());
+        }
+        Ok(())
+    }
+
+    pub(super) fn retry_writes_when_due(&mut self, context: &mut Context) {
+        if self.writes.pause.take_if(|pause| pause.poll_unpin(context).is_ready()).is_some() {
+            (0..self.writes.in_flight.len()).for_each(|index| self.propose(index, None));
+        }
+    }
+}

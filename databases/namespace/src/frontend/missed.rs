@@ -1,0 +1,143 @@
+//! What a persistent or recursive watch has missed between two connections. ZooKeeper tells
+//! nothing.
+//!
+//! Each node that differs from what it was at the client's last zxid is told of once, by what
+//! became of it. Events do not advance that zxid, so a client may hear again of a change that it
+//! knows. `docs/namespace.md` has the exact promise.
+//!
+//! The client chooses that zxid, so this could serve as a listing. It therefore names only the
+//! nodes that the client could find by listing, from the watched one down.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use stratum_stack::{Fault, View};
+
+use crate::machine::Notice;
+use crate::model::acl::{Credentials, permission::READ};
+use crate::model::{Change, Zxid, path};
+use crate::protocol::AddMode;
+use crate::tree::Node;
+
+/// A recursive watch is compared with this many nodes at most, since a whole crowd may be moving.
+/// If there are more, it is told that the watched node's children changed.
+const COMPARED_MAX: usize = 100_000;
+/// Or with fewer, if their paths and ACLs come to this much.
+const COMPARED_BYTES_MAX: usize = 16 << 20;
+
+pub(super) struct Absence {
+    pub path: String,
+    pub mode: AddMode,
+    pub since: Zxid,
+    pub who: Credentials,
+    /// Those that the watch covers, as far as this frontend remembers them.
+    pub deletions: Vec<Arc<Notice>>,
+    pub has_all_deletions: bool,
+}
+
+impl Absence {
+    /// In the order of the changes, so a parent is made before its child, and deleted after it.
+    pub fn missed(&self, view: &View) -> Result<Vec<(Change, String)>, Fault> {
+        let mut missed = self.deleted(view)?;
+        match Node::load(view, &self.path)? {
+            Some(node) => {
+                missed.extend(self.written(&self.path, &node));
+                missed.extend(self.new_children(&node));
+                missed.extend(self.perhaps_lost_children(&self.path, &node));
+                if self.is_recursive() && self.may_read(&node) {
+                    self.compare_below(view, &mut missed)?;
+                }
+            }
+            None if self.deletions.iter().any(|deletion| deletion.path == self.path) => {}
+            None => missed.extend(self.perhaps_deleted(view)?),
+        }
+        missed.sort_by_key(|(zxid, ..)| *zxid);
+        Ok(missed.into_iter().map(|(_, change, path)| (change, path)).collect())
+    }
+
+    fn compare_below(&self, view: &View, missed: &mut Vec<Missed>) -> Result<(), Fault> {
+        let (mut unlistable, mut count, mut bytes) = (BTreeSet::new(), 0, 0);
+        // A parent comes before its children.
+        for row in Node::all_below(view, &self.path) {
+            let (path, node) = row?;
+            count += 1;
+            bytes += path.len() + 32 * node.acl.entries();
+            if count > COMPARED_MAX || bytes > COMPARED_BYTES_MAX {
+                missed.push((Zxid(i64::MAX), Change::Children, self.path.clone()));
+                break;
+            }
+            let is_hidden = path::lineage(&path).nth(1).is_some_and(|it| unlistable.contains(it));
+            if is_hidden || !self.may_read(&node) {
+                unlistable.insert(path);
+            } else {
+                missed.extend(self.written(&path, &node));
+                missed.extend(self.perhaps_lost_children(&path, &node));
+            }
+        }
+        Ok(())
+    }
+
+    fn deleted(&self, view: &View) -> Result<Vec<Missed>, Fault> {
+        // Whether each node could be read and listed, all the way down from the watched one. One
+        // that has been deleted and made again must have allowed it in both of its lives.
+        let (mut is_open, mut missed) = (BTreeMap::<&str, bool>::new(), Vec::new());
+        // They are in the order of their paths, so a parent comes before its children here too.
+        for Notice { zxid, path, acl, .. } in self.deletions.iter().map(Arc::as_ref) {
+            let above = || path::lineage(path).skip(1).take_while(|it| it.len() >= self.path.len());
+            let unknown = Vec::from_iter(above().take_while(|it| !is_open.contains_key(it)));
+            let mut is_listed = above().nth(unknown.len()).is_none_or(|known| is_open[known]);
+            for ancestor in unknown.into_iter().rev() {
+                is_listed &= Node::load(view, ancestor)?.is_some_and(|node| self.may_read(&node));
+                is_open.insert(ancestor, is_listed);
+            }
+            let (was_open, now) =
+                (is_listed && acl.check(&self.who, READ).is_ok(), Node::load(view, path)?);
+            is_open.insert(path, was_open && now.as_ref().is_none_or(|node| self.may_read(node)));
+            if was_open && now.is_none() {
+                missed.push((*zxid, Change::Deleted, path.clone()));
+            }
+        }
+        missed.reverse();
+        Ok(missed)
+    }
+
+    fn written(&self, path: &str, node: &Node) -> Option<Missed> {
+        let (zxid, change) = [(node.created.0, Change::Created), (node.modified.0, Change::Data)]
+            .into_iter()
+            .find(|(zxid, _)| *zxid > self.since)?;
+        self.may_read(node).then(|| (zxid, change, path.into()))
+    }
+
+    /// A recursive watch is told of children only if it cannot be told which were deleted.
+    fn perhaps_lost_children(&self, path: &str, node: &Node) -> Option<Missed> {
+        let has_lost_some = node.children_made.cast_unsigned() != node.child_count();
+        let is_in_doubt = self.is_recursive() && !self.has_all_deletions && has_lost_some;
+        (is_in_doubt && node.children_changed > self.since && self.may_read(node))
+            .then(|| (node.children_changed, Change::Children, path.into()))
+    }
+
+    fn new_children(&self, node: &Node) -> Option<Missed> {
+        let has_changed = node.children_changed > self.since && node.children_made != 0;
+        (has_changed && !self.is_recursive() && self.may_read(node))
+            .then(|| (node.children_changed, Change::Children, self.path.clone()))
+    }
+
+    /// The watched node is not there, and its deletion may have been forgotten. It is told of
+    /// unless the nearest node above shows that nothing has come or gone.
+    fn perhaps_deleted(&self, view: &View) -> Result<Option<Missed>, Fault> {
+        let mut above = path::lineage(&self.path).take_while(|_| !self.has_all_deletions);
+        let nearest = above.find_map(|path| Node::load(view, path).transpose()).transpose()?;
+        let changed = nearest.map(|node| node.children_changed).filter(|&zxid| zxid > self.since);
+        Ok(changed.map(|zxid| (zxid, Change::Deleted, self.path.clone())))
+    }
+
+    fn may_read(&self, node: &Node) -> bool {
+        node.acl.check(&self.who, READ).is_ok()
+    }
+
+    fn is_recursive(&self) -> bool {
+        matches!(self.mode, AddMode::Recursive)
+    }
+}
+
+type Missed = (Zxid, Change, String);

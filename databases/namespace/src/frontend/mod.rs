@@ -1,0 +1,126 @@
+//! Serves the ZooKeeper protocol from one replica.
+//!
+//! `accept` gives each client one task, which goes through `greeting` and then runs a
+//! `connection`. Connections share the `hub`, which has their watches, and `barriers`, which make
+//! their reads fresh. Everything reaches a connection through its `mailbox`.
+//!
+//! `journal/ordering-and-watches-in-the-namespace.md` says why the ordering rules hold.
+
+mod accept;
+mod barriers;
+mod browse;
+mod connection;
+mod four_letter;
+mod greeting;
+mod hangup;
+mod hub;
+mod isolation_check;
+mod mailbox;
+mod missed;
+mod queries;
+mod socket;
+mod traffic;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, join3};
+use stratum_access::{Entrance, Resource};
+use stratum_host::Host;
+use stratum_layers::liveness::Liveness;
+use stratum_stack::{Database, Handle};
+
+use self::barriers::Barriers;
+pub use self::browse::{Sight, browse};
+use self::hub::Hub;
+use self::traffic::Traffic;
+use crate::Namespace;
+use crate::model::SessionId;
+
+/// Rights are to the namespace as a whole. Within it, ACLs decide.
+const WHOLE: Resource = Resource::all_of(Namespace::NAME);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// A client's session timeout is brought within these two.
+    pub session_timeout_min: Duration,
+    pub session_timeout_max: Duration,
+    /// Keep it below the process's limit of open files, with room for the store and the peers.
+    pub connections_max: usize,
+    /// A client that is owed more notifications than this is disconnected.
+    pub notification_bytes_max: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            session_timeout_min: Duration::from_secs(4),
+            session_timeout_max: Duration::from_secs(40),
+            connections_max: 18_000,
+            notification_bytes_max: 4 << 20,
+        }
+    }
+}
+
+/// Serves until it is dropped, which closes every connection. Connections, and all else that takes
+/// the hub's lock, run on `host`, which may have other threads than the replica's.
+///
+/// # Panics
+/// If the stack has no liveness layer.
+pub async fn serve(
+    host: Host,
+    handle: Handle<Namespace>,
+    entrance: impl Into<Entrance>,
+    settings: Settings,
+) {
+    let frontend = Arc::new(Frontend {
+        liveness: handle.layer().expect("the namespace needs the liveness layer"),
+        hub: Hub::new(handle.clone(), settings),
+        barriers: Barriers::default(),
+        traffic: Traffic::new(handle.host().metrics().labelled("shard", handle.replica().shard())),
+        host,
+        handle,
+        settings,
+    });
+    let _tasks = [
+        frontend.host.spawn(frontend.clone().keep_up()),
+        frontend.handle.host().spawn(frontend.clone().keep_passing_barriers()),
+    ];
+    accept::keep_accepting(&frontend, entrance.into()).await;
+}
+
+/// What all of one listener's connections share.
+struct Frontend {
+    host: Host,
+    handle: Handle<Namespace>,
+    liveness: Arc<Liveness>,
+    hub: Hub,
+    barriers: Barriers,
+    traffic: Traffic,
+    settings: Settings,
+}
+
+impl Frontend {
+    fn host(&self) -> &Host {
+        &self.host
+    }
+
+    /// In one task, so that a node without clients starts one thread for it.
+    async fn keep_up(self: Arc<Self>) {
+        join3(
+            self.hub.keep_notifying(),
+            self.keep_checking_isolation(),
+            self.wake_all_when_leaving(),
+        )
+        .await;
+    }
+
+    fn keep_alive(&self, session: SessionId) {
+        self.liveness.keep_alive::<Namespace>(session.number());
+    }
+
+    /// A pause before trying again what was refused.
+    fn back_off(&self) -> BoxFuture<'static, ()> {
+        self.host().sleep(self.host().jitter(Duration::from_millis(20)))
+    }
+}

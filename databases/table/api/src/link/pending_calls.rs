@@ -1,0 +1,236 @@
+//! The calls of a link that await replies.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use super::{Lost, Patience};
+use crate::pb::Code;
+use crate::pb::call::Request;
+use crate::shallow::reply::Response;
+use crate::{Batch, BatchWriter};
+
+const BATCH_BYTES_MAX: usize = 256 << 10;
+const UNSENT_BYTES_MAX: usize = 64 << 20;
+/// While so much waits, and what leaves has waited so long, new calls are refused as overload. They
+/// would otherwise time out in the queue, and be sent all the same, and again to another node.
+const BACKLOG_BYTES_MIN: usize = 4 << 20;
+const BACKLOG_WAIT_MIN: Duration = Duration::from_millis(100);
+const LATELY: Duration = Duration::from_secs(1);
+const CALLS_MAX: usize = 1 << 18;
+/// A call that asks for nothing, which a frontend refuses at once. No real call has its tag.
+const PING: u64 = 0;
+
+#[derive(Default)]
+pub(super) struct PendingCalls {
+    calls: BTreeMap<u64, Call>,
+    last_tag: u64,
+    /// Calls with later tags have not been given to the transport.
+    last_sent: u64,
+    /// The newest may still grow.
+    unsent: VecDeque<Unsent>,
+    unsent_bytes: usize,
+    /// How long the last batch to leave had waited. A node that stops reading does not raise this.
+    last_wait: Duration,
+    shed: Lately,
+    wrote: Lately,
+    /// How many streams have ended. An old one must not take calls from its successor.
+    stream: u64,
+    sender: Option<Waker>,
+}
+
+/// Whether something has happened lately, found out without a look at the clock each time it does.
+#[derive(Default)]
+struct Lately {
+    has_happened: bool,
+    last_seen: Option<Instant>,
+}
+
+impl Lately {
+    fn holds(&mut self, now: Instant) -> bool {
+        if std::mem::take(&mut self.has_happened) {
+            self.last_seen = Some(now);
+        }
+        self.last_seen.is_some_and(|then| now - then < LATELY)
+    }
+}
+
+struct Unsent {
+    batch: BatchWriter,
+    last_tag: u64,
+    opened: Instant,
+}
+
+struct Call {
+    reply_to: oneshot::Sender<Result<Response, Lost>>,
+    patience: Patience,
+}
+
+impl PendingCalls {
+    pub fn is_settled(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    pub fn stream(&self) -> u64 {
+        self.stream
+    }
+
+    pub fn add(
+        &mut self,
+        client: Option<u64>,
+        request: &Request,
+        patience: Patience,
+    ) -> oneshot::Receiver<Result<Response, Lost>> {
+        let (reply_to, reply) = oneshot::channel();
+        if self.unsent_bytes >= BACKLOG_BYTES_MIN && self.last_wait >= BACKLOG_WAIT_MIN {
+            self.shed.has_happened = true;
+            let why = "calls are made faster than the connection to this node carries them";
+            let _ = reply_to.send(Ok(Response::Failure(Code::Overloaded.because(why))));
+        } else if self.calls.len() >= CALLS_MAX || self.unsent_bytes >= UNSENT_BYTES_MAX {
+            let why = "too many calls are waiting for this node".into();
+            let _ = reply_to.send(Err(Lost { may_have_arrived: false, why }));
+        } else {
+            self.last_tag += 1;
+            let tag = self.last_tag;
+            self.calls.insert(tag, Call { reply_to, patience });
+            self.queue(|batch| match client {
+                Some(client) => batch.call_for(client, tag, request),
+                None => batch.call(tag, request),
+            });
+        }
+        reply
+    }
+
+    pub fn ping(&mut self) {
+        self.queue(|batch| _ = batch.begin(PING, 0));
+    }
+
+    fn queue(&mut self, write: impl FnOnce(&mut BatchWriter)) {
+        let open = self.unsent.pop_back_if(|it| it.batch.bytes() < BATCH_BYTES_MAX);
+        let (mut batch, opened) = open
+            .map_or_else(|| (BatchWriter::default(), Instant::now()), |it| (it.batch, it.opened));
+        let before = batch.bytes();
+        write(&mut batch);
+        self.unsent_bytes += batch.bytes() - before;
+        self.unsent.push_back(Unsent { batch, last_tag: self.last_tag, opened });
+        self.wake_sender();
+    }
+
+    /// The next batch for the transport of `stream`, until that stream has ended.
+    pub fn poll_batch(&mut self, stream: u64, context: &Context) -> Poll<Option<Batch>> {
+        if stream != self.stream {
+            return Poll::Ready(None);
+        }
+        let Some(Unsent { mut batch, last_tag, opened }) = self.unsent.pop_front() else {
+            self.sender = Some(context.waker().clone());
+            return Poll::Pending;
+        };
+        self.unsent_bytes -= batch.bytes();
+        (self.last_sent, self.last_wait) = (last_tag, opened.elapsed());
+        Poll::Ready(batch.take())
+    }
+
+    pub fn answer(&mut self, tag: u64, response: Response) {
+        match &response {
+            Response::Write(_) => self.wrote.has_happened = true,
+            Response::Failure(it) if it.code() == Code::Overloaded => self.shed.has_happened = true,
+            _ => {}
+        }
+        if let Some(call) = self.calls.remove(&tag) {
+            let _ = call.reply_to.send(Ok(response));
+        }
+    }
+
+    /// Loses the overdue calls, and the hasty ones if the node is quiet. One that is still queued
+    /// will be sent all the same.
+    pub fn expire(&mut self, now: Instant, is_quiet: bool) {
+        let is_overloaded = self.shed.holds(now) & self.wrote.holds(now);
+        let is_over = |_: &u64, Call { patience, .. }: &mut Call| {
+            let deadline =
+                if is_overloaded { patience.deadline_in_overload } else { patience.deadline };
+            deadline <= now || (is_quiet && patience.is_hasty)
+        };
+        for (_, call) in self.calls.extract_if(.., is_over) {
+            let lost = Lost { may_have_arrived: true, why: "no reply came in time".into() };
+            let _ = call.reply_to.send(Err(lost));
+        }
+    }
+
+    /// Loses every call.
+    pub fn end_stream(&mut self, why: Arc<str>) {
+        for (tag, call) in std::mem::take(&mut self.calls) {
+            let lost = Lost { may_have_arrived: tag <= self.last_sent, why: why.clone() };
+            let _ = call.reply_to.send(Err(lost));
+        }
+        self.unsent.clear();
+        (self.unsent_bytes, self.last_wait) = (0, Duration::ZERO);
+        self.stream += 1;
+        self.wake_sender();
+    }
+
+    fn wake_sender(&mut self) {
+        if let Some(sender) = self.sender.take() {
+            sender.wake();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pb;
+
+    /// Makes a call of 64 KB, and says whether it was refused as overload.
+    fn is_shed(calls: &mut PendingCalls) -> bool {
+        let get = pb::GetRequest { table: "t".repeat(64 << 10), key: None };
+        let reply = calls.add(None, &Request::Get(get), Patience::until(Instant::now())).try_recv();
+        matches!(reply, Ok(Ok(Response::Failure(failure))) if failure.code() == Code::Overloaded)
+    }
+
+    fn carry_batch(calls: &mut PendingCalls) {
+        let _ = calls.poll_batch(0, &Context::from_waker(Waker::noop()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn twice_what_the_connection_carries_is_halved_before_calls_time_out_in_the_queue() {
+        let (mut calls, mut shed) = (PendingCalls::default(), 0);
+        for _ in 0..1000 {
+            shed += (0..8).filter(|_| is_shed(&mut calls)).count();
+            carry_batch(&mut calls);
+            assert!(calls.last_wait < Duration::from_millis(300) && !calls.unsent.is_empty());
+            tokio::time::advance(Duration::from_millis(3)).await;
+        }
+        assert!((3500..=4000).contains(&shed), "{shed}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_stops_reading_is_not_taken_for_overload() {
+        let mut calls = PendingCalls::default();
+        for _ in 0..200 {
+            assert!(!is_shed(&mut calls));
+            tokio::time::advance(Duration::from_millis(3)).await;
+        }
+    }
+
+    #[test]
+    fn a_write_waits_on_only_while_the_node_both_writes_and_sheds() {
+        let (start, second) = (Instant::now(), Duration::from_secs(1));
+        let patience =
+            Patience { deadline_in_overload: start + 9 * second, ..Patience::until(start) };
+        let wrote = Response::Write(Default::default());
+        let shed = Response::Failure(Code::Overloaded.because("busy"));
+        for replies in [vec![wrote.clone()], vec![shed.clone()], vec![wrote, shed]] {
+            let (mut calls, does_both) = (PendingCalls::default(), replies.len() == 2);
+            let _reply = calls.add(None, &Request::Write(Default::default()), patience);
+            replies.into_iter().for_each(|reply| calls.answer(u64::MAX, reply));
+            calls.expire(start + second, false);
+            assert_eq!(calls.is_settled(), !does_both);
+            calls.expire(start + 3 * second, false);
+            assert!(calls.is_settled());
+        }
+    }
+}

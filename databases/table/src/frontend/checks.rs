@@ -1,0 +1,185 @@
+//! What can be refused without looking at any data.
+
+use std::collections::BTreeMap;
+
+use prost::Message;
+use stratum_frontend::count_fields;
+use stratum_table_api::limits::{
+    INDEXED_COLUMN_NAME_BYTES_MAX, KEY_BYTES_MAX, MUTATIONS_MAX, ROW_BYTES_MAX,
+    TABLE_NAME_BYTES_MAX, WRITE_BYTES_MAX, WRITE_COLUMNS_MAX,
+};
+use stratum_table_api::pb::call::Request;
+use stratum_table_api::pb::mutation::Change;
+use stratum_table_api::pb::{Code, Failure, Key, Mutation, ScanRequest, Value, WriteRequest};
+
+type Checked = Result<(), Failure>;
+
+/// A write with more fields than these is far over its limits. A mutation has up to four besides
+/// its columns and its own field in the write.
+const WRITE_FIELDS_MAX: usize = 2 * MUTATIONS_MAX;
+pub(super) const NESTED_FIELDS_MAX: usize = WRITE_COLUMNS_MAX + 6 * MUTATIONS_MAX;
+/// The way from a `Call` to its write, that one's mutations, and their puts and updates.
+pub(super) const IN_CALL: &[&[u32]] = &[&[4], &[3], &[3, 6], &[]];
+pub(super) const IN_WRITE: &[&[u32]] = IN_CALL.split_at(1).1;
+
+/// Refuses the request with the message unless the condition holds.
+macro_rules! require {
+    ($holds:expr, $($message:tt)+) => {
+        if !$holds {
+            return Err(Code::Invalid.because(format!($($message)+)));
+        }
+    };
+}
+
+pub(super) fn request(request: &Request) -> Checked {
+    if !matches!(request, Request::Part(_)) {
+        table_name(request.table())?;
+    }
+    match request {
+        Request::Part(_) => Err(not_for_clients()),
+        Request::Get(get) => key(get.key.as_ref().unwrap_or(&Key::default())),
+        Request::Scan(request) => scan(request),
+        Request::Write(request) => write(request),
+    }
+}
+
+/// Refuses a message whose write would take far too much to decode, and otherwise counts its
+/// fields. A small message is not looked at, and counts for none.
+pub(super) fn encoded_write(message: &[u8], nested: &[&[u32]]) -> Result<usize, Failure> {
+    if message.len() <= WRITE_FIELDS_MAX {
+        return Ok(0);
+    }
+    let to_mutations = [&nested[..nested.len() - IN_WRITE.len()], &[&[]]].concat();
+    require!(
+        count_fields(message, &to_mutations, WRITE_FIELDS_MAX) <= WRITE_FIELDS_MAX,
+        "a write may have {MUTATIONS_MAX} mutations; split it"
+    );
+    let fields = count_fields(message, nested, NESTED_FIELDS_MAX);
+    if fields > NESTED_FIELDS_MAX { Err(too_many_columns()) } else { Ok(fields) }
+}
+
+pub(super) fn too_many_columns() -> Failure {
+    Code::Invalid
+        .because(format!("a write may set or remove {WRITE_COLUMNS_MAX} columns; split it"))
+}
+
+pub(super) fn columns_named(write: &WriteRequest) -> usize {
+    let columns = write.mutations.iter().map(|mutation| match &mutation.change {
+        Some(Change::Put(put)) => put.columns.len(),
+        Some(Change::Update(update)) => update.columns.len() + update.remove.len(),
+        _ => 0,
+    });
+    columns.sum()
+}
+
+pub(super) fn table_name(name: &str) -> Checked {
+    require!(
+        (1..=TABLE_NAME_BYTES_MAX).contains(&name.len()) && !name.contains(char::is_control),
+        "give the table's name as 1 to {TABLE_NAME_BYTES_MAX} bytes, without control characters"
+    );
+    Ok(())
+}
+
+pub(super) fn not_for_clients() -> Failure {
+    Code::Invalid.because("`part` is for calls between nodes; set get, scan or write")
+}
+
+pub(super) fn not_a_page() -> Failure {
+    Code::Invalid.because("the page is not the `next` of an earlier one; check it")
+}
+
+pub(super) fn page(page: &[u8]) -> Checked {
+    // Two keys, and an indexed value with every byte escaped.
+    if page.len() > 3 * KEY_BYTES_MAX { Err(not_a_page()) } else { Ok(()) }
+}
+
+pub(super) fn indexed_column(name: &str) -> Checked {
+    require!(
+        name.len() <= INDEXED_COLUMN_NAME_BYTES_MAX,
+        "an indexed column's name may have {INDEXED_COLUMN_NAME_BYTES_MAX} bytes; shorten it"
+    );
+    column_name(name)
+}
+
+pub(super) fn row_size(bytes: usize) -> Checked {
+    require!(
+        bytes <= ROW_BYTES_MAX,
+        "the row has {bytes} bytes, and may have {ROW_BYTES_MAX}; spread it over several rows"
+    );
+    Ok(())
+}
+
+fn key(key: &Key) -> Checked {
+    partition(&key.partition)?;
+    key_size("sort key", &key.sort, KEY_BYTES_MAX)
+}
+
+pub(super) fn partition(name: &[u8]) -> Checked {
+    require!(!name.is_empty(), "the partition key is empty; give it at least one byte");
+    key_size("partition key", name, KEY_BYTES_MAX)
+}
+
+fn key_size(what: &str, key: &[u8], bytes_max: usize) -> Checked {
+    let bytes = key.len();
+    require!(bytes <= bytes_max, "the {what} has {bytes} bytes; shorten it to {bytes_max}");
+    Ok(())
+}
+
+fn scan(scan: &ScanRequest) -> Checked {
+    partition(&scan.partition)?;
+    // A key with a zero added is how to say "just after that key".
+    key_size("scan's start", &scan.from, KEY_BYTES_MAX + 1)?;
+    key_size("scan's end", &scan.to, KEY_BYTES_MAX + 1)
+}
+
+fn write(write: &WriteRequest) -> Checked {
+    if columns_named(write) > WRITE_COLUMNS_MAX {
+        return Err(too_many_columns());
+    }
+    if write.encoded_len() > WRITE_BYTES_MAX {
+        return Err(Failure::oversized(write.encoded_len()));
+    }
+    let count = write.mutations.len();
+    require!(
+        (1..=MUTATIONS_MAX).contains(&count),
+        "the write has {count} mutations; give it 1 to {MUTATIONS_MAX}"
+    );
+    require!(
+        write.id.as_ref().is_none_or(|id| id.request > 0),
+        "the request number is 0; number a session's writes from 1"
+    );
+    if let Some(fence) = &write.fence {
+        require!(!fence.lock.is_empty(), "the fence names no lock; name one");
+        key_size("lock's name", fence.lock.as_bytes(), KEY_BYTES_MAX)?;
+    }
+    let no_key = Key::default();
+    let mut keys = write.mutations.iter().map(|mutation| mutation.key.as_ref().unwrap_or(&no_key));
+    keys.clone().try_for_each(key)?;
+    let partition = keys.next().map(|first| &first.partition);
+    require!(
+        keys.all(|key| Some(&key.partition) == partition),
+        "the mutations are in different partitions; send one write for each partition"
+    );
+    write.mutations.iter().try_for_each(change)
+}
+
+fn change(mutation: &Mutation) -> Checked {
+    match &mutation.change {
+        Some(Change::Put(put)) => columns(&put.columns),
+        Some(Change::Update(update)) => columns(&update.columns),
+        Some(Change::Add(add)) => column_name(&add.column),
+        Some(Change::Delete(_)) | None => Ok(()),
+    }
+}
+
+fn columns(columns: &BTreeMap<String, Value>) -> Checked {
+    columns.iter().try_for_each(|(name, value)| {
+        require!(value.kind.is_some(), "column {name:.64} has no value; set one, or omit it");
+        column_name(name)
+    })
+}
+
+fn column_name(name: &str) -> Checked {
+    require!(!name.is_empty(), "a column's name is empty; give it one");
+    Ok(())
+}

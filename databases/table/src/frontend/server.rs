@@ -1,0 +1,55 @@
+//! What the frontend serves: gRPC services, and the same as JSON.
+
+use std::sync::Arc;
+
+use axum::response::Response;
+use stratum_host::Host;
+use stratum_stack::Directory;
+use stratum_table_api::DESCRIPTORS;
+use stratum_table_api::limits::MESSAGE_BYTES_MAX;
+use stratum_table_api::shallow::table_store_server::TableStoreServer;
+use tonic::Status;
+use tonic::service::Routes;
+use tonic_health::pb::health_server::HealthServer;
+
+use super::Frontend;
+use super::health::Health;
+use super::pipeline::explain_too_large;
+use super::service::Service;
+use crate::Table;
+
+/// More may be added to either.
+pub struct Services {
+    /// With health and reflection.
+    pub grpc: Routes,
+    pub json: axum::Router,
+}
+
+/// `secret` signs sessions, so it is the same on every node.
+pub fn open(host: Host, directory: Arc<dyn Directory<Table>>, secret: Vec<u8>) -> Services {
+    let frontend = Arc::new(Frontend::new(host, directory, secret));
+    let tables = TableStoreServer::new(Service(frontend.clone()))
+        .max_decoding_message_size(MESSAGE_BYTES_MAX);
+    let finishing = axum::middleware::map_response(finish);
+    let tables = Routes::new(tables).into_axum_router().layer(finishing);
+
+    let reflection = || {
+        tonic_reflection::server::Builder::configure()
+            .register_encoded_file_descriptor_set(DESCRIPTORS)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let compiled_in = "the descriptors were checked at build time";
+    let grpc = Routes::from(tables)
+        .add_service(HealthServer::new(Health(frontend.clone())))
+        .add_service(reflection().build_v1().expect(compiled_in))
+        .add_service(reflection().build_v1alpha().expect(compiled_in));
+    Services { grpc, json: super::json::router(frontend) }
+}
+
+async fn finish(response: Response) -> Response {
+    match Status::from_header_map(response.headers()) {
+        // A unary call that is far too large never reaches its method.
+        Some(status) => explain_too_large(status).into_http(),
+        None => response,
+    }
+}

@@ -1,0 +1,275 @@
+//! The methods of `TableStore`.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+use prost::Message;
+use stratum_access::{Keys, Right};
+use stratum_frontend::{encode_protobuf, permit_of, stream_replies};
+use stratum_layers::sessions::SessionId;
+use stratum_stack::{Dataset, DatasetId, Frontends};
+use stratum_table_api::Batch;
+use stratum_table_api::limits::WRITE_BYTES_MAX;
+use stratum_table_api::pb::{self, Code, call};
+use stratum_table_api::shallow::table_store_server::TableStore;
+use stratum_table_api::shallow::{self, reply};
+use tonic::{Request, Response, Status, Streaming};
+
+use super::exchange::{COLUMN_BYTES, Exchange};
+use super::forward::Caller;
+use super::pipeline::Pipeline;
+use super::{
+    Across, FIELD_TIME, Frontend, batch_get, checks, no_such_table, over_budget, rights, translate,
+};
+
+/// New shards may have to be started for it.
+const CREATE_WAIT_MAX: Duration = Duration::from_secs(30);
+
+pub(super) struct Service(pub Arc<Frontend>);
+
+type Answer<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl TableStore for Service {
+    async fn create_table(
+        &self,
+        request: Request<pb::CreateTableRequest>,
+    ) -> Answer<pb::CreateTableResponse> {
+        rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
+        let (frontend, request) = (&self.0, request.into_inner());
+        checks::table_name(&request.table)?;
+        let creating = frontend.directory.create(&request.table, request.shards);
+        let late = |_| Code::OutcomeUnknown.because("the table is not confirmed yet; ask again");
+        let created = frontend.host.timeout(CREATE_WAIT_MAX, creating).await.map_err(late)?;
+        Ok(Response::new(pb::CreateTableResponse { created: created.map_err(translate)? }))
+    }
+
+    async fn open_session(
+        &self,
+        request: Request<pb::OpenSessionRequest>,
+    ) -> Answer<pb::OpenSessionResponse> {
+        let newest = self.0.directory.list().iter().map(|(_, table)| table.id).max();
+        let client = permit_of(&request).account().client_name();
+        let session = SessionId::issue_to(
+            client,
+            &self.0.host,
+            &self.0.secret,
+            newest.unwrap_or(DatasetId(0)),
+        );
+        Ok(Response::new(pb::OpenSessionResponse { session: session.to_bytes().into() }))
+    }
+
+    async fn routes(&self, request: Request<pb::RoutesRequest>) -> Answer<pb::RoutesResponse> {
+        rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::Any)?;
+        let table = self.find(&request.get_ref().table).await?;
+        let routes = table.ranges.iter().map(|range| {
+            let Frontends { readers, writers } = self.0.directory.frontends(range.shard);
+            pb::Route { first_hash: range.first_hash, last_hash: range.last_hash, readers, writers }
+        });
+        Ok(Response::new(request.get_ref().answer(routes.collect())))
+    }
+
+    async fn get(&self, request: Request<pb::GetRequest>) -> Answer<shallow::GetResponse> {
+        match self.call_alone(request.map(call::Request::Get)).await? {
+            reply::Response::Get(response) => Ok(Response::new(response)),
+            other => Err(failed(other)),
+        }
+    }
+
+    async fn scan(&self, request: Request<pb::ScanRequest>) -> Answer<shallow::ScanResponse> {
+        match self.call_alone(request.map(call::Request::Scan)).await? {
+            reply::Response::Scan(response) => Ok(Response::new(response)),
+            other => Err(failed(other)),
+        }
+    }
+
+    async fn write(
+        &self,
+        request: Request<shallow::WriteRequest>,
+    ) -> Answer<shallow::WriteResponse> {
+        let (account, encoded) = (permit_of(&request).account(), request.get_ref().0.clone());
+        if encoded.len() > WRITE_BYTES_MAX {
+            return Err(pb::Failure::oversized(encoded.len()).into());
+        }
+        let fields = checks::encoded_write(&encoded, checks::IN_WRITE)?;
+        self.0.pace(account, FIELD_TIME * fields as u32).await;
+        account.check_room_for(fields * COLUMN_BYTES).map_err(over_budget)?;
+        let write = pb::WriteRequest::decode(encoded).map_err(|it| pb::Failure::malformed(&it))?;
+        self.write_decoded(request.map(|_| write)).await.map(Response::new)
+    }
+
+    type PipelineStream = BoxStream<'static, Result<Batch, Status>>;
+
+    async fn pipeline(&self, request: Request<Streaming<Batch>>) -> Answer<Self::PipelineStream> {
+        let pipeline = Pipeline::new(self.0.clone(), request);
+        Ok(stream_replies(&self.0.host, pipeline.into_replies().boxed(), Batch::append_to))
+    }
+
+    async fn list_tables(
+        &self,
+        request: Request<pb::ListTablesRequest>,
+    ) -> Answer<pb::ListTablesResponse> {
+        let mut tables = self.across()?.list_tables().await?;
+        tables.retain(|it| rights::table(permit_of(&request), Right::Read, it, Keys::Any).is_ok());
+        Ok(Response::new(pb::ListTablesResponse { tables }))
+    }
+
+    async fn describe_table(
+        &self,
+        request: Request<pb::DescribeTableRequest>,
+    ) -> Answer<pb::DescribeTableResponse> {
+        rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::Any)?;
+        let pb::DescribeTableRequest { table } = request.get_ref();
+        Ok(Response::new(self.across()?.describe_table(table).await?))
+    }
+
+    async fn drop_table(
+        &self,
+        request: Request<pb::DropTableRequest>,
+    ) -> Answer<pb::DropTableResponse> {
+        rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
+        let pb::DropTableRequest { table, if_id } = request.get_ref();
+        let dropped = self.across()?.drop_table(table, *if_id).await?;
+        Ok(Response::new(pb::DropTableResponse { dropped }))
+    }
+
+    async fn create_index(
+        &self,
+        request: Request<pb::CreateIndexRequest>,
+    ) -> Answer<pb::CreateIndexResponse> {
+        rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
+        let pb::CreateIndexRequest { table, column } = request.get_ref();
+        let created = self.across()?.create_index(table, column).await?;
+        Ok(Response::new(pb::CreateIndexResponse { created }))
+    }
+
+    async fn drop_index(
+        &self,
+        request: Request<pb::DropIndexRequest>,
+    ) -> Answer<pb::DropIndexResponse> {
+        rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
+        let pb::DropIndexRequest { table, column } = request.get_ref();
+        let dropped = self.across()?.drop_index(table, column).await?;
+        Ok(Response::new(pb::DropIndexResponse { dropped }))
+    }
+
+    async fn configure_feed(
+        &self,
+        request: Request<pb::ConfigureFeedRequest>,
+    ) -> Answer<pb::ConfigureFeedResponse> {
+        rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
+        let pb::ConfigureFeedRequest { table, retention_ms } = request.get_ref();
+        self.across()?.configure_feed(table, *retention_ms).await?;
+        Ok(Response::new(pb::ConfigureFeedResponse {}))
+    }
+
+    async fn batch_get(
+        &self,
+        request: Request<pb::BatchGetRequest>,
+    ) -> Answer<shallow::BatchGetResponse> {
+        self.across()?;
+        let permit = permit_of(&request).clone();
+        Ok(Response::new(batch_get::answer(self.0.clone(), permit, request.into_inner()).await?))
+    }
+
+    async fn scan_table(
+        &self,
+        request: Request<pb::ScanTableRequest>,
+    ) -> Answer<shallow::RowsPage> {
+        rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::All)?;
+        Ok(Response::new(self.across_for(&request)?.scan_table(request.get_ref()).await?))
+    }
+
+    async fn query_index(
+        &self,
+        request: Request<pb::QueryIndexRequest>,
+    ) -> Answer<shallow::RowsPage> {
+        rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::All)?;
+        Ok(Response::new(self.across_for(&request)?.query_index(request.get_ref()).await?))
+    }
+
+    type WatchStream = BoxStream<'static, Result<shallow::WatchResponse, Status>>;
+
+    async fn watch(&self, request: Request<pb::WatchRequest>) -> Answer<Self::WatchStream> {
+        Ok(stream_replies(&self.0.host, self.changes(request).await?, encode_protobuf))
+    }
+}
+
+impl Service {
+    pub async fn write_decoded(
+        &self,
+        request: Request<pb::WriteRequest>,
+    ) -> Result<shallow::WriteResponse, Status> {
+        match self.call_alone(request.map(call::Request::Write)).await? {
+            reply::Response::Write(response) => Ok(response),
+            other => Err(failed(other)),
+        }
+    }
+
+    pub async fn changes(
+        &self,
+        request: Request<pb::WatchRequest>,
+    ) -> Result<BoxStream<'static, Result<shallow::WatchResponse, Status>>, Status> {
+        let pb::WatchRequest { table, partition, .. } = request.get_ref();
+        let keys = if partition.is_empty() { Keys::All } else { Keys::One(partition) };
+        rights::table(permit_of(&request), Right::Read, table, keys)?;
+        // Failures go in the stream, since OUT_OF_RANGE in a header is taken for tonic's own.
+        let opened = self.across_for(&request)?.watch(request.get_ref()).await;
+        Ok(futures::stream::iter([opened]).try_flatten().err_into().boxed())
+    }
+
+    fn across_for<T>(&self, request: &Request<T>) -> Result<Arc<Across>, pb::Failure> {
+        Ok(self.across()?.charging(permit_of(request).account()))
+    }
+
+    /// Fails if the node is overloaded.
+    fn across(&self) -> Result<&Arc<Across>, pb::Failure> {
+        match self.0.run_queue.must_shed(&self.0.host, self.0.host.now()) {
+            true => Err(Code::Overloaded.because("overloaded; back off")),
+            false => Ok(&self.0.across),
+        }
+    }
+
+    async fn find(&self, name: &str) -> Result<Arc<Dataset>, pb::Failure> {
+        checks::table_name(name)?;
+        if let Some(table) = self.0.directory.find(name) {
+            return Ok(table);
+        }
+        self.0.refresh_directory().await?;
+        self.0.directory.find(name).ok_or_else(|| no_such_table(name))
+    }
+
+    /// A unary call is a pipeline of one, so that the two cannot come to differ.
+    async fn call_alone(&self, request: Request<call::Request>) -> Result<reply::Response, Status> {
+        let permit = permit_of(&request).clone();
+        let mut exchange = Exchange::new(self.0.clone(), Caller::Client, permit.clone());
+        let request = request.into_inner();
+        let is_read = !request.is_write();
+        if self.0.run_queue.must_shed(&self.0.host, self.0.host.now()) {
+            exchange.outbox.shed(0);
+        } else {
+            exchange.admit(0, request.encoded_len(), request);
+        }
+        let mut replies = poll_fn(|context| {
+            exchange.advance(context);
+            exchange.outbox.take().map_or(Poll::Pending, Poll::Ready)
+        })
+        .await;
+        if is_read {
+            permit.account().check_room_for(replies.bytes()).map_err(over_budget)?;
+        }
+        let reply = replies.next().and_then(|reply| shallow::Reply::decode(reply.ok()?).ok());
+        reply.and_then(|reply| reply.response).ok_or_else(|| Status::internal("a garbled reply"))
+    }
+}
+
+fn failed(response: reply::Response) -> Status {
+    match response {
+        reply::Response::Failure(failure) => failure.into(),
+        _ => Status::internal("another node gave a reply of the wrong kind"),
+    }
+}

@@ -1,0 +1,284 @@
+//! Four nodes in this process. Nodes 1 to 3 have a replica of both shards, and node 4 has none.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_access::{Budget, Entrance};
+use stratum_client::{Client, Settings};
+use stratum_host::{Host, Task};
+use stratum_layers::batching::Batching;
+use stratum_layers::reclaim::Reclaim;
+use stratum_layers::sessions::{self, Sessions};
+use stratum_layers::split::{Fork, Split};
+use stratum_layers::time::Time;
+use stratum_net::{Identity, Peers};
+use stratum_stack::testing::FakeLog;
+use stratum_stack::{
+    Dataset, DatasetId, Directory, DiskQuota, Failure, FailureKind, Frontends, Handle, Parts,
+    Position, Replica, Slice, Stack, Urgency,
+};
+use stratum_store::MemoryStore;
+use stratum_table::{Table, frontend};
+use stratum_table_api::pb::table_store_client::TableStoreClient;
+use stratum_table_api::{Stub, partition_hash};
+use stratum_types::{BootId, DiskId, Incarnation, LogId, NodeId};
+use tempfile::TempDir;
+use tokio::net::TcpListener;
+
+use crate::relay::Relay;
+
+pub const TABLE: &str = "things";
+pub const NO_REPLICA: u32 = 4;
+const SHARDS: [LogId; 2] = [LogId(0), LogId(1)];
+
+type Tables = Mutex<BTreeMap<String, Arc<Dataset>>>;
+
+pub struct Cluster {
+    pub logs: [FakeLog; 2],
+    pub map: Arc<Map>,
+    nodes: Vec<Node>,
+}
+
+pub struct Node {
+    pub relay: Relay,
+    /// Behind the relay.
+    pub address: String,
+    pub budget: Budget,
+    host: Host,
+    directory: Arc<StaleDirectory>,
+    /// Dropping these stops its replicas, and leaves its frontend open.
+    players: Vec<Task>,
+    _frontend: Task,
+    _folder: TempDir,
+}
+
+/// What a MetaStore would hold.
+#[derive(Default)]
+pub struct Map {
+    pub is_down: AtomicBool,
+    pub refreshes: AtomicU64,
+    last_id: AtomicU32,
+    tables: Tables,
+    frontends: Mutex<Vec<String>>,
+}
+
+/// It learns of tables only when it is refreshed, even of those that it created.
+struct StaleDirectory {
+    map: Arc<Map>,
+    known: Tables,
+    replicas: Mutex<BTreeMap<LogId, Handle<Table>>>,
+    own_frontend: String,
+}
+
+#[tonic::async_trait]
+impl Directory<Table> for StaleDirectory {
+    async fn create(&self, name: &str, _: u32) -> Result<bool, Failure> {
+        let mut tables = self.map.tables.lock();
+        let (id, is_new) =
+            (DatasetId(self.map.last_id.fetch_add(1, Relaxed)), !tables.contains_key(name));
+        tables.entry(name.into()).or_insert_with(|| Arc::new(Dataset::spread(id, &SHARDS)));
+        Ok(is_new)
+    }
+
+    fn find(&self, name: &str) -> Option<Arc<Dataset>> {
+        self.known.lock().get(name).cloned()
+    }
+
+    fn list(&self) -> Vec<(String, Arc<Dataset>)> {
+        self.known.lock().clone().into_iter().collect()
+    }
+
+    async fn annotate(
+        &self,
+        name: &str,
+        id: DatasetId,
+        old: &[u8],
+        new: &[u8],
+    ) -> Result<bool, Failure> {
+        let mut tables = self.map.tables.lock();
+        let table = tables.get_mut(name).filter(|it| it.id == id && it.notes == old);
+        Ok(table.map(|table| Arc::make_mut(table).notes = new.into()).is_some())
+    }
+
+    async fn remove(&self, _: &str, id: DatasetId) -> Result<(), Failure> {
+        self.map.tables.lock().retain(|_, table| table.id != id);
+        Ok(())
+    }
+
+    async fn refresh(&self) -> Result<(), Failure> {
+        self.map.refreshes.fetch_add(1, Relaxed);
+        if self.map.is_down.load(Relaxed) {
+            return Err(FailureKind::Unavailable.because("the test has taken the map down"));
+        }
+        *self.known.lock() = self.map.tables.lock().clone();
+        Ok(())
+    }
+
+    async fn check_health(&self) -> Result<(), Failure> {
+        self.replicas.lock().values().try_for_each(|replica| replica.read_stale().map(drop))
+    }
+
+    fn replica(&self, shard: LogId) -> Option<Handle<Table>> {
+        self.replicas.lock().get(&shard).cloned()
+    }
+
+    fn frontends(&self, _: LogId) -> Frontends {
+        let frontends = self.map.frontends.lock().clone();
+        Frontends { readers: frontends.clone(), writers: frontends }
+    }
+
+    fn own_frontend(&self) -> &str {
+        &self.own_frontend
+    }
+}
+
+impl Cluster {
+    /// With an empty table called [`TABLE`].
+    pub async fn start() -> Self {
+        Self::start_with(sessions::Settings::default()).await
+    }
+
+    pub async fn start_with(sessions: sessions::Settings) -> Self {
+        let logs = [FakeLog::new(3), FakeLog::new(3)];
+        let mut cluster = Self { logs, map: Arc::default(), nodes: Vec::new() };
+        for node in 1..=NO_REPLICA {
+            cluster.nodes.push(cluster.start_node(NodeId(node), sessions).await);
+        }
+        assert!(cluster.client(&[1]).create_table(TABLE, None).await.unwrap());
+        cluster
+    }
+
+    async fn start_node(&self, node: NodeId, sessions: sessions::Settings) -> Node {
+        let folder = tempfile::tempdir().unwrap();
+        let host = stratum_host::real::host(folder.path(), None).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let relay = Relay::to(address.clone()).await;
+        let (mut replicas, mut players) = (BTreeMap::new(), Vec::new());
+        if node.0 != NO_REPLICA {
+            self.map.frontends.lock().push(relay.address.clone());
+            let peers = lone_peers(&host, node).await;
+            for (shard, log) in SHARDS.into_iter().zip(&self.logs) {
+                let (replica, player) = start_replica(&peers, shard, log, sessions);
+                replicas.insert(shard, replica.database().unwrap());
+                players.push(player);
+            }
+        }
+        let (map, own_frontend) = (self.map.clone(), relay.address.clone());
+        let (known, replicas) = (Tables::default(), replicas.into());
+        let directory = Arc::new(StaleDirectory { map, known, replicas, own_frontend });
+        let routes = frontend::open(host.clone(), directory.clone(), b"secret".into()).grpc;
+        let entrance = Entrance::from(Box::<dyn stratum_host::Listener>::from(listener));
+        let budget = entrance.budget.clone();
+        let serving = host.spawn(stratum_frontend::serve_grpc(host.clone(), entrance, routes));
+        Node {
+            relay,
+            address,
+            budget,
+            host,
+            directory,
+            players,
+            _frontend: serving,
+            _folder: folder,
+        }
+    }
+
+    /// Gives these hashes of [`TABLE`] on the first shard to a new one, and leaves the map as it
+    /// is.
+    pub async fn split(&mut self, hashes: RangeInclusive<u64>) {
+        let (log, start) = (FakeLog::new(3), Position(1000));
+        let writer = log.at(NodeId(1));
+        (0..start.0).for_each(|_| writer.append("".into(), Urgency::Urgent, Box::new(drop)));
+        writer.trim(start).await.unwrap();
+        let (dataset, (first_hash, last_hash)) =
+            (self.map.tables.lock()[TABLE].id, hashes.into_inner());
+        let slices = vec![Slice { dataset, first_hash, last_hash }];
+        let fork = Fork { child: LogId(2), start, slices };
+        for (node, id) in self.nodes.iter_mut().zip(1..NO_REPLICA) {
+            let parent = node.directory.replica(SHARDS[0]).unwrap();
+            let layer = parent.layer::<Split>().unwrap();
+            if id == 1 {
+                layer.fork(fork.clone()).await.unwrap();
+            }
+            let peers = lone_peers(&node.host, NodeId(id)).await;
+            let (child, player) = start_replica(&peers, fork.child, &log, Default::default());
+            let (_, position) = layer.until_forking().await;
+            child.until_needs_snapshot_or_at(start).await;
+            assert!(parent.replica().fork(position, &child, start).await);
+            layer.go_on(position);
+            child.condition().wait_for(|now| now.view().is_ok()).await.unwrap();
+            node.directory.replicas.lock().insert(fork.child, child.database().unwrap());
+            node.players.push(player);
+        }
+    }
+
+    pub fn node(&self, node: u32) -> &Node {
+        &self.nodes[node as usize - 1]
+    }
+
+    pub fn stop_replicas(&mut self, node: u32) {
+        self.nodes[node as usize - 1].players.clear();
+    }
+
+    /// It has a minute for each call, since the machine may be busy.
+    pub fn client(&self, seeds: &[u32]) -> Client {
+        let seeds = seeds.iter().map(|&node| &self.node(node).relay.address);
+        let settings = Settings { deadline: Duration::from_secs(60), ..Settings::default() };
+        Client::with_settings(seeds, settings).unwrap()
+    }
+
+    pub async fn channel(&self, node: u32) -> tonic::transport::Channel {
+        let url = format!("http://{}", self.node(node).relay.address);
+        tonic::transport::Endpoint::new(url).unwrap().connect().await.unwrap()
+    }
+
+    /// A plain gRPC client of one node, with gRPC's usual limit on what it receives.
+    pub async fn stub(&self, node: u32) -> Stub {
+        TableStoreClient::new(self.channel(node).await)
+    }
+}
+
+impl Node {
+    pub fn count(&self, counter: &'static str) -> u64 {
+        self.host.metrics().counter(counter, "").get()
+    }
+}
+
+fn start_replica(
+    peers: &Peers,
+    shard: LogId,
+    log: &FakeLog,
+    sessions: sessions::Settings,
+) -> (Replica, Task) {
+    let store = Arc::new(MemoryStore::open(peers.host().disk(), shard.to_string()).unwrap());
+    let parts = Parts {
+        shard,
+        log: log.alone_at(peers.me()),
+        store,
+        peers: peers.clone(),
+        quota: DiskQuota::unlimited(peers.host()),
+    };
+    let stack = Stack::over(parts)
+        .layer(Time::new)
+        .layer(Split::new)
+        .layer(Reclaim::new)
+        .layer(Batching::new);
+    stack.layer(Sessions::with(sessions)).serve(Table).start()
+}
+
+/// A partition that lives on `logs[shard]`.
+pub fn partition_on(shard: u64) -> String {
+    let mut names = (0..).map(|number| format!("p{number}"));
+    names.find(|name| partition_hash(name.as_bytes()) >> 63 == shard).unwrap()
+}
+
+/// The layers used here send no messages to other nodes.
+async fn lone_peers(host: &Host, node: NodeId) -> Peers {
+    let incarnation = Incarnation { disk: DiskId(0), boot: BootId(0) };
+    let identity = Identity { cluster: "test".into(), node, incarnation, address: String::new() };
+    Peers::start(host.clone(), identity, "127.0.0.1:0").await.unwrap()
+}

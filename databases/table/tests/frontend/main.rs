@@ -1,0 +1,12 @@
+//! Frontends and clients over real sockets, on fake logs.
+
+mod bad_input;
+mod calls;
+mod client;
+mod cluster;
+mod faults;
+mod overload;
+mod raw;
+mod relay;
+mod splits;
+mod whole_tables;

@@ -1,0 +1,78 @@
+//! One follow stream. An entry's size is not known until it has been loaded, so room for the
+//! largest is reserved first.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{Stream, stream};
+use stratum_access::{Account, SMALL_BYTES_MAX};
+use stratum_frontend::run_aside;
+use stratum_host::Host;
+use stratum_log::{PAYLOAD_BYTES_MAX, Trimmed, VirtualLog};
+use stratum_types::Position;
+use tokio::sync::Semaphore;
+use tonic::Status;
+
+use crate::{BATCH_BYTES_MAX, pb};
+
+/// How many reads a node does at once for which no room could be reserved.
+pub(super) const UNRESERVED_READS_MAX: usize = 1;
+/// As it is loaded, and as a reply.
+const READ_BYTES_MAX: usize = 2 * (BATCH_BYTES_MAX + PAYLOAD_BYTES_MAX);
+const ROOM_PAUSE: Duration = Duration::from_millis(50);
+
+pub(super) struct Follower {
+    pub host: Host,
+    pub log: VirtualLog,
+    pub account: Account,
+    pub unreserved_reads: Arc<Semaphore>,
+}
+
+impl Follower {
+    pub fn entries(
+        self,
+        from: Position,
+        until: Position,
+    ) -> impl Stream<Item = Result<pb::Entries, Status>> {
+        stream::try_unfold((Arc::new(self), from), move |(follower, first)| async move {
+            if first >= until {
+                return Ok(None);
+            }
+            let read = follower.read(first).await;
+            let mut entries = read.map_err(|trimmed| Status::out_of_range(trimmed.to_string()))?;
+            entries.truncate((until - first).try_into().unwrap_or(usize::MAX));
+            let next = first + entries.len() as u64;
+            Ok(Some((pb::Entries { first: first.0, entries }, (follower, next))))
+        })
+    }
+
+    /// The caller must charge for the entries before it next waits.
+    async fn read(self: &Arc<Self>, first: Position) -> Result<Vec<Bytes>, Trimmed> {
+        self.log.until_committed(first).await;
+        loop {
+            if let Ok(_reserved) = self.account.try_hold(READ_BYTES_MAX) {
+                return self.log.read(first, BATCH_BYTES_MAX).await;
+            }
+            // A client that is short of room goes on in small steps, as long as its entries allow.
+            let follower = self.clone();
+            let reading = async move {
+                let _turn = follower.unreserved_reads.acquire().await;
+                let read = follower.log.read(first, SMALL_BYTES_MAX).await;
+                let bytes = read.iter().flatten().map(Bytes::len).sum::<usize>();
+                // Twice, as above, unless that would let a small step be refused.
+                let bytes = if bytes > SMALL_BYTES_MAX { 2 * bytes } else { bytes };
+                follower.account.try_hold(bytes).map(|charge| (read, charge)).or(Err(bytes))
+            };
+            let found = run_aside(&self.host, &self.account, reading, |_| 0).await;
+            let lacking = match found.map_or(Err(READ_BYTES_MAX), |(found, _)| found) {
+                Ok((read, _charge)) => return read,
+                Err(bytes) => bytes,
+            };
+            self.host.mark("log_service.follower_waited_for_room");
+            while self.account.check_room_for(lacking).is_err() {
+                self.host.sleep(ROOM_PAUSE).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! A node's end of `log.proto`.
+
+mod append;
+mod congestion;
+mod follow;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use prost::Message;
+use stratum_access::{Keys, Need, Permit, Resource, Right};
+use stratum_cluster::{AdminError, Node};
+use stratum_frontend::{encode_protobuf, permit_of, refuse, requests_of, stream_replies};
+use stratum_log::VirtualLog;
+use stratum_types::{LogId, Position};
+use tokio::sync::Semaphore;
+use tonic::{Request, Response, Status, Streaming};
+
+use self::congestion::CongestionWindows;
+use self::follow::{Follower, UNRESERVED_READS_MAX};
+use crate::pb::logs_server::{Logs, LogsServer};
+use crate::{AppendRequest, HOSTS_KEY, MESSAGE_BYTES_MAX, pb};
+
+/// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// The service, for the port that the nodes' records list under the name `frontend`.
+pub fn service(node: Node, frontend: &'static str) -> LogsServer<impl Logs> {
+    let unreserved_reads = Arc::new(Semaphore::new(UNRESERVED_READS_MAX));
+    LogsServer::new(Frontend {
+        node,
+        frontend,
+        unreserved_reads,
+        windows: CongestionWindows::default(),
+    })
+}
+
+/// What grants call bare logs.
+pub const DATABASE: &str = "log";
+
+/// The methods that ask the permit themselves. Any other is for administrators.
+pub fn needs(path: &str) -> Option<Need> {
+    let method = path.strip_prefix("/stratum.log.v1.Logs/")?;
+    matches!(method, "Create" | "Locate" | "Append" | "Follow" | "GetBounds" | "Trim")
+        .then_some(Need::Database(DATABASE))
+}
+
+fn check(permit: &Permit, right: Right, name: &str) -> Result<(), Status> {
+    permit.check(right, Resource { database: DATABASE, name, keys: Keys::All }).map_err(refuse)
+}
+
+struct Frontend {
+    node: Node,
+    frontend: &'static str,
+    unreserved_reads: Arc<Semaphore>,
+    windows: CongestionWindows,
+}
+
+type Answer<T> = Result<Response<T>, Status>;
+type Answers<T> = BoxStream<'static, Result<T, Status>>;
+
+#[tonic::async_trait]
+impl Logs for Frontend {
+    async fn create(&self, request: Request<pb::Name>) -> Answer<pb::Location> {
+        check(permit_of(&request), Right::Admin, &request.get_ref().log)?;
+        let creating = self.node.create_bare_log(&request.get_ref().log);
+        Ok(Response::new(self.location(self.patiently(creating).await?.map_err(translate)?)))
+    }
+
+    async fn locate(&self, request: Request<pb::Name>) -> Answer<pb::Location> {
+        check(permit_of(&request), Right::Read, &request.get_ref().log)?;
+        Ok(Response::new(self.location(self.find(&request.get_ref().log).await?)))
+    }
+
+    type AppendStream = Answers<pb::Outcomes>;
+
+    async fn append(
+        &self,
+        request: Request<Streaming<AppendRequest>>,
+    ) -> Answer<Self::AppendStream> {
+        let decode = |it| AppendRequest::decode(it).map_err(|it| Status::internal(it.to_string()));
+        let mut later = requests_of(&request, MESSAGE_BYTES_MAX).map(move |it| decode(it?));
+        let (permit, first) = (permit_of(&request), later.try_next().await?.unwrap_or_default());
+        check(permit, Right::Write, &first.log)?;
+        let log = self.open(&first.log).await?;
+        let requests = stream::iter([Ok(first)]).chain(later).boxed();
+        let gone = || Status::unavailable("the log has just left this node; locate it again");
+        let (id, quota) = (log.id(), self.node.quota(log.id()).ok_or_else(gone)?);
+        let window = self.windows.of(self.node.host(), &log);
+        let target = (self.node.host().clone(), log, quota);
+        Ok(self.while_hosted(id, append::outcomes(target, window, requests, permit.account())))
+    }
+
+    type FollowStream = Answers<pb::Entries>;
+
+    async fn follow(&self, request: Request<pb::FollowRequest>) -> Answer<Self::FollowStream> {
+        check(permit_of(&request), Right::Read, &request.get_ref().log)?;
+        let account = permit_of(&request).account().clone();
+        let pb::FollowRequest { log, from, until } = request.into_inner();
+        let log = self.open(&log).await?;
+        let until = until.map_or(Position::MAX, Position);
+        let (id, host) = (log.id(), self.node.host().clone());
+        let follower =
+            Follower { host, log, account, unreserved_reads: self.unreserved_reads.clone() };
+        Ok(self.while_hosted(id, follower.entries(Position(from), until)))
+    }
+
+    async fn get_bounds(&self, request: Request<pb::Name>) -> Answer<pb::Bounds> {
+        check(permit_of(&request), Right::Read, &request.get_ref().log)?;
+        let log = self.open(&request.get_ref().log).await?;
+        let tail = self.tail(&log).await?;
+        Ok(bounds(&log, tail))
+    }
+
+    async fn trim(&self, request: Request<pb::TrimRequest>) -> Answer<pb::Bounds> {
+        check(permit_of(&request), Right::Admin, &request.get_ref().log)?;
+        let log = self.open(&request.get_ref().log).await?;
+        let (before, tail) = (Position(request.get_ref().before), self.tail(&log).await?);
+        if before > tail {
+            let why = format!("cannot trim before {before}: the log ends at {tail}");
+            return Err(Status::invalid_argument(why));
+        }
+        self.patiently(log.trim(before)).await?.map_err(|why| Status::unavailable(why.0))?;
+        Ok(bounds(&log, tail))
+    }
+}
+
+impl Frontend {
+    async fn find(&self, name: &str) -> Result<LogId, Status> {
+        self.patiently(self.node.find_bare_log(name)).await?.map_err(translate)
+    }
+
+    /// The only way in which a call gets hold of a log, and it finds none but bare ones.
+    async fn open(&self, name: &str) -> Result<VirtualLog, Status> {
+        let shard = self.find(name).await?;
+        self.node.log(shard).ok_or_else(|| self.elsewhere(shard))
+    }
+
+    fn location(&self, shard: LogId) -> pb::Location {
+        let hosts = self.node.hosts_of(shard, self.frontend).into_iter();
+        let hosts = hosts.map(|(node, address)| pb::Host { node: node.to_string(), address });
+        pb::Location { shard: shard.to_string(), hosts: hosts.collect() }
+    }
+
+    fn elsewhere(&self, shard: LogId) -> Status {
+        let hosts = self.location(shard).hosts.into_iter().map(|host| host.address);
+        let (me, hosts) = (self.node.id(), Vec::from_iter(hosts).join(","));
+        let mut status =
+            Status::failed_precondition(format!("the log is not open on {me}; ask one of {hosts}"));
+        if let Ok(hosts) = hosts.parse() {
+            status.metadata_mut().insert(HOSTS_KEY, hosts);
+        }
+        status
+    }
+
+    async fn tail(&self, log: &VirtualLog) -> Result<Position, Status> {
+        self.patiently(log.barrier()).await?.map_err(|why| Status::unavailable(why.0))
+    }
+
+    async fn patiently<T>(&self, work: impl Future<Output = T>) -> Result<T, Status> {
+        let late = |_| Status::unavailable("the cluster did not answer in time; try another node");
+        self.node.host().timeout(PATIENCE, work).await.map_err(late)
+    }
+
+    /// Breaks off a stream when its log moves away, so that no client keeps the log open here.
+    fn while_hosted<T: Message + 'static>(
+        &self,
+        shard: LogId,
+        answers: impl Stream<Item = Result<T, Status>> + Send + 'static,
+    ) -> Response<Answers<T>> {
+        let (node, mut answers) = (self.node.clone(), Box::pin(answers));
+        let mut gone = Box::pin(async move { node.until_not_hosting(shard).await });
+        let mut has_ended = false;
+        let guarded = stream::poll_fn(move |context| {
+            if has_ended {
+                return None.into();
+            }
+            has_ended = gone.as_mut().poll(context).is_ready();
+            if has_ended {
+                return Some(Err(Status::unavailable("the log has moved to other nodes"))).into();
+            }
+            answers.poll_next_unpin(context)
+        });
+        stream_replies(self.node.host(), guarded.boxed(), encode_protobuf)
+    }
+}
+
+fn bounds(log: &VirtualLog, tail: Position) -> Response<pb::Bounds> {
+    let first_kept = log.trimmed();
+    Response::new(pb::Bounds { first_kept: first_kept.0, tail: tail.max(first_kept).0 })
+}
+
+fn translate(error: AdminError) -> Status {
+    match error {
+        AdminError::NotFound(why) => Status::not_found(why),
+        AdminError::Invalid(why) => Status::invalid_argument(why),
+        AdminError::Unavailable(why) => Status::unavailable(why),
+    }
+}

@@ -1,0 +1,22 @@
+//! Bare logs over gRPC: the virtual log with no database on it, for clients to use by name.
+//!
+//! `log.proto` is the contract, and [`pb`] is made from it. The [`frontend`] serves it on a node,
+//! and the [`client`] calls it.
+
+mod append_request;
+pub mod client;
+mod failure;
+pub mod frontend;
+
+pub use append_request::{AppendRequest, BATCH_ENTRIES_MAX};
+
+pub mod pb {
+    include!(concat!(env!("OUT_DIR"), "/stratum.log.v1.rs"));
+}
+
+/// Twice the largest entry, so that one that is merely too large fails alone.
+pub const MESSAGE_BYTES_MAX: usize = 2 * stratum_log::PAYLOAD_BYTES_MAX;
+/// A batch of entries ends with the one that takes it to this size.
+const BATCH_BYTES_MAX: usize = 1 << 20;
+/// The metadata in which a node that does not host a log names those that do.
+const HOSTS_KEY: &str = "stratum-hosts";

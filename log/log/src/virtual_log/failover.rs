@@ -1,0 +1,157 @@
+//! Replaces a loglet that asks for it. Every node does this for itself: there is no controller,
+//! and if several act at once, the MetaStore picks the winner.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratum_host::Instant;
+use tokio::sync::watch;
+
+use super::shared::{Shared, changed};
+use super::view::View;
+use crate::{Change, Condition, SegmentNumber, Unavailable};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// For a loglet that works meanwhile.
+const LEISURELY_RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// How long a halted loglet may resist replacing before callers are refused instead of delayed.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+/// Why this node has not managed to replace a segment.
+pub(super) struct Obstacle {
+    segment: SegmentNumber,
+    since: Instant,
+    why: Unavailable,
+}
+
+impl Shared {
+    pub async fn fail_over(self: Arc<Self>) {
+        let mut damper = Damper::default();
+        loop {
+            let view = self.view();
+            self.while_live(view.chain.live().number, self.tend(&view, &mut damper)).await;
+        }
+    }
+
+    /// Watches the live loglet of `view`, and tries to replace it for as long as it asks.
+    async fn tend(&self, view: &View, damper: &mut Damper) {
+        let mut condition = view.condition.clone();
+        loop {
+            let current = condition.borrow_and_update().clone();
+            let (Condition::Impaired { why, turn } | Condition::Halted { why, turn }) = &current
+            else {
+                *self.obstacle.lock() = None;
+                if matches!(current, Condition::OutOfReach(_)) {
+                    self.sit_out_of_reach(view, &mut condition).await;
+                } else {
+                    changed(&mut condition).await;
+                }
+                continue;
+            };
+            let turn = *turn + damper.delay(self.host.now());
+            if self.host.timeout(turn, changed(&mut condition)).await.is_ok() {
+                continue;
+            }
+            let (began, halted) = (self.host.now(), matches!(current, Condition::Halted { .. }));
+            if let Err(why) = self.try_replacing(view, why, halted, damper).await {
+                self.note_obstacle(view.chain.live().number, began, why);
+            }
+            let pause = if halted { RETRY_PAUSE } else { LEISURELY_RETRY_PAUSE };
+            let _ = self.host.timeout(self.host.jitter(pause), changed(&mut condition)).await;
+        }
+    }
+
+    /// Servers that come back may still be too few to replace the loglet, and finding that out
+    /// takes seconds. So the time out of reach counts against the callers' patience.
+    async fn sit_out_of_reach(&self, view: &View, condition: &mut watch::Receiver<Condition>) {
+        let since = self.host.now();
+        while matches!(*condition.borrow_and_update(), Condition::OutOfReach(_)) {
+            changed(condition).await;
+        }
+        if matches!(*condition.borrow(), Condition::Halted { .. }) {
+            let why = Unavailable("a majority has only just come back".into());
+            *self.obstacle.lock() =
+                Some(Obstacle { segment: view.chain.live().number, since, why });
+        }
+    }
+
+    async fn try_replacing(
+        &self,
+        view: &View,
+        why: &str,
+        halted: bool,
+        damper: &mut Damper,
+    ) -> Result<(), Unavailable> {
+        let live = view.chain.live();
+        if self.refresh().await?.chain.live().number != live.number {
+            return Ok(());
+        }
+        let change = Change::because(why);
+        let successor = self.prepare(view, &change).await?;
+        if !halted && successor == live.config {
+            return Ok(());
+        }
+        self.host.mark("log.failover");
+        damper.count_seal(live.number, self.host.now());
+        self.replace(view, successor, &change).await
+    }
+
+    fn note_obstacle(&self, segment: SegmentNumber, began: Instant, why: Unavailable) {
+        let mut obstacle = self.obstacle.lock();
+        let earlier = obstacle.take().filter(|earlier| earlier.segment == segment);
+        if earlier.as_ref().is_none_or(|earlier| earlier.why != why) {
+            tracing::warn!("cannot replace segment {segment} of {} yet: {why}", self.id);
+        }
+        let since = earlier.map_or(began, |earlier| earlier.since);
+        *obstacle = Some(Obstacle { segment, since, why });
+    }
+
+    /// What stands in the way of replacing the live segment, and for how long it has.
+    pub fn obstacle(&self, view: &View) -> Option<(Unavailable, Duration)> {
+        let obstacle = self.obstacle.lock();
+        let obstacle = obstacle.as_ref().filter(|it| it.segment == view.chain.live().number)?;
+        Some((obstacle.why.clone(), self.host.now() - obstacle.since))
+    }
+
+    /// Why nothing can be committed through this node, if that is not about to change.
+    pub fn outage(&self) -> Option<Unavailable> {
+        let view = self.view();
+        match &*view.condition.borrow() {
+            Condition::Sound | Condition::Impaired { .. } => None,
+            Condition::OutOfReach(why) => Some(why.clone()),
+            Condition::Halted { why, .. } => {
+                let (obstacle, lasted) = self.obstacle(&view)?;
+                (lasted >= PATIENCE).then(|| Unavailable(format!("{why}, and {obstacle}")))
+            }
+        }
+    }
+}
+
+/// Slows down a node that keeps replacing segments, since that is evidently not helping.
+#[derive(Default)]
+struct Damper {
+    streak: u32,
+    latest: Option<(SegmentNumber, Instant)>,
+}
+
+impl Damper {
+    const FREE_SEALS: u32 = 3;
+    const STEP: Duration = Duration::from_millis(200);
+    const DELAY_MAX: Duration = Duration::from_secs(2);
+    /// A streak ends after this long without a seal.
+    const CALM: Duration = Duration::from_secs(3);
+
+    fn count_seal(&mut self, segment: SegmentNumber, now: Instant) {
+        let again = self.latest.is_some_and(|(latest, _)| latest == segment);
+        self.streak = self.streak_at(now) + u32::from(!again);
+        self.latest = Some((segment, now));
+    }
+
+    fn streak_at(&self, now: Instant) -> u32 {
+        if self.latest.is_some_and(|(_, then)| now - then < Self::CALM) { self.streak } else { 0 }
+    }
+
+    fn delay(&self, now: Instant) -> Duration {
+        (Self::STEP * self.streak_at(now).saturating_sub(Self::FREE_SEALS)).min(Self::DELAY_MAX)
+    }
+}

@@ -1,0 +1,167 @@
+//! The sequencer's way to the log servers: straight to each, or in a flood through [`Relays`].
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratum_host::Instant;
+use stratum_log::{LogletId, Offset};
+use stratum_types::NodeId;
+
+use super::membership::Membership;
+use super::messages::{Addressee, AppendOutcome, Relayed, Store};
+use super::relays::Relays;
+use super::server::{self, Service};
+use super::stream::{Batch, RELAYED_WINDOW_BYTES_MAX, Stream, WINDOW_BYTES_MAX};
+use crate::copies::{Copies, SegmentCopy};
+
+pub(super) struct Fanout {
+    copies: Arc<Copies>,
+    /// This node's own.
+    copy: Arc<SegmentCopy>,
+    /// To the servers that may yet take records.
+    streams: Vec<Stream>,
+    relays: Relays,
+}
+
+impl Fanout {
+    pub fn new(service: &Service, id: LogletId, membership: &Membership) -> Self {
+        Self {
+            copies: service.copies.clone(),
+            copy: service.copies.of(id),
+            streams: membership
+                .members()
+                .map(|(server, incarnation)| Stream::new(id, server, incarnation))
+                .collect(),
+            relays: Relays::new(&service.settings),
+        }
+    }
+
+    /// The tail of each server.
+    pub fn stored(&self) -> impl Iterator<Item = Offset> {
+        self.streams.iter().map(Stream::stored)
+    }
+
+    pub fn lags(&self, tail: Offset) -> bool {
+        self.streams.iter().any(|it| it.lags(tail))
+    }
+
+    pub fn note_growth(&mut self, bytes: usize, now: Instant) {
+        self.relays.note_growth(bytes, self.lag(), now);
+    }
+
+    /// By how much half of the other servers, at least, answer later than this node's own disk.
+    fn lag(&self) -> Duration {
+        let me = self.copies.peers.me();
+        let own = self.streams.iter().find(|it| it.server == me).map(|it| it.answer_time);
+        let others = || self.streams.iter().filter(|it| it.server != me && !it.down);
+        let times = || others().map(|it| it.answer_time);
+        let is_common =
+            |time: &Duration| 2 * times().filter(|it| it >= time).count() >= times().count();
+        times().filter(is_common).max().unwrap_or_default().saturating_sub(own.unwrap_or_default())
+    }
+
+    pub fn note_health(&mut self) {
+        for at in 0..self.streams.len() {
+            let server = self.streams[at].server;
+            let down = self.copies.peers.health(server).is_down();
+            if !std::mem::replace(&mut self.streams[at].down, down) && down {
+                self.streams.iter_mut().for_each(|stream| stream.do_without(server));
+            }
+        }
+    }
+
+    pub fn hear(&mut self, server: NodeId, verdict: AppendOutcome, committed: Offset) {
+        let Some(at) = self.streams.iter().position(|it| it.server == server) else { return };
+        let (host, stream) = (self.copies.host(), &mut self.streams[at]);
+        match verdict {
+            AppendOutcome::Stored(progress) => stream.note(progress, host.now()),
+            AppendOutcome::Lost(from, pass) if stream.has_lost(from, pass, host.now()) => {
+                host.mark("native.stores_sent_again");
+                // If the others got it, the fault is more likely this server's than the relay's.
+                if let Some(relay) = stream.relay_of(from).filter(|_| from >= committed) {
+                    host.mark("native.relay_disgraced");
+                    tracing::info!(
+                        "{}: {relay} did not relay to {server} in time",
+                        self.copy.id.log
+                    );
+                    self.relays.disgrace(relay, host.now());
+                }
+                stream.rewind(from);
+            }
+            AppendOutcome::Lost(..) => {}
+            AppendOutcome::Closed => drop(self.streams.remove(at)),
+        }
+    }
+
+    /// Sends each server what it has room for of the uncommitted `batches`.
+    pub fn send(&mut self, batches: &VecDeque<Batch>, committed: Offset) {
+        for stream in &mut self.streams {
+            if stream.skip_to(committed) {
+                self.copies.host().mark("native.server_skipped");
+            }
+        }
+        let me = self.copies.peers.me();
+        let is_able = |it: &&Stream| it.server != me && !it.down && !it.is_in_arrears(committed);
+        let able = self.streams.iter().filter(is_able).map(|it| it.server);
+        let team = self.relays.among(able, self.copies.host().now());
+        if team.is_empty() {
+            self.send_directly(batches, committed, WINDOW_BYTES_MAX);
+        } else {
+            batches.iter().for_each(|batch| self.send_through(&team, batch, committed));
+            // That leaves this node's own copy, and news of commits.
+            self.send_directly(batches, committed, RELAYED_WINDOW_BYTES_MAX);
+        }
+    }
+
+    fn send_through(&mut self, team: &[NodeId], batch: &Batch, committed: Offset) {
+        let sequencer = self.copies.peers.me();
+        let wants =
+            |it: &Stream| it.server != sequencer && it.wants(batch, RELAYED_WINDOW_BYTES_MAX);
+        if !self.streams.iter().any(wants) {
+            return;
+        }
+        let relay = self.relays.next_of(team);
+        let takers = self.streams.iter_mut().filter(|it| wants(it));
+        let to = takers.map(|stream| stream.entrust(batch, committed, relay)).collect();
+        let (loglet, first, records) = (self.copy.id, batch.first, batch.records.clone());
+        self.copies
+            .peers
+            .send(relay, &Relayed { sequencer, to, loglet, first, committed, records });
+    }
+
+    fn send_directly(&mut self, batches: &VecDeque<Batch>, committed: Offset, window_max: usize) {
+        let (peers, sequencer) = (&self.copies.peers, self.copies.peers.me());
+        for stream in &mut self.streams {
+            let mut addressee = stream.addressee();
+            while let Some(store) = stream.next_store(batches, committed, window_max) {
+                if stream.server == sequencer {
+                    server::store(&self.copies, &self.copy, sequencer, store);
+                } else if stream.is_relayed_to() {
+                    peers.send(stream.server, &in_turn(sequencer, addressee, store));
+                } else {
+                    peers.send(stream.server, &store);
+                }
+                addressee = stream.addressee();
+            }
+        }
+    }
+
+    pub fn probe(&mut self, tail: Offset, committed: Offset) {
+        for stream in &mut self.streams {
+            if let Some(probe) = stream.probe_if_quiet(tail, committed) {
+                self.copies.peers.send(stream.server, &probe);
+            }
+        }
+    }
+}
+
+/// Makes a store that goes directly wait for those that were relayed before it. News of a commit
+/// need wait only for the records that it is about.
+fn in_turn(sequencer: NodeId, mut addressee: Addressee, store: Store) -> Relayed {
+    let Store { loglet, first, committed, records, .. } = store;
+    if records.is_empty() {
+        addressee.after = addressee.after.min(committed);
+    }
+    Relayed { sequencer, to: vec![addressee], loglet, first, committed, records }
+}

@@ -1,0 +1,79 @@
+//! Carries a node's records to a sequencer on another node, until it has taken them all.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use futures::stream::{FuturesOrdered, StreamExt};
+use stratum_log::Record;
+use stratum_net::CallError;
+use stratum_types::NodeId;
+use tokio::sync::mpsc;
+
+use super::handle::Native;
+use super::messages::{Forward, Forwarded};
+use super::stream::measure_batch;
+
+/// A call's time limit grows each time that it runs out, so that a slow link is not filled with
+/// repeats.
+const FORWARD_TIME_MIN: Duration = Duration::from_secs(2);
+pub(super) const FORWARD_TIME_MAX: Duration = Duration::from_secs(30);
+/// Enough to keep a slow link busy. Records that arrive while all are in use go together.
+const CALLS_MAX: usize = 8;
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+impl Native {
+    /// Ends when the sequencer says that it has stopped.
+    pub async fn forward(&self, mut given: mpsc::UnboundedReceiver<Vec<Record>>) {
+        let handle = self.host().random();
+        // `waiting` begins with the handle's record number `taken`.
+        let (mut waiting, mut taken, mut sent) = (VecDeque::new(), 0, 0);
+        let mut calls = FuturesOrdered::new();
+        let (mut failures, mut limit) = (0, FORWARD_TIME_MIN);
+        loop {
+            while calls.len() < CALLS_MAX && sent < taken + waiting.len() as u64 {
+                let unsent = waiting.range((sent - taken) as usize..);
+                let (count, _) = measure_batch(unsent.clone());
+                let (loglet, membership) = (self.copy.id, self.membership.clone());
+                let records = unsent.take(count).cloned().collect();
+                let forward = Forward { loglet, membership, handle, index: sent, records };
+                let reply = self.peers().call(self.route(failures), &forward, limit);
+                sent += count as u64;
+                calls.push_back(async move { (sent, reply.await) });
+            }
+            tokio::select! {
+                biased;
+                Some((offered, reply)) = calls.next() => {
+                    match reply {
+                        Ok(Forwarded::Stopped) => return self.note_stopped(),
+                        Ok(Forwarded::Taken(now)) if now > taken => {
+                            waiting.drain(..(now - taken) as usize);
+                            (taken, sent) = (now, sent.max(now));
+                        }
+                        Err(CallError::TimedOut(_)) => limit = FORWARD_TIME_MAX.min(limit * 4),
+                        Ok(Forwarded::Taken(_)) | Err(_) => {}
+                    }
+                    if taken < offered {
+                        (calls, sent, failures) = (FuturesOrdered::new(), taken, failures + 1);
+                        self.host().sleep(RETRY_PAUSE).await;
+                    } else if waiting.is_empty() {
+                        limit = FORWARD_TIME_MIN;
+                    }
+                }
+                records = given.recv() => match records {
+                    Some(records) => waiting.extend(records),
+                    None => return,
+                },
+            }
+        }
+    }
+
+    /// The sequencer or, if this node is cut from it, a server that may pass the records on.
+    fn route(&self, failures: usize) -> NodeId {
+        let sequencer = self.membership.sequencer;
+        if !self.is_down(sequencer) {
+            return sequencer;
+        }
+        let relays: Vec<NodeId> = self.reachable_peers().collect();
+        relays.get(failures % relays.len().max(1)).copied().unwrap_or(sequencer)
+    }
+}

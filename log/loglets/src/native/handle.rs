@@ -1,0 +1,164 @@
+//! One node's handle on one native loglet.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use stratum_host::{Host, Task};
+use stratum_log::{Condition, Loglet, LogletConfig, LogletId, Offset, Record, Unavailable};
+use stratum_net::Peers;
+use stratum_types::NodeId;
+use tokio::sync::{mpsc, watch};
+
+use super::membership::Membership;
+use super::monitor::Symptoms;
+use super::seal::Evidence;
+use super::sequencer::{Event, Inbox};
+use super::server::Service;
+use crate::copies::{Copies, Phase, SegmentCopy};
+
+/// What the handle shares with its tasks. Each neighbouring file adds one part of its work.
+pub(super) struct Native {
+    pub copies: Arc<Copies>,
+    /// On a node that is not a server it holds no records, but still knows the commit point.
+    pub copy: Arc<SegmentCopy>,
+    pub membership: Membership,
+    pub rollbacks_tolerated: usize,
+    pub symptoms: watch::Sender<Symptoms>,
+    pub condition: watch::Sender<Condition>,
+}
+
+struct Handle {
+    native: Arc<Native>,
+    servers: Vec<NodeId>,
+    way_in: WayIn,
+    _tasks: Vec<Task>,
+}
+
+enum WayIn {
+    Sequencer(Inbox),
+    /// What waits here is bounded by the appender.
+    Forwarder(mpsc::UnboundedSender<Vec<Record>>),
+}
+
+pub(crate) fn open(
+    service: &Service,
+    id: LogletId,
+    config: &LogletConfig,
+) -> Result<Arc<dyn Loglet>, Unavailable> {
+    let bad = || Unavailable(format!("segment {} has a bad native config", id.segment));
+    let native = Arc::new(Native {
+        copies: service.copies.clone(),
+        copy: service.copies.of(id),
+        membership: Membership::of(config).ok_or_else(bad)?,
+        rollbacks_tolerated: service.settings.rollbacks_tolerated,
+        symptoms: watch::Sender::default(),
+        condition: watch::Sender::default(),
+    });
+    let mut tasks = vec![
+        native.until_ended(|native| async move { native.follow_commits().await }),
+        native.until_ended(|native| async move { native.monitor().await }),
+        native.until_ended(|native| async move { native.watch_for_stalls().await }),
+    ];
+    if native.membership.contains(native.peers().me()) {
+        let probing =
+            |it: Arc<Native>| async move { match it.host().probe_disk_while_idle().await {} };
+        tasks.push(native.until_ended(probing));
+    }
+    if native.membership.sequencer == native.peers().me() {
+        let patience = service.settings.seal_out_after;
+        tasks.push(native.until_ended(|it| async move { it.watch_for_deaths(patience).await }));
+    }
+    let way_in =
+        service.sequencer(id, &native.membership).map(WayIn::Sequencer).unwrap_or_else(|| {
+            let (give, given) = mpsc::unbounded_channel();
+            tasks.push(native.until_ended(|native| async move { native.forward(given).await }));
+            WayIn::Forwarder(give)
+        });
+    Ok(Arc::new(Handle { native, servers: config.servers.clone(), way_in, _tasks: tasks }))
+}
+
+impl Native {
+    pub fn peers(&self) -> &Peers {
+        &self.copies.peers
+    }
+
+    pub fn host(&self) -> &Host {
+        self.copies.host()
+    }
+
+    pub fn is_down(&self, node: NodeId) -> bool {
+        self.peers().health(node).is_down()
+    }
+
+    /// The servers, other than this node, that are not known to be down.
+    pub fn reachable_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.membership.nodes().filter(|node| *node != self.peers().me() && !self.is_down(*node))
+    }
+
+    /// Spawns work that is needed only while the segment is live.
+    fn until_ended<F>(self: &Arc<Self>, work: impl FnOnce(Arc<Self>) -> F) -> Task
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let (copy, work) = (self.copy.clone(), work(self.clone()));
+        self.host().spawn(async move {
+            tokio::select! {
+                biased;
+                () = copy.until(Phase::Ended) => {}
+                () = work => {}
+            }
+        })
+    }
+}
+
+#[async_trait]
+impl Loglet for Handle {
+    fn append(&self, records: Vec<Record>) {
+        // Either is closed only once the loglet has stopped, and then the records are to be lost.
+        match &self.way_in {
+            WayIn::Sequencer(inbox) => drop(inbox.send(Event::Append(records))),
+            WayIn::Forwarder(give) => drop(give.send(records)),
+        }
+    }
+
+    fn committed(&self) -> watch::Receiver<Offset> {
+        self.native.copy.watch_committed()
+    }
+
+    fn has_uncommitted(&self) -> bool {
+        self.native.copy.received() > self.native.copy.committed()
+    }
+
+    async fn read(
+        &self,
+        range: Range<Offset>,
+        bytes_max: usize,
+    ) -> Result<Vec<Record>, Unavailable> {
+        self.native.copies.read(self.native.copy.id, &self.servers, range, bytes_max).await
+    }
+
+    async fn check_tail(&self) -> Result<Offset, Unavailable> {
+        self.native.check_tail().await
+    }
+
+    fn trim(&self, before: Offset) {
+        self.native.copy.trim(before);
+    }
+
+    async fn check_sealable(&self) -> Result<(), Unavailable> {
+        self.native.check_sealable().await
+    }
+
+    async fn seal(&self) -> Result<Offset, Unavailable> {
+        self.native.seal(Evidence::Conclusive).await
+    }
+
+    async fn seal_accepting_loss(&self) -> Result<Offset, Unavailable> {
+        self.native.seal(Evidence::WhateverIsLeft).await
+    }
+
+    fn condition(&self) -> watch::Receiver<Condition> {
+        self.native.condition.subscribe()
+    }
+}

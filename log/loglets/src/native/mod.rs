@@ -1,0 +1,57 @@
+//! The native loglet: a fixed sequencer streams to the log servers, and commits at a majority.
+//!
+//! ```text
+//! any node          sequencer                   each log server
+//!    |-- Forward ----->|-- Store{records} --------->| fsync
+//!    |                 |<------------------- Ack ---|
+//!    |                 |-- Store{committed} ------->| readers wake
+//! ```
+//!
+//! When the log grows fast, the servers take turns as [relays] for the stores.
+//!
+//! Nothing here recovers from a failure. When one matters, the [monitor] says so, and the virtual
+//! log [seals](seal) the loglet and opens one that [plan] proposes. Begin with [membership], which
+//! says whose word counts, then [sequencer] and [server].
+
+mod fanout;
+mod follow;
+mod forwarder;
+mod handle;
+mod membership;
+mod messages;
+mod monitor;
+mod packed;
+mod plan;
+mod relays;
+mod seal;
+mod sequencer;
+mod server;
+mod stream;
+mod survey;
+mod tail;
+
+use stratum_log::LogletConfig;
+use stratum_net::Peers;
+use stratum_types::NodeId;
+
+pub(crate) use self::handle::open;
+use self::membership::{Membership, Standing};
+pub(crate) use self::plan::plan;
+pub(crate) use self::server::Service;
+
+pub const KIND: &str = "native";
+
+/// The first loglet of a log on `servers`, of which `sequencer` must be one. It names no
+/// incarnation of any, so it holds nothing, and they replace it as soon as a majority of them is
+/// up.
+pub fn founding(servers: Vec<NodeId>, sequencer: NodeId) -> LogletConfig {
+    Membership { sequencer, servers: servers.into_iter().map(|node| (node, None)).collect() }
+        .config()
+}
+
+/// What this node awaits, if `live` names it as a server but not in its present incarnation.
+pub(crate) fn backlog(peers: &Peers, live: &LogletConfig) -> Option<String> {
+    let (membership, me) = (Membership::of(live)?, peers.me());
+    (membership.contains(me) && membership.own_standing(peers) != Standing::Trusted)
+        .then(|| format!("{me} awaits a segment that takes it back"))
+}

@@ -1,0 +1,164 @@
+//! Stops a loglet, finds an end for it, and makes all that lies below that end durable.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::stream::{FuturesUnordered, StreamExt};
+use stratum_log::{Offset, Record, Unavailable};
+use stratum_types::NodeId;
+
+use super::handle::Native;
+use super::membership::{Standing, Witness};
+use super::messages::{Repair, Seal};
+use super::survey::Outlooks;
+use crate::copies::Progress;
+use crate::wording::list;
+
+/// Room for the fsyncs of a slow disk.
+const CALL_TIME_MAX: Duration = Duration::from_secs(4);
+const CHUNK_BYTES_MAX: usize = 4 << 20;
+
+/// The servers that are durably sealed, and where each stood then.
+type Sealed = BTreeMap<NodeId, (Witness, Progress)>;
+
+/// What a seal must have heard before it picks an end.
+#[derive(Clone, Copy)]
+pub(super) enum Evidence {
+    /// Enough to show every committed record.
+    Conclusive,
+    /// From all that answer, on whatever disks. They must still be a majority, which stops the
+    /// segment: each is sealed, or is no longer in the incarnation that it trusts.
+    WhateverIsLeft,
+}
+
+enum Setback {
+    /// None of the servers that hold this record could supply it.
+    Unreadable(Offset),
+    Failed(Unavailable),
+}
+
+impl Native {
+    pub async fn check_sealable(&self) -> Result<(), Unavailable> {
+        let enough = |outlooks: &Outlooks| {
+            outlooks.count() >= self.membership.majority()
+                && self.membership.is_settled_by(outlooks.present(), self.rollbacks_tolerated)
+        };
+        let outlooks =
+            Outlooks::gather(self.peers(), self.membership.nodes().collect(), enough).await;
+        if enough(&outlooks) { Ok(()) } else { Err(self.awaiting(|it| outlooks.answered(it))) }
+    }
+
+    pub async fn seal(&self, evidence: Evidence) -> Result<Offset, Unavailable> {
+        let request = Seal(self.copy.id);
+        let ask = |node| self.peers().call(node, &request, CALL_TIME_MAX).map(move |it| (node, it));
+        let mut replies: FuturesUnordered<_> = self.membership.nodes().map(ask).collect();
+        let (mut sealed, mut answers, mut committed) = (Sealed::new(), 0, Offset::ZERO);
+        // A disk that the segment did not record has no say in its end, even if it is this node's.
+        let is_believed = |node, incarnation| {
+            matches!(evidence, Evidence::WhateverIsLeft)
+                || self.membership.standing(node, incarnation) != Standing::Stranger
+        };
+        let me = self.peers().identity();
+        if !self.membership.contains(me.node) || is_believed(me.node, me.incarnation) {
+            committed = self.copy.committed();
+        }
+        loop {
+            let witnesses = sealed.iter().map(|(node, (witness, _))| (*node, witness));
+            let enough = match evidence {
+                Evidence::Conclusive => {
+                    self.membership.is_settled_by(witnesses, self.rollbacks_tolerated)
+                }
+                Evidence::WhateverIsLeft => {
+                    replies.is_empty() && answers >= self.membership.majority()
+                }
+            };
+            if enough {
+                match self.conclude(&sealed, committed).await {
+                    Ok(end) => return Ok(end),
+                    Err(Setback::Failed(why)) => return Err(why),
+                    // That is no proof that the record was not committed. But it is always safe to
+                    // go on as if its holders had not answered, and to wait for others.
+                    Err(Setback::Unreadable(offset)) => {
+                        self.host().mark("native.seal_reply_discounted");
+                        sealed.retain(|_, (_, progress)| progress.tail <= offset);
+                        continue;
+                    }
+                }
+            }
+            match replies.next().await {
+                Some((node, Ok((witness, progress)))) => {
+                    let nothing = Progress { tail: Offset::ZERO, committed: Offset::ZERO };
+                    let progress =
+                        if is_believed(node, witness.incarnation) { progress } else { nothing };
+                    committed = committed.max(progress.committed);
+                    answers += 1;
+                    sealed.insert(node, (witness, progress));
+                }
+                Some((_, Err(_))) => {}
+                None => return Err(self.awaiting(|node| sealed.contains_key(&node))),
+            }
+        }
+    }
+
+    /// Picks the end, given enough seals and the highest commit point that any of them knew.
+    async fn conclude(&self, sealed: &Sealed, committed: Offset) -> Result<Offset, Setback> {
+        if sealed.iter().any(|(node, (it, _))| self.membership.is_sequencer(*node, it.incarnation))
+        {
+            // It has stopped, and has said how far it committed. The rest will be appended again.
+            self.host().mark("native.sequencer_vouched");
+            return Ok(committed);
+        }
+        // Any record that any of them holds may have been committed.
+        let end = sealed.values().map(|(_, it)| it.tail).fold(committed, Offset::max);
+        let mut next = committed;
+        while next < end && holders(sealed, end).count() < self.membership.majority() {
+            let sources = holders(sealed, next + 1).collect();
+            let fetching =
+                self.copies.fetch::<false>(self.copy.id, sources, next..end, CHUNK_BYTES_MAX);
+            let records = fetching.await.map_err(|_| Setback::Unreadable(next))?;
+            let count = records.len() as u64;
+            self.repair(sealed, next, committed, records).await.map_err(Setback::Failed)?;
+            next += count;
+        }
+        Ok(end)
+    }
+
+    /// Sees that a majority holds these records.
+    async fn repair(
+        &self,
+        sealed: &Sealed,
+        first: Offset,
+        committed: Offset,
+        records: Vec<Record>,
+    ) -> Result<(), Unavailable> {
+        self.host().mark("native.tail_repaired");
+        let mut holding: Vec<NodeId> = holders(sealed, first + records.len() as u64).collect();
+        let request = Repair { loglet: self.copy.id, first, committed, records };
+        let ask = |node| self.peers().call(node, &request, CALL_TIME_MAX).map(move |it| (node, it));
+        let lacking = self.membership.nodes().filter(|node| !holding.contains(node));
+        let mut replies: FuturesUnordered<_> = lacking.map(ask).collect();
+        while holding.len() < self.membership.majority() {
+            match replies.next().await {
+                Some((node, Ok(()))) => holding.push(node),
+                Some((_, Err(_))) => {}
+                None => return Err(self.awaiting(|node| holding.contains(&node))),
+            }
+        }
+        Ok(())
+    }
+
+    fn awaiting(&self, answered: impl Fn(NodeId) -> bool) -> Unavailable {
+        let (segment, silent) =
+            (self.copy.id.segment, self.membership.nodes().filter(|it| !answered(*it)));
+        Unavailable(match list(silent).as_str() {
+            "" => format!("too many servers of segment {segment} have lost their disks to seal it"),
+            silent => format!("sealing segment {segment} needs more of {silent} to answer"),
+        })
+    }
+}
+
+/// The sealed servers that hold every uncommitted record below `end`.
+fn holders(sealed: &Sealed, end: Offset) -> impl Iterator<Item = NodeId> {
+    sealed.iter().filter(move |(_, (_, progress))| progress.tail >= end).map(|(node, _)| *node)
+}

@@ -1,0 +1,221 @@
+//! Gives records their offsets, streams them to the log servers, and commits them in order.
+//!
+//! It lives in memory only, for one segment and one incarnation. It keeps no committed record: a
+//! server that falls that far behind is skipped forward, and backfills from the others.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, OptionFuture};
+use stratum_host::{Instant, Pace};
+use stratum_log::{LogletId, Offset, Record};
+use stratum_net::Responder;
+use stratum_types::NodeId;
+use tokio::sync::mpsc;
+
+use super::fanout::Fanout;
+use super::membership::Membership;
+use super::messages::{AppendOutcome, Forward, Forwarded};
+use super::server::Service;
+use super::stream::Batch;
+use crate::copies::{Copies, Phase, SegmentCopy};
+
+/// With this much uncommitted, forwarded records are left with their senders.
+const UNCOMMITTED_BYTES_MAX: usize = 64 << 20;
+/// A server that lags and has said nothing for this long is probed.
+const PROBE_PERIOD: Duration = Duration::from_millis(40);
+
+/// After an append this large from its own node, the sequencer expects the next so soon, and
+/// forwarded records wait to share its round.
+const BUSY_APPEND_BYTES: usize = 4 << 10;
+const BUSY_APPEND_GAP: Duration = Duration::from_millis(4);
+
+/// It is emptied at every turn, and each sender has a bound on what it has outstanding.
+pub(super) type Inbox = mpsc::UnboundedSender<Event>;
+
+pub(super) enum Event {
+    /// From this node.
+    Append(Vec<Record>),
+    Forward(Forward, Responder<Forward>),
+    Ack(NodeId, AppendOutcome),
+}
+
+pub(super) struct Sequencer {
+    copies: Arc<Copies>,
+    /// This node's own.
+    copy: Arc<SegmentCopy>,
+    majority: usize,
+    fanout: Fanout,
+    /// How many records were taken from each handle that forwards.
+    taken: BTreeMap<u64, u64>,
+    /// Taken, and not yet given offsets.
+    arrived: VecDeque<Record>,
+    pace: Pace,
+    /// Whether some of those are from this node, and else until when that is worth waiting for.
+    has_own: bool,
+    expects_own_until: Instant,
+    /// Covers `committed..tail`.
+    uncommitted: VecDeque<Batch>,
+    uncommitted_bytes: usize,
+    committed: Offset,
+    tail: Offset,
+}
+
+impl Sequencer {
+    /// It runs until this node's copy is sealed, or a later sequencer takes its place.
+    pub fn start(service: &Service, id: LogletId, membership: &Membership) -> Inbox {
+        let copies = &service.copies;
+        let sequencer = Self {
+            copies: copies.clone(),
+            copy: copies.of(id),
+            majority: membership.majority(),
+            fanout: Fanout::new(service, id, membership),
+            taken: BTreeMap::new(),
+            arrived: VecDeque::new(),
+            pace: Pace::default(),
+            has_own: false,
+            expects_own_until: Instant::default(),
+            uncommitted: VecDeque::new(),
+            uncommitted_bytes: 0,
+            committed: Offset::ZERO,
+            tail: Offset::ZERO,
+        };
+        let (inbox, events) = mpsc::unbounded_channel();
+        let copy = sequencer.copy.clone();
+        let running = async move {
+            tokio::select! {
+                biased;
+                () = copy.until(Phase::Sealed) => {}
+                () = sequencer.run(events) => {}
+            }
+        };
+        copies.host().spawn(running).detach();
+        inbox
+    }
+
+    async fn run(mut self, mut inbox: mpsc::UnboundedReceiver<Event>) {
+        let mut health = self.copies.peers.health_changes();
+        health.mark_changed();
+        let incarnation = self.copies.peers.identity().incarnation;
+        // Set only while some server lags, so that an idle log is silent.
+        let mut probe_timer: Option<BoxFuture<()>> = None;
+        // Set only while records wait for the next round.
+        let mut round_timer: Option<BoxFuture<()>> = None;
+        loop {
+            tokio::select! {
+                biased;
+                Ok(()) = health.changed() => {
+                    if self.copies.peers.identity().incarnation != incarnation {
+                        return;
+                    }
+                    self.fanout.note_health();
+                }
+                Some(()) = OptionFuture::from(probe_timer.as_mut()) => {
+                    probe_timer = None;
+                    self.fanout.probe(self.tail, self.committed);
+                }
+                Some(()) = OptionFuture::from(round_timer.as_mut()) => round_timer = None,
+                event = inbox.recv() => {
+                    let Some(event) = event else { return };
+                    self.handle(event);
+                    while let Ok(event) = inbox.try_recv() {
+                        self.handle(event);
+                    }
+                }
+            }
+            if !self.commit() {
+                return;
+            }
+            if round_timer.is_none() || self.has_own {
+                round_timer = self.sequence().map(|due| self.copies.host().sleep_until(due));
+            }
+            self.fanout.send(&self.uncommitted, self.committed);
+            if probe_timer.is_none() && self.fanout.lags(self.tail) {
+                probe_timer = Some(self.copies.host().sleep(PROBE_PERIOD));
+            }
+        }
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Append(records) => {
+                self.has_own = true;
+                if self.take(records) >= BUSY_APPEND_BYTES {
+                    self.expects_own_until = self.copies.host().now() + BUSY_APPEND_GAP;
+                }
+            }
+            Event::Forward(forward, responder) => {
+                responder.reply(&Forwarded::Taken(self.take_forwarded(forward)));
+            }
+            Event::Ack(server, verdict) => self.fanout.hear(server, verdict, self.committed),
+        }
+    }
+
+    /// Takes each of a handle's records once, and none out of turn.
+    fn take_forwarded(&mut self, Forward { handle, index, mut records, .. }: Forward) -> u64 {
+        let taken = self.taken.get(&handle).copied().unwrap_or(0);
+        let offered = index + records.len() as u64;
+        if index < taken {
+            self.copies.host().mark("native.forward_repeated");
+        }
+        if index > taken || offered <= taken || self.uncommitted_bytes > UNCOMMITTED_BYTES_MAX {
+            return taken;
+        }
+        records.drain(..(taken - index) as usize);
+        self.take(records);
+        self.taken.insert(handle, offered);
+        offered
+    }
+
+    /// Returns their weight.
+    fn take(&mut self, records: Vec<Record>) -> usize {
+        let bytes = records.iter().map(Record::weight).sum();
+        self.uncommitted_bytes += bytes;
+        self.arrived.extend(records);
+        bytes
+    }
+
+    /// Gives offsets to the records that have arrived, or else says when it will.
+    fn sequence(&mut self) -> Option<Instant> {
+        if self.arrived.is_empty() {
+            return None;
+        }
+        let now = self.copies.host().now();
+        if !self.has_own && now < self.expects_own_until {
+            return Some(self.expects_own_until);
+        }
+        if let Some(due) = self.pace.wait_until(now, !self.uncommitted.is_empty()) {
+            return Some(due);
+        }
+        self.has_own = false;
+        self.pace.begin_round(now, self.arrived.len());
+        while !self.arrived.is_empty() {
+            let batch = Batch::cut_from(&mut self.arrived, self.tail, now);
+            self.tail = batch.end();
+            self.fanout.note_growth(batch.bytes, now);
+            self.uncommitted.push_back(batch);
+        }
+        None
+    }
+
+    /// Commits what a majority has stored. Returns false if it is too late for that.
+    fn commit(&mut self) -> bool {
+        let stored = || self.fanout.stored();
+        let has_majority =
+            |tail: &Offset| stored().filter(|it| it >= tail).count() >= self.majority;
+        let Some(point) = stored().filter(has_majority).max().filter(|it| *it > self.committed)
+        else {
+            return true;
+        };
+        assert!(point <= self.tail, "servers hold {point} records, of {} sent", self.tail);
+        if !self.copy.commit_if_open(point) {
+            return false;
+        }
+        self.committed = point;
+        while let Some(batch) = self.uncommitted.pop_front_if(|batch| batch.end() <= point) {
+            self.uncommitted_bytes -= batch.bytes;
+        }
+        true
+    }
+}

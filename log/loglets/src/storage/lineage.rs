@@ -1,0 +1,58 @@
+//! Proof that a restart lost nothing.
+//!
+//! Between each sync and its acknowledgements, the machine's [`Watermark`] is set to name the boot,
+//! the file and the byte that the commit ended at. A disk that reaches that byte, and has kept its
+//! `DiskId`, holds all that the boot acknowledged, since each commit vouches for the one before.
+
+use serde::{Deserialize, Serialize};
+use stratum_host::{Host, Watermark};
+use stratum_types::BootId;
+
+use super::format::Listed;
+
+/// A server that is back opens a new segment, so only its last few boots are named by live ones.
+const BOOTS_MAX: usize = 16;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Lineage {
+    pub boot: BootId,
+    /// The earlier boots of which the disk is proven to hold all that they acknowledged, newest
+    /// first.
+    pub intact_since: Vec<BootId>,
+    /// The watermark as of the files that the manifest lists. It outlives the file that it names.
+    watermark: Option<u64>,
+}
+
+impl Lineage {
+    /// Begins a boot. `found` is the manifest's lineage, unless the disk has lost something, and
+    /// `files` are as far as they were recovered.
+    pub fn begin(
+        host: &Host,
+        watermark: &Watermark,
+        found: Option<Self>,
+        mut files: impl Iterator<Item = Listed>,
+    ) -> Self {
+        let proven = found.zip(watermark.get()).filter(|(last, value)| {
+            last.watermark == Some(*value)
+                || files.any(|file| last.value_at_end_of(file).wrapping_sub(*value) <= file.end)
+        });
+        let intact_since = if let Some((last, _)) = proven {
+            host.mark("storage.proven_intact");
+            [last.boot].into_iter().chain(last.intact_since).take(BOOTS_MAX).collect()
+        } else {
+            watermark.set(host.random());
+            Vec::new()
+        };
+        Self { boot: BootId(host.random()), intact_since, watermark: None }
+    }
+
+    /// What to set the watermark to when a commit has been synced at the end of `file`.
+    pub fn value_at_end_of(&self, file: Listed) -> u64 {
+        self.boot.0.wrapping_add(file.salt.0).wrapping_add(file.end)
+    }
+
+    /// For a manifest that lists the files as they are now.
+    pub fn as_of(&self, watermark: &Watermark) -> Self {
+        Self { watermark: watermark.get(), ..self.clone() }
+    }
+}

@@ -1,0 +1,132 @@
+//! Where each durable record is, and so how much of each file is still needed.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use stratum_log::{LogletId, Offset};
+
+use super::earlier_than;
+use super::runs::Runs;
+use crate::storage::format::{Address, Chunk, FileNumber};
+
+/// About what a chunk costs in its commit's directory. Counting it keeps a file that is full of
+/// tiny live chunks from looking mostly empty.
+const CHUNK_OVERHEAD_BYTES: u64 = 64;
+
+/// Keeps one sweep well under a millisecond.
+const SWEEP_PIECES_MAX: usize = 1024;
+
+#[derive(Default)]
+pub struct Index {
+    runs: Runs<Chunk>,
+    live_bytes: BTreeMap<FileNumber, u64>,
+    /// Trim points that `runs` may still have pieces below. Reads go by the loglet_states's.
+    unswept: BTreeMap<LogletId, Offset>,
+}
+
+/// Some of the records of one chunk.
+#[derive(Clone)]
+pub struct Piece {
+    pub loglet: LogletId,
+    pub offsets: Range<Offset>,
+    pub chunk: Chunk,
+}
+
+impl Index {
+    /// The newest copy of a record wins, which is how records move and how holes heal.
+    pub fn insert(&mut self, loglet: LogletId, offsets: Range<Offset>, chunk: Chunk) {
+        if !offsets.is_empty() {
+            self.release(loglet, offsets.clone(), |_| true);
+            *self.live_bytes.entry(chunk.address.file).or_default() += share(&chunk, &offsets);
+            self.runs.insert(loglet, offsets, chunk);
+        }
+    }
+
+    /// Removes the offsets that still point to `chunk`, and returns them.
+    pub fn remove(&mut self, loglet: LogletId, chunk: &Chunk) -> Vec<Range<Offset>> {
+        self.release(loglet, chunk.offsets(), |held| held == chunk)
+    }
+
+    /// Leaves the work to `sweep`, since there may be hundreds of thousands of pieces to remove.
+    pub fn trim(&mut self, loglet: LogletId, before: Offset) {
+        let earlier = self.runs.loglets(earlier_than(loglet)).into_iter();
+        for (loglet, before) in
+            earlier.map(|earlier| (earlier, Offset::MAX)).chain([(loglet, before)])
+        {
+            let unswept = self.unswept.entry(loglet).or_default();
+            *unswept = before.max(*unswept);
+        }
+    }
+
+    /// Removes some of the trimmed pieces, and says whether to call again.
+    pub fn sweep(&mut self) -> bool {
+        let Some((loglet, before)) = self.unswept.pop_first() else { return false };
+        let left = self.runs.within(loglet, Offset::ZERO..before).nth(SWEEP_PIECES_MAX);
+        let left_from = left.map(|(offsets, _)| offsets.start);
+        self.release(loglet, Offset::ZERO..left_from.unwrap_or(before), |_| true);
+        self.unswept.extend(left_from.map(|_| (loglet, before)));
+        true
+    }
+
+    pub fn remove_loglets(&mut self, loglets: Range<LogletId>, written_before: Address) {
+        for loglet in self.runs.loglets(loglets) {
+            self.release(loglet, Offset::ZERO..Offset::MAX, |held| held.address < written_before);
+        }
+    }
+
+    /// The pieces from the start of `offsets` up to the first hole.
+    pub fn contiguous(
+        &self,
+        loglet: LogletId,
+        offsets: Range<Offset>,
+    ) -> impl Iterator<Item = Piece> {
+        let runs = self.runs.contiguous(loglet, offsets);
+        runs.map(move |(offsets, &chunk)| Piece { loglet, offsets, chunk })
+    }
+
+    /// The pieces of all loglets that come after `last`, or all of them.
+    pub fn after(&self, last: Option<&Piece>) -> impl Iterator<Item = Piece> {
+        let last = last.map(|piece| (piece.loglet, piece.offsets.end));
+        self.runs.loglets(..).into_iter().flat_map(move |loglet| {
+            let from = match last {
+                Some((reached, _)) if loglet < reached => Offset::MAX,
+                Some((reached, end)) if loglet == reached => end,
+                _ => Offset::ZERO,
+            };
+            let runs = self.runs.within(loglet, from..Offset::MAX);
+            runs.map(move |(offsets, &chunk)| Piece { loglet, offsets, chunk })
+        })
+    }
+
+    pub fn first_gap(&self, loglet: LogletId, offsets: Range<Offset>) -> Option<Range<Offset>> {
+        self.runs.first_gap(loglet, offsets)
+    }
+
+    /// An estimate, but zero exactly when nothing points into `file`.
+    pub fn live_bytes(&self, file: FileNumber) -> u64 {
+        self.live_bytes.get(&file).copied().unwrap_or(0)
+    }
+
+    fn release(
+        &mut self,
+        loglet: LogletId,
+        offsets: Range<Offset>,
+        unwanted: impl Fn(&Chunk) -> bool,
+    ) -> Vec<Range<Offset>> {
+        let removed = self.runs.remove(loglet, offsets, unwanted);
+        for (offsets, chunk) in &removed {
+            let live = self.live_bytes.get_mut(&chunk.address.file).expect("counted on insert");
+            *live -= share(chunk, offsets);
+            if *live == 0 {
+                self.live_bytes.remove(&chunk.address.file);
+            }
+        }
+        removed.into_iter().map(|(offsets, _)| offsets).collect()
+    }
+}
+
+/// The same for each record of a chunk, so that shares add up however the chunk is cut.
+fn share(chunk: &Chunk, offsets: &Range<Offset>) -> u64 {
+    let each = (u64::from(chunk.bytes) + CHUNK_OVERHEAD_BYTES).div_ceil(chunk.count.into());
+    each * (offsets.end - offsets.start)
+}

@@ -1,0 +1,97 @@
+//! What storage knows in memory. Nothing here does I/O.
+
+mod cache;
+mod files;
+mod index;
+mod loglet_states;
+mod queue;
+mod runs;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use stratum_host::{Instant, Watermark};
+use stratum_log::{LogletId, Offset, SegmentNumber};
+
+pub use cache::{Batch, Cache};
+pub use files::{Files, LogFile};
+pub use index::{Index, Piece};
+pub use loglet_states::{Change, LogletStates};
+pub use queue::{OnDurable, Queue, Queued};
+
+use super::Summary;
+use super::format::{Chunk, FileNumber};
+use super::lineage::Lineage;
+
+/// `loglet_states`, `index` and `files` tell only of what is durable.
+#[derive(Default)]
+pub struct State {
+    pub loglet_states: LogletStates,
+    pub index: Index,
+    pub files: Files,
+    pub lineage: Lineage,
+    /// It is kept here so that it always agrees with `files`.
+    pub watermark: Watermark,
+    /// Files that the manifest no longer lists, and since when; oldest first.
+    pub spares: VecDeque<(FileNumber, Instant)>,
+    /// Unlisted too, but grown too large to keep while no other file was ready.
+    pub overgrown: Vec<FileNumber>,
+    pub cache: Cache,
+    pub queue: Queue,
+    /// Whether there are commits that the manifest does not vouch for.
+    pub manifest_is_behind: bool,
+}
+
+impl State {
+    pub fn apply(&mut self, change: Change) -> Summary {
+        self.loglet_states.apply(change);
+        match change {
+            Change::Trim { loglet, before } => self.index.trim(loglet, before),
+            Change::Forget { loglet, written_before } => {
+                self.index.remove_loglets(earlier_than(loglet), written_before);
+                self.cache.forget_durable_loglets(earlier_than(loglet));
+            }
+            Change::Advance { .. }
+            | Change::Seal { .. }
+            | Change::Identify { .. }
+            | Change::Quarantine(_) => {}
+        }
+        self.loglet_states.summary(change.loglet())
+    }
+
+    pub fn add_chunk(&mut self, loglet: LogletId, chunk: Chunk) {
+        if chunk.address >= self.loglet_states.forgotten_before(loglet) {
+            self.index.insert(loglet, self.untrimmed(loglet, chunk.offsets()), chunk);
+        }
+    }
+
+    /// Makes the records of a damaged chunk missing, and says whether there were any. The cache
+    /// lets go of them too, or it would hide the hole from the backfill.
+    pub fn drop_chunk(&mut self, loglet: LogletId, chunk: &Chunk) -> bool {
+        let dropped = self.index.remove(loglet, chunk);
+        for offsets in &dropped {
+            self.cache.forget_durable(loglet, offsets.clone());
+        }
+        !dropped.is_empty()
+    }
+
+    pub fn first_missing(&self, loglet: LogletId, range: Range<Offset>) -> Option<Range<Offset>> {
+        let mut rest = self.untrimmed(loglet, range);
+        loop {
+            let not_on_disk = self.index.first_gap(loglet, rest.clone())?;
+            rest.start = not_on_disk.end;
+            if let Some(missing) = self.cache.first_gap(loglet, not_on_disk) {
+                return Some(missing);
+            }
+        }
+    }
+
+    fn untrimmed(&self, loglet: LogletId, offsets: Range<Offset>) -> Range<Offset> {
+        offsets.start.max(self.loglet_states.trimmed(loglet))..offsets.end
+    }
+}
+
+/// The segments of the same log that come before `loglet`.
+fn earlier_than(loglet: LogletId) -> Range<LogletId> {
+    LogletId { segment: SegmentNumber::ZERO, ..loglet }..loglet
+}

@@ -1,0 +1,38 @@
+//! The MetaStore: versioned registers, kept by Raft inside the node's own process.
+//!
+//! Every node runs a [`Meta`]. All are *clients*; up to five are also *members*.
+//!
+//! ```text
+//! client     finds a member that can answer, and keeps this node's watches fed
+//! recovery_survey  what is left of a store that cannot go on, and an operator's rebuilding of it
+//! member     what Raft leaves to us: founding, elections, the restart rule, the roster
+//! raft       openraft's hooks: its runtime, network, log store and state machine
+//! registers  the replicated state
+//! storage    the member's one file
+//! ```
+//!
+//! Raft runs without timers here. [`Peers`](stratum_net::Peers) already knows who answers, so
+//! elections follow its news, and an idle store sends almost nothing.
+
+mod client;
+mod errors;
+mod healing;
+mod member;
+mod meta;
+mod protocol;
+mod raft;
+mod reach;
+mod recovery_survey;
+mod registers;
+mod settings;
+mod status;
+mod storage;
+mod view;
+
+pub use client::PrefixWatch;
+pub use errors::AdminError;
+pub use meta::Meta;
+pub use recovery_survey::RecoverySurvey;
+pub use registers::REGISTER_BYTES_MAX;
+pub use settings::{MEMBERS_MAX, Settings};
+pub use status::Status;

@@ -1,0 +1,139 @@
+//! Replacing a leader. A candidate first *pre-votes*, which changes nobody's vote, and stands only
+//! if a majority has lost the leader too and would elect its log. So a member that is cut off, or
+//! has just come back, deposes nobody.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::select_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_host::{DiskPace, Instant};
+use stratum_types::NodeId;
+
+use super::report::{Probe, Report};
+use super::{Member, Stamp, majority};
+use crate::protocol::request;
+use crate::raft::{Ballot, LogId, MemberId};
+
+pub const PROBE_TIME_MAX: Duration = Duration::from_secs(1);
+const PRE_VOTE_TIME_MAX: Duration = Duration::from_secs(2);
+const BID_TIME_MAX: Duration = Duration::from_secs(3);
+/// How long a polled member gives a leader that the candidate has already found to be down.
+const SECOND_OPINION_TIME_MAX: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PreVote {
+    candidate: MemberId,
+    last_log: Option<LogId>,
+    /// The leader that the candidate finds down, if that is why it pre-votes.
+    down: Option<NodeId>,
+    /// The leader that asked the candidate to take over, if one did.
+    invited_by: Option<Ballot>,
+}
+request!(PreVote, "meta.pre_vote", Support);
+
+#[derive(Serialize, Deserialize)]
+pub struct Support {
+    stamp: Stamp,
+    /// It may fail to write its vote, and the bid would then have to run out.
+    has_bad_disk: bool,
+}
+
+/// This member's latest bid for leadership. Raft's network takes each voter's stamp from here.
+#[derive(Default)]
+pub struct Candidacy(Mutex<Bid>);
+
+#[derive(Default)]
+struct Bid {
+    /// The candidate's ballot before it polled.
+    before: Option<Ballot>,
+    /// Of a bare majority, less those whose votes are in.
+    stamps: BTreeMap<MemberId, Stamp>,
+    expires: Instant,
+}
+
+impl Candidacy {
+    /// A stamp of `voter`'s that was collected before `ballot` began.
+    pub fn stamp(&self, voter: MemberId, ballot: Ballot) -> Option<Stamp> {
+        let bid = self.0.lock();
+        bid.stamps.get(&voter).copied().filter(|_| Some(ballot) > bid.before)
+    }
+
+    pub fn answered(&self, voter: MemberId, ballot: Ballot) {
+        let mut bid = self.0.lock();
+        if Some(ballot) > bid.before {
+            bid.stamps.remove(&voter);
+        }
+    }
+
+    pub fn awaits_votes(&self, now: Instant) -> bool {
+        let bid = self.0.lock();
+        !bid.stamps.is_empty() && now < bid.expires
+    }
+}
+
+impl Member {
+    /// Stands for election if a pre-vote says that this member would win. `None` if it did not.
+    pub(super) async fn campaign(&self, invited_by: Option<Ballot>) -> Option<()> {
+        let me = self.report().await?;
+        if me.last_log < self.gate.admission().least_electable(me.last_log)? {
+            self.host().mark("meta.too_far_behind_to_stand");
+            return None;
+        }
+        self.learn_addresses(&me.membership);
+        let down = Some(me.ballot.node_id.node).filter(|&node| self.peers().health(node).is_down());
+        let pre_vote = &PreVote { candidate: self.id, last_log: me.last_log, down, invited_by };
+        let ask =
+            |id| async move { (id, self.call(id, pre_vote.clone(), PRE_VOTE_TIME_MAX).await) };
+        let others = me.membership.voter_ids().filter(|&id| id != self.id);
+        let mut asking: Vec<_> = others.map(ask).map(Box::pin).collect();
+        let (mut stamps, mut last_resort) = (BTreeMap::new(), Vec::new());
+        while !majority(&me.membership, |id| id == self.id || stamps.contains_key(&id)) {
+            if asking.is_empty() {
+                stamps.extend([last_resort.pop()?]);
+                continue;
+            }
+            let ((voter, support), _, rest) = select_all(asking).await;
+            match support {
+                Some(Support { stamp, has_bad_disk: false }) => _ = stamps.insert(voter, stamp),
+                Some(Support { stamp, has_bad_disk: true }) => last_resort.push((voter, stamp)),
+                None => {}
+            }
+            asking = rest;
+        }
+        let expires = self.host().now() + BID_TIME_MAX;
+        *self.candidacy.0.lock() = Bid { before: Some(me.ballot), stamps, expires };
+        self.host().metrics().counter("meta_campaigns", "MetaStore elections stood in").inc();
+        self.raft.trigger().elect(false).await.ok()
+    }
+
+    /// Gives this member's stamp to a candidate that it would vote for.
+    pub(super) async fn answer_pre_vote(&self, pre_vote: PreVote) -> Option<Support> {
+        let me = self.report().await?;
+        if pre_vote.last_log < self.gate.admission().least_electable(me.last_log)? {
+            return None;
+        }
+        let is_free =
+            pre_vote.invited_by == Some(me.ballot) || me.ballot.node_id == pre_vote.candidate;
+        let is_doubted = pre_vote.down == Some(me.ballot.node_id.node);
+        let limit = if is_doubted { SECOND_OPINION_TIME_MAX } else { PROBE_TIME_MAX };
+        if !is_free && self.probe_leader(me.ballot, limit).await.is_some() {
+            self.host().mark("meta.leader_defended");
+            return None;
+        }
+        Some(Support { stamp: self.gate.stamp().await, has_bad_disk: self.host().has_bad_disk() })
+    }
+
+    /// The report of whoever this member voted for with `ballot`, if that one leads or may yet.
+    /// One whose disk hangs does not count, unless this member's is hardly better.
+    pub(super) async fn probe_leader(&self, ballot: Ballot, limit: Duration) -> Option<Report> {
+        if ballot.node_id.is_nobody() {
+            return None;
+        }
+        let report = self.call(ballot.node_id, Probe, limit).await?;
+        let leads = (report.is_leading || report.is_standing) && report.ballot >= ballot;
+        let has_failed = report.is_disk_hung && self.host().disk_pace() == DiskPace::Prompt;
+        (leads && !has_failed).then_some(report)
+    }
+}

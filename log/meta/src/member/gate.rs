@@ -1,0 +1,155 @@
+//! The only way for another member's request into Raft. It enforces what [`super::restart`] found.
+
+use std::collections::BTreeMap;
+
+use bytes::BytesMut;
+use openraft::Snapshot;
+use openraft::raft::{AppendError, VoteRequest, VoteResponse};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_types::{BootId, NodeId};
+
+use super::Member;
+use crate::raft::{Append, AppendRefusal, Ballot, LogId, RequestVote, SnapshotPiece, Types, Vote};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// It neither votes nor acknowledges.
+    None,
+    /// It takes part, but helps elect no log behind `floor`, its own included.
+    Above { floor: Option<LogId> },
+    /// Its disk holds all that it needs to.
+    Full,
+}
+
+impl Admission {
+    /// The least log that a member which holds `own` may vote for, or `None` if it may not vote.
+    pub fn least_electable(self, own: Option<LogId>) -> Option<Option<LogId>> {
+        match self {
+            Admission::None => None,
+            Admission::Above { floor } => Some(own.max(floor)),
+            Admission::Full => Some(own),
+        }
+    }
+}
+
+/// Changes whenever a member starts, or hears that another has. A candidate collects stamps before
+/// its ballot begins, and gets no vote with an old one. So a vote that was cast and then forgotten
+/// is never added to a vote that was cast after the forgetful member looked around.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp(u64);
+
+pub struct Gate {
+    admission: Mutex<Admission>,
+    /// Held while a vote is cast, so that a vote is wholly before a change of stamp, or refused.
+    stamp: tokio::sync::Mutex<Stamping>,
+    snapshot: Mutex<Arriving>,
+}
+
+#[derive(Default)]
+struct Arriving {
+    /// The leader, and where its snapshot ends.
+    source: Option<(Vote, Option<LogId>)>,
+    bytes: BytesMut,
+}
+
+struct Stamping {
+    stamp: Stamp,
+    boots: BTreeMap<NodeId, BootId>,
+}
+
+impl Gate {
+    pub fn new(admission: Admission, random: u64) -> Self {
+        let stamping = Stamping { stamp: Stamp(random), boots: Default::default() };
+        Self { admission: admission.into(), stamp: stamping.into(), snapshot: Mutex::default() }
+    }
+
+    pub fn admission(&self) -> Admission {
+        *self.admission.lock()
+    }
+
+    pub fn admit(&self, admission: Admission) {
+        *self.admission.lock() = admission;
+    }
+
+    pub async fn stamp(&self) -> Stamp {
+        self.stamp.lock().await.stamp
+    }
+
+    /// Changes the stamp, unless it already changed for this boot. Returns whether it did.
+    pub async fn hear_of_restart(&self, node: NodeId, boot: BootId) -> bool {
+        let mut stamping = self.stamp.lock().await;
+        let is_news = stamping.boots.insert(node, boot) != Some(boot);
+        if is_news {
+            stamping.stamp.0 = stamping.stamp.0.wrapping_add(1);
+        }
+        is_news
+    }
+
+    fn check_admitted(&self) -> Option<()> {
+        (self.admission() != Admission::None).then_some(())
+    }
+}
+
+impl Member {
+    pub(super) async fn append(
+        &self,
+        Append(request): Append,
+    ) -> Option<Result<Option<LogId>, AppendRefusal>> {
+        self.gate.check_admitted()?;
+        Some(self.raft.append_entries(request).await.ok()?.map_err(|error| match error {
+            AppendError::Conflict { log_id, .. } => AppendRefusal::Conflict(log_id),
+            AppendError::HigherVote(vote) => AppendRefusal::HigherVote(vote),
+        }))
+    }
+
+    pub(super) async fn vote(&self, asked: RequestVote) -> Option<VoteResponse<Types>> {
+        let stamping = self.gate.stamp.lock().await;
+        if asked.stamp != stamping.stamp {
+            self.host().mark("meta.vote_refused_for_old_stamp");
+            return None;
+        }
+        // Raft itself compares the candidate's log with ours.
+        if asked.request.last_log_id < self.gate.admission().least_electable(None)? {
+            return None;
+        }
+        self.cast(asked.request).await
+    }
+
+    /// Durably raises this member's vote to at least `ballot`. No candidate gets to count that.
+    pub(super) async fn adopt(&self, ballot: Ballot) -> Option<()> {
+        let vote = Vote::new(ballot.term, ballot.node_id);
+        let best_possible_log = Some(LogId::new(ballot, u64::MAX));
+        while self.cast(VoteRequest::new(vote, best_possible_log)).await?.vote.leader_id < ballot {}
+        Some(())
+    }
+
+    /// Puts a request to Raft as one that the leader has blessed, which sets the leader's lease
+    /// aside. Whether a leader still deserves protection was settled by the pre-vote.
+    async fn cast(&self, mut request: VoteRequest<Types>) -> Option<VoteResponse<Types>> {
+        let current = self.raft.with_raft_state(|state| *state.vote_ref()).await.ok()?;
+        request.leadership_transfer_from = Some(current);
+        self.raft.vote(request).await.ok()
+    }
+
+    pub(super) async fn receive_snapshot(&self, piece: SnapshotPiece) -> Option<Vote> {
+        self.gate.check_admitted()?;
+        let whole = {
+            let Arriving { source, bytes } = &mut *self.gate.snapshot.lock();
+            let sent_by = Some((piece.vote, piece.meta.last_log_id));
+            if piece.offset == 0 {
+                (*source, *bytes) = (sent_by, BytesMut::new());
+            }
+            if (*source, bytes.len()) != (sent_by, piece.offset) {
+                return None;
+            }
+            bytes.extend_from_slice(&piece.bytes);
+            if !piece.is_last {
+                return Some(piece.vote);
+            }
+            Snapshot { meta: piece.meta, snapshot: std::mem::take(bytes).freeze() }
+        };
+        self.host().mark("meta.snapshot_received");
+        Some(self.raft.install_full_snapshot(piece.vote, whole).await.ok()?.vote)
+    }
+}

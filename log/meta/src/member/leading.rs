@@ -1,0 +1,90 @@
+//! Being the leader, and ceasing to be.
+
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{LinearizerOption, ReadPolicy};
+use stratum_types::NodeId;
+
+use super::{Member, Standing, majority};
+use crate::raft::{Ballot, fence};
+
+/// A leader steps aside if its peers seem up and yet no majority answers for this long.
+const CONFIRM_TIME_MAX: Duration = Duration::from_secs(2);
+const HEARTBEAT_RESEND: Duration = Duration::from_millis(200);
+const HAND_OVER_TIME_MAX: Duration = Duration::from_millis(500);
+const INVITATION_RESEND: Duration = Duration::from_millis(10);
+
+impl Member {
+    /// Leads on if a majority confirms `ballot`, and otherwise steps aside.
+    pub(super) async fn lead(&self, ballot: Ballot, is_removed: bool) {
+        let membership = self.server().membership_config;
+        let is_reached = majority(&membership, |id| !self.peers().health(id.node).is_down());
+        if is_reached && !is_removed && self.confirm_leadership().await {
+            self.announce(ballot);
+            self.node.stand(Standing::Leading);
+            self.check_roster.notify_one();
+            return;
+        }
+        self.host().mark("meta.stepped_aside");
+        self.node.stand(Standing::Leaderless);
+        self.adopt(fence(ballot)).await;
+    }
+
+    async fn confirm_leadership(&self) -> bool {
+        let resending = async {
+            for _ in 0..CONFIRM_TIME_MAX.div_duration_f32(HEARTBEAT_RESEND) as u32 {
+                self.host().sleep(HEARTBEAT_RESEND).await;
+                let _ = self.raft.trigger().heartbeat().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            confirmed = self.read_barrier() => confirmed.is_some(),
+            () = resending => false,
+        }
+    }
+
+    /// Returns once a majority has confirmed this leader, and all that was committed before the
+    /// call is applied here.
+    pub(super) async fn read_barrier(&self) -> Option<()> {
+        let fresh = LinearizerOption::from(ReadPolicy::ReadIndex);
+        let confirming = self.raft.ensure_linearizable(fresh.with_wait_timeout(CONFIRM_TIME_MAX));
+        confirming.await.ok().map(drop)
+    }
+
+    /// Gives `work` up if this member stops leading.
+    pub(super) async fn while_leading<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let mut standing = self.node.standing.subscribe();
+        tokio::select! {
+            biased;
+            _ = standing.wait_for(|standing| *standing != Standing::Leading) => None,
+            outcome = work => Some(outcome),
+        }
+    }
+
+    /// Holds writes back until `node` has the whole log, and invites it to stand.
+    pub(super) async fn hand_over(&self, node: NodeId) {
+        let server = self.server();
+        let Some(successor) = server.membership_config.voter_ids().find(|id| id.node == node)
+        else {
+            return;
+        };
+        let handing_over = async {
+            let _no_writes = self.writes.write().await;
+            let mut metrics = self.raft.data_metrics();
+            let level = metrics.wait_until(|metrics| {
+                metrics
+                    .replication
+                    .as_ref()
+                    .is_none_or(|it| it.get(&successor) == Some(&metrics.last_log))
+            });
+            let _ = level.await;
+            loop {
+                self.nudge(successor, Some(server.vote.leader_id));
+                self.host().sleep(INVITATION_RESEND).await;
+            }
+        };
+        let _ = self.host().timeout(HAND_OVER_TIME_MAX, handing_over).await;
+    }
+}

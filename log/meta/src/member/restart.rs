@@ -1,0 +1,172 @@
+//! The restart rule. A disk may silently be an older copy of itself, so a member that restarts may
+//! have forgotten votes and acknowledgements, and some of those may not have been counted yet.
+//!
+//! It takes no part until a [large quorum](super::large_quorum) has answered two rounds:
+//! 1. The **survey** finds the highest ballot. It also changes each member's [`Stamp`], so no
+//!    election that is under way can complete on a forgotten vote.
+//! 2. The **fence** raises each member's vote, so no leader can commit on a forgotten
+//!    acknowledgement, and then finds the best log. A leader that answered the survey is spared:
+//!    its own log covers whatever was acknowledged to it.
+//!
+//! That best log is the member's *floor*. Until its own log gets there, it elects nobody below.
+//!
+//! Only if too few answer either round, or its floor is out of reach, does it fall back on a
+//! [proof](super::proof). The survey decides whether it has one, since the fence changes the
+//! tokens.
+//!
+//! [`Stamp`]: super::Stamp
+
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use serde::{Deserialize, Serialize};
+
+use stratum_types::{BootId, NodeId};
+
+use super::gate::Admission;
+use super::large_quorum::Awaited;
+use super::report::Report;
+use super::{Member, Standing};
+use crate::protocol::request;
+use crate::raft::{Ballot, LogId, fence};
+use crate::reach::backoff;
+use crate::storage::Change;
+
+const RETRY_MIN: Duration = Duration::from_millis(10);
+const RETRY_MAX: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Survey {
+    node: NodeId,
+    boot: BootId,
+}
+request!(Survey, "meta.survey", Report);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Fence(NodeId, Ballot);
+request!(Fence, "meta.fence", Report);
+
+/// The best log among those that can lead. A learner's may be better, but only by entries that
+/// were never committed, and no election could reach a floor that was set there.
+fn best_log<'a>(reports: impl IntoIterator<Item = &'a Report>) -> Option<LogId> {
+    let can_lead = |it: &&Report| it.is_leading || it.membership.voter_ids().any(|id| id == it.id);
+    reports.into_iter().filter(can_lead).filter_map(|report| report.last_log).max()
+}
+
+/// The ballot to adopt, and the leader that it spares.
+fn fence_for(surveyed: &[Report]) -> Result<(Ballot, Option<&Report>), Awaited> {
+    // To go on without a leader that serves the others would depose it, for no gain.
+    let is_absent = |node: &NodeId| surveyed.iter().all(|report| report.id.node != *node);
+    let leaders: Awaited = surveyed.iter().filter_map(|it| it.follows).filter(is_absent).collect();
+    if !leaders.is_empty() {
+        return Err(leaders);
+    }
+    let highest = surveyed.iter().map(|report| report.ballot).max().ok_or_else(Awaited::new)?;
+    let leader = surveyed.iter().find(|report| report.is_leading && report.ballot == highest);
+    Ok((if leader.is_some() { highest } else { fence(highest) }, leader))
+}
+
+impl Member {
+    /// Only a member that can write answers. Else the asker would begin a fence that cannot end,
+    /// and have no proof for its next restart until it had collected the tokens again.
+    pub(super) async fn answer_survey(&self, Survey { node, boot }: Survey) -> Option<Report> {
+        if self.gate.hear_of_restart(node, boot).await {
+            let unchanged = self.storage.read(|contents| contents.issued.of(node));
+            self.storage.change(Change::Issue(node, unchanged));
+        }
+        tokio::select! {
+            biased;
+            () = self.host().until_disk_hangs() => return None,
+            flushed = self.storage.flush() => flushed.ok()?,
+        }
+        self.report().await
+    }
+
+    pub(super) async fn answer_fence(&self, Fence(node, ballot): Fence) -> Option<Report> {
+        self.storage.change(Change::Issue(node, self.host().random()));
+        self.adopt(ballot).await?;
+        self.storage.flush().await.ok()?;
+        self.check_tokens.notify_one();
+        self.report().await
+    }
+
+    /// Returns once this member may vote and acknowledge, and says whether it has a proof.
+    pub(super) async fn poll_after_restart(&self) -> bool {
+        let mut tries = 0;
+        while self.gate.admission() == Admission::None {
+            let mut health = self.peers().health_changes();
+            match self.rejoin().await {
+                Ok(is_proven) => return is_proven,
+                Err(awaited) => self.node.stand(Standing::Polling { awaited }),
+            }
+            self.host().mark("meta.restart_awaits_quorum");
+            let pause = backoff(RETRY_MIN, tries, RETRY_MAX);
+            let _ = self.host().timeout(pause, health.changed()).await;
+            tries += 1;
+        }
+        false
+    }
+
+    async fn rejoin(&self) -> Result<bool, Awaited> {
+        let surveyed = self.survey().await?;
+        let is_proven = self.is_proven_by(&surveyed);
+        match self.fence_off(&surveyed, is_proven).await {
+            Ok(()) => return Ok(is_proven),
+            Err(awaited) if !is_proven => return Err(awaited),
+            Err(_) => {}
+        }
+        // An incarnation elsewhere may have answered another member's fence, though it took no
+        // other part.
+        self.adopt(fence_for(&surveyed)?.0).await.ok_or_else(Awaited::new)?;
+        self.host().mark("meta.proof_confirmed");
+        self.gate.admit(Admission::Full);
+        Ok(true)
+    }
+
+    /// Returns once this member's disk holds a log as good as its floor.
+    pub(super) async fn reach_floor(&self, is_proven: bool) {
+        while let Admission::Above { floor } = self.gate.admission() {
+            let mut metrics = self.raft.data_metrics();
+            let reaching = metrics.wait_until(|metrics| metrics.last_log >= floor);
+            if let Ok(Ok(_)) = self.host().timeout(RETRY_MAX, reaching).await {
+                if self.storage.flush().await.is_ok() {
+                    self.gate.admit(Admission::Full);
+                    self.check_leader.notify_one();
+                }
+                return;
+            }
+            // The floor may be an entry that was never committed, and whose only holder has died.
+            // Each poll is sound by itself, so a later and lower floor is as good.
+            if *self.node.standing.borrow() == Standing::Leaderless
+                && let Ok(surveyed) = self.survey().await
+                && best_log(&surveyed) < floor
+            {
+                if self.fence_off(&surveyed, is_proven).await.is_ok() {
+                    self.host().mark("meta.floor_lowered");
+                } else if is_proven {
+                    self.host().mark("meta.floor_waived");
+                    self.gate.admit(Admission::Full);
+                    self.check_leader.notify_one();
+                }
+            }
+        }
+    }
+
+    async fn survey(&self) -> Result<Vec<Report>, Awaited> {
+        self.poll(Survey { node: self.id.node, boot: self.node.boot }).await
+    }
+
+    async fn fence_off(&self, surveyed: &[Report], is_proven: bool) -> Result<(), Awaited> {
+        self.check_large_quorum(surveyed)?;
+        let (ballot, leader) = fence_for(surveyed)?;
+        if !is_proven {
+            // Its own answer to the fence makes this durable.
+            self.storage.change(Change::ResetTokens(self.host().random()));
+        }
+        let fenced = self.poll(Fence(self.id.node, ballot)).await?;
+        self.check_large_quorum(&fenced).inspect_err(|_| self.host().mark("meta.fence_failed"))?;
+        self.host().mark(if leader.is_some() { "meta.leader_spared" } else { "meta.fenced" });
+        self.gate.admit(Admission::Above { floor: best_log(fenced.iter().chain(leader)) });
+        Ok(())
+    }
+}

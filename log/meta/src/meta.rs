@@ -1,0 +1,256 @@
+//! The handle that a node holds.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::join_all;
+use stratum_host::Task;
+use stratum_log::{MetaError, MetaStore, Swap, Version, Versioned};
+use stratum_net::{CallError, Handler, Peers, Request};
+use stratum_types::{NodeId, wire};
+use tokio::sync::watch;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::client::{Client, PrefixWatch, Relay, Watches, keep_polling};
+use crate::healing::MemberSlots;
+use crate::member::{AskCluster, Enquire, Found, Occupancy};
+use crate::protocol::{Answer, Operation};
+use crate::recovery_survey::RecoverySurvey;
+use crate::registers::{Keys, REGISTER_BYTES_MAX, Roster, Write};
+use crate::status::{self, Status};
+use crate::storage::Founding;
+use crate::view::Directory;
+use crate::{AdminError, MEMBERS_MAX, Settings};
+
+const ENQUIRY_TIME_MAX: Duration = Duration::from_secs(2);
+const SETTLE_TIME_MAX: Duration = Duration::from_secs(15);
+const SETTLE_CHECK: Duration = Duration::from_millis(10);
+
+/// One node's MetaStore: always a client, and a member if it has been made one. Dropping it stops
+/// both.
+pub struct Meta {
+    client: Client,
+    watches: Arc<Watches>,
+    slots: Arc<MemberSlots>,
+    _relaying: Handler,
+    _tasks: [Task; 2],
+}
+
+impl Meta {
+    /// Reads `meta/` on the host's disk, and waits for no other node.
+    pub async fn start(peers: Peers, settings: Settings) -> io::Result<Arc<Self>> {
+        let (directory, seeds) = (Directory::new(peers.clone()), settings.seeds.clone());
+        let watches = Arc::<Watches>::default();
+        let slots =
+            MemberSlots::open(peers.clone(), settings, directory.clone(), watches.clone()).await?;
+        let call_seconds = peers.host().metrics().seconds("meta_call_seconds", "MetaStore calls");
+        let client = Client { peers, directory, seeds, call_seconds };
+        let relay = Relay::new(watches.clone(), client.directory.clone());
+        let (host, _relaying) = (client.peers.host(), relay.listen(&client.peers));
+        let polling =
+            keep_polling(client.clone(), watches.clone(), relay, slots.current().standing());
+        let _tasks = [host.spawn(polling), host.spawn(slots.clone().keep_healing())];
+        Ok(Arc::new(Self { client, watches, slots, _relaying, _tasks }))
+    }
+
+    /// Founds the store on `members`, which must all answer that they are empty, with `initial` at
+    /// version 1. Returns once they all vote. If they hold the work of an earlier call with the
+    /// same arguments, this only waits for that to finish.
+    pub async fn found(
+        &self,
+        members: Vec<NodeId>,
+        initial: Vec<(String, Bytes)>,
+    ) -> Result<(), AdminError> {
+        let (peers, roster) = (&self.client.peers, self.roster(members)?);
+        initial.iter().try_for_each(|(key, value)| check_size(key, value))?;
+        let request = xxh3_64(&wire::encode(&(Vec::from_iter(roster.keys()), &initial)));
+        // In this order, so that a cluster that an earlier call began shows in its founder's slot.
+        let mut joined = self.enquire(&roster, AskCluster).await?;
+        joined.push((peers.me(), peers.owner().cluster()));
+        let (mut empty, mut begun) = (Vec::new(), None);
+        for (node, occupancy) in self.enquire(&roster, Enquire).await? {
+            match occupancy {
+                Occupancy::Empty(id) => empty.push(id),
+                Occupancy::Taken(founding, _) if founding.request == request => {
+                    begun = Some(founding.cluster())
+                }
+                Occupancy::Taken(..) => return Err(AdminError::AlreadyFounded(node)),
+            }
+        }
+        if let Some(&(node, _)) = joined.iter().find(|(_, it)| it.is_some() && *it != begun) {
+            return Err(AdminError::AlreadyFounded(node));
+        }
+        let client = Client { seeds: roster.keys().copied().collect(), ..self.client.clone() };
+        if empty.len() == roster.len() {
+            // The lowest node founds alone, so that of two calls at once only one takes effect.
+            let (founder, founding) =
+                (empty[0], Founding { random: peers.host().random(), request });
+            let found = Found { founder, founding, roster, initial };
+            if peers.call(founder.node, &found, ENQUIRY_TIME_MAX).await?.request != request {
+                return Err(AdminError::AlreadyFounded(founder.node));
+            }
+        }
+        until_settled(&client).await
+    }
+
+    /// Moves the store to `nodes`, and returns once they are its voters.
+    pub async fn set_members(&self, nodes: Vec<NodeId>) -> Result<(), AdminError> {
+        self.client.ask(Operation::SetRoster(self.roster(nodes)?)).await?;
+        until_settled(&self.client).await
+    }
+
+    /// Returns once `to` leads. Calls meanwhile see a short delay and no error.
+    pub async fn hand_over_leadership(&self, to: NodeId) -> Result<(), AdminError> {
+        match self.client.ask(Operation::HandOver(to)).await? {
+            Answer::Yes => Ok(()),
+            _ => Err(AdminError::NotHandedOver(to)),
+        }
+    }
+
+    /// Asks the members, and these `others`, what they still hold. It needs no leader.
+    pub async fn recovery_survey(&self, others: &[NodeId], wait: Duration) -> RecoverySurvey {
+        RecoverySurvey::hold(&self.client, others, wait).await
+    }
+
+    /// Never waits.
+    pub fn status(&self) -> Status {
+        let (view, slot) = (self.client.directory.view(), self.slots.current());
+        let (members, voting) = (Vec::from_iter(view.nodes()), slot.is_full_voter());
+        let is_listed = members.contains(&self.client.peers.me());
+        let (standing, is_fed) = (slot.standing(), self.watches.is_fed.load(Relaxed));
+        let awaiting = status::awaiting(&standing.borrow(), is_listed, voting, is_fed);
+        let unfinished = || view.is_changing.then(|| "the end of a change of members".into());
+        let awaiting = awaiting.or_else(unfinished);
+        let term = view.winner.map_or(0, |ballot| ballot.term);
+        Status {
+            members,
+            leader: self.leader(),
+            term,
+            voting,
+            caught_up: awaiting.is_none(),
+            awaiting,
+        }
+    }
+
+    /// Every register whose key starts with `prefix`, at one linearizable moment.
+    pub async fn list(&self, prefix: &str) -> Result<BTreeMap<String, Versioned>, MetaError> {
+        self.read_keys(Keys::Prefix(prefix.to_owned())).await
+    }
+
+    pub fn watch_prefix(&self, prefix: &str) -> PrefixWatch {
+        self.watches.prefix(prefix)
+    }
+
+    /// Returns once this node's watches of `prefix` hold every write made before the call. It
+    /// fetches only what they had not heard.
+    pub async fn catch_up(&self, prefix: &str) -> Result<(), MetaError> {
+        let keys = Keys::Prefix(prefix.to_owned());
+        let seen = self.watches.complete_to(&keys);
+        let reading = Operation::ReadSince(keys.clone(), seen);
+        let Answer::Changes(changes) = self.client.ask(reading).await? else {
+            return Err(wrong_answer());
+        };
+        self.watches.absorb(&[(keys, seen)], changes);
+        Ok(())
+    }
+
+    /// Has this node's watches fed by the first of `relays` that can, to spare the members. A relay
+    /// must watch all that this node does, and must never in turn be fed by it.
+    pub fn prefer_relays(&self, relays: Vec<NodeId>) {
+        self.watches.relays.send_if_modified(|old| std::mem::replace(old, relays) != *old);
+    }
+
+    async fn read_keys(&self, keys: Keys) -> Result<BTreeMap<String, Versioned>, MetaError> {
+        let Answer::Registers(found) = self.client.ask(Operation::Read(keys)).await? else {
+            return Err(wrong_answer());
+        };
+        found.iter().for_each(|(key, value)| self.watches.learn(key, value));
+        Ok(found)
+    }
+
+    fn roster(&self, nodes: Vec<NodeId>) -> Result<Roster, AdminError> {
+        let peers = &self.client.peers;
+        let entry = |node| match node == peers.me() {
+            true => Ok((node, peers.identity().address.clone())),
+            false => peers.address(node).map(|at| (node, at)).ok_or(AdminError::UnknownNode(node)),
+        };
+        let roster = nodes.into_iter().map(entry).collect::<Result<Roster, _>>()?;
+        if !(1..=MEMBERS_MAX).contains(&roster.len()) {
+            return Err(AdminError::MemberCount(roster.len()));
+        }
+        Ok(roster)
+    }
+
+    async fn enquire<R: Request>(
+        &self,
+        roster: &Roster,
+        question: R,
+    ) -> Result<Vec<(NodeId, R::Reply)>, CallError> {
+        let enquiries = roster.keys().map(|&node| {
+            let answer = self.client.peers.call(node, &question, ENQUIRY_TIME_MAX);
+            async move { Ok((node, answer.await?)) }
+        });
+        join_all(Vec::from_iter(enquiries)).await.into_iter().collect()
+    }
+}
+
+#[async_trait]
+impl MetaStore for Meta {
+    async fn read(&self, key: &str) -> Result<Versioned, MetaError> {
+        Ok(self.read_keys(Keys::One(key.to_owned())).await?.remove(key).unwrap_or_default())
+    }
+
+    async fn swap(&self, key: &str, expected: Version, value: Bytes) -> Result<Swap, MetaError> {
+        check_size(key, &value)?;
+        let token = self.client.peers.host().random();
+        let write = Write { key: key.to_owned(), expected, value, token };
+        let Answer::Swap(swap) = self.client.ask(Operation::Swap(write)).await? else {
+            return Err(wrong_answer());
+        };
+        let (Swap::Done(current) | Swap::Lost(current)) = &swap;
+        self.watches.learn(key, current);
+        Ok(swap)
+    }
+
+    fn watch(&self, key: &str) -> watch::Receiver<Versioned> {
+        self.watches.key(key)
+    }
+
+    fn leader(&self) -> Option<NodeId> {
+        self.client.directory.view().leader()
+    }
+}
+
+impl Drop for Meta {
+    fn drop(&mut self) {
+        self.slots.current().close();
+    }
+}
+
+async fn until_settled(client: &Client) -> Result<(), AdminError> {
+    let host = client.peers.host();
+    let settling = async {
+        while !matches!(client.ask(Operation::IsSettled).await, Ok(Answer::Yes)) {
+            host.sleep(SETTLE_CHECK).await;
+        }
+    };
+    host.timeout(SETTLE_TIME_MAX, settling).await.map_err(|_| AdminError::Unfinished)
+}
+
+fn check_size(key: &str, value: &[u8]) -> Result<(), MetaError> {
+    match key.len() + value.len() {
+        0..=REGISTER_BYTES_MAX => Ok(()),
+        bytes => Err(MetaError(format!(
+            "a register holds at most {REGISTER_BYTES_MAX} bytes, not {bytes}; split it"
+        ))),
+    }
+}
+
+fn wrong_answer() -> MetaError {
+    MetaError("the leader answered another question; do all nodes run the same version?".into())
+}

@@ -1,0 +1,121 @@
+//! What clients ask of members. What members ask of each other is beside the code that asks.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use stratum_log::{Swap, Versioned};
+use stratum_net::{Lane, Message, Request};
+use stratum_types::NodeId;
+
+use crate::raft::MemberId;
+use crate::registers::{Keys, Revision, Roster, Write};
+use crate::view::{Recency, View};
+
+/// Gives a request its name on the wire, its reply, and a lane if not the control lane.
+macro_rules! request {
+    ($request:ty, $name:literal, $reply:ty $(, $lane:expr)?) => {
+        impl stratum_net::Message for $request {
+            const NAME: &'static str = $name;
+            // A slot is taken, and an answer believed, only by way of `Directory::join`.
+            const REACHES_BLANK_NODES: bool = true;
+            $(const LANE: stratum_net::Lane = $lane;)?
+        }
+
+        impl stratum_net::Request for $request {
+            type Reply = $reply;
+        }
+    };
+}
+pub(crate) use request;
+
+/// A request that only one member may answer, and not the same node on another disk.
+#[derive(Serialize, Deserialize)]
+pub struct For<R> {
+    pub member: MemberId,
+    pub request: R,
+}
+
+impl<R: Message> Message for For<R> {
+    const NAME: &'static str = R::NAME;
+    const LANE: Lane = R::LANE;
+}
+
+impl<R: Request> Request for For<R> {
+    type Reply = R::Reply;
+}
+
+/// Any node answers a client, if only to say whom to ask.
+#[derive(Serialize, Deserialize)]
+pub struct Reply<T> {
+    pub answer: Option<T>,
+    pub view: View,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Ask {
+    pub operation: Operation,
+    /// Whether a member that does not lead should pass this on to the one that does.
+    pub relay: bool,
+}
+request!(Ask, "meta.ask", Reply<Answer>);
+
+/// Each is carried out by the leader, and may safely be carried out twice.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Operation {
+    Read(Keys),
+    Swap(Write),
+    SetRoster(Roster),
+    /// Is the store open, with the whole roster voting and nobody else?
+    IsSettled,
+    HandOver(NodeId),
+    /// Like `Read`, but only what was written after this revision.
+    ReadSince(Keys, Revision),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Answer {
+    Registers(BTreeMap<String, Versioned>),
+    Swap(Swap),
+    Yes,
+    No,
+    Changes(Changes),
+}
+
+/// A long poll for all that a node watches. It takes the place of the node's last.
+#[derive(Serialize, Deserialize)]
+pub struct Poll {
+    /// What is watched, and up to where the node has seen it.
+    pub seen: Vec<(Keys, Revision)>,
+    pub view: Recency,
+    /// Answer even if nothing has changed.
+    pub at_once: bool,
+}
+
+impl Message for Poll {
+    const NAME: &'static str = "meta.poll";
+    const IS_ROUTINE: bool = true;
+}
+
+impl Request for Poll {
+    type Reply = Reply<Changes>;
+}
+
+/// The same, of a node that passes on what it has heard, and need not be a member.
+#[derive(Serialize, Deserialize)]
+pub struct PollRelay(pub Poll);
+
+impl Message for PollRelay {
+    const NAME: &'static str = "meta.poll_relay";
+    const IS_ROUTINE: bool = true;
+}
+
+impl Request for PollRelay {
+    type Reply = Reply<Changes>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Changes {
+    pub registers: BTreeMap<String, Versioned>,
+    /// Nothing else that was asked for has changed up to here.
+    pub revision: Revision,
+}

@@ -1,0 +1,146 @@
+//! What is left of a store that cannot go on by itself. A recovery survey asks nodes directly,
+//! needs no leader and changes nothing. Its findings explain an outage, and an operator may
+//! [`rebuild`] on them.
+
+mod rebuild;
+mod surviving_state;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use stratum_log::Versioned;
+use stratum_net::{Handler, Lane, Peers};
+use stratum_types::{ClusterId, NodeId};
+
+use self::surviving_state::SurvivingState;
+use crate::client::{Client, Watches};
+use crate::member::{MemberSlot, Occupancy, Standing};
+use crate::protocol::request;
+use crate::raft::MemberId;
+use crate::reach::Reach;
+
+#[derive(Serialize, Deserialize)]
+struct Probe;
+request!(Probe, "meta.probe", ProbeReply, Lane::Data);
+
+#[derive(Serialize, Deserialize)]
+struct ProbeReply {
+    cluster: Option<ClusterId>,
+    occupancy: Occupancy,
+    has_leader: bool,
+    surviving_state: Option<SurvivingState>,
+    /// What its watches have heard. All of it was committed.
+    heard: BTreeMap<String, Versioned>,
+}
+
+pub fn answer_probes(peers: &Peers, slot: Arc<MemberSlot>, watches: Arc<Watches>) -> Handler {
+    let owner = peers.owner().clone();
+    peers.serve(move |_, Probe, responder| {
+        let standing = slot.standing().borrow().clone();
+        if !matches!(standing, Standing::Failed(_)) {
+            responder.reply(&ProbeReply {
+                cluster: owner.cluster(),
+                occupancy: slot.occupancy(),
+                has_leader: standing.is_current(),
+                surviving_state: slot.contents().and_then(SurvivingState::of),
+                heard: watches.known(),
+            });
+        }
+    })
+}
+
+pub struct RecoverySurvey {
+    peers: Peers,
+    /// `None` for a node that did not answer.
+    replies: BTreeMap<NodeId, Option<ProbeReply>>,
+}
+
+impl RecoverySurvey {
+    pub(crate) async fn hold(client: &Client, others: &[NodeId], wait: Duration) -> Self {
+        let peers = &client.peers;
+        let mut recovery_survey = Self { peers: peers.clone(), replies: BTreeMap::new() };
+        let mut nodes = client.directory.view().nodes();
+        nodes.extend(client.seeds.iter().chain(others).copied().chain([peers.me()]));
+        while !nodes.is_empty() {
+            let summon = async |&node| {
+                let answer = peers.call_unless_down(node, Probe, wait);
+                (node, peers.host().timeout(wait, answer).await.ok().and_then(Result::ok))
+            };
+            recovery_survey.replies.extend(join_all(nodes.iter().map(summon)).await);
+            let roster = recovery_survey.best().into_iter().flat_map(|best| &best.registers.roster);
+            roster.for_each(|(&node, address)| peers.suggest_address(node, address));
+            nodes = recovery_survey
+                .members()
+                .filter(|it| !recovery_survey.replies.contains_key(it))
+                .collect();
+        }
+        recovery_survey
+    }
+
+    /// Why the store is down, naming the nodes concerned. `None` if some member has a leader, or
+    /// if nobody who answered has ever held a store.
+    pub fn outage(&self) -> Option<String> {
+        let best = self.best().filter(|_| self.answers().all(|it| !it.has_leader))?;
+        let is_replaced =
+            |node: &NodeId| self.member_on(*node).is_some_and(|id| !best.has_voter(id));
+        let (absent, emptied) = (list(self.absent()), list(self.members().filter(is_replaced)));
+        Some(match (absent.as_str(), emptied.as_str()) {
+            ("", "") => "the MetaStore has no leader yet".into(),
+            (_, "") => format!("the MetaStore awaits more of {absent}"),
+            ("", _) => format!("the MetaStore awaits the disks that {emptied} had"),
+            _ => format!("the MetaStore awaits more of {absent}, or the disks that {emptied} had"),
+        })
+    }
+
+    /// The newest value of each register that anyone holds. Some may never have been committed, and
+    /// some that were may be missing.
+    pub fn registers(&self) -> BTreeMap<String, Versioned> {
+        let mut newest = self.best().map(SurvivingState::values).unwrap_or_default();
+        for (key, heard) in self.answers().flat_map(|reply| &reply.heard) {
+            if newest.get(key).is_none_or(|held| held.version <= heard.version) {
+                newest.insert(key.clone(), heard.clone());
+            }
+        }
+        newest
+    }
+
+    /// The nodes that should be members.
+    pub fn members(&self) -> impl Iterator<Item = NodeId> {
+        self.best().into_iter().flat_map(|best| best.registers.roster.keys().copied())
+    }
+
+    /// Two nodes that answered from different clusters. Only a blank node can hear from both.
+    fn strangers(&self) -> Option<(NodeId, NodeId)> {
+        let answers = self.replies.iter();
+        let mut joined = answers.filter_map(|(&node, it)| Some((node, it.as_ref()?.cluster?)));
+        let (first, cluster) = joined.next()?;
+        joined.find(|(_, other)| *other != cluster).map(|(second, _)| (first, second))
+    }
+
+    fn absent(&self) -> impl Iterator<Item = NodeId> {
+        self.members().filter(|&node| self.member_on(node).is_none())
+    }
+
+    fn answers(&self) -> impl Iterator<Item = &ProbeReply> {
+        self.replies.values().flatten()
+    }
+
+    fn best(&self) -> Option<&SurvivingState> {
+        self.answers().filter_map(|it| it.surviving_state.as_ref()).max_by_key(|it| it.last_log)
+    }
+
+    /// The member that `node` is or would become, if it answered and belongs to no other store.
+    fn member_on(&self, node: NodeId) -> Option<MemberId> {
+        match self.replies.get(&node)?.as_ref()?.occupancy {
+            Occupancy::Empty(id) => Some(id),
+            Occupancy::Taken(founding, id) => (founding == self.best()?.founding).then_some(id),
+        }
+    }
+}
+
+fn list(nodes: impl Iterator<Item = NodeId>) -> String {
+    nodes.map(|node| node.to_string()).collect::<Vec<_>>().join(", ")
+}

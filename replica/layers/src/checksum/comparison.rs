@@ -1,0 +1,111 @@
+//! Comparing digests between replicas.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use stratum_net::{Message, Request};
+use stratum_stack::{Context, Position};
+use stratum_types::NodeId;
+
+use super::Checksum;
+
+/// How long a replica is waited for that is silent or behind. One at work is waited for.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// How long others are waited for before a replica's state is copied on its own word.
+const LONE_PATIENCE: Duration = Duration::from_secs(30);
+const ASK_PAUSE_MAX: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Question {
+    /// The rolling digest after the entry at this position.
+    Rolling(Position),
+    /// The digest of the state before this position.
+    Whole(Position),
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum DigestReply {
+    Digest(u128),
+    Working,
+    Behind,
+    /// It skipped that position, or has forgotten it.
+    Unknown,
+}
+
+impl Message for Question {
+    const NAME: &'static str = "checksum.question";
+    const IS_ROUTINE: bool = true;
+}
+
+impl Request for Question {
+    type Reply = DigestReply;
+}
+
+pub(super) async fn own_digest(context: &Context<Checksum>, question: Question) -> Option<u128> {
+    ask(context, context.me(), question, PATIENCE).await
+}
+
+/// Succeeds once any other replica has this one's digest: damage is not copied unless this has
+/// passed, so two do not share it. It also succeeds if no other has a digest at all, since the
+/// last copy of a shard must be passed on, whatever it is.
+pub(super) async fn seek_second_opinion(
+    context: &Context<Checksum>,
+    question: Question,
+    mine: u128,
+) -> Result<(), String> {
+    let others = context.log().members().replicas.into_iter().filter(|&node| node != context.me());
+    // They have been waited for already, and the last copy is in danger until it is passed on.
+    let is_dead = |node| context.log().is_given_up(node) && context.peers().health(node).is_down();
+    let others = others.filter(|&node| !is_dead(node));
+    let mut digests: FuturesUnordered<_> =
+        others.map(|node| ask(context, node, question, LONE_PATIENCE)).collect();
+    let mut is_disputed = false;
+    while let Some(digest) = digests.next().await {
+        if digest == Some(mine) {
+            return Ok(());
+        }
+        is_disputed |= digest.is_some();
+    }
+    if is_disputed {
+        context.host().mark("checksum.copy_refused");
+        return Err("its state differs from that of every other replica that answers".into());
+    }
+    context.host().mark("checksum.lone_witness");
+    Ok(())
+}
+
+/// Every replica's answer, this one's included.
+pub(super) async fn gather(
+    context: &Context<Checksum>,
+    question: Question,
+) -> BTreeMap<NodeId, Option<u128>> {
+    let replicas = context.log().members().replicas;
+    let digests =
+        join_all(replicas.iter().map(|&node| ask(context, node, question, PATIENCE))).await;
+    replicas.into_iter().zip(digests).collect()
+}
+
+async fn ask(
+    context: &Context<Checksum>,
+    node: NodeId,
+    question: Question,
+    patience: Duration,
+) -> Option<u128> {
+    let host = context.host();
+    let (mut give_up, mut pause) = (host.now() + patience, Duration::from_millis(10));
+    while host.now() < give_up {
+        match context.peers().call(node, &question, give_up - host.now()).await {
+            Ok(DigestReply::Digest(digest)) => return Some(digest),
+            Ok(DigestReply::Unknown) => return None,
+            Ok(DigestReply::Working) => give_up = host.now() + patience,
+            Ok(DigestReply::Behind) | Err(_) => {}
+        }
+        host.sleep(pause).await;
+        pause = (pause * 2).min(ASK_PAUSE_MAX);
+    }
+    None
+}

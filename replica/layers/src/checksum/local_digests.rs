@@ -1,0 +1,136 @@
+//! One replica's digests of itself: making them, showing them, and having them judged.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_host::{DiskPace, Instant};
+use stratum_stack::{Condition, Context, Fault, Position, View};
+use tokio::sync::{Notify, mpsc};
+
+use super::comparison::{DigestReply, Question, gather};
+use super::{Checksum, whole};
+
+/// Whole digests are kept, or waiting to be made, for this many positions.
+pub(super) const AUDITS_MAX: usize = 8;
+/// A disk that takes longer over one part of a digest hangs, though no write may have shown it.
+const PART_TIME_MAX: Duration = Duration::from_secs(120);
+
+/// What this replica can tell of its own state.
+pub(super) struct LocalDigests {
+    pub context: Context<Checksum>,
+    pub state: Mutex<State>,
+    pub audit_waits: Notify,
+}
+
+#[derive(Default)]
+pub(super) struct State {
+    /// Counts the stores that this replica has played from. A finding about an earlier one is void.
+    pub store: u64,
+    /// The rolling digest after each of the latest entries, and whether the last is in the store.
+    pub history: VecDeque<(Position, u64)>,
+    pub is_saved: bool,
+    /// The position that the apply batch being applied ends at, if it is to be audited.
+    pub audit_at: Option<Position>,
+    pub audits: BTreeMap<Position, DigestReply>,
+    pub unaudited: VecDeque<View>,
+    /// When the part that is being digested was begun.
+    pub part_began: Option<Instant>,
+}
+
+impl LocalDigests {
+    pub fn reply_to(&self, question: Question) -> DigestReply {
+        let applied = match &*self.context.condition().borrow() {
+            Condition::Playing(view) => view.position(),
+            Condition::Loading => Position::ZERO,
+            // It will not pass through that position, so nobody need wait for it.
+            Condition::NeedsSnapshot(_) | Condition::Halted(_) => Position(u64::MAX),
+        };
+        let state = self.state.lock();
+        let (position, known) = match question {
+            Question::Whole(position) => (position, state.audits.get(&position).copied()),
+            Question::Rolling(position) => {
+                let index = state.history.binary_search_by_key(&position, |&(at, _)| at).ok();
+                (position, index.map(|index| DigestReply::Digest(state.history[index].1.into())))
+            }
+        };
+        // Whoever is told that it is working waits without limit, even the donor of a last copy.
+        let host = self.context.host();
+        let is_stuck = host.disk_pace() == DiskPace::Hung
+            || state.part_began.is_some_and(|began| host.now() - began > PART_TIME_MAX);
+        if is_stuck && matches!(known, Some(DigestReply::Working)) {
+            host.mark("checksum.digest_stuck");
+            return DigestReply::Unknown;
+        }
+        known.unwrap_or(if applied <= position {
+            DigestReply::Behind
+        } else {
+            DigestReply::Unknown
+        })
+    }
+
+    pub fn is_digesting_up_to(&self, position: Position) -> bool {
+        let state = self.state.lock();
+        state.audits.range(..=position).any(|(_, audit)| matches!(audit, DigestReply::Working))
+    }
+
+    /// Stops this replica if a majority agrees on another digest. `false` means that no majority
+    /// agreed on any.
+    pub async fn stand_trial(&self, store: u64, question: Question, mine: u128) -> bool {
+        let digests = gather(&self.context, question).await;
+        let votes = |digest| digests.values().filter(|&&other| other == Some(digest)).count();
+        let agreed = digests.values().flatten().find(|&&digest| votes(digest) > digests.len() / 2);
+        if agreed.is_some_and(|&agreed| agreed != mine) {
+            self.context.host().mark("checksum.diverged");
+            let why = format!("its digest for {question:?} is not the majority's");
+            self.report(store, Fault::Damaged(why));
+        } else if agreed.is_none() && digests.values().flatten().any(|&other| other != mine) {
+            tracing::error!("replicas differ on {question:?}, with no majority: {digests:x?}");
+        }
+        agreed.is_some()
+    }
+
+    /// A trial waits for other replicas' digests, so no digest may wait for a trial: two replicas
+    /// that meet audits in different orders, as after a rebuild, would wait for each other for
+    /// ever.
+    pub async fn keep_auditing(self: Arc<Self>) {
+        let (digested, mut untried) = mpsc::channel(AUDITS_MAX);
+        let trying = async {
+            while let Some((store, position, digest)) = untried.recv().await {
+                self.stand_trial(store, Question::Whole(position), digest).await;
+            }
+        };
+        futures::join!(self.keep_digesting(digested), trying);
+    }
+
+    async fn keep_digesting(&self, digested: mpsc::Sender<(u64, Position, u128)>) {
+        loop {
+            let (store, view) = {
+                let mut state = self.state.lock();
+                (state.store, state.unaudited.pop_front())
+            };
+            let Some(view) = view else {
+                self.audit_waits.notified().await;
+                continue;
+            };
+            let position = view.position();
+            let host = self.context.host();
+            let note_progress = || self.state.lock().part_began = Some(host.now());
+            let digest = whole::digest(host, view, note_progress).await;
+            self.state.lock().part_began = None;
+            let reply = digest.clone().map_or(DigestReply::Unknown, DigestReply::Digest);
+            self.state.lock().audits.entry(position).and_modify(|audit| *audit = reply);
+            match digest {
+                Ok(digest) => _ = digested.try_send((store, position, digest)),
+                Err(fault) => self.report(store, fault),
+            }
+        }
+    }
+
+    fn report(&self, store: u64, fault: Fault) {
+        if self.state.lock().store == store {
+            self.context.report(fault);
+        }
+    }
+}

@@ -1,0 +1,274 @@
+//! Lets a replica notice by itself that it has diverged, so that it stops and rebuilds.
+//!
+//! A rolling digest of what each entry wrote is cheap, and catches a wrong `apply` within seconds.
+//! A digest of the whole state is dear, and also catches damage to what nobody has read. Either
+//! way a replica judges only itself (`local_digests.rs`), and only against a majority
+//! (`comparison.rs`).
+
+mod comparison;
+mod local_digests;
+mod whole;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_host::Task;
+use stratum_net::Handler;
+use stratum_stack::{Context, Entry, Fault, Layer, Outcome, Position, Proposal, Read, Txn, View};
+use stratum_types::{NodeId, wire};
+use tokio::sync::Notify;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use self::comparison::{DigestReply, Question};
+use self::local_digests::{AUDITS_MAX, LocalDigests, State};
+
+const ROLLING: &[u8] = b"rolling";
+/// The position of the latest audit.
+const AUDITED: &[u8] = b"audited";
+
+/// Rolling digests are kept for this many entries, for replicas that are a little behind.
+const HISTORY_MAX: usize = 4096;
+const PROPOSAL_WAIT_MAX: Duration = Duration::from_secs(10);
+const DIGEST_CHECK: Duration = Duration::from_millis(20);
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// How often a replica that has applied anything compares its rolling digest.
+    pub compare_every: Duration,
+    /// About how often the leader has the whole state compared.
+    pub verify_every: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { compare_every: Duration::from_secs(2), verify_every: Duration::from_secs(12 * 3600) }
+    }
+}
+
+/// Every replica's digest of its whole state at one position, or `None` if it gave none.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DigestComparison {
+    pub position: Position,
+    pub digests: BTreeMap<NodeId, Option<String>>,
+}
+
+impl DigestComparison {
+    /// Whether all answered, and all alike.
+    pub fn ok(&self) -> bool {
+        let first = self.digests.values().next();
+        self.digests.values().all(|digest| digest.is_some() && Some(digest) == first)
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Header {
+    Roll,
+    /// Has every replica digest its state as of just after this entry, unless the latest audit is
+    /// already past this position. The outcome is the position of whichever serves.
+    Audit(Position),
+}
+
+pub struct Checksum {
+    digests: Arc<LocalDigests>,
+    settings: Settings,
+    rolled: Notify,
+    // These two work while the layer is switched off, too.
+    _reply_toing: Handler,
+    _auditing: Task,
+}
+
+impl Checksum {
+    pub fn new(context: Context<Self>) -> Self {
+        Self::with(Settings::default())(context)
+    }
+
+    pub fn with(settings: Settings) -> impl FnOnce(Context<Self>) -> Self {
+        move |context| {
+            let (peers, host) = (context.peers().clone(), context.host().clone());
+            let digests = Arc::new(LocalDigests {
+                context,
+                state: Mutex::default(),
+                audit_waits: Notify::new(),
+            });
+            let asked = digests.clone();
+            Self {
+                _reply_toing: peers.serve(move |_, question, responder| {
+                    responder.reply(&asked.reply_to(question))
+                }),
+                _auditing: host.spawn(digests.clone().keep_auditing()),
+                digests,
+                settings,
+                rolled: Notify::new(),
+            }
+        }
+    }
+
+    /// Has every replica digest its whole state at one position, which takes as long as reading
+    /// it all does. One that differs from the majority rebuilds.
+    pub async fn verify(&self) -> DigestComparison {
+        let context = &self.digests.context;
+        let Some(position) = self.begin_audit().await else {
+            let digests = context.log().members().replicas.into_iter().map(|node| (node, None));
+            return DigestComparison {
+                position: context.log().committed(),
+                digests: digests.collect(),
+            };
+        };
+        let digests = comparison::gather(context, Question::Whole(position)).await.into_iter();
+        let digests = digests.map(|(node, digest)| (node, digest.map(|d| format!("{d:032x}"))));
+        DigestComparison { position, digests: digests.collect() }
+    }
+
+    /// Gives the position of an audit that is later than all that was applied before the call.
+    ///
+    /// Each audit has every replica read all of its store, and only a few can wait. So callers sit
+    /// out the one that is under way and then share the next, on however many replicas they are.
+    async fn begin_audit(&self) -> Option<Position> {
+        let (context, host) = (&self.digests.context, self.digests.context.host());
+        let after = host.timeout(PROPOSAL_WAIT_MAX, context.barrier()).await.ok()?.ok()?.position();
+        while self.digests.is_digesting_up_to(after) {
+            host.sleep(DIGEST_CHECK).await;
+        }
+        let outcome = host.timeout(PROPOSAL_WAIT_MAX, context.propose(&Header::Audit(after)));
+        wire::decode(&outcome.await.ok()?.ok()?).ok()
+    }
+
+    fn apply_audit(&self, txn: &mut Txn, after: Position) -> Result<Position, Fault> {
+        if let Some(latest) = txn.get_value(AUDITED)?.filter(|&latest| latest > after) {
+            self.digests.context.host().mark("checksum.audit_shared");
+            return Ok(latest);
+        }
+        let position = txn.position() + 1;
+        txn.put_value(AUDITED, &position);
+        txn.end_batch();
+        self.digests.state.lock().audit_at = Some(position);
+        Ok(position)
+    }
+
+    fn roll(&self, txn: &mut Txn, rest: Entry) -> Result<Outcome, Fault> {
+        let mark = txn.mark();
+        let outcome = rest.apply(txn)?;
+        let mut state = self.digests.state.lock();
+        let before = state.history.back().map_or(0, |&(_, digest)| digest);
+        let digest = txn.writes_since(mark).fold(before, |digest, (key, value)| {
+            // A seed makes hashing a long value dear, so only the key gets one.
+            xxh3_64_with_seed(key, digest.wrapping_add(value.map_or(0, |value| xxh3_64(value))))
+        });
+        if state.history.len() == HISTORY_MAX {
+            state.history.pop_front();
+        }
+        state.history.push_back((txn.position(), digest));
+        state.is_saved = false;
+        Ok(outcome)
+    }
+
+    async fn keep_comparing(&self) {
+        loop {
+            self.rolled.notified().await;
+            self.digests.context.host().sleep(self.settings.compare_every).await;
+            let (store, latest) = {
+                let state = self.digests.state.lock();
+                (state.store, state.history.back().copied())
+            };
+            if let Some((position, digest)) = latest
+                && !self
+                    .digests
+                    .stand_trial(store, Question::Rolling(position), digest.into())
+                    .await
+            {
+                self.rolled.notify_one();
+            }
+        }
+    }
+
+    async fn keep_verifying(&self) {
+        let context = &self.digests.context;
+        loop {
+            context.host().sleep(context.host().jitter(self.settings.verify_every)).await;
+            if context.log().members().leader == context.me() {
+                let _each_replica_judges_itself = self.begin_audit().await;
+            }
+        }
+    }
+}
+
+impl Layer for Checksum {
+    const NAME: &'static str = "checksum";
+    const OPTIONAL: bool = true;
+
+    type Header = Header;
+
+    fn wrap(&self, proposals: &mut Vec<Proposal>) {
+        proposals.iter_mut().for_each(|proposal| proposal.wrap::<Self>(&Header::Roll));
+    }
+
+    fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
+        match header {
+            Header::Roll => self.roll(txn, rest),
+            Header::Audit(after) => Ok(Ok(wire::encode(&self.apply_audit(txn, after)?))),
+        }
+    }
+
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        let history = view.get_value(ROLLING)?.into_iter().collect();
+        let state = &mut *self.digests.state.lock();
+        // A verdict that is being gathered should still show what this replica found.
+        let mut audits = std::mem::take(&mut state.audits);
+        audits.retain(|_, audit| matches!(audit, DigestReply::Digest(_)));
+        *state =
+            State { store: state.store + 1, history, is_saved: true, audits, ..State::default() };
+        self.rolled.notify_one();
+        Ok(())
+    }
+
+    fn save(&self, txn: &mut Txn) {
+        let state = &mut *self.digests.state.lock();
+        if let (false, Some(latest)) = (state.is_saved, state.history.back()) {
+            txn.put_value(ROLLING, latest);
+            state.is_saved = true;
+            self.rolled.notify_one();
+        }
+    }
+
+    fn played(&self, view: &View) {
+        let mut state = self.digests.state.lock();
+        let Some(position) = state.audit_at.take() else { return };
+        state.audits.entry(position).or_insert(DigestReply::Working);
+        state.unaudited.push_back(view.clone());
+        if state.audits.len() > AUDITS_MAX {
+            state.audits.pop_first();
+        }
+        if state.unaudited.len() > AUDITS_MAX
+            && let Some(skipped) = state.unaudited.pop_front()
+        {
+            state.audits.remove(&skipped.position());
+        }
+        self.digests.audit_waits.notify_one();
+    }
+
+    async fn examine(&self) -> Result<(), String> {
+        let (context, store) = (&self.digests.context, self.digests.state.lock().store);
+        let check_store = || match self.digests.state.lock().store == store {
+            true => Ok(()),
+            false => Err("it has rebuilt meanwhile".to_owned()),
+        };
+        loop {
+            let position = self.begin_audit().await.ok_or("it could not begin an audit")?;
+            let question = Question::Whole(position);
+            if let Some(mine) = comparison::own_digest(context, question).await {
+                comparison::seek_second_opinion(context, question, mine).await?;
+                return check_store();
+            }
+            // Faster replicas' audits crowded it out. Any later one serves, and saves the transfer.
+            check_store()?;
+            context.host().mark("checksum.audit_repeated");
+        }
+    }
+
+    async fn run(self: Arc<Self>) {
+        futures::join!(self.keep_comparing(), self.keep_verifying());
+    }
+}

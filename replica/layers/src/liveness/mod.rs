@@ -1,0 +1,209 @@
+//! Expires what is no longer kept alive, such as a ZooKeeper session or an etcd lease.
+//!
+//! The log holds what is watched, who leads expiry, and each expiry. Renewals stay out of it: every
+//! replica reports those of its frontends (`report.rs`) to the expiry leader (`expiry_leader.rs`).
+
+mod expiry_leader;
+mod report;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_host::Instant;
+use stratum_stack::{
+    Addressed, Context, Entry, Fault, Layer, Outcome, Position, Read, Tag, Txn, View,
+};
+use stratum_types::{NodeId, wire};
+use tokio::sync::Notify;
+
+use self::expiry_leader::PendingReports;
+use self::report::Renewals;
+
+const TERM: &[u8] = b"term";
+/// Followed by a [`Key`]. The value is a [`Row`].
+const WATCH: u8 = b'w';
+
+/// What a database may [ask](Txn::ask). Each database has IDs of its own.
+#[derive(Clone, Debug)]
+pub enum KeepAlive {
+    /// Applies `on_expiry`, once, if `timeout` passes with no renewal. For an ID that is watched
+    /// already, this is itself a renewal.
+    Start {
+        id: u64,
+        timeout: Duration,
+        on_expiry: Addressed,
+    },
+    Stop {
+        id: u64,
+    },
+}
+
+/// The asker and its ID.
+type Key = (Tag, u64);
+/// The timeout, where the watch was last started, and what to do on expiry.
+type Row = (Duration, Position, Addressed);
+
+#[derive(Serialize, Deserialize)]
+pub enum Header {
+    /// Ends term `over` and makes `by` the expiry leader, once `support` nodes have each claimed
+    /// so.
+    Claim { over: u64, by: NodeId, support: usize },
+    /// Void in a later term, and for a watch that was started again at `as_of` or after.
+    Expire { term: u64, as_of: Position, keys: Vec<Key> },
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Term {
+    number: u64,
+    expiry_leader: Option<NodeId>,
+    claimants: BTreeSet<NodeId>,
+}
+
+pub struct Liveness {
+    context: Context<Self>,
+    state: Mutex<State>,
+    renewals: Mutex<Renewals>,
+    pending_reports: PendingReports,
+    /// There is something to watch or to report.
+    needed: Notify,
+}
+
+/// What the keyspace says, and this node's own notes on it.
+#[derive(Default)]
+struct State {
+    term: Term,
+    term_began: Instant,
+    watched: BTreeMap<Key, Watched>,
+    /// When to look at each watch next. Renewals do not move it, so they cost no reordering.
+    checks: BTreeSet<(Instant, Key)>,
+}
+
+struct Watched {
+    timeout: Duration,
+    renewed: Instant,
+    check_at: Instant,
+}
+
+impl State {
+    fn start(&mut self, key: Key, timeout: Duration, now: Instant) {
+        self.stop(key);
+        self.watched.insert(key, Watched { timeout, renewed: now, check_at: now + timeout });
+        self.checks.insert((now + timeout, key));
+    }
+
+    fn stop(&mut self, key: Key) {
+        if let Some(watched) = self.watched.remove(&key) {
+            self.checks.remove(&(watched.check_at, key));
+        }
+    }
+}
+
+impl Liveness {
+    pub fn new(context: Context<Self>) -> Self {
+        let (state, renewals, pending_reports, needed) = Default::default();
+        Self { context, state, renewals, pending_reports, needed }
+    }
+
+    /// Says whether the claim has won.
+    fn apply_claim(&self, txn: &mut Txn, over: u64, by: NodeId, support: usize) -> bool {
+        let state = &mut *self.state.lock();
+        if state.term.number != over {
+            return false;
+        }
+        state.term.claimants.insert(by);
+        if state.term.claimants.len() >= support {
+            state.term =
+                Term { number: over + 1, expiry_leader: Some(by), claimants: BTreeSet::new() };
+            state.term_began = self.context.host().now();
+        }
+        txn.put_value(TERM, &state.term);
+        state.term.number > over
+    }
+
+    fn expire(&self, txn: &mut Txn, key: Key, as_of: Position, entry: &Entry) -> Result<(), Fault> {
+        let row = txn.get_value::<Row>(&row_key(key))?;
+        if let Some((_, _, on_expiry)) = row.filter(|(_, started, _)| *started < as_of) {
+            self.stop(txn, key);
+            let _nobody_waits = entry.revive(&on_expiry).apply(txn)?;
+            // The command may have stopped a watch that is next in this same entry.
+            self.serve_asks(txn)?;
+        }
+        Ok(())
+    }
+
+    fn stop(&self, txn: &mut Txn, key: Key) {
+        txn.delete(&row_key(key));
+        self.state.lock().stop(key);
+    }
+}
+
+fn row_key(key: Key) -> bytes::Bytes {
+    wire::encode(&(WATCH, key))
+}
+
+impl Layer for Liveness {
+    const NAME: &'static str = "liveness";
+    type Header = Header;
+
+    /// The answer says whether the entry held.
+    fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
+        let held = match header {
+            Header::Claim { over, by, support } => self.apply_claim(txn, over, by, support),
+            Header::Expire { term, .. } if term != self.state.lock().term.number => {
+                self.context.host().mark("liveness.stale_expiry");
+                false
+            }
+            Header::Expire { as_of, keys, .. } => {
+                // Those that are left stay overdue, and come again in the next entry.
+                for key in keys {
+                    if !txn.is_entry_full() {
+                        self.expire(txn, key, as_of, &rest)?;
+                    }
+                }
+                true
+            }
+        };
+        Ok(Ok(wire::encode(&held)))
+    }
+
+    fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
+        for (asker, watch) in txn.take_asks() {
+            match watch {
+                KeepAlive::Stop { id } => self.stop(txn, (asker, id)),
+                KeepAlive::Start { id, timeout, on_expiry } => {
+                    let row: Row = (timeout, txn.position(), on_expiry);
+                    txn.put_value(&row_key((asker, id)), &row);
+                    self.state.lock().start((asker, id), timeout, self.context.host().now());
+                    self.needed.notify_one();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        let (term, now) = (view.get_value(TERM)?.unwrap_or_default(), self.context.host().now());
+        let mut state = State { term, term_began: now, ..State::default() };
+        for row in view.with_prefix(&[WATCH]) {
+            let (key, row) = row?;
+            state.start(wire::decode(&key[1..])?, wire::decode::<Row>(&row)?.0, now);
+        }
+        *self.state.lock() = state;
+        self.needed.notify_one();
+        Ok(())
+    }
+
+    async fn run(self: Arc<Self>) {
+        loop {
+            self.needed.notified().await;
+            tokio::select! {
+                biased;
+                () = self.report_while_needed() => {}
+                () = self.stand_for_expiry_leader() => {}
+            }
+        }
+    }
+}

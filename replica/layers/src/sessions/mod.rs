@@ -1,0 +1,267 @@
+//! Makes retries safe, with [`WriteId`], and keeps a connection's writes in order, with
+//! [`InOrder`]. Both are decided in log order, since a retry can race its original into the log.
+//!
+//! A full shard refuses nobody. It forgets the least recently used session of the client that has
+//! most, and a forgotten session is refused for good, so a flood costs only its sender.
+
+mod eviction_order;
+mod id;
+mod session_table;
+mod window;
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_host::Host;
+use stratum_stack::FailureKind::{DiskFull, Expired, Invalid};
+use stratum_stack::{Context, Entry, Fault, Layer, Outcome, Proposal, Txn, View, WallTime};
+
+pub use self::id::SessionId;
+use self::id::{Name, Once, Owner};
+use self::session_table::{Record, SessionTable, Turn};
+
+/// For one command. Only a large answer among very many small sessions needs more.
+const EVICTIONS_MAX: usize = 256;
+const ANY_TIME: WallTime = WallTime(u64::MAX);
+
+/// Attached to a command: it takes effect at most once, and every try gets the first answer.
+#[derive(Clone, Copy, Debug)]
+pub struct WriteId {
+    pub session: SessionId,
+    /// Requests may arrive in any order, and with gaps.
+    pub request: u64,
+    /// The client will never again ask about a request below this.
+    pub settled_below: u64,
+}
+
+/// Attached to a command: it applies only if it is the next of the session's newest epoch.
+/// Otherwise it fails as `Expired`, and the frontend should close the connection.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct InOrder {
+    pub session: u64,
+    /// One connection. Take it from a counter that all sessions share, such as the log's position:
+    /// once a session is forgotten, unknown sessions must have higher epochs than it had.
+    pub epoch: u64,
+    /// From zero, in each epoch. A command that the database rejects uses up its number, and so
+    /// does one that the disks have no room for.
+    pub sequence: u64,
+}
+
+/// What a database may [ask](Txn::ask): drop this ordered session, since it will itself reject
+/// whatever more comes from it.
+#[derive(Clone, Copy, Debug)]
+pub struct Ended(pub u64);
+
+/// These decide what is applied, so they must be the same on every replica.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    pub idle_max: Duration,
+    /// Of each kind. An ordered session that has not [`Ended`] goes only to make room.
+    pub sessions_max: usize,
+    /// For unsettled answers, each counted as 64 bytes more than it is, which caps their number.
+    pub session_bytes_max: usize,
+    /// The same for all sessions together.
+    pub shard_bytes_max: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            idle_max: Duration::from_secs(6 * 3600),
+            sessions_max: 250_000,
+            session_bytes_max: 4 << 20,
+            shard_bytes_max: 256 << 20,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Header {
+    Once(Once),
+    InOrder(InOrder),
+}
+
+type Applied = Result<Outcome, Fault>;
+
+pub struct Sessions {
+    host: Host,
+    settings: Settings,
+    table: Mutex<SessionTable>,
+}
+
+impl Sessions {
+    pub fn new(context: Context<Self>) -> Self {
+        Self::with(Settings::default())(context)
+    }
+
+    pub fn with(settings: Settings) -> impl FnOnce(Context<Self>) -> Self {
+        move |context| Self { host: context.host().clone(), settings, table: Mutex::default() }
+    }
+
+    /// The owner who has most of what the shard has too much of, if it has.
+    fn overdrawn(&self, table: &SessionTable) -> Option<Owner> {
+        let shares = table.totals.shares.iter();
+        let largest = if table.totals.weight > self.settings.shard_bytes_max {
+            shares.max_by_key(|(_, share)| share.weight)
+        } else if table.windows.len() > self.settings.sessions_max {
+            shares.max_by_key(|(_, share)| share.sessions)
+        } else {
+            None
+        };
+        largest.map(|(&owner, _)| owner)
+    }
+
+    /// Forgets an owner's least recently used session, unless that was used after `used_by`.
+    fn forget_one(&self, table: &mut SessionTable, txn: &Txn, owner: Owner, used_by: WallTime) {
+        if let Some(name) = table.windows.stalest(owner, used_by) {
+            self.host.mark("sessions.forgot");
+            table.record(txn, Record::ForgotWindow(name));
+            // The floor has risen to just past it, and the next sessions must be issued above that.
+            self.host.advance_logical_time(name.issued + Duration::from_millis(1));
+        }
+    }
+
+    fn forget_one_if_idle(&self, table: &mut SessionTable, txn: &Txn, owner: Owner) {
+        if let Some(since) = txn.now().0.checked_sub(self.settings.idle_max.as_millis() as u64) {
+            self.forget_one(table, txn, owner, WallTime(since));
+        }
+    }
+
+    fn refuse_if_forgotten(table: &SessionTable, name: Name) -> Option<Outcome> {
+        let share = table.totals.shares.get(&name.owner())?;
+        let why = "the session is too old, or this client has opened too many; open a new one";
+        (name.issued < share.issue_floor).then(|| Err(Expired.because(why)))
+    }
+
+    /// The outcome of a request that must not be applied now.
+    fn recall(table: &SessionTable, once: Once) -> Option<Outcome> {
+        let Once { name, request, .. } = once;
+        if request == u64::MAX {
+            return Some(
+                Err(Invalid.because("the request number is too high; open a new session")),
+            );
+        }
+        match table.windows.get(name) {
+            None => Self::refuse_if_forgotten(table, name),
+            Some(window) if request < window.closed_below => Some(Err(Expired.because(
+                "the request was settled, or is too far behind; read to learn if it took effect",
+            ))),
+            Some(window) => window.answer(request).map(Ok),
+        }
+    }
+
+    fn apply_once(
+        &self,
+        table: &mut SessionTable,
+        txn: &mut Txn,
+        once: Once,
+        rest: Entry,
+    ) -> Applied {
+        for _ in 0..EVICTIONS_MAX {
+            let Some(owner) = self.overdrawn(table) else { break };
+            self.forget_one(table, txn, owner, ANY_TIME);
+        }
+        if let Some(outcome) = Self::recall(table, once) {
+            return Ok(outcome);
+        }
+        let outcome = rest.apply(txn)?;
+        if let Ok(answer) = &outcome {
+            let (owner, sessions) = (once.name.owner(), table.windows.len());
+            let has_room = self.overdrawn(table) != Some(owner);
+            let room = if has_room { self.settings.session_bytes_max } else { 0 };
+            table.record(txn, Record::Answered { once, room, answer: answer.into() });
+            if table.windows.len() > sessions {
+                self.forget_one_if_idle(table, txn, owner);
+            }
+        }
+        Ok(outcome)
+    }
+
+    fn apply_in_order(
+        &self,
+        table: &mut SessionTable,
+        txn: &mut Txn,
+        at: InOrder,
+        rest: Entry,
+    ) -> Applied {
+        let InOrder { session, epoch, sequence } = at;
+        let known = table.turns.get(session).copied();
+        if epoch < known.map_or(table.totals.epoch_floor, |turn| turn.epoch) {
+            return Ok(Err(Expired.because("this connection is too old; reconnect")));
+        }
+        if known.is_none()
+            && table.turns.len() >= self.settings.sessions_max
+            && let Some(stalest) = table.turns.stalest(Owner::default(), ANY_TIME)
+        {
+            table.record(txn, Record::ForgotTurn(stalest));
+        }
+        let mut turn =
+            known.filter(|turn| turn.epoch == epoch).unwrap_or(Turn { epoch, sequence: 0 });
+        let outcome = match sequence == turn.sequence {
+            true => rest.apply(txn)?,
+            false => Err(Expired.because("an earlier write of this connection failed; reconnect")),
+        };
+        turn.sequence += u64::from(outcome.as_ref().err().is_none_or(|it| it.kind == DiskFull));
+        if known != Some(turn) {
+            table.record(txn, Record::Turned(session, turn));
+        }
+        Ok(outcome)
+    }
+}
+
+impl Layer for Sessions {
+    const NAME: &'static str = "sessions";
+    type Header = Header;
+
+    fn wrap(&self, proposals: &mut Vec<Proposal>) {
+        for proposal in proposals {
+            if let Some(WriteId { session, request, settled_below }) = proposal.detach() {
+                let once = Once { name: session.name, request, settled_below };
+                proposal.wrap::<Self>(&Header::Once(once));
+            } else if let Some(order) = proposal.detach() {
+                proposal.wrap::<Self>(&Header::InOrder(order));
+            }
+        }
+    }
+
+    fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
+        let table = &mut *self.table.lock();
+        if table.should_fold() {
+            self.host.mark("sessions.folded");
+            table.fold(txn);
+        }
+        // Owners take turns, an entry each, so that the sessions of those who have gone go too.
+        if !table.has_page(txn.position())
+            && let Some(owner) = table.windows.next_owner(Owner::of(txn.position().0))
+        {
+            self.forget_one_if_idle(table, txn, owner);
+        }
+        match header {
+            Header::Once(once) => self.apply_once(table, txn, once, rest),
+            Header::InOrder(order) => self.apply_in_order(table, txn, order, rest),
+        }
+    }
+
+    fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
+        for (_, Ended(session)) in txn.take_asks() {
+            let table = &mut *self.table.lock();
+            if table.turns.get(session).is_some() {
+                table.record(txn, Record::Ended(session));
+            }
+        }
+        Ok(())
+    }
+
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        let table = SessionTable::load(view)?;
+        let floors = table.totals.shares.values().map(|share| share.issue_floor);
+        self.host.advance_logical_time(floors.max().unwrap_or_default());
+        *self.table.lock() = table;
+        Ok(())
+    }
+
+    fn save(&self, txn: &mut Txn) {
+        self.table.lock().save(txn);
+    }
+}

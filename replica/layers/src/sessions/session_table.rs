@@ -1,0 +1,169 @@
+//! All sessions, in memory, and how they reach the store.
+//!
+//! A row for each session would cost as many keys as the commands themselves do. So each change
+//! is a [`Record`], and one entry's records make one page. Now and then, at a point that the log
+//! alone decides, the pages are folded into rows. Loading reads the rows and replays the pages.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratum_stack::{Fault, Position, Read, Txn, View, WallTime};
+use stratum_types::wire;
+
+use super::eviction_order::EvictionOrder;
+use super::id::{Name, Once, Owner};
+use super::window::{Kept, Window};
+
+const TOTALS: &[u8] = b"t";
+const WINDOW: u8 = b'w';
+const TURN: u8 = b'o';
+const PAGE: u8 = b'p';
+
+/// Folding writes no more keys than this, and loading replays no more bytes than that.
+const FOLD_AT_KEYS: usize = 2048;
+const FOLD_AT_BYTES: usize = 4 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Record {
+    Answered { once: Once, room: usize, answer: Kept },
+    Turned(u64, Turn),
+    ForgotWindow(Name),
+    ForgotTurn(u64),
+    Ended(u64),
+}
+
+/// Whose turn it is in an ordered session.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Turn {
+    pub epoch: u64,
+    pub sequence: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Totals {
+    pub shares: BTreeMap<Owner, Share>,
+    /// The sum of the shares'.
+    pub weight: usize,
+    /// An unknown ordered session with an earlier epoch may be a forgotten one.
+    pub epoch_floor: u64,
+}
+
+/// What one owner has.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Share {
+    pub sessions: usize,
+    pub weight: usize,
+    /// An unknown session of this owner's that was issued before this may be a forgotten one.
+    pub issue_floor: WallTime,
+}
+
+#[derive(Default)]
+pub(super) struct SessionTable {
+    pub windows: EvictionOrder<Name, Window>,
+    pub turns: EvictionOrder<u64, Turn>,
+    pub totals: Totals,
+    /// The entries that have a page, and the size of their records.
+    pages: Vec<Position>,
+    page_bytes: usize,
+    /// The last pages, which are not in the store yet, end to end. Each is a time, then records.
+    unsaved: Vec<u8>,
+    unsaved_starts: Vec<(Position, usize)>,
+}
+
+impl SessionTable {
+    pub fn record(&mut self, txn: &Txn, record: Record) {
+        if !self.has_page(txn.position()) {
+            self.pages.push(txn.position());
+            self.unsaved_starts.push((txn.position(), self.unsaved.len()));
+            wire::encode_into(&txn.now(), &mut self.unsaved);
+        }
+        let length = self.unsaved.len();
+        wire::encode_into(&record, &mut self.unsaved);
+        self.page_bytes += self.unsaved.len() - length;
+        self.absorb(record, txn.now());
+    }
+
+    pub fn has_page(&self, entry: Position) -> bool {
+        self.pages.last() == Some(&entry)
+    }
+
+    pub fn should_fold(&self) -> bool {
+        let keys = self.pages.len() + self.windows.changed.len() + self.turns.changed.len();
+        keys >= FOLD_AT_KEYS || self.page_bytes >= FOLD_AT_BYTES
+    }
+
+    fn absorb(&mut self, record: Record, now: WallTime) {
+        let totals = &mut self.totals;
+        match record {
+            Record::Answered { once: Once { name, request, settled_below }, room, answer } => {
+                // A session from the future ages only once its time has come. Otherwise
+                // forgetting it would raise the floor over every honest one.
+                let sessions = self.windows.len();
+                let window = self.windows.touch(name, now.max(name.issued));
+                let (share, before) =
+                    (totals.shares.entry(name.owner()).or_default(), window.weight);
+                window.keep(request, answer, settled_below, room);
+                share.weight = share.weight + window.weight - before;
+                totals.weight = totals.weight + window.weight - before;
+                share.sessions += self.windows.len() - sessions;
+            }
+            Record::Turned(session, turn) => *self.turns.touch(session, now) = turn,
+            Record::ForgotWindow(name) => {
+                let weight = self.windows.remove(name).weight;
+                let share = totals.shares.entry(name.owner()).or_default();
+                share.sessions -= 1;
+                share.weight -= weight;
+                totals.weight -= weight;
+                share.issue_floor.0 = share.issue_floor.0.max(name.issued.0.saturating_add(1));
+            }
+            Record::Ended(session) => _ = self.turns.remove(session),
+            Record::ForgotTurn(session) => {
+                let epoch = self.turns.remove(session).epoch;
+                totals.epoch_floor = totals.epoch_floor.max(epoch.saturating_add(1));
+            }
+        }
+    }
+
+    pub fn fold(&mut self, txn: &mut Txn) {
+        self.windows.write_rows(txn, WINDOW);
+        self.turns.write_rows(txn, TURN);
+        txn.put_value(TOTALS, &self.totals);
+        self.pages.drain(..).for_each(|position| txn.delete(&page_key(position)));
+        self.unsaved.clear();
+        self.unsaved_starts.clear();
+        self.page_bytes = 0;
+    }
+
+    pub fn save(&mut self, txn: &mut Txn) {
+        while let Some((position, start)) = self.unsaved_starts.pop() {
+            txn.put(&page_key(position), Bytes::copy_from_slice(&self.unsaved[start..]));
+            self.unsaved.truncate(start);
+        }
+    }
+
+    pub fn load(view: &View) -> Result<Self, Fault> {
+        let mut table = Self {
+            windows: EvictionOrder::read_rows(view, WINDOW)?,
+            turns: EvictionOrder::read_rows(view, TURN)?,
+            totals: view.get_value(TOTALS)?.unwrap_or_default(),
+            ..Self::default()
+        };
+        for row in view.with_prefix(&[PAGE]) {
+            let (key, page) = row?;
+            let (now, mut records) = wire::decode_prefix(&page)?;
+            table.pages.push(Position(u64::from_be_bytes(wire::decode(&key[1..])?)));
+            table.page_bytes += records.len();
+            while !records.is_empty() {
+                let (record, rest) = wire::decode_prefix(records)?;
+                table.absorb(record, now);
+                records = rest;
+            }
+        }
+        Ok(table)
+    }
+}
+
+fn page_key(position: Position) -> Bytes {
+    wire::encode(&(PAGE, position.0.to_be_bytes()))
+}

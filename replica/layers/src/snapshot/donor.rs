@@ -1,0 +1,184 @@
+//! Lends checkpoints.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use stratum_host::{Instant, Task};
+use stratum_net::Responder;
+use stratum_stack::{Context, Headroom};
+use stratum_store::Checkpoint;
+use stratum_types::NodeId;
+use tokio::sync::Notify;
+
+use super::messages::{Borrow, CheckpointHandleId, IsSound, Manifest, NO_ROOM, ReadChunk};
+use super::{Settings, Snapshot};
+
+/// Further receivers are turned away, and try another donor or wait. If all were served at once,
+/// their chunks would queue until they timed out, and every transfer would start over.
+const TRANSFERS_MAX: usize = 4;
+
+pub(super) struct Donor {
+    context: Context<Snapshot>,
+    settings: Settings,
+    /// One for each receiver at most.
+    checkpoint_handles: Mutex<BTreeMap<NodeId, CheckpointHandle>>,
+    lent: Notify,
+    /// Held while a checkpoint is made, which flushes the store.
+    lending: tokio::sync::Mutex<()>,
+}
+
+struct CheckpointHandle {
+    id: CheckpointHandleId,
+    checkpoint: Arc<dyn Checkpoint>,
+    last_used: Instant,
+    last_read: Instant,
+    /// About how much the receiver has yet to ask for.
+    bytes_left: u64,
+    /// The state is examined while the files travel, since each takes about as long.
+    finding: Arc<OnceLock<Result<(), String>>>,
+    _examining: Task,
+}
+
+impl Donor {
+    pub fn new(context: Context<Snapshot>, settings: Settings) -> Arc<Self> {
+        let (checkpoint_handles, lent, lending) = Default::default();
+        Arc::new(Self { context, settings, checkpoint_handles, lent, lending })
+    }
+
+    pub async fn serve(self: Arc<Self>) {
+        let donor = self.clone();
+        let _lending = self.context.peers().serve(move |receiver, borrow, responder| {
+            let lending = donor.clone();
+            let reply = async move {
+                responder.reply(&tokio::select! {
+                    biased;
+                    () = lending.context.host().until_disk_hangs() => Err("its disk hangs".into()),
+                    lent = lending.lend(receiver, borrow) => lent,
+                });
+            };
+            donor.context.host().spawn(reply).detach();
+        });
+        let donor = self.clone();
+        let _reading = self.context.peers().serve(move |receiver, chunk, responder| {
+            donor.read(receiver, chunk, responder);
+        });
+        let donor = self.clone();
+        let _vouching =
+            self.context.peers().serve(move |receiver, IsSound(checkpoint_handle), responder| {
+                let finding = donor.using(receiver, checkpoint_handle, |checkpoint_handle| {
+                    checkpoint_handle.finding.get().cloned()
+                });
+                responder.reply(&finding.and_then(Option::transpose).map(|found| found.is_some()));
+            });
+        self.recall_unused_checkpoint_handles().await;
+    }
+
+    async fn lend(
+        &self,
+        receiver: NodeId,
+        Borrow(at_least, room): Borrow,
+    ) -> Result<Manifest, String> {
+        let (host, store) = (self.context.host(), self.context.store());
+        let position = self.context.view().map_err(|why| why.message)?.position();
+        if position < at_least {
+            return Err("it is behind the trim point itself".into());
+        }
+        let lending = self.lending.try_lock().ok();
+        let Some(_lending) = lending.filter(|_| self.transfers_besides(receiver) < TRANSFERS_MAX)
+        else {
+            host.mark("snapshot.donor_busy");
+            return Err("it is busy with other replicas' snapshots".into());
+        };
+        if Headroom::cost_of_store(store.size()) > room {
+            host.mark("snapshot.no_room");
+            return Err(NO_ROOM.into());
+        }
+        let checkpoint = host.unblock(move || store.checkpoint()).await;
+        let checkpoint: Arc<dyn Checkpoint> = checkpoint.map_err(|error| error.to_string())?.into();
+        // The store may be an apply batch ahead of what this replica shows, or have been found
+        // damaged.
+        self.context.barrier().await.map_err(|why| why.message)?;
+        let files = Vec::from_iter(checkpoint.files().into_iter().map(|it| (it.name, it.size)));
+        let id = CheckpointHandleId(host.random());
+        let finding = Arc::new(OnceLock::new());
+        let (context, found) = (self.context.clone(), finding.clone());
+        let _examining = host.spawn(async move { _ = found.set(context.examine().await) });
+        let (now, bytes_left) = (host.now(), files.iter().map(|(_, size)| size).sum());
+        let checkpoint_handle = CheckpointHandle {
+            id,
+            checkpoint,
+            last_used: now,
+            last_read: now,
+            bytes_left,
+            finding,
+            _examining,
+        };
+        self.checkpoint_handles.lock().insert(receiver, checkpoint_handle);
+        self.lent.notify_one();
+        Ok(Manifest { checkpoint_handle: id, position, files })
+    }
+
+    /// A receiver that has stopped reading may keep its checkpoint, but holds nobody up.
+    fn transfers_besides(&self, receiver: NodeId) -> usize {
+        let (now, checkpoint_handles) = (self.context.host().now(), self.checkpoint_handles.lock());
+        let is_reading = |checkpoint_handle: &CheckpointHandle| {
+            checkpoint_handle.bytes_left > 0
+                && now - checkpoint_handle.last_read < self.settings.patience
+        };
+        checkpoint_handles
+            .iter()
+            .filter(|&(&node, checkpoint_handle)| node != receiver && is_reading(checkpoint_handle))
+            .count()
+    }
+
+    fn using<T>(
+        &self,
+        receiver: NodeId,
+        id: CheckpointHandleId,
+        look: impl FnOnce(&mut CheckpointHandle) -> T,
+    ) -> Result<T, String> {
+        let mut checkpoint_handles = self.checkpoint_handles.lock();
+        let checkpoint_handle = checkpoint_handles
+            .get_mut(&receiver)
+            .filter(|checkpoint_handle| checkpoint_handle.id == id);
+        let checkpoint_handle = checkpoint_handle.ok_or("it no longer has that checkpoint")?;
+        checkpoint_handle.last_used = self.context.host().now();
+        Ok(look(checkpoint_handle))
+    }
+
+    fn read(&self, receiver: NodeId, chunk: ReadChunk, responder: Responder<ReadChunk>) {
+        let host = self.context.host();
+        let note_read = |checkpoint_handle: &mut CheckpointHandle| {
+            checkpoint_handle.last_read = host.now();
+            checkpoint_handle.bytes_left =
+                checkpoint_handle.bytes_left.saturating_sub(chunk.length.into());
+            checkpoint_handle.checkpoint.clone()
+        };
+        let checkpoint = match self.using(receiver, chunk.checkpoint_handle, note_read) {
+            Ok(checkpoint) => checkpoint,
+            Err(why) => return responder.reply(&Err(why)),
+        };
+        host.mark("snapshot.chunk_lent");
+        let reading =
+            host.unblock(move || checkpoint.read(&chunk.file, chunk.offset, chunk.length as usize));
+        host.spawn(
+            async move { responder.reply(&reading.await.map_err(|error| error.to_string())) },
+        )
+        .detach();
+    }
+
+    /// A checkpoint holds disk space, and its receiver may be done, or dead.
+    async fn recall_unused_checkpoint_handles(&self) {
+        let (host, patience) = (self.context.host(), self.settings.patience);
+        loop {
+            while self.checkpoint_handles.lock().is_empty() {
+                self.lent.notified().await;
+            }
+            host.sleep(patience).await;
+            self.checkpoint_handles
+                .lock()
+                .retain(|_, checkpoint_handle| host.now() - checkpoint_handle.last_used < patience);
+        }
+    }
+}

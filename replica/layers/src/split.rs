@@ -1,0 +1,212 @@
+//! Gives ranges of hashes to a new shard, at one entry.
+//!
+//! After that entry the shard refuses those ranges, and each replica forks its store into the new
+//! shard's replica on the same node. So all that the layers keep, such as sessions' answers, goes
+//! along without their knowing. Both halves then sweep out what is the other's, and ask the reclaim
+//! layer for the space.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_host::Instant;
+use stratum_stack::{
+    Condition, Context, Entry, Failure, FailureKind, Fault, Layer, Outcome, Ownership, Position,
+    Read, Slice, Sweep, Txn, View,
+};
+use stratum_types::LogId;
+use tokio::sync::watch;
+
+use crate::reclaim::Freed;
+
+/// The last fork, and the position of the state that it copies.
+const FORK: &[u8] = b"fork";
+/// How far the sweep has come, while there is one.
+const SWEEP: &[u8] = b"sweep";
+
+const NOWHERE: u64 = u64::MAX;
+/// A sweep rests this many times as long as its last step took, so it gives way on a busy shard.
+const SWEEP_REST: u32 = 3;
+const LEADER_CHECK: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fork {
+    pub child: LogId,
+    /// Where the child shard's log begins. It is past every position in the state that is copied.
+    pub start: Position,
+    pub slices: Vec<Slice>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Header {
+    Fork(Fork),
+    /// Enough of this child shard's stores are durable.
+    Release(LogId),
+    Sweep,
+}
+
+pub struct Split {
+    context: Context<Self>,
+    /// The fork that this replica has reached and not yet made, with its position.
+    due: watch::Sender<Option<(Fork, Position)>>,
+    /// That position again, for the player to check without a lock.
+    held_at: AtomicU64,
+    is_sweeping: watch::Sender<bool>,
+    /// The child shard that the store had not released when it was loaded.
+    unreleased: watch::Sender<Option<LogId>>,
+}
+
+impl Split {
+    pub fn new(context: Context<Self>) -> Self {
+        let (due, is_sweeping, unreleased) = Default::default();
+        Self { context, due, held_at: AtomicU64::new(NOWHERE), is_sweeping, unreleased }
+    }
+
+    /// It happens once, however often it is asked for. Every replica must have one of the child
+    /// shard's beside it, and none may leave until [`release`](Self::release).
+    pub async fn fork(&self, fork: Fork) -> Result<(), Failure> {
+        self.context.propose(&Header::Fork(fork)).await.map(drop)
+    }
+
+    /// Lets the log be trimmed again, once a quorum of the child shard's stores is durable.
+    pub async fn release(&self, child: LogId) -> Result<(), Failure> {
+        self.context.propose(&Header::Release(child)).await.map(drop)
+    }
+
+    /// Names the child shard whenever a store is loaded that has yet to release one. The entry that
+    /// does so may have been lost with the end of the log, in a recovery or a restore.
+    pub fn unreleased(&self) -> watch::Receiver<Option<LogId>> {
+        self.unreleased.subscribe()
+    }
+
+    /// Waits until this replica stands at a fork. It stays there until it is told to
+    /// [`go_on`](Self::go_on), after a restart too.
+    pub async fn until_forking(&self) -> (Fork, Position) {
+        let (mut due, mut condition) = (self.due.subscribe(), self.context.condition());
+        loop {
+            let _ = due.wait_for(Option::is_some).await;
+            let Some((fork, position)) = due.borrow().clone() else { continue };
+            let is_there = |now: &Condition| now.view().is_ok_and(|it| it.position() == position);
+            tokio::select! {
+                biased;
+                _ = due.changed() => {}
+                _ = condition.wait_for(is_there) => return (fork, position),
+            }
+        }
+    }
+
+    pub fn go_on(&self, from: Position) {
+        let _ = self.held_at.compare_exchange(from.0, NOWHERE, SeqCst, SeqCst);
+        self.due.send_if_modified(|due| due.take_if(|(_, position)| *position == from).is_some());
+        self.context.nudge();
+    }
+
+    /// Whether the store still has keys of the other half.
+    pub fn is_sweeping(&self) -> bool {
+        *self.is_sweeping.borrow()
+    }
+
+    fn stop_at(&self, due: Option<(Fork, Position)>) {
+        self.held_at.store(due.as_ref().map_or(NOWHERE, |(_, position)| position.0), SeqCst);
+        self.due.send_replace(due);
+    }
+
+    fn apply_fork(&self, txn: &mut Txn, fork: Fork) -> Result<(), Failure> {
+        let (mut ownership, after) = (txn.ownership().clone(), txn.position() + 1);
+        if ownership.has_child(fork.child) {
+            return Ok(());
+        }
+        let are_own = fork.slices.iter().all(|&slice| ownership.owns_all(slice));
+        if after >= fork.start || !are_own {
+            return Err(FailureKind::Invalid.because("the split does not fit the shard's state"));
+        }
+        ownership.cede(&fork.slices, fork.child);
+        ownership.has_dependant = true;
+        txn.set_ownership(ownership);
+        txn.put_value(FORK, &(&fork, after));
+        txn.put_value(SWEEP, &Sweep::default());
+        txn.end_batch();
+        self.is_sweeping.send_replace(true);
+        self.stop_at(Some((fork, after)));
+        Ok(())
+    }
+
+    fn apply_release(txn: &mut Txn, child: LogId) -> Result<(), Fault> {
+        if txn.get_value::<(Fork, Position)>(FORK)?.is_some_and(|(fork, _)| fork.child == child) {
+            let mut ownership = txn.ownership().clone();
+            ownership.has_dependant = false;
+            txn.set_ownership(ownership);
+            txn.delete(FORK);
+        }
+        Ok(())
+    }
+
+    fn apply_sweep(&self, txn: &mut Txn, entry: &Entry) -> Result<(), Fault> {
+        let Some(from) = txn.get_value(SWEEP)? else { return Ok(()) };
+        // The entry is small and its work is not, so many in one apply batch would hold up the
+        // shard.
+        txn.end_batch();
+        match entry.sweep(txn, from)? {
+            Some(next) => txn.put_value(SWEEP, &next),
+            None => {
+                txn.delete(SWEEP);
+                txn.ask(Freed(self.context.store().size() / 2));
+                self.is_sweeping.send_replace(false);
+                self.context.host().mark("split.swept");
+            }
+        }
+        Ok(())
+    }
+
+    async fn keep_sweeping(&self) {
+        let (host, mut is_sweeping) = (self.context.host(), self.is_sweeping.subscribe());
+        while is_sweeping.wait_for(|&is_sweeping| is_sweeping).await.is_ok() {
+            let leads = self.context.log().members().leader == self.context.me();
+            let began = host.now();
+            let has_swept = leads && self.context.propose(&Header::Sweep).await.is_ok();
+            let rest = (SWEEP_REST * (host.now() - began)).min(LEADER_CHECK);
+            host.sleep(if has_swept { rest } else { LEADER_CHECK }).await;
+        }
+    }
+}
+
+impl Layer for Split {
+    const NAME: &'static str = "split";
+    type Header = Header;
+
+    fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
+        match header {
+            Header::Fork(fork) => {
+                return Ok(self.apply_fork(txn, fork).map(|()| Default::default()));
+            }
+            Header::Release(child) => Self::apply_release(txn, child)?,
+            Header::Sweep => self.apply_sweep(txn, &rest)?,
+        }
+        rest.apply(txn)
+    }
+
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        let last = view.get_value::<(Fork, Position)>(FORK)?;
+        self.unreleased.send_replace(last.as_ref().map(|(fork, _)| fork.child));
+        self.stop_at(last.filter(|(_, position)| *position == view.position()));
+        self.is_sweeping.send_replace(view.get(SWEEP)?.is_some());
+        Ok(())
+    }
+
+    fn on_fork(&self, txn: &mut Txn) -> Result<(), Fault> {
+        let lost = || Fault::Damaged("the store has lost a split".into());
+        let (fork, _): (Fork, Position) = txn.get_value(FORK)?.ok_or_else(lost)?;
+        txn.delete(FORK);
+        txn.set_ownership(Ownership::inheriting(fork.slices));
+        Ok(())
+    }
+
+    fn hold(&self, position: Position) -> Option<Instant> {
+        (position.0 == self.held_at.load(SeqCst)).then(|| self.context.host().now() + LEADER_CHECK)
+    }
+
+    async fn run(self: Arc<Self>) {
+        self.keep_sweeping().await;
+    }
+}

@@ -1,0 +1,100 @@
+//! What time one node puts on the entries that it proposes.
+//!
+//! It never reads its own wall clock for that. It counts on by its steady clock from the later
+//! of two readings: the middle one of the replicas' wall clocks, and the log's own time.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
+use stratum_host::{Instant, WallTime};
+use stratum_net::{Message, Peers, Request};
+use stratum_types::NodeId;
+
+const POLL_WAIT: Duration = Duration::from_millis(200);
+/// Writes wait for the first poll, so it has to succeed on a busy machine too.
+const FIRST_POLL_WAIT: Duration = Duration::from_secs(1);
+/// Enough to outvote one wrong wall clock, and no more than must be up for a log to work.
+const FIRST_READINGS: usize = 3;
+/// How far a wall clock that has no other to check it can move a running clock, in one poll.
+const LONE_STEP_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadWallClock;
+
+impl Message for ReadWallClock {
+    const NAME: &'static str = "time.read_wall_clock";
+}
+
+impl Request for ReadWallClock {
+    type Reply = WallTime;
+}
+
+/// What a wall clock said, and when.
+pub(super) type Reading = (WallTime, Instant);
+
+#[derive(Default)]
+pub(super) struct Clock {
+    wall_clocks: Option<Reading>,
+    log: Option<Reading>,
+}
+
+impl Clock {
+    /// There is none until the wall clocks or the log have been read.
+    pub fn read(&self, now: Instant) -> Option<WallTime> {
+        // A little slow, so that a log which has got ahead of the wall clocks comes back to them.
+        let by_log = self.log.map(|(time, then)| time + (now - then) / 16 * 15);
+        by_log.max(self.wall_clocks.map(|(time, then)| time + (now - then)))
+    }
+
+    pub fn is_set(&self) -> bool {
+        self.wall_clocks.is_some()
+    }
+
+    pub fn follow_log(&mut self, time: WallTime, now: Instant) {
+        // Starting over at every entry would lose the fractions of a millisecond, which are all
+        // that there is on a busy shard.
+        let log_alone = Self { wall_clocks: None, log: self.log };
+        if time > log_alone.read(now).unwrap_or_default() {
+            self.log = Some((time, now));
+        }
+    }
+
+    /// Takes the lower middle one, which a minority cannot push forward.
+    pub fn follow_wall_clocks(&mut self, readings: &[Reading], now: Instant) {
+        let mut times: Vec<_> = readings.iter().map(|&(time, then)| time + (now - then)).collect();
+        times.sort();
+        let mut middle = times[(times.len() - 1) / 2];
+        if let (&[_], Some((time, then))) = (readings, self.wall_clocks) {
+            middle = middle.min(time + (now - then) + LONE_STEP_MAX);
+        }
+        self.wall_clocks = Some((middle, now));
+    }
+}
+
+/// The wall clocks of a majority of `replicas` at least, or fewer of many for a clock that is not
+/// set.
+pub(super) async fn poll(peers: &Peers, replicas: &[NodeId], is_set: bool) -> Option<Vec<Reading>> {
+    let (host, majority) = (peers.host(), replicas.len() / 2 + 1);
+    let (wait, needed) = match is_set {
+        true => (POLL_WAIT, majority),
+        false => (FIRST_POLL_WAIT, majority.min(FIRST_READINGS)),
+    };
+    let began = host.now();
+    let read = |&node| async move {
+        let time = peers.call(node, &ReadWallClock, wait).await.ok()?;
+        // An answer that lay unread while this node was paused would set the clock back.
+        Some((time, host.now())).filter(|&(_, then)| then - began <= wait)
+    };
+    let (mut answers, mut readings) =
+        (FuturesUnordered::from_iter(replicas.iter().map(read)), Vec::new());
+    loop {
+        // Once there are enough, a silent replica is not waited for beyond the usual time.
+        let left = if readings.len() < needed { wait } else { began + POLL_WAIT - host.now() };
+        match host.timeout(left, answers.next()).await {
+            Ok(Some(reading)) => readings.extend(reading),
+            _ => return (readings.len() >= needed).then_some(readings),
+        }
+    }
+}

@@ -1,0 +1,265 @@
+//! Gives every replica the same [`Txn::now`], and [timers](Timer) that fire in the log.
+
+mod clock;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
+use serde::{Deserialize, Serialize};
+use stratum_stack::{
+    Addressed, Context, Entry, Fault, Layer, Outcome, Proposal, Read, Tag, Txn, View, WallTime,
+};
+use stratum_types::wire;
+use tokio::sync::Notify;
+
+use self::clock::{Clock, ReadWallClock};
+
+const NOW: &[u8] = b"now";
+/// Followed by the asker and its key. The value is when the timer is due, and its command.
+const TIMER: &[u8] = b"t";
+
+const TIMERS_PER_TICK_MAX: usize = 256;
+/// How late the leader proposes a tick, so that timers which are close together share one.
+const LEADER_DELAY: Duration = Duration::from_millis(10);
+/// How late any other replica does, in case the leader has not.
+const FALLBACK_DELAY: Duration = Duration::from_millis(500);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const HASTY_PAUSE: Duration = Duration::from_millis(20);
+/// A timer may be set for any time at all, and a sleep may not.
+const SLEEP_MAX: Duration = Duration::from_secs(3600);
+/// How often a node reads the wall clocks while it proposes anything.
+const POLL_PAUSE: Duration = Duration::from_secs(10);
+
+/// What a database may [ask](Txn::ask). Each database has keys of its own.
+#[derive(Clone, Debug)]
+pub enum Timer {
+    /// Applies `command` once, in a later entry whose time is `at` or after. It replaces any
+    /// timer with the same key.
+    Set {
+        key: Bytes,
+        at: WallTime,
+        command: Addressed,
+    },
+    Cancel {
+        key: Bytes,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Header {
+    Stamp(WallTime),
+    /// One wall clock's word, from a node that knows no better. It counts only in a log with no
+    /// time.
+    Guess(WallTime),
+    /// A stamp that also fires the timers that are due.
+    Tick(WallTime),
+}
+
+pub struct Time {
+    context: Context<Self>,
+    state: Mutex<State>,
+    /// The first timer may be due sooner than was thought.
+    rescheduled: Notify,
+    stamped: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    now: WallTime,
+    saved: WallTime,
+    /// Every timer's row, by when it is due.
+    timers: BTreeSet<(WallTime, Bytes)>,
+    /// This node's own, and no part of the replicated state.
+    clock: Clock,
+}
+
+impl Time {
+    pub fn new(context: Context<Self>) -> Self {
+        Self {
+            context,
+            state: Mutex::default(),
+            rescheduled: Notify::new(),
+            stamped: Notify::new(),
+        }
+    }
+
+    /// The time that this node would give a command now. After a start it has none until it has
+    /// read the wall clocks, since the log's own time has missed any outage.
+    pub fn stamp(&self) -> Option<WallTime> {
+        self.best_known().filter(|_| self.state.lock().clock.is_set())
+    }
+
+    fn best_known(&self) -> Option<WallTime> {
+        self.stamped.notify_one();
+        self.state.lock().clock.read(self.context.host().now())
+    }
+
+    fn follow_log(&self, state: &mut State) {
+        state.clock.follow_log(state.now, self.context.host().now());
+        self.context.host().advance_logical_time(state.now);
+    }
+
+    fn fire_due_timers(&self, txn: &mut Txn, tick: &Entry) -> Result<(), Fault> {
+        for _ in 0..TIMERS_PER_TICK_MAX {
+            let first = self.state.lock().timers.first().cloned();
+            let Some((_, row)) = first.filter(|(at, _)| *at <= txn.now()) else { break };
+            let lost = || Fault::Damaged("the store has lost a timer".into());
+            let command = self.remove_timer(txn, row)?.ok_or_else(lost)?;
+            let _nobody_waits = tick.revive(&command).apply(txn)?;
+            // The command may have cancelled a timer that is due in this same tick.
+            self.serve_asks(txn)?;
+            if txn.is_entry_full() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn remove_timer(&self, txn: &mut Txn, row: Bytes) -> Result<Option<Addressed>, Fault> {
+        let Some((at, command)) = txn.get_value(&row)? else { return Ok(None) };
+        txn.delete(&row);
+        self.state.lock().timers.remove(&(at, row));
+        Ok(Some(command))
+    }
+
+    /// How long it is until this node should propose a tick, if it ever should.
+    fn until_tick(&self) -> Option<Duration> {
+        let leads = self.context.log().members().leader == self.context.me();
+        let state = self.state.lock();
+        let (due, now) = (state.timers.first()?.0, state.clock.read(self.context.host().now())?);
+        // Waking when it is due shows whether this node has come to lead meanwhile.
+        let on_time = due + LEADER_DELAY > now;
+        Some(due + if leads || on_time { LEADER_DELAY } else { FALLBACK_DELAY } - now)
+    }
+
+    async fn keep_ticking(&self) {
+        let host = self.context.host();
+        loop {
+            match self.until_tick() {
+                None => self.rescheduled.notified().await,
+                Some(Duration::ZERO) => {
+                    let tick = Header::Tick(self.best_known().unwrap_or_default());
+                    if self.context.propose(&tick).await.is_err() {
+                        host.sleep(RETRY_PAUSE).await;
+                    }
+                }
+                Some(wait) => {
+                    let _ = host.timeout(wait.min(SLEEP_MAX), self.rescheduled.notified()).await;
+                }
+            }
+        }
+    }
+
+    async fn keep_reading_wall_clocks(&self) {
+        let (host, mut pause) = (self.context.host(), RETRY_PAUSE);
+        loop {
+            let replicas = self.context.log().members().replicas;
+            let is_set = self.state.lock().clock.is_set();
+            if let Some(readings) = clock::poll(self.context.peers(), &replicas, is_set).await {
+                self.state.lock().clock.follow_wall_clocks(&readings, host.now());
+                self.rescheduled.notify_one();
+                pause = POLL_PAUSE;
+                host.sleep(pause).await;
+                self.stamped.notified().await;
+            } else {
+                if is_set {
+                    host.sleep(pause).await;
+                } else {
+                    // Commands that wait for it cut the pause short.
+                    host.sleep(HASTY_PAUSE).await;
+                    let _ = host.timeout(pause, self.stamped.notified()).await;
+                }
+                pause = pause.max((pause * 2).min(FALLBACK_DELAY));
+            }
+        }
+    }
+}
+
+/// Every timer's row is kept in memory, so a long key is replaced by its digest.
+fn row_of(asker: Tag, key: &[u8]) -> Bytes {
+    let digest = (key.len() >= SHA256_OUTPUT_LEN).then(|| digest(&SHA256, key));
+    [TIMER, &asker.bytes(), digest.as_ref().map_or(key, AsRef::as_ref)].concat().into()
+}
+
+impl Layer for Time {
+    const NAME: &'static str = "time";
+    type Header = Header;
+
+    fn check_ready(&self) -> Result<(), String> {
+        let why = "this replica has just started, and too few others answer to tell it the time";
+        self.stamp().map(drop).ok_or_else(|| why.into())
+    }
+
+    fn wrap(&self, proposals: &mut Vec<Proposal>) {
+        let guess = || Header::Guess(self.context.host().wall_time());
+        let header = self.best_known().map_or_else(guess, Header::Stamp);
+        proposals.iter_mut().for_each(|proposal| proposal.wrap::<Self>(&header));
+    }
+
+    fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
+        let mut state = self.state.lock();
+        state.now = match header {
+            Header::Stamp(time) | Header::Tick(time) => state.now.max(time),
+            Header::Guess(time) if state.now == WallTime::default() => time,
+            Header::Guess(_) => state.now,
+        };
+        txn.set_now(state.now);
+        drop(state);
+        if let Header::Tick(_) = header {
+            self.fire_due_timers(txn, &rest)?;
+        }
+        rest.apply(txn)
+    }
+
+    fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
+        for (asker, timer) in txn.take_asks() {
+            let (Timer::Set { key, .. } | Timer::Cancel { key }) = &timer;
+            let row = row_of(asker, key);
+            self.remove_timer(txn, row.clone())?;
+            if let Timer::Set { at, command, .. } = timer {
+                txn.put_value(&row, &(at, command));
+                let mut state = self.state.lock();
+                if state.timers.first().is_none_or(|(first, _)| at < *first) {
+                    self.rescheduled.notify_one();
+                }
+                state.timers.insert((at, row));
+            }
+        }
+        Ok(())
+    }
+
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        let mut timers = BTreeSet::new();
+        for row in view.with_prefix(TIMER) {
+            let (row, value) = row?;
+            timers.insert((wire::decode(&value)?, row));
+        }
+        let now = view.get_value(NOW)?.unwrap_or_default();
+        let mut state = self.state.lock();
+        (state.now, state.saved, state.timers) = (now, now, timers);
+        self.follow_log(&mut state);
+        self.rescheduled.notify_one();
+        Ok(())
+    }
+
+    fn save(&self, txn: &mut Txn) {
+        let state = &mut *self.state.lock();
+        if state.saved != state.now {
+            txn.put_value(NOW, &state.now);
+            state.saved = state.now;
+            self.follow_log(state);
+        }
+    }
+
+    async fn run(self: Arc<Self>) {
+        let host = self.context.host().clone();
+        let _serving = self.context.peers().serve(move |_, ReadWallClock, responder| {
+            responder.reply(&host.wall_time());
+        });
+        futures::future::join(self.keep_ticking(), self.keep_reading_wall_clocks()).await;
+    }
+}

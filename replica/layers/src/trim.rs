@@ -1,0 +1,242 @@
+//! Trims the log to what the replicas' stores have made durable.
+//!
+//! Once an entry is trimmed, stores are its only copies. So the log is cut only where a quorum of
+//! replicas, asked just now, have flushed since they last started: a report from before a restart
+//! may be about a disk that is gone. Beyond that quorum a replica is waited for, to spare it a
+//! snapshot, but not for ever.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_host::Instant;
+use stratum_net::{Message, Request};
+use stratum_stack::{Context, Fault, Layer, Position, View};
+use stratum_types::NodeId;
+
+const REPORT_WAIT: Duration = Duration::from_millis(500);
+/// A transfer may take this many times `catch_up_max`. Without an end, one that trickles would
+/// have the log fill the healthy replicas' disks.
+const TRANSFER_ALLOWANCE: u32 = 12;
+
+/// Each flush makes a file, and every few files make the store rewrite a gigabyte. So a shard that
+/// is being written to puts its flush off, a few times at most, until it has this much for it.
+const FLUSH_BYTES_WANTED: u64 = 256 << 20;
+const BUSY_BYTES: u64 = 4 << 20;
+const DELAYS_MAX: u32 = 3;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// How often a store that has changed is flushed; a busy one may take four times as long. A
+    /// restart replays what came since.
+    pub flush_every: Duration,
+    /// How long the log is kept for a replica that does not answer.
+    pub absence_max: Duration,
+    /// How long one that answers gets to come up to where the others were. So one that is slower
+    /// than the log keeps at most twice this much of it. Fetching a snapshot earns more time.
+    pub catch_up_max: Duration,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            flush_every: Duration::from_secs(10),
+            absence_max: Duration::from_secs(10),
+            catch_up_max: Duration::from_secs(300),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct AskProgress;
+
+impl Message for AskProgress {
+    const NAME: &'static str = "trim.progress";
+    const IS_ROUTINE: bool = true;
+}
+
+impl Request for AskProgress {
+    type Reply = Progress;
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Progress {
+    /// What its store durably holds, if that is known and to be trusted.
+    flushed: Option<Position>,
+    /// Where it would have to read the log from, after a restart or a snapshot.
+    needs: Position,
+    /// It is fetching a snapshot.
+    is_pinned: bool,
+    /// It is neither playing nor fetching.
+    is_stopped: bool,
+}
+
+/// What the trimmer last heard from one replica.
+struct Claimant {
+    needs: Position,
+    heard: Instant,
+    /// How far a quorum had flushed when it last reached its goal, and when it must reach this one.
+    goal: Position,
+    goal_due: Instant,
+    pinned_since: Option<Instant>,
+}
+
+impl Claimant {
+    fn hear(&mut self, progress: Progress, now: Instant, catch_up_max: Duration) {
+        (self.needs, self.heard) = (progress.needs, now);
+        self.pinned_since = progress.is_pinned.then(|| self.pinned_since.unwrap_or(now));
+        if let Some(lasted) = self.pinned_since.map(|since| now - since)
+            && lasted < catch_up_max * TRANSFER_ALLOWANCE
+        {
+            // The longer a transfer takes, the more there is to play after it.
+            self.goal_due = now + catch_up_max + lasted;
+        }
+    }
+}
+
+pub struct Trim {
+    context: Context<Self>,
+    settings: Settings,
+    flushed: Mutex<Flushed>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Flushed {
+    /// Counts the stores that this replica has played from; a flush of an earlier one is void.
+    store: u64,
+    loaded_at: Position,
+    position: Option<Position>,
+}
+
+impl Trim {
+    pub fn with(settings: Settings) -> impl FnOnce(Context<Self>) -> Self {
+        move |context| Self { context, settings, flushed: Mutex::default() }
+    }
+
+    fn progress(&self) -> Progress {
+        let Flushed { loaded_at, position, .. } = *self.flushed.lock();
+        // This store may have come as a snapshot, and so stand for no copy of a split's other half.
+        let counts = self.context.view().is_ok_and(|view| !view.ownership().has_dependant);
+        let flushed = position.filter(|_| counts);
+        let pinned = self.context.pinned();
+        let own = position.unwrap_or(loaded_at);
+        // A replica that plays needs its own part of the log too, and a pin earns it no more time.
+        let is_pinned = pinned.is_some() && self.context.view().is_err();
+        let needs = pinned.map_or(own, |pinned| if is_pinned { pinned } else { pinned.min(own) });
+        let is_stopped = pinned.is_none() && self.context.view().is_err();
+        Progress { flushed, needs, is_pinned, is_stopped }
+    }
+
+    async fn keep_flushing(&self) {
+        let host = self.context.host();
+        let (mut played_at_flush, mut played_at_look, mut delays) = (0, 0, 0);
+        loop {
+            // Replicas flush at different moments, so that they are never all slow at once.
+            host.sleep(self.settings.flush_every / 2 + host.jitter(self.settings.flush_every / 2))
+                .await;
+            let played = self.context.bytes_played();
+            let is_busy = played - std::mem::replace(&mut played_at_look, played) >= BUSY_BYTES;
+            let may_wait = is_busy && !self.context.quota().is_any_short();
+            if may_wait && played - played_at_flush < FLUSH_BYTES_WANTED && delays < DELAYS_MAX {
+                delays += 1;
+                continue;
+            }
+            (played_at_flush, delays) = (played, 0);
+            let before = *self.flushed.lock();
+            let Ok(applied) = self.context.view().map(|view| view.position()) else { continue };
+            if before.position == Some(applied) {
+                continue;
+            }
+            let store = self.context.store();
+            let result = host.unblock(move || store.flush()).await;
+            let mut flushed = self.flushed.lock();
+            match result {
+                _ if flushed.store != before.store => {}
+                Ok(()) => flushed.position = Some(applied),
+                Err(error) => self.context.report(error.into()),
+            }
+        }
+    }
+
+    async fn keep_trimming(&self) {
+        let (host, log) = (self.context.host(), self.context.log());
+        let mut claimants = BTreeMap::new();
+        loop {
+            host.sleep(self.settings.flush_every / 4).await;
+            if log.members().leader != self.context.me() || log.trimmed() == log.committed() {
+                claimants.clear();
+                continue;
+            }
+            let safe = self.survey(&mut claimants).await;
+            let point = safe.min(self.still_needed(&claimants));
+            if point > log.trimmed() && log.trim(point).await.is_ok() {
+                host.mark("trim.trimmed");
+            }
+        }
+    }
+
+    /// Asks every replica, and returns how far a quorum has flushed.
+    async fn survey(&self, claimants: &mut BTreeMap<NodeId, Claimant>) -> Position {
+        let members = self.context.log().members();
+        let ask = |&node| self.context.peers().call(node, &AskProgress, REPORT_WAIT);
+        let answers = join_all(members.replicas.iter().map(ask)).await;
+        let now = self.context.host().now();
+        let (mut flushed, goal_due) = (Vec::new(), now + self.settings.catch_up_max);
+        claimants.retain(|node, _| members.replicas.contains(node));
+        for (&node, answer) in members.replicas.iter().zip(answers) {
+            // One that was never heard from gets the benefit of the doubt, once.
+            let needs = self.context.log().trimmed();
+            let unheard = Claimant { needs, heard: now, goal: needs, goal_due, pinned_since: None };
+            let claimant = claimants.entry(node).or_insert(unheard);
+            let Ok(progress) = answer else { continue };
+            flushed.extend(progress.flushed);
+            // It may have stopped for want of room, and must not have the others run out too.
+            if !(progress.is_stopped && self.context.quota().is_any_short()) {
+                claimant.hear(progress, now, self.settings.catch_up_max);
+            }
+        }
+        flushed.sort_unstable_by(|a, b| b.cmp(a));
+        let safe = flushed.get(members.quorum - 1).copied().unwrap_or_default();
+        for claimant in claimants.values_mut().filter(|claimant| claimant.needs >= claimant.goal) {
+            (claimant.goal, claimant.goal_due) = (safe, goal_due.max(claimant.goal_due));
+        }
+        safe
+    }
+
+    /// The first position that a replica worth waiting for still needs.
+    fn still_needed(&self, claimants: &BTreeMap<NodeId, Claimant>) -> Position {
+        let now = self.context.host().now();
+        let is_awaited = |claimant: &&Claimant| {
+            now - claimant.heard < self.settings.absence_max && now < claimant.goal_due
+        };
+        let needs = claimants.values().filter(is_awaited).map(|claimant| claimant.needs);
+        needs.min().unwrap_or(Position::MAX)
+    }
+}
+
+impl Layer for Trim {
+    const NAME: &'static str = "trim";
+
+    /// It needs no entries, so trimming can empty an idle log.
+    type Header = ();
+
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        let mut flushed = self.flushed.lock();
+        *flushed = Flushed { store: flushed.store + 1, loaded_at: view.position(), position: None };
+        Ok(())
+    }
+
+    async fn run(self: Arc<Self>) {
+        let trim = self.clone();
+        let _serving = self.context.peers().serve(move |_, AskProgress, responder| {
+            // A replica that is stuck counts as absent, or the log would grow on every other disk.
+            if !trim.context.is_stepped_down() {
+                responder.reply(&trim.progress());
+            }
+        });
+        futures::join!(self.keep_flushing(), self.keep_trimming());
+    }
+}

@@ -1,0 +1,238 @@
+//! The meter, under the layers that pass commands on. The database here does nothing to bound
+//! itself.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use stratum_host::sim::Sim;
+use stratum_layers::batching::Batching;
+use stratum_layers::sessions::{SessionId, Sessions, WriteId};
+use stratum_layers::time::{Time, Timer};
+use stratum_stack::FailureKind::{self, OverBudget, Overloaded};
+use stratum_stack::testing::TestShard;
+use stratum_stack::{
+    Abort, Addressed, ClientId, Database, Direction, Fault, Position, Read, Stack, Txn, View,
+};
+use stratum_types::NodeId;
+
+const NODES: u32 = 3;
+/// Rows written: too many for an ordinary entry, and too many for any.
+const COSTLY: u32 = 20_000;
+const TOO_MANY: u32 = 100_000;
+
+struct Toil;
+
+#[derive(Clone, Serialize, Deserialize)]
+enum Command {
+    Put(u32),
+    Delete(u32),
+    /// Counts the rows so many times, after deleting so many.
+    Count {
+        times: u32,
+        deleting: u32,
+    },
+    Return(usize),
+    Later(Box<Command>, u8),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Done {
+    position: Position,
+    /// How many commands have taken effect, with this one.
+    number: u64,
+    padding: Bytes,
+}
+
+fn row(number: u32) -> [u8; 5] {
+    let [a, b, c, d] = number.to_be_bytes();
+    [b'r', a, b, c, d]
+}
+
+fn count(state: &impl Read) -> Result<usize, Fault> {
+    state.range(b"r", Some(b"s"), Direction::Forward).try_fold(0, |sum, row| row.map(|_| sum + 1))
+}
+
+impl Database for Toil {
+    const NAME: &'static str = "toil";
+    type Command = Command;
+    type Reply = Done;
+    type Rejection = ();
+    type Event = ();
+
+    fn apply(&self, txn: &mut Txn, command: Command, _: &mut Vec<()>) -> Result<Done, Abort<()>> {
+        let number = txn.get_value(b"n")?.unwrap_or(0) + 1;
+        txn.put_value(b"n", &number);
+        let mut padding = Bytes::new();
+        match command {
+            Command::Put(rows) => (0..rows).for_each(|n| txn.put(&row(n), Bytes::new())),
+            Command::Delete(rows) => (0..rows).for_each(|n| txn.delete(&row(n))),
+            Command::Count { times, deleting } => {
+                (0..deleting).for_each(|n| txn.delete(&row(n)));
+                (0..times).try_for_each(|_| count(txn).map(drop))?;
+            }
+            Command::Return(bytes) => padding = vec![0; bytes].into(),
+            Command::Later(command, key) => {
+                let (key, command) = (vec![key].into(), Addressed::to::<Self>(&command));
+                txn.ask(Timer::Set { key, at: txn.now() + Duration::from_secs(1), command });
+            }
+        }
+        Ok(Done { position: txn.position(), number, padding })
+    }
+}
+
+fn with_shard(test: impl AsyncFn(&Sim, &mut TestShard)) {
+    let sim = Sim::new(0);
+    let stack = |parts| {
+        Stack::over(parts).layer(Time::new).layer(Batching::new).layer(Sessions::new).serve(Toil)
+    };
+    sim.run(async {
+        let mut shard = TestShard::start(&sim, NODES, stack).await;
+        test(&sim, &mut shard).await;
+        // It plays the whole log again, in apply batches that end elsewhere.
+        shard.restart(NODES).await;
+        for node in 2..=NODES {
+            shard.assert_same_contents(1, node).await;
+        }
+    });
+}
+
+/// Sends at once, whether or not the result is awaited.
+fn send(
+    shard: &TestShard,
+    (node, client): (u32, u64),
+    command: Command,
+) -> impl Future<Output = Result<Done, FailureKind>> + use<> {
+    let sent = shard.database::<Toil>(node).propose(&command).by(ClientId(client)).into_future();
+    async { sent.await.map(Result::unwrap).map_err(|failure| failure.kind) }
+}
+
+#[test]
+fn a_command_that_writes_reads_or_returns_too_much_is_rejected_and_changes_nothing() {
+    with_shard(async |_, shard| {
+        send(shard, (1, 1), Command::Put(COSTLY)).await.unwrap();
+        for command in [
+            Command::Put(TOO_MANY),
+            Command::Count { times: 100, deleting: 0 },
+            Command::Count { times: 1000, deleting: COSTLY },
+            Command::Return(40 << 20),
+        ] {
+            assert_eq!(send(shard, (2, 1), command).await.err(), Some(OverBudget));
+        }
+        assert_eq!(send(shard, (1, 1), Command::Put(0)).await.unwrap().number, 2);
+        assert_eq!(count(&shard.database::<Toil>(1).read().await.unwrap()), Ok(COSTLY as usize));
+    });
+}
+
+#[test]
+fn a_retry_of_a_rejected_command_is_rejected_though_it_would_now_fit() {
+    with_shard(async |_, shard| {
+        let toil = shard.database::<Toil>(1);
+        let id =
+            WriteId { session: SessionId::issue(toil.host(), b""), request: 1, settled_below: 0 };
+        let counting = Command::Count { times: 100, deleting: 0 };
+        send(shard, (1, 1), Command::Put(COSTLY)).await.unwrap();
+        assert_eq!(toil.propose(&counting).with(id).await.unwrap_err().kind, OverBudget);
+        send(shard, (1, 1), Command::Delete(COSTLY)).await.unwrap();
+        assert_eq!(toil.propose(&counting).with(id).await.unwrap_err().kind, OverBudget);
+        toil.propose(&counting).await.unwrap().unwrap();
+    });
+}
+
+#[test]
+fn costly_commands_from_every_node_apply_once_each_in_entries_of_their_own() {
+    with_shard(async |sim, shard| {
+        let flood = (0..30).map(|n| send(shard, (n % NODES + 1, 1), Command::Put(COSTLY)));
+        let flood = join_all(flood.collect::<Vec<_>>());
+        let costly = Vec::from_iter(flood.await.into_iter().map(Result::unwrap));
+        let mut positions = Vec::from_iter(costly.iter().map(|done| done.position));
+        positions.sort();
+        assert!(positions.is_sorted_by(|a, b| a < b), "two shared an entry");
+        assert_eq!(send(shard, (1, 1), Command::Put(0)).await.unwrap().number, 30 + 1);
+        assert!(sim.marked("stack.postponed") >= 30);
+    });
+}
+
+#[test]
+fn of_costly_entries_that_are_in_the_log_together_only_the_first_does_anything() {
+    with_shard(async |sim, shard| {
+        let nodes = || (1..=NODES).map(NodeId);
+        let land_what_waits = async || {
+            sim.sleep(Duration::from_millis(100)).await;
+            for node in nodes() {
+                shard.log.land_appends(node);
+                shard.log.delay_appends(node);
+            }
+        };
+        join_all((1..=NODES).map(|node| send(shard, (node, 1), Command::Put(0)))).await;
+        nodes().for_each(|node| shard.log.delay_appends(node));
+        let _flood = Vec::from_iter((1..=NODES).map(|n| send(shard, (n, 1), Command::Put(COSTLY))));
+        land_what_waits().await;
+        sim.sleep(Duration::from_millis(100)).await;
+        let small = send(shard, (NODES, 2), Command::Put(1));
+        land_what_waits().await;
+        assert_eq!(small.await.unwrap().number, u64::from(NODES) + 2);
+        sim.sleep(Duration::from_millis(100)).await;
+        assert_eq!(sim.marked("stack.overtaken"), u64::from(NODES * (NODES - 1)));
+        nodes().for_each(|node| shard.log.land_appends(node));
+        sim.sleep(Duration::from_secs(1)).await;
+    });
+}
+
+#[test]
+fn a_postponed_command_that_has_waited_too_long_is_refused_and_changes_nothing() {
+    with_shard(async |sim, shard| {
+        send(shard, (1, 1), Command::Put(0)).await.unwrap();
+        shard.log.delay_appends(NodeId(1));
+        let costly = send(shard, (1, 1), Command::Put(COSTLY));
+        sim.sleep(Duration::from_secs(4)).await;
+        shard.log.land_appends(NodeId(1));
+        assert_eq!(costly.await.err(), Some(Overloaded));
+        assert_eq!(send(shard, (2, 1), Command::Put(0)).await.unwrap().number, 2);
+    });
+}
+
+#[test]
+fn timers_that_are_much_work_fire_in_entries_of_their_own_and_are_never_stopped() {
+    with_shard(async |sim, shard| {
+        let later = |key| Command::Later(Box::new(Command::Put(TOO_MANY / 2)), key);
+        join_all((0..3).map(|key| send(shard, (1, 1), later(key)))).await;
+        let before = shard.log.tail();
+        sim.sleep(Duration::from_secs(2)).await;
+        assert_eq!(shard.log.tail() - before, 3);
+        assert_eq!(send(shard, (1, 1), Command::Put(0)).await.unwrap().number, 3 + 3 + 1);
+    });
+}
+
+#[test]
+fn a_query_is_answered_at_any_length_up_to_its_budget() {
+    with_shard(async |_, shard| {
+        let toil = shard.database::<Toil>(2);
+        send(shard, (1, 1), Command::Put(COSTLY)).await.unwrap();
+        let counting = async |times| {
+            let read = move |view: &View| (0..times).map(|_| count(view)).sum::<Result<usize, _>>();
+            toil.query(ClientId(1), toil.read().await.unwrap(), read).await.map_err(|it| it.kind)
+        };
+        for times in [0, 1, 10] {
+            assert_eq!(counting(times).await, Ok(Ok(times * COSTLY as usize)));
+        }
+        assert_eq!(counting(1000).await, Err(OverBudget));
+    });
+}
+
+#[test]
+fn a_query_that_nobody_waits_for_reads_no_more() {
+    with_shard(async |sim, shard| {
+        let (toil, counted) = (shard.database::<Toil>(2), Arc::new(AtomicU64::new(0)));
+        send(shard, (1, 1), Command::Put(COSTLY)).await.unwrap();
+        let noted = counted.clone();
+        let read = move |view: &View| count(view).map(|_| noted.fetch_add(1, Relaxed));
+        let query = toil.query(ClientId(1), toil.read().await.unwrap(), read);
+        assert!(futures::FutureExt::now_or_never(query).is_none());
+        sim.sleep(Duration::from_secs(1)).await;
+        assert_eq!(counted.load(Relaxed), 0);
+    });
+}

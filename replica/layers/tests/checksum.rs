@@ -1,0 +1,278 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::time::Duration;
+
+use bytes::Bytes;
+use stratum_host::sim::Sim;
+use stratum_layers::checksum::{Checksum, DigestComparison, Settings};
+use stratum_layers::snapshot::{self, Snapshot};
+use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
+use stratum_stack::{Abort, Database, Parts, Stack, Txn};
+use stratum_types::NodeId;
+
+const SECOND: Duration = Duration::from_secs(1);
+const VERIFY_EVERY: Duration = Duration::from_secs(600);
+
+/// Counters that miscount once, on the node that `victim` names.
+struct Flaky {
+    node: NodeId,
+    victim: Arc<AtomicU32>,
+}
+
+impl Database for Flaky {
+    const NAME: &'static str = "flaky";
+    type Command = Add;
+    type Reply = u64;
+    type Rejection = Overflow;
+    type Event = Add;
+
+    fn apply(
+        &self,
+        txn: &mut Txn,
+        mut add: Add,
+        events: &mut Vec<Add>,
+    ) -> Result<u64, Abort<Overflow>> {
+        add.amount +=
+            u64::from(self.victim.compare_exchange(self.node.0, 0, SeqCst, SeqCst).is_ok());
+        Counters.apply(txn, add, events)
+    }
+}
+
+fn with_replicas(replicas: u32, test: impl AsyncFn(&Sim, TestShard, &AtomicU32)) {
+    for seed in 0..10 {
+        let (sim, victim) = (Sim::new(seed), Arc::new(AtomicU32::new(0)));
+        let chosen = victim.clone();
+        let stack = move |parts: Parts| {
+            let flaky = Flaky { node: parts.peers.me(), victim: chosen.clone() };
+            let settings = Settings { verify_every: VERIFY_EVERY, ..Settings::default() };
+            Stack::over(parts).layer(Checksum::with(settings)).serve(flaky)
+        };
+        sim.run(async { test(&sim, TestShard::start(&sim, replicas, stack).await, &victim).await });
+    }
+}
+
+async fn write(shard: &TestShard, node: u32, times: u64) {
+    for counter in 0..times {
+        let add = Add { counter, amount: 1 };
+        shard.database::<Flaky>(node).propose(&add).await.unwrap().unwrap();
+    }
+}
+
+async fn verify(shard: &TestShard, node: u32) -> DigestComparison {
+    shard.replica(node).layer::<Checksum>().unwrap().verify().await
+}
+
+fn rot(shard: &TestShard, node: u32) {
+    let stray = Bytes::from("nobody wrote this");
+    shard.store(node).write(&mut [(&b"stray"[..], Some(&stray))].into_iter()).unwrap();
+}
+
+fn rebuilds(sim: &Sim) -> u64 {
+    sim.marked("stack.replayed_from_the_start")
+}
+
+#[test]
+fn a_replica_that_applies_wrongly_rebuilds_and_no_other_does_even_if_it_proposed() {
+    with_replicas(3, async |sim, shard, victim| {
+        write(&shard, 1, 5).await;
+        victim.store(1 + sim.seed() as u32 % 3, SeqCst);
+        write(&shard, 1, 5).await;
+        sim.sleep(SECOND * 30).await;
+        assert_eq!((sim.marked("checksum.diverged"), rebuilds(sim)), (1, 1));
+        assert!(verify(&shard, 2).await.ok());
+    });
+}
+
+#[test]
+fn nobody_rebuilds_until_there_is_a_majority() {
+    with_replicas(3, async |sim, shard, victim| {
+        shard.isolate(3);
+        victim.store(2, SeqCst);
+        write(&shard, 1, 5).await;
+        sim.sleep(SECOND * 30).await;
+        assert_eq!(rebuilds(sim), 0);
+        shard.heal();
+        sim.sleep(SECOND * 30).await;
+        assert_eq!(rebuilds(sim), 1);
+        assert!(verify(&shard, 2).await.ok());
+    });
+}
+
+#[test]
+fn restarts_lag_and_switching_raise_no_alarm() {
+    with_replicas(5, async |sim, mut shard, _| {
+        for _ in 0..30 {
+            let node = 2 + sim.below(4) as u32;
+            shard.log.set_cut_off(NodeId(node), true);
+            write(&shard, 1, 1 + sim.below(20)).await;
+            shard.replica(1).switch("checksum", sim.chance(0.7)).await.unwrap();
+            if sim.chance(0.5) {
+                shard.store(node).flush().unwrap();
+                shard.restart(node).await;
+            }
+            sim.sleep(sim.between(Duration::ZERO..SECOND * 4)).await;
+            shard.heal();
+            let (first, second, ()) =
+                futures::join!(verify(&shard, node), verify(&shard, 1), write(&shard, 1, 10));
+            assert!(first.ok() && second.ok(), "{first:?} {second:?}");
+        }
+        assert_eq!(rebuilds(sim), 0);
+    });
+}
+
+#[test]
+fn verify_finds_damage_that_nobody_has_read_even_with_the_layer_off() {
+    with_replicas(3, async |sim, shard, _| {
+        shard.replica(1).switch("checksum", false).await.unwrap();
+        write(&shard, 1, 5).await;
+        rot(&shard, 2);
+        let verdict = verify(&shard, 1 + sim.seed() as u32 % 3).await;
+        let digest = |node| verdict.digests[&NodeId(node)].as_ref().unwrap();
+        assert!(!verdict.ok() && digest(1) == digest(3) && digest(1) != digest(2));
+        assert_eq!(verdict.position, shard.log.tail());
+        sim.sleep(SECOND * 10).await;
+        assert!(verify(&shard, 2).await.ok() && rebuilds(sim) == 1);
+    });
+}
+
+#[test]
+fn a_snapshot_does_not_copy_damage_that_no_audit_has_found() {
+    let stack = |parts: Parts| {
+        let flaky = Flaky { node: parts.peers.me(), victim: Arc::default() };
+        let snapshot = Snapshot::with(snapshot::Settings::default());
+        Stack::over(parts).layer(snapshot).layer(Checksum::new).serve(flaky)
+    };
+    let mut refusals = 0;
+    for sim in (0..20).map(Sim::new) {
+        sim.run(async {
+            let mut shard = TestShard::start(&sim, 5, stack).await;
+            write(&shard, 1, 5).await;
+            sim.sleep(SECOND).await;
+            rot(&shard, 2);
+            shard.log.trim(shard.log.tail());
+            [4, 5].into_iter().for_each(|node| shard.machine(node).wipe());
+            for node in [4, 5] {
+                shard.restart(node).await;
+            }
+            sim.sleep(SECOND * 20).await;
+            for node in [3, 4, 5] {
+                assert_eq!(shard.contents(node).await, shard.contents(1).await);
+            }
+            assert_eq!(shard.store(1).snapshot().get(b"stray"), Ok(None));
+        });
+        refusals += sim.marked("checksum.copy_refused");
+    }
+    assert!(refusals > 0, "the damaged replica was never asked");
+}
+
+#[test]
+fn damage_is_found_unasked_in_the_end() {
+    with_replicas(3, async |sim, shard, _| {
+        rot(&shard, 1);
+        sim.sleep(VERIFY_EVERY + SECOND * 10).await;
+        assert_eq!(rebuilds(sim), 1);
+    });
+}
+
+#[test]
+fn verify_waits_for_a_slow_replica_and_names_a_silent_one() {
+    with_replicas(3, async |_, shard, _| {
+        // It must have started, which takes its disk too.
+        write(&shard, 2, 1).await;
+        shard.machine(2).set_disk_latency(SECOND * 60..SECOND * 61);
+        shard.isolate(3);
+        let verdict = verify(&shard, 1).await;
+        let answered: Vec<_> = verdict.digests.values().map(Option::is_some).collect();
+        assert_eq!((verdict.ok(), answered), (false, vec![true, true, false]));
+        assert!(!verify(&shard, 3).await.ok());
+    });
+}
+
+/// The donor of a snapshot waits for a second opinion in the same way.
+#[test]
+fn a_replica_whose_disk_hangs_is_not_waited_for_without_end() {
+    with_replicas(3, async |_, shard, _| {
+        write(&shard, 2, 1).await;
+        shard.machine(2).set_disk_hung(true);
+        let verdict = verify(&shard, 1).await;
+        assert!(verdict.digests.values().map(Option::is_some).eq([true, false, true]));
+    });
+}
+
+/// If it did, two replicas that met audits in different orders would wait for each other for ever.
+#[test]
+fn no_digest_waits_for_an_earlier_audits_trial() {
+    with_replicas(5, async |sim, shard, _| {
+        shard.machine(5).pause();
+        // Apart, so that they do not share one audit.
+        let audits = futures::future::join_all((0..4).map(async |turn| {
+            sim.sleep(SECOND / 10 * turn).await;
+            verify(&shard, 1).await
+        }));
+        let verdicts = sim.host().timeout(SECOND * 5, audits).await.expect("one wait for n5");
+        assert!(verdicts.iter().all(|verdict| verdict.digests.values().flatten().count() == 4));
+        assert!(verdicts.is_sorted_by(|one, next| one.position < next.position));
+    });
+}
+
+#[test]
+fn a_large_state_is_digested_in_parts_that_leave_out_no_row() {
+    for odd_row in 0..6 {
+        let sim = Sim::new(odd_row.into());
+        let stack = |parts| Stack::over(parts).layer(Checksum::new).serve(Counters);
+        sim.run(async {
+            let shard = TestShard::start(&sim, 3, stack).await;
+            for (node, row) in (1..=3).flat_map(|node| (0..6).map(move |row| (node, row))) {
+                let value = Bytes::from(vec![u8::from((node, row) == (3, odd_row)); 1 << 20]);
+                shard
+                    .store(node)
+                    .write(&mut [(&[b'x', row][..], Some(&value))].into_iter())
+                    .unwrap();
+            }
+            let verdict = shard.replica(1).layer::<Checksum>().unwrap().verify().await;
+            let digests = Vec::from_iter(verdict.digests.into_values().flatten());
+            assert!(digests[0] == digests[1] && digests[1] != digests[2]);
+            assert_ne!(sim.marked("checksum.rested"), 0);
+        });
+    }
+}
+
+/// Each donor has its state audited, and a replica keeps only a few audits.
+#[test]
+fn many_replicas_that_need_a_snapshot_at_once_fetch_one_each() {
+    let stack = |parts: Parts| {
+        let flaky = Flaky { node: parts.peers.me(), victim: Arc::default() };
+        let snapshot = Snapshot::with(snapshot::Settings::default());
+        Stack::over(parts).layer(snapshot).layer(Checksum::new).serve(flaky)
+    };
+    for (donors, replicas) in [(1, 20), (5, 19), (20, 40)] {
+        let (sim, away) = (Sim::new(0), donors + 1..=replicas);
+        sim.run(async {
+            let mut shard = TestShard::start(&sim, replicas, stack).await;
+            away.clone().for_each(|node| shard.machine(node).wipe());
+            write(&shard, 1, 5).await;
+            sim.sleep(SECOND).await;
+            shard.log.trim(shard.log.tail());
+            (1..=donors).for_each(|node| shard.machine(node).set_disk_latency(SECOND..SECOND * 2));
+            for node in away.clone() {
+                shard.restart(node).await;
+            }
+            sim.sleep(SECOND * 120).await;
+        });
+        let counts = ["snapshot.chunk_received", "snapshot.installed"].map(|it| sim.marked(it));
+        assert_eq!(counts, [away.count() as u64; 2], "with {donors} donors");
+        assert_eq!(sim.marked("checksum.lone_witness") > 0, donors == 1);
+    }
+}
+
+#[test]
+fn many_verifications_at_once_all_get_every_digest() {
+    with_replicas(3, async |sim, shard, _| {
+        (1..=3).for_each(|node| shard.machine(node).set_disk_latency(SECOND..SECOND * 2));
+        let verifications = (0..20).map(async |turn| {
+            sim.sleep(SECOND / 20 * turn).await;
+            verify(&shard, 1 + turn % 3).await
+        });
+        assert!(futures::future::join_all(verifications).await.iter().all(DigestComparison::ok));
+    });
+}

@@ -1,0 +1,342 @@
+mod common;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use common::Command::{Set, Start, Stop};
+use common::{Bells, assert_replicas_agree, rings, send};
+use futures::future::join_all;
+use stratum_host::sim::Sim;
+use stratum_layers::batching::Batching;
+use stratum_layers::liveness::Liveness;
+use stratum_layers::time::Time;
+use stratum_stack::Stack;
+use stratum_stack::testing::TestShard;
+use stratum_types::NodeId;
+
+const SECOND: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(4);
+/// By then a silent client has been expired.
+const AMPLY: Duration = Duration::from_millis(5200);
+const CLIENT: u64 = 7;
+
+/// Five replicas, of which n1 is the expiry leader, and one client that has just begun.
+fn with_client(test: impl AsyncFn(&Sim, TestShard)) {
+    for seed in 0..10 {
+        let sim = Sim::new(seed);
+        let stack = |parts| {
+            let below = Stack::over(parts).layer(Time::new).layer(Liveness::new);
+            below.layer(Batching::new).serve(Bells)
+        };
+        sim.run(async {
+            let shard = TestShard::start(&sim, 5, stack).await;
+            send(&shard, 2, Start { id: CLIENT, timeout: TIMEOUT }).await;
+            assert_eq!(frontend(&shard, 2).keep_alive_confirmed::<Bells>(CLIENT).await, Ok(true));
+            test(&sim, shard).await;
+        });
+    }
+}
+
+fn frontend(shard: &TestShard, node: u32) -> Arc<Liveness> {
+    shard.replica(node).layer().unwrap()
+}
+
+async fn ping(sim: &Sim, shard: &TestShard, node: u32, seconds: u32) {
+    for _ in 0..seconds {
+        sim.sleep(SECOND).await;
+        frontend(shard, node).keep_alive::<Bells>(CLIENT);
+    }
+}
+
+fn expiries(shard: &TestShard, node: u32) -> usize {
+    rings(shard, node, CLIENT).len()
+}
+
+fn unconfirmed_for(shard: &TestShard, node: u32) -> Duration {
+    shard.database::<Bells>(node).host().now() - frontend(shard, node).confirmed()
+}
+
+/// The client comes back to `node` at the last moment, stays a while, and then falls silent.
+async fn assert_it_lives_only_while_it_pings(sim: &Sim, shard: &TestShard, node: u32) {
+    sim.sleep(TIMEOUT - SECOND).await;
+    ping(sim, shard, node, 10).await;
+    assert!(unconfirmed_for(shard, node) < SECOND / 2);
+    sim.sleep(TIMEOUT).await;
+    assert_eq!(expiries(shard, node), 0);
+    sim.sleep(AMPLY - TIMEOUT).await;
+    assert_eq!(expiries(shard, node), 1);
+}
+
+#[test]
+fn pings_stay_out_of_the_log_and_an_empty_shard_is_silent() {
+    with_client(async |sim, shard| {
+        let tail = shard.log.tail();
+        ping(sim, &shard, 3, 30).await;
+        assert_eq!(shard.log.tail(), tail);
+        assert_it_lives_only_while_it_pings(sim, &shard, 4).await;
+        assert_eq!(frontend(&shard, 2).keep_alive_confirmed::<Bells>(CLIENT).await, Ok(false));
+        ping(sim, &shard, 3, 1).await;
+        sim.sleep(SECOND * 2).await;
+        let before = (shard.log.tail(), shard.log.barriers());
+        sim.sleep(SECOND * 60).await;
+        assert_eq!((shard.log.tail(), shard.log.barriers()), before);
+        assert_eq!((expiries(&shard, 1), unconfirmed_for(&shard, 3)), (1, Duration::ZERO));
+        send(&shard, 2, Start { id: CLIENT, timeout: TIMEOUT }).await;
+        sim.sleep(AMPLY).await;
+        assert_eq!(expiries(&shard, 1), 2);
+    });
+}
+
+#[test]
+fn an_expiry_leader_that_is_killed_paused_or_cut_off_is_replaced_whether_or_not_the_leader_moves() {
+    with_client(async |sim, shard| {
+        match sim.seed() % 3 {
+            0 => shard.machine(1).kill(),
+            1 => shard.machine(1).pause(),
+            _ => shard.isolate(1),
+        }
+        shard.log.set_leader(NodeId(1 + sim.seed() as u32 % 2));
+        sim.sleep(TIMEOUT - SECOND).await;
+        ping(sim, &shard, 3, 10).await;
+        shard.machine(1).resume();
+        shard.heal();
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+    });
+}
+
+#[test]
+fn a_spell_without_a_majority_grants_a_full_timeout() {
+    with_client(async |sim, shard| {
+        sim.sleep(TIMEOUT - SECOND / 10).await;
+        (1..=5).for_each(|node| shard.log.set_cut_off(NodeId(node), true));
+        sim.sleep(SECOND * 30).await;
+        assert!(unconfirmed_for(&shard, 1) > SECOND * 29);
+        shard.heal();
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+        assert!(sim.marked("liveness.gap") > 0);
+    });
+}
+
+#[test]
+fn a_spell_that_ends_before_anything_is_overdue_grants_a_full_timeout() {
+    with_client(async |sim, shard| {
+        (1..=5).for_each(|node| shard.log.set_cut_off(NodeId(node), true));
+        sim.sleep(TIMEOUT - SECOND).await;
+        shard.heal();
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+    });
+}
+
+/// A longer one ends the expiry leader's term, which hides whether the expiry leader itself starts
+/// to count anew.
+#[test]
+fn a_spell_too_short_to_depose_the_expiry_leader_grants_a_full_timeout() {
+    with_client(async |sim, shard| {
+        sim.sleep(TIMEOUT - SECOND).await;
+        (1..=5).for_each(|node| shard.log.set_cut_off(NodeId(node), true));
+        sim.sleep(SECOND / 2).await;
+        shard.heal();
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+    });
+}
+
+#[test]
+fn a_spell_in_which_barriers_pass_and_nothing_commits_grants_a_full_timeout() {
+    with_client(async |sim, shard| {
+        (1..=5).for_each(|node| shard.log.delay_appends(NodeId(node)));
+        sim.sleep(SECOND * 30).await;
+        (1..=5).for_each(|node| shard.log.land_appends(NodeId(node)));
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+    });
+}
+
+#[test]
+fn a_pause_or_a_restart_of_everything_grants_a_full_timeout() {
+    with_client(async |sim, mut shard| {
+        sim.sleep(TIMEOUT - SECOND / 10).await;
+        (1..=2).for_each(|node| shard.store(node).flush().unwrap());
+        (1..=5).for_each(|node| shard.machine(node).pause());
+        sim.sleep(SECOND * 30).await;
+        for node in 1..=5 {
+            if sim.seed() % 2 == 0 {
+                shard.restart(node).await
+            } else {
+                shard.machine(node).resume()
+            }
+        }
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+        assert_replicas_agree(&shard, 5).await;
+    });
+}
+
+/// Lets the expiry leader's trial entry through, and holds back the expiry that follows it.
+async fn hold_back_the_expiry(sim: &Sim, shard: &TestShard) {
+    shard.log.delay_appends(NodeId(1));
+    let tail = shard.log.tail();
+    while shard.log.tail() == tail {
+        sim.sleep(SECOND / 100).await;
+        shard.log.land_appends(NodeId(1));
+        shard.log.delay_appends(NodeId(1));
+    }
+    sim.sleep(SECOND / 100).await;
+}
+
+#[test]
+fn a_deposed_expiry_leaders_expiry_that_lands_late_is_void() {
+    with_client(async |sim, shard| {
+        hold_back_the_expiry(sim, &shard).await;
+        shard.log.set_leader(NodeId(2));
+        assert_eq!(frontend(&shard, 3).keep_alive_confirmed::<Bells>(CLIENT).await, Ok(true));
+        shard.log.land_appends(NodeId(1));
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+        assert!(sim.marked("liveness.stale_expiry") > 0);
+    });
+}
+
+#[test]
+fn a_deposed_expiry_leader_confirms_nothing_to_a_frontend_that_has_not_heard_of_its_successor() {
+    with_client(async |sim, shard| {
+        shard.log.set_cut_off(NodeId(3), true);
+        sim.cut("n2", "n1");
+        shard.log.set_leader(NodeId(2));
+        sim.sleep(SECOND * 3).await;
+        sim.heal_all();
+        let frontend = frontend(&shard, 3);
+        let catching_up = async {
+            sim.sleep(SECOND / 10).await;
+            shard.heal();
+        };
+        let (renewed, ()) =
+            futures::join!(frontend.keep_alive_confirmed::<Bells>(CLIENT), catching_up);
+        sim.sleep(TIMEOUT).await;
+        assert_eq!((renewed, expiries(&shard, 2)), (Ok(true), 0));
+    });
+}
+
+#[test]
+fn a_renewal_that_races_its_expiry_is_not_confirmed() {
+    with_client(async |sim, shard| {
+        hold_back_the_expiry(sim, &shard).await;
+        let frontend = frontend(&shard, 3);
+        let landing = async {
+            sim.sleep(SECOND / 2).await;
+            shard.log.land_appends(NodeId(1));
+        };
+        assert_eq!(
+            futures::join!(frontend.keep_alive_confirmed::<Bells>(CLIENT), landing).0,
+            Ok(false)
+        );
+        assert_eq!(expiries(&shard, 3), 1);
+    });
+}
+
+#[test]
+fn a_start_that_gets_into_the_log_before_the_expiry_wins() {
+    with_client(async |sim, shard| {
+        hold_back_the_expiry(sim, &shard).await;
+        send(&shard, 3, Start { id: CLIENT, timeout: TIMEOUT }).await;
+        shard.log.land_appends(NodeId(1));
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+    });
+}
+
+#[test]
+fn a_frontend_that_is_cut_only_from_the_expiry_leader_or_the_log_knows_and_holds_up_no_expiry() {
+    with_client(async |sim, shard| {
+        match sim.seed() % 3 {
+            0 => sim.cut("n3", "n1"),
+            1 => sim.cut("n1", "n3"),
+            _ => shard.log.set_cut_off(NodeId(3), true),
+        }
+        send(&shard, 2, Start { id: 8, timeout: SECOND }).await;
+        ping(sim, &shard, 3, 3).await;
+        assert!(unconfirmed_for(&shard, 3) > SECOND * 2);
+        assert_eq!(rings(&shard, 2, 8).len(), 1);
+        ping(sim, &shard, 4, 1).await;
+        assert_it_lives_only_while_it_pings(sim, &shard, 4).await;
+    });
+}
+
+#[test]
+fn start_changes_the_timeout_and_a_timer_may_stop_a_watch() {
+    with_client(async |sim, shard| {
+        send(&shard, 3, Start { id: CLIENT, timeout: SECOND * 20 }).await;
+        send(&shard, 3, Set { key: 0, after: SECOND * 15, then: Box::new(Stop(CLIENT)) }).await;
+        sim.sleep(SECOND * 10).await;
+        let left = frontend(&shard, 4).time_left::<Bells>(CLIENT).await.unwrap().unwrap();
+        assert!(left > SECOND * 9 && left <= SECOND * 10);
+        sim.sleep(SECOND * 30).await;
+        assert_eq!(frontend(&shard, 4).time_left::<Bells>(CLIENT).await, Ok(None));
+        assert_eq!(expiries(&shard, 4), 0);
+    });
+}
+
+#[test]
+fn a_crowd_expires_in_bounded_batches_and_each_once() {
+    with_client(async |sim, shard| {
+        join_all((100..1100).map(|id| send(&shard, 2, Start { id, timeout: SECOND }))).await;
+        let tail = shard.log.tail();
+        ping(sim, &shard, 3, 3).await;
+        assert!((100..1100).all(|id| rings(&shard, 4, id).len() == 1));
+        assert!(shard.log.tail() >= tail + 4 && expiries(&shard, 4) == 0);
+        assert_replicas_agree(&shard, 5).await;
+    });
+}
+
+/// Whatever goes wrong, a renewal that was confirmed is good for a full timeout.
+#[test]
+fn a_confirmed_renewal_is_honoured_under_random_faults() {
+    with_client(async |sim, mut shard| {
+        let (mut good_until, mut known) = (sim.elapsed() + TIMEOUT, 0);
+        let mut steps = 0;
+        // The expiry leader may be n1 for long, so every seed goes on until the faults have reached
+        // one.
+        while steps < 300 || sim.marked("liveness.gap") == 0 {
+            steps += 1;
+            assert!(steps < 3000, "the faults never reach an expiry leader");
+            let (node, other) = (2 + sim.below(4) as u32, 1 + sim.below(5) as u32);
+            match sim.below(12) {
+                0 => shard.isolate(node),
+                1 => shard.machine(node).pause(),
+                2 => shard.restart(node).await,
+                3 => shard.log.delay_appends(NodeId(node)),
+                4 => sim.cut(&format!("n{node}"), &format!("n{other}")),
+                5 | 6 => shard.log.set_leader(NodeId(other)),
+                7 | 8 => {
+                    shard.heal();
+                    (2..=5).for_each(|node| shard.machine(node).resume());
+                    (2..=5).for_each(|node| shard.log.land_appends(NodeId(node)));
+                }
+                _ => {}
+            }
+            let (sent, frontend) = (sim.elapsed(), frontend(&shard, other));
+            let renewing = frontend.keep_alive_confirmed::<Bells>(CLIENT);
+            if sim.host().timeout(SECOND, renewing).await == Ok(Ok(true)) {
+                good_until = sent + TIMEOUT;
+            }
+            // Only n1 is never harmed, so it knows of an expiry at once.
+            for _ in 0..=sim.below(40) {
+                sim.sleep(SECOND / 10).await;
+                if expiries(&shard, 1) > known {
+                    assert!(sim.elapsed() >= good_until, "it was expired too early");
+                    (good_until, known) = (sim.elapsed() + TIMEOUT, known + 1);
+                    send(&shard, 1, Start { id: CLIENT, timeout: TIMEOUT }).await;
+                }
+            }
+        }
+        let gaps = sim.marked("liveness.gap");
+        // End with a fault that no expiry leader escapes.
+        shard.heal();
+        (2..=5).for_each(|node| shard.machine(node).resume());
+        (2..=5).for_each(|node| shard.log.land_appends(NodeId(node)));
+        send(&shard, 1, Start { id: CLIENT, timeout: TIMEOUT }).await;
+        assert_eq!(frontend(&shard, 1).keep_alive_confirmed::<Bells>(CLIENT).await, Ok(true));
+        let before = expiries(&shard, 1);
+        (1..=5).for_each(|node| shard.log.set_cut_off(NodeId(node), true));
+        sim.sleep(AMPLY).await;
+        shard.heal();
+        sim.sleep(TIMEOUT).await;
+        assert_eq!(expiries(&shard, 1), before);
+        assert!(known > 0 && sim.marked("liveness.gap") > gaps);
+    });
+}

@@ -1,0 +1,196 @@
+mod common;
+
+use std::time::Duration;
+
+use common::Command::{self, Cancel, Regret, Ring, Set};
+use common::{Bells, assert_replicas_agree, rings, send};
+use futures::future::join_all;
+use stratum_host::sim::Sim;
+use stratum_layers::batching::Batching;
+use stratum_layers::time::Time;
+use stratum_stack::testing::TestShard;
+use stratum_stack::{FailureKind, Stack};
+use stratum_types::NodeId;
+
+const SECOND: Duration = Duration::from_secs(1);
+const YEAR_MS: i64 = 365 * 86_400_000;
+
+fn with_replicas(replicas: u32, test: impl AsyncFn(&Sim, TestShard)) {
+    for seed in 0..10 {
+        let sim = Sim::new(seed);
+        let stack = |parts| Stack::over(parts).layer(Time::new).layer(Batching::new).serve(Bells);
+        sim.run(async {
+            let shard = TestShard::start(&sim, replicas, stack).await;
+            sim.sleep(SECOND).await;
+            test(&sim, shard).await;
+        });
+    }
+}
+
+fn ring_after(bell: u64, after: Duration) -> Command {
+    Set { key: bell, after, then: Box::new(Ring(bell)) }
+}
+
+/// How far the log's time, through `node`, is from the true time.
+async fn error(sim: &Sim, shard: &TestShard, node: u32) -> Duration {
+    let time = send(shard, node, Cancel(0)).await;
+    Duration::from_millis(time.0.abs_diff(sim.host().wall_time().0))
+}
+
+#[test]
+fn one_wrong_wall_clock_moves_time_neither_way_even_at_the_leader() {
+    with_replicas(3, async |sim, mut shard| {
+        shard.machine(1).step_wall_clock(*sim.pick(&[YEAR_MS, -YEAR_MS]));
+        let mut before = send(&shard, 2, Cancel(0)).await;
+        for _ in 0..40 {
+            let node = 1 + sim.below(3) as u32;
+            if sim.chance(0.2) {
+                shard.restart(node).await;
+            }
+            let now = send(&shard, node, Cancel(0)).await;
+            assert!(now >= before && now <= sim.host().wall_time() + SECOND / 100);
+            before = now;
+            sim.sleep(SECOND).await;
+            assert!(error(sim, &shard, node).await < SECOND / 10);
+        }
+        assert_replicas_agree(&shard, 3).await;
+    });
+}
+
+#[test]
+fn a_lone_replica_follows_a_step_slowly() {
+    with_replicas(1, async |sim, shard| {
+        shard.machine(1).step_wall_clock(YEAR_MS);
+        for _ in 0..60 {
+            assert!(error(sim, &shard, 1).await < SECOND * 10);
+            sim.sleep(SECOND).await;
+        }
+    });
+}
+
+#[test]
+fn timers_fire_and_time_recovers_after_all_wall_clocks_step_back() {
+    with_replicas(3, async |sim, shard| {
+        send(&shard, 1, Cancel(0)).await;
+        (1..=3).for_each(|node| shard.machine(node).step_wall_clock(-5000));
+        sim.sleep(SECOND * 11).await;
+        send(&shard, 2, ring_after(1, SECOND)).await;
+        sim.sleep(SECOND * 6 / 5).await;
+        assert_eq!(rings(&shard, 2, 1).len(), 1);
+        sim.sleep(SECOND * 100).await;
+        let wall_clock = shard.database::<Bells>(1).host().wall_time();
+        assert!(send(&shard, 1, Cancel(0)).await - wall_clock < SECOND / 10);
+    });
+}
+
+#[test]
+fn time_runs_on_when_entries_are_less_than_a_millisecond_apart() {
+    with_replicas(3, async |sim, shard| {
+        send(&shard, 1, Cancel(0)).await;
+        (1..=3).for_each(|node| shard.machine(node).step_wall_clock(-YEAR_MS));
+        sim.sleep(SECOND * 11).await;
+        let start = send(&shard, 1, Cancel(0)).await;
+        for _ in 0..1000 {
+            sim.sleep(SECOND / 5000).await;
+            send(&shard, 1, Cancel(0)).await;
+        }
+        assert!(send(&shard, 1, Cancel(0)).await - start > SECOND / 6);
+    });
+}
+
+#[test]
+fn a_timer_fires_once_and_on_time_and_then_the_shard_is_silent() {
+    with_replicas(3, async |sim, shard| {
+        let set = send(&shard, 2, ring_after(1, SECOND * 30)).await;
+        let tail = shard.log.tail();
+        sim.sleep(SECOND * 30 + SECOND / 20).await;
+        assert!(matches!(rings(&shard, 3, 1)[..], [rang] if rang >= set + SECOND * 30));
+        sim.sleep(SECOND * 600).await;
+        assert_eq!((rings(&shard, 3, 1).len(), shard.log.tail()), (1, tail + 1));
+    });
+}
+
+#[test]
+fn a_timer_that_was_replaced_cancelled_or_rejected_does_not_fire() {
+    with_replicas(3, async |sim, shard| {
+        let commands = [
+            ring_after(1, SECOND),
+            ring_after(1, SECOND * 100),
+            ring_after(2, SECOND),
+            Cancel(2),
+            Regret(Box::new(ring_after(3, SECOND))),
+            Set { key: 4, after: SECOND * 3, then: Box::new(Cancel(5)) },
+            ring_after(5, SECOND * 3),
+        ];
+        join_all(commands.map(|command| send(&shard, 1, command))).await;
+        let tail = shard.log.tail();
+        sim.sleep(SECOND * 50).await;
+        assert!((1..=5).all(|bell| rings(&shard, 1, bell).is_empty()));
+        assert_eq!(shard.log.tail(), tail + 1);
+        sim.sleep(SECOND * 51).await;
+        assert_eq!(rings(&shard, 1, 1).len(), 1);
+    });
+}
+
+#[test]
+fn others_fire_a_timer_when_the_leader_does_not() {
+    with_replicas(3, async |sim, shard| {
+        send(&shard, 2, ring_after(1, SECOND)).await;
+        shard.log.delay_appends(NodeId(1));
+        sim.sleep(SECOND * 2).await;
+        assert_eq!(rings(&shard, 2, 1).len(), 1);
+        shard.log.land_appends(NodeId(1));
+        assert_replicas_agree(&shard, 3).await;
+        assert_eq!(rings(&shard, 2, 1).len(), 1);
+    });
+}
+
+#[test]
+fn timers_that_fell_due_while_all_were_down_fire_in_bounded_ticks() {
+    with_replicas(3, async |sim, mut shard| {
+        join_all((0..1000).map(|bell| send(&shard, 1, ring_after(bell, SECOND * 60)))).await;
+        shard.store(1).flush().unwrap();
+        (1..=3).for_each(|node| shard.machine(node).kill());
+        sim.sleep(SECOND * 600).await;
+        let tail = shard.log.tail();
+        for node in 1..=3 {
+            shard.restart(node).await;
+        }
+        sim.sleep(SECOND).await;
+        assert!((0..1000).all(|bell| rings(&shard, 2, bell).len() == 1));
+        assert!(shard.log.tail() >= tail + 4);
+        assert_replicas_agree(&shard, 3).await;
+    });
+}
+
+#[test]
+fn no_command_gets_the_time_from_before_an_outage() {
+    with_replicas(3, async |sim, mut shard| {
+        send(&shard, 1, Cancel(0)).await;
+        if sim.chance(0.5) {
+            shard.store(1).flush().unwrap();
+        }
+        (1..=3).for_each(|node| shard.machine(node).kill());
+        sim.sleep(SECOND * 600).await;
+        shard.restart(1).await;
+        let (sent, setting) = (sim.host().wall_time(), send(&shard, 1, ring_after(1, SECOND * 60)));
+        sim.sleep(sim.between(Duration::ZERO..SECOND)).await;
+        shard.restart(2).await;
+        assert!(setting.await + SECOND / 10 >= sent);
+        sim.sleep(SECOND * 50).await;
+        assert!(rings(&shard, 2, 1).is_empty());
+    });
+}
+
+#[test]
+fn a_replica_that_cannot_learn_the_time_refuses_commands_until_it_can() {
+    with_replicas(3, async |sim, mut shard| {
+        (1..=3).for_each(|node| shard.machine(node).kill());
+        shard.restart(1).await;
+        let refusal = shard.database::<Bells>(1).propose(&Cancel(0)).await.unwrap_err();
+        assert_eq!(refusal.kind, FailureKind::Unavailable);
+        sim.sleep(SECOND * 60).await;
+        shard.restart(2).await;
+        assert!(error(sim, &shard, 1).await < SECOND / 2);
+    });
+}

@@ -1,0 +1,185 @@
+//! What a layer may do outside `apply`.
+
+use std::marker::PhantomData;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use stratum_host::Host;
+use stratum_net::Peers;
+use stratum_store::{Incoming, Store};
+use stratum_types::{NodeId, Position};
+use tokio::sync::watch;
+
+use crate::replica::Shared;
+use crate::{
+    Condition, DiskQuota, Failure, Fault, Layer, Log, Outcome, Proposal, Tag, Trimmed, View, skip,
+};
+
+/// Given to a layer when it is made.
+pub struct Context<L> {
+    shared: Arc<Shared>,
+    /// How many layers are below.
+    depth: usize,
+    layer: PhantomData<fn(L)>,
+}
+
+impl<L> Clone for Context<L> {
+    fn clone(&self) -> Self {
+        Self { shared: self.shared.clone(), depth: self.depth, layer: PhantomData }
+    }
+}
+
+impl<L: Layer> Context<L> {
+    const TAG: Tag = Tag::of(L::NAME);
+
+    pub(crate) fn new(shared: Arc<Shared>, depth: usize) -> Self {
+        Self { shared, depth, layer: PhantomData }
+    }
+
+    /// Sends an entry of the layer's own, now, through the layers below it and ahead of waiting
+    /// commands. The outcome comes once this replica has played it.
+    pub fn propose(&self, header: &L::Header) -> impl Future<Output = Outcome> + Send + use<L> {
+        self.shared.inbox.push_urgent(self.depth, Proposal::of(Self::TAG, header))
+    }
+
+    /// The layer's keyspace as this replica has applied it, which may be old.
+    pub fn view(&self) -> Result<View, Failure> {
+        Ok(self.shared.view()?.of(Self::TAG))
+    }
+
+    /// Like [`view`](Self::view), if `vouches` says so while that view is still the latest.
+    pub fn view_if(&self, vouches: impl FnOnce() -> bool) -> Option<View> {
+        Some(self.shared.view_if(vouches)?.of(Self::TAG))
+    }
+
+    /// The layer's keyspace with everything that was committed before this call.
+    pub async fn barrier(&self) -> Result<View, Failure> {
+        Ok(self.shared.barrier().await?.of(Self::TAG))
+    }
+
+    /// Changes with every apply batch that is played, and when the replica stops or resumes.
+    pub fn condition(&self) -> watch::Receiver<Condition> {
+        self.shared.condition.subscribe()
+    }
+
+    /// Whether this replica has [stepped down](crate::Replica::set_stepped_down).
+    pub fn is_stepped_down(&self) -> bool {
+        self.shared.check_in_service().is_err()
+    }
+
+    /// Makes the player ask [`Layer::hold`] again.
+    pub fn nudge(&self) {
+        self.shared.nudged.notify_one();
+    }
+
+    /// Stops this replica.
+    pub fn report(&self, fault: Fault) {
+        self.shared.report(fault);
+    }
+
+    /// Has every layer that is on [examine](Layer::examine) this replica's state.
+    pub async fn examine(&self) -> Result<(), String> {
+        let levels = self.shared.levels.get().and_then(Weak::upgrade).ok_or("it is not running")?;
+        for level in levels.iter().filter(|level| level.is_on()) {
+            level.machine.examine().await?;
+        }
+        Ok(())
+    }
+
+    /// Replaces the state of a replica that [needs a snapshot](Condition::NeedsSnapshot), which
+    /// then plays on.
+    pub async fn install(&self, checkpoint: Box<dyn Incoming>) -> Result<(), Fault> {
+        self.shared.rescue(|| checkpoint.install()).await
+    }
+
+    /// Empties the store of a replica that [needs a snapshot](Condition::NeedsSnapshot), to make
+    /// room for another.
+    pub async fn discard_store(&self) -> Result<(), Fault> {
+        self.shared.discard_store().await
+    }
+
+    /// Asks that the log be kept from `position` on, for as long as the result is.
+    pub fn pin(&self, position: Position) -> TrimPin {
+        self.shared.pins.lock().push(position);
+        TrimPin { shared: self.shared.clone(), position }
+    }
+
+    /// The earliest position that a layer on this replica has pinned.
+    pub fn pinned(&self) -> Option<Position> {
+        self.shared.pins.lock().iter().min().copied()
+    }
+
+    /// How much of the log this replica has played since it started.
+    pub fn bytes_played(&self) -> u64 {
+        self.shared.counts.bytes_played.load(Relaxed)
+    }
+
+    pub fn host(&self) -> &Host {
+        self.shared.peers.host()
+    }
+
+    /// Reaches this shard's layers on other nodes.
+    pub fn peers(&self) -> &Peers {
+        &self.shared.peers
+    }
+
+    pub fn me(&self) -> NodeId {
+        self.shared.peers.me()
+    }
+
+    /// The host's metrics, labelled with this shard.
+    pub fn metrics(&self) -> &stratum_host::Metrics {
+        &self.shared.metrics
+    }
+
+    pub fn log(&self) -> &dyn Log {
+        &*self.shared.log
+    }
+
+    pub fn quota(&self) -> &DiskQuota {
+        &self.shared.quota
+    }
+
+    /// Like [`Log::read`], but only entries that this replica has applied, each in the form in
+    /// which it did. An entry that no replica has applied may yet be [skipped](crate::Skip).
+    pub async fn read_applied(
+        &self,
+        from: Position,
+        bytes_max: usize,
+    ) -> Result<Vec<Bytes>, Trimmed> {
+        loop {
+            let mut condition = self.condition();
+            let is_past = |now: &Condition| now.view().is_ok_and(|view| view.position() > from);
+            let view =
+                condition.wait_for(is_past).await.ok().and_then(|it| it.view().ok().cloned());
+            let view = view.expect("it was just seen playing");
+            let (until, skips) = (view.position(), skip::stored(&view));
+            drop(view);
+            let Ok(skips) = skips.map_err(|fault| self.report(fault)) else { continue };
+            let entries = (from.0..until.0).zip(self.shared.log.read(from, bytes_max).await?);
+            return Ok(entries
+                .map(|(at, entry)| skip::fold(&skips, Position(at), entry))
+                .collect());
+        }
+    }
+
+    /// For flushes and checkpoints. Only the player writes.
+    pub fn store(&self) -> Arc<dyn Store> {
+        self.shared.store.clone()
+    }
+}
+
+pub struct TrimPin {
+    shared: Arc<Shared>,
+    position: Position,
+}
+
+impl Drop for TrimPin {
+    fn drop(&mut self) {
+        let mut pins = self.shared.pins.lock();
+        if let Some(index) = pins.iter().position(|&pin| pin == self.position) {
+            pins.swap_remove(index);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! An entry on its way up.
+//!
+//! An entry is `tag header tag header … tag command`. Each tag says who reads what follows, so an
+//! entry means the same whatever the stack has since become, and a layer that added no header
+//! costs it nothing.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use stratum_types::wire;
+
+use crate::replica::Levels;
+use crate::{Database, Fault, Outcome, Skip, Sweep, Txn, skip};
+
+/// The short form of a layer's or a database's name, which begins its headers and its keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Tag(pub(crate) [u8; 2]);
+
+impl Tag {
+    pub const fn of(name: &str) -> Self {
+        // The first byte is below 0xff, so that every keyspace has a key after its end.
+        let [first, second, ..] = xxhash_rust::const_xxh3::xxh3_64(name.as_bytes()).to_le_bytes();
+        Self([first % 0xff, second])
+    }
+
+    pub const fn bytes(self) -> [u8; 2] {
+        self.0
+    }
+}
+
+/// What is left of an entry once the layers below have taken their headers.
+pub struct Entry<'a> {
+    bytes: &'a [u8],
+    levels: &'a Levels,
+    /// A bit for each level that has taken a header, and is applying the rest.
+    passed: u128,
+    skips: &'a [Skip],
+    /// Somebody waits for its outcome, and can send it again.
+    pub(crate) has_proposer: bool,
+}
+
+impl<'a> Entry<'a> {
+    pub(crate) fn new(bytes: &'a [u8], levels: &'a Levels, skips: &'a [Skip]) -> Self {
+        Self { bytes, levels, passed: 0, skips, has_proposer: true }
+    }
+
+    /// Hands the entry to whoever its next tag names. Nothing left gives an empty answer.
+    pub fn apply(mut self, txn: &mut Txn) -> Result<Outcome, Fault> {
+        if self.bytes.is_empty() {
+            return Ok(Ok(Bytes::new()));
+        }
+        let (index, level) = self.levels.find(self.take()?)?;
+        // No stack writes such an entry. The layer would wait for its own lock, and stop the node.
+        let bit = 1u128.unbounded_shl(index as u32);
+        if self.passed & bit != 0 {
+            return Err(unreadable("it passes through one layer twice"));
+        }
+        self.passed |= bit;
+        let progress = &self.levels.progress;
+        if level.is_database {
+            let command = Some(progress.begin_command());
+            if self.skips.iter().any(|skip| skip.command == command) {
+                return Ok(skip::refusal());
+            }
+        }
+        progress
+            .within(index, || txn.as_level(index, level.tag, |txn| level.machine.apply(txn, self)))
+    }
+
+    /// Whether this is a command that a split has made another shard's. A layer must then not
+    /// answer in its place: that shard may have applied it, or may yet.
+    pub fn has_moved(&self, txn: &Txn) -> Result<bool, Fault> {
+        let mut entry = Self { ..*self };
+        let (_, level) = self.levels.find(entry.take()?)?;
+        Ok(!level.machine.admits(txn.ownership(), entry)?)
+    }
+
+    /// Takes the first `length` bytes as an entry of their own, without copying.
+    pub fn split_to(&mut self, length: usize) -> Result<Self, Fault> {
+        let first = self.bytes.split_off(..length);
+        let first = first.ok_or_else(|| unreadable("it is shorter than its header says"))?;
+        Ok(Self { bytes: first, ..*self })
+    }
+
+    /// A command that a layer kept for later, as an entry to apply now. The meter does not stop it.
+    pub fn revive<'b>(&'b self, command: &'b Addressed) -> Entry<'b> {
+        Entry { has_proposer: false, ..Entry::new(&command.0, self.levels, self.skips) }
+    }
+
+    /// Deletes a few more of the databases' keys that this shard does not own. Returns how far it
+    /// has come, unless it is done.
+    pub fn sweep(&self, txn: &mut Txn, from: Sweep) -> Result<Option<Sweep>, Fault> {
+        self.levels.sweep(txn, from)
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Takes a command, which is all that may be left. More would be a field that a newer build
+    /// added, and to ignore it would be to apply something else than that build does.
+    pub(crate) fn take_last<T: DeserializeOwned>(mut self) -> Result<T, Fault> {
+        let value = self.take()?;
+        if self.bytes.is_empty() { Ok(value) } else { Err(unreadable("it is too long")) }
+    }
+
+    pub(crate) fn take<T: DeserializeOwned>(&mut self) -> Result<T, Fault> {
+        let (value, rest) = wire::decode_prefix(self.bytes).map_err(unreadable)?;
+        self.bytes = rest;
+        Ok(value)
+    }
+}
+
+pub(crate) fn unreadable(why: impl std::fmt::Display) -> Fault {
+    Fault::Fatal(format!("cannot read an entry of the log ({why}); upgrade this node"))
+}
+
+/// A command together with the database that it is for. A layer can keep one, as a timer does,
+/// and [`revive`](Entry::revive) it without knowing what it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addressed(Bytes);
+
+impl Addressed {
+    pub fn to<D: Database>(command: &D::Command) -> Self {
+        Self(wire::encode(&(const { Tag::of(D::NAME) }, command)))
+    }
+}

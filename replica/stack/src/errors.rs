@@ -1,0 +1,95 @@
+//! The two ways to go wrong besides a database's own rejections.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratum_store::StoreError;
+use stratum_types::wire::Malformed;
+
+/// What a proposer gets back: an encoded answer, or why there is none.
+pub type Outcome = Result<Bytes, Failure>;
+
+/// A request that no database answered. It is the client's to handle.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Failure {
+    pub kind: FailureKind,
+    /// Says what happened and what to do, for a person.
+    pub message: String,
+}
+
+/// Every kind but `OutcomeUnknown` promises that this attempt changed nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FailureKind {
+    /// It may have taken effect, or may yet.
+    OutcomeUnknown,
+    /// It can never succeed.
+    Invalid,
+    /// Try again, here or elsewhere.
+    Unavailable,
+    /// Back off, and try again.
+    Overloaded,
+    /// What it was made under, such as its session, is over for good.
+    Expired,
+    /// A split has given its place to another shard, which the [`Ownership`](crate::Ownership)
+    /// names.
+    Moved,
+    /// A later holder of its lock has been here. It can never succeed.
+    Superseded,
+    /// The disks have no room for a command of its [`Priority`](crate::Priority). Try again once
+    /// something has been deleted.
+    DiskFull,
+    /// It is more work than one request may be. It can succeed only in parts.
+    OverBudget,
+    /// It is more work than its entry had room for. Only layers see this: the stack sends it again.
+    Postponed,
+}
+
+impl FailureKind {
+    pub fn because(self, message: impl Into<String>) -> Failure {
+        Failure { kind: self, message: message.into() }
+    }
+}
+
+/// Why reading or applying cannot go on. Pass it on with `?`: it never becomes an answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    /// Its state cannot be trusted. It stops, and rebuilds from a peer or from the log.
+    #[error("{0}")]
+    Damaged(String),
+    /// Its store cannot use the disk. It stops, and its node starts another once the disk works.
+    #[error("{0}")]
+    Disk(String),
+    /// Rebuilding would not help. It stops until an operator has seen to it.
+    #[error("{0}")]
+    Fatal(String),
+    /// Nothing is wrong with the replica. The stack has stopped a command or a read that does too
+    /// much, and ignores whatever that returns.
+    #[error("the request is over its budget")]
+    OverBudget,
+}
+
+impl From<StoreError> for Fault {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Damaged(_) => Self::Damaged(error.to_string()),
+            StoreError::Slow => Self::OverBudget,
+            StoreError::Disk(_) => Self::Disk(format!(
+                "{error}; it resumes by itself once the disk has room, and works"
+            )),
+        }
+    }
+}
+
+/// A value in the store does not decode.
+impl From<Malformed> for Fault {
+    fn from(error: Malformed) -> Self {
+        Self::Damaged(error.to_string())
+    }
+}
+
+/// A reader that met a fault should try another replica.
+impl From<Fault> for Failure {
+    fn from(fault: Fault) -> Self {
+        FailureKind::Unavailable.because(format!("this replica is out of order: {fault}"))
+    }
+}

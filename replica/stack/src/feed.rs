@@ -1,0 +1,74 @@
+//! A database's events, for whoever serves watches.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::View;
+
+/// How many apply batches a feed keeps for a reader that lags. Each one pins a view.
+const BATCHES_MAX: usize = 4096;
+
+/// The events of one apply batch.
+pub struct Played<E> {
+    /// The state after them.
+    pub view: View,
+    pub events: Arc<[E]>,
+    /// Earlier events are missing, because the replica installed a snapshot or the reader lagged.
+    /// Only `view` tells what they did, and it may even be behind an earlier one.
+    pub after_gap: bool,
+}
+
+/// Every event since the feed was opened, in log order. An apply batch's events are here before any
+/// view or answer on this node shows that apply batch. The player never waits for the reader.
+pub struct Feed<E>(Arc<Queue<E>>);
+
+struct Queue<E> {
+    batches: Mutex<VecDeque<Played<E>>>,
+    filled: Notify,
+}
+
+impl<E> Feed<E> {
+    pub fn try_next(&self) -> Option<Played<E>> {
+        self.0.batches.lock().pop_front()
+    }
+
+    /// Waits until [`try_next`](Self::try_next) has something. Only one task may wait.
+    pub async fn ready(&self) {
+        while self.0.batches.lock().is_empty() {
+            self.0.filled.notified().await;
+        }
+    }
+}
+
+/// The open feeds of one database.
+pub(crate) struct Feeds<E>(Mutex<Vec<Weak<Queue<E>>>>);
+
+impl<E> Feeds<E> {
+    pub fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    pub fn open(&self) -> Feed<E> {
+        let queue = Arc::new(Queue { batches: Mutex::default(), filled: Notify::new() });
+        self.0.lock().push(Arc::downgrade(&queue));
+        Feed(queue)
+    }
+
+    pub fn publish(&self, view: &View, events: Arc<[E]>, after_gap: bool) {
+        self.0.lock().retain(|queue| {
+            let Some(queue) = queue.upgrade() else { return false };
+            let mut batches = queue.batches.lock();
+            let overflows = batches.len() == BATCHES_MAX;
+            if overflows {
+                batches.clear();
+            }
+            let (view, events) = (view.clone(), events.clone());
+            batches.push_back(Played { view, events, after_gap: after_gap || overflows });
+            queue.filled.notify_one();
+            true
+        });
+    }
+}

@@ -1,0 +1,162 @@
+//! How a frontend uses its database.
+
+use std::any::Any;
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::BoxFuture;
+use stratum_host::Host;
+use stratum_types::{Position, wire};
+use tokio::sync::oneshot;
+
+use crate::database::Response;
+use crate::feed::Feeds;
+use crate::replica::Shared;
+use crate::{
+    Answer, ClientId, Database, Failure, FailureKind, Fault, Feed, Layer, Proposal, Replica,
+    ReplyTo, Tag, View,
+};
+
+/// One database on one replica. Clones share it, and any thread may use it.
+pub struct Handle<D: Database> {
+    pub(crate) replica: Replica,
+    pub(crate) feeds: Arc<Feeds<D::Event>>,
+}
+
+impl<D: Database> Clone for Handle<D> {
+    fn clone(&self) -> Self {
+        Self { replica: self.replica.clone(), feeds: self.feeds.clone() }
+    }
+}
+
+impl<D: Database> Handle<D> {
+    const TAG: Tag = Tag::of(D::NAME);
+
+    /// Prepares a command. Await the result, or finish it with [`then`](Proposing::then).
+    pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
+        let mut proposal = Proposal::of(Self::TAG, command);
+        proposal.priority = D::priority_of(command);
+        Proposing {
+            shared: self.replica.shared(),
+            proposal,
+            is_bulky: false,
+            database: PhantomData,
+        }
+    }
+
+    /// A view that shows every write that anyone was told of, or saw, before this call. One view
+    /// serves all of the reads that had arrived by then.
+    pub async fn read(&self) -> Result<View, Failure> {
+        match self.try_read() {
+            Some(view) => Ok(view),
+            None => {
+                Ok(self.replica.shared().catch_up_to(self.replica.barrier()).await?.of(Self::TAG))
+            }
+        }
+    }
+
+    /// Like [`read`](Self::read), if that takes no waiting, as at a leaseholder.
+    pub fn try_read(&self) -> Option<View> {
+        Some(self.replica.shared().view_if(|| self.replica.is_current())?.of(Self::TAG))
+    }
+
+    /// The newest view, for reads that were given one at `position` and have let it go.
+    pub fn read_again(&self, position: Position) -> Result<View, Failure> {
+        let rebuilt =
+            || FailureKind::Unavailable.because("this replica is rebuilding; try another");
+        Some(self.read_stale()?).filter(|view| view.position() >= position).ok_or_else(rebuilt)
+    }
+
+    /// Whatever this replica has applied, which may be old.
+    pub fn read_stale(&self) -> Result<View, Failure> {
+        Ok(self.replica.shared().view()?.of(Self::TAG))
+    }
+
+    /// Passes on a fault that a read met, so that the replica rebuilds. The client gets the result.
+    pub fn report(&self, fault: Fault) -> Failure {
+        self.replica.shared().report(fault.clone());
+        fault.into()
+    }
+
+    /// Adds to the replica's [`Load`](crate::Load).
+    pub fn count_reads(&self, reads: usize) {
+        self.replica.shared().counts.reads.fetch_add(reads as u64, Relaxed);
+    }
+
+    pub fn feed(&self) -> Feed<D::Event> {
+        self.feeds.open()
+    }
+
+    /// A layer of this stack, for what it offers outside the log.
+    pub fn layer<L: Layer>(&self) -> Option<Arc<L>> {
+        self.replica.layer()
+    }
+
+    pub fn replica(&self) -> &Replica {
+        &self.replica
+    }
+
+    pub fn host(&self) -> &Host {
+        self.replica.shared().peers.host()
+    }
+}
+
+/// A command that has not been sent yet. One client's commands from one node enter the log in the
+/// order sent. But any of them may fail alone, and one that is much work takes effect after later
+/// ones, unless the sessions layer is asked to keep their order. The answer comes once this replica
+/// has applied it, which may take as long as an outage does: set a deadline.
+#[must_use = "nothing is sent until this is awaited, or finished with `then`"]
+pub struct Proposing<'a, D> {
+    shared: &'a Shared,
+    proposal: Proposal,
+    is_bulky: bool,
+    database: PhantomData<D>,
+}
+
+impl<D: Database> Proposing<'_, D> {
+    /// Adds something for a layer, such as a request's ID for the sessions layer.
+    pub fn with(mut self, attachment: impl Any + Send + Clone) -> Self {
+        self.proposal.attach(attachment);
+        self
+    }
+
+    /// Says whose command it is. Those that do not say count as one client's.
+    pub fn by(mut self, client: ClientId) -> Self {
+        self.proposal.client = client;
+        self
+    }
+
+    /// Gives up the command's place in the order, if it is over `bytes`. Small commands then do not
+    /// wait for it.
+    pub fn giving_way_above(self, bytes: usize) -> Self {
+        Self { is_bulky: self.proposal.bytes().len() > bytes, ..self }
+    }
+
+    /// Sends the command. `receive` must be brief, and may run before this returns.
+    pub fn then(mut self, receive: impl FnOnce(Result<Answer<D>, Failure>) + Send + 'static) {
+        let decode = |response: bytes::Bytes| match wire::decode(&response) {
+            Ok(Response::Replied(reply)) => Ok(Ok(reply)),
+            Ok(Response::Rejected(rejection)) => Ok(Err(rejection)),
+            Ok(Response::OverBudget) => Err(FailureKind::OverBudget
+                .because("the write reads, changes or returns too much; split it into several")),
+            Err(error) => {
+                Err(FailureKind::Invalid
+                    .because(format!("the answer is another request's: {error}")))
+            }
+        };
+        self.proposal.redirect(|_| ReplyTo::new(move |outcome| receive(outcome.and_then(decode))));
+        self.shared.inbox.push(self.proposal, self.is_bulky, self.shared.peers.host().now());
+    }
+}
+
+impl<D: Database> IntoFuture for Proposing<'_, D> {
+    type Output = Result<Answer<D>, Failure>;
+    type IntoFuture = BoxFuture<'static, Self::Output>;
+
+    fn into_future(self) -> Self::IntoFuture {
+        let (answer, answered) = oneshot::channel();
+        self.then(move |result| drop(answer.send(result)));
+        Box::pin(async move { answered.await.expect("a proposer is always told") })
+    }
+}

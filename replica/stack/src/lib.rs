@@ -1,0 +1,50 @@
+//! The stack: what stands between a log and a database.
+//!
+//! A [`Database`] is a deterministic state machine. A [`Layer`] is a smaller one that wraps
+//! entries on their way down to the log, and unwraps them on their way up. A [`Stack`] puts them
+//! in order, and starting it gives a [`Replica`], which a frontend uses through a [`Handle`].
+//!
+//! Read `database.rs` and `layer.rs` first. `state/` is what they read and write, and `replica/`
+//! is the machinery that calls them.
+
+mod context;
+mod database;
+mod directory;
+mod entry;
+mod errors;
+mod feed;
+mod handle;
+mod layer;
+mod log;
+mod ownership;
+mod proposal;
+mod query;
+mod replica;
+mod skip;
+mod space;
+mod stack;
+mod state;
+pub mod testing;
+
+pub use context::{Context, TrimPin};
+pub use database::{Abort, Answer, Database};
+pub use directory::{Dataset, DatasetId, DatasetState, Directory, Frontends, HashRange};
+pub use entry::{Addressed, Entry, Tag};
+pub use errors::{Failure, FailureKind, Fault, Outcome};
+pub use feed::{Feed, Played};
+pub use handle::{Handle, Proposing};
+pub use layer::Layer;
+pub use log::{Log, Members, Trimmed, Urgency};
+pub use ownership::{Ownership, Place, Slice};
+pub use proposal::{Proposal, ReplyTo};
+pub use query::Turns;
+pub use replica::{Condition, Load, Rebuild, Replica, StuckEntry, Sweep};
+pub use skip::Skip;
+pub use space::{
+    Claim, DiskBudget, DiskQuota, Headroom, Priority, QuotaGroups, Shortfall, mebibytes,
+};
+pub use stack::{Parts, Stack};
+pub use state::{Era, Mark, Read, Tally, Txn, View, Work};
+pub use stratum_host::WallTime;
+pub use stratum_store::{Direction, Lookup};
+pub use stratum_types::{ClientId, Position};

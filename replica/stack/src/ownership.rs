@@ -1,0 +1,135 @@
+//! Which hashes of which datasets a shard answers for. The log decides, so a route that is out of
+//! date can lead to a refusal that names the right shard, and never to a wrong answer.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+use stratum_types::LogId;
+
+use crate::{Database, DatasetId};
+
+/// Where a partition lies in a sharded database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Place {
+    pub dataset: DatasetId,
+    pub hash: u64,
+}
+
+/// The places of one dataset in `first_hash..=last_hash`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    pub dataset: DatasetId,
+    pub first_hash: u64,
+    pub last_hash: u64,
+}
+
+impl Slice {
+    pub fn contains(&self, Place { dataset, hash }: Place) -> bool {
+        self.dataset == dataset && (self.first_hash..=self.last_hash).contains(&hash)
+    }
+}
+
+/// A shard that has never split owns whatever is sent to it, since no route was ever wrong about
+/// it. A split gives away the top of what a shard has of a dataset, and nothing ever comes back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ownership {
+    /// All that it has ever owned, if it was born of a split.
+    inherited: Option<Vec<Slice>>,
+    /// What it gave away, and to whom.
+    ceded: Vec<(Slice, LogId)>,
+    /// The last child shard's stores may not be durable yet, so this shard's log is still their
+    /// source.
+    pub has_dependant: bool,
+}
+
+pub(crate) static UNDIVIDED: Ownership =
+    Ownership { inherited: None, ceded: Vec::new(), has_dependant: false };
+
+impl Ownership {
+    pub fn inheriting(slices: Vec<Slice>) -> Self {
+        Self { inherited: Some(slices), ..Self::default() }
+    }
+
+    pub fn cede(&mut self, slices: &[Slice], child: LogId) {
+        self.ceded.extend(slices.iter().map(|&slice| (slice, child)));
+    }
+
+    /// Whether it has never had a part in a split, so that there is no need to work out a place.
+    pub fn is_undivided(&self) -> bool {
+        self.inherited.is_none() && self.ceded.is_empty()
+    }
+
+    /// A database that is not sharded stays with the parent.
+    pub(crate) fn hosts<D: Database>(&self) -> bool {
+        D::IS_SHARDED || self.inherited.is_none()
+    }
+
+    pub(crate) fn admits<D: Database>(&self, command: &D::Command) -> bool {
+        self.is_undivided()
+            || self.hosts::<D>() && D::place_of(command).is_none_or(|place| self.owns(place))
+    }
+
+    /// The hashes of a dataset that are not another shard's. It may be empty.
+    pub fn hashes(&self, dataset: DatasetId) -> RangeInclusive<u64> {
+        const NONE: RangeInclusive<u64> = RangeInclusive::new(1, 0);
+        let is_of_it = |slice: &&Slice| slice.dataset == dataset;
+        let (first, last) = match self.inherited.as_ref().map(|all| all.iter().find(is_of_it)) {
+            None => (0, u64::MAX),
+            Some(Some(slice)) => (slice.first_hash, slice.last_hash),
+            Some(None) => return NONE,
+        };
+        let ceded = self.ceded.iter().map(|(slice, _)| slice).filter(is_of_it);
+        match ceded.map(|slice| slice.first_hash).min() {
+            None => first..=last,
+            Some(lowest) => lowest.checked_sub(1).map_or(NONE, |last| first..=last),
+        }
+    }
+
+    pub fn owns(&self, place: Place) -> bool {
+        self.hashes(place.dataset).contains(&place.hash)
+    }
+
+    pub fn owns_all(&self, slice: Slice) -> bool {
+        let owned = self.hashes(slice.dataset);
+        owned.contains(&slice.first_hash) && owned.contains(&slice.last_hash)
+    }
+
+    /// The shard that this one gave a place to. That one may have passed it on since.
+    pub fn child(&self, place: Place) -> Option<LogId> {
+        self.ceded.iter().find(|(slice, _)| slice.contains(place)).map(|&(_, child)| child)
+    }
+
+    pub fn has_child(&self, shard: LogId) -> bool {
+        self.ceded.iter().any(|&(_, child)| child == shard)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const A: DatasetId = DatasetId(1);
+    const B: DatasetId = DatasetId(2);
+
+    fn of_a(first_hash: u64, last_hash: u64) -> Vec<Slice> {
+        vec![Slice { dataset: A, first_hash, last_hash }]
+    }
+
+    #[test]
+    fn a_parent_keeps_the_bottom_and_every_other_dataset() {
+        let mut parent = Ownership::default();
+        parent.cede(&of_a(50, 99), LogId(2));
+        parent.cede(&of_a(25, 49), LogId(3));
+        assert_eq!((parent.hashes(A), parent.hashes(B)), (0..=24, 0..=u64::MAX));
+        let children = [24, 25, 50].map(|hash| parent.child(Place { dataset: A, hash }));
+        assert_eq!(children, [None, Some(LogId(3)), Some(LogId(2))]);
+    }
+
+    #[test]
+    fn a_child_has_only_what_it_was_given() {
+        let mut child = Ownership::inheriting(of_a(50, 99));
+        child.cede(&of_a(75, 99), LogId(3));
+        assert_eq!(child.hashes(A), 50..=74);
+        assert!(child.hashes(B).is_empty() && !child.owns_all(of_a(50, 75)[0]));
+    }
+}

@@ -1,0 +1,35 @@
+//! A replica whose node is about to stop. It plays on to the end, but takes no new work.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use super::Replica;
+
+const SETTLE_CHECK: Duration = Duration::from_millis(5);
+
+impl Replica {
+    /// Asks frontends to send their clients elsewhere. Whatever still comes is served.
+    pub fn announce_leaving(&self) {
+        self.shared.is_leaving.store(true, SeqCst);
+        self.shared.left.notify_waiters();
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.shared.is_leaving.load(SeqCst)
+    }
+
+    pub async fn until_leaving(&self) {
+        let announced = self.shared.left.notified();
+        if !self.is_leaving() {
+            announced.await;
+        }
+    }
+
+    /// Refuses new commands for good, and waits until those that it has taken are answered.
+    pub async fn finish_commands(&self) {
+        self.shared.inbox.stop_admitting();
+        while self.shared.inbox.has_commands() {
+            self.shared.peers.host().sleep(SETTLE_CHECK).await;
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! A running stack. `proposer` is the way down, and `player` the way up.
+
+mod batch_size;
+mod costly;
+mod fork;
+mod format;
+mod inbox;
+mod lag;
+mod lane;
+mod leaving;
+mod levels;
+mod load;
+mod player;
+mod progress;
+mod proposer;
+mod rebuild;
+mod recovery;
+mod salvage;
+mod shared;
+mod step_down;
+mod stuck;
+mod sweep;
+mod switches;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratum_host::Task;
+use stratum_types::{LogId, NodeId};
+use tokio::sync::{oneshot, watch};
+
+pub(crate) use self::levels::Levels;
+use self::levels::Served;
+pub use self::load::Load;
+pub use self::rebuild::Rebuild;
+pub use self::shared::Condition;
+pub(crate) use self::shared::Shared;
+pub use self::stuck::StuckEntry;
+pub use self::sweep::Sweep;
+use crate::{Database, Failure, Fault, Handle, Layer, Members, Position, Proposal, ReplyTo};
+
+/// One node's copy of one shard. Clones share it.
+#[derive(Clone)]
+pub struct Replica {
+    shared: Arc<Shared>,
+    levels: Arc<Levels>,
+}
+
+impl Replica {
+    pub(crate) fn start(shared: Arc<Shared>, levels: Levels) -> (Self, Task) {
+        let replica = Self { shared, levels: Arc::new(levels) };
+        replica.shared.levels.get_or_init(|| Arc::downgrade(&replica.levels));
+        let host = replica.shared.peers.host();
+        let loaded = replica.reload();
+        if let Ok(view) = &loaded {
+            replica.shared.resume(view.clone());
+        }
+        let mut tasks = vec![
+            host.spawn(replica.clone().keep_playing(loaded)),
+            host.spawn(replica.clone().keep_proposing()),
+            host.spawn(replica.clone().note_tail_at_start()),
+        ];
+        tasks.extend((0..replica.levels.len()).map(|index| {
+            let levels = replica.levels.clone();
+            host.spawn(async move { levels[index].run().await })
+        }));
+        let (shared, serving) = (replica.shared.clone(), replica.serve_layer_checks());
+        let running = Task::stopped_by(move || {
+            drop((tasks, serving));
+            shared.stop(Condition::Halted("it was shut down".into()));
+            shared.stuck.lock().clear();
+            shared.inbox.close();
+        });
+        (replica, running)
+    }
+
+    /// The way to a database, if this stack serves it.
+    pub fn database<D: Database>(&self) -> Option<Handle<D>> {
+        let feeds = self.levels.get::<Served<D>>()?.feeds.clone();
+        Some(Handle { replica: self.clone(), feeds })
+    }
+
+    pub fn layer<L: Layer>(&self) -> Option<Arc<L>> {
+        self.levels.get()
+    }
+
+    /// The names of its layers, bottom up, and whether each is on.
+    pub fn layer_names(&self) -> impl Iterator<Item = (&'static str, bool)> {
+        self.levels.iter().filter(|it| !it.is_database).map(|it| (it.name, it.is_on()))
+    }
+
+    pub fn database_names(&self) -> impl Iterator<Item = &'static str> {
+        self.levels.iter().filter(|it| it.is_database).map(|it| it.name)
+    }
+
+    /// Waits until this replica has applied all that was committed before the call.
+    pub async fn catch_up(&self) -> Result<Position, Failure> {
+        Ok(self.shared.barrier().await?.position())
+    }
+
+    /// Sends an empty command the way that every command goes, and waits until it is applied here.
+    pub async fn probe(&self) -> Result<(), Failure> {
+        let (outcome, told) = oneshot::channel();
+        let mut proposal = Proposal::joining(std::iter::empty());
+        proposal.redirect(|_| ReplyTo::new(move |result| drop(outcome.send(result))));
+        self.shared.inbox.push(proposal, false, self.shared.peers.host().now());
+        told.await.expect("a proposer is always told").map(drop)
+    }
+
+    /// Whether any command that was proposed here has yet to be answered.
+    pub fn has_commands(&self) -> bool {
+        self.shared.inbox.has_commands()
+    }
+
+    /// Makes all that this replica has applied durable in its store.
+    pub async fn flush(&self) -> Result<(), Fault> {
+        let store = self.shared.store.clone();
+        Ok(self.shared.peers.host().unblock(move || store.flush()).await?)
+    }
+
+    /// Changes with every apply batch that is played, and when the replica stops or resumes.
+    pub fn condition(&self) -> watch::Receiver<Condition> {
+        self.shared.condition.subscribe()
+    }
+
+    /// Says why a write would be refused just now, if it would.
+    pub fn check_writable(&self) -> Result<(), Failure> {
+        self.shared.condition.borrow().check()?;
+        self.shared.check_in_service()?;
+        self.shared.log.check()
+    }
+
+    /// About how long committed entries are waiting for the player, unless a layer holds it back.
+    pub fn lag(&self) -> Duration {
+        self.shared.lag.lock().at(self.shared.peers.host().now())
+    }
+
+    pub fn shard(&self) -> LogId {
+        self.shared.shard
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.shared.peers.me()
+    }
+
+    pub fn members(&self) -> Members {
+        self.shared.log.members()
+    }
+
+    /// Whether a layer vouches that a read here needs no barrier just now.
+    pub(crate) fn is_current(&self) -> bool {
+        self.levels.iter().any(|level| level.is_on() && level.machine.is_current())
+    }
+
+    /// A layer's barrier if one has a quicker, or else the log's.
+    pub(crate) async fn barrier(&self) -> Result<Position, Failure> {
+        for level in self.levels.iter().filter(|level| level.is_on()) {
+            if let Some(position) = level.machine.barrier().await {
+                return Ok(position);
+            }
+        }
+        self.shared.log.barrier().await
+    }
+
+    pub(crate) fn shared(&self) -> &Shared {
+        &self.shared
+    }
+}

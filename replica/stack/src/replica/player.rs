@@ -1,0 +1,271 @@
+//! The way up: from the log, through each layer's `apply`, to the store.
+//!
+//! Clients choose how much work an entry is, so it is never applied on the node's protocol thread.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use stratum_host::Instant;
+use stratum_types::{Position, wire};
+
+use super::Replica;
+use super::inbox::Ticket;
+use super::lag::Lag;
+use super::stuck::Failed;
+use super::switches::Switches;
+use crate::state::{Budget, CURSOR, OWNERSHIP, PLAYER, RangeCache};
+use crate::{Entry, Fault, Outcome, Read, Skip, Trimmed, Txn, View, skip};
+
+const BATCH_BYTES_MAX: usize = 1 << 20;
+
+/// Why playing stopped.
+pub(super) enum Stop {
+    Trimmed,
+    /// It cannot go on with these skips, and begins again from its store once there are others.
+    AwaitsSkip(Vec<Skip>),
+    Fault(Fault),
+}
+
+impl From<Fault> for Stop {
+    fn from(fault: Fault) -> Self {
+        Self::Fault(fault)
+    }
+}
+
+/// An apply batch that has been applied, and is not in the store yet.
+struct Unstored {
+    txn: Txn,
+    outcomes: Vec<(Ticket, Outcome)>,
+    began: Instant,
+    batch_bytes: usize,
+}
+
+/// An apply batch that is in the store and has not been shown yet.
+struct ApplyBatch {
+    view: View,
+    outcomes: Vec<(Ticket, Outcome)>,
+    switched: bool,
+}
+
+impl Replica {
+    /// The store as it is, at its cursor.
+    pub(super) fn stored(&self) -> Result<View, Fault> {
+        let snapshot = self.shared.store.snapshot();
+        let unplaced = View::new(snapshot.clone(), Position::ZERO, PLAYER);
+        super::format::check(&unplaced)?;
+        super::recovery::check_not_condemned(&unplaced)?;
+        let mut view = View::new(snapshot, unplaced.get_value(CURSOR)?.unwrap_or_default(), PLAYER);
+        view.ownership = unplaced.get_value(OWNERSHIP)?.map(Arc::new);
+        Ok(view)
+    }
+
+    /// Reads the store's cursor, and has every layer reload.
+    pub(super) fn reload(&self) -> Result<View, Fault> {
+        let view = self.stored()?;
+        *self.shared.range_cache.lock() = RangeCache::default();
+        skip::check_obeyed(&view, &self.shared.log.skips())?;
+        for level in self.levels.iter() {
+            level.machine.load(&view.clone().of(level.tag))?;
+        }
+        self.follow_switches(&view)?;
+        Ok(view)
+    }
+
+    pub(super) async fn play(&self, mut view: View) -> Result<Infallible, Stop> {
+        let (mut entries, mut skips) = (VecDeque::new(), Vec::new());
+        loop {
+            tokio::select! {
+                biased;
+                fault = self.shared.until_reported() => return Err(fault.into()),
+                ready = self.until_playable(view.position(), &mut entries) => ready?,
+            }
+            self.note_lag(view.position());
+            let known = self.shared.log.skips();
+            if known != skips {
+                skip::check_obeyed(&view, &known)?;
+                skips = known;
+            }
+            let batch;
+            (batch, entries) = self.apply_and_store(view, entries, &skips).await?;
+            view = self.show(batch)?;
+            self.note_lag(view.position());
+        }
+    }
+
+    /// Does so on an apply thread, in one visit unless the replica has been stuck. Returns the
+    /// entries that are left.
+    async fn apply_and_store(
+        &self,
+        base: View,
+        mut entries: VecDeque<Bytes>,
+        skips: &[Skip],
+    ) -> Result<(ApplyBatch, VecDeque<Bytes>), Stop> {
+        let (view, own_skips) = (base.clone(), skips.to_vec());
+        let applying = self.isolate(move |replica| {
+            let batch = replica.apply(view, &mut entries, &own_skips)?;
+            let may_store = replica.may_store(batch.txn.position());
+            Ok((if may_store { Ok(replica.store(batch)?) } else { Err(batch) }, entries))
+        });
+        let (unconfirmed, entries) = match self.watch(&base, applying).await {
+            Ok((Ok(batch), entries)) => return Ok((batch, entries)),
+            Ok((Err(unconfirmed), entries)) => (unconfirmed, entries),
+            Err(Failed::Fault(fault)) => return Err(fault.into()),
+            Err(Failed::Panic(point, panic)) => {
+                self.halt_at(&base, point, Some(panic)).await;
+                return Err(Stop::AwaitsSkip(skips.to_vec()));
+            }
+        };
+        if !self.confirm(unconfirmed.txn.position(), skips).await? {
+            return Err(Stop::AwaitsSkip(skips.to_vec()));
+        }
+        let batch =
+            self.isolate(|replica| replica.store(unconfirmed)).await.map_err(Fault::from)?;
+        if self.stuck_entry().is_some() {
+            // What seemed to hang was only slow.
+            self.shared.until_reported().now_or_never().map_or(Ok(()), Err)?;
+            self.shared.stuck.lock().clear();
+            self.shared.resume(base);
+        }
+        Ok((batch, entries))
+    }
+
+    /// Waits until `entries` begins with the one at `position`, and no layer holds it back.
+    async fn until_playable(
+        &self,
+        position: Position,
+        entries: &mut VecDeque<Bytes>,
+    ) -> Result<(), Stop> {
+        if entries.is_empty() {
+            let read = self.shared.log.read(position, BATCH_BYTES_MAX).await;
+            *entries = read.map_err(|Trimmed| Stop::Trimmed)?.into();
+        }
+        let host = self.shared.peers.host();
+        while let Some(until) = self.held_until(position) {
+            *self.shared.lag.lock() = Lag::default();
+            let _ = host.timeout(until - host.now(), self.shared.nudged.notified()).await;
+        }
+        Ok(())
+    }
+
+    fn note_lag(&self, applied: Position) {
+        let (committed, now) = (self.shared.log.committed(), self.shared.peers.host().now());
+        self.shared.lag.lock().note(applied, committed, now);
+    }
+
+    fn held_until(&self, position: Position) -> Option<Instant> {
+        self.levels.iter().filter_map(|level| level.machine.hold(position)).max()
+    }
+
+    /// Applies as many of `entries` as it may.
+    fn apply(
+        &self,
+        base: View,
+        entries: &mut VecDeque<Bytes>,
+        skips: &[Skip],
+    ) -> Result<Unstored, Fault> {
+        let mut txn = Txn::new(base, PLAYER, self.levels.iter().map(|level| level.name));
+        txn.range_cache = std::mem::take(&mut *self.shared.range_cache.lock()).into();
+        let host = self.shared.peers.host();
+        let (began, mut batch_bytes, mut outcomes) = (host.now(), 0, Vec::new());
+        while !txn.batch_ends() && !entries.is_empty() && self.held_until(txn.position()).is_none()
+        {
+            // Whoever waits for the entries before a costly one need not wait for that too.
+            if batch_bytes > 0 && Ticket::marks_as_costly(&entries[0]) {
+                break;
+            }
+            let bytes = skip::fold(skips, txn.position(), entries.pop_front().unwrap_or_default());
+            batch_bytes += bytes.len();
+            let (ticket, outcome) = self.apply_entry(&mut txn, &bytes)?;
+            txn.end_entry()?;
+            if self.shared.inbox.issued(ticket) {
+                outcomes.push((ticket, outcome));
+            }
+        }
+        Ok(Unstored { txn, outcomes, began, batch_bytes })
+    }
+
+    fn store(
+        &self,
+        Unstored { mut txn, outcomes, began, batch_bytes }: Unstored,
+    ) -> Result<ApplyBatch, Fault> {
+        let (host, view) = (self.shared.peers.host(), self.store_batch(&mut txn)?);
+        let tallies = self.levels.iter().zip(txn.tallies());
+        let commands = tallies.filter(|(level, _)| level.machine.is_database());
+        let commands = commands.map(|(_, it)| it.applied).sum();
+        self.shared.counts.writes.fetch_add(commands, Relaxed);
+        self.shared.counts.bytes_played.fetch_add(batch_bytes as u64, Relaxed);
+        host.note_batch(commands as usize);
+        self.shared.inbox.note_applied(commands as usize, batch_bytes, host.now() - began);
+        self.shared.work.inc_by(txn.meter.spent_by_batch());
+        let switched = txn.tallies()[0].applied > 0;
+        *self.shared.range_cache.lock() = txn.into_range_cache();
+        Ok(ApplyBatch { view, outcomes, switched })
+    }
+
+    pub(super) fn apply_entry(
+        &self,
+        txn: &mut Txn,
+        bytes: &[u8],
+    ) -> Result<(Ticket, Outcome), Fault> {
+        let (progress, (skips, bytes)) = (&self.levels.progress, skip::unfold(txn, bytes)?);
+        let mut entry = Entry::new(bytes, &self.levels, &skips);
+        let ticket: Ticket = entry.take()?;
+        if skips.iter().any(|skip| skip.command.is_none()) {
+            return Ok((ticket, skip::refusal()));
+        }
+        progress.begin_entry(txn.position());
+        let outcome = match ticket.costly_turn {
+            Some(turn) => self.apply_costly(txn, (ticket, turn), entry)?,
+            None => {
+                txn.meter.begin_entry(Budget::Ordinary);
+                entry.apply(txn)?
+            }
+        };
+        if txn.has_asks() {
+            for (index, level) in self.levels.iter().enumerate().rev() {
+                let serve = |txn: &mut Txn| level.machine.serve_asks(txn);
+                progress.within(index, || txn.as_owner(level.tag, serve))?;
+            }
+        }
+        progress.end_entry();
+        Ok((ticket, outcome))
+    }
+
+    pub(super) fn store_batch(&self, txn: &mut Txn) -> Result<View, Fault> {
+        for level in self.levels.iter() {
+            txn.as_owner(level.tag, |txn| level.machine.save(txn));
+        }
+        let cursor = txn.position();
+        txn.put(CURSOR, wire::encode(&cursor));
+        self.shared.store.write(&mut txn.changes())?;
+        Ok(txn.view_of(self.shared.store.snapshot()))
+    }
+
+    fn show(&self, ApplyBatch { view, outcomes, switched }: ApplyBatch) -> Result<View, Fault> {
+        if switched {
+            self.follow_switches(&view)?;
+        }
+        let mut theirs = view.clone();
+        self.shared.publish(view.clone(), || {
+            for level in self.levels.iter() {
+                level.machine.announce(theirs.owned_by(level.tag));
+            }
+        });
+        for level in self.levels.iter() {
+            level.machine.played(theirs.owned_by(level.tag));
+        }
+        for (ticket, outcome) in outcomes {
+            self.shared.inbox.finish(ticket, outcome);
+        }
+        Ok(view)
+    }
+
+    fn follow_switches(&self, view: &View) -> Result<(), Fault> {
+        self.levels.flip_only(&Switches::flipped(&view.clone().of(Switches::TAG))?);
+        Ok(())
+    }
+}

@@ -1,0 +1,59 @@
+//! Where the apply thread is. Only that thread writes it, and a panic or a hang leaves it as it
+//! was.
+
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+
+use stratum_types::Position;
+
+/// It changes with every command, so it has a cache line to itself.
+#[derive(Default)]
+#[repr(align(64))]
+pub(crate) struct Progress {
+    /// One more than the position of the entry being applied, or zero between entries.
+    entry: AtomicU64,
+    level: AtomicUsize,
+    commands: AtomicU32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Point {
+    pub position: Position,
+    /// The innermost layer or database that is running.
+    pub level: usize,
+    /// How many of the entry's calls to a database have begun.
+    pub commands: u32,
+}
+
+impl Progress {
+    pub(super) fn begin_entry(&self, position: Position) {
+        self.level.store(0, Relaxed);
+        self.commands.store(0, Relaxed);
+        self.entry.store(position.0 + 1, Relaxed);
+    }
+
+    pub(super) fn end_entry(&self) {
+        self.entry.store(0, Relaxed);
+    }
+
+    /// Returns the command's number in its entry.
+    pub fn begin_command(&self) -> u32 {
+        let number = self.commands.load(Relaxed);
+        self.commands.store(number + 1, Relaxed);
+        number
+    }
+
+    #[inline]
+    pub fn within<T>(&self, level: usize, work: impl FnOnce() -> T) -> T {
+        let outer = self.level.load(Relaxed);
+        self.level.store(level, Relaxed);
+        let result = work();
+        self.level.store(outer, Relaxed);
+        result
+    }
+
+    pub(super) fn point(&self) -> Option<Point> {
+        let position = Position(self.entry.load(Relaxed).checked_sub(1)?);
+        let (level, commands) = (self.level.load(Relaxed), self.commands.load(Relaxed));
+        Some(Point { position, level, commands })
+    }
+}

@@ -1,0 +1,142 @@
+//! The way down: from the inbox, through each layer's `wrap`, to the log.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratum_host::Pace;
+
+use super::Replica;
+use super::inbox::{Backlog, Class};
+use crate::{Failure, FailureKind, Proposal, ReplyTo, Urgency};
+
+/// How soon commands that wait for room in flight learn of an outage.
+const OUTAGE_CHECK: Duration = Duration::from_millis(50);
+/// How long commands wait for the layers of a replica that has just started, and how often they
+/// ask.
+const READY_WAIT_MAX: Duration = Duration::from_secs(3);
+const READY_CHECK: Duration = Duration::from_millis(5);
+
+impl Replica {
+    pub(super) async fn keep_proposing(self) {
+        let (inbox, host) = (&self.shared.inbox, self.shared.peers.host());
+        let mut pace = Pace::default();
+        self.hold_commands_until_ready().await;
+        loop {
+            self.send_urgent_and_refuse_hopeless();
+            if let Some(batch) = inbox.take_bulky_batch(host.now()) {
+                self.send_down(batch, self.levels.len(), Class::Bulky);
+                // There may be room for another, after other tasks and the common commands.
+                inbox.stirred.notify_one();
+                stratum_host::yield_now().await;
+            }
+            if inbox.costly_batch_due().is_some_and(|due| due <= host.now()) {
+                self.send_down(
+                    inbox.take_costly_batch(host.now()),
+                    self.levels.len(),
+                    Class::Costly,
+                );
+                stratum_host::yield_now().await;
+            }
+            let now = host.now();
+            let look_again = match inbox.backlog() {
+                Backlog::None => None,
+                Backlog::Blocked => Some(now + OUTAGE_CHECK),
+                Backlog::Partial { overlaps } if let Some(due) = pace.wait_until(now, overlaps) => {
+                    Some(due)
+                }
+                Backlog::Partial { .. } | Backlog::Full => {
+                    let batch = inbox.take_batch(now);
+                    pace.begin_round(now, batch.len());
+                    self.send_down(batch, self.levels.len(), Class::Common);
+                    stratum_host::yield_now().await;
+                    continue;
+                }
+            };
+            match look_again.into_iter().chain(inbox.costly_batch_due()).min() {
+                Some(then) => _ = host.timeout(then - now, inbox.stirred.notified()).await,
+                None => inbox.stirred.notified().await,
+            }
+        }
+    }
+
+    async fn hold_commands_until_ready(&self) {
+        let (inbox, host) = (&self.shared.inbox, self.shared.peers.host());
+        let mut waiting_since = None;
+        loop {
+            self.send_urgent_and_refuse_hopeless();
+            if let Backlog::None = inbox.backlog() {
+                waiting_since = None;
+                inbox.stirred.notified().await;
+                continue;
+            }
+            let mut levels = self.levels.iter().filter(|level| level.is_on());
+            let Err(why) = levels.try_for_each(|level| level.machine.check_ready()) else { return };
+            let now = host.now();
+            if now - *waiting_since.get_or_insert(now) >= READY_WAIT_MAX {
+                inbox.refuse_commands(&FailureKind::Unavailable.because(why));
+                waiting_since = None;
+            }
+            let _ = host.timeout(READY_CHECK, inbox.stirred.notified()).await;
+        }
+    }
+
+    fn send_urgent_and_refuse_hopeless(&self) {
+        for (depth, proposal) in self.shared.inbox.take_urgent() {
+            self.send_down(vec![proposal], depth, Class::Urgent);
+        }
+        if let Err(why) = self.check_writable() {
+            self.shared.inbox.refuse_commands(&why);
+        }
+    }
+
+    /// Passes proposals through the lowest `depth` levels, top down, and appends what comes out.
+    fn send_down(&self, mut proposals: Vec<Proposal>, depth: usize, class: Class) {
+        let urgency = if class == Class::Urgent { Urgency::Urgent } else { Urgency::Normal };
+        if class != Class::Urgent {
+            proposals.iter_mut().for_each(|proposal| self.resend_if_postponed(proposal));
+        }
+        for level in self.levels[..depth].iter().rev().filter(|level| level.is_on()) {
+            level.machine.wrap(&mut proposals);
+        }
+        for proposal in proposals {
+            if let Err(why) = self.check_sendable(&proposal) {
+                proposal.into_reply_to().send(Err(why));
+                continue;
+            }
+            let (ticket, entry) = self.shared.inbox.launch(proposal, class);
+            let shared = Arc::downgrade(&self.shared);
+            let failed = move |failure| {
+                if let Some(shared) = shared.upgrade() {
+                    shared.inbox.finish(ticket, Err(failure));
+                }
+            };
+            self.shared.log.append(entry, urgency, Box::new(failed));
+        }
+    }
+
+    fn resend_if_postponed(&self, proposal: &mut Proposal) {
+        let (mut copy, shared) = (proposal.copy(), Arc::downgrade(&self.shared));
+        proposal.redirect(|proposer| {
+            ReplyTo::new(move |outcome| match outcome {
+                Err(Failure { kind: FailureKind::Postponed, .. }) => {
+                    copy.redirect(|_| proposer);
+                    if let Some(shared) = shared.upgrade() {
+                        let host = shared.peers.host();
+                        host.mark("stack.postponed");
+                        shared.postponed.inc();
+                        shared.inbox.push_to(Class::Costly, copy, host.now());
+                    }
+                }
+                outcome => proposer.send(outcome),
+            })
+        });
+    }
+
+    fn check_sendable(&self, proposal: &Proposal) -> Result<(), Failure> {
+        if proposal.has_attachments() {
+            let why = "the request needs a layer that this shard lacks or has switched off";
+            return Err(FailureKind::Invalid.because(why));
+        }
+        self.shared.condition.borrow().check()
+    }
+}

@@ -1,0 +1,142 @@
+//! Filling a replica's store from outside the cluster: some rows, and then entries of another log.
+
+use bytes::Bytes;
+use stratum_types::Position;
+use tokio::sync::MutexGuard;
+
+use super::{Condition, Replica};
+use crate::state::PLAYER;
+use crate::{DatasetId, DatasetState, Failure, Fault, Tag, Txn, View, WallTime};
+
+/// Databases' events gather until layers reload, and nobody is to hear these.
+const RELOAD_EVERY_BYTES: usize = 256 << 20;
+
+/// Until it is finished, the store is behind the log's start. So the replica still needs a snapshot
+/// if this is dropped, or the node dies.
+pub struct Rebuild<'a> {
+    replica: &'a Replica,
+    start: Position,
+    /// What the layers have loaded, and how many bytes of entries ago.
+    loaded: Option<(View, usize)>,
+    _alone: MutexGuard<'a, ()>,
+}
+
+impl Replica {
+    /// Empties the store of a replica whose log begins at `start`. Gives `None`, and does nothing,
+    /// if the replica has got that far already.
+    pub async fn rebuild(&self, start: Position) -> Result<Option<Rebuild<'_>>, Fault> {
+        loop {
+            let _ = self.condition().wait_for(|now| settled(now, start).is_some()).await;
+            let _alone = self.shared.replacing_store.lock().await;
+            let Some(needs_store) = settled(&self.shared.condition.borrow(), start) else {
+                continue;
+            };
+            if !needs_store? || self.shared.log.trimmed() != start {
+                return Ok(None);
+            }
+            let store = self.shared.store.clone();
+            self.shared.peers.host().unblock(move || store.clear()).await?;
+            return Ok(Some(Rebuild { replica: self, start, loaded: None, _alone }));
+        }
+    }
+
+    /// What the database of this name says of each of `datasets`, as of now.
+    pub async fn dataset_states(
+        &self,
+        database: &str,
+        datasets: Vec<DatasetId>,
+    ) -> Result<Vec<DatasetState>, Failure> {
+        let (_, level) = self.levels.find(Tag::of(database))?;
+        let (machine, view) = (level.machine.clone(), self.shared.barrier().await?.of(level.tag));
+        let reading = move || -> Result<_, Fault> {
+            datasets.into_iter().map(|dataset| machine.dataset_state(&view, dataset)).collect()
+        };
+        Ok(self.shared.peers.host().unblock(reading).await?)
+    }
+
+    /// Each entry is an apply batch of its own, since its time is known only once it has been
+    /// applied.
+    fn replay(
+        &self,
+        mut view: View,
+        entries: &[Bytes],
+        until: WallTime,
+    ) -> Result<Option<View>, Fault> {
+        for entry in entries {
+            let mut txn = Txn::new(view, PLAYER, self.levels.iter().map(|level| level.name));
+            let _nobody_waits = self.apply_entry(&mut txn, entry)?;
+            if txn.now() > until {
+                return Ok(None);
+            }
+            txn.end_entry()?;
+            view = self.store_batch(&mut txn)?;
+        }
+        Ok(Some(view))
+    }
+}
+
+/// Whether the replica needs a store, once that is clear.
+fn settled(condition: &Condition, start: Position) -> Option<Result<bool, Fault>> {
+    match condition {
+        Condition::Playing(view) => (view.position() >= start).then_some(Ok(false)),
+        Condition::Loading => None,
+        Condition::NeedsSnapshot(_) => Some(Ok(true)),
+        Condition::Halted(why) => Some(Err(Fault::Fatal(why.clone()))),
+    }
+}
+
+impl Rebuild<'_> {
+    /// Takes rows as [`View::everything`] gave them. They all come before any entry.
+    pub async fn put_rows(&mut self, rows: Vec<(Bytes, Bytes)>) -> Result<(), Fault> {
+        self.unblock(move |replica| {
+            let mut changes = rows.iter().map(|(key, value)| (&key[..], Some(value)));
+            Ok(replica.shared.store.write(&mut changes)?)
+        })
+        .await
+    }
+
+    /// Applies those of `entries` that the store lacks; the first of them was at `from`. Returns
+    /// false at an entry from after `until`, which leaves no trace, and after which none may come.
+    pub async fn replay(
+        &mut self,
+        from: Position,
+        entries: Vec<Bytes>,
+        until: WallTime,
+    ) -> Result<bool, Fault> {
+        let (view, earlier) = match self.loaded.take() {
+            Some((view, bytes)) if bytes < RELOAD_EVERY_BYTES => (view, bytes),
+            _ => (self.unblock(Replica::reload).await?, 0),
+        };
+        let (at, bytes) = (view.position(), entries.iter().map(Bytes::len).sum::<usize>());
+        if !(from..=from + entries.len() as u64).contains(&at) {
+            return Err(Fault::Fatal(format!(
+                "the entries from {from} do not follow on from {at}"
+            )));
+        }
+        let replaying =
+            move |replica: &Replica| replica.replay(view, &entries[(at - from) as usize..], until);
+        let replayed = self.replica.isolate(replaying).await?;
+        self.loaded = replayed.map(|view| (view, earlier + bytes));
+        Ok(self.loaded.is_some())
+    }
+
+    /// Makes the store durable, and has the replica play on from the start of its own log.
+    pub async fn finish(self) -> Result<(), Fault> {
+        let start = self.start;
+        self.unblock(move |replica| {
+            replica.reload()?;
+            replica.begin_era_at(start).map_err(Fault::from)
+        })
+        .await?;
+        self.replica.shared.condition.send_replace(Condition::Loading);
+        Ok(())
+    }
+
+    async fn unblock<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Replica) -> T + Send + 'static,
+    ) -> T {
+        let replica = self.replica.clone();
+        self.replica.shared.peers.host().unblock(move || work(&replica)).await
+    }
+}

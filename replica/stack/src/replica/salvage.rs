@@ -1,0 +1,49 @@
+//! Getting a replica across a gap in its log, after an operator has accepted the loss.
+
+use std::time::Duration;
+
+use stratum_store::StoreError;
+use stratum_types::{Position, wire};
+
+use super::{Condition, Replica};
+use crate::state::{CURSOR, ERA, PLAYER};
+use crate::{Era, Fault};
+
+/// An entry that no server supplies in this time is taken to be lost.
+const ENTRY_WAIT: Duration = Duration::from_secs(3);
+const PLAY_CHECK: Duration = Duration::from_millis(100);
+
+impl Replica {
+    /// Waits until this replica has played all that can be read, and says where its store is then.
+    pub async fn play_out(&self) -> Result<Position, Fault> {
+        let host = self.shared.peers.host();
+        loop {
+            let position = self.stored()?.position();
+            if let Condition::Halted(why) = &*self.shared.condition.borrow() {
+                return Err(Fault::Fatal(why.clone()));
+            }
+            match host.timeout(ENTRY_WAIT, self.shared.log.read(position, 1)).await {
+                Ok(Ok(_)) => host.sleep(PLAY_CHECK).await,
+                _ if self.stored()?.position() == position => return Ok(position),
+                _ => {}
+            }
+        }
+    }
+
+    /// Once the log is trimmed past this replica, has it play on from `position` as if nothing lay
+    /// between. Only one replica may: the others must copy its store.
+    pub async fn skip_to(&self, position: Position) -> Result<(), Fault> {
+        let _ = self.condition().wait_for(|now| matches!(now, Condition::NeedsSnapshot(_))).await;
+        let replica = self.clone();
+        self.shared.rescue(move || replica.begin_era_at(position)).await
+    }
+
+    /// Durably. It is drawn at random, since the disks that knew of earlier ones may be gone.
+    pub(super) fn begin_era_at(&self, position: Position) -> Result<(), StoreError> {
+        let (store, era) = (&self.shared.store, Era(self.shared.peers.host().random()));
+        let rows = [(CURSOR, wire::encode(&position)), (ERA, wire::encode(&era))];
+        let rows = rows.map(|(key, value)| ([&PLAYER.bytes(), key].concat(), value));
+        store.write(&mut rows.iter().map(|(key, value)| (&key[..], Some(value))))?;
+        store.flush()
+    }
+}

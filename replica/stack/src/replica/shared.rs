@@ -1,0 +1,230 @@
+//! What the player, the proposer, the layers and the frontends of one replica have in common.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_host::{Counter, Metrics};
+use stratum_net::Peers;
+use stratum_store::{Store, StoreError};
+use stratum_types::{LogId, Position};
+use tokio::sync::{Notify, watch};
+
+use super::Levels;
+use super::inbox::Inbox;
+use super::lag::Lag;
+use super::load::Counts;
+use super::stuck::Stuck;
+use crate::query::ReadTurns;
+use crate::state::RangeCache;
+use crate::{DiskQuota, Failure, FailureKind, Fault, Log, Parts, View};
+
+/// A read that this replica cannot catch up to by then is better off at another.
+const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub enum Condition {
+    /// It has applied this much, and goes on.
+    Playing(View),
+    /// It is about to play from a new store.
+    Loading,
+    /// It needs another replica's state, for this reason.
+    NeedsSnapshot(String),
+    /// It needs an operator, for this reason.
+    Halted(String),
+}
+
+impl Condition {
+    pub fn view(&self) -> Result<&View, Failure> {
+        let state = match self {
+            Self::Playing(view) => return Ok(view),
+            Self::Loading => "is loading its store".to_owned(),
+            Self::NeedsSnapshot(why) => format!("is waiting for a snapshot, since {why}"),
+            Self::Halted(why) => format!("has stopped: {why}"),
+        };
+        Err(FailureKind::Unavailable.because(format!("this replica {state}; try another node")))
+    }
+
+    pub(super) fn check(&self) -> Result<(), Failure> {
+        self.view().map(drop)
+    }
+}
+
+pub(crate) struct Shared {
+    pub shard: LogId,
+    pub log: Arc<dyn Log>,
+    pub store: Arc<dyn Store>,
+    pub peers: Peers,
+    pub quota: DiskQuota,
+    pub metrics: Metrics,
+    pub inbox: Inbox,
+    /// Set when the replica starts.
+    pub levels: OnceLock<Weak<Levels>>,
+    pub condition: watch::Sender<Condition>,
+    pub nudged: Notify,
+    pub lag: Mutex<Lag>,
+    pub counts: Counts,
+    pub postponed: Counter,
+    pub work: Counter,
+    pub read_turns: ReadTurns,
+    /// Kept by the player between apply batches, and true of the store as the last one left it.
+    pub(super) range_cache: Mutex<RangeCache>,
+    pub(super) stuck: Mutex<Stuck>,
+    pub pins: Mutex<Vec<Position>>,
+    pub is_leaving: AtomicBool,
+    pub left: Notify,
+    pub is_stepped_down: AtomicBool,
+    pub disk_failed: Notify,
+    /// A fault found outside the player, until the player has stopped for it.
+    fault: Mutex<Option<Fault>>,
+    reported: Notify,
+    /// Held by whoever gives the store other contents, or needs it to keep them.
+    pub(super) replacing_store: tokio::sync::Mutex<()>,
+}
+
+impl Shared {
+    pub fn new(Parts { shard, log, store, peers, quota }: Parts) -> Self {
+        let metrics = peers.host().metrics().labelled("shard", shard);
+        Self {
+            postponed: metrics
+                .counter("commands_postponed", "Commands sent again because they were much work"),
+            work: metrics
+                .counter("work", "What the meter counted in applying, in rough nanoseconds"),
+            shard,
+            quota,
+            log,
+            store,
+            metrics,
+            inbox: Inbox::new(peers.host().random()),
+            levels: OnceLock::new(),
+            peers: peers.about(shard),
+            condition: watch::Sender::new(Condition::Loading),
+            nudged: Notify::new(),
+            lag: Mutex::default(),
+            stuck: Mutex::default(),
+            pins: Mutex::default(),
+            is_leaving: AtomicBool::new(false),
+            left: Notify::new(),
+            is_stepped_down: AtomicBool::new(false),
+            disk_failed: Notify::new(),
+            fault: Mutex::default(),
+            reported: Notify::new(),
+            replacing_store: Default::default(),
+            counts: Counts::default(),
+            read_turns: ReadTurns::default(),
+            range_cache: Mutex::default(),
+        }
+    }
+
+    pub fn view(&self) -> Result<View, Failure> {
+        self.check_in_service()?;
+        self.condition.borrow().view().cloned()
+    }
+
+    /// The view is held still meanwhile, so that it is the very one that is vouched for.
+    pub fn view_if(&self, vouches: impl FnOnce() -> bool) -> Option<View> {
+        self.check_in_service().ok()?;
+        self.condition.borrow().view().ok().filter(|_| vouches()).cloned()
+    }
+
+    /// A view with everything that was committed before this call.
+    pub async fn barrier(&self) -> Result<View, Failure> {
+        self.catch_up_to(self.log.barrier()).await
+    }
+
+    /// A view that reaches `tail`, which must not begin its search until it is polled.
+    pub async fn catch_up_to(
+        &self,
+        tail: impl Future<Output = Result<Position, Failure>>,
+    ) -> Result<View, Failure> {
+        let applied = self.view()?.position();
+        let tail = tail.await?;
+        if tail < applied {
+            let fault = Fault::Fatal(format!(
+                "it has applied {applied} entries of a log that has only {tail}, so the log lost \
+                 data or this store is another log's"
+            ));
+            self.report(fault.clone());
+            return Err(fault.into());
+        }
+        let mut condition = self.condition.subscribe();
+        let is_settled =
+            |now: &Condition| !matches!(now, Condition::Playing(view) if view.position() < tail);
+        let catching_up =
+            async { condition.wait_for(is_settled).await.ok().map(|now| now.view().cloned()) };
+        let caught_up = self.peers.host().timeout(CATCH_UP_WAIT_MAX, catching_up).await;
+        caught_up.ok().flatten().unwrap_or_else(|| {
+            Err(FailureKind::Unavailable.because("this replica is behind; try another node"))
+        })
+    }
+
+    /// Stops reads at once, and the player after the apply batch that it is in.
+    pub fn report(&self, fault: Fault) {
+        if fault == Fault::OverBudget {
+            return;
+        }
+        self.condition.send_if_modified(|condition| {
+            let was_playing = matches!(condition, Condition::Playing(_));
+            if was_playing {
+                *self.fault.lock() = Some(fault);
+                *condition = Condition::Loading;
+            }
+            was_playing
+        });
+        self.reported.notify_one();
+    }
+
+    pub(super) async fn until_reported(&self) -> Fault {
+        loop {
+            if let Some(fault) = self.fault.lock().take() {
+                return fault;
+            }
+            self.reported.notified().await;
+        }
+    }
+
+    /// Shows a newer view, unless a fault was reported meanwhile. To readers its events come at
+    /// the same instant: whoever sees the view finds them, and whoever sees them gets the view.
+    pub(super) fn publish(&self, view: View, announce_events: impl FnOnce()) {
+        self.condition.send_modify(|condition| {
+            if let Condition::Playing(shown) = condition {
+                announce_events();
+                *shown = view;
+            }
+        });
+    }
+
+    pub(super) fn stop(&self, condition: Condition) {
+        self.condition.send_replace(condition);
+        self.inbox.abandon_in_flight();
+    }
+
+    pub(super) fn resume(&self, view: View) {
+        *self.fault.lock() = None;
+        self.condition.send_replace(Condition::Playing(view));
+    }
+
+    /// Empties the store of a replica that needs a snapshot, and stays so.
+    pub async fn discard_store(&self) -> Result<(), Fault> {
+        let (_alone, store) = (self.replacing_store.lock().await, self.store.clone());
+        if matches!(*self.condition.borrow(), Condition::NeedsSnapshot(_)) {
+            self.peers.host().unblock(move || store.clear()).await?;
+        }
+        Ok(())
+    }
+
+    /// Changes the store of a replica that needs a snapshot, and has it load that. Does nothing if
+    /// it has been rescued already, since the player may be writing to the store.
+    pub async fn rescue(
+        &self,
+        change: impl FnOnce() -> Result<(), StoreError> + Send + 'static,
+    ) -> Result<(), Fault> {
+        let _alone = self.replacing_store.lock().await;
+        if matches!(*self.condition.borrow(), Condition::NeedsSnapshot(_)) {
+            self.peers.host().unblock(change).await?;
+            self.condition.send_replace(Condition::Loading);
+        }
+        Ok(())
+    }
+}

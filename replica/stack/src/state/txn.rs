@@ -1,0 +1,362 @@
+//! The one transaction in which an apply batch is applied.
+
+use std::any::Any;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::Serialize;
+use stratum_host::{Host, WallTime};
+use stratum_store::{Change, Direction, Snapshot, merge};
+use stratum_types::{Position, wire};
+
+use super::read::{StoreKey, store_key, store_range, untag};
+use super::{Meter, OWNERSHIP, PLAYER, RangeCache, work};
+use crate::{Fault, Ownership, Read, Tag, View, Work};
+
+/// An apply batch ends with the entry that takes it past either. The first bounds its time and its
+/// memory. The second bounds what later entries' ranges pass without being metered for it.
+const BATCH_WORK_MAX: Work = work::STEP;
+const BATCH_DELETIONS_MAX: usize = 256;
+
+/// Reads see the writes made so far. All of them reach the store together, or none does.
+pub struct Txn {
+    base: View,
+    /// Whose keyspace is in use.
+    owner: Tag,
+    /// In the order made, so that a suffix can be taken back.
+    writes: Vec<Write>,
+    /// Each written key's latest place in `writes`.
+    latest: BTreeMap<StoreKey, usize>,
+    /// Where this entry's part of `writes` begins.
+    entry_began: usize,
+    deletions: usize,
+    pub(crate) meter: Meter,
+    pub(crate) range_cache: RefCell<RangeCache>,
+    asks: Vec<(Tag, Box<dyn Any + Send>)>,
+    position: Position,
+    now: WallTime,
+    is_disk_full: bool,
+    batch_ends: bool,
+    tallies: Vec<Tally>,
+    stopwatch: Option<Host>,
+}
+
+struct Write {
+    key: StoreKey,
+    value: Option<Bytes>,
+    replaces: Option<usize>,
+}
+
+/// A point in a transaction, within one entry.
+#[derive(Clone, Copy)]
+pub struct Mark {
+    writes: usize,
+    asks: usize,
+}
+
+/// What one layer or database did in this apply batch.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    pub name: &'static str,
+    pub applied: u64,
+    /// How many of those were [timed](Txn::time_this_entry).
+    pub timed: u32,
+    /// What the timed ones took, together with everything above them.
+    pub took: Duration,
+}
+
+/// For databases and layers.
+impl Txn {
+    pub fn put(&mut self, key: &[u8], value: impl Into<Bytes>) {
+        self.write(key, Some(value.into()));
+    }
+
+    pub fn put_value(&mut self, key: &[u8], value: &impl Serialize) {
+        self.put(key, wire::encode(value));
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        self.deletions += 1;
+        self.write(key, None);
+    }
+
+    /// The entry being applied. One entry may hold many commands.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// The same on every replica, and never earlier than before. It is zero without a time layer.
+    pub fn now(&self) -> WallTime {
+        self.now
+    }
+
+    /// Whether new data was being refused when this entry was proposed. Background work that adds
+    /// data should then wait. It is the same on every replica.
+    pub fn is_disk_full(&self) -> bool {
+        self.is_disk_full
+    }
+
+    /// For work that goes over many partitions. Keys that it does not own may linger, or be gone.
+    pub fn ownership(&self) -> &Ownership {
+        self.base.ownership()
+    }
+
+    /// Leaves a request, such as for a timer, to the layer that takes requests of this type.
+    pub fn ask(&mut self, request: impl Any + Send) {
+        if self.spend(work::ASK).is_ok() {
+            self.asks.push((self.owner, Box::new(request)));
+        }
+    }
+
+    /// For work that cannot be refused, such as the end of a session. A command from a timer or an
+    /// expiry is never stopped by the meter, so it must stop here, and set a timer for the rest.
+    pub fn is_step_over(&self) -> bool {
+        self.meter.spent_by_command() >= work::STEP
+    }
+
+    fn write(&mut self, key: &[u8], value: Option<Bytes>) {
+        // A command that is over its budget will be taken back, and cannot read any more.
+        if self.spend(work::of_write(key.len() + value.as_ref().map_or(0, Bytes::len))).is_err() {
+            return;
+        }
+        let key = store_key(self.owner, key);
+        let replaces = self.latest.insert(key.clone(), self.writes.len());
+        self.writes.push(Write { key, value, replaces });
+    }
+}
+
+/// For layers.
+impl Txn {
+    /// Takes the requests of one type that were left since this was last called, in order, each
+    /// with who left it. Every request must be taken before its entry ends.
+    pub fn take_asks<T: Any>(&mut self) -> Vec<(Tag, T)> {
+        let taken = self.asks.extract_if(.., |(_, request)| request.is::<T>());
+        taken.filter_map(|(asker, request)| Some((asker, *request.downcast().ok()?))).collect()
+    }
+
+    /// Whether this entry's commands have done enough. A layer that [revives](crate::Entry::revive)
+    /// commands then leaves the rest for another entry.
+    pub fn is_entry_full(&self) -> bool {
+        self.meter.spent_by_entry() >= work::ENTRY_SLACK
+    }
+
+    /// Sets [`now`](Self::now) for the rest of this entry.
+    pub fn set_now(&mut self, now: WallTime) {
+        self.now = now;
+    }
+
+    /// Sets [`is_disk_full`](Self::is_disk_full) for the rest of this entry.
+    pub fn set_disk_full(&mut self) {
+        self.is_disk_full = true;
+    }
+
+    pub fn set_ownership(&mut self, ownership: Ownership) {
+        self.as_owner(PLAYER, |txn| txn.put_value(OWNERSHIP, &ownership));
+        self.base.ownership = Some(Arc::new(ownership));
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark { writes: self.writes.len(), asks: self.asks.len() }
+    }
+
+    /// The writes to every keyspace since `mark`, in the order made.
+    pub fn writes_since(&self, mark: Mark) -> impl Iterator<Item = Change<'_>> {
+        self.writes[mark.writes..].iter().map(|write| (&write.key[..], write.value.as_ref()))
+    }
+
+    /// Makes this entry the apply batch's last, so that every replica gets a view of just this
+    /// position.
+    pub fn end_batch(&mut self) {
+        self.batch_ends = true;
+    }
+
+    /// Times the rest of this entry into the [`tallies`](Self::tallies).
+    pub fn time_this_entry(&mut self, clock: &Host) {
+        self.stopwatch = Some(clock.clone());
+    }
+
+    /// One for each layer and database, bottom up. They differ between replicas.
+    pub fn tallies(&self) -> &[Tally] {
+        &self.tallies
+    }
+}
+
+/// For the player.
+impl Txn {
+    pub(crate) fn new(base: View, owner: Tag, names: impl Iterator<Item = &'static str>) -> Self {
+        Self {
+            position: base.position(),
+            base,
+            owner,
+            writes: Vec::new(),
+            latest: BTreeMap::new(),
+            entry_began: 0,
+            deletions: 0,
+            meter: Meter::default(),
+            range_cache: RefCell::default(),
+            asks: Vec::new(),
+            now: WallTime::default(),
+            is_disk_full: false,
+            batch_ends: false,
+            tallies: names.map(|name| Tally { name, ..Tally::default() }).collect(),
+            stopwatch: None,
+        }
+    }
+
+    pub(crate) fn as_owner<T>(&mut self, owner: Tag, work: impl FnOnce(&mut Self) -> T) -> T {
+        let below = std::mem::replace(&mut self.owner, owner);
+        let result = work(self);
+        self.owner = below;
+        result
+    }
+
+    /// Like `as_owner`, and counted in the tally at `index`.
+    pub(crate) fn as_level<T>(
+        &mut self,
+        index: usize,
+        tag: Tag,
+        work: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let began = self.stopwatch.as_ref().map(Host::now);
+        let result = self.as_owner(tag, work);
+        let tally = &mut self.tallies[index];
+        tally.applied += 1;
+        if let (Some(began), Some(clock)) = (began, &self.stopwatch) {
+            tally.timed += 1;
+            tally.took += clock.now() - began;
+        }
+        result
+    }
+
+    pub(crate) fn roll_back(&mut self, mark: Mark) {
+        self.asks.truncate(mark.asks);
+        for Write { key, replaces, .. } in self.writes.drain(mark.writes..).rev() {
+            match replaces {
+                Some(earlier) => self.latest.insert(key, earlier),
+                None => self.latest.remove(&key),
+            };
+        }
+    }
+
+    pub(crate) fn has_asks(&self) -> bool {
+        !self.asks.is_empty()
+    }
+
+    pub(crate) fn end_entry(&mut self) -> Result<(), Fault> {
+        if self.has_asks() {
+            return Err(Fault::Fatal(
+                "a request was left for a layer that this stack lacks".into(),
+            ));
+        }
+        (self.now, self.stopwatch) = (WallTime::default(), None);
+        self.is_disk_full = false;
+        self.position += 1;
+        self.entry_began = self.writes.len();
+        Ok(())
+    }
+
+    /// The state after this transaction, once `snapshot` has its changes.
+    pub(crate) fn view_of(&self, snapshot: Arc<dyn Snapshot>) -> View {
+        let mut view = View::new(snapshot, self.position, PLAYER);
+        view.ownership = self.base.ownership.clone();
+        view
+    }
+
+    pub(crate) fn batch_ends(&self) -> bool {
+        self.batch_ends
+            || self.meter.spent_by_batch() >= BATCH_WORK_MAX
+            || self.deletions >= BATCH_DELETIONS_MAX
+    }
+
+    /// The cache, for the transaction that begins where this one has ended.
+    pub(crate) fn into_range_cache(self) -> RangeCache {
+        let mut cache = self.range_cache.take();
+        cache.follow(self.changes());
+        cache
+    }
+
+    /// The last write to each key, in key order.
+    pub(crate) fn changes(&self) -> impl Iterator<Item = Change<'_>> {
+        self.latest.iter().map(|(key, &index)| (&key[..], self.writes[index].value.as_ref()))
+    }
+}
+
+impl Read for Txn {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        self.spend(work::of_lookup(key.len()))?;
+        let key = store_key(self.owner, key);
+        let value = match self.latest.get(&key) {
+            Some(&index) => self.writes[index].value.clone(),
+            None => self.base.snapshot.get(&key)?,
+        };
+        self.spend(work::of_bytes(value.as_ref().map_or(0, Bytes::len))).map(|()| value)
+    }
+
+    fn range(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        direction: Direction,
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
+        let (from, until) = store_range(self.owner, from, until);
+        let refusal = self.spend(work::of_range(from.len() + until.len()));
+        let rows = refusal.is_ok().then(|| self.metered_rows(from, until, direction));
+        refusal.err().map(Err).into_iter().chain(rows.into_iter().flatten())
+    }
+
+    fn spend(&self, work: Work) -> Result<(), Fault> {
+        self.meter.spend(work)
+    }
+}
+
+impl Txn {
+    fn metered_rows(
+        &self,
+        from: StoreKey,
+        until: StoreKey,
+        direction: Direction,
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
+        let store = &*self.base.snapshot;
+        let stored = if self.meter.has_limit() && direction == Direction::Forward {
+            RangeCache::range(&self.range_cache, store, (from.clone(), until.clone()))
+        } else {
+            store.range(&from, &until, direction)
+        };
+        let mut written = self.latest.range(from..until);
+        let written = std::iter::from_fn(move || match direction {
+            Direction::Forward => written.next(),
+            Direction::Backward => written.next_back(),
+        });
+        let change = |(key, &index): (&StoreKey, &usize)| {
+            (Bytes::copy_from_slice(key), self.writes[index].value.clone())
+        };
+        let mut rows = merge(stored, written.clone().map(change), direction);
+
+        // Counted apart from the merge, which looks ahead by an amount that replicas may differ in.
+        let mut unpassed = written.peekable();
+        std::iter::from_fn(move || {
+            let row = match rows.next().transpose() {
+                Ok(row) => row,
+                Err(error) => return Some(Err(error.into())),
+            };
+            let is_passed = |(key, _): &(&StoreKey, &usize)| match (&row, direction) {
+                (None, _) => true,
+                (Some((at, _)), Direction::Forward) => key[..] < at[..],
+                (Some((at, _)), Direction::Backward) => key[..] > at[..],
+            };
+            let mut work = row.as_ref().map_or(0, |(k, v)| work::of_scan(k.len() + v.len()));
+            while let Some((key, &index)) = unpassed.next_if(is_passed) {
+                if index >= self.entry_began && self.writes[index].value.is_none() {
+                    work += work::DELETION_PASSED + work::of_bytes(key.len());
+                }
+            }
+            match self.spend(work) {
+                Err(fault) if work > 0 => Some(Err(fault)),
+                _ => row.map(|row| untag(Ok(row))),
+            }
+        })
+    }
+}

@@ -1,0 +1,139 @@
+//! The state at one position.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratum_store::{Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
+use stratum_types::{Position, wire};
+
+use super::read::{store_key, store_range, untag};
+use super::{ERA, PLAYER, ReadMeter, work};
+use crate::ownership::UNDIVIDED;
+use crate::{Fault, Ownership, Read, Tag, Work};
+
+/// Names a history that has only ever grown. A restore or an accepted loss takes a shard back, and
+/// begins a new one, in which its database's counters repeat. A split's child shard keeps its
+/// parent's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Era(pub(crate) u64);
+
+/// One keyspace as it was at one position. It never changes, and any thread may read it. Keeping
+/// it for long keeps old data on disk.
+#[derive(Clone)]
+pub struct View {
+    pub(super) snapshot: Arc<dyn Snapshot>,
+    position: Position,
+    owner: Tag,
+    /// `None` until the shard has had a part in a split.
+    pub(crate) ownership: Option<Arc<Ownership>>,
+    meter: Option<Arc<ReadMeter>>,
+}
+
+impl View {
+    pub(crate) fn new(snapshot: Arc<dyn Snapshot>, position: Position, owner: Tag) -> Self {
+        Self { snapshot, position, owner, ownership: None, meter: None }
+    }
+
+    /// The first entry that this does not show.
+    pub fn position(&self) -> Position {
+        self.position
+    }
+
+    /// A read of a sharded database counts only if the view that it reads owns its place.
+    pub fn ownership(&self) -> &Ownership {
+        self.ownership.as_deref().unwrap_or(&UNDIVIDED)
+    }
+
+    pub fn era(&self) -> Result<Era, Fault> {
+        let stored = self.snapshot.get(&store_key(PLAYER, ERA))?;
+        Ok(stored.map(|era| wire::decode(&era)).transpose()?.unwrap_or_default())
+    }
+
+    /// A `get` that never waits for the disk.
+    pub fn get_at_once(&self, key: &[u8]) -> Result<Lookup<Bytes>, Fault> {
+        Ok(self.snapshot.get_at_once(&store_key(self.owner, key))?)
+    }
+
+    /// Every keyspace, in the store's own terms. Replicas at one position have the same.
+    pub fn everything(&self) -> Rows<'_> {
+        self.everything_from(&[])
+    }
+
+    pub fn everything_from(&self, key: &[u8]) -> Rows<'_> {
+        self.snapshot.range(key, END_OF_KEYS, Direction::Forward)
+    }
+
+    pub(crate) fn of(self, owner: Tag) -> Self {
+        Self { owner, ..self }
+    }
+
+    pub(crate) fn metered_by(self, meter: Arc<ReadMeter>) -> Self {
+        Self { meter: Some(meter), ..self }
+    }
+
+    pub(crate) fn owned_by(&mut self, owner: Tag) -> &Self {
+        self.owner = owner;
+        self
+    }
+
+    fn scan(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        direction: Direction,
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
+        let (from, until) = store_range(self.owner, from, until);
+        let refusal = self.spend(work::of_range(from.len() + until.len())).err();
+        let meter = self.meter.as_deref();
+        let rows = refusal.is_none().then(|| match meter.is_some_and(ReadMeter::is_brief) {
+            true => self.snapshot.range_at_once(&from, &until, direction),
+            false => self.snapshot.range(&from, &until, direction),
+        });
+        let rows = rows.into_iter().flatten().map(move |row| {
+            if let (Err(StoreError::Slow), Some(meter)) = (&row, meter) {
+                meter.stop();
+            }
+            let (key, value) = untag(row)?;
+            self.spend(work::of_scan(key.len() + value.len())).map(|()| (key, value))
+        });
+        refusal.map(Err).into_iter().chain(rows)
+    }
+}
+
+impl Read for View {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
+        let value = self.snapshot.get(&store_key(self.owner, key))?;
+        let bytes = value.as_ref().map_or(0, Bytes::len);
+        self.spend(work::of_lookup(key.len() + bytes))?;
+        self.keep(bytes).map(|()| value)
+    }
+
+    fn range(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+        direction: Direction,
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
+        self.scan(from, until, direction).map(|row| {
+            let (key, value) = row?;
+            self.keep(key.len() + value.len()).map(|()| (key, value))
+        })
+    }
+
+    fn skim(
+        &self,
+        from: &[u8],
+        until: Option<&[u8]>,
+    ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
+        self.scan(from, until, Direction::Forward)
+    }
+
+    fn keep(&self, bytes: usize) -> Result<(), Fault> {
+        self.meter.as_ref().map_or(Ok(()), |meter| meter.keep(bytes))
+    }
+
+    fn spend(&self, work: Work) -> Result<(), Fault> {
+        self.meter.as_ref().map_or(Ok(()), |meter| meter.spend(work))
+    }
+}

@@ -1,0 +1,173 @@
+//! The player and the proposer, with no layers.
+
+use std::time::Duration;
+
+use stratum_host::sim::Sim;
+use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
+use stratum_stack::{
+    Abort, Condition, Database, Direction, FailureKind, Fault, Parts, Position, Read, Stack, Txn,
+};
+use stratum_types::NodeId;
+
+const ONE: Add = Add { counter: 7, amount: 1 };
+
+/// Applies puts (`Some`) and deletes, then lists its keys from inside the transaction.
+struct Lister;
+
+impl Database for Lister {
+    const NAME: &'static str = "lister";
+    type Command = Vec<(u8, Option<u8>)>;
+    type Reply = [Vec<(u8, u8)>; 2];
+    type Rejection = ();
+    type Event = ();
+
+    fn apply(
+        &self,
+        txn: &mut Txn,
+        changes: Self::Command,
+        _: &mut Vec<()>,
+    ) -> Result<Self::Reply, Abort<()>> {
+        for (key, value) in changes {
+            match value {
+                Some(value) => txn.put(&[key], vec![value]),
+                None => txn.delete(&[key]),
+            }
+        }
+        let list = |direction| -> Result<Vec<_>, Fault> {
+            txn.range(&[], None, direction)
+                .map(|row| row.map(|(key, value)| (key[0], value[0])))
+                .collect()
+        };
+        Ok([list(Direction::Forward)?, list(Direction::Backward)?])
+    }
+}
+
+fn bare(parts: Parts) -> Stack {
+    Stack::over(parts).serve(Counters).serve(Lister)
+}
+
+fn with_shard(test: impl AsyncFnOnce(Sim, TestShard) + 'static) {
+    let sim = Sim::new(1);
+    sim.clone().run(async move { test(sim.clone(), TestShard::start(&sim, 3, bare).await).await });
+}
+
+#[test]
+fn a_write_through_one_replica_is_read_at_another() {
+    with_shard(async |_, shard| {
+        assert_eq!(shard.database::<Counters>(1).propose(&ONE).await, Ok(Ok(1)));
+        let view = shard.database::<Counters>(2).read().await.unwrap();
+        assert_eq!(Counters::get(&view, 7), Ok(1));
+    });
+}
+
+#[test]
+fn a_rejection_takes_back_only_its_own_writes_and_events() {
+    with_shard(async |_, shard| {
+        let counters = shard.database::<Counters>(1);
+        let feed = counters.feed();
+        let adds = [ONE, Add { amount: u64::MAX, ..ONE }, ONE];
+        let answers =
+            futures::future::join_all(adds.map(|add| counters.propose(&add).into_future()));
+        assert_eq!(answers.await, [Ok(Ok(1)), Ok(Err(Overflow)), Ok(Ok(2))]);
+        let runs = std::iter::from_fn(|| feed.try_next());
+        assert_eq!(runs.flat_map(|run| run.events.to_vec()).collect::<Vec<_>>(), [ONE, ONE]);
+    });
+}
+
+#[test]
+fn a_range_shows_the_transactions_writes_and_no_other_keyspace() {
+    with_shard(async |_, shard| {
+        shard.database::<Counters>(1).propose(&ONE).await.unwrap().unwrap();
+        let lister = shard.database::<Lister>(1);
+        lister.propose(&vec![(1, Some(1)), (3, Some(3)), (5, Some(5))]).await.unwrap().unwrap();
+        let changes = vec![(0, Some(0)), (1, None), (2, None), (3, Some(9)), (255, Some(7))];
+        let [forward, mut backward] = lister.propose(&changes).await.unwrap().unwrap();
+        backward.reverse();
+        assert_eq!(forward, [(0, 0), (3, 9), (5, 5), (255, 7)]);
+        assert_eq!(forward, backward);
+    });
+}
+
+#[test]
+fn a_restarted_or_damaged_replica_plays_the_log_again() {
+    with_shard(async |sim, mut shard| {
+        shard.database::<Counters>(1).propose(&ONE).await.unwrap().unwrap();
+        shard.restart(2).await;
+        let damaged = shard.database::<Counters>(3);
+        damaged.report(Fault::Damaged("a test says so".into()));
+        assert!(damaged.read_stale().is_err());
+        assert_eq!(shard.contents(2).await, shard.contents(1).await);
+        assert_eq!(shard.contents(3).await, shard.contents(1).await);
+        assert!(sim.marks().contains_key("stack.replayed_from_the_start"));
+    });
+}
+
+#[test]
+fn a_damaged_store_stays_condemned_across_a_restart() {
+    with_shard(async |sim, mut shard| {
+        let counters = shard.database::<Counters>(1);
+        counters.propose(&ONE).await.unwrap().unwrap();
+        shard.log.trim(Position(1));
+        counters.report(Fault::Damaged("a test says so".into()));
+        sim.host().sleep(Duration::from_secs(1)).await;
+        shard.restart(1).await;
+        sim.host().sleep(Duration::from_secs(1)).await;
+        let condition = shard.replica(1).condition().borrow().clone();
+        assert!(matches!(condition, Condition::NeedsSnapshot(why) if why == "a test says so"));
+    });
+}
+
+#[test]
+fn a_replica_that_is_ahead_of_its_log_stops() {
+    with_shard(async |sim, shard| {
+        let counters = shard.database::<Counters>(1);
+        counters.propose(&ONE).await.unwrap().unwrap();
+        shard.log.lose_last_entry();
+        assert!(counters.read().await.is_err());
+        sim.host().sleep(Duration::from_secs(1)).await;
+        assert!(matches!(*shard.replica(1).condition().borrow(), Condition::Halted(_)));
+    });
+}
+
+#[test]
+fn commands_that_wait_are_refused_when_the_log_goes_down_or_too_many_wait() {
+    with_shard(async |sim, shard| {
+        let counters = shard.database::<Counters>(1);
+        shard.log.delay_appends(NodeId(1));
+        (0..10).for_each(|_| counters.propose(&ONE).then(drop));
+        sim.host().sleep(Duration::from_millis(10)).await;
+        let waiting = counters.propose(&ONE).into_future();
+        (0..40_000).for_each(|_| counters.propose(&ONE).then(drop));
+        assert_eq!(counters.propose(&ONE).await.unwrap_err().kind, FailureKind::Overloaded);
+        shard.isolate(1);
+        assert_eq!(waiting.await.unwrap_err().kind, FailureKind::Unavailable);
+    });
+}
+
+#[test]
+fn a_small_command_overtakes_those_that_give_way() {
+    with_shard(async |sim, shard| {
+        let counters = shard.database::<Counters>(1);
+        counters.propose(&ONE).await.unwrap().unwrap();
+        shard.log.delay_appends(NodeId(1));
+        let mut bulky = Vec::new();
+        for _ in 0..10 {
+            bulky.push(counters.propose(&ONE).giving_way_above(0).into_future());
+            sim.host().sleep(Duration::from_millis(5)).await;
+        }
+        let small = counters.propose(&ONE).into_future();
+        sim.host().sleep(Duration::from_millis(5)).await;
+        shard.log.land_appends(NodeId(1));
+        assert_eq!(small.await, Ok(Ok(4)), "only two were let ahead of it");
+        assert_eq!(bulky.pop().unwrap().await, Ok(Ok(12)));
+    });
+}
+
+#[test]
+fn a_command_for_a_missing_layer_is_refused() {
+    with_shard(async |_, shard| {
+        let refused = shard.database::<Counters>(1).propose(&ONE).with("for no layer").await;
+        assert_eq!(refused.unwrap_err().kind, FailureKind::Invalid);
+        assert_eq!(shard.log.tail(), Position::ZERO);
+    });
+}

@@ -1,0 +1,87 @@
+//! Adds a batch of changes to a database as one sorted file.
+
+use std::fs::{self, File};
+use std::num::NonZero;
+use std::path::Path;
+use std::time::Duration;
+
+use rocksdb::properties::{BACKGROUND_ERRORS, num_files_at_level};
+use rocksdb::{DB, IngestExternalFileOptions, Options, SstFileWriter};
+use rustix::fs::{Advice, fadvise};
+use stratum_host::DiskSpace;
+
+use super::engine::{RocksEngine, UNMERGED_FILES};
+use crate::{Change, StoreError};
+
+/// A read may have to look in each of these files, so beyond this many writes wait for compaction.
+const UNMERGED_FILES_MAX: u64 = 24;
+/// The most that the kernel reads ahead on one request, as it is usually set.
+const READ_AHEAD_BYTES: usize = 128 << 10;
+/// A smaller file, such as of deletions, is written for as long as the disk takes it.
+const ROOM_CHECK_BYTES: usize = 1 << 20;
+const COMPACTION_CHECK: Duration = Duration::from_millis(20);
+
+pub(super) fn write(
+    engine: &RocksEngine,
+    db: &DB,
+    options: &Options,
+    draft: &Path,
+    changes: &mut dyn Iterator<Item = Change>,
+) -> Result<(), StoreError> {
+    let mut changes = changes.peekable();
+    if changes.peek().is_none() {
+        return Ok(());
+    }
+    wait_for_compaction(engine, db)?;
+    let written = write_file(options, draft, changes).and_then(|()| {
+        let mut moving = IngestExternalFileOptions::default();
+        moving.set_move_files(true);
+        Ok(db.ingest_external_file_opts(&moving, vec![draft])?)
+    });
+    let _ = fs::remove_file(draft);
+    engine.paced_deleter.hold_files_in(db.path());
+    written
+}
+
+fn write_file<'a>(
+    options: &Options,
+    path: &Path,
+    changes: impl Iterator<Item = Change<'a>>,
+) -> Result<(), StoreError> {
+    let mut file = SstFileWriter::create(options);
+    file.open(path)?;
+    let mut unchecked_bytes = 0;
+    for (key, value) in changes {
+        unchecked_bytes += key.len() + value.map_or(0, |value| value.len());
+        if unchecked_bytes >= ROOM_CHECK_BYTES {
+            if DiskSpace::at(path).is_ok_and(|space| space.room_to_grow() < unchecked_bytes as u64)
+            {
+                return Err(DiskSpace::exhausted().into());
+            }
+            unchecked_bytes = 0;
+        }
+        match value {
+            Some(value) => file.put(key, value)?,
+            None => file.delete(key)?,
+        }
+    }
+    file.finish()?;
+    // The writer drops the file from the page cache, and a range would then wait for the disk.
+    let (written, step) = (File::open(path)?, NonZero::new(READ_AHEAD_BYTES as u64));
+    for offset in (0..written.metadata()?.len()).step_by(READ_AHEAD_BYTES) {
+        let _only_advice = fadvise(&written, offset, step, Advice::WillNeed);
+    }
+    Ok(())
+}
+
+fn wait_for_compaction(engine: &RocksEngine, db: &DB) -> Result<(), StoreError> {
+    loop {
+        let files = db.property_int_value(num_files_at_level(0))?.unwrap_or(0);
+        engine.throttle.note_backlog((files + 1).saturating_sub(UNMERGED_FILES));
+        // After an error, the ingestion says what went wrong.
+        if files < UNMERGED_FILES_MAX || db.property_int_value(BACKGROUND_ERRORS)? > Some(0) {
+            return Ok(());
+        }
+        std::thread::sleep(COMPACTION_CHECK);
+    }
+}

@@ -1,0 +1,205 @@
+//! The real store: RocksDB, with neither its write-ahead log nor its memtables. Each write becomes
+//! a sorted file, so it is slow and durable, and belongs below a [`Buffered`](crate::Buffered).
+//!
+//! A store's folder holds `current`, which names the generation in use, and that generation's
+//! folder. Anything else there is left over from a transfer.
+
+mod engine;
+mod generation;
+mod ingest;
+mod paced_deleter;
+mod throttle;
+mod transfer;
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::RwLock;
+use rocksdb::properties::LIVE_SST_FILES_SIZE;
+use rocksdb::{BottommostLevelCompaction, CompactOptions, Options};
+
+pub use self::engine::RocksEngine;
+use self::generation::Generation;
+use self::transfer::{ArrivingFiles, LinkedFiles};
+use crate::{Change, Checkpoint, Footprint, Incoming, Snapshot, Store, StoreError};
+
+const CURRENT: &str = "current";
+
+#[derive(Clone)]
+pub struct RocksStore(Arc<Inner>);
+
+struct Inner {
+    root: PathBuf,
+    engine: RocksEngine,
+    options: Options,
+    current: RwLock<Arc<Generation>>,
+    /// The last number given to a generation or a checkpoint.
+    numbered: AtomicU64,
+}
+
+impl RocksStore {
+    /// Opens the store in `root`, whose parent must exist, or makes one. One that is too damaged to
+    /// open is set aside, in case it was the last copy, and an empty one takes its place. *Slow.*
+    pub fn open(engine: &RocksEngine, root: &Path) -> Result<Self, StoreError> {
+        fs::create_dir_all(root)?;
+        let options = engine.options();
+        let generation = match open_current(root, &options) {
+            Ok(Some(generation)) => generation,
+            Ok(None) => start_afresh(root, &options)?,
+            Err(damage @ StoreError::Damaged(_)) => {
+                let aside = set_aside(root)?;
+                tracing::error!(
+                    "{damage}; it was moved to {}, and will be rebuilt",
+                    aside.display()
+                );
+                start_afresh(root, &options)?
+            }
+            Err(error) => return Err(error),
+        };
+        let (numbered, current) = (AtomicU64::new(generation.number), RwLock::new(generation));
+        let (root, engine) = (root.to_owned(), engine.clone());
+        Ok(Self(Arc::new(Inner { root, engine, options, current, numbered })))
+    }
+
+    fn root(&self) -> &Path {
+        &self.0.root
+    }
+
+    fn options(&self) -> &Options {
+        &self.0.options
+    }
+
+    fn current(&self) -> Arc<Generation> {
+        self.0.current.read().clone()
+    }
+
+    fn next_number(&self) -> u64 {
+        self.0.numbered.fetch_add(1, Relaxed) + 1
+    }
+
+    fn switch_to(&self, generation: Arc<Generation>) -> Result<(), StoreError> {
+        point_at(self.root(), &generation)?;
+        std::mem::replace(&mut *self.0.current.write(), generation).retire();
+        Ok(())
+    }
+}
+
+impl Store for RocksStore {
+    fn snapshot(&self) -> Arc<dyn Snapshot> {
+        self.current().snapshot()
+    }
+
+    fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
+        let draft = self.root().join(format!("draft-{}.sst", self.next_number()));
+        ingest::write(&self.0.engine, self.current().db(), self.options(), &draft, changes)
+    }
+
+    fn flush(&self) -> Result<(), StoreError> {
+        Ok(())
+    }
+
+    fn clear(&self) -> Result<(), StoreError> {
+        self.switch_to(create(self.root(), self.next_number(), self.options())?)
+    }
+
+    fn checkpoint(&self) -> Result<Box<dyn Checkpoint>, StoreError> {
+        let folder = self.root().join(format!("checkpoint-{}", self.next_number()));
+        Ok(Box::new(LinkedFiles::of(self.current().db(), folder)?))
+    }
+
+    fn size(&self) -> u64 {
+        self.current().db().property_int_value(LIVE_SST_FILES_SIZE).ok().flatten().unwrap_or(0)
+    }
+
+    fn footprint(&self) -> Footprint {
+        let (live_bytes, current) = (self.size(), self.current());
+        let files = [self.root(), current.db().path()].into_iter().flat_map(sorted_files_in);
+        let all: u64 = files.map(|(_, metadata)| metadata.len()).sum();
+        Footprint {
+            live_bytes,
+            unflushed_bytes: 0,
+            transient_bytes: all.saturating_sub(live_bytes),
+        }
+    }
+
+    fn reclaim(&self) -> Result<(), StoreError> {
+        self.0.engine.paced_deleter.hold_files_in(self.current().db().path());
+        let mut options = CompactOptions::default();
+        options.set_exclusive_manual_compaction(false);
+        // Else it rewrites its own output, for which a disk may have no room while a checkpoint
+        // lasts.
+        options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+        self.current().db().compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
+        Ok(())
+    }
+
+    fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {
+        Ok(Box::new(ArrivingFiles::as_generation(self.clone(), self.next_number())?))
+    }
+}
+
+/// Those that cannot be looked at are left out.
+fn sorted_files_in(folder: &Path) -> impl Iterator<Item = (PathBuf, fs::Metadata)> + use<> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let files = entries.filter_map(|entry| Some((entry.path(), entry.metadata().ok()?)));
+    files.filter(|(path, _)| path.extension().is_some_and(|it| it == "sst"))
+}
+
+/// `None` if there has never been a store here.
+fn open_current(root: &Path, options: &Options) -> Result<Option<Arc<Generation>>, StoreError> {
+    if fs::read_dir(root)?.next().is_none() {
+        return Ok(None);
+    }
+    let pointer = match fs::read(root.join(CURRENT)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+        read => read?,
+    };
+    let number = String::from_utf8_lossy(&pointer).trim().parse();
+    let number = number.map_err(|_| StoreError::Damaged(format!("{CURRENT:?} is unreadable")))?;
+    let generation = Generation::open(root, number, options)?;
+    for entry in fs::read_dir(root)? {
+        let leftover = entry?.path();
+        if leftover.is_dir() && leftover != Generation::folder(root, number) {
+            fs::remove_dir_all(leftover)?;
+        } else if leftover.extension().is_some_and(|extension| extension == "sst") {
+            fs::remove_file(leftover)?;
+        }
+    }
+    Ok(Some(generation))
+}
+
+/// Replaces whatever was set aside before.
+fn set_aside(root: &Path) -> io::Result<PathBuf> {
+    let aside = root.with_extension("damaged");
+    if aside.exists() {
+        fs::remove_dir_all(&aside)?;
+    }
+    fs::rename(root, &aside)?;
+    fs::create_dir(root)?;
+    Ok(aside)
+}
+
+fn start_afresh(root: &Path, options: &Options) -> Result<Arc<Generation>, StoreError> {
+    let generation = create(root, 1, options)?;
+    point_at(root, &generation)?;
+    File::open(root.join(".."))?.sync_all()?;
+    Ok(generation)
+}
+
+fn create(root: &Path, number: u64, options: &Options) -> Result<Arc<Generation>, StoreError> {
+    let mut options = options.clone();
+    options.create_if_missing(true);
+    Generation::open(root, number, &options)
+}
+
+fn point_at(root: &Path, generation: &Generation) -> io::Result<()> {
+    let draft = root.join("draft");
+    let mut file = File::create(&draft)?;
+    writeln!(file, "{}", generation.number)?;
+    file.sync_all()?;
+    fs::rename(draft, root.join(CURRENT))?;
+    File::open(root)?.sync_all()
+}

@@ -1,0 +1,300 @@
+//! One suite for every store.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use stratum_store::{
+    Buffered, Cached, Direction, MemoryStore, RocksEngine, RocksStore, RowCache, Snapshot, Store,
+    StoreError,
+};
+
+/// Runs `test` with a way to open a store by name, once for each kind of store.
+fn with_each_store(test: impl Fn(&dyn Fn(&str) -> Box<dyn Store>)) {
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let _entered = runtime.enter();
+    let folder = tempfile::tempdir().unwrap();
+    let host = stratum_host::real::host(folder.path(), None).unwrap();
+    let (engine, rows) = (RocksEngine::new(1 << 20), RowCache::new(64 << 10));
+    let memory = |name: String| MemoryStore::open(host.disk(), name).unwrap();
+    let rocks = |name: String| RocksStore::open(&engine, &folder.path().join(name)).unwrap();
+
+    test(&|name| Box::new(memory(format!("memory-{name}"))));
+    test(&|name| Box::new(rocks(format!("rocks-{name}"))));
+    test(&|name| Box::new(Cached::new(&rows, memory(format!("cached-{name}")))));
+    test(&|name| {
+        let cached = Cached::new(&rows, rocks(format!("buffered-{name}")));
+        Box::new(Buffered::new(host.clone(), cached, 20 << 10))
+    });
+}
+
+fn write(store: &dyn Store, changes: &[(&str, Option<&'static str>)]) {
+    let changes: Vec<_> =
+        changes.iter().map(|(key, value)| (key, value.map(Bytes::from))).collect();
+    store.write(&mut changes.iter().map(|(key, value)| (key.as_bytes(), value.as_ref()))).unwrap();
+}
+
+fn list(snapshot: &dyn Snapshot, from: &str, until: &str, direction: Direction) -> String {
+    let rows = snapshot.range(from.as_bytes(), until.as_bytes(), direction).map(Result::unwrap);
+    String::from_utf8(rows.flat_map(|(key, value)| [key, value]).flatten().collect()).unwrap()
+}
+
+fn all(store: &dyn Store) -> String {
+    list(&*store.snapshot(), "a", "z", Direction::Forward)
+}
+
+fn transfer(from: &dyn Store, to: &dyn Store, spoil: fn(&mut [u8])) -> Result<(), StoreError> {
+    let (checkpoint, mut incoming) = (from.checkpoint()?, to.receive()?);
+    write(from, &[("y", Some("too late"))]);
+    for file in checkpoint.files() {
+        let mut bytes = checkpoint.read(&file.name, 0, file.size as usize)?.to_vec();
+        if file.name == "image" || file.name.ends_with(".sst") {
+            spoil(&mut bytes);
+        }
+        incoming.append(&file.name, &bytes)?;
+    }
+    incoming.install()
+}
+
+#[test]
+fn a_snapshot_shows_one_instant_in_either_direction() {
+    with_each_store(|open| {
+        let store = open("a");
+        write(&*store, &[("a", Some("1")), ("b", Some("2")), ("c", Some("3")), ("d", Some("4"))]);
+        let before = store.snapshot();
+        write(&*store, &[("b", None), ("c", Some("9"))]);
+        assert_eq!(all(&*store), "a1c9d4");
+        store.clear().unwrap();
+        assert_eq!(all(&*store), "");
+        assert_eq!(before.get(b"b"), Ok(Some("2".into())));
+        assert_eq!(list(&*before, "b", "d", Direction::Forward), "b2c3");
+        assert_eq!(list(&*before, "b", "d", Direction::Backward), "c3b2");
+        assert_eq!(list(&*before, "d", "b", Direction::Backward), "");
+    });
+}
+
+#[test]
+fn an_installed_checkpoint_replaces_everything_and_is_durable() {
+    with_each_store(|open| {
+        let (donor, receiver) = (open("donor"), open("receiver"));
+        write(&*donor, &[("a", Some("1"))]);
+        write(&*receiver, &[("b", Some("2"))]);
+        receiver.flush().unwrap();
+        transfer(&*donor, &*receiver, |_| {}).unwrap();
+        assert_eq!(all(&*receiver), "a1");
+        assert_eq!(receiver.snapshot().get(b"b"), Ok(None));
+        drop(receiver);
+        assert_eq!(all(&*open("receiver")), "a1");
+    });
+}
+
+#[test]
+fn a_spoilt_checkpoint_is_refused_and_the_old_contents_stay() {
+    with_each_store(|open| {
+        let (donor, receiver) = (open("donor"), open("receiver"));
+        write(&*donor, &[("a", Some("1"))]);
+        write(&*receiver, &[("b", Some("2"))]);
+        let refused = transfer(&*donor, &*receiver, |bytes| bytes[3] ^= 1);
+        assert!(matches!(refused, Err(StoreError::Damaged(_))), "{refused:?}");
+        assert_eq!(all(&*receiver), "b2");
+    });
+}
+
+#[test]
+fn a_rocks_store_that_cannot_be_opened_is_set_aside() {
+    let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(64 << 20));
+    let root = folder.path().join("s1");
+    write(&RocksStore::open(&engine, &root).unwrap(), &[("a", Some("1"))]);
+    fs::write(root.join("generation-1/CURRENT"), "nonsense").unwrap();
+    assert_eq!(all(&RocksStore::open(&engine, &root).unwrap()), "");
+    assert!(folder.path().join("s1.damaged/generation-1").exists());
+}
+
+#[test]
+fn snapshots_of_every_age_match_a_plain_map() {
+    with_each_store(|open| {
+        let (store, mut random) = (open("random"), StdRng::seed_from_u64(1));
+        let (mut model, mut kept) = (BTreeMap::new(), Vec::new());
+        for step in 0..300_u32 {
+            let mut change = |_| {
+                let value = random.random_bool(0.8).then(|| Bytes::from(step.to_string()));
+                ([random.random_range(0..200_u8)], value)
+            };
+            let changes: BTreeMap<_, _> = (0..step % 20).map(&mut change).collect();
+            store
+                .write(&mut changes.iter().map(|(key, value)| (&key[..], value.as_ref())))
+                .unwrap();
+            model.extend(changes);
+            if random.random_bool(0.03) {
+                store.flush().unwrap();
+            }
+            kept.retain(|_| random.random_bool(0.8));
+            kept.push((store.snapshot(), model.clone()));
+            for (snapshot, model) in &kept {
+                let (from, until) =
+                    ([random.random_range(0..100)], [random.random_range(100..=200)]);
+                compare(&**snapshot, model, from, until);
+            }
+        }
+    });
+}
+
+fn compare(
+    snapshot: &dyn Snapshot,
+    model: &BTreeMap<[u8; 1], Option<Bytes>>,
+    from: [u8; 1],
+    until: [u8; 1],
+) {
+    let row =
+        |(key, value): (&[u8; 1], &Option<Bytes>)| Some(Ok((key.to_vec().into(), value.clone()?)));
+    let expected = || model.range(from..until).filter_map(row);
+    assert!(snapshot.range(&from, &until, Direction::Forward).eq(expected()));
+    assert!(snapshot.range(&from, &until, Direction::Backward).eq(expected().rev()));
+    for key in from[0]..until[0] {
+        assert_eq!(snapshot.get(&[key]), Ok(model.get(&[key]).cloned().flatten()));
+    }
+}
+
+#[test]
+fn readers_and_flushes_on_other_threads_never_see_half_a_write() {
+    with_each_store(|open| {
+        let (store, done) = (open("raced"), AtomicBool::new(false));
+        let read = || {
+            while !done.load(Relaxed) {
+                let snapshot = store.snapshot();
+                let first = snapshot.get(&[0]).unwrap();
+                assert!((1..100).all(|key| snapshot.get(&[key]).unwrap() == first));
+                let mut rows = snapshot.range(&[0], &[100], Direction::Forward);
+                assert!(rows.all(|row| Some(row.unwrap().1) == first));
+            }
+        };
+        std::thread::scope(|scope| {
+            scope.spawn(read);
+            scope.spawn(read);
+            for count in 0..100_u32 {
+                let (keys, value) = (Vec::from_iter(0..100), Bytes::from(vec![count as u8; 500]));
+                store.write(&mut keys.chunks(1).map(|key| (key, Some(&value)))).unwrap();
+                if count % 10 == 0 {
+                    scope.spawn(|| store.flush().unwrap());
+                }
+            }
+            done.store(true, Relaxed);
+        });
+    });
+}
+
+const RING: u32 = 199;
+const CURSOR: [u8; 1] = [200];
+
+/// What write number `count` does to the key `count % RING`.
+fn ring_value(count: u32) -> Option<Bytes> {
+    (!count.is_multiple_of(5)).then(|| count.to_le_bytes().repeat(100).into())
+}
+
+/// Says after which write the snapshot was taken, and insists that all of it is from then.
+fn ring_cursor(snapshot: &dyn Snapshot) -> u32 {
+    let cursor = snapshot.get(&CURSOR).unwrap();
+    let cursor = cursor.map_or(0, |bytes| u32::from_le_bytes(bytes[..].try_into().unwrap()));
+    let writes = cursor.saturating_sub(RING)..=cursor;
+    let model = writes.map(|count| ([(count % RING) as u8], ring_value(count))).collect();
+    compare(snapshot, &model, [0], CURSOR);
+    cursor
+}
+
+/// Each write changes another key, so a read goes through every buffer, the cache and the disk.
+#[test]
+fn snapshots_and_checkpoints_on_other_threads_have_every_earlier_write_and_no_later() {
+    with_each_store(|open| {
+        let (store, copy) = (open("ring"), open("copy"));
+        let (written, copies) = (AtomicU32::new(0), AtomicU32::new(0));
+        let goes_on = || copies.load(SeqCst) < 10;
+        std::thread::scope(|scope| {
+            let read = || {
+                while goes_on() {
+                    let before = written.load(SeqCst);
+                    assert!(ring_cursor(&*store.snapshot()) >= before);
+                }
+            };
+            let flush = || {
+                while goes_on() {
+                    store.flush().unwrap();
+                    std::thread::sleep(Duration::from_millis(5));
+                }
+            };
+            let lend = || {
+                while copies.fetch_add(1, SeqCst) < 10 {
+                    let before = written.load(SeqCst);
+                    let (checkpoint, mut incoming) =
+                        (store.checkpoint().unwrap(), copy.receive().unwrap());
+                    for file in checkpoint.files() {
+                        let bytes = checkpoint.read(&file.name, 0, file.size as usize).unwrap();
+                        incoming.append(&file.name, &bytes).unwrap();
+                    }
+                    incoming.install().unwrap();
+                    assert!(ring_cursor(&*copy.snapshot()) >= before);
+                }
+            };
+            let others =
+                [scope.spawn(read), scope.spawn(read), scope.spawn(flush), scope.spawn(lend)];
+            for count in (1..).take_while(|_| others.iter().all(|other| !other.is_finished())) {
+                let (key, value) = ([(count % RING) as u8], ring_value(count));
+                let cursor = Bytes::copy_from_slice(&count.to_le_bytes());
+                let changes = [(&key[..], value.as_ref()), (&CURSOR[..], Some(&cursor))];
+                store.write(&mut changes.into_iter()).unwrap();
+                written.store(count, SeqCst);
+            }
+            copies.store(10, SeqCst);
+        });
+    });
+}
+
+#[test]
+fn a_fork_has_its_origin_as_it_was_and_then_each_goes_its_own_way() {
+    with_each_store(|open| {
+        let (origin, child) = (open("origin"), open("child"));
+        write(&*child, &[("x", Some("gone"))]);
+        write(&*origin, &[("a", Some("1")), ("b", Some("2")), ("c", Some("3"))]);
+        origin.flush().unwrap();
+        write(&*origin, &[("b", None), ("d", Some("4"))]);
+        let changed = Bytes::from("5");
+        child.fork_from(&*origin, &mut [(&b"c"[..], Some(&changed))].into_iter()).unwrap();
+        write(&*origin, &[("a", None), ("d", Some("6"))]);
+        assert_eq!([all(&*origin), all(&*child)], ["c3d6", "a1c5d4"]);
+
+        // The origin cannot get past the fork on disk and leave the child with nothing.
+        origin.flush().unwrap();
+        origin.clear().unwrap();
+        drop(child);
+        assert_eq!(all(&*open("child")), "a1c5d4");
+    });
+}
+
+#[test]
+fn a_range_that_must_not_wait_gives_up_at_many_tombstones() {
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    let _entered = runtime.enter();
+    let folder = tempfile::tempdir().unwrap();
+    let host = stratum_host::real::host(folder.path(), None).unwrap();
+    let rocks = RocksStore::open(&RocksEngine::new(1 << 20), &folder.path().join("a")).unwrap();
+    let store = Buffered::new(host, rocks, 1 << 20);
+    let keys = Vec::from_iter((1000..2000).map(|n| format!("k{n}")));
+    write(&store, &Vec::from_iter(keys.iter().map(|key| (&**key, Some("")))));
+    store.flush().unwrap();
+    write(&store, &Vec::from_iter(keys[1..999].iter().map(|key| (&**key, None))));
+    for _buffered_and_then_flushed in 0..2 {
+        let snapshot = store.snapshot();
+        for direction in [Direction::Forward, Direction::Backward] {
+            let mut rows = snapshot.range_at_once(b"k", b"l", direction);
+            assert!(rows.next().unwrap().is_ok());
+            assert_eq!(rows.next(), Some(Err(StoreError::Slow)));
+        }
+        assert_eq!(snapshot.range_at_once(b"k", b"k1050", Direction::Forward).flatten().count(), 1);
+        assert_eq!(all(&store), "k1000k1999");
+        store.flush().unwrap();
+    }
+}

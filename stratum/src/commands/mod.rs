@@ -1,0 +1,36 @@
+//! One module for each command.
+
+pub(crate) mod access;
+pub(crate) mod backup;
+pub mod bench;
+pub(crate) mod certs;
+pub(crate) mod init;
+pub(crate) mod layer;
+pub(crate) mod log;
+pub(crate) mod node;
+pub(crate) mod ns;
+pub(crate) mod recover;
+pub(crate) mod shard;
+pub(crate) mod status;
+pub(crate) mod table;
+pub(crate) mod up;
+
+use std::io;
+
+use tokio::runtime::{Builder, Runtime};
+
+/// `n1 n2 n3`, or `-` for none.
+pub fn listed<T: ToString>(items: impl IntoIterator<Item = T>) -> String {
+    let items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
+    if items.is_empty() { "-".into() } else { items.join(" ") }
+}
+
+/// For a command that does its work on the calling thread.
+pub fn runtime() -> io::Result<Runtime> {
+    Builder::new_current_thread().enable_all().build()
+}
+
+/// As when the output is piped into `head`.
+fn is_broken_pipe(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::BrokenPipe)
+}

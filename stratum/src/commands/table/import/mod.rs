@@ -1,0 +1,177 @@
+//! `stratum table import`.
+//!
+//! The input is taken a chunk at a time. Other threads parse the next few chunks while one is
+//! written, and a bookmark is moved past each once all of its rows are saved.
+
+mod bookmark;
+mod chunk;
+mod line;
+mod samples;
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc;
+use std::thread;
+
+use anyhow::{Context, bail};
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::{ProgressBar, ProgressStyle};
+use stratum_client::{Error, Settings, Table};
+use tokio::task::{JoinSet, spawn_blocking};
+
+use self::bookmark::Bookmark;
+use self::chunk::{Chunk, Parsed, Write};
+use self::samples::Samples;
+use crate::cluster_file::Target;
+
+/// Each has a client and connections of its own, and so a thread here and one on each node.
+pub const LANES: usize = 4;
+/// In each lane. Its client gathers them into one batch for each node, and a shard into few
+/// entries.
+const WRITES_IN_FLIGHT: usize = 2048;
+const CHUNKS_AHEAD: usize = 3;
+
+#[derive(clap::Args)]
+#[command(after_help = r#"Each line is a row, as `stratum table scan --json` prints it:
+  {"partition": "rack-7", "sort": "web-1", "columns": {"owner": "ada", "cores": 8}}
+Of two lines with one key, the later wins. If an import stops, run it again to go on."#)]
+pub struct Import {
+    table: String,
+    /// With -, the standard input, which cannot be resumed
+    file: PathBuf,
+    /// Where to note how far it has come [default: FILE.TABLE.bookmark]
+    #[arg(long, value_name = "FILE")]
+    bookmark: Option<PathBuf>,
+    /// Begin at the first line, whatever the bookmark says
+    #[arg(long)]
+    restart: bool,
+}
+
+/// The table, as it was when the import began.
+struct Destination {
+    name: String,
+    id: u32,
+    lanes: Vec<Table>,
+}
+
+impl Import {
+    /// Returns how many rows there were, with those of earlier runs.
+    pub async fn run(&self, target: &Target, settings: Settings) -> anyhow::Result<u64> {
+        // An import waits out overload, and is never refused for it.
+        let settings = Settings { backing_off_max: usize::MAX, ..settings };
+        let lanes = (0..LANES).map(|_| Ok(target.client(settings)?.table(&self.table)));
+        let lanes = lanes.collect::<anyhow::Result<Vec<_>>>()?;
+        let id = lanes[0].describe().await?.id;
+        let destination = Destination { name: self.table.clone(), id, lanes };
+        let (input, size, mut bookmark) = self.open(&destination).await?;
+        let bar = progress_bar(size, bookmark.offset());
+        let mut chunks = read_ahead(input, bookmark.lines() + 1);
+        while let Some(parsed) = chunks.next().await {
+            let Parsed { chunk, writes, rows, malformed } = parsed?;
+            let written = write_in_lanes(&destination.lanes, writes).await;
+            // Writes go by name. IDs are never used twice, so if this one stands they all went to
+            // it.
+            let described = destination.lanes[0].describe().await.map(|table| table.id);
+            if matches!(described, Err(Error::NoSuchTable(_)))
+                || described.as_ref().is_ok_and(|&now| now != id)
+            {
+                bail!(
+                    "the table was dropped during the import, with its rows; import all of them again"
+                );
+            }
+            let samples = written.and_then(|samples| Ok(described.map(|_| samples)?));
+            bookmark.pass(&chunk, rows, samples.with_context(|| bookmark.advice())?)?;
+            bar.set_position(bookmark.offset());
+            bar.set_message(format!("{} rows", bookmark.rows()));
+            if let Some(why) = malformed {
+                bail!("line {}: {why}. {}", bookmark.lines() + 1, bookmark.advice());
+            }
+        }
+        bar.finish_and_clear();
+        bookmark.finish()
+    }
+
+    /// Gives the input from where it is to go on, and its whole size if that is known.
+    async fn open(
+        &self,
+        destination: &Destination,
+    ) -> anyhow::Result<(Box<dyn BufRead + Send>, Option<u64>, Bookmark)> {
+        if self.file == Path::new("-") {
+            return Ok((Box::new(BufReader::new(io::stdin())), None, Bookmark::default()));
+        }
+        let name = self.file.display();
+        let mut file = File::open(&self.file).with_context(|| format!("cannot read {name}"))?;
+        let metadata = file.metadata()?;
+        if !metadata.is_file() {
+            return Ok((Box::new(BufReader::new(file)), None, Bookmark::default()));
+        }
+        let usual = || format!("{name}.{}.bookmark", self.table.replace('/', "_")).into();
+        let path = self.bookmark.clone().unwrap_or_else(usual);
+        let bookmark = Bookmark::open(path, destination, &mut file, self.restart).await?;
+        Ok((Box::new(BufReader::new(file)), Some(metadata.len()), bookmark))
+    }
+}
+
+fn read_ahead(
+    mut input: Box<dyn BufRead + Send>,
+    mut line: u64,
+) -> stream::BoxStream<'static, anyhow::Result<Parsed>> {
+    let (sender, parsing) = mpsc::sync_channel(CHUNKS_AHEAD);
+    thread::spawn(move || {
+        while let Some(chunk) = Chunk::read(&mut input, line).transpose() {
+            line += chunk.as_ref().map_or(0, Chunk::lines);
+            if sender.send(thread::spawn(|| chunk.map(Chunk::parse))).is_err() {
+                return;
+            }
+        }
+    });
+    let next = |parsing: mpsc::Receiver<thread::JoinHandle<io::Result<Parsed>>>| async {
+        let waiting = spawn_blocking(|| Some((parsing.recv().ok()?.join(), parsing)));
+        let (parsed, parsing) = waiting.await.expect("waiting does not panic")?;
+        let parsed = parsed.expect("parsing does not panic");
+        Some((parsed.context("cannot read the input"), parsing))
+    };
+    stream::unfold(parsing, next).boxed()
+}
+
+async fn write_in_lanes(lanes: &[Table], mut writes: Vec<Write>) -> anyhow::Result<Samples> {
+    let (share, mut writing) = (writes.len().div_ceil(lanes.len()), JoinSet::new());
+    for table in lanes {
+        let own = writes.split_off(writes.len().saturating_sub(share));
+        writing.spawn(write_all(table.clone(), own));
+    }
+    let mut samples = Samples::default();
+    for written in writing.join_all().await {
+        samples.merge(written?);
+    }
+    Ok(samples)
+}
+
+async fn write_all(table: Table, writes: Vec<Write>) -> anyhow::Result<Samples> {
+    let table = &table;
+    let write = |Write { partition, mutations, first_line, lasting }| async move {
+        let written = table.write(partition, mutations).await.map(|it| (lasting, it.version));
+        written.with_context(|| format!("cannot write the partition of line {first_line}"))
+    };
+    let mut writing = stream::iter(writes).map(write).buffer_unordered(WRITES_IN_FLIGHT);
+    let mut samples = Samples::default();
+    while let Some((lasting, version)) = writing.try_next().await? {
+        lasting.into_iter().for_each(|key| samples.note(key, version));
+    }
+    Ok(samples)
+}
+
+/// It draws only on a terminal.
+fn progress_bar(size: Option<u64>, done: u64) -> ProgressBar {
+    let (bar, template) = match size {
+        Some(size) => {
+            (ProgressBar::new(size), "{wide_bar} {percent}%  {msg}  {bytes_per_sec}  {eta} left")
+        }
+        None => (ProgressBar::no_length(), "{spinner} {bytes}  {msg}  {bytes_per_sec}"),
+    };
+    let style = ProgressStyle::with_template(template).expect("the template is right");
+    let bar = bar.with_style(style).with_position(done);
+    bar.reset_eta();
+    bar
+}

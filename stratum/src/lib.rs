@@ -1,0 +1,93 @@
+//! The `stratum` program.
+//!
+//! ```text
+//! node       one server: its config, its frontends and its HTTP endpoints
+//! commands   one module for each other command
+//! ```
+
+pub mod admin_client;
+mod archive;
+pub mod cluster_file;
+pub mod commands;
+pub mod node;
+
+use std::io::Write;
+use std::process::ExitCode;
+
+use clap::{CommandFactory, Parser};
+
+pub use self::node::Extension;
+
+/// The whole program: reads the command line, and does what it says.
+pub fn main(extension: impl Extension) -> ExitCode {
+    Command::parse().run(extension).unwrap_or_else(|error| {
+        eprintln!("stratum: {error:#}");
+        ExitCode::FAILURE
+    })
+}
+
+/// Several databases on one replicated log.
+#[derive(Parser)]
+#[command(name = "stratum", version)]
+enum Command {
+    /// Start a cluster on this machine, and keep it until interrupted
+    Up(commands::up::Args),
+    /// Run one node; or join, drain or list nodes
+    Node(commands::node::Args),
+    /// Found a cluster on nodes that you have started yourself
+    Init(commands::init::Args),
+    /// Make a certificate authority, and certificates for nodes and clients
+    Certs(commands::certs::Args),
+    /// Give clients rights, take them away, and list them
+    Access(commands::access::Args),
+    /// Say what is wrong with the cluster, and what to do about it
+    Status(commands::status::Args),
+    /// Create a table, and put, get, scan or delete its rows
+    Table(commands::table::Args),
+    /// Append to, follow, trim, seal or switch a log, and show its chain
+    Log(commands::log::Args),
+    /// Offer load at a fixed rate, check every answer, and report latency and CPU
+    Bench(commands::bench::Args),
+    /// Seal, move or verify shards
+    Shard(commands::shard::Args),
+    /// Switch a layer on or off, while the cluster serves
+    Layer(commands::layer::Args),
+    /// Say what a cluster that has lost too many disks awaits, or go on without it
+    Recover(commands::recover::Args),
+    /// Back the cluster up to a folder or to S3, and check a backup
+    Backup(commands::backup::Args),
+    /// Build a new cluster from a backup, as it was at a chosen moment
+    Restore(commands::backup::restore::Args),
+    /// Read, write and watch the namespace, and hold its locks
+    Ns(commands::ns::Args),
+    /// Print the script that makes a shell complete these commands
+    Completions { shell: clap_complete::Shell },
+}
+
+impl Command {
+    fn run(self, extension: impl Extension) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Up(args) => args.run()?,
+            Self::Node(args) => args.run(extension)?,
+            Self::Init(args) => args.run()?,
+            Self::Certs(args) => args.run()?,
+            Self::Access(args) => args.run()?,
+            Self::Status(args) => return args.run(),
+            Self::Table(args) => args.run()?,
+            Self::Log(args) => args.run()?,
+            Self::Bench(args) => args.run()?,
+            Self::Shard(args) => args.run()?,
+            Self::Layer(args) => args.run()?,
+            Self::Recover(args) => args.run()?,
+            Self::Backup(args) => args.run()?,
+            Self::Restore(args) => args.run()?,
+            Self::Ns(args) => return args.run(),
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Self::command(), "stratum", &mut script);
+                std::io::stdout().write_all(&script)?;
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}

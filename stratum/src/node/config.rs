@@ -1,0 +1,287 @@
+//! A node's config file, which `deploy/stratum.toml` shows in full.
+//! Nothing that it needs in order to start is in its data folder.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
+use std::net::IpAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use stratum_access::MemoryLimits;
+use stratum_cluster::{ControllerSettings, LayerSettings};
+use stratum_tls::Files;
+use stratum_types::NodeId;
+
+/// How many ports, from its first, a node may use.
+pub const PORTS_PER_NODE: u16 = 10;
+
+/// What listens where, counted from a node's first port.
+#[derive(Clone, Copy)]
+pub enum Port {
+    Http = 0,
+    Table = 1,
+    ZooKeeper = 2,
+    Etcd = 3,
+    Peer = 4,
+    /// Left for the frontend of an [`Extension`](super::Extension).
+    Extension = 9,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The same on every node. Nodes of different clusters refuse to talk.
+    pub cluster: String,
+    /// The same on every node, and kept from clients. It signs their sessions, and a node with
+    /// another is turned away.
+    pub secret: Secret,
+    pub node: NodeId,
+    pub data: PathBuf,
+    /// The name or address by which peers and clients reach this node.
+    pub host: String,
+    /// The address to listen on, and to dial from. The default is `host`.
+    pub bind: Option<IpAddr>,
+    /// The first of the node's ports.
+    pub port: u16,
+    /// What the node fails together with. No zone, and then no rack, is given a majority of a log
+    /// where that can be avoided.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub zone: String,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub rack: String,
+    /// The peer addresses of a few nodes. The cluster is founded on the first five.
+    pub seeds: BTreeMap<NodeId, String>,
+    /// With this, every port speaks TLS and asks for a certificate. The files may be replaced live.
+    pub tls: Option<Files>,
+    #[serde(default)]
+    pub tuning: Tuning,
+}
+
+/// Text that no log and no error may show.
+#[derive(Clone, Serialize)]
+pub struct Secret(pub String);
+
+impl std::fmt::Debug for Secret {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("(secret)")
+    }
+}
+
+impl<'de> Deserialize<'de> for Secret {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let unquoted = |_| serde::de::Error::custom("`secret` must be in quotes");
+        String::deserialize(from).map(Self).map_err(unquoted)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// The threads that each database's connections are dealt out to. The protocols have their own.
+    pub threads: usize,
+    /// Five eighths go to caches that all shards share. Each busy shard may buffer a quarter more.
+    pub store_memory_mib: usize,
+    /// For the requests, replies and watches of all clients, at all ports.
+    pub clients_memory_mib: usize,
+    /// And of any one: all who show the same name, or without TLS all who call from one address.
+    pub one_client_memory_mib: usize,
+    /// What tables may not use of the disk, beyond the room that compaction needs. The default is a
+    /// fifth of the disk up to 1 GiB, and 2 GiB more for each TiB.
+    pub disk_reserve_mib: Option<u64>,
+    /// How many of a log's disks may silently go back to older copies at once. With 1, any four
+    /// of five recover from a total loss of power; with 2 that takes all five.
+    pub rollbacks_tolerated: usize,
+    /// A holder that dies stalls its shard this long. Under two commits' time, leases have gaps.
+    #[serde(with = "humantime_serde")]
+    pub lease_term: Duration,
+    /// How often stores are flushed, after which the log is trimmed. A busy one may wait four times
+    /// that.
+    #[serde(with = "humantime_serde")]
+    pub flush_every: Duration,
+    /// How long the log is kept for a replica that does not answer.
+    #[serde(with = "humantime_serde")]
+    pub absence_max: Duration,
+    pub snapshot_mib_per_second: u64,
+    /// While a log grows faster than this and the sequencer's links lag by 10 ms, its servers pass
+    /// it on to each other, so that it sends one copy and not four. Raise it between regions.
+    pub relay_above_mib_per_second: u64,
+    /// With more reads a second than this, a shard's are spread over its replicas. The default is
+    /// 300,000 for each of `threads` if there are twice as many cores, and else 50,000.
+    pub spread_reads_above: Option<u64>,
+    /// How long the key-value store keeps past revisions. With "0s", only clients compact them.
+    #[serde(with = "humantime_serde")]
+    pub kv_history: Duration,
+    /// How long a node may be down before others take its place. Make it longer than a reboot.
+    #[serde(with = "humantime_serde")]
+    pub replace_after: Duration,
+    /// How long no node must have joined or left, before shards move to even things out.
+    #[serde(with = "humantime_serde")]
+    pub balance_after: Duration,
+    /// A shard of tables that grows past this is split.
+    pub split_above_mib: u64,
+    /// So is one with more reads a second than this, if there are idle nodes. A write counts as
+    /// five.
+    pub split_above_load: u64,
+    pub log_format: LogFormat,
+}
+
+/// Of what a node says on its standard error.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    Text,
+    /// One object a line.
+    Json,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        let LayerSettings { snapshot, trim, lease } = LayerSettings::default();
+        let loglets = stratum_loglets::Settings::default();
+        let ControllerSettings {
+            replace_after,
+            balance_after,
+            split_above_bytes,
+            split_above_load,
+        } = Default::default();
+        Self {
+            threads: 4,
+            store_memory_mib: 2048,
+            clients_memory_mib: MemoryLimits::default().node_bytes >> 20,
+            one_client_memory_mib: MemoryLimits::default().client_bytes >> 20,
+            disk_reserve_mib: None,
+            rollbacks_tolerated: 1,
+            lease_term: lease.term,
+            flush_every: trim.flush_every,
+            absence_max: trim.absence_max,
+            snapshot_mib_per_second: snapshot.bytes_per_second_max >> 20,
+            relay_above_mib_per_second: loglets.relay_above_bytes_per_second >> 20,
+            spread_reads_above: None,
+            kv_history: Duration::from_secs(3600),
+            replace_after,
+            balance_after,
+            split_above_mib: split_above_bytes >> 20,
+            split_above_load,
+            log_format: LogFormat::Text,
+        }
+    }
+}
+
+impl Tuning {
+    pub fn layers(&self) -> LayerSettings {
+        let mut layers = LayerSettings::default();
+        layers.lease.term = self.lease_term;
+        layers.trim.flush_every = self.flush_every;
+        layers.trim.absence_max = self.absence_max;
+        layers.snapshot.bytes_per_second_max = self.snapshot_mib_per_second << 20;
+        layers
+    }
+
+    pub fn memory_limits(&self) -> MemoryLimits {
+        MemoryLimits {
+            node_bytes: self.clients_memory_mib.saturating_mul(1 << 20),
+            client_bytes: self.one_client_memory_mib.saturating_mul(1 << 20),
+        }
+    }
+
+    pub fn loglets(&self) -> stratum_loglets::Settings {
+        stratum_loglets::Settings {
+            rollbacks_tolerated: self.rollbacks_tolerated,
+            relay_above_bytes_per_second: self.relay_above_mib_per_second.saturating_mul(1 << 20),
+            ..Default::default()
+        }
+    }
+
+    pub fn controller(&self) -> ControllerSettings {
+        ControllerSettings {
+            replace_after: self.replace_after,
+            balance_after: self.balance_after,
+            split_above_bytes: self.split_above_mib.saturating_mul(1 << 20),
+            split_above_load: self.split_above_load,
+        }
+    }
+
+    pub fn spread_reads_above(&self) -> u64 {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        // Spread reads cost over twice the CPU, so a leaseholder with room keeps them for long.
+        let each = if cores >= 2 * self.threads { 300_000 } else { 50_000 };
+        self.spread_reads_above.unwrap_or(each * self.threads.min(cores) as u64)
+    }
+
+    fn check(&self) -> anyhow::Result<()> {
+        let brief = Duration::from_millis(10);
+        ensure!(self.threads > 0, "`threads` must be 1 or more");
+        ensure!(self.store_memory_mib >= 16, "`store_memory_mib` must be 16 or more");
+        ensure!(self.clients_memory_mib >= 64, "`clients_memory_mib` must be 64 or more");
+        ensure!(self.one_client_memory_mib >= 16, "`one_client_memory_mib` must be 16 or more");
+        ensure!(self.lease_term >= brief, "`lease_term` must be {brief:?} or more");
+        ensure!(self.flush_every >= brief, "`flush_every` must be {brief:?} or more");
+        ensure!(self.replace_after.as_secs() >= 1, "`replace_after` must be 1s or more");
+        ensure!(self.split_above_mib > 0, "`split_above_mib` must be 1 or more");
+        ensure!(self.snapshot_mib_per_second > 0, "`snapshot_mib_per_second` must be 1 or more");
+        Ok(())
+    }
+}
+
+impl Config {
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let read = || Self::parse(&std::fs::read_to_string(path)?)?.checked();
+        read().with_context(|| format!("cannot use the config file {}", path.display()))
+    }
+
+    /// The parser's own error would quote the line, which may be the secret's.
+    fn parse(text: &str) -> anyhow::Result<Self> {
+        toml::from_str(text).map_err(|error| {
+            let before = error.span().and_then(|span| text.get(..span.start)).unwrap_or("");
+            anyhow::anyhow!("line {}: {}", before.split('\n').count(), error.message())
+        })
+    }
+
+    /// Only its owner may read the file, since it holds the secret.
+    pub fn write(&self, path: &Path) -> anyhow::Result<()> {
+        let mut options = File::options();
+        let opened = options.write(true).create(true).truncate(true).mode(0o600).open(path);
+        let mut file = opened.with_context(|| format!("cannot write {}", path.display()))?;
+        Ok(file.write_all(toml::to_string(self)?.as_bytes())?)
+    }
+
+    pub(crate) fn check_port(&self) -> anyhow::Result<()> {
+        let last_port = u16::MAX - PORTS_PER_NODE;
+        ensure!((1..=last_port).contains(&self.port), "`port` must be from 1 to {last_port}");
+        Ok(())
+    }
+
+    pub fn checked(self) -> anyhow::Result<Self> {
+        self.check_port()?;
+        ensure!(!self.seeds.is_empty(), "`seeds` must name a node, if only this one");
+        ensure!(self.secret.0.len() >= 16, "`secret` must be 16 or more random characters");
+        self.tuning.check().map(|()| self)
+    }
+
+    /// Where others reach one of this node's ports.
+    pub fn address(&self, port: Port) -> String {
+        join(&self.host, self.port + port as u16)
+    }
+
+    /// What this node's URLs begin with.
+    pub fn scheme(&self) -> &'static str {
+        if self.tls.is_some() { "https" } else { "http" }
+    }
+
+    pub fn listen_address(&self, port: Port) -> String {
+        join(&self.bind.map_or(self.host.clone(), |ip| ip.to_string()), self.port + port as u16)
+    }
+
+    /// The address that this node's connections come from, if it has one of its own.
+    pub fn source(&self) -> Option<IpAddr> {
+        self.bind.or(self.host.parse().ok()).filter(|ip| !ip.is_unspecified())
+    }
+}
+
+fn join(host: &str, port: u16) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}

@@ -1,0 +1,113 @@
+//! The databases that this program has, and where their clients come in.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stratum_access::Entrance;
+use stratum_cluster::{Node, Purpose};
+use stratum_host::{Host, Spare, real};
+use stratum_kv::Kv;
+use stratum_namespace::Namespace;
+use stratum_stack::{Database, Replica, Stack};
+use stratum_table::Table;
+use stratum_table::frontend::Services;
+use tonic::service::Routes;
+
+use super::config::{Config, Port};
+use super::needs;
+
+/// The top of every shard's stack.
+pub(super) fn databases(layers: Stack) -> Stack {
+    layers.serve(Table).serve(Namespace).serve(Kv)
+}
+
+pub(super) fn addresses(config: &Config) -> BTreeMap<String, String> {
+    let frontends =
+        [(Table::NAME, Port::Table), (Namespace::NAME, Port::ZooKeeper), (Kv::NAME, Port::Etcd)];
+    frontends.map(|(database, port)| (database.to_owned(), config.address(port))).into()
+}
+
+/// The table store's gRPC services, on threads of their own.
+pub(super) struct Tables(Host, Routes);
+
+/// Also gives the paths of the same frontend on the HTTP port.
+pub(super) fn open_tables(node: &Node, config: &Config) -> (Tables, axum::Router) {
+    let host = real::on_threads(node.host(), "grpc", config.tuning.threads);
+    let secret = config.secret.0.clone().into();
+    let Services { grpc, json } =
+        stratum_table::frontend::open(host.clone(), Arc::new(node.clone()), secret);
+    (Tables(host, grpc), json)
+}
+
+/// Returns only if a frontend cannot be opened.
+pub(super) async fn serve(node: &Node, config: &Config, tables: Tables) -> anyhow::Result<()> {
+    futures::try_join!(
+        serve_grpc(node, config, tables),
+        serve_zookeeper(node, config),
+        serve_etcd(node, config)
+    )
+    .map(drop)
+}
+
+async fn serve_grpc(
+    node: &Node,
+    config: &Config,
+    Tables(host, routes): Tables,
+) -> anyhow::Result<()> {
+    let listener = listen(node, config, Port::Table).await?;
+    let routes =
+        routes.add_service(stratum_log_service::frontend::service(node.clone(), Table::NAME));
+    stratum_frontend::serve_grpc(host.clone(), listener, routes).await;
+    Ok(())
+}
+
+/// The port is open only where the namespace has a replica, so that clients pass other nodes by.
+async fn serve_zookeeper(node: &Node, config: &Config) -> anyhow::Result<()> {
+    use stratum_namespace::frontend;
+
+    let host = real::on_threads(node.host(), "zookeeper", config.tuning.threads);
+    let serve = async |replica: Replica| {
+        let namespace = replica.database().expect("every stack has the namespace");
+        let listener = listen(node, config, Port::ZooKeeper).await?;
+        frontend::serve(host.clone(), namespace, listener, frontend::Settings::default()).await;
+        Ok(())
+    };
+    node.while_replica_of(Purpose::HOME, &serve).await
+}
+
+/// This port too is open only where there is a replica.
+async fn serve_etcd(node: &Node, config: &Config) -> anyhow::Result<()> {
+    use stratum_kv::frontend::{Frontend, Settings};
+
+    let host = real::on_threads(node.host(), "etcd", config.tuning.threads);
+    let serve = async |replica: Replica| {
+        let listener = listen(node, config, Port::Etcd).await?;
+        let (node, shard, scheme) = (node.clone(), replica.shard(), config.scheme());
+        let settings = Settings {
+            cluster_id: xxhash_rust::xxh3::xxh3_64(config.cluster.as_bytes()),
+            history: config.tuning.kv_history,
+            url_of: Box::new(move |member| {
+                let mut frontends = node.hosts_of(shard, Kv::NAME).into_iter();
+                frontends
+                    .find(|(id, _)| *id == member)
+                    .map(|(_, frontend)| format!("{scheme}://{frontend}"))
+            }),
+        };
+        let kv = replica.database().expect("every stack has the key-value store");
+        let (frontend, _open) = Frontend::open(host.clone(), kv, settings);
+        stratum_frontend::serve_grpc(host.clone(), listener, frontend.routes()).await;
+        Ok(())
+    };
+    node.while_replica_of(Purpose::HOME, &serve).await
+}
+
+/// Opens one of the node's ports to clients. It speaks TLS if the node does.
+pub async fn listen(node: &Node, config: &Config, port: Port) -> std::io::Result<Entrance> {
+    let spare = if let Port::Http = port { Spare::FROM_OPERATORS } else { Spare::FROM_CLIENTS };
+    let host = node.host();
+    let listener = host.network().listen_sparing(&config.listen_address(port), spare).await?;
+    let mut entrance = Entrance::new(host.clone(), listener, node.gate().clone());
+    entrance.needs = needs::on(port);
+    entrance.has_tls = config.tls.is_some();
+    Ok(entrance)
+}

@@ -1,0 +1,219 @@
+//! `stratum node`: one server.
+
+mod backups;
+pub mod config;
+mod console;
+mod extension;
+pub mod findings;
+mod frontends;
+pub mod grants;
+pub mod http;
+pub(crate) mod huge_pages;
+mod log_writer;
+pub mod members;
+mod needs;
+pub mod network;
+mod shared_pages;
+mod stores;
+mod tree;
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::Context;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use stratum_access::Budget;
+pub use stratum_cluster::Node;
+use stratum_cluster::{Location, NodeRecord, Settings, standard_layers};
+use stratum_frontend::serve_http;
+use stratum_host::Host;
+use stratum_host::real::{self, Tcp};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+use self::config::{Config, LogFormat, Port};
+pub use self::extension::{Extension, serve_http_frontend};
+pub use self::frontends::listen;
+use self::log_writer::LogWriter;
+use self::stores::RocksStores;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The node's config file; `stratum up` writes examples
+    #[arg(long)]
+    pub(crate) config: PathBuf,
+    /// Listen beyond loopback without TLS, so that whoever reaches a port may do anything
+    #[arg(long)]
+    pub(crate) insecure: bool,
+}
+
+impl Args {
+    pub fn run(self, extension: impl Extension) -> anyhow::Result<()> {
+        huge_pages::forgo();
+        let config = Config::read(&self.config)?;
+        let format = config.tuning.log_format;
+        let mut log = prepare_process(format)?;
+        // One thread runs every protocol, so that a round of messages is never handed from core
+        // to core.
+        let runtime = real::event_loop()?;
+        runtime.spawn(huge_pages::take_up_once_grown());
+        let served = runtime.block_on(serve(config, self.insecure, Arc::new(extension)));
+        // Stopping is crashing: all that was acknowledged is already durable. No destructor runs,
+        // since RocksDB's would race with its own threads.
+        std::mem::forget(runtime);
+        if let Err(error) = &served {
+            match format {
+                LogFormat::Text => log.write_all(format!("stratum: {error:#}\n").as_bytes())?,
+                LogFormat::Json => tracing::error!("{error:#}"),
+            }
+        }
+        log.finish();
+        signal_hook::low_level::exit(served.is_err().into())
+    }
+}
+
+fn prepare_process(format: LogFormat) -> std::io::Result<LogWriter> {
+    allow_all_open_files();
+    grow_file_table();
+    let log = LogWriter::start(std::io::stderr())?;
+    let (writer, last_words) = (log.clone(), log.clone());
+    let filter = EnvFilter::try_from_default_env()
+        .unwrap_or_else(|_| "info,openraft=off,object_store=off".into());
+    let logger = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_ansi(false)
+        .with_writer(move || writer.clone());
+    match format {
+        LogFormat::Text => logger.init(),
+        LogFormat::Json => logger.json().flatten_event(true).init(),
+    }
+
+    // A node that has lost a task may look alive and be wrong. Its peers cope with a dead one.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        last_words.finish();
+        report(panic);
+        if !stratum_host::is_panic_contained() {
+            std::process::abort();
+        }
+    }));
+
+    // Catching this makes a file that may not grow an error of that write, as a full disk is.
+    let _ = signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Arc::default());
+    Ok(log)
+}
+
+/// Raises this process's limit as far as it is allowed to.
+pub fn allow_all_open_files() {
+    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Linux doubles the table on demand. Once there are threads, that blocks whichever is accepting a
+/// connection for tens of milliseconds.
+fn grow_file_table() {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).clamp(1, 1 << 16);
+    let _closed_at_once = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), files as i32 - 1);
+}
+
+async fn serve(
+    config: Config,
+    insecure: bool,
+    extension: Arc<impl Extension>,
+) -> anyhow::Result<()> {
+    let credentials = network::credentials(&config, insecure).await?;
+    let tcp = Tcp { source: config.source() };
+    let host = real::host_on(network::over(tcp, credentials.clone()), &config.data)?;
+    let _reloading = credentials.map(|it| host.spawn(network::keep_reloading(host.clone(), it)));
+    let (node, _running) =
+        Node::start(host.clone(), settings(&host, &config, extension.clone())?).await?;
+    node.gate().set_budget(Budget::new(config.tuning.memory_limits()));
+    let operators = listen(&node, &config, Port::Http).await?;
+    let http = format!("{}://{}", config.scheme(), config.address(Port::Http));
+    tracing::info!("{} has started; its console is at {http}/", config.node);
+    let backups = backups::of(&node);
+    let _backing_up = host.spawn(async move { backups.run().await });
+    let _browsing = tree::serve_peers(&node);
+    let (tables, tables_as_json) = frontends::open_tables(&node, &config);
+    let http_threads = real::on_threads(&host, "http", config.tuning.threads);
+    let paths = http::routes(node.clone(), &config, &http_threads).merge(tables_as_json);
+    let paths = paths.layer(axum::middleware::map_response(console::confine));
+    tokio::select! {
+        biased;
+        stopped = leave_when_told(&node) => stopped,
+        why = node.until_refused() => anyhow::bail!(why),
+        never = serve_http(http_threads, operators, paths) => match never {},
+        failed = frontends::serve(&node, &config, tables) => failed,
+        Err(failure) = extension.serve(&node, &config) => Err(failure),
+    }
+}
+
+fn settings(
+    host: &Host,
+    config: &Config,
+    extension: Arc<impl Extension>,
+) -> anyhow::Result<Settings> {
+    let (layers, rollbacks_tolerated) = (config.tuning.layers(), config.tuning.rollbacks_tolerated);
+    Ok(Settings {
+        cluster: config.cluster.clone(),
+        secret: config.secret.0.clone().into(),
+        id: config.node,
+        record: record(config),
+        listen: config.listen_address(Port::Peer),
+        seeds: config.seeds.clone(),
+        storage: Default::default(),
+        loglets: config.tuning.loglets(),
+        meta: stratum_meta::Settings { rollbacks_tolerated, ..Default::default() },
+        controller: config.tuning.controller(),
+        stores: Arc::new(RocksStores::new(host, config)?),
+        spread_reads_above: config.tuning.spread_reads_above(),
+        disk_reserve_bytes: config.tuning.disk_reserve_mib.map(|it| it.saturating_mul(1 << 20)),
+        stack: Arc::new(move |parts| {
+            frontends::databases(extension.stack(standard_layers(parts, layers)))
+        }),
+    })
+}
+
+/// Fails as starting the node would, for want of a certificate or of its address.
+pub(crate) fn check_can_listen(config: &Config, insecure: bool) -> anyhow::Result<()> {
+    config.check_port()?;
+    let runtime = real::event_loop()?;
+    runtime.block_on(network::credentials(config, insecure))?;
+    let address = config.listen_address(Port::Peer);
+    std::net::TcpListener::bind(&address).with_context(|| format!("cannot listen on {address}"))?;
+    Ok(())
+}
+
+/// What the map is to say of a node.
+pub(crate) fn record(config: &Config) -> NodeRecord {
+    NodeRecord {
+        peer_address: config.address(Port::Peer),
+        frontends: frontends::addresses(config),
+        location: Location { zone: config.zone.clone(), rack: config.rack.clone() },
+    }
+}
+
+/// SIGTERM has the node hand over first. SIGINT, or a second signal, stops it at once.
+async fn leave_when_told(node: &Node) -> anyhow::Result<()> {
+    if until_told_to_stop().await? == SignalKind::terminate() {
+        tracing::info!("{} was told to stop, and hands over", node.id());
+        tokio::select! {
+            biased;
+            _ = until_told_to_stop() => {}
+            () = node.leave() => {}
+        }
+    }
+    Ok(())
+}
+
+/// Ends at SIGINT or SIGTERM. It listens from its first poll.
+pub async fn until_told_to_stop() -> anyhow::Result<SignalKind> {
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        biased;
+        _ = interrupt.recv() => Ok(SignalKind::interrupt()),
+        _ = terminate.recv() => Ok(SignalKind::terminate()),
+    }
+}

@@ -1,0 +1,61 @@
+//! A restore onto nodes that an operator has started.
+
+use std::fs;
+use std::process::Stdio;
+
+use bytes::Bytes;
+use stratum_lab::scratch_cluster::{ScratchCluster, comes_true, eventually};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use super::{rows, table, wait, words};
+use crate::{printed, start, stratum};
+
+#[test]
+fn a_large_restore_onto_more_nodes_can_be_given_again_after_they_were_all_killed() {
+    let (folder, runtime, old) = (TempDir::new().unwrap(), Runtime::new().unwrap(), start(1, &[]));
+    let (place, _entered) = (folder.path().display(), runtime.enter());
+    printed(&old, &words("table --timeout 120 create blobs"));
+    let blobs = table(&old, "blobs");
+    let write = |numbers: std::ops::Range<u8>| {
+        for number in numbers {
+            let (sort, blob) = (number.to_string(), Bytes::from(vec![number; 500_000]));
+            runtime.block_on(blobs.put(("0", &sort[..]), [("blob", blob)])).unwrap();
+        }
+    };
+    write(0..40);
+    printed(&old, &words(&format!("backup start {place} --ship-every 500ms")));
+    wait(&old);
+    write(20..60);
+    wait(&old);
+    let held = runtime.block_on(rows(&blobs, 0));
+    drop(old);
+    assert!(fs::read_dir(folder.path().join("s1/rows")).unwrap().count() > 1);
+
+    let mut new = start(3, &[]);
+    new.ids().into_iter().for_each(|node| new.wipe(node).unwrap());
+    let restoring = format!("restore {place} --nodes 3 --node {}", new.file.nodes[0].http);
+    let start_nodes = |new: &mut ScratchCluster| {
+        new.ids().into_iter().for_each(|node| new.restart(node).unwrap());
+        for node in new.ids() {
+            eventually(|| new.admin_at(node).get_text("/metrics")).unwrap();
+        }
+    };
+    start_nodes(&mut new);
+    let mut first = stratum(&new, &words(&restoring))
+        .stdout(Stdio::null())
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
+    let has_begun = || new.file.nodes.iter().any(|node| node.data.join("stores/s1").exists());
+    assert!(comes_true(has_begun));
+    new.ids().into_iter().for_each(|node| new.kill(node));
+    first.wait().unwrap();
+
+    start_nodes(&mut new);
+    let restores = || stratum(&new, &words(&restoring)).output().unwrap().status.success();
+    assert!(comes_true(restores));
+    assert!(runtime.block_on(rows(&table(&new, "blobs"), 0)) == held);
+    new.await_healthy().unwrap();
+    new.verify().unwrap();
+}

@@ -1,0 +1,133 @@
+//! What the documents say of the code is true.
+
+use std::ffi::OsStr;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+/// The README's counts are rounded, and may be this far out before they must be brought up to date.
+const DRIFT_MAX: f64 = 0.25;
+const WIRE_PARTS: [&str; 4] = ["frontend", "protocol", "api", "main.rs"];
+/// What a database would need in order to reach another replica, the log, or the store's files.
+const DISTRIBUTED_WORDS: [&str; 5] =
+    ["stratum_net", "stratum_log", "stratum_store", ".peers()", ".log()"];
+
+pub fn repository() -> &'static Path {
+    Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/.."))
+}
+
+pub fn read(path: impl AsRef<Path>) -> String {
+    fs::read_to_string(repository().join(path)).unwrap()
+}
+
+/// By their paths in the repository, less what is built or hidden.
+fn files(path: PathBuf, extension: &str) -> Vec<PathBuf> {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let beneath = |entry: fs::DirEntry| files(path.join(entry.file_name()), extension);
+    match fs::read_dir(repository().join(&path)) {
+        _ if name == "target" || name.starts_with('.') => Vec::new(),
+        Ok(entries) => entries.flatten().flat_map(beneath).collect(),
+        Err(_) => Vec::from_iter((path.extension() == Some(extension.as_ref())).then_some(path)),
+    }
+}
+
+/// Rust files that are not for tests.
+fn sources(folder: PathBuf) -> Vec<PathBuf> {
+    let is_for_tests = |part: &OsStr| ["tests", "testing", "benches"].iter().any(|it| part == *it);
+    let mut sources = files(folder, "rs");
+    sources.retain(|path| !path.with_extension("").iter().any(is_for_tests));
+    sources
+}
+
+/// Of state machine, of wire protocol, and of replication or recovery. Comments, blank lines and
+/// tests do not count.
+fn count_lines(database: &str) -> [usize; 3] {
+    let mut counts = [0; 3];
+    for path in sources(database.into()) {
+        let is_wire = path.iter().any(|part| WIRE_PARTS.iter().any(|wire| part == *wire));
+        let text = read(path);
+        let lines = text.lines().map(str::trim).take_while(|line| *line != "mod tests {");
+        for line in lines.filter(|line| !line.is_empty() && !line.starts_with("//")) {
+            let is_distributed = DISTRIBUTED_WORDS.iter().any(|word| line.contains(word));
+            counts[if is_distributed { 2 } else { usize::from(is_wire) }] += 1;
+        }
+    }
+    counts
+}
+
+#[test]
+fn the_readmes_counts_of_lines_are_about_right() {
+    let readme = read("README.md");
+    for database in
+        ["databases/table", "databases/namespace", "databases/kv", "examples/work-queue"]
+    {
+        let row = readme.lines().find(|line| line.starts_with("| [") && line.contains(database));
+        let figures =
+            row.unwrap().split('|').flat_map(|it| it.trim().replace(',', "").parse::<f64>());
+        let (claimed, counted) = (Vec::from_iter(figures), count_lines(database));
+        println!("{database} has {counted:?}");
+        let is_near =
+            |at: usize| (claimed[at] - counted[at] as f64).abs() <= claimed[at] * DRIFT_MAX;
+        assert!((0..3).all(is_near), "the README should say {counted:?} of {database}");
+    }
+}
+
+#[test]
+fn the_tutorials_database_is_under_two_hundred_lines() {
+    let files = sources("examples/work-queue".into()).into_iter().map(read);
+    assert!(files.map(|text| text.lines().count()).sum::<usize>() < 200);
+}
+
+/// Each block of code begins with a comment that names its file.
+#[test]
+fn the_tutorials_quote_code_that_is_built_and_tested() {
+    let squeezed = |text: &str| Vec::from_iter(text.split_whitespace()).join(" ");
+    for tutorial in ["docs/write-a-database.md", "docs/write-a-layer.md"].map(read) {
+        for block in tutorial.split("```rust\n// ").skip(1) {
+            let (path, code) = block.split_once("```").unwrap().0.split_once('\n').unwrap();
+            assert!(
+                squeezed(&read(path)).contains(&squeezed(code)),
+                "{path} does not have:\n{code}"
+            );
+        }
+        assert_eq!(tutorial.matches("```rust").count(), tutorial.matches("```rust\n// ").count());
+    }
+}
+
+#[test]
+fn every_link_leads_to_a_file_and_a_heading() {
+    let anchor = |heading: &str| {
+        let is_kept = |it: &char| it.is_alphanumeric() || " -_".contains(*it);
+        let words = heading.trim_start_matches('#').trim().to_lowercase();
+        String::from_iter(words.chars().filter(is_kept)).replace(' ', "-")
+    };
+    for document in files(PathBuf::new(), "md") {
+        for link in read(&document).split("](").skip(1).flat_map(|it| it.split(')').next()) {
+            let (file, heading) = link.split_once('#').unwrap_or((link, ""));
+            let to = if file.is_empty() { document.clone() } else { document.with_file_name(file) };
+            let has_heading =
+                || read(&to).lines().any(|it| it.starts_with('#') && anchor(it) == heading);
+            let is_there = repository().join(&to).exists() && (heading.is_empty() || has_heading());
+            assert!(is_there || link.contains("://"), "{document:?} has a dead link to {link}");
+        }
+    }
+}
+
+#[test]
+fn the_journals_index_lists_every_entry() {
+    let index = read("journal/README.md");
+    for entry in files("journal".into(), "md") {
+        let name = entry.file_name().unwrap().to_string_lossy();
+        assert!(name == "README.md" || index.contains(&format!("({name}")), "it lacks {name}");
+    }
+}
+
+/// Tests are named in sentences, so a quoted name of five words or more is taken for one.
+#[test]
+fn every_test_that_the_guarantees_name_exists() {
+    let code = ["rs", "go", "py"].into_iter().flat_map(|kind| files(PathBuf::new(), kind));
+    let code = String::from_iter(code.map(read));
+    for name in read("docs/guarantees.md").split('`').skip(1).step_by(2) {
+        let is_test = name.matches('_').count() >= 4 && !name.contains([' ', ':', '/']);
+        assert!(!is_test || code.contains(&format!(" {name}(")), "there is no test {name}");
+    }
+}

@@ -1,0 +1,79 @@
+//! A lock holder that is paused past its session cannot overwrite its successor's rows.
+
+use stratum_types::NodeId;
+
+use crate::ns::Running;
+use crate::{PROGRAM, complaint, printed, start, stratum};
+
+#[test]
+fn a_paused_holder_cannot_overwrite_its_successor() {
+    let mut cluster = start(3, &["--shards", "2"]);
+    let table = |line: &str| format!("{PROGRAM} table --timeout 120 {line}");
+    let put = |owner| table(&format!("put jobs nightly state owner={owner} --fence /locks/job"));
+    printed(&cluster, &["table", "--timeout", "120", "create", "jobs"]);
+
+    // The command stops the process that holds its lock, which would otherwise kill it in time.
+    let ada =
+        format!("kill -STOP $PPID; {0}; read wake; {0} 2>&1; echo failed with $?", put("ada"));
+    let lock = ["ns", "lock", "/locks/job", "--session-timeout"];
+    let mut holder = Running::start(&cluster, &[&lock, &["15", "--", "sh", "-c", &ada]]);
+    assert_eq!(holder.line(), "written at version 1");
+
+    let grace = ["40", "--", "sh", "-c", &put("grace")];
+    assert_eq!(printed(&cluster, &[&lock[..], &grace].concat()), "written at version 2\n");
+    cluster.restart(NodeId(2)).unwrap();
+    cluster.await_healthy().unwrap();
+
+    holder.end_input();
+    let refusal = holder.line();
+    assert!(refusal.contains("the lock has passed to token"), "{refusal}");
+    assert_eq!(holder.line(), "failed with 1");
+    let row = printed(&cluster, &["table", "--timeout", "120", "get", "jobs", "nightly", "state"]);
+    assert_eq!(row, "nightly state (version 2) owner=grace\n");
+}
+
+#[test]
+fn a_fenced_write_is_refused_while_the_layer_is_off() {
+    let cluster = start(1, &[]);
+    let words = |line: &'static str| Vec::from_iter(line.split(' '));
+    let put = words("table --timeout 120 put jobs nightly state owner=ada --fence job --token 1");
+    printed(&cluster, &words("table --timeout 120 create jobs"));
+
+    assert_eq!(printed(&cluster, &words("layer disable fencing")), "s1: fencing is off\n");
+    assert!(complaint(&cluster, &put).contains("switched off"));
+    printed(&cluster, &words("layer enable fencing --shard s1"));
+    printed(&cluster, &put);
+    assert!(complaint(&cluster, &words("layer enable sealing")).contains("cannot switch"));
+    assert!(complaint(&cluster, &words("layer enable lease --shard s9")).contains("no such shard"));
+}
+
+#[test]
+fn the_tutorials_commands_print_what_it_shows() {
+    let cluster = start(1, &[]);
+    let tutorial = include_str!("../../../docs/write-a-layer.md");
+    let transcript = tutorial.split_once("```console\n").unwrap().1.split_once("```").unwrap().0;
+    for step in transcript.split("$ stratum ").skip(1) {
+        let (command, shown) = step.split_once('\n').unwrap();
+        let output = stratum(&cluster, &Vec::from_iter(command.split(' '))).output().unwrap();
+        assert_eq!(String::from_utf8([output.stdout, output.stderr].concat()).unwrap(), shown);
+    }
+}
+
+#[test]
+fn both_halves_of_a_split_remember_the_token() {
+    let cluster = start(1, &[]);
+    let put = |partition: u32, token: u32| {
+        format!(
+            "table --timeout 120 put jobs p{partition} state by:={token} --fence job --token {token}"
+        )
+    };
+    printed(&cluster, &["table", "--timeout", "120", "create", "jobs"]);
+    printed(&cluster, &Vec::from_iter(put(0, 2).split(' ')));
+    printed(&cluster, &["shard", "split", "s1"]);
+    for partition in 0..16 {
+        assert!(
+            complaint(&cluster, &Vec::from_iter(put(partition, 1).split(' '))).contains("token 2")
+        );
+        printed(&cluster, &Vec::from_iter(put(partition, 2).split(' ')));
+    }
+}

@@ -1,0 +1,111 @@
+//! `log.proto`, as a client in another language would use it.
+
+use bytes::Bytes;
+use futures::stream;
+use stratum_lab::scratch_cluster::{ScratchCluster, comes_true};
+use stratum_log::PAYLOAD_BYTES_MAX;
+use stratum_log_service::pb::logs_client::LogsClient;
+use stratum_log_service::pb::{self, Code, outcome};
+use stratum_log_service::{AppendRequest, BATCH_ENTRIES_MAX};
+use stratum_types::{NodeId, Position};
+use tonic::Status;
+
+use super::{NAME, append_numbered, entry, log_at, read_all, start_with_log, wait};
+use crate::printed;
+
+const N1: NodeId = NodeId(1);
+
+/// Sends each batch as a message. Returns the outcomes, and how the stream ended.
+async fn append_batches(
+    cluster: &ScratchCluster,
+    batches: Vec<Vec<Bytes>>,
+) -> (Vec<Result<u64, Code>>, Result<(), Status>) {
+    let mut stub = LogsClient::connect(format!("http://{}", cluster.node(N1).table)).await.unwrap();
+    let requests = batches.into_iter().map(|entries| AppendRequest { log: NAME.into(), entries });
+    let mut answers = stub.append(stream::iter(requests)).await.unwrap().into_inner();
+    let plainly = |pb::Outcome { result }| match result.unwrap() {
+        outcome::Result::Position(position) => Ok(position),
+        outcome::Result::Failure(failure) => Err(failure.code()),
+    };
+    let mut outcomes = Vec::new();
+    loop {
+        match answers.message().await {
+            Ok(Some(answer)) => outcomes.extend(answer.outcomes.into_iter().map(plainly)),
+            ending => return (outcomes, ending.map(drop)),
+        }
+    }
+}
+
+#[test]
+fn an_oversized_entry_is_refused_in_its_turn_and_the_largest_is_kept() {
+    let (cluster, _) = start_with_log(3);
+    let (largest, oversized) = (vec![1; PAYLOAD_BYTES_MAX], vec![2; PAYLOAD_BYTES_MAX + 1]);
+    let batches = vec![vec![entry(0), oversized.into(), entry(1)], vec![largest.clone().into()]];
+    let (outcomes, ending) = wait(append_batches(&cluster, batches));
+    assert_eq!(outcomes, [Ok(0), Err(Code::Invalid), Ok(1), Ok(2)]);
+    ending.unwrap();
+    assert!(wait(read_all(log_at(&cluster, &[NodeId(2)]))) == [entry(0), entry(1), largest.into()]);
+}
+
+#[test]
+fn too_many_entries_in_a_message_end_the_stream_once_earlier_ones_are_answered() {
+    let (cluster, _) = start_with_log(1);
+    let batches = vec![vec![entry(0)], vec![Bytes::new(); 100 * BATCH_ENTRIES_MAX], vec![entry(1)]];
+    let (outcomes, ending) = wait(append_batches(&cluster, batches));
+    assert_eq!((outcomes, ending.unwrap_err().code()), (vec![Ok(0)], tonic::Code::InvalidArgument));
+    assert_eq!(wait(read_all(log_at(&cluster, &[N1]))), [entry(0)]);
+}
+
+#[test]
+fn a_flood_on_one_stream_is_slowed_down_and_not_refused() {
+    let (cluster, _) = start_with_log(1);
+    let (outcomes, _) = wait(append_batches(&cluster, vec![vec![entry(0); 1000]; 100]));
+    assert!(outcomes.into_iter().eq((0..100_000).map(Ok)));
+}
+
+/// Together they would overflow the client's budget twice, and its connection would be closed.
+#[test]
+fn followers_of_large_entries_wait_for_room() {
+    let (cluster, _) = start_with_log(1);
+    let largest = Bytes::from(vec![1; PAYLOAD_BYTES_MAX]);
+    wait(append_batches(&cluster, vec![vec![largest.clone()]; 4])).1.unwrap();
+    wait(async {
+        let stub = LogsClient::connect(format!("http://{}", cluster.node(N1).table)).await.unwrap();
+        let (mut stub, mut followers) = (stub.max_decoding_message_size(usize::MAX), Vec::new());
+        for _ in 0..40 {
+            let first = pb::FollowRequest { log: NAME.into(), from: 0, until: Some(1) };
+            followers.push(stub.follow(first).await.unwrap().into_inner());
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        let read = async |mut follower: tonic::Streaming<pb::Entries>| {
+            assert!(follower.message().await.unwrap().unwrap().entries == [largest.clone()]);
+        };
+        futures::future::join_all(followers.into_iter().map(read)).await;
+    });
+}
+
+#[test]
+fn a_follower_goes_with_its_log_when_that_moves() {
+    let (cluster, shard) = start_with_log(6);
+    let hosts = wait(log_at(&cluster, &[N1]).locate()).unwrap().hosts;
+    let leaver: NodeId = hosts[1].node.parse().unwrap();
+    let mut follower = log_at(&cluster, &[leaver]).follow(Position::ZERO..Position::MAX);
+    append_numbered(log_at(&cluster, &[leaver]), 0..1);
+    assert_eq!(wait(follower.next()), Ok(Some((Position(0), vec![entry(0)]))));
+
+    let others = cluster.ids().into_iter().filter(|&node| node != leaver);
+    let others = Vec::from_iter(others.map(|node| node.to_string()));
+    printed(&cluster, &["shard", "move", &shard.to_string(), &others.join(",")]);
+    let stayer = hosts[0].node.parse().unwrap();
+    wait(log_at(&cluster, &[stayer]).trim(Position(1))).unwrap();
+    let still_hosts = || {
+        let address = format!("http://{}", cluster.node(leaver).table);
+        let name = pb::Name { log: NAME.into() };
+        let answer =
+            wait(async { LogsClient::connect(address).await.unwrap().get_bounds(name).await });
+        answer.err().is_none_or(|status| status.code() != tonic::Code::FailedPrecondition)
+    };
+    assert!(comes_true(|| !still_hosts()));
+    append_numbered(log_at(&cluster, &[leaver]), 1..2);
+    assert_eq!(wait(follower.next()), Ok(Some((Position(1), vec![entry(1)]))));
+}

@@ -1,0 +1,275 @@
+//! `stratum recover`: a cluster that has lost too much stays down, says why, and goes on when told.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::ensure;
+use stratum::node::http::Status;
+use stratum_lab::scratch_cluster::{ScratchCluster, comes_true, eventually};
+use stratum_types::{NodeId, Position};
+
+use crate::json::Curl;
+use crate::{complaint, printed, start, stratum};
+
+const N: [NodeId; 6] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
+
+fn table(cluster: &ScratchCluster, line: &str) -> String {
+    printed(
+        cluster,
+        &Vec::from_iter(["table", "--timeout", "60"].into_iter().chain(line.split(' '))),
+    )
+}
+
+fn put(cluster: &ScratchCluster, key: &str) {
+    table(cluster, &format!("put t p {key} a=b"));
+}
+
+fn keys(cluster: &ScratchCluster) -> Vec<String> {
+    let rows = table(cluster, "scan t p");
+    rows.lines().map(|row| row.split(' ').nth(1).unwrap().to_owned()).collect()
+}
+
+/// Five nodes that flush and trim often, and all hold the row `old` in their stores.
+fn start_with_a_row(options: &[&str]) -> ScratchCluster {
+    let mut cluster = start(5, options);
+    for node in cluster.ids() {
+        let path = &cluster.node(node).argv[3];
+        let config = fs::read_to_string(path).unwrap();
+        fs::write(path, config.replace("= \"10s\"", "= \"200ms\"")).unwrap();
+        cluster.restart(node).unwrap();
+        cluster.await_healthy().unwrap();
+    }
+    table(&cluster, "create t");
+    put(&cluster, "old");
+    await_trim(&cluster);
+    cluster
+}
+
+fn await_trim(cluster: &ScratchCluster) {
+    let committed = cluster.status().unwrap().shards[0].status.committed;
+    eventually(|| {
+        let shard = cluster.status()?.shards.remove(0).status;
+        ensure!(shard.trimmed >= committed && shard.trimmed > Position::ZERO, "{shard:?}");
+        Ok(())
+    })
+    .unwrap();
+}
+
+fn await_down(cluster: &ScratchCluster, asker: NodeId, awaited: &str) {
+    eventually(|| {
+        let status: Status = cluster.admin_at(asker).get("/v1/status")?;
+        let down = status.shards.first().and_then(|shard| shard.status.down.as_ref());
+        ensure!(down.is_some_and(|why| why.contains(awaited)), "{status:?}");
+        Ok(())
+    })
+    .unwrap();
+}
+
+/// Each of `askers` must say that the shard is down, in words that name `awaited`.
+fn stays_down(cluster: &ScratchCluster, askers: &[NodeId], awaited: &str) {
+    askers.iter().for_each(|&node| await_down(cluster, node, awaited));
+    let status = printed(cluster, &["status"]);
+    assert!(status.contains("DOWN") && status.contains(awaited), "{status}");
+    let dry_run = stratum(cluster, &["recover"]).output().unwrap();
+    let said = String::from_utf8_lossy(&dry_run.stdout);
+    assert!(
+        !dry_run.status.success() && said.contains(awaited) && said.contains("At risk"),
+        "{said}"
+    );
+    complaint(cluster, &["table", "--timeout", "1", "get", "t", "p", "old"]);
+}
+
+fn recover(cluster: &ScratchCluster) {
+    assert!(printed(cluster, &["recover", "--accept-loss"]).contains("s1 serves again"));
+    put(cluster, "new");
+}
+
+fn restart(cluster: &mut ScratchCluster, nodes: &[NodeId]) {
+    nodes.iter().for_each(|&node| cluster.restart(node).unwrap());
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+}
+
+fn is_whole_with(cluster: &ScratchCluster, expected: &[&str]) {
+    cluster.await_healthy().unwrap();
+    cluster.verify().unwrap();
+    assert_eq!(keys(cluster), expected);
+    assert!(printed(cluster, &["recover", "--accept-loss"]).contains("nothing to recover"));
+}
+
+#[test]
+fn three_restarted_nodes_go_on_without_two_that_return_later() {
+    let mut cluster = start_with_a_row(&[]);
+    put(&cluster, "recent");
+    N[1..].iter().for_each(|&node| cluster.kill(node));
+    N[1..].iter().for_each(|&node| cluster.reboot(node).unwrap());
+    restart(&mut cluster, &N[1..=2]);
+    stays_down(&cluster, &N[1..=2], "n3, n4, n5");
+    assert!(
+        complaint(&cluster, &["recover", "--accept-loss"]).contains("start more of n3, n4, n5")
+    );
+    restart(&mut cluster, &[N[3]]);
+    recover(&cluster);
+    restart(&mut cluster, &N[4..]);
+    is_whole_with(&cluster, &["new", "old", "recent"]);
+}
+
+#[test]
+fn two_running_nodes_go_on_after_three_are_wiped() {
+    let mut cluster = start_with_a_row(&[]);
+    N[1..=3].iter().for_each(|&node| cluster.wipe(node).unwrap());
+    restart(&mut cluster, &N[1..=3]);
+    stays_down(&cluster, &[N[1], N[5]], "the disks that n1, n2, n3 had");
+    recover(&cluster);
+    is_whole_with(&cluster, &["new", "old"]);
+    cluster.restart_all().unwrap();
+    assert_eq!(keys(&cluster), ["new", "old"]);
+}
+
+/// The two that are left missed a row, some seals and a trim. One of the three comes back after
+/// all, with a store that is ahead of the recovered log, and must not bring the row back.
+#[test]
+fn the_shard_goes_back_to_the_best_store_left_and_a_later_one_is_replaced() {
+    let mut cluster = start_with_a_row(&[]);
+    N[4..].iter().for_each(|&node| cluster.kill(node));
+    put(&cluster, "lost");
+    (0..3).for_each(|_| _ = printed(&cluster, &["shard", "seal", "s1"]));
+    await_trim(&cluster);
+    cluster.kill(N[3]);
+    N[1..=2].iter().for_each(|&node| cluster.wipe(node).unwrap());
+    restart(&mut cluster, &[N[1], N[2], N[4], N[5]]);
+    stays_down(&cluster, &[N[1], N[5]], "more of n3, or the disks that n1, n2 had");
+    recover(&cluster);
+    restart(&mut cluster, &[N[3]]);
+    is_whole_with(&cluster, &["new", "old"]);
+}
+
+/// The MetaStore survives, and so does the chain's trim point, but no store reaches that.
+#[test]
+fn stores_that_are_all_behind_the_trim_point_go_on_from_the_best() {
+    let mut cluster = start_with_a_row(&[]);
+    let stores = |cluster: &ScratchCluster, node| cluster.node(node).data.join("stores");
+    cluster.kill(N[5]);
+    let kept = cluster.folder().join("kept");
+    copy(&stores(&cluster, N[5]), &kept);
+    put(&cluster, "lost");
+    await_trim(&cluster);
+    for node in cluster.ids() {
+        cluster.kill(node);
+        fs::remove_dir_all(stores(&cluster, node)).unwrap();
+    }
+    fs::rename(kept, stores(&cluster, N[5])).unwrap();
+    restart(&mut cluster, &N[1..]);
+    stays_down(&cluster, &[N[1]], "replica");
+    recover(&cluster);
+    is_whole_with(&cluster, &["new", "old"]);
+}
+
+#[test]
+fn a_shard_that_goes_back_to_before_an_index_builds_it_again() {
+    let mut cluster = start(1, &["--tune", "flush_every='200ms'"]);
+    let (stores, kept) = (cluster.node(N[1]).data.join("stores"), cluster.folder().join("kept"));
+    table(&cluster, "create t");
+    put(&cluster, "old");
+    await_trim(&cluster);
+    cluster.kill(N[1]);
+    copy(&stores, &kept);
+    restart(&mut cluster, &[N[1]]);
+    table(&cluster, "index t a");
+    await_trim(&cluster);
+    cluster.kill(N[1]);
+    fs::remove_dir_all(&stores).and_then(|()| fs::rename(kept, &stores)).unwrap();
+    restart(&mut cluster, &[N[1]]);
+    await_down(&cluster, N[1], "replica");
+    recover(&cluster);
+    let curl = Curl::new(&cluster, "root");
+    assert!(comes_true(|| curl.ok("GET tables/t")["indexes"][0]["ready"] == true));
+    assert_eq!(curl.sorts("tables/t/indexes/a/rows?limit=9"), ["new", "old"]);
+}
+
+/// The versions that were lost are given out again, to writes that the cursor would skip.
+#[test]
+fn a_watch_cannot_go_on_across_a_loss() {
+    let mut cluster = start_with_a_row(&[]);
+    let curl = Curl::new(&cluster, "root");
+    table(&cluster, "feed t");
+    await_trim(&cluster);
+    N[4..].iter().for_each(|&node| cluster.kill(node));
+    put(&cluster, "lost");
+    let watched = table(&cluster, "watch t --once");
+    let cursor = watched.rsplit_once("cursor ").unwrap().1.trim();
+    N[1..=3].iter().for_each(|&node| cluster.wipe(node).unwrap());
+    restart(&mut cluster, &N[1..]);
+    stays_down(&cluster, &[N[1], N[5]], "the disks that n1, n2, n3 had");
+    recover(&cluster);
+    is_whole_with(&cluster, &["new", "old"]);
+    curl.fails(&format!("GET tables/t/watch?once&cursor={cursor}"), 410, "cursor_too_old");
+    let cursor = curl.token("GET tables/t/watch?once", "cursor");
+    cluster.restart_all().unwrap();
+    curl.ok(&format!("GET tables/t/watch?once&cursor={cursor}"));
+}
+
+/// With three replicas, one of them dead, a split gets no further than its empty child. That
+/// counts as down, and must get its rows from its parent and not go on without them. Later the
+/// parent goes back to a store from the middle of the split, and must not stay there.
+#[test]
+fn a_split_that_is_caught_half_way_loses_no_rows_and_holds_no_log() {
+    let mut cluster = start_with_a_row(&["--tune", "replace_after='1h',balance_after='1h'"]);
+    let partitions = ["a", "b", "c", "d", "e", "f", "g", "h"];
+    partitions.iter().for_each(|it| _ = table(&cluster, &format!("put t {it} row a=b")));
+    let has_every_row = |cluster: &ScratchCluster| {
+        for it in partitions {
+            assert!(table(cluster, &format!("scan t {it}")).contains("a=b"), "{it} is lost");
+        }
+    };
+    printed(&cluster, &["shard", "replicas", "s1", "3"]);
+    let store = |cluster: &ScratchCluster, node| cluster.node(node).data.join("stores/s1");
+    let replicas = eventually(|| {
+        let mut replicas = cluster.ids();
+        replicas.retain(|&node| store(&cluster, node).exists());
+        ensure!(replicas.len() == 3, "{replicas:?}");
+        Ok(replicas)
+    })
+    .unwrap();
+    cluster.kill(replicas[0]);
+    eventually(|| {
+        stratum(&cluster, &["shard", "split", "s1"]).output()?;
+        ensure!(cluster.status()?.shards.len() == 2, "the split has not begun");
+        Ok(())
+    })
+    .unwrap();
+    assert!(comes_true(
+        || printed(&cluster, &["recover", "--accept-loss"]).contains("s2 serves again")
+    ));
+
+    cluster.kill(replicas[1]);
+    let kept = cluster.folder().join("kept");
+    copy(&store(&cluster, replicas[1]), &kept);
+    // Or else only the node that it came from would take it.
+    fs::write(kept.join("stamp"), "").unwrap();
+    restart(&mut cluster, &replicas[..2]);
+    eventually(|| {
+        ensure!(
+            cluster.status()?.shards.iter().all(|it| it.status.splitting.is_none()),
+            "it goes on"
+        );
+        Ok(())
+    })
+    .unwrap();
+    has_every_row(&cluster);
+
+    await_trim(&cluster);
+    for node in cluster.ids() {
+        cluster.kill(node);
+        let _only_replicas_have_one = fs::remove_dir_all(store(&cluster, node));
+        copy(&kept, &store(&cluster, node));
+    }
+    restart(&mut cluster, &N[1..]);
+    await_down(&cluster, N[1], "replica");
+    recover(&cluster);
+    has_every_row(&cluster);
+    await_trim(&cluster);
+}

@@ -1,0 +1,240 @@
+//! What a client may do, once it is known who it is.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use stratum::admin_client::AdminClient;
+use stratum_lab::scratch_cluster::{ScratchCluster, comes_true, eventually};
+use stratum_table_api::pb::{GetRequest, Key};
+use stratum_table_api::stub;
+
+use super::{N1, attempt, block_on, dialer, run_certs};
+use crate::json::Curl;
+use crate::{start, stratum};
+
+/// Makes a client, and waits until every node knows of its rights.
+pub(super) fn enrol(cluster: &ScratchCluster, client: &str, grants: &[&str]) {
+    run_certs(cluster, &format!("client {client}"));
+    for grant in grants.iter().chain(&["read table marker"]) {
+        allowed(cluster, "root", &format!("access grant {client} {grant}"));
+    }
+    for node in &cluster.file.nodes {
+        let words = format!("table get marker p s --node {}", node.table);
+        let is_known = || attempt(cluster, client, &words).unwrap_err().contains("no table");
+        assert!(comes_true(is_known));
+    }
+}
+
+/// A busy machine may fail a command, but never for want of a right.
+pub(super) fn allowed(cluster: &ScratchCluster, client: &str, words: &str) -> String {
+    let trying = || {
+        let answer = attempt(cluster, client, words);
+        assert!(!answer.as_ref().is_err_and(|why| is_denial(why)), "{client}: {words}: {answer:?}");
+        answer.map_err(anyhow::Error::msg)
+    };
+    eventually(trying).unwrap_or_else(|why| panic!("{client}: {words}: {why}"))
+}
+
+fn denied(cluster: &ScratchCluster, client: &str, words: &str) {
+    let why = || attempt(cluster, client, words).expect_err(&format!("{client} may {words}"));
+    assert!(comes_true(|| is_denial(&why())), "{client}: {words}: {}", why());
+}
+
+pub(super) fn is_denial(why: &str) -> bool {
+    ["lacks the right", "permission denied"].iter().any(|it| why.contains(it))
+}
+
+#[test]
+fn a_reader_cannot_write_or_administer() {
+    let cluster = &start(1, &["--tls"]);
+    let writes = [
+        "table put t p s n:=1",
+        "log append l entry",
+        "ns set /flag blue",
+        "etcdctl put key value",
+        "etcdctl lease grant 600",
+        "etcdctl lock name true",
+        "etcdctl del other",
+    ];
+    let orders = [
+        "table create u",
+        "log create m",
+        "log trim l 0",
+        "log seal l",
+        "shard verify",
+        "etcdctl compact 2",
+        "access list",
+        "access grant reader admin cluster",
+    ];
+    for words in ["table create t", "log create l"].iter().chain(&writes) {
+        allowed(cluster, "root", words);
+    }
+    let everything =
+        |right| ["table", "log", "namespace", "kv", "cluster"].map(|on| format!("{right} {on}"));
+    enrol(cluster, "reader", &everything("read").each_ref().map(String::as_str));
+    enrol(cluster, "writer", &everything("write").each_ref().map(String::as_str));
+    enrol(cluster, "admin", &["admin cluster"]);
+    enrol(cluster, "stranger", &[]);
+
+    let reads = ["table get t p s", "table scan t p", "log follow l --to-tail", "etcdctl get key"];
+    for words in reads.iter().chain(&["status"]) {
+        allowed(cluster, "reader", words);
+        denied(cluster, "stranger", words);
+    }
+    assert_eq!(allowed(cluster, "reader", "ns get /flag").trim(), "blue");
+    attempt(cluster, "stranger", "ns get /flag --session-timeout 4").unwrap_err();
+    for words in writes {
+        denied(cluster, "reader", words);
+        allowed(cluster, "writer", words);
+    }
+    for words in orders {
+        denied(cluster, "reader", words);
+        denied(cluster, "writer", words);
+        allowed(cluster, "admin", words);
+    }
+}
+
+#[test]
+fn a_path_that_nobody_listed_is_for_administrators() {
+    let cluster = &start(1, &["--tls"]);
+    enrol(cluster, "writer", &["write cluster", "write table", "write log"]);
+    let writer = dialer(cluster, "writer");
+    let http = AdminClient::new(vec![cluster.node(N1).http.clone()], &writer);
+    let paths = "init recover losses verify access shards/s1/seal shards/s1/move shards/s1/split \
+        shards/s1/layers/lease status/../verify added-next-year";
+    for path in paths.split_whitespace() {
+        let why = || http.post::<()>(&format!("/v1/{path}"), &()).unwrap_err().to_string();
+        assert!(comes_true(|| is_denial(&why())), "{path}: {}", why());
+    }
+    eventually(|| http.get_text("/metrics")).unwrap();
+
+    let status = block_on(async {
+        let endpoint = tonic::transport::Endpoint::from_static("http://stratum");
+        let address = cluster.node(N1).table.clone();
+        let connector = tower::service_fn(move |_| {
+            let (writer, address) = (writer.clone(), address.clone());
+            async move { writer.dial(&address).await.map(hyper_util::rt::TokioIo::new) }
+        });
+        let channel = endpoint.connect_with_connector(connector).await.unwrap();
+        let mut grpc = tonic::client::Grpc::new(channel);
+        grpc.ready().await.unwrap();
+        let path = "/stratum.table.v1.TableStore/AddedNextYear".parse().unwrap();
+        let codec = tonic_prost::ProstCodec::<(), ()>::default();
+        grpc.unary(tonic::Request::new(()), path, codec).await.unwrap_err()
+    });
+    assert_eq!(status.code(), tonic::Code::PermissionDenied);
+}
+
+#[test]
+fn a_prefix_holds_at_every_node_whether_it_serves_or_forwards() {
+    let cluster = &start(6, &["--tls", "--shards", "1"]);
+    for words in ["table create t", "table create u", "table put t us s n:=1", "etcdctl put /b/k v"]
+    {
+        allowed(cluster, "root", words);
+    }
+    enrol(cluster, "eu", &["write table t --prefix eu-", "write kv --prefix /a/"]);
+    for node in &cluster.file.nodes {
+        let unary = |table: &str, partition: &'static str, is_forged: bool| {
+            let key = Some(Key { partition: partition.into(), sort: "s".into() });
+            let get = GetRequest { table: table.into(), key };
+            let mut request = tonic::Request::new(get);
+            if is_forged {
+                request.metadata_mut().insert("stratum-forwarded", "1".parse().unwrap());
+            }
+            block_on(async { stub(&node.table, dialer(cluster, "eu")).get(request).await })
+        };
+        eventually(|| Ok(unary("t", "eu-1", false)?)).unwrap();
+        for (table, partition, is_forged) in
+            [("t", "us", false), ("t", "us", true), ("u", "eu-1", false)]
+        {
+            let code = || unary(table, partition, is_forged).unwrap_err().code();
+            assert!(comes_true(|| code() == tonic::Code::PermissionDenied));
+        }
+    }
+    allowed(cluster, "eu", "table put t eu-1 s n:=1");
+    allowed(cluster, "eu", "table put t eu-1 s n:=1 --fence eu-job --token 1");
+    denied(cluster, "eu", "table put t eu-1 s n:=1 --fence us-job --token 999999");
+    for words in ["table put t eu s n:=1", "table scan t us", "table put u eu-1 s n:=1"] {
+        denied(cluster, "eu", words);
+    }
+
+    for words in ["put /a/k v", "get /a/ --prefix", "lock /a/lock true", "del /a/k /a/z"] {
+        allowed(cluster, "eu", &format!("etcdctl {words}"));
+    }
+    // A lease is no way round: revoking it would delete a key outside the prefix.
+    let granted = allowed(cluster, "root", "etcdctl lease grant 3600");
+    let lease = granted.split(' ').nth(1).unwrap();
+    allowed(cluster, "root", &format!("etcdctl put /b/leased v --lease {lease}"));
+    let (revoke, list) =
+        (format!("lease revoke {lease}"), format!("lease timetolive {lease} --keys"));
+    let beyond = ["get /b/k", "get /a --prefix", "get /a/ --from-key", "del /a/ /c", "watch /b/k"];
+    for words in beyond.into_iter().chain([&*revoke, &list, "lease list", "lock /b true"]) {
+        denied(cluster, "eu", &format!("etcdctl {words}"));
+    }
+}
+
+#[test]
+fn rights_outlive_a_restart_and_a_stream_does_not_outlive_its_right() {
+    let mut cluster = start(3, &["--tls"]);
+    allowed(&cluster, "root", "log create l");
+    allowed(&cluster, "root", "log append l first");
+    enrol(&cluster, "reader", &["read log l"]);
+    cluster.restart_all().unwrap();
+
+    allowed(&cluster, "reader", "log follow l --to-tail");
+    let mut following = stratum(&cluster, &["log", "follow", "l", "--as", "reader"]);
+    let mut follower = following.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    assert!(lines.next().unwrap().unwrap().contains("first"));
+    allowed(&cluster, "root", "access remove reader");
+    assert!(comes_true(|| follower.try_wait().unwrap().is_some()), "it is still following");
+    let complaint = String::from_utf8(follower.wait_with_output().unwrap().stderr).unwrap();
+    assert!(is_denial(&complaint), "{complaint}");
+}
+
+/// JSON is made into gRPC's calls, so this is a test of both.
+#[test]
+fn every_table_call_is_refused_to_whoever_has_only_the_right_below_it() {
+    let cluster = &start(1, &["--tls"]);
+    let root = Curl::new(cluster, "root");
+    for path in ["t", "hidden", "t/indexes/c", "t/feed?retention_ms=3600000", "t/rows/eu/s {}"] {
+        root.ok(&format!("PUT tables/{path}"));
+    }
+    let grants = ["admin table other", "read table t --prefix eu", "read table t", "write table t"];
+    let mut clients = Vec::new();
+    for (level, grant) in grants.iter().chain(&["admin table t"]).enumerate() {
+        enrol(cluster, &format!("level-{level}"), &[grant]);
+        clients.push(Curl::new(cluster, &format!("level-{level}")));
+    }
+    assert_eq!(clients[0].ok("GET tables")["tables"].to_string(), "[]");
+    assert_eq!(clients[1].ok("GET tables")["tables"].to_string(), r#"["t"]"#);
+    for (level, request) in [
+        (1, "GET tables/t"),
+        (1, "GET tables/t/routes"),
+        (1, "GET tables/t/rows/eu/s"),
+        (1, "GET tables/t/watch?once&partition=eu"),
+        (1, r#"POST tables/t/get [{"partition": "eu"}]"#),
+        (2, r#"POST tables/t/get [{"partition": "eu"}, {"partition": "us"}]"#),
+        (2, "GET tables/t/rows/us"),
+        (2, "GET tables/t/rows"),
+        (2, "GET tables/t/indexes/c/rows"),
+        (2, "GET tables/t/watch?once&partition=us"),
+        (2, "GET tables/t/watch?once"),
+        (3, "PATCH tables/t/rows/eu/s {}"),
+        (3, r#"POST tables/t/rows/eu [{"add": {"n": 1}}]"#),
+        (3, "DELETE tables/t/rows/eu/s"),
+        (4, "PUT tables/t"),
+        (4, "PUT tables/t/indexes/d"),
+        (4, "DELETE tables/t/indexes/c"),
+        (4, "DELETE tables/t/feed"),
+        (4, "DELETE tables/t"),
+    ] {
+        clients[..level].iter().for_each(|client| client.fails(request, 403, "lacks the right"));
+        clients[level].ok(request);
+    }
+    // A cursor carries no right with it.
+    root.ok("PUT tables/t");
+    root.ok("PUT tables/t/feed?retention_ms=3600000");
+    let cursor = root.token("GET tables/t/watch?once", "cursor");
+    clients[1].fails(&format!("GET tables/t/watch?partition=eu&cursor={cursor}"), 400, "not from");
+}

@@ -1,0 +1,327 @@
+//! Whole nodes: the MetaStore, the log, every layer, and databases under load.
+//!
+//! ```text
+//! node       one node's program, with settings that make rare things common
+//! namesake   another cluster, whose disks find their way into this one
+//! inspector  a layer that checks that replicas agree
+//! operator   seals, moves, layer switches and audits
+//! workload   what a database brings: its clients, and the checks of its promises
+//! history    what clients were told of some registers, and the checkers of that
+//! calling    how clients without a frontend reach a node, and retry
+//! kit        clients and checkers for any database at all, in runs of their own
+//! direct     clients for any database that can play registers, such as the `table`
+//! namespace  ZooKeeper clients, with watches and a lock
+//! kv         etcd clients, with watches and leases, in runs of their own
+//! splits     an operator who splits shards, in runs of their own
+//! stalls     disks that hang or fill, and replicas that halt, one at a time, in runs of their own
+//! tables     a table with a feed, an index and rows that expire, in runs of their own
+//! upkeep     repairs, drains and a controller that is struck at each step, in runs of their own
+//! status     what an operator is told of a quiet cluster in trouble, in runs of their own
+//! wide       shards of twenty replicas, in runs of their own
+//! scenarios  tests that go straight to what few seeds would find
+//! ending     what must hold once the faults stop
+//! ```
+
+mod calling;
+mod direct;
+mod ending;
+mod history;
+mod inspector;
+pub mod kit;
+mod kv;
+mod namesake;
+mod namespace;
+mod node;
+mod operator;
+#[cfg(test)]
+mod scenarios;
+mod splits;
+mod stalls;
+pub mod status;
+mod stores;
+mod table;
+mod tables;
+#[cfg(test)]
+mod tests;
+mod upkeep;
+mod wide;
+mod workload;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratum_cluster::{Founding, LayerSettings};
+use stratum_host::sim::{DiskCopy, Sim};
+use stratum_host::{Host, Task};
+use stratum_layers::lease::Lease;
+use stratum_log::MetaStore;
+use stratum_stack::Layer;
+use stratum_table::Table;
+use stratum_types::{LogId, NodeId};
+
+use self::calling::{BARRIER_READ, LEASE_READ};
+use self::direct::DirectClients;
+use self::inspector::Digests;
+use self::kv::EtcdClients;
+use self::namespace::ZooKeeperClients;
+use self::node::Process;
+use self::splits::Splits;
+pub use self::stalls::simulate_stalls;
+use self::tables::Tables;
+use self::upkeep::Upkeep;
+use self::workload::{Stage, Workload};
+use crate::faults::{Fault, HarmedDisks, Nemesis};
+use crate::meta::site::Site;
+use crate::{Cluster, System, ms};
+
+const FAULT_TIME: Duration = ms(15_000);
+
+struct StackSystem {
+    site: Site,
+    stage: Stage,
+    workloads: Vec<Arc<dyn Workload>>,
+    layers: LayerSettings,
+    loglets: stratum_loglets::Settings,
+    digests: Digests,
+    hazard: Hazard,
+    has_splits: bool,
+    /// Whether the ending makes sure that one replica starts from its store while the others go on.
+    restarts_one: bool,
+    upkeep: Option<Upkeep>,
+    is_wide: bool,
+}
+
+/// The design rides out each of these, but not two at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Hazard {
+    /// Disks are emptied, put back and damaged, one at a time.
+    Amnesia,
+    /// As that, and clocks stop too, so leases stay switched off.
+    FrozenClocks,
+    /// One replica's state goes wrong, and only the checksum layer can tell.
+    Divergence,
+    /// Nodes stay up and make no progress, and nothing else goes wrong.
+    Stall,
+}
+
+pub fn simulate(sim: &Sim) -> Result<(), String> {
+    run(sim, StackSystem::draw)
+}
+
+/// As [`simulate`], while the table's shards split.
+pub fn simulate_splits(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| StackSystem::draw(sim).with_splits())
+}
+
+/// As [`simulate`], while log servers relay records.
+pub fn simulate_relayed(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| StackSystem {
+        loglets: crate::log::draw_relaying(sim),
+        ..StackSystem::draw(sim)
+    })
+}
+
+/// As [`simulate`], on more nodes, while the controller repairs, drains and balances them.
+pub fn simulate_upkeep(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| {
+        let system = StackSystem::draw_with_upkeep(sim);
+        if sim.chance(0.4) { system.with_splits() } else { system }
+    })
+}
+
+/// As [`simulate`], with twenty replicas of each shard.
+pub fn simulate_wide(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| {
+        let site = Site::draw(sim).grown_to(wide::NODES);
+        let system = StackSystem { is_wide: true, ..StackSystem::draw_on(site) };
+        if sim.chance(0.2) { system.with_splits() } else { system }
+    })
+}
+
+/// As [`simulate`], with the key-value store on the same log as the others.
+pub fn simulate_kv(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| {
+        let mut system = StackSystem::draw(sim);
+        system.workloads.push(EtcdClients::new(&system.stage));
+        system
+    })
+}
+
+/// Feeds, indexes, expiry and drops, while shards split.
+pub fn simulate_tables(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| {
+        let system = StackSystem::draw(sim);
+        let workloads = vec![Splits::alone(&system.stage), Tables::new(&system.stage) as _];
+        StackSystem { workloads, has_splits: true, ..system }
+    })
+}
+
+fn run(sim: &Sim, draw: impl Fn(&Sim) -> StackSystem) -> Result<(), String> {
+    namesake::disks();
+    sim.try_run(async {
+        let system = Arc::new(draw(sim));
+        let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
+        system.found(&cluster).await;
+        let _clients = system.start_clients();
+
+        let nemesis = Nemesis::new(&cluster, HarmedDisks::default());
+        if system.hazard == Hazard::Stall {
+            system.stall(&cluster).await;
+        } else {
+            system.site.call_operators();
+            system.inflict_faults(&nemesis).await;
+            system.site.dismiss_operators();
+        }
+        if system.upkeep.is_some() {
+            system.check_upkeep(&cluster).await;
+        }
+        if system.is_wide {
+            system.check_mass_catch_up(&cluster).await;
+        }
+        system.stage.stop_load();
+        system.check_ending(&cluster, &nemesis).await;
+    })
+}
+
+impl System for StackSystem {
+    fn start(self: Arc<Self>, node: NodeId, host: Host) {
+        self.stage.nodes.launch(node, &host, self.clone().start_node(node, host.clone()));
+    }
+
+    fn awaited(&self, node: NodeId) -> Option<String> {
+        self.stage.nodes.get(node).map_or(Some("its start".into()), |process| process.awaited())
+    }
+
+    fn key_nodes(&self) -> Vec<NodeId> {
+        let shards = self.stage.known_shards();
+        let of_node = |process: &Arc<Process>| {
+            let replicas = shards.iter().filter_map(|&it| process.node.replica(it));
+            let leaders = replicas.map(|replica| replica.members().leader);
+            leaders.chain(process.node.meta().leader()).collect::<Vec<_>>()
+        };
+        self.stage.nodes.all().iter().flat_map(of_node).collect()
+    }
+
+    fn foreign_disk(&self, node: NodeId) -> Option<DiskCopy> {
+        namesake::disks().get(&node).cloned()
+    }
+
+    fn groups(&self) -> Vec<Vec<NodeId>> {
+        let shards = self.stage.known_shards();
+        let of_node = |process: &Arc<Process>| {
+            let logs = shards.iter().filter_map(|&shard| process.node.log(shard));
+            logs.map(|log| log.status().servers).collect::<Vec<_>>()
+        };
+        self.stage.nodes.all().iter().flat_map(of_node).collect()
+    }
+}
+
+impl StackSystem {
+    fn draw(sim: &Sim) -> Self {
+        Self::draw_on(Site::draw(sim))
+    }
+
+    fn draw_with_upkeep(sim: &Sim) -> Self {
+        let site = Site::draw(sim).grown_to(upkeep::NODES);
+        let upkeep = Some(Upkeep::draw(sim));
+        tracing::info!(?upkeep);
+        Self { upkeep, hazard: Hazard::Amnesia, ..Self::draw_on(site) }
+    }
+
+    fn with_splits(self) -> Self {
+        let mut workloads = Splits::workloads(&self.stage);
+        workloads.push(ZooKeeperClients::new(&self.stage));
+        Self { workloads, has_splits: true, ..self }
+    }
+
+    fn draw_on(site: Site) -> Self {
+        use Hazard::*;
+        let sim = &site.sim.clone();
+        let stage = Stage::draw(sim, &site.nodes);
+        let table =
+            |&shard: &LogId| DirectClients::new(|| Table, &stage, shard) as Arc<dyn Workload>;
+        let mut workloads: Vec<_> = stage.shards.iter().map(table).collect();
+        workloads.push(ZooKeeperClients::new(&stage));
+        let hazard = *sim.pick(&[Amnesia, Amnesia, Amnesia, Amnesia, FrozenClocks, Divergence]);
+        let layers = node::draw_layer_settings(sim);
+        tracing::info!(?hazard, ?layers);
+        Self {
+            site,
+            stage,
+            workloads,
+            layers,
+            loglets: Default::default(),
+            digests: Digests::default(),
+            hazard,
+            has_splits: false,
+            restarts_one: false,
+            upkeep: None,
+            is_wide: false,
+        }
+    }
+
+    async fn found(&self, cluster: &Cluster) {
+        let node = self.stage.nodes.started(NodeId(1)).await.node.clone();
+        let founding =
+            Founding { nodes: self.site.nodes.len(), shards: self.stage.shards.len() as u32 };
+        let found = async || node.found(founding).await.map_err(|why| why.to_string());
+        cluster.expect_success("the cluster is founded", found).await;
+        cluster.expect_health("after founding").await;
+        for workload in &self.workloads {
+            workload.prepare().await;
+        }
+        // A large cluster has given its table a shard of its own by now.
+        for shard in self.stage.known_shards() {
+            if self.hazard == Hazard::FrozenClocks {
+                let switched = node.switch_layer(shard, Lease::NAME.into(), false).await;
+                switched.expect("nothing is wrong yet");
+            }
+        }
+        if self.is_wide {
+            self.widen(cluster).await;
+        }
+    }
+
+    fn start_clients(&self) -> Vec<Task> {
+        self.workloads.iter().flat_map(|it| it.clone().start_clients()).collect()
+    }
+
+    async fn inflict_faults(self: &Arc<Self>, nemesis: &Nemesis) {
+        let mut faults = match self.hazard {
+            Hazard::Amnesia => Fault::ALL.into(),
+            Hazard::FrozenClocks => [&Fault::ALL[..], &[Fault::Freeze; 8]].concat(),
+            Hazard::Divergence | Hazard::Stall => Fault::without_amnesia(),
+        };
+        faults.push(Fault::LongIsolation);
+        faults.extend((self.hazard != Hazard::Divergence).then_some(Fault::ForeignDisk));
+        let _operator = self.site.sim.host().spawn(self.clone().operate());
+        let _drainer =
+            self.upkeep.map(|_| self.site.sim.host().spawn(self.clone().keep_draining()));
+        nemesis.run_beside(self.lie_in_wait(nemesis), &faults, FAULT_TIME).await;
+    }
+
+    fn lie_in_wait(&self, nemesis: &Nemesis) -> Vec<Task> {
+        let (sim, host) = (&self.site.sim, self.site.sim.host());
+        let crash_at = |path, fault| host.spawn(nemesis.clone().crash_at(path, fault));
+        let pause_at = |path, fault| host.spawn(nemesis.clone().pause_at(path, fault));
+        let mut timed_faults = vec![
+            crash_at("snapshot.chunk_lent", "fault.donor_died"),
+            crash_at("snapshot.chunk_received", "fault.receiver_died"),
+            pause_at(LEASE_READ, "fault.holder_paused"),
+            pause_at(BARRIER_READ, "fault.reader_paused"),
+        ];
+        if self.has_splits {
+            let steps = ["split.planned", "split.prepared", "split.forked", "split.released"];
+            timed_faults.extend(steps.map(|step| crash_at(step, "fault.split_driver_died")));
+            timed_faults.push(crash_at("split.handed_over", "fault.died_at_fork"));
+            timed_faults.push(host.spawn(nemesis.clone().black_out_after("split.handed_over")));
+        }
+        if self.upkeep.is_some() {
+            timed_faults.extend(upkeep::STEPS.map(|step| crash_at(step, "fault.controller_died")));
+            timed_faults
+                .extend(upkeep::STEPS.map(|step| pause_at(step, "fault.controller_paused")));
+        }
+        timed_faults.retain(|_| sim.chance(0.5));
+        timed_faults
+    }
+}

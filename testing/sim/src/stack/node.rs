@@ -1,0 +1,129 @@
+//! One node's program, as `stratum node` runs it but for the store and the sizes.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use stratum_cluster::{LayerSettings, Node, NodeRecord, Settings, standard_layers};
+use stratum_host::sim::Sim;
+use stratum_host::{Host, Task};
+use stratum_layers::{lease, snapshot, trim};
+use stratum_loglets::storage;
+use stratum_stack::{Parts, Stack};
+use stratum_types::NodeId;
+
+use super::StackSystem;
+use super::inspector::Inspector;
+use super::splits::Splits;
+use super::stores::MemoryStores;
+use crate::meta::site::address;
+use crate::ms;
+
+/// How long a node's word on its health is taken for.
+const HEALTH_LIFE: Duration = ms(250);
+
+pub struct Process {
+    pub node: Node,
+    sim: Sim,
+    health: Arc<Mutex<Health>>,
+    _tasks: Vec<Task>,
+}
+
+#[derive(Default)]
+struct Health {
+    is_being_checked: bool,
+    /// When the last check ended, and how.
+    last: Option<(Duration, Result<(), String>)>,
+}
+
+impl Process {
+    /// What `/healthz` said a moment ago. It is asked only when wanted, since it makes work.
+    pub fn awaited(&self) -> Option<String> {
+        let mut health = self.health.lock();
+        let age = health.last.as_ref().map_or(Duration::MAX, |(at, _)| self.sim.elapsed() - *at);
+        if age > HEALTH_LIFE / 2 && !std::mem::replace(&mut health.is_being_checked, true) {
+            self.check_health();
+        }
+        match &health.last {
+            Some((_, Err(why))) => Some(why.clone()),
+            _ => (age > HEALTH_LIFE).then(|| "its answer".into()),
+        }
+    }
+
+    fn check_health(&self) {
+        let (node, sim, health) = (self.node.clone(), self.sim.clone(), self.health.clone());
+        let checking = async move {
+            let verdict = node.health().await;
+            *health.lock() =
+                Health { is_being_checked: false, last: Some((sim.elapsed(), verdict)) };
+        };
+        self.node.host().spawn(checking).detach();
+    }
+}
+
+/// So hasty that a short outage leaves a replica behind the trim point, and so slow a transfer
+/// that faults land inside it.
+pub fn draw_layer_settings(sim: &Sim) -> LayerSettings {
+    LayerSettings {
+        snapshot: snapshot::Settings {
+            bytes_per_second_max: *sim.pick(&[20_000, 100_000, 1 << 30]),
+            chunk_bytes: *sim.pick(&[1000, 4000]),
+            patience: *sim.pick(&[ms(2000), ms(10_000)]),
+        },
+        trim: trim::Settings {
+            flush_every: *sim.pick(&[ms(400), ms(1000), ms(1000), ms(10_000)]),
+            absence_max: *sim.pick(&[ms(100), ms(1000)]),
+            catch_up_max: *sim.pick(&[ms(3000), ms(300_000)]),
+        },
+        lease: lease::Settings { term: *sim.pick(&[lease::Settings::default().term, ms(600)]) },
+    }
+}
+
+impl StackSystem {
+    pub(super) async fn start_node(self: Arc<Self>, id: NodeId, host: Host) -> io::Result<Process> {
+        let (node, running) = Node::start(host.clone(), self.settings(id, &host)).await?;
+        let mut tasks = vec![running, host.spawn(self.site.clone().operate(node.meta().clone()))];
+        tasks.extend(self.workloads.iter().filter_map(|it| it.open_frontend(&node)));
+        Ok(Process { node, sim: self.site.sim.clone(), health: Arc::default(), _tasks: tasks })
+    }
+
+    fn settings(self: &Arc<Self>, id: NodeId, host: &Host) -> Settings {
+        let system = self.clone();
+        Settings {
+            cluster: "sim".into(),
+            secret: b"secret".into(),
+            id,
+            record: NodeRecord {
+                peer_address: address(id),
+                frontends: Default::default(),
+                location: self.upkeep.map(|it| it.location(id)).unwrap_or_default(),
+            },
+            listen: address(id),
+            seeds: self.site.settings.seeds.iter().map(|&node| (node, address(node))).collect(),
+            storage: storage::Settings::tiny(),
+            loglets: self.site.loglets(&self.loglets),
+            meta: self.site.settings.clone(),
+            controller: self.upkeep.map(|it| it.controller).unwrap_or_default(),
+            stores: Arc::new(MemoryStores::new(host)),
+            spread_reads_above: u64::MAX,
+            disk_reserve_bytes: None,
+            stack: Arc::new(move |parts| system.stack(parts)),
+        }
+    }
+
+    fn stack(&self, parts: Parts) -> Stack {
+        let (shard, digests) = (parts.shard, self.digests.clone());
+        let layers = standard_layers(parts, self.layers).layer(|context| Inspector {
+            context,
+            shard,
+            digests,
+            stuck_until: Mutex::default(),
+        });
+        if self.has_splits {
+            return Splits::serve_all(layers);
+        }
+        let here = self.workloads.iter().filter(|workload| workload.shard() == shard);
+        here.fold(layers, |stack, workload| workload.serve(stack))
+    }
+}

@@ -1,0 +1,183 @@
+//! What status, `/healthz`, the metrics, `recover` and `verify` say of a cluster with no clients.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratum_cluster::{Node, Verification};
+use stratum_host::sim::Sim;
+use stratum_stack::{Fault, Replica};
+use stratum_table::Table;
+use stratum_types::{LogId, NodeId};
+
+use super::inspector::Inspector;
+use super::{Hazard, StackSystem, table};
+use crate::meta::site::{GROUP, Site};
+use crate::{Cluster, ms};
+
+const SHARD: LogId = LogId(1);
+/// For a stall to show everywhere: the watchdog's time at one node, and then at those it alarms.
+const NOTICE_TIME: Duration = ms(8000);
+const TROUBLE_TIME: Duration = ms(40_000);
+
+struct Scene {
+    system: Arc<StackSystem>,
+    cluster: Cluster,
+    /// The shard's, with its sequencer first.
+    servers: Vec<NodeId>,
+}
+
+/// Also while a minority is dead, and however often anyone asks.
+pub fn an_idle_shard_serves_with_no_entry(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, GROUP, async |scene| {
+        scene.servers[3..].iter().filter(|_| sim.chance(0.5)).for_each(|&node| scene.kill(node));
+        let committed = || scene.node(scene.servers[0]).log(SHARD).expect("it is open").committed();
+        let before = committed();
+        for _ in 0..20 {
+            sim.sleep(ms(1000)).await;
+            scene.assert_serving(true).await;
+        }
+        assert_eq!(committed(), before);
+    })
+}
+
+pub fn a_shard_that_cannot_commit_is_down(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, GROUP, async |scene| {
+        let mut disks = Vec::from_iter(scene.servers.iter().map(|&it| scene.cluster.machine(it)));
+        sim.shuffle(&mut disks);
+        disks.truncate(3 + sim.below(3) as usize);
+        disks.iter().for_each(|disk| disk.set_disk_latency(TROUBLE_TIME..TROUBLE_TIME + ms(1)));
+        scene.write().await;
+        scene.expect_outage().await;
+        disks.iter().for_each(|disk| disk.set_disk_latency(ms(0)..ms(1)));
+        scene.expect_return().await;
+    })
+}
+
+pub fn a_shard_is_down_once_every_replica_is_stuck(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, GROUP, async |scene| {
+        for &node in scene.servers.iter().rev() {
+            sim.sleep(NOTICE_TIME / 2).await;
+            scene.assert_serving(true).await;
+            let inspector = scene.replica(node).layer::<Inspector>().expect("every stack has it");
+            *inspector.stuck_until.lock() = scene.node(node).host().now() + TROUBLE_TIME;
+            scene.write().await;
+        }
+        scene.expect_outage().await;
+        scene.expect_return().await;
+    })
+}
+
+pub fn a_shard_is_down_once_every_replica_has_halted(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, GROUP, async |scene| {
+        for &node in &scene.servers {
+            let table = scene.replica(node).database::<Table>().expect("it has the table");
+            table.report(Fault::Fatal("a test says so".into()));
+        }
+        scene.expect_outage().await;
+    })
+}
+
+/// The sequencer survives, and with nothing to commit it misses nobody.
+pub fn recover_revives_an_idle_shard_that_lost_its_majority(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, GROUP, async |scene| {
+        scene.servers[2..].iter().for_each(|&node| scene.cluster.machine(node).wipe());
+        scene.expect_outage().await;
+        let node = scene.node(*sim.pick(&scene.servers));
+        let recovered = node.recover().await.expect("every node runs");
+        assert!(recovered.meta_store && recovered.shards.contains_key(&SHARD), "{recovered:?}");
+        assert!(scene.write().await);
+        scene.expect_return().await;
+    })
+}
+
+pub fn verify_tells_a_move_from_a_loss_and_from_divergence(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, GROUP + 1, async |scene| {
+        let ids = &scene.system.site.nodes;
+        let new = *ids.iter().find(|node| !scene.servers.contains(node)).expect("one is spare");
+        let (mover, to) = (scene.node(new), [&scene.servers[..GROUP - 1], &[new]].concat());
+        scene.cluster.machine(new).set_isolated_work_hung(true);
+        let _moving = sim.host().spawn(async move { drop(mover.move_shard(SHARD, to).await) });
+        sim.sleep(ms(3000)).await;
+        let verify =
+            async |through: &[NodeId]| scene.node(*sim.pick(through)).verify().await.remove(0);
+        let gist = |it: Verification| (it.ok, it.diverged, it.missing, it.moving);
+        assert_eq!(gist(verify(ids).await), (true, false, vec![], vec![new]));
+
+        let (rest, dead) = (&scene.servers[..2], scene.servers[2]);
+        scene.kill(dead);
+        assert_eq!(gist(verify(rest).await), (false, false, vec![dead], vec![new]));
+        scene.replica(rest[1]).layer::<Inspector>().expect("every stack has it").plant_stray_row();
+        assert_eq!(gist(verify(rest).await), (false, true, vec![dead], vec![new]));
+    })
+}
+
+impl Scene {
+    fn play(sim: &Sim, nodes: usize, story: impl AsyncFnOnce(Self)) -> Result<(), String> {
+        sim.try_run(async {
+            let drawn = StackSystem::draw_on(Site::draw(sim).grown_to(nodes as u32));
+            let system = Arc::new(StackSystem { hazard: Hazard::Amnesia, ..drawn });
+            let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
+            system.found(&cluster).await;
+            let mut scene = Self { system, cluster, servers: Vec::new() };
+            // Until the sessions that founding opened have expired.
+            sim.sleep(TROUBLE_TIME).await;
+            let shard = scene.node(NodeId(1)).overview().await.shards.remove(0);
+            scene.servers = shard.log_servers;
+            scene.servers.sort_by_key(|&node| Some(node) != shard.sequencer);
+            story(scene).await;
+        })
+    }
+
+    fn node(&self, id: NodeId) -> Node {
+        self.system.stage.node(id).expect("it runs")
+    }
+
+    fn replica(&self, id: NodeId) -> Replica {
+        self.node(id).replica(SHARD).expect("it has one")
+    }
+
+    fn kill(&self, id: NodeId) {
+        self.cluster.hold_down(id, 10 * TROUBLE_TIME);
+        self.cluster.machine(id).kill();
+    }
+
+    /// One attempt through any replica, by a client that soon gives up. Says whether it was
+    /// answered.
+    async fn write(&self) -> bool {
+        let sim = &self.cluster.sim;
+        let replica = self.replica(*sim.pick(&self.servers));
+        let table = replica.database::<Table>().expect("it has the table");
+        let writing = table.propose(&table::ballast("p".into())).into_future();
+        matches!(sim.host().timeout(ms(2000), writing).await, Ok(Ok(_)))
+    }
+
+    /// By each node's status, and by the metrics as the alert reads them.
+    async fn assert_serving(&self, is_serving: bool) {
+        let mut is_vouched_for = false;
+        for node in self.servers.iter().filter_map(|&id| self.system.stage.node(id)) {
+            let shard = node.overview().await.shards.remove(0);
+            assert_eq!(shard.down.is_none(), is_serving, "TrueStatus: {}: {shard:?}", node.id());
+            node.set_gauges();
+            let line = format!("stratum_shard_serving{{shard=\"{SHARD}\"}} 1");
+            is_vouched_for |= node.host().metrics().render().contains(&line);
+        }
+        assert_eq!(is_vouched_for, is_serving, "TrueStatus: the metrics");
+    }
+
+    /// It must not flicker, either.
+    async fn expect_outage(&self) {
+        self.cluster.sim.sleep(NOTICE_TIME).await;
+        for _ in 0..8 {
+            self.assert_serving(false).await;
+            self.cluster.sim.sleep(ms(300)).await;
+        }
+        for &id in &self.servers {
+            assert!(self.node(id).health().await.is_err(), "TrueStatus: {id} is healthy");
+        }
+    }
+
+    async fn expect_return(&self) {
+        self.cluster.expect_health("after the trouble").await;
+        self.assert_serving(true).await;
+    }
+}

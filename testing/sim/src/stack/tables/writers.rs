@@ -1,0 +1,115 @@
+//! Every write adds one to its partition's count, so a reader of the feed can tell a gap or a
+//! repeat without knowing which writes took effect.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stratum_table::{Change, Columns, Mutation};
+use stratum_table_api::partition_hash;
+use stratum_table_api::pb::{Failure, Row, Value, value::Kind};
+use stratum_types::NodeId;
+
+use super::{NAME, Tables, key};
+
+/// The sort key of the count's row, and its column.
+pub const COUNT: &str = "count";
+/// The column with the index.
+pub const INDEXED: &str = "v";
+pub const VALUES: u64 = 5;
+const BALLAST: &str = "ballast";
+
+pub fn integer(value: u64) -> Value {
+    Value { kind: Some(Kind::Integer(value as i64)) }
+}
+
+pub fn number_in(row: &Row, column: &str) -> Option<u64> {
+    let Some(Kind::Integer(number)) = row.columns.get(column)?.kind else { return None };
+    Some(number as u64)
+}
+
+pub fn mutation(sort: impl ToString, change: Change) -> Mutation {
+    Mutation { sort: sort.to_string().into(), if_version: None, change: Some(change) }
+}
+
+fn columns(name: &str, value: u64) -> Columns {
+    Columns::encode([(name.into(), integer(value))].into())
+}
+
+impl Tables {
+    pub(super) async fn put_ballast(&self) {
+        let table = self.frontends.create(NAME).await.expect("nothing is wrong yet");
+        for partition in 0..5 {
+            let put = |row| {
+                mutation(format!("{BALLAST}{row}"), Change::Put(columns(INDEXED, row % VALUES)))
+            };
+            let puts = (0..self.ballast / 5).map(put).collect();
+            let name = self.partitions[partition].clone();
+            self.frontends.write(&table, name, puts).await.expect("nothing is wrong yet");
+        }
+    }
+
+    pub(super) fn check_has_ballast(&self, checker: &str, rows: &[Row]) {
+        let found = rows.iter().filter(|row| key(row).1.starts_with(BALLAST.as_bytes())).count();
+        assert_eq!(found as u64, self.ballast, "{checker}: rows that nobody touches");
+    }
+
+    pub(super) async fn keep_writing(self: Arc<Self>) {
+        while self.stage.is_under_load() {
+            let tables = self.clone();
+            self.stage.sim.host().spawn(async move { drop(tables.write().await) }).detach();
+            self.stage.sim.sleep(self.stage.gap() / 2).await;
+        }
+    }
+
+    async fn write(&self) -> Result<(), Failure> {
+        let (table, partition) =
+            (self.frontends.find(NAME)?, self.stage.sim.pick(&self.partitions));
+        let written =
+            self.frontends.write(&table, partition.clone(), self.random_mutations()).await?;
+        self.acknowledged.lock().push((partition.clone(), written.version));
+        Ok(())
+    }
+
+    /// Writes through this node's replica of the partition, and returns whether it has one.
+    pub(super) async fn write_if_replica(
+        &self,
+        node: NodeId,
+        name: &Bytes,
+    ) -> Result<bool, Failure> {
+        let table = self.frontends.find_at(node, NAME)?;
+        if self.stage.replica(node, table.shard_of(partition_hash(name))).is_none() {
+            return Ok(false);
+        }
+        let written =
+            self.frontends.write_at(node, &table, name.clone(), self.random_mutations()).await?;
+        self.acknowledged.lock().push((name.clone(), written.version));
+        Ok(true)
+    }
+
+    fn random_mutations(&self) -> Vec<Mutation> {
+        let sim = &self.stage.sim;
+        let changes = (0..=sim.below(2)).map(|_| mutation(sim.below(4), self.random_change()));
+        changes.chain([mutation(COUNT, Change::Add { column: COUNT.into(), amount: 1 })]).collect()
+    }
+
+    fn random_change(&self) -> Change {
+        let sim = &self.stage.sim;
+        let (value, ttl_ms) = (sim.below(VALUES), 1 + sim.below(3000));
+        let columns = columns(if sim.chance(0.7) { INDEXED } else { "other" }, value);
+        match sim.below(6) {
+            0 => Change::Delete,
+            1 => Change::PutFor { columns, ttl_ms },
+            2 => Change::Update {
+                columns,
+                remove: [INDEXED.into()].into_iter().collect(),
+                ttl_ms: None,
+            },
+            3 => Change::Update {
+                columns,
+                remove: Default::default(),
+                ttl_ms: Some(*sim.pick(&[0, ttl_ms])),
+            },
+            _ => Change::Put(columns),
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! What a database brings to the simulation, and what it is given.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use stratum_cluster::Node;
+use stratum_host::Task;
+use stratum_host::sim::Sim;
+use stratum_stack::{Replica, Stack};
+use stratum_types::{LogId, NodeId};
+
+use super::node::Process;
+use crate::ms;
+use crate::processes::Processes;
+
+/// Splits that fail early use up IDs too.
+const SHARD_ID_MAX: u32 = 48;
+
+/// One database on one shard, with its clients. A broken promise is a panic that names its checker.
+/// An `Err` means "not yet", and fails the run only if it lasts.
+#[async_trait]
+pub trait Workload: Send + Sync {
+    fn shard(&self) -> LogId;
+
+    /// Puts the database on one replica's layers.
+    fn serve(&self, layers: Stack) -> Stack;
+
+    /// Starts what clients connect to, on a node that has just started.
+    fn open_frontend(&self, _node: &Node) -> Option<Task> {
+        None
+    }
+
+    /// Runs once, while all is well.
+    async fn prepare(&self) {}
+
+    fn start_clients(self: Arc<Self>) -> Vec<Task>;
+
+    /// Whether what was set off under load, such as watches and expiries, has come to its end.
+    async fn check_settled(&self) -> Result<(), String> {
+        Ok(())
+    }
+
+    /// Writes and reads through this node's replica.
+    async fn check_service(&self, node: NodeId) -> Result<(), String>;
+
+    /// For a database on several shards: writes to every part of it, through these nodes alone.
+    async fn check_every_part(&self, _nodes: &[NodeId]) -> Result<(), String> {
+        Ok(())
+    }
+
+    /// Reads what is left through this node's replica, and judges the whole run by that.
+    async fn finish(&self, node: NodeId) -> Result<(), String>;
+}
+
+/// The cluster as clients see it. Clones share it.
+#[derive(Clone)]
+pub struct Stage {
+    pub sim: Sim,
+    pub ids: Arc<[NodeId]>,
+    pub nodes: Arc<Processes<Process>>,
+    /// The first is the namespace's.
+    pub shards: Arc<[LogId]>,
+    /// From nearly idle, where no lease is taken, to always in flight.
+    gap_max: Duration,
+    is_under_load: Arc<AtomicBool>,
+    may_split: Arc<AtomicBool>,
+}
+
+impl Stage {
+    pub fn draw(sim: &Sim, ids: &[NodeId]) -> Self {
+        Self {
+            sim: sim.clone(),
+            ids: ids.into(),
+            nodes: Arc::new(Processes::new(sim)),
+            shards: (1..=*sim.pick(&[1, 1, 1, 1, 2])).map(LogId).collect(),
+            gap_max: *sim.pick(&[ms(200), ms(600), ms(600), ms(600), ms(1500), ms(5000)]),
+            is_under_load: Arc::new(AtomicBool::new(true)),
+            may_split: Arc::new(AtomicBool::new(true)),
+        }
+    }
+
+    /// Those that it began with, and those that any node has opened since.
+    pub fn known_shards(&self) -> Vec<LogId> {
+        let nodes = self.nodes.all();
+        let is_open = |&shard: &LogId| nodes.iter().any(|it| it.node.log(shard).is_some());
+        let later = (self.shards.len() as u32 + 1..=SHARD_ID_MAX).map(LogId).filter(is_open);
+        self.shards.iter().copied().chain(later).collect()
+    }
+
+    pub fn any_node(&self) -> NodeId {
+        *self.sim.pick(&self.ids)
+    }
+
+    pub fn node(&self, id: NodeId) -> Option<Node> {
+        Some(self.nodes.get(id)?.node.clone())
+    }
+
+    pub fn replica(&self, id: NodeId, shard: LogId) -> Option<Replica> {
+        self.nodes.get(id)?.node.replica(shard)
+    }
+
+    /// How long a client waits before it does more.
+    pub fn gap(&self) -> Duration {
+        self.sim.between(Duration::ZERO..self.gap_max)
+    }
+
+    pub fn is_under_load(&self) -> bool {
+        self.is_under_load.load(Relaxed)
+    }
+
+    pub fn may_split(&self) -> bool {
+        self.may_split.load(Relaxed)
+    }
+
+    pub fn stop_splits(&self) {
+        self.may_split.store(false, Relaxed);
+    }
+
+    pub fn stop_load(&self) {
+        self.stop_splits();
+        self.is_under_load.store(false, Relaxed);
+    }
+}

@@ -23,8 +23,8 @@ use crate::raft::MemberId;
 use crate::reach::Reach;
 
 #[derive(Serialize, Deserialize)]
-struct Probe;
-request!(Probe, "meta.probe", ProbeReply, Lane::Data);
+struct RecoveryProbe;
+request!(RecoveryProbe, "meta.recovery_probe", ProbeReply, Lane::Data);
 
 #[derive(Serialize, Deserialize)]
 struct ProbeReply {
@@ -38,7 +38,7 @@ struct ProbeReply {
 
 pub fn answer_probes(peers: &Peers, slot: Arc<MemberSlot>, watches: Arc<Watches>) -> Handler {
     let owner = peers.owner().clone();
-    peers.serve(move |_, Probe, responder| {
+    peers.serve(move |_, RecoveryProbe, responder| {
         let standing = slot.standing().borrow().clone();
         if !matches!(standing, Standing::Failed(_)) {
             responder.reply(&ProbeReply {
@@ -66,7 +66,7 @@ impl RecoverySurvey {
         nodes.extend(client.seeds.iter().chain(others).copied().chain([peers.me()]));
         while !nodes.is_empty() {
             let summon = async |&node| {
-                let answer = peers.call_unless_down(node, Probe, wait);
+                let answer = peers.call_unless_down(node, RecoveryProbe, wait);
                 (node, peers.host().timeout(wait, answer).await.ok().and_then(Result::ok))
             };
             recovery_survey.replies.extend(join_all(nodes.iter().map(summon)).await);

@@ -1,8 +1,10 @@
 //! The handle that protocol code is given.
 
 use std::any::Any;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::task::{Context, Waker};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -28,6 +30,11 @@ pub trait Machine: Send + Sync + 'static {
     fn network(&self) -> &dyn Network;
     fn disk(&self) -> Arc<dyn Disk>;
     fn note_busy(&self) {}
+    /// See [`Host::wake_after_poll`].
+    fn wake_after_poll(&self, waker: Waker) {
+        // Unlike ours, tokio's yield wakes only once its thread has polled its sockets.
+        let _ = pin!(tokio::task::yield_now()).poll(&mut Context::from_waker(&waker));
+    }
     /// Whether [`Host::contain_panic`] may stop this panic.
     fn may_contain(&self, _panic: &(dyn Any + Send)) -> bool {
         true
@@ -40,6 +47,8 @@ pub trait Machine: Send + Sync + 'static {
 #[derive(Clone)]
 pub struct Host {
     pub(crate) machine: Arc<dyn Machine>,
+    /// Where work for clients runs, if that is elsewhere.
+    clients: Option<Arc<dyn Machine>>,
     metrics: Metrics,
     pub(crate) disk_health: Arc<DiskHealth>,
     /// The logical time, as it would have been when the steady clock began.
@@ -49,10 +58,14 @@ pub struct Host {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct TimedOut;
 
+/// It has no order, since that would differ from run to run.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct ExecutorId(usize);
+
 impl Host {
     pub fn new(machine: Arc<dyn Machine>) -> Self {
         let (metrics, disk_health, logical_base) = Default::default();
-        Self { machine, metrics, disk_health, logical_base }
+        Self { machine, clients: None, metrics, disk_health, logical_base }
     }
 
     /// This host, metrics and all, on a machine that wraps its own.
@@ -61,6 +74,27 @@ impl Host {
         wrap: impl FnOnce(Arc<dyn Machine>) -> Arc<dyn Machine>,
     ) -> Self {
         Self { machine: wrap(self.machine.clone()), ..self.clone() }
+    }
+
+    /// This host, with `clients` as what [`for_clients`](Self::for_clients) gives.
+    pub fn serving_clients_on(&self, clients: &Host) -> Self {
+        Self { clients: Some(clients.machine.clone()), ..self.clone() }
+    }
+
+    /// The host for tasks that serve a client, read rows, or do any work whose size a client
+    /// chooses. On a real node they run apart from the control work that this host's tasks do.
+    pub fn for_clients(&self) -> Self {
+        self.with_machine(|own| self.clients.clone().unwrap_or(own))
+    }
+
+    /// The same for two hosts just if their tasks wait in the same queue.
+    pub fn executor(&self) -> ExecutorId {
+        ExecutorId(Arc::as_ptr(&self.machine).addr())
+    }
+
+    /// For a task of this host: wakes `waker` once the tasks whose sockets are ready have been.
+    pub fn wake_after_poll(&self, waker: Waker) {
+        self.machine.wake_after_poll(waker);
     }
 
     /// The steady clock.
@@ -105,6 +139,16 @@ impl Host {
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> Task {
         self.machine.spawn(Box::pin(self.enter(task)))
+    }
+
+    /// Runs `work` as a task of this host, from now until it ends or the result is dropped.
+    pub fn run<W>(&self, work: W) -> impl Future<Output = W::Output> + Send + use<W>
+    where
+        W: Future<Output: Send> + Send + 'static,
+    {
+        let (done, result) = oneshot::channel();
+        let task = self.spawn(async move { drop(done.send(work.await)) });
+        async move { (received(result).await, drop(task)).0 }
     }
 
     /// Runs blocking `work` away from the tasks. It starts now, and runs to its end even if the
@@ -163,12 +207,13 @@ fn with_result<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> (Box<dyn FnOnce() + Send>, impl Future<Output = T> + Send) {
     let (done, result) = oneshot::channel();
-    let result = async move {
-        match result.await {
-            Ok(value) => value,
-            // The work was dropped, which happens only as the node ends.
-            Err(_) => std::future::pending().await,
-        }
-    };
-    (Box::new(move || drop(done.send(work()))), result)
+    (Box::new(move || drop(done.send(work()))), received(result))
+}
+
+async fn received<T>(result: oneshot::Receiver<T>) -> T {
+    match result.await {
+        Ok(value) => value,
+        // The work was dropped, which happens only as the node ends.
+        Err(_) => std::future::pending().await,
+    }
 }

@@ -33,7 +33,7 @@ pub use contain::is_panic_contained;
 pub use disk::{Disk, DiskSpace, File};
 pub use disk_health::{DiskPace, DiskRetry, is_out_of_room};
 pub use future_set::FutureSet;
-pub use host::{Host, Machine, TimedOut};
+pub use host::{ExecutorId, Host, Machine, TimedOut};
 pub use metrics::{Counter, Gauge, Histogram, Metrics};
 pub use network::{Connection, Handshake, Listener, Network, Spare, without_handshake};
 pub use pace::Pace;

@@ -81,8 +81,9 @@ impl<'de> Deserialize<'de> for Secret {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// The threads that each database's connections are dealt out to. The protocols have their own.
-    pub threads: usize,
+    /// The most threads that serve clients. They start as the load needs them. The default is one
+    /// for each core. Control work and each busy shard have their own.
+    pub threads: Option<usize>,
     /// Five eighths go to caches that all shards share. Each busy shard may buffer a quarter more.
     pub store_memory_mib: usize,
     /// For the requests, replies and watches of all clients, at all ports.
@@ -110,7 +111,7 @@ pub struct Tuning {
     /// it on to each other, so that it sends one copy and not four. Raise it between regions.
     pub relay_above_mib_per_second: u64,
     /// With more reads a second than this, a shard's are spread over its replicas. The default is
-    /// 300,000 for each of `threads` if there are twice as many cores, and else 50,000.
+    /// 300,000 for each of `threads` (4 if not set) if there are twice as many cores, and else 50,000.
     pub spread_reads_above: Option<u64>,
     /// How long the key-value store keeps past revisions. With "0s", only clients compact them.
     #[serde(with = "humantime_serde")]
@@ -149,7 +150,7 @@ impl Default for Tuning {
             split_above_load,
         } = Default::default();
         Self {
-            threads: 4,
+            threads: None,
             store_memory_mib: 2048,
             clients_memory_mib: MemoryLimits::default().node_bytes >> 20,
             one_client_memory_mib: MemoryLimits::default().client_bytes >> 20,
@@ -169,6 +170,10 @@ impl Default for Tuning {
             log_format: LogFormat::Text,
         }
     }
+}
+
+pub(super) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 impl Tuning {
@@ -205,16 +210,21 @@ impl Tuning {
         }
     }
 
+    /// With two at least, a task that holds its thread does not hold up every client.
+    pub fn threads(&self) -> usize {
+        self.threads.unwrap_or_else(|| cores().max(2))
+    }
+
     pub fn spread_reads_above(&self) -> u64 {
-        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let (cores, threads) = (cores(), self.threads.unwrap_or(4));
         // Spread reads cost over twice the CPU, so a leaseholder with room keeps them for long.
-        let each = if cores >= 2 * self.threads { 300_000 } else { 50_000 };
-        self.spread_reads_above.unwrap_or(each * self.threads.min(cores) as u64)
+        let each = if cores >= 2 * threads { 300_000 } else { 50_000 };
+        self.spread_reads_above.unwrap_or(each * threads.min(cores) as u64)
     }
 
     fn check(&self) -> anyhow::Result<()> {
         let brief = Duration::from_millis(10);
-        ensure!(self.threads > 0, "`threads` must be 1 or more");
+        ensure!(self.threads() > 0, "`threads` must be 1 or more");
         ensure!(self.store_memory_mib >= 16, "`store_memory_mib` must be 16 or more");
         ensure!(self.clients_memory_mib >= 64, "`clients_memory_mib` must be 64 or more");
         ensure!(self.one_client_memory_mib >= 16, "`one_client_memory_mib` must be 16 or more");

@@ -3,7 +3,6 @@
 use anyhow::Context;
 use axum::Router;
 use stratum_cluster::{Node, Purpose};
-use stratum_host::real;
 use stratum_stack::{Database, Handle, Replica, Stack};
 
 use super::config::{Config, Port};
@@ -16,8 +15,13 @@ pub trait Extension: Send + Sync + 'static {
     /// Adds to the stack of every shard, above the standard layers.
     fn stack(&self, standard: Stack) -> Stack;
 
-    /// Lets clients in, on [`Port::Extension`]. An error stops the node.
-    fn serve(&self, node: &Node, config: &Config) -> impl Future<Output = anyhow::Result<()>> {
+    /// Lets clients in, on [`Port::Extension`]. An error stops the node. It runs on the clients'
+    /// threads, and `node.host().for_clients()` starts more tasks there.
+    fn serve(
+        &self,
+        node: &Node,
+        config: &Config,
+    ) -> impl Future<Output = anyhow::Result<()>> + Send {
         async { Ok(()) }
     }
 }
@@ -37,7 +41,7 @@ pub async fn serve_http_frontend<D: Database>(
     config: &Config,
     routes: impl Fn(Handle<D>) -> Router,
 ) -> anyhow::Result<()> {
-    let host = real::on_threads(node.host(), "extension", config.tuning.threads);
+    let host = node.host().for_clients();
     let serve = async |replica: Replica| {
         let database = replica.database().context("add the database in `Extension::stack`")?;
         let entrance = listen(node, config, Port::Extension).await?;

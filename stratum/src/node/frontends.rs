@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use stratum_access::Entrance;
 use stratum_cluster::{Node, Purpose};
-use stratum_host::{Host, Spare, real};
+use stratum_host::{Host, Spare};
 use stratum_kv::Kv;
 use stratum_namespace::Namespace;
 use stratum_stack::{Database, Replica, Stack};
@@ -27,12 +27,12 @@ pub(super) fn addresses(config: &Config) -> BTreeMap<String, String> {
     frontends.map(|(database, port)| (database.to_owned(), config.address(port))).into()
 }
 
-/// The table store's gRPC services, on threads of their own.
+/// The table store's gRPC services, and the host that they run on.
 pub(super) struct Tables(Host, Routes);
 
 /// Also gives the paths of the same frontend on the HTTP port.
 pub(super) fn open_tables(node: &Node, config: &Config) -> (Tables, axum::Router) {
-    let host = real::on_threads(node.host(), "grpc", config.tuning.threads);
+    let host = node.host().for_clients();
     let secret = config.secret.0.clone().into();
     let Services { grpc, json } =
         stratum_table::frontend::open(host.clone(), Arc::new(node.clone()), secret);
@@ -65,7 +65,7 @@ async fn serve_grpc(
 async fn serve_zookeeper(node: &Node, config: &Config) -> anyhow::Result<()> {
     use stratum_namespace::frontend;
 
-    let host = real::on_threads(node.host(), "zookeeper", config.tuning.threads);
+    let host = node.host().for_clients();
     let serve = async |replica: Replica| {
         let namespace = replica.database().expect("every stack has the namespace");
         let listener = listen(node, config, Port::ZooKeeper).await?;
@@ -79,7 +79,7 @@ async fn serve_zookeeper(node: &Node, config: &Config) -> anyhow::Result<()> {
 async fn serve_etcd(node: &Node, config: &Config) -> anyhow::Result<()> {
     use stratum_kv::frontend::{Frontend, Settings};
 
-    let host = real::on_threads(node.host(), "etcd", config.tuning.threads);
+    let host = node.host().for_clients();
     let serve = async |replica: Replica| {
         let listener = listen(node, config, Port::Etcd).await?;
         let (node, shard, scheme) = (node.clone(), replica.shard(), config.scheme());

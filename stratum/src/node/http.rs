@@ -14,7 +14,6 @@ use stratum_cluster::{
 use stratum_host::Host;
 use stratum_log::{Chain, Change};
 use stratum_types::{LogId, NodeId};
-use tokio::sync::oneshot;
 
 use super::config::Config;
 use super::findings::{self, Finding};
@@ -52,14 +51,12 @@ fn administration(node: &Node, config: &Config) -> Router<Node> {
         .merge(super::grants::routes())
         .merge(super::backups::routes(node))
         .merge(super::members::routes(config))
-        .route_layer(from_fn_with_state(node.host().clone(), on_protocol_thread))
+        .route_layer(from_fn_with_state(node.host().clone(), on_control_thread))
 }
 
 /// What changes the cluster runs where the protocols do, as it does in a simulation.
-async fn on_protocol_thread(State(host): State<Host>, request: Request, next: Next) -> Response {
-    let (answer, answered) = oneshot::channel();
-    let _answering = host.spawn(async move { drop(answer.send(next.run(request).await)) });
-    answered.await.unwrap_or_else(|_| StatusCode::SERVICE_UNAVAILABLE.into_response())
+async fn on_control_thread(State(host): State<Host>, request: Request, next: Next) -> Response {
+    host.run(next.run(request)).await
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -54,8 +54,8 @@ impl Args {
         let config = Config::read(&self.config)?;
         let format = config.tuning.log_format;
         let mut log = prepare_process(format)?;
-        // One thread runs every protocol, so that a round of messages is never handed from core
-        // to core.
+        // This is the control thread. It runs every protocol, so that a round of messages is never
+        // handed from core to core.
         let runtime = real::event_loop()?;
         runtime.spawn(huge_pages::take_up_once_grown());
         let served = runtime.block_on(serve(config, self.insecure, Arc::new(extension)));
@@ -125,25 +125,51 @@ async fn serve(
     let credentials = network::credentials(&config, insecure).await?;
     let tcp = Tcp { source: config.source() };
     let host = real::host_on(network::over(tcp, credentials.clone()), &config.data)?;
+    let host =
+        host.serving_clients_on(&real::on_threads(&host, "clients", config.tuning.threads()));
     let _reloading = credentials.map(|it| host.spawn(network::keep_reloading(host.clone(), it)));
     let (node, _running) =
         Node::start(host.clone(), settings(&host, &config, extension.clone())?).await?;
     node.gate().set_budget(Budget::new(config.tuning.memory_limits()));
-    let operators = listen(&node, &config, Port::Http).await?;
-    let http = format!("{}://{}", config.scheme(), config.address(Port::Http));
-    tracing::info!("{} has started; its console is at {http}/", config.node);
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });
     let _browsing = tree::serve_peers(&node);
     let (tables, tables_as_json) = frontends::open_tables(&node, &config);
-    let http_threads = real::on_threads(&host, "http", config.tuning.threads);
-    let paths = http::routes(node.clone(), &config, &http_threads).merge(tables_as_json);
-    let paths = paths.layer(axum::middleware::map_response(console::confine));
+    // An operator's call waits behind no flood at the databases' ports.
+    let http = real::on_threads(&host, "http", config.tuning.threads());
+    let operators = serve_operators(http.clone(), node.clone(), config.clone(), tables_as_json);
+    let clients = serve_clients(node.clone(), config, tables, extension);
     tokio::select! {
         biased;
         stopped = leave_when_told(&node) => stopped,
         why = node.until_refused() => anyhow::bail!(why),
-        never = serve_http(http_threads, operators, paths) => match never {},
+        failed = http.run(operators) => failed,
+        failed = host.for_clients().run(clients) => failed,
+    }
+}
+
+async fn serve_operators(
+    host: Host,
+    node: Node,
+    config: Config,
+    tables_as_json: axum::Router,
+) -> anyhow::Result<()> {
+    let operators = listen(&node, &config, Port::Http).await?;
+    let http = format!("{}://{}", config.scheme(), config.address(Port::Http));
+    tracing::info!("{} has started; its console is at {http}/", config.node);
+    let paths = http::routes(node, &config, &host).merge(tables_as_json);
+    let paths = paths.layer(axum::middleware::map_response(console::confine));
+    match serve_http(host, operators, paths).await {}
+}
+
+async fn serve_clients(
+    node: Node,
+    config: Config,
+    tables: frontends::Tables,
+    extension: Arc<impl Extension>,
+) -> anyhow::Result<()> {
+    tokio::select! {
+        biased;
         failed = frontends::serve(&node, &config, tables) => failed,
         Err(failure) = extension.serve(&node, &config) => Err(failure),
     }

@@ -12,7 +12,7 @@ use stratum_host::{Connection, Handshake, Host, Listener, Network, Spare};
 use stratum_tls::{Credentials, HandshakeLimits, Handshakes, Secured, Source};
 use stratum_types::Principal;
 
-use super::config::{Config, Port};
+use super::config::{Config, Port, cores};
 
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// For all ports together. It is room for 12,000 silent callers, or 5,000 who have been answered.
@@ -75,9 +75,8 @@ pub fn over(tcp: Tcp, credentials: Option<Credentials>) -> Box<dyn Network> {
 
 /// Strangers get a quarter of the cores, and half of the open files, at most.
 fn handshakes() -> Handshakes {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize);
-    let threads = (cores / 4).clamp(1, 4);
+    let threads = (cores() / 4).clamp(1, 4);
     Handshakes::new(HandshakeLimits {
         threads,
         count_max: files / 2,

@@ -1,11 +1,10 @@
 //! What one connection holds.
 
 use std::sync::{Arc, OnceLock};
-use std::thread::ThreadId;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stratum_host::Host;
+use stratum_host::{ExecutorId, Host};
 use stratum_types::ClientId;
 use tokio::sync::Notify;
 
@@ -32,8 +31,8 @@ pub(super) struct Connection {
     numbers: [u64; 2],
     balance: Mutex<Balance>,
     evicted: Notify,
-    /// Its client's, on the thread that serves it.
-    run_queue: OnceLock<(ThreadId, Arc<RunQueue>)>,
+    /// Its client's, in the executor that serves it.
+    run_queue: OnceLock<(ExecutorId, Arc<RunQueue>)>,
 }
 
 #[derive(Default)]
@@ -115,12 +114,12 @@ impl Account {
         }
     }
 
-    /// The client's queue on this thread, and the connection's number in it.
-    pub(super) fn run_queue(&self) -> Option<(Arc<RunQueue>, u64)> {
-        let (connection, thread) = (self.0.as_ref()?, std::thread::current().id());
-        let look_up = || connection.client.run_queue_on(thread);
-        let (usual, queue) = connection.run_queue.get_or_init(|| (thread, look_up()));
-        Some((if *usual == thread { queue.clone() } else { look_up() }, connection.numbers[0]))
+    /// The client's queue in `host`'s executor, and the connection's number in it.
+    pub(super) fn run_queue(&self, host: &Host) -> Option<(Arc<RunQueue>, u64)> {
+        let (connection, executor) = (self.0.as_ref()?, host.executor());
+        let look_up = || connection.client.run_queue_in(executor);
+        let (usual, queue) = connection.run_queue.get_or_init(|| (executor, look_up()));
+        Some((if *usual == executor { queue.clone() } else { look_up() }, connection.numbers[0]))
     }
 
     pub fn is_evicted(&self) -> bool {

@@ -18,10 +18,9 @@ mod run_queue;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
-use std::thread::ThreadId;
 
 use parking_lot::Mutex;
-use stratum_host::Instant;
+use stratum_host::{ExecutorId, Instant};
 use stratum_types::ClientId;
 
 pub use self::account::{Account, Charge, OverBudget, SMALL_BYTES_MAX};
@@ -60,7 +59,7 @@ struct Client {
     pool: Pool,
     /// When the work that [`Account::pace`] has let through will have been paid for.
     busy_until: Mutex<Instant>,
-    run_queues: Mutex<Vec<(ThreadId, Arc<RunQueue>)>>,
+    run_queues: Mutex<Vec<(ExecutorId, Arc<RunQueue>)>>,
 }
 
 impl Default for Budget {
@@ -122,11 +121,11 @@ impl Client {
         [&self.pool, &self.node.pool]
     }
 
-    fn run_queue_on(&self, thread: ThreadId) -> Arc<RunQueue> {
+    fn run_queue_in(&self, executor: ExecutorId) -> Arc<RunQueue> {
         let mut queues = self.run_queues.lock();
-        let known = queues.iter().position(|(of, _)| *of == thread);
+        let known = queues.iter().position(|(of, _)| *of == executor);
         let index = known.unwrap_or_else(|| {
-            queues.push((thread, Arc::default()));
+            queues.push((executor, Arc::default()));
             queues.len() - 1
         });
         queues[index].1.clone()

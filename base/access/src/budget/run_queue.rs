@@ -11,7 +11,7 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
@@ -38,7 +38,7 @@ thread_local! {
     static IS_IN_TURN: Cell<bool> = const { Cell::new(false) };
 }
 
-/// The ready tasks of one client on one thread.
+/// The ready tasks of one client in one executor.
 #[derive(Default)]
 pub(super) struct RunQueue(Mutex<State>);
 
@@ -71,7 +71,7 @@ pin_project_lite::pin_project! {
     struct Scheduled<F> {
         host: Host,
         account: Account,
-        // From the first poll on, which tells the thread.
+        // From the first poll on.
         member: Option<Member>,
         // Dropped in its last turn, since that may be much of its work.
         #[pin]
@@ -105,14 +105,14 @@ impl<F: Future> Future for Scheduled<F> {
             polled.map(|output| (this.work.set(None), output).1)
         };
         if this.member.is_none() && !IS_IN_TURN.get() {
-            *this.member = this.account.run_queue().map(Member::join);
+            *this.member = this.account.run_queue(this.host).map(Member::join);
         }
         let Some(Member { entry, waker }) = this.member else { return poll_work(context) };
         entry.task.register(context.waker());
         let Some(_turn) = entry.begin_turn() else { return Poll::Pending };
         let began = this.host.now();
         let polled = poll_work(&mut Context::from_waker(waker));
-        entry.queue.spend(this.host.now() - began);
+        entry.queue.spend(this.host, this.host.now() - began);
         if polled.is_ready() {
             *this.member = None;
         }
@@ -211,14 +211,12 @@ impl State {
 }
 
 impl RunQueue {
-    fn spend(self: &Arc<Self>, time: Duration) {
+    fn spend(self: &Arc<Self>, host: &Host, time: Duration) {
         let mut state = self.0.lock();
         state.spent += time;
         if state.spent >= SLICE {
             drop(state);
-            // Unlike ours, tokio's yield wakes only once the thread has polled its sockets.
-            let end_of_pause = Waker::from(self.clone());
-            let _ = pin!(tokio::task::yield_now()).poll(&mut Context::from_waker(&end_of_pause));
+            host.wake_after_poll(self.clone().into());
         }
     }
 }
@@ -277,7 +275,7 @@ mod tests {
             // Whether queued or released, they leave their places to the next round's.
             flooding.iter().for_each(JoinHandle::abort);
             futures::future::join_all(flooding).await;
-            let (queue, _) = greedy[0].run_queue().unwrap();
+            let (queue, _) = greedy[0].run_queue(&host).unwrap();
             assert_eq!(queue.0.lock().released, 0);
         }
     }
@@ -290,7 +288,7 @@ mod tests {
         let waiting = async move {
             let mut turns_alone = 0;
             for _ in 0..20 {
-                greedy.run_queue().unwrap().0.spend(SLICE);
+                greedy.run_queue(&host).unwrap().0.spend(&host, SLICE);
                 let before = polls.load(Relaxed);
                 yield_now().await;
                 turns_alone += usize::from(polls.load(Relaxed) == before);

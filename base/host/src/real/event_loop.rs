@@ -1,5 +1,5 @@
-//! The event loop of a node's protocols, which under load polls every 400 µs, instead of waking for
-//! each message.
+//! The event loop of a node's control thread, which under load polls every 400 µs, instead of waking
+//! for each message.
 //!
 //! Waking a thread costs it and its waker as much as dozens of requests do, and a loop that wakes
 //! for every message is always busy, at any rate. While it polls it sleeps by the clock, so nobody
@@ -7,17 +7,19 @@
 
 use std::cell::Cell;
 use std::io;
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 
-/// Each hop of a request waits half of this, and a write makes about six.
-const POLL_INTERVAL: Duration = Duration::from_micros(400);
-const POLLS_AFTER_BUSY: u8 = 20;
+use super::workers::Workers;
 
-/// A process has one such loop.
-static POLLS_LEFT: AtomicU8 = AtomicU8::new(0);
+/// Each hop of a request waits half of this, and a write makes about six.
+pub(super) const POLL_INTERVAL: Duration = Duration::from_micros(400);
+const BUSY_FOR: Duration = POLL_INTERVAL.saturating_mul(20);
+
+/// A process is one node, and all of its threads poll or none does.
+static BUSY_UNTIL: Mutex<Option<Instant>> = Mutex::new(None);
 
 thread_local! {
     static WOKE: Cell<Option<Instant>> = const { Cell::new(None) };
@@ -30,12 +32,17 @@ pub fn event_loop() -> io::Result<Runtime> {
 }
 
 pub(super) fn note_busy() {
-    POLLS_LEFT.store(POLLS_AFTER_BUSY, Relaxed);
+    *BUSY_UNTIL.lock() = Some(Instant::now() + BUSY_FOR);
+}
+
+pub(super) fn is_busy() -> bool {
+    BUSY_UNTIL.lock().is_some_and(|until| Instant::now() < until)
 }
 
 fn wait_for_next_poll() {
-    let is_busy = POLLS_LEFT.try_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok();
-    if let Some(woke) = WOKE.get().filter(|_| is_busy) {
+    // No task can hold this thread for long, so it is the one to look after those that can be held.
+    Workers::relieve_all();
+    if let Some(woke) = WOKE.get().filter(|_| is_busy()) {
         std::thread::sleep(POLL_INTERVAL.saturating_sub(woke.elapsed()));
     }
 }

@@ -2,9 +2,12 @@
 
 mod disk;
 mod event_loop;
+mod idle;
+mod isolated;
 mod network;
 mod threads;
 mod watermark;
+mod workers;
 
 use std::io;
 use std::net::IpAddr;
@@ -71,7 +74,7 @@ impl Machine for RealMachine {
     }
 
     fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>) {
-        threads::ISOLATED.spawn_blocking(work);
+        isolated::spawn(self.runtime.clone(), work);
     }
 
     fn note_busy(&self) {

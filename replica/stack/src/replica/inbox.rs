@@ -66,8 +66,9 @@ pub(crate) struct Inbox {
     /// Drawn at random for each start of a replica.
     proposer: [u8; 8],
     queues: Mutex<Queues>,
-    /// There may be something to take.
+    /// There may be commands to take.
     pub(super) stirred: Notify,
+    pub(super) urgent_waits: Notify,
 }
 
 #[derive(Default)]
@@ -113,7 +114,8 @@ impl Queues {
 
 impl Inbox {
     pub(super) fn new(random: u64) -> Self {
-        Self { proposer: random.to_le_bytes(), queues: Mutex::default(), stirred: Notify::new() }
+        let (queues, stirred, urgent_waits) = Default::default();
+        Self { proposer: random.to_le_bytes(), queues, stirred, urgent_waits }
     }
 
     pub fn push(&self, mut proposal: Proposal, is_bulky: bool, now: Instant) {
@@ -156,7 +158,7 @@ impl Inbox {
             proposal.into_reply_to().send(Err(stopped()));
         } else {
             queues.urgent.push((depth, proposal));
-            self.stirred.notify_one();
+            self.urgent_waits.notify_one();
         }
         async { told.await.expect("a proposer is always told") }
     }

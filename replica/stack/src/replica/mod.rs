@@ -57,7 +57,8 @@ impl Replica {
         }
         let mut tasks = vec![
             host.spawn(replica.clone().keep_playing(loaded)),
-            host.spawn(replica.clone().keep_proposing()),
+            host.spawn(replica.clone().keep_proposing_urgent()),
+            host.for_clients().spawn(replica.clone().keep_proposing_commands()),
             host.spawn(replica.clone().note_tail_at_start()),
         ];
         tasks.extend((0..replica.levels.len()).map(|index| {

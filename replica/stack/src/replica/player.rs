@@ -1,6 +1,7 @@
 //! The way up: from the log, through each layer's `apply`, to the store.
 //!
-//! Clients choose how much work an entry is, so it is never applied on the node's protocol thread.
+//! Clients choose how much work an entry is. So the control thread only waits for entries, and an
+//! apply thread applies them, stores and shows the result, and answers their proposers.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -89,29 +90,29 @@ impl Replica {
                 skip::check_obeyed(&view, &known)?;
                 skips = known;
             }
-            let batch;
-            (batch, entries) = self.apply_and_store(view, entries, &skips).await?;
-            view = self.show(batch)?;
+            (view, entries) = self.play_batch(view, entries, &skips).await?;
             self.note_lag(view.position());
         }
     }
 
-    /// Does so on an apply thread, in one visit unless the replica has been stuck. Returns the
-    /// entries that are left.
-    async fn apply_and_store(
+    /// Takes one visit to an apply thread, unless the replica has been stuck. Returns the new view,
+    /// and the entries that are left.
+    async fn play_batch(
         &self,
         base: View,
         mut entries: VecDeque<Bytes>,
         skips: &[Skip],
-    ) -> Result<(ApplyBatch, VecDeque<Bytes>), Stop> {
+    ) -> Result<(View, VecDeque<Bytes>), Stop> {
         let (view, own_skips) = (base.clone(), skips.to_vec());
         let applying = self.isolate(move |replica| {
             let batch = replica.apply(view, &mut entries, &own_skips)?;
-            let may_store = replica.may_store(batch.txn.position());
-            Ok((if may_store { Ok(replica.store(batch)?) } else { Err(batch) }, entries))
+            if !replica.may_store(batch.txn.position()) {
+                return Ok((Err(batch), entries));
+            }
+            Ok((Ok(replica.show(replica.store(batch)?)?), entries))
         });
         let (unconfirmed, entries) = match self.watch(&base, applying).await {
-            Ok((Ok(batch), entries)) => return Ok((batch, entries)),
+            Ok((Ok(view), entries)) => return Ok((view, entries)),
             Ok((Err(unconfirmed), entries)) => (unconfirmed, entries),
             Err(Failed::Fault(fault)) => return Err(fault.into()),
             Err(Failed::Panic(point, panic)) => {
@@ -130,7 +131,7 @@ impl Replica {
             self.shared.stuck.lock().clear();
             self.shared.resume(base);
         }
-        Ok((batch, entries))
+        Ok((self.isolate(|replica| replica.show(batch)).await.map_err(Fault::from)?, entries))
     }
 
     /// Waits until `entries` begins with the one at `position`, and no layer holds it back.

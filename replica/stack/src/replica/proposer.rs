@@ -1,4 +1,7 @@
 //! The way down: from the inbox, through each layer's `wrap`, to the log.
+//!
+//! Commands go down on the clients' threads, since clients choose their size. A layer's own entries
+//! go down on the control thread, so that a lease's renewal waits for no client.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,12 +20,21 @@ const READY_WAIT_MAX: Duration = Duration::from_secs(3);
 const READY_CHECK: Duration = Duration::from_millis(5);
 
 impl Replica {
-    pub(super) async fn keep_proposing(self) {
+    pub(super) async fn keep_proposing_urgent(self) {
+        loop {
+            for (depth, proposal) in self.shared.inbox.take_urgent() {
+                self.send_down(vec![proposal], depth, Class::Urgent);
+            }
+            self.shared.inbox.urgent_waits.notified().await;
+        }
+    }
+
+    pub(super) async fn keep_proposing_commands(self) {
         let (inbox, host) = (&self.shared.inbox, self.shared.peers.host());
         let mut pace = Pace::default();
         self.hold_commands_until_ready().await;
         loop {
-            self.send_urgent_and_refuse_hopeless();
+            self.refuse_hopeless();
             if let Some(batch) = inbox.take_bulky_batch(host.now()) {
                 self.send_down(batch, self.levels.len(), Class::Bulky);
                 // There may be room for another, after other tasks and the common commands.
@@ -63,7 +75,7 @@ impl Replica {
         let (inbox, host) = (&self.shared.inbox, self.shared.peers.host());
         let mut waiting_since = None;
         loop {
-            self.send_urgent_and_refuse_hopeless();
+            self.refuse_hopeless();
             if let Backlog::None = inbox.backlog() {
                 waiting_since = None;
                 inbox.stirred.notified().await;
@@ -80,10 +92,7 @@ impl Replica {
         }
     }
 
-    fn send_urgent_and_refuse_hopeless(&self) {
-        for (depth, proposal) in self.shared.inbox.take_urgent() {
-            self.send_down(vec![proposal], depth, Class::Urgent);
-        }
+    fn refuse_hopeless(&self) {
         if let Err(why) = self.check_writable() {
             self.shared.inbox.refuse_commands(&why);
         }
@@ -104,6 +113,13 @@ impl Replica {
                 continue;
             }
             let (ticket, entry) = self.shared.inbox.launch(proposal, class);
+            // Another thread may have just stopped the replica, and abandoned all that was in flight
+            // but this, which would then never be answered.
+            let is_playing = self.shared.condition.borrow().check();
+            if let Err(why) = is_playing {
+                self.shared.inbox.finish(ticket, Err(why));
+                continue;
+            }
             let shared = Arc::downgrade(&self.shared);
             let failed = move |failure| {
                 if let Some(shared) = shared.upgrade() {

@@ -81,7 +81,10 @@ impl Hub {
                 stratum_host::yield_now().await;
             }
         };
-        Budget::default().open_account("hub").schedule(self.handle.host(), dealing).await
+        Budget::default()
+            .open_account("hub")
+            .schedule(&self.handle.host().for_clients(), dealing)
+            .await
     }
 
     pub fn open_mailbox(&self, account: &Account) -> Arc<Mailbox> {

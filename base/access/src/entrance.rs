@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use stratum_host::{Connection, Host, Listener};
+use stratum_host::{Connection, Host, Listener, assert_not_control};
 use stratum_types::Principal;
 
 use crate::{Budget, Gate, Needs, Permit};
@@ -32,6 +32,7 @@ impl Entrance {
 
     /// The next caller, and the address that it came from.
     pub async fn accept(&mut self) -> io::Result<(Admission, String)> {
+        assert_not_control("accept a client");
         let (handshake, from) = self.listener.accept().await?;
         let (gate, budget) = (self.gate.clone(), self.budget.clone());
         let machine = from.rsplit_once(':').map_or(&*from, |(machine, _port)| machine).to_owned();

@@ -12,6 +12,7 @@
 
 mod congestion;
 mod contain;
+mod control;
 mod current;
 mod disk;
 mod disk_health;
@@ -30,6 +31,7 @@ mod watermark;
 
 pub use congestion::{Congestion, Wait};
 pub use contain::is_panic_contained;
+pub use control::{STRICT_THREADS, assert_not_control, become_control_thread};
 pub use disk::{Disk, DiskSpace, File};
 pub use disk_health::{DiskPace, DiskRetry, is_out_of_room};
 pub use future_set::FutureSet;

@@ -39,7 +39,7 @@ impl<D: Database> Handle<D> {
         let (handle, (answer, answered)) = (self.clone(), oneshot::channel());
         let reading =
             async move { drop(answer.send(handle.query_aside(client, view, read).await)) };
-        let _task = self.host().spawn(reading);
+        let _task = self.host().for_clients().spawn(reading);
         let stopping = |_| FailureKind::Unavailable.because("the node is stopping; try another");
         answered.await.map_err(stopping)?
     }

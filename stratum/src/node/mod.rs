@@ -27,8 +27,8 @@ use stratum_access::Budget;
 pub use stratum_cluster::Node;
 use stratum_cluster::{Location, NodeRecord, Settings, standard_layers};
 use stratum_frontend::serve_http;
-use stratum_host::Host;
 use stratum_host::real::{self, Tcp};
+use stratum_host::{Host, become_control_thread};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -128,8 +128,9 @@ async fn serve(
     let host =
         host.serving_clients_on(&real::on_threads(&host, "clients", config.tuning.threads()));
     let _reloading = credentials.map(|it| host.spawn(network::keep_reloading(host.clone(), it)));
-    let (node, _running) =
-        Node::start(host.clone(), settings(&host, &config, extension.clone())?).await?;
+    let settings = settings(&host, &config, extension.clone())?;
+    become_control_thread();
+    let (node, _running) = Node::start(host.clone(), settings).await?;
     node.gate().set_budget(Budget::new(config.tuning.memory_limits()));
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });

@@ -58,7 +58,7 @@ pub(super) fn serve_peers(node: &Node) -> Handler {
                 responder.reply(&reply);
             }
         };
-        here.host().spawn(looking).detach();
+        here.host().for_clients().spawn(looking).detach();
     })
 }
 
@@ -78,7 +78,7 @@ async fn show(
     }
     let (account, (answer, answered)) = (permit.account().clone(), oneshot::channel());
     let (_path, client) = (account.hold(look.path.len()), account.client());
-    let (turn, host) = (turns.take(client).await, node.host().clone());
+    let (turn, host) = (turns.take(client).await, node.host().for_clients());
     // A replica goes on if the caller hangs up, so the turn must too.
     let looking = async move {
         let seen = ask_replicas(&node, &look).await;

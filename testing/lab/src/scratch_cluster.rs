@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
+use stratum_host::STRICT_THREADS;
 use stratum_tls::Dialer;
 use stratum_types::NodeId;
 use tempfile::TempDir;
@@ -46,6 +47,7 @@ impl ScratchCluster {
 
     /// Runs a command that takes the options of `stratum up`, as `stratum restore` does.
     pub fn launch(mut up: Command, nodes: u32) -> anyhow::Result<Self> {
+        up.env(STRICT_THREADS, "1");
         let folder = tempfile::Builder::new().prefix("stratum-").tempdir()?;
         let claim = claim_base_port()?;
         up.args(["--own-addresses", "--nodes", &nodes.to_string()]);
@@ -137,7 +139,7 @@ impl ScratchCluster {
         let log = File::options().append(true).open(self.log_path(id))?;
         let argv = &self.node(id).argv;
         let mut command = Command::new(&argv[0]);
-        command.args(&argv[1..]).envs(variables.iter().copied());
+        command.args(&argv[1..]).env(STRICT_THREADS, "1").envs(variables.iter().copied());
         let child = command.stdout(log.try_clone()?).stderr(log).spawn()?;
         self.file.nodes[id.0 as usize - 1].pid = child.id();
         self.restarted.insert(id, child);

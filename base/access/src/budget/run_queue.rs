@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use parking_lot::{Mutex, MutexGuard};
-use stratum_host::Host;
+use stratum_host::{Host, assert_not_control};
 
 use super::Account;
 
@@ -99,6 +99,7 @@ impl<F: Future> Future for Scheduled<F> {
     type Output = F::Output;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<F::Output> {
+        assert_not_control("serve a client");
         let mut this = self.project();
         let mut poll_work = |context: &mut Context| {
             let polled = this.work.as_mut().as_pin_mut().expect("it has not ended").poll(context);

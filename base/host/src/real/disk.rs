@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::{Disk, DiskSpace, File, Watermark};
+use crate::{Disk, DiskSpace, File, Watermark, assert_not_control};
 
 pub(super) struct Folder {
     root: PathBuf,
@@ -27,9 +27,16 @@ impl Folder {
         })?;
         Ok(Self { root: root.to_owned(), _lock: folder })
     }
+
+    /// For an operation that is about to begin.
+    fn path(&self, within: &Path) -> PathBuf {
+        assert_not_control("wait for the disk");
+        self.root.join(within)
+    }
 }
 
 fn create_durably(folder: &Path) -> io::Result<()> {
+    assert_not_control("wait for the disk");
     if folder.is_dir() {
         return Ok(());
     }
@@ -42,21 +49,21 @@ fn create_durably(folder: &Path) -> io::Result<()> {
 
 impl Disk for Folder {
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(fs::File::options().read(true).write(true).open(self.root.join(path))?))
+        Ok(Arc::new(fs::File::options().read(true).write(true).open(self.path(path))?))
     }
 
     fn create(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         let mut options = fs::File::options();
         options.read(true).write(true).create(true).truncate(true);
-        Ok(Arc::new(options.open(self.root.join(path))?))
+        Ok(Arc::new(options.open(self.path(path))?))
     }
 
     fn create_dir(&self, path: &Path) -> io::Result<()> {
-        create_durably(&self.root.join(path))
+        create_durably(&self.path(path))
     }
 
     fn list(&self, dir: &Path) -> io::Result<Vec<String>> {
-        let mut names = fs::read_dir(self.root.join(dir))?
+        let mut names = fs::read_dir(self.path(dir))?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
             .collect::<io::Result<Vec<_>>>()?;
         names.sort();
@@ -64,15 +71,15 @@ impl Disk for Folder {
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
-        fs::rename(self.root.join(from), self.root.join(to))
+        fs::rename(self.path(from), self.path(to))
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        fs::remove_file(self.root.join(path))
+        fs::remove_file(self.path(path))
     }
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
-        fs::File::open(self.root.join(dir))?.sync_all()
+        fs::File::open(self.path(dir))?.sync_all()
     }
 
     fn watermark(&self, name: &'static str) -> Watermark {
@@ -93,6 +100,7 @@ impl Disk for Folder {
 impl DiskSpace {
     /// Of the file system that `path` is on.
     pub fn at(path: &Path) -> io::Result<Self> {
+        assert_not_control("wait for the disk");
         let disk = rustix::fs::statvfs(path)?;
         // Some file systems have no size, and say so with zeros.
         if disk.f_blocks == 0 {
@@ -106,22 +114,27 @@ impl DiskSpace {
 
 impl File for fs::File {
     fn size(&self) -> io::Result<u64> {
+        assert_not_control("wait for the disk");
         Ok(self.metadata()?.len())
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        assert_not_control("wait for the disk");
         self.read_exact_at(buffer, offset)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        assert_not_control("wait for the disk");
         self.write_all_at(bytes, offset)
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
+        assert_not_control("wait for the disk");
         self.set_len(size)
     }
 
     fn sync(&self) -> io::Result<()> {
+        assert_not_control("wait for the disk");
         self.sync_data()
     }
 }

@@ -167,7 +167,7 @@ impl Node {
             }
             Task::Stuck => {
                 let replica = replica()?;
-                let (entry, applied) = (replica.stuck_entry(), replica.furthest_applied());
+                let (entry, applied) = (replica.stuck_entry(), replica.furthest_applied().await);
                 return Ok(Done::Stuck { entry, applied });
             }
             Task::SkipGap => {

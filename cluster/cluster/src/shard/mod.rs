@@ -179,7 +179,9 @@ impl Node {
             });
             let parts =
                 Parts { shard, log, store, peers: self.peers().clone(), quota: quota.clone() };
-            let (replica, _running) = (self.settings().stack)(parts).start();
+            // Starting loads every layer from the store.
+            let stack = self.settings().stack.clone();
+            let (replica, _running) = self.host().isolate(move || stack(parts).start()).await;
             show(Ok(Some(replica.clone())));
             let healing = async {
                 replica.until_disk_failed().await;

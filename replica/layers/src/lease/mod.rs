@@ -105,6 +105,8 @@ struct Local {
     lease_holder: LeaseHolder,
     /// The latest claim applied, and when it is certainly over by this replica's clock.
     in_force: Option<(Claim, Instant)>,
+    /// Whose claim the store has, even if it is over. Reading it there might wait for the disk.
+    last_claimant: Option<LeaseHolder>,
     /// Until when other replicas may be waiting for this one's word.
     announces_until: Instant,
     /// When this replica knew how much to be committed, oldest first.
@@ -166,6 +168,7 @@ impl Lease {
     fn put_in_force(&self, local: &mut Local, claim: Option<Claim>, sent_by: Instant) {
         let over = |claim: Claim| sent_by + claim.term + claim.term / MARGIN_DIVISOR;
         local.in_force = claim.map(|claim| (claim, over(claim)));
+        local.last_claimant = claim.map(|claim| claim.lease_holder);
         match local.own_claim() {
             // Followers start their wait a little later than we did.
             Some(claim) => local.announces_until = self.now() + claim.term * 2,
@@ -185,8 +188,7 @@ impl Lease {
             let (sent, lease_holder) = (self.now(), self.local.lock().lease_holder);
             let claim =
                 Claim { node: self.context.me(), lease_holder, sent: sent.since_boot(), term };
-            let from =
-                self.context.view().ok().and_then(|view| Self::lease_holder_in(&view).ok()?);
+            let from = self.context.view().ok().and(self.local.lock().last_claimant);
             // A claim that fails only leaves reads to the barrier.
             let _ = self.context.propose(&Header::Claim { claim, from }).await;
             host.sleep_until(sent + term / renewals).await;

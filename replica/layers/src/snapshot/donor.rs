@@ -162,10 +162,11 @@ impl Donor {
         host.mark("snapshot.chunk_lent");
         let reading =
             host.unblock(move || checkpoint.read(&chunk.file, chunk.offset, chunk.length as usize));
-        host.spawn(
-            async move { responder.reply(&reading.await.map_err(|error| error.to_string())) },
-        )
-        .detach();
+        host.for_clients()
+            .spawn(
+                async move { responder.reply(&reading.await.map_err(|error| error.to_string())) },
+            )
+            .detach();
     }
 
     /// A checkpoint holds disk space, and its receiver may be done, or dead.

@@ -38,8 +38,8 @@ impl Replica {
         child: &Self,
         start: Position,
     ) -> Result<bool, Fault> {
-        let has_state = || child.stored().is_ok_and(|view| view.position() >= start);
-        if has_state() || child.shared.log.trimmed() > start {
+        let has_state = async || child.stored_position().await.is_ok_and(|at| at >= start);
+        if has_state().await || child.shared.log.trimmed() > start {
             return Ok(true);
         }
 
@@ -47,13 +47,18 @@ impl Replica {
         let Some(view) = self.shared.view().ok().filter(|view| view.position() == position) else {
             return Ok(false);
         };
-        let mut txn = Txn::new(view, PLAYER, std::iter::empty());
-        for level in self.levels.iter() {
-            txn.as_owner(level.tag, |txn| level.machine.on_fork(txn))?;
-        }
+        let levels = self.levels.clone();
+        let handing_down = move || {
+            let mut txn = Txn::new(view, PLAYER, std::iter::empty());
+            for level in levels.iter() {
+                txn.as_owner(level.tag, |txn| level.machine.on_fork(txn))?;
+            }
+            Ok::<_, Fault>(txn)
+        };
+        let mut txn = self.shared.peers.host().isolate(handing_down).await?;
         txn.put(CURSOR, wire::encode(&start));
         let (origin, store) = (Arc::clone(&self.shared.store), Arc::clone(&child.shared.store));
         child.shared.rescue(move || store.fork_from(&*origin, &mut txn.changes())).await?;
-        Ok(has_state())
+        Ok(has_state().await)
     }
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use stratum_host::Instant;
+use stratum_host::{Instant, assert_not_control};
 use stratum_types::{Position, wire};
 
 use super::Replica;
@@ -54,7 +54,7 @@ struct ApplyBatch {
 
 impl Replica {
     /// The store as it is, at its cursor.
-    pub(super) fn stored(&self) -> Result<View, Fault> {
+    fn stored(&self) -> Result<View, Fault> {
         let snapshot = self.shared.store.snapshot();
         let unplaced = View::new(snapshot.clone(), Position::ZERO, PLAYER);
         super::format::check(&unplaced)?;
@@ -64,8 +64,14 @@ impl Replica {
         Ok(view)
     }
 
+    pub(super) async fn stored_position(&self) -> Result<Position, Fault> {
+        let replica = self.clone();
+        self.shared.peers.host().unblock(move || Ok(replica.stored()?.position())).await
+    }
+
     /// Reads the store's cursor, and has every layer reload.
     pub(super) fn reload(&self) -> Result<View, Fault> {
+        assert_not_control("load a replica");
         let view = self.stored()?;
         *self.shared.range_cache.lock() = RangeCache::default();
         skip::check_obeyed(&view, &self.shared.log.skips())?;
@@ -212,6 +218,7 @@ impl Replica {
         txn: &mut Txn,
         bytes: &[u8],
     ) -> Result<(Ticket, Outcome), Fault> {
+        assert_not_control("apply an entry");
         let (progress, (skips, bytes)) = (&self.levels.progress, skip::unfold(txn, bytes)?);
         let mut entry = Entry::new(bytes, &self.levels, &skips);
         let ticket: Ticket = entry.take()?;
@@ -247,6 +254,7 @@ impl Replica {
     }
 
     fn show(&self, ApplyBatch { view, outcomes, switched }: ApplyBatch) -> Result<View, Fault> {
+        assert_not_control("answer proposers");
         if switched {
             self.follow_switches(&view)?;
         }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_host::Pace;
+use stratum_host::{Pace, assert_not_control};
 
 use super::Replica;
 use super::inbox::{Backlog, Class};
@@ -102,6 +102,7 @@ impl Replica {
     fn send_down(&self, mut proposals: Vec<Proposal>, depth: usize, class: Class) {
         let urgency = if class == Class::Urgent { Urgency::Urgent } else { Urgency::Normal };
         if class != Class::Urgent {
+            assert_not_control("wrap commands");
             proposals.iter_mut().for_each(|proposal| self.resend_if_postponed(proposal));
         }
         for level in self.levels[..depth].iter().rev().filter(|level| level.is_on()) {

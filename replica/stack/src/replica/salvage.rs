@@ -18,13 +18,13 @@ impl Replica {
     pub async fn play_out(&self) -> Result<Position, Fault> {
         let host = self.shared.peers.host();
         loop {
-            let position = self.stored()?.position();
+            let position = self.stored_position().await?;
             if let Condition::Halted(why) = &*self.shared.condition.borrow() {
                 return Err(Fault::Fatal(why.clone()));
             }
             match host.timeout(ENTRY_WAIT, self.shared.log.read(position, 1)).await {
                 Ok(Ok(_)) => host.sleep(PLAY_CHECK).await,
-                _ if self.stored()?.position() == position => return Ok(position),
+                _ if self.stored_position().await? == position => return Ok(position),
                 _ => {}
             }
         }

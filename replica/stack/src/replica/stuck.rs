@@ -111,8 +111,8 @@ impl Replica {
     }
 
     /// How far this replica is known to have applied, even if it is not playing now.
-    pub fn furthest_applied(&self) -> Position {
-        let stored = self.stored().map_or(Position::ZERO, |view| view.position());
+    pub async fn furthest_applied(&self) -> Position {
+        let stored = self.stored_position().await.unwrap_or(Position::ZERO);
         stored.max(self.shared.stuck.lock().stored_until)
     }
 
@@ -177,7 +177,9 @@ impl Replica {
     pub(super) async fn halt_at(&self, base: &View, point: Point, panic: Option<String>) {
         let (position, level) = (point.position, &self.levels[point.level]);
         let command = point.commands.checked_sub(1).filter(|_| level.is_database);
-        let skip = Skip { era: base.era().unwrap_or_default(), position, command };
+        let base = base.clone();
+        let era = self.shared.peers.host().unblock(move || base.era().unwrap_or_default()).await;
+        let skip = Skip { era, position, command };
         let is_untouched = {
             let stuck = &mut *self.shared.stuck.lock();
             if self.levels.progress.point() != Some(point) {

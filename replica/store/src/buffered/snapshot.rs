@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use stratum_host::Host;
+use stratum_host::{Host, assert_not_control};
 
 use super::below::DroppedAside;
 use super::buffer::{Buffer, Serial};
@@ -77,6 +77,7 @@ pub(super) struct Strata {
 
 impl Strata {
     fn changed(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        assert_not_control("read rows");
         self.buffers().find_map(|shared| shared.buffer.read().get(self.serial, key))
     }
 
@@ -88,6 +89,7 @@ impl Strata {
         (from, until): (&[u8], &[u8]),
         direction: Direction,
     ) -> Rows<'a> {
+        assert_not_control("read rows");
         if from >= until {
             return Box::new(std::iter::empty());
         }

@@ -12,6 +12,7 @@ use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions};
 
 use crate::contract::PASSED_AT_ONCE_MAX;
 use crate::{Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
+use stratum_host::assert_not_control;
 
 /// A store that was just dropped is closed on another thread, so opening it again waits for that.
 const CLOSE_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -30,6 +31,7 @@ impl Generation {
     }
 
     pub fn open(root: &Path, number: u64, options: &Options) -> Result<Arc<Self>, StoreError> {
+        assert_not_control("use RocksDB");
         let began = Instant::now();
         let db = loop {
             match DB::open(options, Self::folder(root, number)) {

@@ -25,6 +25,7 @@ pub use self::engine::RocksEngine;
 use self::generation::Generation;
 use self::transfer::{ArrivingFiles, LinkedFiles};
 use crate::{Change, Checkpoint, Footprint, Incoming, Snapshot, Store, StoreError};
+use stratum_host::assert_not_control;
 
 const CURRENT: &str = "current";
 
@@ -65,6 +66,7 @@ impl RocksStore {
     }
 
     fn root(&self) -> &Path {
+        assert_not_control("use RocksDB");
         &self.0.root
     }
 
@@ -73,6 +75,7 @@ impl RocksStore {
     }
 
     fn current(&self) -> Arc<Generation> {
+        assert_not_control("use RocksDB");
         self.0.current.read().clone()
     }
 

@@ -51,7 +51,8 @@ impl Waiters {
         // One whose replica has stopped may have been left behind by another.
         known.upgrade().filter(|it| it.replica.read_stale().is_ok()).unwrap_or_else(|| {
             let bells = Bells::default();
-            let ringing = replica.host().spawn(keep_ringing(replica.feed(), bells.clone()));
+            let ringing =
+                replica.host().for_clients().spawn(keep_ringing(replica.feed(), bells.clone()));
             let listener =
                 Arc::new(Listener { replica: replica.clone(), bells, _ringing: ringing });
             *known = Arc::downgrade(&listener);

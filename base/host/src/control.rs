@@ -1,0 +1,49 @@
+//! The rule that keeps a node's control work prompt.
+//!
+//! One thread runs heartbeats, seals, lease renewals, the MetaStore and the reports of sessions'
+//! pings. It never applies a command, serves a client, reads a row or waits for a disk, and the code
+//! that does those things checks so.
+
+use std::backtrace::Backtrace;
+use std::cell::Cell;
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
+
+/// With this in its environment, a process panics at a breach of the rule. Tests set it.
+pub const STRICT_THREADS: &str = "STRATUM_STRICT_THREADS";
+
+thread_local! {
+    static IS_CONTROL: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Puts this thread under the rule, for good.
+pub fn become_control_thread() {
+    IS_CONTROL.set(true);
+}
+
+/// Call this before `work` that control must not wait for, such as "read a row".
+///
+/// A breach makes a node slow, but never wrong, and every replica would meet the same one. So
+/// outside tests it is logged, once for each kind of work, and the work goes ahead.
+#[inline]
+#[track_caller]
+pub fn assert_not_control(work: &'static str) {
+    if IS_CONTROL.get() {
+        report_breach(work);
+    }
+}
+
+#[cold]
+#[track_caller]
+fn report_breach(work: &'static str) {
+    static REPORTED: Mutex<BTreeSet<&str>> = Mutex::new(BTreeSet::new());
+    let breach = || {
+        let advice = "move that to `Host::for_clients`, `Host::unblock` or `Host::isolate`";
+        format!("the control thread must not {work}; {advice}\n{}", Backtrace::force_capture())
+    };
+    assert!(std::env::var_os(STRICT_THREADS).is_none(), "{}", breach());
+    if REPORTED.lock().insert(work) {
+        tracing::error!("{}", breach());
+    }
+}

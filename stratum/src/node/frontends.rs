@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use stratum_access::Entrance;
 use stratum_cluster::{Node, Purpose};
-use stratum_host::{Host, Spare, real};
+use stratum_host::real::ClientThreads;
+use stratum_host::{Host, Spare};
 use stratum_kv::Kv;
 use stratum_namespace::Namespace;
 use stratum_stack::{Database, Replica, Stack};
@@ -27,12 +28,16 @@ pub(super) fn addresses(config: &Config) -> BTreeMap<String, String> {
     frontends.map(|(database, port)| (database.to_owned(), config.address(port))).into()
 }
 
-/// The table store's gRPC services, on threads of their own.
+/// The table store's gRPC services.
 pub(super) struct Tables(Host, Routes);
 
 /// Also gives the paths of the same frontend on the HTTP port.
-pub(super) fn open_tables(node: &Node, config: &Config) -> (Tables, axum::Router) {
-    let host = real::on_threads(node.host(), "grpc", config.tuning.threads);
+pub(super) fn open_tables(
+    node: &Node,
+    config: &Config,
+    threads: &ClientThreads,
+) -> (Tables, axum::Router) {
+    let host = threads.host(node.host());
     let secret = config.secret.0.clone().into();
     let Services { grpc, json } =
         stratum_table::frontend::open(host.clone(), Arc::new(node.clone()), secret);
@@ -40,11 +45,16 @@ pub(super) fn open_tables(node: &Node, config: &Config) -> (Tables, axum::Router
 }
 
 /// Returns only if a frontend cannot be opened.
-pub(super) async fn serve(node: &Node, config: &Config, tables: Tables) -> anyhow::Result<()> {
+pub(super) async fn serve(
+    node: &Node,
+    config: &Config,
+    threads: &ClientThreads,
+    tables: Tables,
+) -> anyhow::Result<()> {
     futures::try_join!(
         serve_grpc(node, config, tables),
-        serve_zookeeper(node, config),
-        serve_etcd(node, config)
+        serve_zookeeper(node, config, threads.host(node.host())),
+        serve_etcd(node, config, threads.host(node.host()))
     )
     .map(drop)
 }
@@ -62,10 +72,9 @@ async fn serve_grpc(
 }
 
 /// The port is open only where the namespace has a replica, so that clients pass other nodes by.
-async fn serve_zookeeper(node: &Node, config: &Config) -> anyhow::Result<()> {
+async fn serve_zookeeper(node: &Node, config: &Config, host: Host) -> anyhow::Result<()> {
     use stratum_namespace::frontend;
 
-    let host = real::on_threads(node.host(), "zookeeper", config.tuning.threads);
     let serve = async |replica: Replica| {
         let namespace = replica.database().expect("every stack has the namespace");
         let listener = listen(node, config, Port::ZooKeeper).await?;
@@ -76,10 +85,9 @@ async fn serve_zookeeper(node: &Node, config: &Config) -> anyhow::Result<()> {
 }
 
 /// This port too is open only where there is a replica.
-async fn serve_etcd(node: &Node, config: &Config) -> anyhow::Result<()> {
+async fn serve_etcd(node: &Node, config: &Config, host: Host) -> anyhow::Result<()> {
     use stratum_kv::frontend::{Frontend, Settings};
 
-    let host = real::on_threads(node.host(), "etcd", config.tuning.threads);
     let serve = async |replica: Replica| {
         let listener = listen(node, config, Port::Etcd).await?;
         let (node, shard, scheme) = (node.clone(), replica.shard(), config.scheme());

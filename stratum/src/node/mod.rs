@@ -135,7 +135,8 @@ async fn serve(
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });
     let _browsing = tree::serve_peers(&node);
-    let (tables, tables_as_json) = frontends::open_tables(&node, &config);
+    let client_threads = real::ClientThreads::new(config.tuning.threads);
+    let (tables, tables_as_json) = frontends::open_tables(&node, &config, &client_threads);
     let http_threads = real::on_threads(&host, "http", config.tuning.threads);
     let paths = http::routes(node.clone(), &config, &http_threads).merge(tables_as_json);
     let paths = paths.layer(axum::middleware::map_response(console::confine));
@@ -144,7 +145,7 @@ async fn serve(
         stopped = leave_when_told(&node) => stopped,
         why = node.until_refused() => anyhow::bail!(why),
         never = serve_http(http_threads, operators, paths) => match never {},
-        failed = frontends::serve(&node, &config, tables) => failed,
+        failed = frontends::serve(&node, &config, &client_threads, tables) => failed,
         Err(failure) = extension.serve(&node, &config) => Err(failure),
     }
 }

@@ -15,6 +15,7 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
+use std::thread::ThreadId;
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
@@ -36,6 +37,7 @@ const ENDED: u8 = 3;
 
 thread_local! {
     static IS_IN_TURN: Cell<bool> = const { Cell::new(false) };
+    static THREAD: ThreadId = std::thread::current().id();
 }
 
 /// The ready tasks of one client on one thread.
@@ -65,13 +67,14 @@ struct Entry {
 struct Member {
     entry: Arc<Entry>,
     waker: Waker,
+    thread: ThreadId,
 }
 
 pin_project_lite::pin_project! {
     struct Scheduled<F> {
         host: Host,
         account: Account,
-        // From the first poll on, which tells the thread.
+        // From the first poll on, which tells the thread. It is replaced if the task moves.
         member: Option<Member>,
         // Dropped in its last turn, since that may be much of its work.
         #[pin]
@@ -104,10 +107,11 @@ impl<F: Future> Future for Scheduled<F> {
             let polled = this.work.as_mut().as_pin_mut().expect("it has not ended").poll(context);
             polled.map(|output| (this.work.set(None), output).1)
         };
-        if this.member.is_none() && !IS_IN_TURN.get() {
+        let is_here = |member: &Member| member.thread == THREAD.with(|id| *id);
+        if !this.member.as_ref().is_some_and(is_here) && !IS_IN_TURN.get() {
             *this.member = this.account.run_queue().map(Member::join);
         }
-        let Some(Member { entry, waker }) = this.member else { return poll_work(context) };
+        let Some(Member { entry, waker, .. }) = this.member else { return poll_work(context) };
         entry.task.register(context.waker());
         let Some(_turn) = entry.begin_turn() else { return Poll::Pending };
         let began = this.host.now();
@@ -133,7 +137,7 @@ impl Member {
         let (state, task) = (IDLE.into(), AtomicWaker::new());
         let entry = Arc::new(Entry { queue, connection, state, task });
         entry.wake_by_ref();
-        Self { waker: entry.clone().into(), entry }
+        Self { waker: entry.clone().into(), entry, thread: THREAD.with(|id| *id) }
     }
 }
 

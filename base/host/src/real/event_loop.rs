@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Runtime};
 
 /// Each hop of a request waits half of this, and a write makes about six.
-const POLL_INTERVAL: Duration = Duration::from_micros(400);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_micros(400);
 const POLLS_AFTER_BUSY: u8 = 20;
 
 /// A process has one such loop.
@@ -31,6 +31,10 @@ pub fn event_loop() -> io::Result<Runtime> {
 
 pub(super) fn note_busy() {
     POLLS_LEFT.store(POLLS_AFTER_BUSY, Relaxed);
+}
+
+pub(super) fn is_busy() -> bool {
+    POLLS_LEFT.load(Relaxed) > 0
 }
 
 fn wait_for_next_poll() {

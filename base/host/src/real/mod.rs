@@ -1,5 +1,6 @@
 //! The host of a real process: tokio, TCP and a folder.
 
+mod client_threads;
 mod disk;
 mod event_loop;
 mod network;
@@ -16,6 +17,7 @@ use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
+pub use self::client_threads::ClientThreads;
 pub use self::event_loop::event_loop;
 pub use self::network::{Tcp, unused_address};
 pub use self::threads::on_threads;

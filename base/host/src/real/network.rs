@@ -5,12 +5,14 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::thread::ThreadId;
 
 use async_trait::async_trait;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
+use super::client_threads::is_client_thread;
 use crate::{Connection, Handshake, Listener, Network, Spare, without_handshake};
 
 /// Room for a reconnect storm. The kernel lowers it to `net.core.somaxconn`.
@@ -88,21 +90,30 @@ impl From<TcpListener> for Box<dyn Listener> {
     }
 }
 
-/// It joins the event loop of the thread that first uses it, not of the one that accepted it.
+/// It joins the event loop of the thread that first uses it, not of the one that accepted it. It
+/// joins another when its task has moved to another of the clients' threads.
 enum Accepted {
     Unclaimed(Option<std::net::TcpStream>),
-    Claimed(TcpStream),
+    Claimed(TcpStream, ThreadId),
+}
+
+thread_local! {
+    static THREAD: ThreadId = std::thread::current().id();
 }
 
 impl Accepted {
     fn claim(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        let here = THREAD.with(|id| *id);
+        if !matches!(self, Self::Claimed(_, by) if *by == here || !is_client_thread()) {
+            let stream = match std::mem::replace(self, Self::Unclaimed(None)) {
+                Self::Claimed(stream, _) => stream.into_std()?,
+                Self::Unclaimed(stream) => stream.ok_or(io::ErrorKind::NotConnected)?,
+            };
+            *self = Self::Claimed(TcpStream::from_std(stream)?, here);
+        }
         match self {
-            Self::Claimed(stream) => Ok(Pin::new(stream)),
-            Self::Unclaimed(stream) => {
-                let stream = stream.take().ok_or(io::ErrorKind::NotConnected)?;
-                *self = Self::Claimed(TcpStream::from_std(stream)?);
-                self.claim()
-            }
+            Self::Claimed(stream, _) => Ok(Pin::new(stream)),
+            Self::Unclaimed(_) => unreachable!("it has just been claimed"),
         }
     }
 }

@@ -163,7 +163,7 @@ impl Mailbox {
     /// Whether anything was announced since this was last true. If not, the task will be woken.
     pub fn has_news(&self, context: &Context) -> bool {
         let mut contents = self.0.lock();
-        contents.waker.get_or_insert_with(|| context.waker().clone());
+        contents.waker.get_or_insert_with(|| context.waker().clone()).clone_from(context.waker());
         std::mem::take(&mut contents.has_news)
     }
 

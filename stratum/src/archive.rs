@@ -15,7 +15,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{Error, ObjectStore, ObjectStoreExt, RetryConfig};
 use stratum_cluster::backup::Destination;
-use stratum_layers::backup::Archive;
+use stratum_services::backup::Archive;
 use tokio::runtime::{Builder, Runtime};
 
 /// Callers try again themselves, and say what is wrong meanwhile.

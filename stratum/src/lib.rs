@@ -66,6 +66,9 @@ enum Command {
 
 impl Command {
     fn run(self, extension: impl Extension) -> anyhow::Result<ExitCode> {
+        if let Self::Up(_) | Self::Restore(_) = self {
+            node::check_stack(&extension)?;
+        }
         match self {
             Self::Up(args) => args.run()?,
             Self::Node(args) => args.run(extension)?,

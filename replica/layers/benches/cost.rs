@@ -15,10 +15,10 @@ use stratum_layers::lease::{self, Lease};
 use stratum_layers::liveness::{KeepAlive, Liveness};
 use stratum_layers::observe::Observe;
 use stratum_layers::sessions::{SessionId, Sessions, WriteId};
-use stratum_layers::snapshot::{self, Snapshot};
 use stratum_layers::time::Time;
-use stratum_layers::trim::{self, Trim};
 use stratum_net::{Identity, Peers};
+use stratum_services::snapshot::{self, Snapshot};
+use stratum_services::trim::{self, Trim};
 use stratum_stack::testing::FakeLog;
 use stratum_stack::{Abort, Addressed, Database, DiskQuota, Handle, Parts, Read, Stack, Txn};
 use stratum_store::{Buffered, Cached, RocksEngine, RocksStore, RowCache};
@@ -73,18 +73,24 @@ impl Database for Clients {
     }
 }
 
-/// Batching, and the layers named.
+/// Batching, the layers and services named, and those that they need.
 fn stack(parts: Parts, layers: &[&str]) -> Stack {
-    let below = layers.iter().fold(Stack::over(parts), |stack, &layer| match layer {
-        "observe" => stack.layer(Observe::new),
-        "snapshot" => stack.layer(Snapshot::with(snapshot::Settings::default())),
-        "trim" => stack.layer(Trim::with(trim::Settings::default())),
-        "lease" => stack.layer(Lease::with(lease::Settings::default())),
-        "checksum" => stack.layer(Checksum::new),
-        "time" => stack.layer(Time::new),
-        "liveness" => stack.layer(Liveness::new),
-        _ => stack,
-    });
+    let is_wanted = |name: &&&str| {
+        let needer =
+            [("snapshot", "trim"), ("time", "sessions")].into_iter().find(|it| it.0 == **name);
+        layers.contains(name) || needer.is_some_and(|(_, needer)| layers.contains(&needer))
+    };
+    let below =
+        LAYERS.iter().filter(is_wanted).fold(Stack::over(parts), |stack, &layer| match layer {
+            "observe" => stack.layer(Observe::new),
+            "snapshot" => stack.service(Snapshot::with(snapshot::Settings::default())),
+            "trim" => stack.service(Trim::with(trim::Settings::default())),
+            "lease" => stack.layer(Lease::with(lease::Settings::default())),
+            "checksum" => stack.layer(Checksum::new),
+            "time" => stack.layer(Time::new),
+            "liveness" => stack.layer(Liveness::new),
+            _ => stack,
+        });
     let batched = below.layer(Batching::new);
     if layers.contains(&"sessions") { batched.layer(Sessions::new) } else { batched }
         .serve(Rows)

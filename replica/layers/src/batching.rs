@@ -1,12 +1,21 @@
 //! Puts all the commands that are waiting into one entry, so that they share the cost of the log
 //! and of every layer below. It never waits for more.
 
-use stratum_stack::{Context, Entry, Fault, Layer, Outcome, Proposal, ReplyTo, Txn};
+use stratum_stack::{
+    Applied, Context, Entry, Layer, LayerTxn, Outcome, Proposal, ReplyTo, Roles, Rule,
+};
 use stratum_types::wire;
 
 pub struct Batching;
 
 impl Batching {
+    /// For a layer that takes attachments, or that looks at whose command a proposal is. Below
+    /// batching it would see only batches, or else keep them from forming.
+    pub const SEES_EACH_COMMAND: Rule = Rule::Above(
+        Self::NAME,
+        "it must see each command by itself, which below that would stop all batching or miss most commands",
+    );
+
     pub fn new(_: Context<Self>) -> Self {
         Self
     }
@@ -14,7 +23,6 @@ impl Batching {
 
 impl Layer for Batching {
     const NAME: &'static str = "batching";
-    const OPTIONAL: bool = true;
 
     /// The length of each command that follows.
     type Header = Vec<usize>;
@@ -31,12 +39,16 @@ impl Layer for Batching {
         proposals.push(batch);
     }
 
-    fn apply(&self, txn: &mut Txn, lengths: Vec<usize>, mut rest: Entry) -> Result<Outcome, Fault> {
+    fn apply(&self, txn: &mut LayerTxn, lengths: Vec<usize>, mut rest: Entry) -> Applied {
         let mut outcomes = Vec::with_capacity(lengths.len());
         for length in lengths {
             outcomes.push(rest.split_to(length)?.apply(txn)?);
         }
         Ok(Ok(wire::encode(&outcomes)))
+    }
+
+    fn roles(roles: &mut Roles<Self>) {
+        roles.switchable();
     }
 }
 

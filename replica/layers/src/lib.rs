@@ -1,6 +1,6 @@
-//! The layers: one file or folder each. None knows another, or any database.
+//! The layers: one file or folder each. None calls another, or knows any database. They name each
+//! other only in their `RULES`, which say what order they must be in.
 
-pub mod backup;
 pub mod batching;
 pub mod checksum;
 pub mod fencing;
@@ -8,9 +8,6 @@ pub mod lease;
 pub mod liveness;
 pub mod observe;
 pub mod quota;
-pub mod reclaim;
 pub mod sessions;
-pub mod snapshot;
 pub mod split;
 pub mod time;
-pub mod trim;

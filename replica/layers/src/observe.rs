@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::{Counter, Gauge, Histogram, Instant, Metrics};
 use stratum_stack::{
-    Context, Entry, Fault, Layer, Outcome, Position, Proposal, ReplyTo, Txn, View,
+    Applied, Context, Entry, Layer, LayerTxn, Position, Proposal, ReplyTo, Roles, View,
 };
 
 /// Timing an entry reads the clock several times for each command in it, so few are timed.
@@ -18,7 +18,7 @@ const LAG_PAUSE: Duration = Duration::from_secs(5);
 pub struct Observe {
     context: Context<Self>,
     next_sample: Mutex<Instant>,
-    /// In the order of [`Txn::tallies`].
+    /// In the order of [`LayerTxn::tallies`].
     levels: OnceLock<Vec<Level>>,
     answered: Timer,
     failed: Counter,
@@ -121,7 +121,6 @@ impl Observe {
 
 impl Layer for Observe {
     const NAME: &'static str = "observe";
-    const OPTIONAL: bool = true;
 
     /// Marks an entry for every replica to time.
     type Header = ();
@@ -137,12 +136,12 @@ impl Layer for Observe {
         }
     }
 
-    fn apply(&self, txn: &mut Txn, (): (), rest: Entry) -> Result<Outcome, Fault> {
+    fn apply(&self, txn: &mut LayerTxn, (): (), rest: Entry) -> Applied {
         txn.time_this_entry(self.context.host());
         rest.apply(txn)
     }
 
-    fn save(&self, txn: &mut Txn) {
+    fn save(&self, txn: &mut LayerTxn) {
         let (tallies, metrics) = (txn.tallies(), self.context.metrics());
         let name_all = || tallies.iter().map(|tally| Level::named(tally.name, metrics)).collect();
         for (level, tally) in self.levels.get_or_init(name_all).iter().zip(tallies) {
@@ -153,6 +152,13 @@ impl Layer for Observe {
         }
     }
 
+    fn roles(roles: &mut Roles<Self>) {
+        roles.switchable().follows_apply(Self::played).runs(Self::run);
+    }
+}
+
+/// Its roles.
+impl Observe {
     fn played(&self, view: &View) {
         self.show_progress(view.position());
     }

@@ -6,11 +6,19 @@
 use stratum_host::{Counter, Instant};
 use stratum_stack::FailureKind::DiskFull;
 use stratum_stack::{
-    Context, Entry, Failure, Fault, Layer, Outcome, Priority, Proposal, ReplyTo, Txn,
+    Applied, Context, Entry, Failure, Layer, LayerTxn, Priority, Proposal, ReplyTo, Rule,
 };
+
+use crate::batching::Batching;
+use crate::checksum::Checksum;
+use crate::liveness::Liveness;
+use crate::sessions::Sessions;
+use crate::split::Split;
+use crate::time::Time;
 
 /// About what a refused command takes in the log, with the headers of the layers below.
 const STAND_IN_BYTES: usize = 64;
+const NEVER_REFUSED: &str = "a full disk must not stop that layer's own entries";
 
 /// Refuses commands. One that a layer below must see goes on without its body, to be refused in
 /// log order: it may be a retry that is owed its first answer, or hold a place in a sequence.
@@ -37,8 +45,7 @@ impl Quota {
         }
         quota.admit(Priority::Cleanup, STAND_IN_BYTES, now)?;
         self.context.host().mark("quota.refused_in_log_order");
-        proposal.clear();
-        proposal.wrap::<Self>(&());
+        proposal.rewrite::<Self>(&(), &[]);
         let explain = |failure: Failure| if failure.kind == DiskFull { refusal } else { failure };
         proposal
             .redirect(|proposer| ReplyTo::new(|outcome| proposer.send(outcome.map_err(explain))));
@@ -48,6 +55,14 @@ impl Quota {
 
 impl Layer for Quota {
     const NAME: &'static str = "quota";
+    const RULES: &'static [Rule] = &[
+        Batching::SEES_EACH_COMMAND,
+        Sessions::ANSWERS_RETRIES_FIRST,
+        Rule::Above(Checksum::NAME, NEVER_REFUSED),
+        Rule::Above(Time::NAME, NEVER_REFUSED),
+        Rule::Above(Split::NAME, NEVER_REFUSED),
+        Rule::Above(Liveness::NAME, NEVER_REFUSED),
+    ];
 
     /// Stands in for a command that was refused.
     type Header = ();
@@ -63,13 +78,13 @@ impl Layer for Quota {
     }
 
     /// The proposer has the words.
-    fn apply(&self, _: &mut Txn, (): (), _: Entry) -> Result<Outcome, Fault> {
+    fn apply(&self, _: &mut LayerTxn, (): (), _: Entry) -> Applied {
         Ok(Err(DiskFull.because("")))
     }
 }
 
 /// Marks the entries that are proposed while new data is refused. Work that no command brings, such
-/// as a timer's, learns of that from [`Txn::is_disk_full`].
+/// as a timer's, learns of that from [`is_disk_full`](stratum_stack::Txn::is_disk_full).
 pub struct DiskPressure {
     context: Context<Self>,
 }
@@ -82,6 +97,10 @@ impl DiskPressure {
 
 impl Layer for DiskPressure {
     const NAME: &'static str = "disk_pressure";
+    const RULES: &'static [Rule] = &[
+        Rule::Below(Time::NAME, "timers must learn that the disks are full"),
+        Rule::Below(Liveness::NAME, "expiries must learn that the disks are full"),
+    ];
     type Header = ();
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
@@ -90,7 +109,7 @@ impl Layer for DiskPressure {
         }
     }
 
-    fn apply(&self, txn: &mut Txn, (): (), rest: Entry) -> Result<Outcome, Fault> {
+    fn apply(&self, txn: &mut LayerTxn, (): (), rest: Entry) -> Applied {
         txn.set_disk_full();
         rest.apply(txn)
     }

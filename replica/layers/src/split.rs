@@ -3,7 +3,7 @@
 //! After that entry the shard refuses those ranges, and each replica forks its store into the new
 //! shard's replica on the same node. So all that the layers keep, such as sessions' answers, goes
 //! along without their knowing. Both halves then sweep out what is the other's, and ask the reclaim
-//! layer for the space.
+//! service for the space.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -12,13 +12,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{
-    Condition, Context, Entry, Failure, FailureKind, Fault, Layer, Outcome, Ownership, Position,
-    Read, Slice, Sweep, Txn, View,
+    Applied, Condition, Context, Entry, Failure, FailureKind, Fault, Freed, Layer, LayerTxn,
+    Ownership, Position, Read, Roles, Rule, Slice, Sweep, View,
 };
 use stratum_types::LogId;
 use tokio::sync::watch;
 
-use crate::reclaim::Freed;
+use crate::time::Time;
 
 /// The last fork, and the position of the state that it copies.
 const FORK: &[u8] = b"fork";
@@ -112,7 +112,7 @@ impl Split {
         self.due.send_replace(due);
     }
 
-    fn apply_fork(&self, txn: &mut Txn, fork: Fork) -> Result<(), Failure> {
+    fn apply_fork(&self, txn: &mut LayerTxn, fork: Fork) -> Result<(), Failure> {
         let (mut ownership, after) = (txn.ownership().clone(), txn.position() + 1);
         if ownership.has_child(fork.child) {
             return Ok(());
@@ -132,7 +132,7 @@ impl Split {
         Ok(())
     }
 
-    fn apply_release(txn: &mut Txn, child: LogId) -> Result<(), Fault> {
+    fn apply_release(txn: &mut LayerTxn, child: LogId) -> Result<(), Fault> {
         if txn.get_value::<(Fork, Position)>(FORK)?.is_some_and(|(fork, _)| fork.child == child) {
             let mut ownership = txn.ownership().clone();
             ownership.has_dependant = false;
@@ -142,7 +142,7 @@ impl Split {
         Ok(())
     }
 
-    fn apply_sweep(&self, txn: &mut Txn, entry: &Entry) -> Result<(), Fault> {
+    fn apply_sweep(&self, txn: &mut LayerTxn, entry: &Entry) -> Result<(), Fault> {
         let Some(from) = txn.get_value(SWEEP)? else { return Ok(()) };
         // The entry is small and its work is not, so many in one apply batch would hold up the
         // shard.
@@ -159,7 +159,7 @@ impl Split {
         Ok(())
     }
 
-    async fn keep_sweeping(&self) {
+    async fn keep_sweeping(self: Arc<Self>) {
         let (host, mut is_sweeping) = (self.context.host(), self.is_sweeping.subscribe());
         while is_sweeping.wait_for(|&is_sweeping| is_sweeping).await.is_ok() {
             let leads = self.context.log().members().leader == self.context.me();
@@ -173,9 +173,16 @@ impl Split {
 
 impl Layer for Split {
     const NAME: &'static str = "split";
+    const RULES: &'static [Rule] = &[
+        Rule::Needs(
+            Freed::SERVICE,
+            "each half of a split asks it for the space of the other half's rows",
+        ),
+        Time::STAMPS_ITS_ENTRIES,
+    ];
     type Header = Header;
 
-    fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
+    fn apply(&self, txn: &mut LayerTxn, header: Header, rest: Entry) -> Applied {
         match header {
             Header::Fork(fork) => {
                 return Ok(self.apply_fork(txn, fork).map(|()| Default::default()));
@@ -194,7 +201,14 @@ impl Layer for Split {
         Ok(())
     }
 
-    fn on_fork(&self, txn: &mut Txn) -> Result<(), Fault> {
+    fn roles(roles: &mut Roles<Self>) {
+        roles.on_fork(Self::on_fork).holds_apply(Self::hold).runs(Self::keep_sweeping);
+    }
+}
+
+/// Its roles.
+impl Split {
+    fn on_fork(&self, txn: &mut LayerTxn) -> Result<(), Fault> {
         let lost = || Fault::Damaged("the store has lost a split".into());
         let (fork, _): (Fork, Position) = txn.get_value(FORK)?.ok_or_else(lost)?;
         txn.delete(FORK);
@@ -204,9 +218,5 @@ impl Layer for Split {
 
     fn hold(&self, position: Position) -> Option<Instant> {
         (position.0 == self.held_at.load(SeqCst)).then(|| self.context.host().now() + LEADER_CHECK)
-    }
-
-    async fn run(self: Arc<Self>) {
-        self.keep_sweeping().await;
     }
 }

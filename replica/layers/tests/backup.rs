@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stratum_host::sim::Sim;
-use stratum_layers::backup::{
+use stratum_layers::time::Time;
+use stratum_services::backup::{
     Backup, BackupError, BackupId, Catalog, Job, MemoryArchive, Schedule, Vault,
 };
-use stratum_layers::snapshot::Snapshot;
-use stratum_layers::time::Time;
-use stratum_layers::trim::{self, Trim};
+use stratum_services::snapshot::Snapshot;
+use stratum_services::trim::{self, Trim};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{Parts, Position, Stack, Urgency, WallTime};
 use stratum_types::{LogId, NodeId};
@@ -27,9 +27,9 @@ fn stack(parts: Parts) -> Stack {
     let eager =
         trim::Settings { flush_every: SECOND, absence_max: SECOND, catch_up_max: CATCH_UP_MAX };
     Stack::over(parts)
-        .layer(Snapshot::with(Default::default()))
-        .layer(Trim::with(eager))
-        .layer(Backup::new)
+        .service(Snapshot::with(Default::default()))
+        .service(Trim::with(eager))
+        .service(Backup::new)
         .layer(Time::new)
         .serve(Bells)
 }
@@ -62,7 +62,7 @@ impl Rig {
         let time = replica.layer::<Time>().unwrap();
         let (vault, clock) = (self.vault.clone(), Arc::new(move || time.stamp()));
         let job = Job { shard: SHARD, vault, schedule: self.schedule, clock };
-        replica.layer::<Backup>().unwrap().assign(Some(job));
+        replica.service::<Backup>().unwrap().assign(Some(job));
     }
 
     async fn write_for(&mut self, node: u32, seconds: u64) {
@@ -151,7 +151,7 @@ fn only_the_leader_tells_of_a_delay_and_only_while_it_lasts() {
     sim.clone().run(async move {
         let rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
         let is_late =
-            |node| rig.shard.replica(node).layer::<Backup>().unwrap().delay() > 5 * SECOND;
+            |node| rig.shard.replica(node).service::<Backup>().unwrap().delay() > 5 * SECOND;
         for (is_down, leader, expected) in [
             (false, 1, [false, false]),
             (true, 1, [true, false]),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use stratum_host::sim::Sim;
 use stratum_layers::checksum::{Checksum, DigestComparison, Settings};
-use stratum_layers::snapshot::{self, Snapshot};
+use stratum_services::snapshot::{self, Snapshot};
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
 use stratum_stack::{Abort, Database, Parts, Stack, Txn};
 use stratum_types::NodeId;
@@ -140,7 +140,7 @@ fn a_snapshot_does_not_copy_damage_that_no_audit_has_found() {
     let stack = |parts: Parts| {
         let flaky = Flaky { node: parts.peers.me(), victim: Arc::default() };
         let snapshot = Snapshot::with(snapshot::Settings::default());
-        Stack::over(parts).layer(snapshot).layer(Checksum::new).serve(flaky)
+        Stack::over(parts).service(snapshot).layer(Checksum::new).serve(flaky)
     };
     let mut refusals = 0;
     for sim in (0..20).map(Sim::new) {
@@ -243,7 +243,7 @@ fn many_replicas_that_need_a_snapshot_at_once_fetch_one_each() {
     let stack = |parts: Parts| {
         let flaky = Flaky { node: parts.peers.me(), victim: Arc::default() };
         let snapshot = Snapshot::with(snapshot::Settings::default());
-        Stack::over(parts).layer(snapshot).layer(Checksum::new).serve(flaky)
+        Stack::over(parts).service(snapshot).layer(Checksum::new).serve(flaky)
     };
     for (donors, replicas) in [(1, 20), (5, 19), (20, 40)] {
         let (sim, away) = (Sim::new(0), donors + 1..=replicas);

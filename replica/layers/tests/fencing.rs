@@ -5,9 +5,10 @@ use std::time::Duration;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::fencing::{Fence, Fencing};
-use stratum_layers::reclaim::Reclaim;
 use stratum_layers::sessions::{SessionId, Sessions, WriteId};
 use stratum_layers::split::{Fork, Split};
+use stratum_layers::time::Time;
+use stratum_services::reclaim::Reclaim;
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
 use stratum_stack::{
     Abort, Database, DatasetId, FailureKind, Parts, Place, Position, Slice, Stack, Txn,
@@ -17,7 +18,12 @@ use stratum_types::{LogId, NodeId};
 const ONE: Add = Add { counter: 7, amount: 1 };
 
 fn stack(parts: Parts) -> Stack {
-    Stack::over(parts).layer(Batching::new).layer(Sessions::new).layer(Fencing::new).serve(Counters)
+    Stack::over(parts)
+        .layer(Time::new)
+        .layer(Batching::new)
+        .layer(Sessions::new)
+        .layer(Fencing::new)
+        .serve(Counters)
 }
 
 fn with_shard(test: impl AsyncFnOnce(&Sim, TestShard)) {
@@ -123,7 +129,9 @@ impl Database for Sharded {
 fn a_shard_does_not_refuse_a_write_that_a_split_has_made_anothers() {
     let sim = Sim::new(1);
     sim.run(async {
-        let stack = |parts| stack(parts).layer(Split::new).layer(Reclaim::new).serve(Sharded);
+        let stack = |parts| {
+            stack(parts).layer_below("batching", Split::new).service(Reclaim::new).serve(Sharded)
+        };
         let shard = TestShard::start(&sim, 1, stack).await;
         let split = shard.replica(1).layer::<Split>().unwrap();
         let slices = vec![Slice { dataset: DatasetId(1), first_hash: 5, last_hash: u64::MAX }];

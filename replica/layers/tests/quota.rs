@@ -8,8 +8,9 @@ use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::quota::Quota;
 use stratum_layers::sessions::{SessionId, Sessions, WriteId};
-use stratum_layers::snapshot::Snapshot;
-use stratum_layers::trim::{self, Trim};
+use stratum_layers::time::Time;
+use stratum_services::snapshot::Snapshot;
+use stratum_services::trim::{self, Trim};
 use stratum_stack::FailureKind::{DiskFull, Overloaded};
 use stratum_stack::Priority::{Cleanup, Coordination, Data};
 use stratum_stack::testing::TestShard;
@@ -47,8 +48,9 @@ impl Database for Blobs {
 
 fn stack(parts: Parts) -> Stack {
     Stack::over(parts)
-        .layer(Snapshot::with(Default::default()))
-        .layer(Trim::with(trim::Settings { flush_every: SECOND / 10, ..Default::default() }))
+        .service(Snapshot::with(Default::default()))
+        .service(Trim::with(trim::Settings { flush_every: SECOND / 10, ..Default::default() }))
+        .layer(Time::new)
         .layer(Batching::new)
         .layer(Sessions::new)
         .layer(Quota::new)

@@ -8,7 +8,7 @@ use stratum_layers::sessions::{Ended, InOrder, SessionId, Sessions, Settings, Wr
 use stratum_layers::time::Time;
 use stratum_stack::FailureKind::{self, Expired, Invalid};
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
-use stratum_stack::{Abort, Answer, Database, DatasetId, Stack, Txn};
+use stratum_stack::{Abort, Answer, Attachment, Database, DatasetId, Stack, Txn};
 use stratum_types::NodeId;
 
 const SECRET: &[u8] = b"the cluster's secret";
@@ -45,7 +45,7 @@ fn id(session: SessionId, request: u64) -> WriteId {
 }
 
 /// Sends at once, whether or not the result is awaited.
-fn send<T: Clone + Send + 'static>(
+fn send<T: Attachment>(
     shard: &TestShard,
     node: u32,
     add: Add,

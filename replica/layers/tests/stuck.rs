@@ -12,7 +12,8 @@ use stratum_layers::time::{Time, Timer};
 use stratum_stack::FailureKind::{OutcomeUnknown, Unavailable};
 use stratum_stack::testing::{Add, Counters, TestShard};
 use stratum_stack::{
-    Abort, Addressed, Database, Entry, Fault, Layer, Outcome, Proposal, Stack, StuckEntry, Txn,
+    Abort, Addressed, Applied, Attachment, Database, Entry, Layer, LayerTxn, Proposal, Stack,
+    StuckEntry, Txn,
 };
 use stratum_types::NodeId;
 
@@ -47,19 +48,25 @@ impl Database for Poison {
 #[derive(Clone)]
 struct Trip;
 
+impl Attachment for Trip {
+    type Layer = Self;
+
+    fn into_header(self) {}
+}
+
 impl Layer for Trip {
     const NAME: &'static str = "trip";
     type Header = ();
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         for proposal in proposals {
-            if let Some(Trip) = proposal.detach() {
+            if let Some(()) = proposal.detach::<Self>() {
                 proposal.wrap::<Self>(&());
             }
         }
     }
 
-    fn apply(&self, _: &mut Txn, (): (), _: Entry) -> Result<Outcome, Fault> {
+    fn apply(&self, _: &mut LayerTxn, (): (), _: Entry) -> Applied {
         panic!("the layer's bug")
     }
 }

@@ -1,4 +1,4 @@
-//! What a layer may do outside `apply`.
+//! What a layer may do outside `apply`, and what a service may do.
 
 use std::marker::PhantomData;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,49 +13,38 @@ use tokio::sync::watch;
 
 use crate::replica::Shared;
 use crate::{
-    Condition, DiskQuota, Failure, Fault, Layer, Log, Outcome, Proposal, Tag, Trimmed, View, skip,
+    Condition, DiskQuota, Failure, Fault, Layer, Log, Outcome, Proposal, Service, Tag, Trimmed,
+    View, skip,
 };
 
-/// Given to a layer when it is made.
-pub struct Context<L> {
+/// Given to a layer or a service when it is made.
+pub struct Context<T> {
     shared: Arc<Shared>,
-    /// How many layers are below.
-    depth: usize,
-    layer: PhantomData<fn(L)>,
+    tag: Tag,
+    owner: PhantomData<fn(T)>,
 }
 
-impl<L> Clone for Context<L> {
+impl<T> Clone for Context<T> {
     fn clone(&self) -> Self {
-        Self { shared: self.shared.clone(), depth: self.depth, layer: PhantomData }
+        Self { shared: self.shared.clone(), tag: self.tag, owner: PhantomData }
     }
 }
 
-impl<L: Layer> Context<L> {
-    const TAG: Tag = Tag::of(L::NAME);
-
-    pub(crate) fn new(shared: Arc<Shared>, depth: usize) -> Self {
-        Self { shared, depth, layer: PhantomData }
-    }
-
-    /// Sends an entry of the layer's own, now, through the layers below it and ahead of waiting
-    /// commands. The outcome comes once this replica has played it.
-    pub fn propose(&self, header: &L::Header) -> impl Future<Output = Outcome> + Send + use<L> {
-        self.shared.inbox.push_urgent(self.depth, Proposal::of(Self::TAG, header))
+/// For layers and services. A service has no keys, so its views serve only for their position and
+/// for [`View::everything`].
+impl<T> Context<T> {
+    pub(crate) fn new(shared: Arc<Shared>, name: &str) -> Self {
+        Self { shared, tag: Tag::of(name), owner: PhantomData }
     }
 
     /// The layer's keyspace as this replica has applied it, which may be old.
     pub fn view(&self) -> Result<View, Failure> {
-        Ok(self.shared.view()?.of(Self::TAG))
-    }
-
-    /// Like [`view`](Self::view), if `vouches` says so while that view is still the latest.
-    pub fn view_if(&self, vouches: impl FnOnce() -> bool) -> Option<View> {
-        Some(self.shared.view_if(vouches)?.of(Self::TAG))
+        Ok(self.shared.view()?.of(self.tag))
     }
 
     /// The layer's keyspace with everything that was committed before this call.
     pub async fn barrier(&self) -> Result<View, Failure> {
-        Ok(self.shared.barrier().await?.of(Self::TAG))
+        Ok(self.shared.barrier().await?.of(self.tag))
     }
 
     /// Changes with every apply batch that is played, and when the replica stops or resumes.
@@ -68,7 +57,7 @@ impl<L: Layer> Context<L> {
         self.shared.check_in_service().is_err()
     }
 
-    /// Makes the player ask [`Layer::hold`] again.
+    /// Makes the player ask again whether to [hold](crate::Roles::holds_apply) apply back.
     pub fn nudge(&self) {
         self.shared.nudged.notify_one();
     }
@@ -76,43 +65,6 @@ impl<L: Layer> Context<L> {
     /// Stops this replica.
     pub fn report(&self, fault: Fault) {
         self.shared.report(fault);
-    }
-
-    /// Has every layer that is on [examine](Layer::examine) this replica's state.
-    pub async fn examine(&self) -> Result<(), String> {
-        let levels = self.shared.levels.get().and_then(Weak::upgrade).ok_or("it is not running")?;
-        for level in levels.iter().filter(|level| level.is_on()) {
-            level.machine.examine().await?;
-        }
-        Ok(())
-    }
-
-    /// Replaces the state of a replica that [needs a snapshot](Condition::NeedsSnapshot), which
-    /// then plays on.
-    pub async fn install(&self, checkpoint: Box<dyn Incoming>) -> Result<(), Fault> {
-        self.shared.rescue(|| checkpoint.install()).await
-    }
-
-    /// Empties the store of a replica that [needs a snapshot](Condition::NeedsSnapshot), to make
-    /// room for another.
-    pub async fn discard_store(&self) -> Result<(), Fault> {
-        self.shared.discard_store().await
-    }
-
-    /// Asks that the log be kept from `position` on, for as long as the result is.
-    pub fn pin(&self, position: Position) -> TrimPin {
-        self.shared.pins.lock().push(position);
-        TrimPin { shared: self.shared.clone(), position }
-    }
-
-    /// The earliest position that a layer on this replica has pinned.
-    pub fn pinned(&self) -> Option<Position> {
-        self.shared.pins.lock().iter().min().copied()
-    }
-
-    /// How much of the log this replica has played since it started.
-    pub fn bytes_played(&self) -> u64 {
-        self.shared.counts.bytes_played.load(Relaxed)
     }
 
     pub fn host(&self) -> &Host {
@@ -141,6 +93,69 @@ impl<L: Layer> Context<L> {
         &self.shared.quota
     }
 
+    /// For flushes and checkpoints. Only the player writes.
+    pub fn store(&self) -> Arc<dyn Store> {
+        self.shared.store.clone()
+    }
+}
+
+impl<L: Layer> Context<L> {
+    /// Sends an entry of the layer's own, now, through the layers below it and ahead of waiting
+    /// commands. The outcome comes once this replica has played it.
+    pub fn propose(&self, header: &L::Header) -> impl Future<Output = Outcome> + Send + use<L> {
+        self.shared.inbox.push_urgent(Proposal::of(self.tag, header))
+    }
+
+    /// Like [`view`](Self::view), if `vouches` says so while that view is still the latest.
+    pub fn view_if(&self, vouches: impl FnOnce() -> bool) -> Option<View> {
+        Some(self.shared.view_if(vouches)?.of(self.tag))
+    }
+}
+
+impl<S: Service> Context<S> {
+    /// Sends an entry that does nothing, ahead of waiting commands, so that every replica moves on to a
+    /// new view. The outcome comes once this replica has played it.
+    pub fn propose_nothing(&self) -> impl Future<Output = Outcome> + Send + use<S> {
+        self.shared.inbox.push_urgent(Proposal::joining(std::iter::empty()))
+    }
+
+    /// Has every layer that is on [examine](crate::Roles::examines) this replica's state.
+    pub async fn examine(&self) -> Result<(), String> {
+        let levels = self.shared.levels.get().and_then(Weak::upgrade).ok_or("it is not running")?;
+        for examine in levels.switched_on(&levels.hooks.examine) {
+            examine().await?;
+        }
+        Ok(())
+    }
+
+    /// Replaces the state of a replica that [needs a snapshot](Condition::NeedsSnapshot), which
+    /// then plays on.
+    pub async fn install(&self, checkpoint: Box<dyn Incoming>) -> Result<(), Fault> {
+        self.shared.rescue(|| checkpoint.install()).await
+    }
+
+    /// Empties the store of a replica that [needs a snapshot](Condition::NeedsSnapshot), to make
+    /// room for another.
+    pub async fn discard_store(&self) -> Result<(), Fault> {
+        self.shared.discard_store().await
+    }
+
+    /// Asks that the log be kept from `position` on, for as long as the result is.
+    pub fn pin(&self, position: Position) -> TrimPin {
+        self.shared.pins.lock().push(position);
+        TrimPin { shared: self.shared.clone(), position }
+    }
+
+    /// The earliest position that a service on this replica has pinned.
+    pub fn pinned(&self) -> Option<Position> {
+        self.shared.pins.lock().iter().min().copied()
+    }
+
+    /// How much of the log this replica has played since it started.
+    pub fn bytes_played(&self) -> u64 {
+        self.shared.counts.bytes_played.load(Relaxed)
+    }
+
     /// Like [`Log::read`], but only entries that this replica has applied, each in the form in
     /// which it did. An entry that no replica has applied may yet be [skipped](crate::Skip).
     pub async fn read_applied(
@@ -162,11 +177,6 @@ impl<L: Layer> Context<L> {
                 .map(|(at, entry)| skip::fold(&skips, Position(at), entry))
                 .collect());
         }
-    }
-
-    /// For flushes and checkpoints. Only the player writes.
-    pub fn store(&self) -> Arc<dyn Store> {
-        self.shared.store.clone()
     }
 }
 

@@ -14,6 +14,9 @@ pub trait Database: Send + Sync + 'static {
     /// Whether it is spread over shards by hash. If so, the last four methods let those split, and
     /// be restored.
     const IS_SHARDED: bool = false;
+    /// The names of the layers and services that it [asks](Txn::ask) things of, or that it cannot do
+    /// without for another reason. A stack that lacks one does not start.
+    const NEEDS: &'static [&'static str] = &[];
 
     type Command: Wire;
     type Reply: Wire;

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use stratum_types::wire;
 
 use crate::replica::Levels;
-use crate::{Database, Fault, Outcome, Skip, Sweep, Txn, skip};
+use crate::review::{Judgement, Review};
+use crate::{Applied, Database, Effect, Failure, Fault, LayerTxn, Skip, Sweep, skip};
 
 /// The short form of a layer's or a database's name, which begins its headers and its keys.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -37,15 +38,17 @@ pub struct Entry<'a> {
     skips: &'a [Skip],
     /// Somebody waits for its outcome, and can send it again.
     pub(crate) has_proposer: bool,
+    /// What the layers below want to have a say in.
+    pub(crate) review: Option<&'a Review<'a>>,
 }
 
 impl<'a> Entry<'a> {
     pub(crate) fn new(bytes: &'a [u8], levels: &'a Levels, skips: &'a [Skip]) -> Self {
-        Self { bytes, levels, passed: 0, skips, has_proposer: true }
+        Self { bytes, levels, passed: 0, skips, has_proposer: true, review: None }
     }
 
     /// Hands the entry to whoever its next tag names. Nothing left gives an empty answer.
-    pub fn apply(mut self, txn: &mut Txn) -> Result<Outcome, Fault> {
+    pub fn apply(mut self, txn: &mut LayerTxn) -> Applied {
         if self.bytes.is_empty() {
             return Ok(Ok(Bytes::new()));
         }
@@ -67,12 +70,37 @@ impl<'a> Entry<'a> {
             .within(index, || txn.as_level(index, level.tag, |txn| level.machine.apply(txn, self)))
     }
 
-    /// Whether this is a command that a split has made another shard's. A layer must then not
-    /// answer in its place: that shard may have applied it, or may yet.
-    pub fn has_moved(&self, txn: &Txn) -> Result<bool, Fault> {
-        let mut entry = Self { ..*self };
-        let (_, level) = self.levels.find(entry.take()?)?;
-        Ok(!level.machine.admits(txn.ownership(), entry)?)
+    /// Like [`apply`](Self::apply), but each command in it fails with `failure`, and its database
+    /// never sees it. Only a command that a split has made another shard's fails as `Moved` instead.
+    pub fn reject(self, txn: &mut LayerTxn, failure: Failure) -> Applied {
+        self.apply_under(txn, Judgement::Reject(failure))
+    }
+
+    /// Like [`apply`](Self::apply), and shows `check` what each command has written, once its
+    /// database has accepted it. If `check` fails, the command's writes, events and requests are taken
+    /// back, and that is its outcome. Another layer's check may yet fail after this one has passed.
+    pub fn apply_if(
+        self,
+        txn: &mut LayerTxn,
+        check: impl Fn(&Effect) -> Result<(), Failure>,
+    ) -> Applied {
+        self.apply_under(txn, Judgement::Check(&check))
+    }
+
+    fn apply_under(self, txn: &mut LayerTxn, judgement: Judgement) -> Applied {
+        Entry { review: Some(&Review { judgement, below: self.review }), ..self }.apply(txn)
+    }
+
+    /// What the layers above have made of the entry, or what this one [rewrote](crate::Proposal::rewrite)
+    /// it to.
+    pub fn bytes(&self) -> &'a [u8] {
+        self.bytes
+    }
+
+    /// The same entry with its rewriting undone. Commands are numbered, skipped and metered as they
+    /// come out of `original`, so the layer must bound how large that may be.
+    pub fn restored_to<'b>(&'b self, original: &'b [u8]) -> Entry<'b> {
+        Entry { bytes: original, ..*self }
     }
 
     /// Takes the first `length` bytes as an entry of their own, without copying.
@@ -82,19 +110,16 @@ impl<'a> Entry<'a> {
         Ok(Self { bytes: first, ..*self })
     }
 
-    /// A command that a layer kept for later, as an entry to apply now. The meter does not stop it.
+    /// A command that a layer kept for later, as an entry to apply now. Neither the meter nor a layer's
+    /// review stops it, since nobody could send it again.
     pub fn revive<'b>(&'b self, command: &'b Addressed) -> Entry<'b> {
         Entry { has_proposer: false, ..Entry::new(&command.0, self.levels, self.skips) }
     }
 
     /// Deletes a few more of the databases' keys that this shard does not own. Returns how far it
     /// has come, unless it is done.
-    pub fn sweep(&self, txn: &mut Txn, from: Sweep) -> Result<Option<Sweep>, Fault> {
+    pub fn sweep(&self, txn: &mut LayerTxn, from: Sweep) -> Result<Option<Sweep>, Fault> {
         self.levels.sweep(txn, from)
-    }
-
-    pub(crate) fn len(&self) -> usize {
-        self.bytes.len()
     }
 
     /// Takes a command, which is all that may be left. More would be a field that a newer build

@@ -42,9 +42,19 @@ pub enum FailureKind {
     OverBudget,
     /// It is more work than its entry had room for. Only layers see this: the stack sends it again.
     Postponed,
+    /// A layer's policy forbids it. To send it again is no use.
+    Denied,
+    /// A layer holds that its sender has used up an allowance. The message says when that ends.
+    OverQuota,
 }
 
 impl FailureKind {
+    /// Whether a layer has rejected the command in the database's place. As with the database's own
+    /// rejections, the connection's later writes then go on.
+    pub fn is_rejection(self) -> bool {
+        matches!(self, Self::DiskFull | Self::Denied | Self::OverQuota)
+    }
+
     pub fn because(self, message: impl Into<String>) -> Failure {
         Failure { kind: self, message: message.into() }
     }

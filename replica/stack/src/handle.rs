@@ -1,6 +1,5 @@
 //! How a frontend uses its database.
 
-use std::any::Any;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,8 +13,8 @@ use crate::database::Response;
 use crate::feed::Feeds;
 use crate::replica::Shared;
 use crate::{
-    Answer, ClientId, Database, Failure, FailureKind, Fault, Feed, Layer, Proposal, Replica,
-    ReplyTo, Tag, View,
+    Answer, Attachment, Attachments, ClientId, Database, Failure, FailureKind, Fault, Feed, Layer,
+    Proposal, Replica, ReplyTo, Tag, View,
 };
 
 /// One database on one replica. Clones share it, and any thread may use it.
@@ -35,11 +34,9 @@ impl<D: Database> Handle<D> {
 
     /// Prepares a command. Await the result, or finish it with [`then`](Proposing::then).
     pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
-        let mut proposal = Proposal::of(Self::TAG, command);
-        proposal.priority = D::priority_of(command);
         Proposing {
             shared: self.replica.shared(),
-            proposal,
+            proposal: Proposal::of_command::<D>(command),
             is_bulky: false,
             database: PhantomData,
         }
@@ -116,8 +113,20 @@ pub struct Proposing<'a, D> {
 
 impl<D: Database> Proposing<'_, D> {
     /// Adds something for a layer, such as a request's ID for the sessions layer.
-    pub fn with(mut self, attachment: impl Any + Send + Clone) -> Self {
-        self.proposal.attach(attachment);
+    pub fn with(mut self, attachment: impl Attachment) -> Self {
+        self.proposal.attachments.attach(attachment);
+        self
+    }
+
+    /// Adds all that came with a command from elsewhere, such as from another node.
+    pub fn with_all(mut self, attachments: Attachments) -> Self {
+        self.proposal.attachments.extend(attachments);
+        self
+    }
+
+    /// Names the client to the layers, as its [`sender`](Proposal::sender).
+    pub fn sent_by(mut self, sender: &str) -> Self {
+        self.proposal.attachments.set_sender(sender);
         self
     }
 

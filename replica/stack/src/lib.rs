@@ -1,12 +1,14 @@
 //! The stack: what stands between a log and a database.
 //!
 //! A [`Database`] is a deterministic state machine. A [`Layer`] is a smaller one that wraps
-//! entries on their way down to the log, and unwraps them on their way up. A [`Stack`] puts them
-//! in order, and starting it gives a [`Replica`], which a frontend uses through a [`Handle`].
+//! entries on their way down to the log, and unwraps them on their way up. A [`Service`] works
+//! beside them, and touches no entry. A [`Stack`] puts them together, and starting it gives a
+//! [`Replica`], which a frontend uses through a [`Handle`].
 //!
 //! Read `database.rs` and `layer.rs` first. `state/` is what they read and write, and `replica/`
 //! is the machinery that calls them.
 
+mod attachments;
 mod context;
 mod database;
 mod directory;
@@ -20,12 +22,17 @@ mod ownership;
 mod proposal;
 mod query;
 mod replica;
+mod review;
+mod roles;
+mod rules;
+mod service;
 mod skip;
 mod space;
 mod stack;
 mod state;
 pub mod testing;
 
+pub use attachments::{Attachment, Attachments};
 pub use context::{Context, TrimPin};
 pub use database::{Abort, Answer, Database};
 pub use directory::{Dataset, DatasetId, DatasetState, Directory, Frontends, HashRange};
@@ -33,18 +40,22 @@ pub use entry::{Addressed, Entry, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};
 pub use feed::{Feed, Played};
 pub use handle::{Handle, Proposing};
-pub use layer::Layer;
+pub use layer::{Applied, Layer};
 pub use log::{Log, Members, Trimmed, Urgency};
 pub use ownership::{Ownership, Place, Slice};
 pub use proposal::{Proposal, ReplyTo};
 pub use query::Turns;
 pub use replica::{Condition, Load, Rebuild, Replica, StuckEntry, Sweep};
+pub use review::Effect;
+pub use roles::Roles;
+pub use rules::{Rule, WrongStack};
+pub use service::Service;
 pub use skip::Skip;
 pub use space::{
-    Claim, DiskBudget, DiskQuota, Headroom, Priority, QuotaGroups, Shortfall, mebibytes,
+    Claim, DiskBudget, DiskQuota, Freed, Headroom, Priority, QuotaGroups, Shortfall, mebibytes,
 };
 pub use stack::{Parts, Stack};
-pub use state::{Era, Mark, Read, Tally, Txn, View, Work};
+pub use state::{Era, LayerTxn, Mark, Read, Tally, Txn, View, Work};
 pub use stratum_host::WallTime;
 pub use stratum_store::{Direction, Lookup};
 pub use stratum_types::{ClientId, Position};

@@ -1,14 +1,13 @@
 //! An entry on its way down.
 
-use std::any::Any;
-
 use bytes::Bytes;
 use serde::Serialize;
-use smallvec::SmallVec;
 use stratum_host::Instant;
 use stratum_types::wire;
 
-use crate::{ClientId, FailureKind, Layer, Outcome, Priority, Tag};
+use crate::{
+    Attachments, ClientId, Database, DatasetId, FailureKind, Layer, Outcome, Priority, Tag,
+};
 
 /// Left free in front of a body, so that wrapping it does not move it.
 const HEADROOM: usize = 64;
@@ -17,22 +16,22 @@ pub struct Proposal {
     /// The entry so far is `buffer[start..]`.
     buffer: Vec<u8>,
     start: usize,
-    attachments: SmallVec<[Box<dyn Attachment>; 1]>,
-    pub(crate) priority: Priority,
+    subject: Option<Subject>,
+    pub(crate) attachments: Attachments,
+    priority: Priority,
     reply_to: ReplyTo,
     pub(crate) client: ClientId,
     /// When the command was first proposed.
     pub(crate) made: Instant,
 }
 
-trait Attachment: Any + Send {
-    fn copy(&self) -> Box<dyn Attachment>;
-}
-
-impl<T: Any + Send + Clone> Attachment for T {
-    fn copy(&self) -> Box<dyn Attachment> {
-        Box::new(self.clone())
-    }
+/// What a proposal began as.
+#[derive(Clone, Copy)]
+struct Subject {
+    database: &'static str,
+    dataset: Option<DatasetId>,
+    /// The command is so many bytes at the end of the buffer, until a layer rewrites it.
+    command_bytes: Option<u32>,
 }
 
 /// Whoever waits for a proposal's outcome. They are told exactly once, even if this is dropped.
@@ -77,12 +76,27 @@ impl Proposal {
         Self::after_headroom(buffer)
     }
 
+    pub(crate) fn of_command<D: Database>(command: &D::Command) -> Self {
+        let mut proposal = Self::of(const { Tag::of(D::NAME) }, command);
+        let command_bytes = u32::try_from(proposal.bytes().len() - size_of::<Tag>()).ok();
+        let dataset = D::place_of(command).map(|place| place.dataset);
+        proposal.subject = Some(Subject { database: D::NAME, dataset, command_bytes });
+        proposal.priority = D::priority_of(command);
+        proposal
+    }
+
+    /// The tag that the entry so far begins with.
+    pub(crate) fn first_tag(&self) -> Option<Tag> {
+        self.bytes().first_chunk().copied().map(Tag)
+    }
+
     fn after_headroom(buffer: Vec<u8>) -> Self {
-        let (attachments, reply_to) = (SmallVec::new(), ReplyTo(None));
+        let (attachments, reply_to) = (Attachments::default(), ReplyTo(None));
         let (client, made) = Default::default();
         Self {
             buffer,
             start: HEADROOM,
+            subject: None,
             attachments,
             priority: Priority::Cleanup,
             reply_to,
@@ -93,7 +107,7 @@ impl Proposal {
 
     /// One that nobody waits for yet.
     pub(crate) fn copy(&self) -> Self {
-        let attachments = self.attachments.iter().map(|it| (**it).copy()).collect();
+        let attachments = self.attachments.clone();
         Self { buffer: self.buffer.clone(), attachments, reply_to: ReplyTo(None), ..*self }
     }
 
@@ -116,9 +130,35 @@ impl Proposal {
         &self.buffer[self.start..]
     }
 
-    /// Drops the entry so far, for a layer that puts a header of its own in its place.
-    pub fn clear(&mut self) {
-        (self.buffer, self.start) = (vec![0; HEADROOM], HEADROOM);
+    /// Puts `body` in the place of the entry so far, behind `L`'s header. The layer's `apply` gets it
+    /// as [`Entry::bytes`](crate::Entry::bytes).
+    pub fn rewrite<L: Layer>(&mut self, header: &L::Header, body: &[u8]) {
+        let Self { buffer, start, .. } = Self::joining([body].into_iter());
+        (self.buffer, self.start) = (buffer, start);
+        self.subject.iter_mut().for_each(|subject| subject.command_bytes = None);
+        self.wrap::<L>(header);
+    }
+
+    /// The name of the database that it is for. A batch has none, nor has a layer's own entry.
+    pub fn database(&self) -> Option<&'static str> {
+        Some(self.subject?.database)
+    }
+
+    /// That of its [place](Database::place_of), if it has one.
+    pub fn dataset(&self) -> Option<DatasetId> {
+        self.subject?.dataset
+    }
+
+    /// Decodes the command, if it is for `D` and no layer above has rewritten it.
+    pub fn command<D: Database>(&self) -> Option<D::Command> {
+        let length = self.subject.filter(|it| it.database == D::NAME)?.command_bytes?;
+        wire::decode(&self.buffer[self.buffer.len() - length as usize..]).ok()
+    }
+
+    /// The name in the certificate of the client who sent it, or without TLS that client's address.
+    /// It is empty for what a node does of its own accord.
+    pub fn sender(&self) -> &str {
+        self.attachments.sender()
     }
 
     /// That of its command. Layers' own entries have the highest.
@@ -126,20 +166,15 @@ impl Proposal {
         self.priority
     }
 
-    pub(crate) fn attach(&mut self, attachment: impl Any + Send + Clone) {
-        self.attachments.push(Box::new(attachment));
-    }
-
-    /// Takes what the proposer [attached](crate::Proposing::with) for this layer. A proposal that
-    /// reaches the log with something still attached is refused: the layer for it is missing.
-    pub fn detach<T: Any>(&mut self) -> Option<T> {
-        let index = self.attachments.iter().position(|it| (&**it as &dyn Any).is::<T>())?;
-        (self.attachments.remove(index) as Box<dyn Any>).downcast().ok().map(|it| *it)
+    /// Takes what the proposer [attached](crate::Proposing::with) for `L`. A proposal that reaches
+    /// the log with something still attached is refused: the layer for it is missing.
+    pub fn detach<L: Layer>(&mut self) -> Option<L::Header> {
+        self.attachments.detach::<L>()
     }
 
     /// Whether a layer further down still has to see this proposal by itself.
     pub fn has_attachments(&self) -> bool {
-        !self.attachments.is_empty()
+        self.attachments.has_headers()
     }
 
     /// Puts a layer between the outcome and whoever waited for it.

@@ -1,4 +1,4 @@
-//! Putting layers and databases in order.
+//! Putting layers, databases and services together.
 
 use std::sync::Arc;
 
@@ -7,8 +7,9 @@ use stratum_net::Peers;
 use stratum_store::Store;
 use stratum_types::LogId;
 
-use crate::replica::{Levels, Shared};
-use crate::{Context, Database, DiskQuota, Layer, Log, Replica};
+use crate::replica::{AsService, Levels, Machine, Served, Shared, Switches};
+use crate::rules::{self, Declared, Kind};
+use crate::{Context, Database, DiskQuota, Layer, Log, Replica, Rule, Service, WrongStack};
 
 /// What one replica stands on.
 pub struct Parts {
@@ -22,33 +23,108 @@ pub struct Parts {
 /// A replica in the making, written bottom up:
 ///
 /// ```text
-/// Stack::over(parts).layer(Batching::new).layer(Sessions::new).serve(Table).start()
+/// Stack::over(parts).layer(Time::new).layer(Batching::new).serve(Queue).start()
 /// ```
 pub struct Stack {
-    shared: Arc<Shared>,
-    levels: Levels,
+    /// An outline has neither this nor any machine.
+    shared: Option<Arc<Shared>>,
+    members: Vec<(Declared, Option<Arc<dyn Machine>>)>,
+    /// What went wrong while it was put together.
+    problems: Vec<String>,
 }
 
 impl Stack {
-    pub fn over(parts: Parts) -> Self {
-        parts.quota.budget().track(&parts.store);
-        Self { shared: Arc::new(Shared::new(parts)), levels: Levels::new() }
+    /// Over `None` it is only an outline, which makes none of its layers and cannot start. That lets a
+    /// node [check](Self::check) its stack before it has a shard.
+    pub fn over(parts: impl Into<Option<Parts>>) -> Self {
+        let shared = parts.into().map(|parts| {
+            parts.quota.budget().track(&parts.store);
+            Arc::new(Shared::new(parts))
+        });
+        Self { shared, members: Vec::new(), problems: Vec::new() }.layer(|_| Switches)
     }
 
-    /// Adds a layer above those added so far.
-    pub fn layer<L: Layer>(mut self, make: impl FnOnce(Context<L>) -> L) -> Self {
-        self.levels.add_layer(make(Context::new(self.shared.clone(), self.levels.len())));
-        self
+    /// Adds a layer above all that were added so far.
+    pub fn layer<L: Layer>(self, make: impl FnOnce(Context<L>) -> L) -> Self {
+        let top = self.members.len();
+        self.layer_at(top, make)
     }
 
-    /// Adds a database on top. All of a stack's databases share its log and its layers.
+    /// Adds a layer just above the one that has this name.
+    pub fn layer_above<L: Layer>(
+        mut self,
+        other: &str,
+        make: impl FnOnce(Context<L>) -> L,
+    ) -> Self {
+        let index = self.index_of_layer(other, L::NAME).map_or(self.members.len(), |at| at + 1);
+        self.layer_at(index, make)
+    }
+
+    /// Adds a layer just below the one that has this name.
+    pub fn layer_below<L: Layer>(
+        mut self,
+        other: &str,
+        make: impl FnOnce(Context<L>) -> L,
+    ) -> Self {
+        // The switches stay lowest, so that no layer can keep itself from being switched off.
+        let index = self.index_of_layer(other, L::NAME).map_or(self.members.len(), |at| at.max(1));
+        self.layer_at(index, make)
+    }
+
+    /// Adds a database, above all layers. A stack's databases share its log and its layers.
     pub fn serve<D: Database>(mut self, database: D) -> Self {
-        self.levels.add_database(database);
+        let rules = D::NEEDS.iter().map(|name| Rule::Needs(name, "it lists that in `NEEDS`"));
+        let declared = Declared { name: D::NAME, kind: Kind::Database, rules: rules.collect() };
+        self.members.push((declared, Some(Arc::new(Served::new(database)))));
         self
+    }
+
+    /// Adds a service. Their order does not matter.
+    pub fn service<S: Service>(mut self, make: impl FnOnce(Context<S>) -> S) -> Self {
+        let declared = Declared { name: S::NAME, kind: Kind::Service, rules: S::RULES.into() };
+        let service = self.context(S::NAME).map(|context| AsService(Arc::new(make(context))));
+        self.members.push((declared, service.map(|it| Arc::new(it) as _)));
+        self
+    }
+
+    /// Says what is wrong with this stack, if anything is: a broken [`Rule`], or a name used twice.
+    pub fn check(&self) -> Result<(), WrongStack> {
+        let declared = Vec::from_iter(self.members.iter().map(|(declared, _)| declared));
+        let problems = [self.problems.clone(), rules::problems(&declared)].concat();
+        if problems.is_empty() { Ok(()) } else { Err(WrongStack(problems)) }
     }
 
     /// Loads the store and plays on from where it left off, for as long as the task is kept.
-    pub fn start(self) -> (Replica, Task) {
-        Replica::start(self.shared, self.levels)
+    ///
+    /// It panics if the stack fails its [check](Self::check), which a node makes before it joins.
+    pub fn start(mut self) -> (Replica, Task) {
+        self.check().unwrap_or_else(|wrong| panic!("{wrong}"));
+        let shared = self.shared.expect("an outline cannot start");
+        self.members.sort_by_key(|(declared, _)| declared.kind);
+        let made = self.members.into_iter().filter_map(|(it, machine)| Some((it, machine?)));
+        Replica::start(shared, Levels::new(made))
+    }
+
+    fn layer_at<L: Layer>(mut self, index: usize, make: impl FnOnce(Context<L>) -> L) -> Self {
+        let declared = Declared { name: L::NAME, kind: Kind::Layer, rules: L::RULES.into() };
+        let layer = self.context(L::NAME).map(|context| Arc::new(make(context)) as _);
+        self.members.insert(index, (declared, layer));
+        self
+    }
+
+    fn index_of_layer(&mut self, name: &str, neighbour: &str) -> Option<usize> {
+        let index =
+            self.members.iter().position(|(it, _)| it.kind == Kind::Layer && it.name == name);
+        if index.is_none() {
+            self.problems.push(format!(
+                "the layer `{neighbour}` is to go next to `{name}`, which is no layer of this \
+                 stack, so add that first or name another"
+            ));
+        }
+        index
+    }
+
+    fn context<T>(&self, name: &str) -> Option<Context<T>> {
+        Some(Context::new(self.shared.clone()?, name))
     }
 }

@@ -5,7 +5,8 @@ use std::time::Duration;
 use stratum_host::sim::Sim;
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
 use stratum_stack::{
-    Abort, Condition, Database, Direction, FailureKind, Fault, Parts, Position, Read, Stack, Txn,
+    Abort, Attachment, Condition, Database, Direction, FailureKind, Fault, Layer, Parts, Position,
+    Read, Stack, Txn,
 };
 use stratum_types::NodeId;
 
@@ -163,10 +164,23 @@ fn a_small_command_overtakes_those_that_give_way() {
     });
 }
 
+struct Absent;
+
+impl Layer for Absent {
+    const NAME: &'static str = "absent";
+    type Header = ();
+}
+
+impl Attachment for Absent {
+    type Layer = Self;
+
+    fn into_header(self) {}
+}
+
 #[test]
 fn a_command_for_a_missing_layer_is_refused() {
     with_shard(async |_, shard| {
-        let refused = shard.database::<Counters>(1).propose(&ONE).with("for no layer").await;
+        let refused = shard.database::<Counters>(1).propose(&ONE).with(Absent).await;
         assert_eq!(refused.unwrap_err().kind, FailureKind::Invalid);
         assert_eq!(shard.log.tail(), Position::ZERO);
     });

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use stratum_host::sim::Sim;
 use stratum_stack::testing::{Add, Counters, TestShard};
-use stratum_stack::{Condition, FailureKind, Layer, Parts, Proposal, Stack};
+use stratum_stack::{Condition, FailureKind, Layer, Parts, Proposal, Roles, Stack};
 
 const ONE: Add = Add { counter: 7, amount: 1 };
 
@@ -14,12 +14,14 @@ struct Novelty;
 
 impl Layer for Novelty {
     const NAME: &'static str = "novelty";
-    const OPTIONAL: bool = true;
-    const STARTS_ON: bool = false;
     type Header = ();
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         proposals.iter_mut().for_each(|proposal| proposal.wrap::<Self>(&()));
+    }
+
+    fn roles(roles: &mut Roles<Self>) {
+        roles.starts_off();
     }
 }
 

@@ -13,7 +13,9 @@ use super::listen;
 /// commands, the same cluster, the same log. `docs/write-a-database.md` builds one.
 #[allow(unused_variables)]
 pub trait Extension: Send + Sync + 'static {
-    /// Adds to the stack of every shard, above the standard layers.
+    /// Adds layers, services and databases to the stack of every shard. A layer goes on top, or
+    /// [anywhere else](Stack::layer_below). It is called once for each replica, and once more as the
+    /// node starts, to [check](Stack::check) the result.
     fn stack(&self, standard: Stack) -> Stack;
 
     /// Lets clients in, on [`Port::Extension`]. An error stops the node.

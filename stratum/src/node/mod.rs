@@ -25,10 +25,11 @@ use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use stratum_access::Budget;
 pub use stratum_cluster::Node;
-use stratum_cluster::{Location, NodeRecord, Settings, standard_layers};
+use stratum_cluster::{LayerSettings, Location, NodeRecord, Settings, standard_layers};
 use stratum_frontend::serve_http;
 use stratum_host::Host;
 use stratum_host::real::{self, Tcp};
+use stratum_stack::{Parts, Stack, WrongStack};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -52,6 +53,7 @@ impl Args {
     pub fn run(self, extension: impl Extension) -> anyhow::Result<()> {
         huge_pages::forgo();
         let config = Config::read(&self.config)?;
+        check_stack(&extension)?;
         let format = config.tuning.log_format;
         let mut log = prepare_process(format)?;
         // One thread runs every protocol, so that a round of messages is never handed from core
@@ -169,10 +171,17 @@ fn settings(
         stores: Arc::new(RocksStores::new(host, config)?),
         spread_reads_above: config.tuning.spread_reads_above(),
         disk_reserve_bytes: config.tuning.disk_reserve_mib.map(|it| it.saturating_mul(1 << 20)),
-        stack: Arc::new(move |parts| {
-            frontends::databases(extension.stack(standard_layers(parts, layers)))
-        }),
+        stack: Arc::new(move |parts| stack(Some(parts), layers, &*extension)),
     })
+}
+
+fn stack(parts: Option<Parts>, settings: LayerSettings, extension: &impl Extension) -> Stack {
+    frontends::databases(extension.stack(standard_layers(parts, settings)))
+}
+
+/// It needs no shard, so a wrong program stops before it has touched a file or met a peer.
+pub(crate) fn check_stack(extension: &impl Extension) -> Result<(), WrongStack> {
+    stack(None, LayerSettings::default(), extension).check()
 }
 
 /// Fails as starting the node would, for want of a certificate or of its address.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use stratum_layers::backup::{Archive, BackupError, Catalog, Recipe, Vault};
+use stratum_services::backup::{Archive, BackupError, Catalog, Recipe, Vault};
 use stratum_stack::WallTime;
 use stratum_types::LogId;
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_access::Grant;
-use stratum_layers::backup::{BackupError, Schedule, Vault};
+use stratum_services::backup::{BackupError, Schedule, Vault};
 use stratum_stack::{Dataset, WallTime};
 use stratum_types::LogId;
 

@@ -10,9 +10,9 @@ mod restore;
 
 use std::sync::Arc;
 
-use stratum_layers::backup::{Archive, Backup, BackupError, Clock, Job, Vault};
 use stratum_layers::time::Time;
 use stratum_log::MetaStore;
+use stratum_services::backup::{Archive, Backup, BackupError, Clock, Job, Vault};
 use stratum_stack::Replica;
 
 pub use self::contents::{Contents, RestorePoint};
@@ -77,8 +77,8 @@ impl Backups {
     fn assign(&self, job: impl Fn(&Replica) -> Option<Job>) {
         let hosted = self.node.hosted().borrow();
         for replica in hosted.values().filter_map(|hosted| hosted.replica.as_ref().ok()?.as_ref()) {
-            if let Some(layer) = replica.layer::<Backup>() {
-                layer.assign(job(replica));
+            if let Some(service) = replica.service::<Backup>() {
+                service.assign(job(replica));
             }
         }
     }

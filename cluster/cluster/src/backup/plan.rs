@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use stratum_layers::backup::{BackupError, BackupId, Reach, Schedule, Vault};
 use stratum_log::{MetaStore, Swap, Version, Versioned};
+use stratum_services::backup::{BackupError, BackupId, Reach, Schedule, Vault};
 use stratum_stack::WallTime;
 use stratum_types::LogId;
 

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use stratum_layers::backup::{Catalog, Vault};
 use stratum_log::{Chain, MetaStore, Swap, Version};
 use stratum_net::{Handler, Message, Request};
+use stratum_services::backup::{Catalog, Vault};
 use stratum_stack::WallTime;
 use stratum_types::{LogId, NodeId, Position};
 

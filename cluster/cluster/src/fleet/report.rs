@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use stratum_layers::backup::Backup;
 use stratum_layers::lease::Lease;
 use stratum_net::{Handler, Message, Request};
+use stratum_services::backup::Backup;
 use stratum_stack::{Headroom, Priority, Replica, StuckEntry};
 use stratum_types::{LogId, NodeId, Position};
 
@@ -137,6 +137,6 @@ fn playing(replica: &Replica, load: ShardLoad) -> Result<Playing, String> {
         layers_off: off.map(|(name, _)| name.to_owned()).collect(),
         databases: replica.database_names().map(String::from).collect(),
         lag_seconds: replica.lag().as_secs(),
-        backup_delay_seconds: replica.layer::<Backup>().map_or(0, |it| it.delay().as_secs()),
+        backup_delay_seconds: replica.service::<Backup>().map_or(0, |it| it.delay().as_secs()),
     })
 }

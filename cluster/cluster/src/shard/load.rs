@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
-use stratum_layers::reclaim::Reclaim;
 use stratum_layers::split::Split;
+use stratum_services::reclaim::Reclaim;
 use stratum_stack::{Claim, Load, Replica};
 use stratum_store::COMPACTION_BYTES_MAX;
 use stratum_types::LogId;
@@ -63,7 +63,7 @@ impl Meter {
             reads_per_second: rate(self.counts.reads, before.reads),
             writes_per_second: rate(self.counts.writes, before.writes),
             is_sweeping: replica.layer::<Split>().is_some_and(|split| split.is_sweeping())
-                || replica.layer::<Reclaim>().is_some_and(|reclaim| reclaim.is_at_work()),
+                || replica.service::<Reclaim>().is_some_and(|reclaim| reclaim.is_at_work()),
         }
     }
 }

@@ -164,6 +164,8 @@ fn translate(Failure { kind, message }: Failure) -> Status {
             Status::resource_exhausted("etcdserver: mvcc: database space exceeded")
         }
         FailureKind::OverBudget => TooMuchWork.into(),
+        FailureKind::Denied => Status::permission_denied(message),
+        FailureKind::OverQuota => Status::resource_exhausted(message),
         _ => Status::internal(message),
     }
 }

@@ -15,7 +15,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratum_stack::{Database, Priority, Txn};
+use stratum_layers::liveness::Liveness;
+use stratum_layers::time::Time;
+use stratum_stack::{Database, Layer, Priority, Txn};
 
 pub use self::command::{Command, Event, Proto, Reply};
 pub(crate) use self::plan::read_only;
@@ -34,6 +36,7 @@ pub struct Kv;
 
 impl Database for Kv {
     const NAME: &'static str = "kv";
+    const NEEDS: &'static [&'static str] = &[Time::NAME, Liveness::NAME];
 
     type Command = Command;
     type Reply = Reply;

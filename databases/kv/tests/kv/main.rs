@@ -19,8 +19,8 @@ use stratum_kv::{Kv, pb};
 use stratum_layers::batching::Batching;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::quota::{DiskPressure, Quota};
-use stratum_layers::snapshot::Snapshot;
 use stratum_layers::time::Time;
+use stratum_services::snapshot::Snapshot;
 use stratum_stack::Stack;
 use stratum_stack::testing::TestShard;
 
@@ -40,7 +40,7 @@ fn simulate(test: impl AsyncFnOnce(Rig)) {
     sim.clone().run(async move {
         let stack = |parts| {
             Stack::over(parts)
-                .layer(Snapshot::with(Default::default()))
+                .service(Snapshot::with(Default::default()))
                 .layer(DiskPressure::new)
                 .layer(Time::new)
                 .layer(Liveness::new)

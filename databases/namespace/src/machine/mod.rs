@@ -12,7 +12,10 @@ mod steps;
 use std::sync::Arc;
 
 pub use command::{Command, Connect, Create, Effect, Event, Notice, Rejection, Reply, Step};
-use stratum_stack::{Abort, Database, Priority, Txn};
+use stratum_layers::liveness::Liveness;
+use stratum_layers::sessions::Sessions;
+use stratum_layers::time::Time;
+use stratum_stack::{Abort, Database, Layer, Priority, Txn};
 
 use crate::model::acl::Acl;
 use crate::model::{Change, Checked, Zxid};
@@ -23,6 +26,7 @@ pub struct Namespace;
 
 impl Database for Namespace {
     const NAME: &'static str = "namespace";
+    const NEEDS: &'static [&'static str] = &[Time::NAME, Liveness::NAME, Sessions::NAME];
 
     type Command = Command;
     type Reply = Reply;

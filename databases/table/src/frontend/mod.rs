@@ -124,6 +124,7 @@ fn translate(Failure { kind, message }: Failure) -> pb::Failure {
         FailureKind::Overloaded | FailureKind::Postponed => Code::Overloaded,
         FailureKind::Expired => Code::SessionExpired,
         FailureKind::Superseded => Code::Fenced,
+        FailureKind::Denied | FailureKind::OverQuota => Code::Denied,
     };
     code.because(message)
 }

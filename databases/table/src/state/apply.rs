@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use stratum_layers::time::Time;
 use stratum_stack::{
-    Abort, Database, DatasetId, DatasetState, Fault, Place, Priority, Read, Txn, View, WallTime,
+    Abort, Database, DatasetId, DatasetState, Fault, Freed, Layer, Place, Priority, Read, Txn,
+    View, WallTime,
 };
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX};
 use stratum_table_api::partition_hash;
@@ -27,6 +29,7 @@ pub struct Table;
 impl Database for Table {
     const NAME: &'static str = "table";
     const IS_SHARDED: bool = true;
+    const NEEDS: &'static [&'static str] = &[Time::NAME, Freed::SERVICE];
 
     type Command = Command;
     type Reply = Written;

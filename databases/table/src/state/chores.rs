@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_layers::reclaim::Freed;
 use stratum_layers::time::Timer;
-use stratum_stack::{Addressed, DatasetId, Direction, Fault, Read, Txn, WallTime};
+use stratum_stack::{Addressed, DatasetId, Direction, Fault, Freed, Read, Txn, WallTime};
 
 use super::features::Features;
 use super::keys::Space;

@@ -11,11 +11,11 @@ use stratum_access::{Budget, Entrance};
 use stratum_client::{Client, Settings};
 use stratum_host::{Host, Task};
 use stratum_layers::batching::Batching;
-use stratum_layers::reclaim::Reclaim;
 use stratum_layers::sessions::{self, Sessions};
 use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
 use stratum_net::{Identity, Peers};
+use stratum_services::reclaim::Reclaim;
 use stratum_stack::testing::FakeLog;
 use stratum_stack::{
     Dataset, DatasetId, Directory, DiskQuota, Failure, FailureKind, Frontends, Handle, Parts,
@@ -265,7 +265,7 @@ fn start_replica(
     let stack = Stack::over(parts)
         .layer(Time::new)
         .layer(Split::new)
-        .layer(Reclaim::new)
+        .service(Reclaim::new)
         .layer(Batching::new);
     stack.layer(Sessions::with(sessions)).serve(Table).start()
 }

@@ -12,8 +12,8 @@ use prost::Message;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::quota::DiskPressure;
-use stratum_layers::reclaim::Reclaim;
 use stratum_layers::time::Time;
+use stratum_services::reclaim::Reclaim;
 use stratum_stack::testing::TestShard;
 use stratum_stack::{Answer, Direction, Stack, View};
 use stratum_table::{Change, Command, Mutation, Partition, Rejection, Table};
@@ -60,7 +60,7 @@ async fn start(sim: &Sim) -> TestShard {
         Stack::over(parts)
             .layer(DiskPressure::new)
             .layer(Time::new)
-            .layer(Reclaim::new)
+            .service(Reclaim::new)
             .layer(Batching::new)
             .serve(Table)
     })

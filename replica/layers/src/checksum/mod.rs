@@ -17,13 +17,21 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Task;
 use stratum_net::Handler;
-use stratum_stack::{Context, Entry, Fault, Layer, Outcome, Position, Proposal, Read, Txn, View};
+use stratum_stack::{
+    Applied, Context, Entry, Fault, Layer, LayerTxn, Outcome, Position, Proposal, Read, Roles,
+    Rule, View,
+};
 use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use self::comparison::{DigestReply, Question};
 use self::local_digests::{AUDITS_MAX, LocalDigests, State};
+use crate::batching::Batching;
+use crate::liveness::Liveness;
+use crate::sessions::Sessions;
+use crate::split::Split;
+use crate::time::Time;
 
 const ROLLING: &[u8] = b"rolling";
 /// The position of the latest audit.
@@ -33,6 +41,7 @@ const AUDITED: &[u8] = b"audited";
 const HISTORY_MAX: usize = 4096;
 const PROPOSAL_WAIT_MAX: Duration = Duration::from_secs(10);
 const DIGEST_CHECK: Duration = Duration::from_millis(20);
+const COVERS: &str = "it would not notice a replica that diverges in what that layer writes";
 
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
@@ -76,7 +85,7 @@ pub struct Checksum {
     settings: Settings,
     rolled: Notify,
     // These two work while the layer is switched off, too.
-    _reply_toing: Handler,
+    _replying: Handler,
     _auditing: Task,
 }
 
@@ -95,7 +104,7 @@ impl Checksum {
             });
             let asked = digests.clone();
             Self {
-                _reply_toing: peers.serve(move |_, question, responder| {
+                _replying: peers.serve(move |_, question, responder| {
                     responder.reply(&asked.reply_to(question))
                 }),
                 _auditing: host.spawn(digests.clone().keep_auditing()),
@@ -136,7 +145,7 @@ impl Checksum {
         wire::decode(&outcome.await.ok()?.ok()?).ok()
     }
 
-    fn apply_audit(&self, txn: &mut Txn, after: Position) -> Result<Position, Fault> {
+    fn apply_audit(&self, txn: &mut LayerTxn, after: Position) -> Result<Position, Fault> {
         if let Some(latest) = txn.get_value(AUDITED)?.filter(|&latest| latest > after) {
             self.digests.context.host().mark("checksum.audit_shared");
             return Ok(latest);
@@ -148,7 +157,7 @@ impl Checksum {
         Ok(position)
     }
 
-    fn roll(&self, txn: &mut Txn, rest: Entry) -> Result<Outcome, Fault> {
+    fn roll(&self, txn: &mut LayerTxn, rest: Entry) -> Result<Outcome, Fault> {
         let mark = txn.mark();
         let outcome = rest.apply(txn)?;
         let mut state = self.digests.state.lock();
@@ -197,7 +206,13 @@ impl Checksum {
 
 impl Layer for Checksum {
     const NAME: &'static str = "checksum";
-    const OPTIONAL: bool = true;
+    const RULES: &'static [Rule] = &[
+        Rule::Below(Batching::NAME, "it keeps one digest for each entry, and not for each command"),
+        Rule::Below(Time::NAME, COVERS),
+        Rule::Below(Split::NAME, COVERS),
+        Rule::Below(Liveness::NAME, COVERS),
+        Rule::Below(Sessions::NAME, COVERS),
+    ];
 
     type Header = Header;
 
@@ -205,7 +220,7 @@ impl Layer for Checksum {
         proposals.iter_mut().for_each(|proposal| proposal.wrap::<Self>(&Header::Roll));
     }
 
-    fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
+    fn apply(&self, txn: &mut LayerTxn, header: Header, rest: Entry) -> Applied {
         match header {
             Header::Roll => self.roll(txn, rest),
             Header::Audit(after) => Ok(Ok(wire::encode(&self.apply_audit(txn, after)?))),
@@ -224,7 +239,7 @@ impl Layer for Checksum {
         Ok(())
     }
 
-    fn save(&self, txn: &mut Txn) {
+    fn save(&self, txn: &mut LayerTxn) {
         let state = &mut *self.digests.state.lock();
         if let (false, Some(latest)) = (state.is_saved, state.history.back()) {
             txn.put_value(ROLLING, latest);
@@ -233,6 +248,13 @@ impl Layer for Checksum {
         }
     }
 
+    fn roles(roles: &mut Roles<Self>) {
+        roles.switchable().follows_apply(Self::played).examines(Self::examine).runs(Self::run);
+    }
+}
+
+/// Its roles.
+impl Checksum {
     fn played(&self, view: &View) {
         let mut state = self.digests.state.lock();
         let Some(position) = state.audit_at.take() else { return };
@@ -249,7 +271,7 @@ impl Layer for Checksum {
         self.digests.audit_waits.notify_one();
     }
 
-    async fn examine(&self) -> Result<(), String> {
+    async fn examine(self: Arc<Self>) -> Result<(), String> {
         let (context, store) = (&self.digests.context, self.digests.state.lock().store);
         let check_store = || match self.digests.state.lock().store == store {
             true => Ok(()),

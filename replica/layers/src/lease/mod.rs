@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::{Counter, Instant};
 use stratum_net::{Handler, Lane, Message};
-use stratum_stack::{Context, Entry, Fault, Layer, Outcome, Position, Read, Txn, View};
+use stratum_stack::{Applied, Context, Entry, Fault, Layer, LayerTxn, Position, Read, Roles, View};
 use stratum_types::NodeId;
 use tokio::sync::Notify;
 
@@ -76,9 +76,9 @@ pub struct LeaseHolder(u64);
 
 /// The holder has applied, and shows, everything before this position.
 #[derive(Serialize, Deserialize)]
-struct Applied(Position);
+struct AppliedUpTo(Position);
 
-impl Message for Applied {
+impl Message for AppliedUpTo {
     const NAME: &'static str = "lease.applied";
     /// It is of no use before the entries are, and there it shares their packets.
     const LANE: Lane = Lane::Data;
@@ -116,7 +116,7 @@ impl Lease {
         move |context| {
             let cleared = Arc::new(AtomicU64::new(0));
             let (noted, player) = (cleared.clone(), context.clone());
-            let applied = context.peers().on(move |_, Applied(position)| {
+            let applied = context.peers().on(move |_, AppliedUpTo(position)| {
                 noted.fetch_max(position.0, SeqCst);
                 player.nudge();
             });
@@ -215,12 +215,11 @@ impl Local {
 
 impl Layer for Lease {
     const NAME: &'static str = "lease";
-    const OPTIONAL: bool = true;
 
     type Header = Header;
 
-    fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
-        let holder = Self::lease_holder_in(txn)?;
+    fn apply(&self, txn: &mut LayerTxn, header: Header, rest: Entry) -> Applied {
+        let holder = Self::lease_holder_in(&**txn)?;
         let claim = match header {
             Header::Claim { claim, from }
                 if [None, from, Some(claim.lease_holder)].contains(&holder) =>
@@ -248,6 +247,15 @@ impl Layer for Lease {
         Ok(())
     }
 
+    fn roles(roles: &mut Roles<Self>) {
+        roles.switchable().runs(Self::run).on_fork(Self::on_fork);
+        roles.holds_apply(Self::hold).follows_apply(Self::played);
+        roles.vouches_for_reads(Self::is_current, Self::barrier);
+    }
+}
+
+/// Its roles.
+impl Lease {
     /// Only now is a claim in the state that reads see, and only now may others pass it.
     fn played(&self, view: &View) {
         let local = self.local.lock();
@@ -257,13 +265,13 @@ impl Layer for Lease {
         if self.now() < local.announces_until {
             let others = self.context.log().members().replicas.into_iter();
             for node in others.filter(|&node| node != self.context.me()) {
-                self.context.peers().send(node, &Applied(view.position()));
+                self.context.peers().send(node, &AppliedUpTo(view.position()));
             }
         }
     }
 
     /// The claim is to this shard. A copy that kept it would begin by waiting it out.
-    fn on_fork(&self, txn: &mut Txn) -> Result<(), Fault> {
+    fn on_fork(&self, txn: &mut LayerTxn) -> Result<(), Fault> {
         txn.delete(CLAIM);
         Ok(())
     }
@@ -293,7 +301,7 @@ impl Layer for Lease {
         until != 0 && self.now().since_boot() < Duration::from_nanos(until)
     }
 
-    async fn barrier(&self) -> Option<Position> {
+    async fn barrier(self: Arc<Self>) -> Option<Position> {
         let (claim, over) = self.local.lock().in_force?;
         let is_worth_asking = claim.node != self.context.me() && self.now() < over;
         is_worth_asking.then(|| self.asker.ask(claim.node, over))?.await

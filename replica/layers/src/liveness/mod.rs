@@ -14,13 +14,15 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{
-    Addressed, Context, Entry, Fault, Layer, Outcome, Position, Read, Tag, Txn, View,
+    Addressed, Applied, Context, Entry, Fault, Layer, LayerTxn, Position, Read, Roles, Rule, Tag,
+    View,
 };
 use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;
 
 use self::expiry_leader::PendingReports;
 use self::report::Renewals;
+use crate::time::Time;
 
 const TERM: &[u8] = b"term";
 /// Followed by a [`Key`]. The value is a [`Row`].
@@ -108,7 +110,7 @@ impl Liveness {
     }
 
     /// Says whether the claim has won.
-    fn apply_claim(&self, txn: &mut Txn, over: u64, by: NodeId, support: usize) -> bool {
+    fn apply_claim(&self, txn: &mut LayerTxn, over: u64, by: NodeId, support: usize) -> bool {
         let state = &mut *self.state.lock();
         if state.term.number != over {
             return false;
@@ -123,7 +125,13 @@ impl Liveness {
         state.term.number > over
     }
 
-    fn expire(&self, txn: &mut Txn, key: Key, as_of: Position, entry: &Entry) -> Result<(), Fault> {
+    fn expire(
+        &self,
+        txn: &mut LayerTxn,
+        key: Key,
+        as_of: Position,
+        entry: &Entry,
+    ) -> Result<(), Fault> {
         let row = txn.get_value::<Row>(&row_key(key))?;
         if let Some((_, _, on_expiry)) = row.filter(|(_, started, _)| *started < as_of) {
             self.stop(txn, key);
@@ -134,7 +142,7 @@ impl Liveness {
         Ok(())
     }
 
-    fn stop(&self, txn: &mut Txn, key: Key) {
+    fn stop(&self, txn: &mut LayerTxn, key: Key) {
         txn.delete(&row_key(key));
         self.state.lock().stop(key);
     }
@@ -146,10 +154,11 @@ fn row_key(key: Key) -> bytes::Bytes {
 
 impl Layer for Liveness {
     const NAME: &'static str = "liveness";
+    const RULES: &'static [Rule] = &[Time::STAMPS_ITS_ENTRIES];
     type Header = Header;
 
     /// The answer says whether the entry held.
-    fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
+    fn apply(&self, txn: &mut LayerTxn, header: Header, rest: Entry) -> Applied {
         let held = match header {
             Header::Claim { over, by, support } => self.apply_claim(txn, over, by, support),
             Header::Expire { term, .. } if term != self.state.lock().term.number => {
@@ -169,7 +178,26 @@ impl Layer for Liveness {
         Ok(Ok(wire::encode(&held)))
     }
 
-    fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        let (term, now) = (view.get_value(TERM)?.unwrap_or_default(), self.context.host().now());
+        let mut state = State { term, term_began: now, ..State::default() };
+        for row in view.with_prefix(&[WATCH]) {
+            let (key, row) = row?;
+            state.start(wire::decode(&key[1..])?, wire::decode::<Row>(&row)?.0, now);
+        }
+        *self.state.lock() = state;
+        self.needed.notify_one();
+        Ok(())
+    }
+
+    fn roles(roles: &mut Roles<Self>) {
+        roles.takes_asks(Self::serve_asks).runs(Self::run);
+    }
+}
+
+/// Its roles.
+impl Liveness {
+    fn serve_asks(&self, txn: &mut LayerTxn) -> Result<(), Fault> {
         for (asker, watch) in txn.take_asks() {
             match watch {
                 KeepAlive::Stop { id } => self.stop(txn, (asker, id)),
@@ -181,18 +209,6 @@ impl Layer for Liveness {
                 }
             }
         }
-        Ok(())
-    }
-
-    fn load(&self, view: &View) -> Result<(), Fault> {
-        let (term, now) = (view.get_value(TERM)?.unwrap_or_default(), self.context.host().now());
-        let mut state = State { term, term_began: now, ..State::default() };
-        for row in view.with_prefix(&[WATCH]) {
-            let (key, row) = row?;
-            state.start(wire::decode(&key[1..])?, wire::decode::<Row>(&row)?.0, now);
-        }
-        *self.state.lock() = state;
-        self.needed.notify_one();
         Ok(())
     }
 

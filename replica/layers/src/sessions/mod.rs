@@ -14,16 +14,22 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Host;
-use stratum_stack::FailureKind::{DiskFull, Expired, Invalid};
-use stratum_stack::{Context, Entry, Fault, Layer, Outcome, Proposal, Txn, View, WallTime};
+use stratum_stack::FailureKind::{Expired, Invalid};
+use stratum_stack::{
+    Applied, Attachment, Context, Entry, Fault, Layer, LayerTxn, Outcome, Proposal, Roles, Rule,
+    Txn, View, WallTime,
+};
 
 pub use self::id::SessionId;
 use self::id::{Name, Once, Owner};
 use self::session_table::{Record, SessionTable, Turn};
+use crate::batching::Batching;
+use crate::time::Time;
 
 /// For one command. Only a large answer among very many small sessions needs more.
 const EVICTIONS_MAX: usize = 256;
 const ANY_TIME: WallTime = WallTime(u64::MAX);
+const NEEDS_TIME: &str = "a session that is never told the time never expires";
 
 /// Attached to a command: it takes effect at most once, and every try gets the first answer.
 #[derive(Clone, Copy, Debug)]
@@ -44,7 +50,7 @@ pub struct InOrder {
     /// once a session is forgotten, unknown sessions must have higher epochs than it had.
     pub epoch: u64,
     /// From zero, in each epoch. A command that the database rejects uses up its number, and so
-    /// does one that the disks have no room for.
+    /// does one that a layer [rejects](stratum_stack::FailureKind::is_rejection) above this one.
     pub sequence: u64,
 }
 
@@ -82,7 +88,22 @@ pub enum Header {
     InOrder(InOrder),
 }
 
-type Applied = Result<Outcome, Fault>;
+impl Attachment for WriteId {
+    type Layer = Sessions;
+
+    fn into_header(self) -> Header {
+        let Self { session, request, settled_below } = self;
+        Header::Once(Once { name: session.name, request, settled_below })
+    }
+}
+
+impl Attachment for InOrder {
+    type Layer = Sessions;
+
+    fn into_header(self) -> Header {
+        Header::InOrder(self)
+    }
+}
 
 pub struct Sessions {
     host: Host,
@@ -91,6 +112,13 @@ pub struct Sessions {
 }
 
 impl Sessions {
+    /// For a layer that rejects commands. A write that took effect and is sent again must hear so, and
+    /// a rejected write must use up its number, or its connection is closed.
+    pub const ANSWERS_RETRIES_FIRST: Rule = Rule::Above(
+        Self::NAME,
+        "a retry must get its first answer, even if it would be rejected by now",
+    );
+
     pub fn new(context: Context<Self>) -> Self {
         Self::with(Settings::default())(context)
     }
@@ -154,7 +182,7 @@ impl Sessions {
     fn apply_once(
         &self,
         table: &mut SessionTable,
-        txn: &mut Txn,
+        txn: &mut LayerTxn,
         once: Once,
         rest: Entry,
     ) -> Applied {
@@ -181,7 +209,7 @@ impl Sessions {
     fn apply_in_order(
         &self,
         table: &mut SessionTable,
-        txn: &mut Txn,
+        txn: &mut LayerTxn,
         at: InOrder,
         rest: Entry,
     ) -> Applied {
@@ -202,7 +230,7 @@ impl Sessions {
             true => rest.apply(txn)?,
             false => Err(Expired.because("an earlier write of this connection failed; reconnect")),
         };
-        turn.sequence += u64::from(outcome.as_ref().err().is_none_or(|it| it.kind == DiskFull));
+        turn.sequence += u64::from(outcome.as_ref().err().is_none_or(|it| it.kind.is_rejection()));
         if known != Some(turn) {
             table.record(txn, Record::Turned(session, turn));
         }
@@ -212,20 +240,22 @@ impl Sessions {
 
 impl Layer for Sessions {
     const NAME: &'static str = "sessions";
+    const RULES: &'static [Rule] = &[
+        Batching::SEES_EACH_COMMAND,
+        Rule::Needs(Time::NAME, NEEDS_TIME),
+        Rule::Above(Time::NAME, NEEDS_TIME),
+    ];
     type Header = Header;
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         for proposal in proposals {
-            if let Some(WriteId { session, request, settled_below }) = proposal.detach() {
-                let once = Once { name: session.name, request, settled_below };
-                proposal.wrap::<Self>(&Header::Once(once));
-            } else if let Some(order) = proposal.detach() {
-                proposal.wrap::<Self>(&Header::InOrder(order));
+            if let Some(header) = proposal.detach::<Self>() {
+                proposal.wrap::<Self>(&header);
             }
         }
     }
 
-    fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
+    fn apply(&self, txn: &mut LayerTxn, header: Header, rest: Entry) -> Applied {
         let table = &mut *self.table.lock();
         if table.should_fold() {
             self.host.mark("sessions.folded");
@@ -243,16 +273,6 @@ impl Layer for Sessions {
         }
     }
 
-    fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
-        for (_, Ended(session)) in txn.take_asks() {
-            let table = &mut *self.table.lock();
-            if table.turns.get(session).is_some() {
-                table.record(txn, Record::Ended(session));
-            }
-        }
-        Ok(())
-    }
-
     fn load(&self, view: &View) -> Result<(), Fault> {
         let table = SessionTable::load(view)?;
         let floors = table.totals.shares.values().map(|share| share.issue_floor);
@@ -261,7 +281,24 @@ impl Layer for Sessions {
         Ok(())
     }
 
-    fn save(&self, txn: &mut Txn) {
+    fn save(&self, txn: &mut LayerTxn) {
         self.table.lock().save(txn);
+    }
+
+    fn roles(roles: &mut Roles<Self>) {
+        roles.takes_asks(Self::serve_asks);
+    }
+}
+
+/// Its roles.
+impl Sessions {
+    fn serve_asks(&self, txn: &mut LayerTxn) -> Result<(), Fault> {
+        for (_, Ended(session)) in txn.take_asks() {
+            let table = &mut *self.table.lock();
+            if table.turns.get(session).is_some() {
+                table.record(txn, Record::Ended(session));
+            }
+        }
+        Ok(())
     }
 }

@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use serde::{Deserialize, Serialize};
 use stratum_stack::{
-    Addressed, Context, Entry, Fault, Layer, Outcome, Proposal, Read, Tag, Txn, View, WallTime,
+    Addressed, Applied, Context, Entry, Fault, Layer, LayerTxn, Proposal, Read, Roles, Rule, Tag,
+    View, WallTime,
 };
 use stratum_types::wire;
 use tokio::sync::Notify;
@@ -78,6 +79,12 @@ struct State {
 }
 
 impl Time {
+    /// For a layer whose own entries change a database's rows or its ownership.
+    pub const STAMPS_ITS_ENTRIES: Rule = Rule::Above(
+        Self::NAME,
+        "its entries need a time, or a restore cannot tell whether they came before its moment",
+    );
+
     pub fn new(context: Context<Self>) -> Self {
         Self {
             context,
@@ -103,7 +110,7 @@ impl Time {
         self.context.host().advance_logical_time(state.now);
     }
 
-    fn fire_due_timers(&self, txn: &mut Txn, tick: &Entry) -> Result<(), Fault> {
+    fn fire_due_timers(&self, txn: &mut LayerTxn, tick: &Entry) -> Result<(), Fault> {
         for _ in 0..TIMERS_PER_TICK_MAX {
             let first = self.state.lock().timers.first().cloned();
             let Some((_, row)) = first.filter(|(at, _)| *at <= txn.now()) else { break };
@@ -119,7 +126,7 @@ impl Time {
         Ok(())
     }
 
-    fn remove_timer(&self, txn: &mut Txn, row: Bytes) -> Result<Option<Addressed>, Fault> {
+    fn remove_timer(&self, txn: &mut LayerTxn, row: Bytes) -> Result<Option<Addressed>, Fault> {
         let Some((at, command)) = txn.get_value(&row)? else { return Ok(None) };
         txn.delete(&row);
         self.state.lock().timers.remove(&(at, row));
@@ -189,18 +196,13 @@ impl Layer for Time {
     const NAME: &'static str = "time";
     type Header = Header;
 
-    fn check_ready(&self) -> Result<(), String> {
-        let why = "this replica has just started, and too few others answer to tell it the time";
-        self.stamp().map(drop).ok_or_else(|| why.into())
-    }
-
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         let guess = || Header::Guess(self.context.host().wall_time());
         let header = self.best_known().map_or_else(guess, Header::Stamp);
         proposals.iter_mut().for_each(|proposal| proposal.wrap::<Self>(&header));
     }
 
-    fn apply(&self, txn: &mut Txn, header: Header, rest: Entry) -> Result<Outcome, Fault> {
+    fn apply(&self, txn: &mut LayerTxn, header: Header, rest: Entry) -> Applied {
         let mut state = self.state.lock();
         state.now = match header {
             Header::Stamp(time) | Header::Tick(time) => state.now.max(time),
@@ -213,23 +215,6 @@ impl Layer for Time {
             self.fire_due_timers(txn, &rest)?;
         }
         rest.apply(txn)
-    }
-
-    fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
-        for (asker, timer) in txn.take_asks() {
-            let (Timer::Set { key, .. } | Timer::Cancel { key }) = &timer;
-            let row = row_of(asker, key);
-            self.remove_timer(txn, row.clone())?;
-            if let Timer::Set { at, command, .. } = timer {
-                txn.put_value(&row, &(at, command));
-                let mut state = self.state.lock();
-                if state.timers.first().is_none_or(|(first, _)| at < *first) {
-                    self.rescheduled.notify_one();
-                }
-                state.timers.insert((at, row));
-            }
-        }
-        Ok(())
     }
 
     fn load(&self, view: &View) -> Result<(), Fault> {
@@ -246,13 +231,42 @@ impl Layer for Time {
         Ok(())
     }
 
-    fn save(&self, txn: &mut Txn) {
+    fn save(&self, txn: &mut LayerTxn) {
         let state = &mut *self.state.lock();
         if state.saved != state.now {
             txn.put_value(NOW, &state.now);
             state.saved = state.now;
             self.follow_log(state);
         }
+    }
+
+    fn roles(roles: &mut Roles<Self>) {
+        roles.delays_start(Self::check_ready).takes_asks(Self::serve_asks).runs(Self::run);
+    }
+}
+
+/// Its roles.
+impl Time {
+    fn check_ready(&self) -> Result<(), String> {
+        let why = "this replica has just started, and too few others answer to tell it the time";
+        self.stamp().map(drop).ok_or_else(|| why.into())
+    }
+
+    fn serve_asks(&self, txn: &mut LayerTxn) -> Result<(), Fault> {
+        for (asker, timer) in txn.take_asks() {
+            let (Timer::Set { key, .. } | Timer::Cancel { key }) = &timer;
+            let row = row_of(asker, key);
+            self.remove_timer(txn, row.clone())?;
+            if let Timer::Set { at, command, .. } = timer {
+                txn.put_value(&row, &(at, command));
+                let mut state = self.state.lock();
+                if state.timers.first().is_none_or(|(first, _)| at < *first) {
+                    self.rescheduled.notify_one();
+                }
+                state.timers.insert((at, row));
+            }
+        }
+        Ok(())
     }
 
     async fn run(self: Arc<Self>) {

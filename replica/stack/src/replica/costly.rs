@@ -12,7 +12,7 @@ use super::inbox::Ticket;
 use super::lane::Lane;
 use super::{Replica, batch_size};
 use crate::state::{Budget, COSTLY_TURN, work};
-use crate::{Entry, FailureKind, Fault, Outcome, Proposal, Read, Txn};
+use crate::{Entry, FailureKind, Fault, LayerTxn, Outcome, Proposal, Read};
 
 /// After its own entry a node waits this many times what that took, so that others get turns too.
 const REST_FACTOR: u32 = 2;
@@ -24,7 +24,7 @@ pub(super) type Turn = u64;
 impl Replica {
     pub(super) fn apply_costly(
         &self,
-        txn: &mut Txn,
+        txn: &mut LayerTxn,
         (ticket, claimed): (Ticket, Turn),
         entry: Entry,
     ) -> Result<Outcome, Fault> {

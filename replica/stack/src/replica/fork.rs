@@ -5,12 +5,12 @@ use std::sync::Arc;
 use stratum_types::{Position, wire};
 
 use super::{Condition, Replica};
-use crate::state::{CURSOR, PLAYER};
-use crate::{Fault, Txn};
+use crate::state::CURSOR;
+use crate::{Fault, LayerTxn};
 
 impl Replica {
     /// Gives `child` the state that this replica has at `position`, where a layer must be holding
-    /// it, as each layer [hands down](crate::Layer::on_fork) it. The child shard plays on from
+    /// it, as each layer [hands down](crate::Roles::on_fork) it. The child shard plays on from
     /// `start`, where its log begins. It takes the same short time for any size of store.
     ///
     /// This replica's store keeps nothing later durably until the child shard's has all of it.
@@ -47,9 +47,9 @@ impl Replica {
         let Some(view) = self.shared.view().ok().filter(|view| view.position() == position) else {
             return Ok(false);
         };
-        let mut txn = Txn::new(view, PLAYER, std::iter::empty());
-        for level in self.levels.iter() {
-            txn.as_owner(level.tag, |txn| level.machine.on_fork(txn))?;
+        let mut txn = LayerTxn::new(view, std::iter::empty());
+        for (index, on_fork) in &self.levels.hooks.on_fork {
+            txn.as_owner(self.levels[*index].tag, on_fork)?;
         }
         txn.put(CURSOR, wire::encode(&start));
         let (origin, store) = (Arc::clone(&self.shared.store), Arc::clone(&child.shared.store));

@@ -77,8 +77,8 @@ struct Queues {
     costly: Costly,
     others_about_until: Instant,
     batch_size: BatchSize,
-    /// Layers' own entries, each with the number of layers that it has to pass.
-    urgent: Vec<(usize, Proposal)>,
+    /// Layers' and services' own entries.
+    urgent: Vec<Proposal>,
     in_flight: BTreeMap<u64, InFlight>,
     /// By class.
     in_flight_counts: [usize; 4],
@@ -146,7 +146,6 @@ impl Inbox {
 
     pub fn push_urgent(
         &self,
-        depth: usize,
         mut proposal: Proposal,
     ) -> impl Future<Output = Outcome> + Send + use<> {
         let (outcome, told) = oneshot::channel();
@@ -155,13 +154,13 @@ impl Inbox {
         if queues.closed {
             proposal.into_reply_to().send(Err(stopped()));
         } else {
-            queues.urgent.push((depth, proposal));
+            queues.urgent.push(proposal);
             self.stirred.notify_one();
         }
         async { told.await.expect("a proposer is always told") }
     }
 
-    pub(super) fn take_urgent(&self) -> Vec<(usize, Proposal)> {
+    pub(super) fn take_urgent(&self) -> Vec<Proposal> {
         std::mem::take(&mut self.queues.lock().urgent)
     }
 

@@ -1,37 +1,40 @@
-//! The layers and databases of one stack, with their types erased.
+//! The layers, databases and services of one stack, with their types erased.
 
 use std::any::Any;
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use stratum_host::Instant;
-use stratum_types::{Position, wire};
+use stratum_types::wire;
 use tokio::sync::Notify;
 
 use super::progress::Progress;
 use super::sweep::Finding;
-use super::switches::Switches;
 use crate::database::Response;
 use crate::entry::unreadable;
 use crate::feed::Feeds;
+use crate::review::Review;
+use crate::roles::Hooks;
+use crate::rules::{Declared, Kind};
 use crate::state::{Overrun, work};
 use crate::{
-    Abort, Database, DatasetId, DatasetState, Entry, FailureKind, Fault, Layer, Outcome, Ownership,
-    Proposal, Read, Tag, Txn, View, Work,
+    Abort, Applied, Database, DatasetId, DatasetState, Effect, Entry, FailureKind, Fault, Layer,
+    LayerTxn, Ownership, Proposal, Read, Roles, Service, Tag, Txn, View, Work,
 };
 
 pub(crate) struct Levels {
-    /// Bottom up: the switches, the layers, the databases.
+    /// Bottom up: the switches, the layers, the databases. The services come last.
     all: Vec<Level>,
+    pub hooks: Hooks,
     pub progress: Progress,
 }
 
 pub(crate) struct Level {
     pub name: &'static str,
     pub tag: Tag,
+    pub kind: Kind,
     pub optional: bool,
     pub starts_on: bool,
     pub is_database: bool,
@@ -41,36 +44,48 @@ pub(crate) struct Level {
 }
 
 impl Levels {
-    pub fn new() -> Self {
-        let mut levels = Self { all: Vec::new(), progress: Progress::default() };
-        levels.add_layer(Switches);
-        levels
-    }
-
-    pub fn add_layer<L: Layer>(&mut self, layer: L) {
-        const { assert!(L::STARTS_ON || L::OPTIONAL, "a layer that starts off must be optional") };
-        self.add(L::NAME, L::OPTIONAL, L::STARTS_ON, false, Arc::new(layer));
-    }
-
-    pub fn add_database<D: Database>(&mut self, database: D) {
-        let served = Served { database, events: Mutex::default(), feeds: Arc::new(Feeds::new()) };
-        self.add(D::NAME, false, true, true, Arc::new(served));
-    }
-
-    fn add(
-        &mut self,
-        name: &'static str,
-        optional: bool,
-        starts_on: bool,
-        is_database: bool,
-        machine: Arc<dyn Machine>,
-    ) {
-        let tag = Tag::of(name);
-        if let Ok((_, other)) = self.find(tag) {
-            panic!("{name:?} and {:?} have the same tag; rename the newer one", other.name);
+    pub fn new(members: impl Iterator<Item = (Declared, Arc<dyn Machine>)>) -> Self {
+        let (mut all, mut hooks) = (Vec::new(), Hooks::default());
+        for (index, (Declared { name, kind, .. }, machine)) in members.enumerate() {
+            machine.clone().add_roles(index, &mut hooks);
+            let switch = hooks.switchable.iter().find(|(level, _)| *level == index);
+            let starts_on = switch.is_none_or(|&(_, starts_on)| starts_on);
+            all.push(Level {
+                name,
+                tag: Tag::of(name),
+                kind,
+                optional: switch.is_some(),
+                starts_on,
+                is_database: kind == Kind::Database,
+                machine,
+                on: AtomicBool::new(starts_on),
+                switched: Notify::new(),
+            });
         }
-        let (on, switched) = (AtomicBool::new(starts_on), Notify::new());
-        self.all.push(Level { name, tag, optional, starts_on, is_database, machine, on, switched });
+        hooks.take_asks.sort_by_key(|&(level, _)| (all[level].kind, Reverse(level)));
+        Self { all, hooks, progress: Progress::default() }
+    }
+
+    /// Those of one role's hooks whose levels are on.
+    pub fn switched_on<'a, F>(&'a self, hooks: &'a [(usize, F)]) -> impl Iterator<Item = &'a F> {
+        hooks.iter().filter(|(level, _)| self[*level].is_on()).map(|(_, hook)| hook)
+    }
+
+    /// Does the background work at this index of the hooks whenever its level is switched on.
+    pub async fn run(&self, index: usize) {
+        let (level, run) = &self.hooks.run[index];
+        loop {
+            self[*level].until_switched(true).await;
+            let working = async {
+                run().await;
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = self[*level].until_switched(false) => {}
+                () = working => {}
+            }
+        }
     }
 
     pub fn find(&self, tag: Tag) -> Result<(usize, &Level), Fault> {
@@ -104,22 +119,6 @@ impl Level {
         self.on.load(Relaxed)
     }
 
-    /// Does the layer's own work whenever it is switched on.
-    pub async fn run(&self) {
-        loop {
-            self.until_switched(true).await;
-            let working = async {
-                self.machine.clone().run().await;
-                std::future::pending().await
-            };
-            tokio::select! {
-                biased;
-                () = self.until_switched(false) => {}
-                () = working => {}
-            }
-        }
-    }
-
     async fn until_switched(&self, on: bool) {
         while self.is_on() != on {
             self.switched.notified().await;
@@ -130,27 +129,15 @@ impl Level {
 /// [`Layer`], in a form that fits in a list. A database is one that passes nothing on.
 #[allow(unused_variables)]
 pub(crate) trait Machine: Any + Send + Sync {
-    fn apply(&self, txn: &mut Txn, entry: Entry) -> Result<Outcome, Fault>;
+    fn apply(&self, txn: &mut LayerTxn, entry: Entry) -> Applied;
     fn load(&self, view: &View) -> Result<(), Fault>;
     /// An apply batch is in the store, and is about to be shown.
     fn announce(&self, view: &View) {}
-    fn check_ready(&self) -> Result<(), String> {
-        Ok(())
-    }
     fn wrap(&self, proposals: &mut Vec<Proposal>) {}
-    fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
-        Ok(())
-    }
-    fn save(&self, txn: &mut Txn) {}
-    fn played(&self, view: &View) {}
-    fn on_fork(&self, txn: &mut Txn) -> Result<(), Fault> {
-        Ok(())
-    }
+    fn save(&self, txn: &mut LayerTxn) {}
+    fn add_roles(self: Arc<Self>, level: usize, hooks: &mut Hooks) {}
     fn is_database(&self) -> bool {
         false
-    }
-    fn admits(&self, ownership: &Ownership, entry: Entry) -> Result<bool, Fault> {
-        Ok(true)
     }
     fn judge_key(&self, ownership: &Ownership, key: &[u8]) -> Finding {
         Finding::Own
@@ -158,62 +145,40 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn dataset_state(&self, view: &View, dataset: DatasetId) -> Result<DatasetState, Fault> {
         Ok(DatasetState::default())
     }
-    fn hold(&self, position: Position) -> Option<Instant> {
-        None
-    }
-    fn is_current(&self) -> bool {
-        false
-    }
-    fn barrier(&self) -> BoxFuture<'_, Option<Position>> {
-        Box::pin(async { None })
-    }
-    fn examine(&self) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(async { Ok(()) })
-    }
-    fn run(self: Arc<Self>) -> BoxFuture<'static, ()> {
-        Box::pin(async {})
-    }
 }
 
 impl<L: Layer> Machine for L {
-    fn apply(&self, txn: &mut Txn, mut entry: Entry) -> Result<Outcome, Fault> {
+    fn apply(&self, txn: &mut LayerTxn, mut entry: Entry) -> Applied {
         Layer::apply(self, txn, entry.take()?, entry)
     }
     fn load(&self, view: &View) -> Result<(), Fault> {
         Layer::load(self, view)
     }
-    fn check_ready(&self) -> Result<(), String> {
-        Layer::check_ready(self)
-    }
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         Layer::wrap(self, proposals);
     }
-    fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
-        Layer::serve_asks(self, txn)
-    }
-    fn save(&self, txn: &mut Txn) {
+    fn save(&self, txn: &mut LayerTxn) {
         Layer::save(self, txn);
     }
-    fn played(&self, view: &View) {
-        Layer::played(self, view);
+    fn add_roles(self: Arc<Self>, level: usize, hooks: &mut Hooks) {
+        L::roles(&mut Roles { owner: self, level, hooks });
     }
-    fn on_fork(&self, txn: &mut Txn) -> Result<(), Fault> {
-        Layer::on_fork(self, txn)
+}
+
+pub(crate) struct AsService<S>(pub Arc<S>);
+
+impl<S: Service> Machine for AsService<S> {
+    fn apply(&self, _: &mut LayerTxn, _: Entry) -> Applied {
+        Err(unreadable("it is for a layer or database that this build lacks"))
     }
-    fn hold(&self, position: Position) -> Option<Instant> {
-        Layer::hold(self, position)
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        self.0.loaded(view.position());
+        Ok(())
     }
-    fn is_current(&self) -> bool {
-        Layer::is_current(self)
-    }
-    fn barrier(&self) -> BoxFuture<'_, Option<Position>> {
-        Box::pin(Layer::barrier(self))
-    }
-    fn examine(&self) -> BoxFuture<'_, Result<(), String>> {
-        Box::pin(Layer::examine(self))
-    }
-    fn run(self: Arc<Self>) -> BoxFuture<'static, ()> {
-        Box::pin(Layer::run(self))
+    fn add_roles(self: Arc<Self>, level: usize, hooks: &mut Hooks) {
+        let mut roles = Roles { owner: self.0.clone(), level, hooks };
+        roles.add_run(S::run);
+        S::roles(&mut roles);
     }
 }
 
@@ -227,6 +192,10 @@ pub(crate) struct Served<D: Database> {
 type ResponseOf<D> = Response<<D as Database>::Reply, <D as Database>::Rejection>;
 
 impl<D: Database> Served<D> {
+    pub fn new(database: D) -> Self {
+        Self { database, events: Mutex::default(), feeds: Arc::new(Feeds::new()) }
+    }
+
     fn respond(
         &self,
         txn: &mut Txn,
@@ -250,12 +219,16 @@ impl<D: Database> Served<D> {
 }
 
 impl<D: Database> Machine for Served<D> {
-    fn apply(&self, txn: &mut Txn, entry: Entry) -> Result<Outcome, Fault> {
-        let (command_bytes, has_proposer) = (entry.len(), entry.has_proposer);
+    fn apply(&self, txn: &mut LayerTxn, entry: Entry) -> Applied {
+        let (command_bytes, has_proposer, review) =
+            (entry.bytes().len(), entry.has_proposer, entry.review);
         let command = entry.take_last()?;
         if !txn.ownership().admits::<D>(&command) {
             let why = "a split has moved this to another shard; send it again";
             return Ok(Err(FailureKind::Moved.because(why)));
+        }
+        if let Some(Err(rejection)) = review.map(Review::admit) {
+            return Ok(Err(rejection));
         }
         let mut events = self.events.lock();
         let (mark, earlier_events) = (txn.mark(), events.len());
@@ -264,9 +237,15 @@ impl<D: Database> Machine for Served<D> {
         let response_bytes = wire::size(&response);
         let _ = txn.spend(work::of_bytes(command_bytes + response_bytes));
         let overrun = txn.meter.end_command().err();
-        if overrun.is_some() || !matches!(response, Response::Replied(_)) {
+        let is_accepted = overrun.is_none() && matches!(response, Response::Replied(_));
+        let effect = Effect { database: D::NAME, txn, since: mark };
+        let veto = review.filter(|_| is_accepted).and_then(|it| it.approve(&effect).err());
+        if !is_accepted || veto.is_some() {
             txn.roll_back(mark);
             events.truncate(earlier_events);
+        }
+        if let Some(veto) = veto {
+            return Ok(Err(veto));
         }
         Ok(match (overrun, response) {
             (Some(Overrun::Postponed), _) => Err(FailureKind::Postponed.because("")),
@@ -286,10 +265,6 @@ impl<D: Database> Machine for Served<D> {
 
     fn is_database(&self) -> bool {
         true
-    }
-
-    fn admits(&self, ownership: &Ownership, entry: Entry) -> Result<bool, Fault> {
-        Ok(ownership.admits::<D>(&entry.take_last()?))
     }
 
     fn judge_key(&self, ownership: &Ownership, key: &[u8]) -> Finding {

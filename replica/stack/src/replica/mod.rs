@@ -29,15 +29,18 @@ use stratum_host::Task;
 use stratum_types::{LogId, NodeId};
 use tokio::sync::{oneshot, watch};
 
-pub(crate) use self::levels::Levels;
-use self::levels::Served;
+pub(crate) use self::levels::{AsService, Levels, Machine, Served};
 pub use self::load::Load;
 pub use self::rebuild::Rebuild;
 pub use self::shared::Condition;
 pub(crate) use self::shared::Shared;
 pub use self::stuck::StuckEntry;
 pub use self::sweep::Sweep;
-use crate::{Database, Failure, Fault, Handle, Layer, Members, Position, Proposal, ReplyTo};
+pub(crate) use self::switches::Switches;
+use crate::rules::Kind;
+use crate::{
+    Database, Failure, Fault, Handle, Layer, Members, Position, Proposal, ReplyTo, Service,
+};
 
 /// One node's copy of one shard. Clones share it.
 #[derive(Clone)]
@@ -60,9 +63,9 @@ impl Replica {
             host.spawn(replica.clone().keep_proposing()),
             host.spawn(replica.clone().note_tail_at_start()),
         ];
-        tasks.extend((0..replica.levels.len()).map(|index| {
+        tasks.extend((0..replica.levels.hooks.run.len()).map(|index| {
             let levels = replica.levels.clone();
-            host.spawn(async move { levels[index].run().await })
+            host.spawn(async move { levels.run(index).await })
         }));
         let (shared, serving) = (replica.shared.clone(), replica.serve_layer_checks());
         let running = Task::stopped_by(move || {
@@ -84,9 +87,13 @@ impl Replica {
         self.levels.get()
     }
 
+    pub fn service<S: Service>(&self) -> Option<Arc<S>> {
+        Some(self.levels.get::<AsService<S>>()?.0.clone())
+    }
+
     /// The names of its layers, bottom up, and whether each is on.
     pub fn layer_names(&self) -> impl Iterator<Item = (&'static str, bool)> {
-        self.levels.iter().filter(|it| !it.is_database).map(|it| (it.name, it.is_on()))
+        self.levels.iter().filter(|it| it.kind == Kind::Layer).map(|it| (it.name, it.is_on()))
     }
 
     pub fn database_names(&self) -> impl Iterator<Item = &'static str> {
@@ -149,13 +156,13 @@ impl Replica {
 
     /// Whether a layer vouches that a read here needs no barrier just now.
     pub(crate) fn is_current(&self) -> bool {
-        self.levels.iter().any(|level| level.is_on() && level.machine.is_current())
+        self.levels.switched_on(&self.levels.hooks.is_current).any(|is_current| is_current())
     }
 
     /// A layer's barrier if one has a quicker, or else the log's.
     pub(crate) async fn barrier(&self) -> Result<Position, Failure> {
-        for level in self.levels.iter().filter(|level| level.is_on()) {
-            if let Some(position) = level.machine.barrier().await {
+        for barrier in self.levels.switched_on(&self.levels.hooks.barrier) {
+            if let Some(position) = barrier().await {
                 return Ok(position);
             }
         }

@@ -18,7 +18,7 @@ use super::lag::Lag;
 use super::stuck::Failed;
 use super::switches::Switches;
 use crate::state::{Budget, CURSOR, OWNERSHIP, PLAYER, RangeCache};
-use crate::{Entry, Fault, Outcome, Read, Skip, Trimmed, Txn, View, skip};
+use crate::{Entry, Fault, LayerTxn, Outcome, Read, Skip, Trimmed, View, skip};
 
 const BATCH_BYTES_MAX: usize = 1 << 20;
 
@@ -38,7 +38,7 @@ impl From<Fault> for Stop {
 
 /// An apply batch that has been applied, and is not in the store yet.
 struct Unstored {
-    txn: Txn,
+    txn: LayerTxn,
     outcomes: Vec<(Ticket, Outcome)>,
     began: Instant,
     batch_bytes: usize,
@@ -157,7 +157,7 @@ impl Replica {
     }
 
     fn held_until(&self, position: Position) -> Option<Instant> {
-        self.levels.iter().filter_map(|level| level.machine.hold(position)).max()
+        self.levels.hooks.hold.iter().filter_map(|(_, hold)| hold(position)).max()
     }
 
     /// Applies as many of `entries` as it may.
@@ -167,7 +167,7 @@ impl Replica {
         entries: &mut VecDeque<Bytes>,
         skips: &[Skip],
     ) -> Result<Unstored, Fault> {
-        let mut txn = Txn::new(base, PLAYER, self.levels.iter().map(|level| level.name));
+        let mut txn = LayerTxn::new(base, self.levels.iter().map(|level| level.name));
         txn.range_cache = std::mem::take(&mut *self.shared.range_cache.lock()).into();
         let host = self.shared.peers.host();
         let (began, mut batch_bytes, mut outcomes) = (host.now(), 0, Vec::new());
@@ -202,13 +202,13 @@ impl Replica {
         self.shared.inbox.note_applied(commands as usize, batch_bytes, host.now() - began);
         self.shared.work.inc_by(txn.meter.spent_by_batch());
         let switched = txn.tallies()[0].applied > 0;
-        *self.shared.range_cache.lock() = txn.into_range_cache();
+        *self.shared.range_cache.lock() = txn.into_txn().into_range_cache();
         Ok(ApplyBatch { view, outcomes, switched })
     }
 
     pub(super) fn apply_entry(
         &self,
-        txn: &mut Txn,
+        txn: &mut LayerTxn,
         bytes: &[u8],
     ) -> Result<(Ticket, Outcome), Fault> {
         let (progress, (skips, bytes)) = (&self.levels.progress, skip::unfold(txn, bytes)?);
@@ -226,16 +226,16 @@ impl Replica {
             }
         };
         if txn.has_asks() {
-            for (index, level) in self.levels.iter().enumerate().rev() {
-                let serve = |txn: &mut Txn| level.machine.serve_asks(txn);
-                progress.within(index, || txn.as_owner(level.tag, serve))?;
+            // Top down, and the services last, so that a layer may ask those below it in turn.
+            for &(index, ref take) in &self.levels.hooks.take_asks {
+                progress.within(index, || txn.as_owner(self.levels[index].tag, take))?;
             }
         }
         progress.end_entry();
         Ok((ticket, outcome))
     }
 
-    pub(super) fn store_batch(&self, txn: &mut Txn) -> Result<View, Fault> {
+    pub(super) fn store_batch(&self, txn: &mut LayerTxn) -> Result<View, Fault> {
         for level in self.levels.iter() {
             txn.as_owner(level.tag, |txn| level.machine.save(txn));
         }
@@ -255,8 +255,8 @@ impl Replica {
                 level.machine.announce(theirs.owned_by(level.tag));
             }
         });
-        for level in self.levels.iter() {
-            level.machine.played(theirs.owned_by(level.tag));
+        for (index, played) in &self.levels.hooks.played {
+            played(theirs.owned_by(self.levels[*index].tag));
         }
         for (ticket, outcome) in outcomes {
             self.shared.inbox.finish(ticket, outcome);

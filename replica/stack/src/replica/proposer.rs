@@ -69,8 +69,8 @@ impl Replica {
                 inbox.stirred.notified().await;
                 continue;
             }
-            let mut levels = self.levels.iter().filter(|level| level.is_on());
-            let Err(why) = levels.try_for_each(|level| level.machine.check_ready()) else { return };
+            let checks = &self.levels.hooks.check_ready;
+            let Err(why) = self.levels.switched_on(checks).try_for_each(|it| it()) else { return };
             let now = host.now();
             if now - *waiting_since.get_or_insert(now) >= READY_WAIT_MAX {
                 inbox.refuse_commands(&FailureKind::Unavailable.because(why));
@@ -81,7 +81,10 @@ impl Replica {
     }
 
     fn send_urgent_and_refuse_hopeless(&self) {
-        for (depth, proposal) in self.shared.inbox.take_urgent() {
+        for proposal in self.shared.inbox.take_urgent() {
+            // A layer's own entry passes the layers below it, and a service's passes none.
+            let own = proposal.first_tag().and_then(|tag| self.levels.find(tag).ok());
+            let depth = own.map_or(0, |(index, _)| index);
             self.send_down(vec![proposal], depth, Class::Urgent);
         }
         if let Err(why) = self.check_writable() {

@@ -5,8 +5,7 @@ use stratum_types::Position;
 use tokio::sync::MutexGuard;
 
 use super::{Condition, Replica};
-use crate::state::PLAYER;
-use crate::{DatasetId, DatasetState, Failure, Fault, Tag, Txn, View, WallTime};
+use crate::{DatasetId, DatasetState, Failure, Fault, LayerTxn, Tag, View, WallTime};
 
 /// Databases' events gather until layers reload, and nobody is to hear these.
 const RELOAD_EVERY_BYTES: usize = 256 << 20;
@@ -63,7 +62,7 @@ impl Replica {
         until: WallTime,
     ) -> Result<Option<View>, Fault> {
         for entry in entries {
-            let mut txn = Txn::new(view, PLAYER, self.levels.iter().map(|level| level.name));
+            let mut txn = LayerTxn::new(view, self.levels.iter().map(|level| level.name));
             let _nobody_waits = self.apply_entry(&mut txn, entry)?;
             if txn.now() > until {
                 return Ok(None);

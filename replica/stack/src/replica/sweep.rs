@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Levels;
 use super::levels::Level;
-use crate::{Database, Direction, Fault, Ownership, Read, Tag, Txn};
+use crate::{Database, Direction, Fault, LayerTxn, Ownership, Read, Tag, Txn};
 
 /// What one entry may read, so that the commands behind it wait a millisecond or two.
 const KEYS_MAX: usize = 1024;
@@ -28,7 +28,7 @@ pub(crate) enum Finding {
 }
 
 impl Levels {
-    pub fn sweep(&self, txn: &mut Txn, Sweep(from): Sweep) -> Result<Option<Sweep>, Fault> {
+    pub fn sweep(&self, txn: &mut LayerTxn, Sweep(from): Sweep) -> Result<Option<Sweep>, Fault> {
         let (first, key) = from.unwrap_or((Tag([0; 2]), Bytes::new()));
         // By tag, since the order of a stack may differ between builds.
         let mut databases = Vec::from_iter(self.iter().filter(|it| it.machine.is_database()));

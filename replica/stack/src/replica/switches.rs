@@ -8,17 +8,17 @@ use serde::{Deserialize, Serialize};
 use stratum_net::{Handler, Message, Request};
 
 use super::Replica;
-use crate::{Entry, Failure, FailureKind, Fault, Layer, Outcome, Proposal, Read, Tag, Txn};
+use crate::{Applied, Entry, Failure, FailureKind, Fault, Layer, LayerTxn, Proposal, Read, Tag};
 
 const FLIPPED: &[u8] = b"off";
 const ANSWER_WAIT: Duration = Duration::from_secs(10);
 
 /// The lowest layer of every stack.
-pub(super) struct Switches;
+pub(crate) struct Switches;
 
 /// It does not say on or off, so that a build which lacks the layer applies it just as others do.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Switch {
+pub(crate) struct Switch {
     layer: Tag,
     is_as_it_started: bool,
 }
@@ -38,7 +38,7 @@ impl Request for HasLayer {
 impl Switches {
     pub const TAG: Tag = Tag::of(Self::NAME);
 
-    /// The layers that are not as they [start](Layer::STARTS_ON).
+    /// The layers that are not as they [start](crate::Roles::starts_off).
     pub fn flipped(state: &impl Read) -> Result<BTreeSet<Tag>, Fault> {
         Ok(state.get_value(FLIPPED)?.unwrap_or_default())
     }
@@ -48,8 +48,8 @@ impl Layer for Switches {
     const NAME: &'static str = "switches";
     type Header = Switch;
 
-    fn apply(&self, txn: &mut Txn, switch: Switch, rest: Entry) -> Result<Outcome, Fault> {
-        let mut flipped = Self::flipped(txn)?;
+    fn apply(&self, txn: &mut LayerTxn, switch: Switch, rest: Entry) -> Applied {
+        let mut flipped = Self::flipped(&**txn)?;
         if switch.is_as_it_started {
             flipped.remove(&switch.layer);
         } else {
@@ -81,7 +81,7 @@ impl Replica {
             self.check_every_build_has(layer).await?;
         }
         let switch = Switch { layer: level.tag, is_as_it_started: on == level.starts_on };
-        self.shared.inbox.push_urgent(0, Proposal::of(Switches::TAG, &switch)).await.map(drop)
+        self.shared.inbox.push_urgent(Proposal::of(Switches::TAG, &switch)).await.map(drop)
     }
 
     async fn check_every_build_has(&self, layer: &str) -> Result<(), Failure> {

@@ -36,3 +36,12 @@ impl Priority {
 pub fn mebibytes(bytes: impl TryInto<u64>) -> String {
     format!("{} MiB", bytes.try_into().unwrap_or(0).div_ceil(1 << 20))
 }
+
+/// What a database or a layer may [ask](crate::Txn::ask): it has finished deleting about so many
+/// bytes, and the disk should get them back.
+pub struct Freed(pub u64);
+
+impl Freed {
+    /// The name of the service that hears this. Whoever asks must declare that it needs it.
+    pub const SERVICE: &str = "reclaim";
+}

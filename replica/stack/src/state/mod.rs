@@ -12,7 +12,7 @@ pub(crate) use meter::{Budget, Meter, Overrun};
 pub(crate) use range_cache::RangeCache;
 pub use read::Read;
 pub(crate) use read_meter::{Length, ReadMeter};
-pub use txn::{Mark, Tally, Txn};
+pub use txn::{LayerTxn, Mark, Tally, Txn};
 pub use view::{Era, View};
 pub use work::Work;
 

@@ -1,19 +1,21 @@
 //! The one transaction in which an apply batch is applied.
 
+mod for_layers;
+
 use std::any::Any;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::Serialize;
-use stratum_host::{Host, WallTime};
+use stratum_host::WallTime;
 use stratum_store::{Change, Direction, Snapshot, merge};
 use stratum_types::{Position, wire};
 
+pub use self::for_layers::{LayerTxn, Tally};
 use super::read::{StoreKey, store_key, store_range, untag};
-use super::{Meter, OWNERSHIP, PLAYER, RangeCache, work};
+use super::{Meter, PLAYER, RangeCache, work};
 use crate::{Fault, Ownership, Read, Tag, View, Work};
 
 /// An apply batch ends with the entry that takes it past either. The first bounds its time and its
@@ -21,7 +23,8 @@ use crate::{Fault, Ownership, Read, Tag, View, Work};
 const BATCH_WORK_MAX: Work = work::STEP;
 const BATCH_DELETIONS_MAX: usize = 256;
 
-/// Reads see the writes made so far. All of them reach the store together, or none does.
+/// Reads see the writes made so far. All of them reach the store together, or none does. It is all
+/// that a database gets: what only layers may do is in [`LayerTxn`].
 pub struct Txn {
     base: View,
     /// Whose keyspace is in use.
@@ -40,8 +43,6 @@ pub struct Txn {
     now: WallTime,
     is_disk_full: bool,
     batch_ends: bool,
-    tallies: Vec<Tally>,
-    stopwatch: Option<Host>,
 }
 
 struct Write {
@@ -55,17 +56,6 @@ struct Write {
 pub struct Mark {
     writes: usize,
     asks: usize,
-}
-
-/// What one layer or database did in this apply batch.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Tally {
-    pub name: &'static str,
-    pub applied: u64,
-    /// How many of those were [timed](Txn::time_this_entry).
-    pub timed: u32,
-    /// What the timed ones took, together with everything above them.
-    pub took: Duration,
 }
 
 /// For databases and layers.
@@ -104,7 +94,7 @@ impl Txn {
         self.base.ownership()
     }
 
-    /// Leaves a request, such as for a timer, to the layer that takes requests of this type.
+    /// Leaves a request, such as for a timer, to the layer or service that takes requests of this type.
     pub fn ask(&mut self, request: impl Any + Send) {
         if self.spend(work::ASK).is_ok() {
             self.asks.push((self.owner, Box::new(request)));
@@ -128,69 +118,13 @@ impl Txn {
     }
 }
 
-/// For layers.
-impl Txn {
-    /// Takes the requests of one type that were left since this was last called, in order, each
-    /// with who left it. Every request must be taken before its entry ends.
-    pub fn take_asks<T: Any>(&mut self) -> Vec<(Tag, T)> {
-        let taken = self.asks.extract_if(.., |(_, request)| request.is::<T>());
-        taken.filter_map(|(asker, request)| Some((asker, *request.downcast().ok()?))).collect()
-    }
-
-    /// Whether this entry's commands have done enough. A layer that [revives](crate::Entry::revive)
-    /// commands then leaves the rest for another entry.
-    pub fn is_entry_full(&self) -> bool {
-        self.meter.spent_by_entry() >= work::ENTRY_SLACK
-    }
-
-    /// Sets [`now`](Self::now) for the rest of this entry.
-    pub fn set_now(&mut self, now: WallTime) {
-        self.now = now;
-    }
-
-    /// Sets [`is_disk_full`](Self::is_disk_full) for the rest of this entry.
-    pub fn set_disk_full(&mut self) {
-        self.is_disk_full = true;
-    }
-
-    pub fn set_ownership(&mut self, ownership: Ownership) {
-        self.as_owner(PLAYER, |txn| txn.put_value(OWNERSHIP, &ownership));
-        self.base.ownership = Some(Arc::new(ownership));
-    }
-
-    pub fn mark(&self) -> Mark {
-        Mark { writes: self.writes.len(), asks: self.asks.len() }
-    }
-
-    /// The writes to every keyspace since `mark`, in the order made.
-    pub fn writes_since(&self, mark: Mark) -> impl Iterator<Item = Change<'_>> {
-        self.writes[mark.writes..].iter().map(|write| (&write.key[..], write.value.as_ref()))
-    }
-
-    /// Makes this entry the apply batch's last, so that every replica gets a view of just this
-    /// position.
-    pub fn end_batch(&mut self) {
-        self.batch_ends = true;
-    }
-
-    /// Times the rest of this entry into the [`tallies`](Self::tallies).
-    pub fn time_this_entry(&mut self, clock: &Host) {
-        self.stopwatch = Some(clock.clone());
-    }
-
-    /// One for each layer and database, bottom up. They differ between replicas.
-    pub fn tallies(&self) -> &[Tally] {
-        &self.tallies
-    }
-}
-
 /// For the player.
 impl Txn {
-    pub(crate) fn new(base: View, owner: Tag, names: impl Iterator<Item = &'static str>) -> Self {
+    fn new(base: View) -> Self {
         Self {
             position: base.position(),
             base,
-            owner,
+            owner: PLAYER,
             writes: Vec::new(),
             latest: BTreeMap::new(),
             entry_began: 0,
@@ -201,34 +135,7 @@ impl Txn {
             now: WallTime::default(),
             is_disk_full: false,
             batch_ends: false,
-            tallies: names.map(|name| Tally { name, ..Tally::default() }).collect(),
-            stopwatch: None,
         }
-    }
-
-    pub(crate) fn as_owner<T>(&mut self, owner: Tag, work: impl FnOnce(&mut Self) -> T) -> T {
-        let below = std::mem::replace(&mut self.owner, owner);
-        let result = work(self);
-        self.owner = below;
-        result
-    }
-
-    /// Like `as_owner`, and counted in the tally at `index`.
-    pub(crate) fn as_level<T>(
-        &mut self,
-        index: usize,
-        tag: Tag,
-        work: impl FnOnce(&mut Self) -> T,
-    ) -> T {
-        let began = self.stopwatch.as_ref().map(Host::now);
-        let result = self.as_owner(tag, work);
-        let tally = &mut self.tallies[index];
-        tally.applied += 1;
-        if let (Some(began), Some(clock)) = (began, &self.stopwatch) {
-            tally.timed += 1;
-            tally.took += clock.now() - began;
-        }
-        result
     }
 
     pub(crate) fn roll_back(&mut self, mark: Mark) {
@@ -245,13 +152,13 @@ impl Txn {
         !self.asks.is_empty()
     }
 
-    pub(crate) fn end_entry(&mut self) -> Result<(), Fault> {
+    fn close_entry(&mut self) -> Result<(), Fault> {
         if self.has_asks() {
-            return Err(Fault::Fatal(
-                "a request was left for a layer that this stack lacks".into(),
-            ));
+            let why = "a database asked something of a layer or service that this stack lacks; \
+                       add that, and list it in the database's `NEEDS`";
+            return Err(Fault::Fatal(why.into()));
         }
-        (self.now, self.stopwatch) = (WallTime::default(), None);
+        self.now = WallTime::default();
         self.is_disk_full = false;
         self.position += 1;
         self.entry_began = self.writes.len();

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use humantime_serde::re::humantime::{format_duration, parse_duration};
 use stratum_cluster::backup::{BackupStatus, Plan};
-use stratum_layers::backup::Schedule;
+use stratum_services::backup::Schedule;
 use stratum_stack::WallTime;
 
 use self::place::{Moment, Place, shown};

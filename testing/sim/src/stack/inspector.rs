@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use stratum_host::Instant;
-use stratum_stack::{Context, Fault, Layer, Position, Tag, View};
+use stratum_stack::{Context, Fault, Layer, Position, Roles, Tag, View};
 use stratum_types::{LogId, NodeId};
 
 /// Reading a whole state is slow, so it is done at one position in this many.
@@ -61,6 +61,13 @@ impl Layer for Inspector {
         Ok(())
     }
 
+    fn roles(roles: &mut Roles<Self>) {
+        roles.holds_apply(Self::hold).follows_apply(Self::played);
+    }
+}
+
+/// Its roles.
+impl Inspector {
     fn hold(&self, _: Position) -> Option<Instant> {
         Some(*self.stuck_until.lock()).filter(|&until| self.context.host().now() < until)
     }

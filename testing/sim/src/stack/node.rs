@@ -8,8 +8,9 @@ use parking_lot::Mutex;
 use stratum_cluster::{LayerSettings, Node, NodeRecord, Settings, standard_layers};
 use stratum_host::sim::Sim;
 use stratum_host::{Host, Task};
-use stratum_layers::{lease, snapshot, trim};
+use stratum_layers::lease;
 use stratum_loglets::storage;
+use stratum_services::{snapshot, trim};
 use stratum_stack::{Parts, Stack};
 use stratum_types::NodeId;
 

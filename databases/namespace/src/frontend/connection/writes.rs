@@ -131,7 +131,10 @@ impl Writes {
         let refuse = |code| Ok(Err(Rejection { zxid: self.last_zxid, code, step: 0 }));
         let answer = write.outcome.take().map(|outcome| match outcome {
             Err(Failure { kind: FailureKind::OverBudget, .. }) => refuse(Code::BadArguments),
-            Err(Failure { kind: FailureKind::DiskFull, .. }) => refuse(Code::QuotaExceeded),
+            Err(Failure { kind: FailureKind::DiskFull | FailureKind::OverQuota, .. }) => {
+                refuse(Code::QuotaExceeded)
+            }
+            Err(Failure { kind: FailureKind::Denied, .. }) => refuse(Code::NoAuth),
             outcome => outcome,
         });
         Ok(answer.transpose()?.map(|answer| (write, answer)))

@@ -12,11 +12,11 @@ use stratum_layers::lease::{self, Lease};
 use stratum_layers::liveness::Liveness;
 use stratum_layers::quota::Quota;
 use stratum_layers::sessions::Sessions;
-use stratum_layers::snapshot::{self, Snapshot};
 use stratum_layers::time::Time;
 use stratum_namespace::{Namespace, frontend};
+use stratum_services::snapshot::{self, Snapshot};
 use stratum_stack::testing::TestShard;
-use stratum_stack::{Entry, FailureKind, Fault, Layer, Outcome, Parts, Proposal, Stack, Txn};
+use stratum_stack::{Applied, Entry, FailureKind, Layer, LayerTxn, Parts, Proposal, Stack};
 
 use super::client::{Client, Refusal, Session, TIMEOUT};
 
@@ -25,7 +25,7 @@ const SEEDS: u64 = 4;
 
 pub fn stack(parts: Parts) -> Stack {
     Stack::over(parts)
-        .layer(Snapshot::with(snapshot::Settings::default()))
+        .service(Snapshot::with(snapshot::Settings::default()))
         .layer(Lease::with(lease::Settings::default()))
         .layer(Time::new)
         .layer(Liveness::new)
@@ -62,7 +62,7 @@ impl Layer for Saboteur {
         }
     }
 
-    fn apply(&self, txn: &mut Txn, (): (), rest: Entry) -> Result<Outcome, Fault> {
+    fn apply(&self, txn: &mut LayerTxn, (): (), rest: Entry) -> Applied {
         rest.apply(txn)
     }
 }

@@ -4,7 +4,9 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stratum_stack::{Entry, Fault, Layer, Outcome, Proposal, Read, Tag, Txn, View};
+use stratum_stack::{
+    Applied, Attachment, Entry, Layer, LayerTxn, Proposal, Read, Roles, Tag, View,
+};
 use stratum_types::{NodeId, wire};
 
 use super::journal::{Effect, Journal, Turn};
@@ -15,6 +17,14 @@ const TURNS: &[u8] = b"turns";
 /// Attached to each command.
 #[derive(Clone)]
 pub struct Witnessed(pub CallId);
+
+impl Attachment for Witnessed {
+    type Layer = Recorder;
+
+    fn into_header(self) -> CallId {
+        self.0
+    }
+}
 
 pub struct Recorder {
     pub node: NodeId,
@@ -52,13 +62,13 @@ impl Layer for Recorder {
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         for proposal in proposals {
-            if let Some(Witnessed(call)) = proposal.detach() {
+            if let Some(call) = proposal.detach::<Self>() {
                 proposal.wrap::<Self>(&call);
             }
         }
     }
 
-    fn apply(&self, txn: &mut Txn, call: CallId, rest: Entry) -> Result<Outcome, Fault> {
+    fn apply(&self, txn: &mut LayerTxn, call: CallId, rest: Entry) -> Applied {
         let turn = txn.get_value::<Turn>(TURNS)?.unwrap_or(0) + 1;
         txn.put_value(TURNS, &turn);
         let before = txn.mark();
@@ -68,6 +78,13 @@ impl Layer for Recorder {
         Ok(outcome)
     }
 
+    fn roles(roles: &mut Roles<Self>) {
+        roles.follows_apply(Self::played);
+    }
+}
+
+/// Its roles.
+impl Recorder {
     fn played(&self, view: &View) {
         self.journal.reached(self.node, view.position(), Self::digest_of(self.database, view));
     }

@@ -3,12 +3,12 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stratum_host::Instant;
 use stratum_host::sim::Sim;
-use stratum_layers::reclaim::Reclaim;
-use stratum_layers::snapshot::{self, Snapshot};
 use stratum_layers::split::{Fork, Split};
-use stratum_layers::trim::{self, Trim};
+use stratum_services::reclaim::Reclaim;
+use stratum_services::snapshot::{self, Snapshot};
+use stratum_services::trim::{self, Trim};
 use stratum_stack::testing::{Add, Counters, TestShard};
-use stratum_stack::{Context, DatasetId, Fault, Layer, Parts, Position, Slice, Stack};
+use stratum_stack::{Context, DatasetId, Fault, Layer, Parts, Position, Roles, Slice, Stack};
 use stratum_types::{LogId, NodeId};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -18,7 +18,7 @@ fn stack(parts: Parts) -> Stack {
     let slow =
         snapshot::Settings { bytes_per_second_max: 500, chunk_bytes: 100, ..Default::default() };
     let eager = trim::Settings { flush_every: SECOND, ..Default::default() };
-    Stack::over(parts).layer(Snapshot::with(slow)).layer(Trim::with(eager)).serve(Counters)
+    Stack::over(parts).service(Snapshot::with(slow)).service(Trim::with(eager)).serve(Counters)
 }
 
 fn with_five_replicas(test: impl AsyncFn(&Sim, TestShard) + Copy + 'static) {
@@ -76,7 +76,7 @@ fn a_fork_stops_each_replica_until_it_is_made_and_is_not_trimmed_away_before_its
     let sim = Sim::new(0);
     sim.clone().run(async move {
         let mut shard =
-            TestShard::start(&sim, 5, |parts| stack(parts).layer(Split::new).layer(Reclaim::new))
+            TestShard::start(&sim, 5, |parts| stack(parts).layer(Split::new).service(Reclaim::new))
                 .await;
         let split = |shard: &TestShard, node| shard.replica(node).layer::<Split>().unwrap();
         let slices = vec![Slice { dataset: DatasetId(1), first_hash: 5, last_hash: 9 }];
@@ -151,6 +151,13 @@ impl Layer for SlowN5 {
     const NAME: &'static str = "slow";
     type Header = ();
 
+    fn roles(roles: &mut Roles<Self>) {
+        roles.holds_apply(Self::hold);
+    }
+}
+
+/// Its roles.
+impl SlowN5 {
     fn hold(&self, position: Position) -> Option<Instant> {
         let (now, mut held) = (self.0.host().now(), self.1.lock());
         if held.0 != position {
@@ -165,8 +172,8 @@ fn a_replica_that_is_slower_than_the_log_skips_ahead_and_does_not_hold_it_all() 
     fn stack(parts: Parts) -> Stack {
         let catch_up_max = 5 * SECOND;
         let trim = trim::Settings { flush_every: SECOND, catch_up_max, ..Default::default() };
-        let stack = Stack::over(parts).layer(Snapshot::with(snapshot::Settings::default()));
-        stack.layer(Trim::with(trim)).layer(|it| SlowN5(it, Mutex::default())).serve(Counters)
+        let stack = Stack::over(parts).service(Snapshot::with(snapshot::Settings::default()));
+        stack.service(Trim::with(trim)).layer(|it| SlowN5(it, Mutex::default())).serve(Counters)
     }
 
     let sim = Sim::new(0);
@@ -190,7 +197,7 @@ fn a_transfer_that_outlasts_the_time_for_catching_up_still_ends() {
         };
         let catch_up_max = 5 * SECOND;
         let trim = trim::Settings { flush_every: SECOND, catch_up_max, ..Default::default() };
-        Stack::over(parts).layer(Snapshot::with(slow)).layer(Trim::with(trim)).serve(Counters)
+        Stack::over(parts).service(Snapshot::with(slow)).service(Trim::with(trim)).serve(Counters)
     }
 
     let sim = Sim::new(0);

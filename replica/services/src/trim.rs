@@ -14,8 +14,10 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_net::{Message, Request};
-use stratum_stack::{Context, Fault, Layer, Position, View};
+use stratum_stack::{Context, Position, Rule, Service};
 use stratum_types::NodeId;
+
+use crate::snapshot::Snapshot;
 
 const REPORT_WAIT: Duration = Duration::from_millis(500);
 /// A transfer may take this many times `catch_up_max`. Without an end, one that trickles would
@@ -217,16 +219,16 @@ impl Trim {
     }
 }
 
-impl Layer for Trim {
+impl Service for Trim {
     const NAME: &'static str = "trim";
+    const RULES: &'static [Rule] = &[Rule::Needs(
+        Snapshot::NAME,
+        "a replica that falls behind the trim point has no other way back",
+    )];
 
-    /// It needs no entries, so trimming can empty an idle log.
-    type Header = ();
-
-    fn load(&self, view: &View) -> Result<(), Fault> {
+    fn loaded(&self, position: Position) {
         let mut flushed = self.flushed.lock();
-        *flushed = Flushed { store: flushed.store + 1, loaded_at: view.position(), position: None };
-        Ok(())
+        *flushed = Flushed { store: flushed.store + 1, loaded_at: position, position: None };
     }
 
     async fn run(self: Arc<Self>) {

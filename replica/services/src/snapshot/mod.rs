@@ -12,7 +12,7 @@ mod room;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_stack::{Context, Layer};
+use stratum_stack::{Context, Service};
 
 use self::donor::Donor;
 
@@ -46,11 +46,8 @@ impl Snapshot {
     }
 }
 
-impl Layer for Snapshot {
+impl Service for Snapshot {
     const NAME: &'static str = "snapshot";
-
-    /// It needs no entries: a checkpoint holds the cursor, and every layer's state with it.
-    type Header = ();
 
     async fn run(self: Arc<Self>) {
         let donor = Donor::new(self.context.clone(), self.settings);

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_net::Message;
-use stratum_stack::{Context, Layer, Position, WallTime};
+use stratum_stack::{Context, Position, Rule, Service, WallTime};
 use stratum_types::LogId;
 use tokio::sync::watch;
 
@@ -80,7 +80,7 @@ impl Backup {
         self.due.lock().map_or(Duration::ZERO, |due| now.max(due) - due)
     }
 
-    /// Replaces the job. Without one, the layer does nothing at all.
+    /// Replaces the job. Without one, the service does nothing at all.
     pub fn assign(&self, job: Option<Job>) {
         let gist = |job: &Option<Job>| job.as_ref().map(|it| (it.vault.clone(), it.schedule));
         self.job.send_if_modified(|known| gist(&std::mem::replace(known, job)) != gist(known));
@@ -137,11 +137,10 @@ impl Backup {
     }
 }
 
-impl Layer for Backup {
+impl Service for Backup {
     const NAME: &'static str = "backup";
-
-    /// It needs no entries, so nothing of where a backup goes is ever in the log.
-    type Header = ();
+    const RULES: &'static [Rule] =
+        &[Rule::Needs("time", "a restore stops at the first entry whose time is after its moment")];
 
     async fn run(self: Arc<Self>) {
         let mut jobs = self.job.subscribe();

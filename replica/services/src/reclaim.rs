@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use stratum_stack::{Context, Fault, Layer, Txn};
+use stratum_stack::{Context, Fault, Freed, Roles, Service};
 use tokio::sync::Notify;
 
 /// The whole store is rewritten, so that is done only for at least one part of it in this many.
@@ -14,10 +14,7 @@ const WORTHWHILE: u64 = 8;
 /// For the last deletions to reach the store, and again for readers to let go of their views.
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// What a database or a layer may [ask](Txn::ask): it has finished deleting about so many bytes.
-pub struct Freed(pub u64);
-
-/// It has no keys. A replica that restarts forgets what it was asked.
+/// It hears what was [`Freed`]. A replica that restarts forgets that.
 pub struct Reclaim {
     context: Context<Self>,
     freed: AtomicU64,
@@ -35,6 +32,11 @@ impl Reclaim {
         self.is_at_work.load(Relaxed)
     }
 
+    fn note_freed(&self, Freed(bytes): Freed) {
+        self.freed.fetch_add(bytes, Relaxed);
+        self.asked.notify_one();
+    }
+
     /// A compaction that runs out of room frees nothing, and stops the replica.
     async fn is_possible(&self) -> bool {
         self.context.quota().budget().headroom().await.room_for_repair() > 0
@@ -48,7 +50,7 @@ impl Reclaim {
         host.sleep(PAUSE).await;
         let store = self.context.store();
         host.unblock(move || store.flush()).await?;
-        while self.context.propose(&()).await.is_err() {
+        while self.context.propose_nothing().await.is_err() {
             host.sleep(PAUSE).await;
         }
         host.sleep(PAUSE).await;
@@ -57,16 +59,11 @@ impl Reclaim {
     }
 }
 
-impl Layer for Reclaim {
-    const NAME: &'static str = "reclaim";
-    type Header = ();
+impl Service for Reclaim {
+    const NAME: &'static str = Freed::SERVICE;
 
-    fn serve_asks(&self, txn: &mut Txn) -> Result<(), Fault> {
-        for (_, Freed(bytes)) in txn.take_asks() {
-            self.freed.fetch_add(bytes, Relaxed);
-            self.asked.notify_one();
-        }
-        Ok(())
+    fn roles(roles: &mut Roles<Self>) {
+        roles.hears(Self::note_freed);
     }
 
     async fn run(self: Arc<Self>) {

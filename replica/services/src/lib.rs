@@ -1,0 +1,7 @@
+//! The services: one file or folder each. None has a header or keys, so none can change what an
+//! entry does.
+
+pub mod backup;
+pub mod reclaim;
+pub mod snapshot;
+pub mod trim;

@@ -1,0 +1,114 @@
+//! What a frontend tells the layers about a command.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+use stratum_types::wire;
+
+use crate::{Layer, Tag};
+
+/// Something for one layer that goes along with a command, such as a request's ID. It is kept as
+/// the header that the layer will [detach](crate::Proposal::detach), so that it can travel.
+pub trait Attachment {
+    type Layer: Layer;
+
+    fn into_header(self) -> <Self::Layer as Layer>::Header;
+}
+
+/// Who sent a command, and all that is attached to it. It can be sent to another node with the
+/// command. None of it enters the log unless a layer puts it there.
+#[derive(Clone, Debug, Default)]
+pub struct Attachments {
+    /// The sender's name, and then a tag, a length and a header for each attachment. A name and a
+    /// request's ID fit without an allocation.
+    bytes: SmallVec<[u8; 56]>,
+    sender_bytes: usize,
+}
+
+const PREFIX_BYTES: usize = size_of::<Tag>() + size_of::<u32>();
+
+impl Attachments {
+    /// `sender` is the name in the client's certificate, or without TLS its address.
+    pub fn sent_by(sender: &str) -> Self {
+        Self { bytes: SmallVec::from_slice(sender.as_bytes()), sender_bytes: sender.len() }
+    }
+
+    pub fn with(mut self, attachment: impl Attachment) -> Self {
+        self.attach(attachment);
+        self
+    }
+
+    pub fn attach<A: Attachment>(&mut self, attachment: A) {
+        let header = attachment.into_header();
+        let length = u32::try_from(wire::size(&header)).expect("a request is far smaller");
+        self.bytes.extend_from_slice(&const { Tag::of(A::Layer::NAME) }.bytes());
+        self.bytes.extend_from_slice(&length.to_le_bytes());
+        let start = self.bytes.len();
+        self.bytes.resize(start + length as usize, 0);
+        wire::encode_at(&header, &mut self.bytes[start..]);
+    }
+
+    pub fn sender(&self) -> &str {
+        std::str::from_utf8(&self.bytes[..self.sender_bytes]).expect("it was given as a string")
+    }
+
+    pub(crate) fn set_sender(&mut self, sender: &str) {
+        self.bytes.drain(..self.sender_bytes);
+        self.bytes.insert_from_slice(0, sender.as_bytes());
+        self.sender_bytes = sender.len();
+    }
+
+    /// Adds the other's attachments, and takes its sender if it has one.
+    pub(crate) fn extend(&mut self, other: Self) {
+        if self.bytes.is_empty() {
+            *self = other;
+            return;
+        }
+        self.bytes.extend_from_slice(&other.bytes[other.sender_bytes..]);
+        if other.sender_bytes > 0 {
+            self.set_sender(other.sender());
+        }
+    }
+
+    pub(crate) fn has_headers(&self) -> bool {
+        self.bytes.len() > self.sender_bytes
+    }
+
+    /// A header that this build cannot read stays attached, so that its command is refused.
+    pub(crate) fn detach<L: Layer>(&mut self) -> Option<L::Header> {
+        let found = self.find(const { Tag::of(L::NAME) })?;
+        let (header, rest) = wire::decode_prefix(&self.bytes[found.clone()]).ok()?;
+        rest.is_empty().then(|| drop(self.bytes.drain(found.start - PREFIX_BYTES..found.end)))?;
+        Some(header)
+    }
+
+    fn find(&self, wanted: Tag) -> Option<Range<usize>> {
+        let mut at = self.sender_bytes;
+        loop {
+            let (tag, rest) = self.bytes[at..].split_first_chunk()?;
+            let (length, rest) = rest.split_first_chunk()?;
+            let length = rest.get(..u32::from_le_bytes(*length) as usize)?.len();
+            at += PREFIX_BYTES + length;
+            if *tag == wanted.bytes() {
+                return Some(at - length..at);
+            }
+        }
+    }
+}
+
+impl Serialize for Attachments {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.sender(), &self.bytes[self.sender_bytes..]).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Attachments {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (sender, headers) = <(String, Bytes)>::deserialize(deserializer)?;
+        let mut attachments = Self::sent_by(&sender);
+        attachments.bytes.extend_from_slice(&headers);
+        Ok(attachments)
+    }
+}

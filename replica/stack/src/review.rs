@@ -1,0 +1,55 @@
+//! How a layer rejects a command on its way up.
+//!
+//! The layer does not answer in the database's place. It leaves a review with the entry, and the
+//! stack carries that out at the database. So the rejection comes back down through every layer in
+//! between like any other failure, and a command that a split has moved is never rejected here: the
+//! other shard may have applied it, or may yet.
+
+use bytes::Bytes;
+
+use crate::{Failure, LayerTxn, Mark, Tag};
+
+/// What a command did, before it is final.
+pub struct Effect<'a> {
+    pub database: &'static str,
+    pub(crate) txn: &'a LayerTxn,
+    pub(crate) since: Mark,
+}
+
+impl Effect<'_> {
+    /// The database's own keys in the order written, each with its value or `None` for a deletion.
+    pub fn writes(&self) -> impl Iterator<Item = (&[u8], Option<&Bytes>)> {
+        self.txn.writes_since(self.since).map(|(key, value)| (&key[size_of::<Tag>()..], value))
+    }
+}
+
+pub(crate) enum Judgement<'a> {
+    Reject(Failure),
+    Check(&'a dyn Fn(&Effect) -> Result<(), Failure>),
+}
+
+/// One layer's judgement, and those of the layers below it.
+pub(crate) struct Review<'a> {
+    pub judgement: Judgement<'a>,
+    pub below: Option<&'a Review<'a>>,
+}
+
+impl Review<'_> {
+    /// Before the command is applied.
+    pub fn admit(&self) -> Result<(), Failure> {
+        self.below.map_or(Ok(()), Review::admit)?;
+        match &self.judgement {
+            Judgement::Reject(failure) => Err(failure.clone()),
+            Judgement::Check(_) => Ok(()),
+        }
+    }
+
+    /// After the database has accepted it.
+    pub fn approve(&self, effect: &Effect) -> Result<(), Failure> {
+        self.below.map_or(Ok(()), |below| below.approve(effect))?;
+        match &self.judgement {
+            Judgement::Reject(_) => Ok(()),
+            Judgement::Check(check) => check(effect),
+        }
+    }
+}

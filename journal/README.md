@@ -17,6 +17,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 **The stack**
 - [The `Layer` and `Database` contracts](layer-contract.md)
 - [The order of the layers](order-of-the-layers.md)
+- [Roles, services and layers from outside](roles-and-services.md)
 - [Mixing leases with follower reads](leases-and-follower-reads.md)
 - [Sessions](sessions.md), [time](replicated-time.md), [liveness](liveness.md) and [checksums](checksums.md)
 - [Sessions under a flood, and after a wrong clock](sessions-under-floods-and-wrong-clocks.md)

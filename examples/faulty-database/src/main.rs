@@ -8,7 +8,8 @@ use axum::{Json, Router, http::StatusCode, routing::get};
 use serde::{Deserialize, Serialize};
 use stratum::node::config::Config;
 use stratum::node::{self, Node};
-use stratum_stack::{Abort, Database, Failure, Fault, Handle, Read, Stack, Txn};
+use stratum_layers::batching::Batching;
+use stratum_stack::{Abort, Database, Failure, Fault, Handle, Layer, Read, Rule, Stack, Txn};
 
 fn main() -> ExitCode {
     stratum::main(Faulty { is_mended: std::env::var_os("MENDED").is_some() })
@@ -59,9 +60,21 @@ impl Database for Faulty {
     }
 }
 
+/// A bug that no node starts with.
+struct Misordered;
+
+impl Layer for Misordered {
+    const NAME: &'static str = "misordered";
+    const RULES: &'static [Rule] = &[Batching::SEES_EACH_COMMAND];
+    type Header = ();
+}
+
 impl stratum::Extension for Faulty {
     fn stack(&self, standard: Stack) -> Stack {
-        standard.serve(*self)
+        match std::env::var_os("MISORDERED") {
+            None => standard.serve(*self),
+            Some(_) => standard.serve(*self).layer_below(Batching::NAME, |_| Misordered),
+        }
     }
 
     async fn serve(&self, node: &Node, config: &Config) -> anyhow::Result<()> {

@@ -159,3 +159,16 @@ fn a_replica_that_was_only_slow_goes_on_by_itself() {
     assert_eq!(eventually(|| send(&cluster, NodeId(2), "add")).unwrap(), 3);
     assert!(comes_true(|| cluster.status().is_ok_and(|it| it.shards[0].status.stuck.is_empty())));
 }
+
+#[test]
+fn a_node_with_a_wrong_stack_says_why_and_ends_before_it_touches_its_disk() {
+    let mut cluster = ScratchCluster::start(PROGRAM, 1, &[]).unwrap();
+    cluster.wipe(NodeId(1)).unwrap();
+    let node = cluster.node(NodeId(1));
+    let mut command = Command::new(PROGRAM);
+    let output = command.args(&node.argv[1..]).env("MISORDERED", "1").output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(said.contains("the layer `misordered` must be above `batching`, since"), "{said}");
+    assert_eq!(fs::read_dir(&node.data).unwrap().count(), 0);
+}

@@ -44,6 +44,7 @@ pub struct Queue;
 
 impl Database for Queue {
     const NAME: &'static str = "work-queue";
+    const NEEDS: &'static [&'static str] = &["time"];
     type Command = Command;
     type Reply = Job;
     type Rejection = Rejection;

@@ -90,6 +90,10 @@ impl Link {
         true
     }
 
+    pub fn queued_bytes(&self, strand: Strand) -> usize {
+        self.outboxes[strand.index()].frames.lock().len()
+    }
+
     pub fn ping(&self) {
         self.post(Strand::CONTROL, Envelope::Ping, &());
     }

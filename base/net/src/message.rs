@@ -10,6 +10,10 @@ pub enum Lane {
     Control,
     /// Entries on their way into a log.
     Data,
+    /// Clients' calls that one node passes to another, and their replies.
+    Forward,
+    /// The same, for those that are large, so that small ones do not wait behind them.
+    ForwardLarge,
     /// Large and patient: backfill and snapshots. Its calls are dealt out over several connections,
     /// and may overtake each other.
     Bulk,

@@ -16,7 +16,7 @@ use crate::frame::{Envelope, Route};
 use crate::inbound::Handlers;
 use crate::link::Link;
 use crate::strand::Strand;
-use crate::{Affiliation, CallError, Handler, Identity, Message, Request, Responder};
+use crate::{Affiliation, CallError, Handler, Identity, Lane, Message, Request, Responder};
 
 const RECENT_CALLERS_MAX: usize = 4;
 
@@ -24,7 +24,7 @@ const RECENT_CALLERS_MAX: usize = 4;
 #[derive(Clone)]
 pub struct Peers {
     shared: Arc<Shared>,
-    /// Zero for the node as a whole, or else one more than a log's number.
+    /// Zero for the node as a whole, or else one more than a log's number, or the hash of a name.
     topic: u32,
 }
 
@@ -94,6 +94,12 @@ impl Peers {
         Self { shared: self.shared.clone(), topic: log.0.wrapping_add(1) }
     }
 
+    /// Like [`about`](Self::about), for messages whose handlers are told apart by a name.
+    pub fn about_name(&self, name: &str) -> Self {
+        let topic = xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32;
+        Self { shared: self.shared.clone(), topic }
+    }
+
     pub fn me(&self) -> NodeId {
         self.shared.me
     }
@@ -150,6 +156,12 @@ impl Peers {
     pub fn send<M: Message>(&self, to: NodeId, message: &M) -> bool {
         let envelope = Envelope::Message(Route::of::<M>(self.topic));
         self.post::<M>(to, Strand::first_of(M::LANE), envelope, message)
+    }
+
+    /// How much waits to be written to a node on the first connection of a lane. A sender that
+    /// would rather wait than have a message dropped looks at this first.
+    pub fn queued_bytes(&self, to: NodeId, lane: Lane) -> usize {
+        self.existing_link(to).map_or(0, |link| link.queued_bytes(Strand::first_of(lane)))
     }
 
     /// Sends a request now, and returns a future for its reply. A reply belongs to this very

@@ -7,7 +7,7 @@ use crate::calls::CallId;
 
 /// Networks often limit what one connection carries, and a snapshot must outrun the log.
 const BULK_STRANDS: u8 = 4;
-pub(crate) const STRANDS: usize = 2 + BULK_STRANDS as usize;
+pub(crate) const STRANDS: usize = Lane::Bulk as usize + BULK_STRANDS as usize;
 
 /// One connection of a lane. It is dialled when it is first needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,8 +28,8 @@ impl Strand {
     /// For a request, and for its reply.
     pub fn of_call(lane: Lane, call: CallId) -> Self {
         match lane {
-            Lane::Control | Lane::Data => Self::first_of(lane),
             Lane::Bulk => Self(lane as u8 + (call.0 % u64::from(BULK_STRANDS)) as u8),
+            _ => Self::first_of(lane),
         }
     }
 

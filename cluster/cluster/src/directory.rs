@@ -1,17 +1,17 @@
-//! The map, as the frontend of a sharded database sees it.
+//! The map, as the serving path sees it.
 
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use stratum_host::Host;
 use stratum_layers::lease::Lease;
 use stratum_log::MetaError;
-use stratum_stack::{
-    Database, Dataset, DatasetId, Directory, Failure, FailureKind, Frontends, Handle, Layer,
-};
+use stratum_serving::{Directory, Hosts, Served};
+use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Handle, Layer};
 use stratum_types::{LogId, NodeId};
 
-use crate::Node;
 use crate::map::Key;
+use crate::{Node, Purpose};
 
 /// Each shard costs every one of its replicas a store, so a slip of the finger must not make many.
 const SHARDS_PER_NODE_MAX: usize = 16;
@@ -66,7 +66,11 @@ impl<D: Database> Directory<D> for Node {
         Node::replica(self, shard)?.database()
     }
 
-    fn frontends(&self, shard: LogId) -> Frontends {
+    fn home_shard(&self) -> Option<LogId> {
+        self.find_shard(&Purpose::HOME)
+    }
+
+    fn hosts(&self, shard: LogId) -> Hosts {
         // Where this node has no replica to ask, it assumes the default.
         let replica = Node::replica(self, shard);
         let has_leases =
@@ -82,13 +86,11 @@ impl<D: Database> Directory<D> for Node {
             Some(&leader) if has_leases && holds(leader) && !map.hot.contains(&shard) => 1,
             _ => replicas.iter().filter(|&&node| !is_down(node)).count(),
         };
-        let frontends = |nodes: &[NodeId]| {
-            nodes
-                .iter()
-                .filter_map(|node| map.nodes.get(node)?.frontends.get(D::NAME).cloned())
-                .collect()
-        };
-        Frontends { readers: frontends(&replicas[..readers]), writers: frontends(&replicas) }
+        Hosts { readers: replicas[..readers].to_vec(), writers: replicas }
+    }
+
+    fn frontend_of(&self, node: NodeId) -> Option<String> {
+        self.map().nodes.get(&node)?.frontends.get(D::NAME).cloned()
     }
 
     fn own_frontend(&self) -> &str {
@@ -97,6 +99,26 @@ impl<D: Database> Directory<D> for Node {
 }
 
 impl Node {
+    /// The way from this node to a database, wherever its shards are. From now on this node also
+    /// does the calls that others forward to it, so every node must make this call as it starts.
+    ///
+    /// Work for clients runs on the tasks of `threads`. The map tells the other nodes that clients
+    /// reach this one at `frontend`. A later call for the same database gives the first's result.
+    pub fn serve<D: Database>(&self, threads: &Host, frontend: Option<String>) -> Served<D> {
+        if let Some(address) = frontend {
+            self.own_record().send_if_modified(|record| {
+                record.frontends.insert(D::NAME.into(), address.clone()) != Some(address)
+            });
+        }
+        let start = || {
+            let (directory, budget) = (Arc::new(self.clone()), self.gate().budget());
+            Box::new(Served::<D>::start(threads.clone(), self.peers(), directory, budget)) as _
+        };
+        let mut all = self.served().lock();
+        let served = all.entry(D::NAME).or_insert_with(start).downcast_ref::<Served<D>>();
+        served.expect("no two databases have one name").clone()
+    }
+
     fn shards_for_dataset(&self, asked: u32) -> Result<u32, Failure> {
         let map = self.map();
         let unfounded = || FailureKind::Unavailable.because("the cluster has not been founded yet");

@@ -1,5 +1,6 @@
 //! Starting a node, and what it is made of.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -67,6 +68,19 @@ struct Inner {
     unread: [PrefixWatch; 2],
     map_changes: watch::Sender<()>,
     hosted: watch::Sender<BTreeMap<LogId, Hosted>>,
+    /// What the map is to say of this node: its settings' record, and the frontends served since.
+    own_record: watch::Sender<NodeRecord>,
+    /// Each database's [`Served`](stratum_serving::Served), by its name.
+    served: Mutex<BTreeMap<&'static str, Box<dyn Any + Send>>>,
+}
+
+/// Each `Served` holds the node, so neither would ever be freed.
+struct StopServing<'a>(&'a Node);
+
+impl Drop for StopServing<'_> {
+    fn drop(&mut self) {
+        let _unlocked_first = std::mem::take(&mut *self.0.served().lock());
+    }
 }
 
 impl Node {
@@ -93,6 +107,8 @@ impl Node {
         let node = Self(Arc::new(Inner {
             unread: [RECORDS, CHAINS].map(|prefix| meta.watch_prefix(prefix)),
             disk_budget: DiskBudget::new(host.clone(), settings.disk_reserve_bytes),
+            own_record: watch::Sender::new(settings.record.clone()),
+            served: Mutex::default(),
             loglets,
             meta,
             settings,
@@ -110,7 +126,7 @@ impl Node {
     }
 
     async fn run(self) {
-        let _serving = self.serve_peers();
+        let _serving = (self.serve_peers(), StopServing(&self));
         futures::join!(
             self.follow_map(),
             self.follow_grants(),
@@ -184,6 +200,14 @@ impl Node {
 
     pub(crate) fn settings(&self) -> &Settings {
         &self.0.settings
+    }
+
+    pub(crate) fn own_record(&self) -> &watch::Sender<NodeRecord> {
+        &self.0.own_record
+    }
+
+    pub(crate) fn served(&self) -> &Mutex<BTreeMap<&'static str, Box<dyn Any + Send>>> {
+        &self.0.served
     }
 
     pub(crate) fn departure(&self) -> &watch::Sender<bool> {

@@ -24,17 +24,23 @@ impl Node {
 
     /// A node that has once registered is never refused, so a newcomer cannot oust it.
     pub(crate) async fn register(&self) {
+        let mut changes = self.own_record().subscribe();
         let joining = async {
             self.write_own_record().await;
             self.until_map(|map| self.check_seeds(map).is_ok()).await;
         };
-        let why = tokio::select! {
+        let refusal = tokio::select! {
             biased;
-            () = joining => return,
-            why = self.peers().until_refused_as_duplicate() => why,
-            why = self.until_refused_as_stranger() => why,
+            () = joining => None,
+            why = self.peers().until_refused_as_duplicate() => Some(why),
+            why = self.until_refused_as_stranger() => Some(why),
         };
-        self.refusal().send_replace(Some(why));
+        if refusal.is_some() {
+            return drop(self.refusal().send_replace(refusal));
+        }
+        while changes.changed().await.is_ok() {
+            self.write_own_record().await;
+        }
     }
 
     /// The folder of a one-node cluster needs no peer's consent to serve. So no shard is opened
@@ -74,7 +80,7 @@ impl Node {
 
     async fn write_own_record(&self) {
         self.until_map(|map| map.cluster.is_some()).await;
-        let own = &self.settings().record;
+        let own = &self.own_record().borrow().clone();
         loop {
             let known = self.map().nodes.get(&self.id()).cloned();
             let elsewhere = known.as_ref().filter(|it| it.peer_address != own.peer_address);

@@ -3,7 +3,9 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Context, Entry, FailureKind, Fault, Layer, Outcome, Proposal, Read, Txn};
+use stratum_stack::{
+    Attachment, Context, Entry, FailureKind, Fault, Layer, Outcome, Proposal, Read, Txn,
+};
 
 /// Attached to a command: it applies only if this shard has seen no higher token for this lock.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -11,6 +13,10 @@ pub struct Fence {
     pub lock: Bytes,
     /// Grows from each holder of the lock to the next.
     pub token: u64,
+}
+
+impl Attachment for Fence {
+    const NAME: &'static str = "fencing.fence";
 }
 
 /// Keeps one row for each lock, for ever: the highest token that it has seen.

@@ -45,7 +45,7 @@ fn id(session: SessionId, request: u64) -> WriteId {
 }
 
 /// Sends at once, whether or not the result is awaited.
-fn send<T: Clone + Send + 'static>(
+fn send<T: stratum_stack::Attachment>(
     shard: &TestShard,
     node: u32,
     add: Add,

@@ -44,8 +44,12 @@ impl Database for Poison {
 }
 
 /// Panics at a command that has a `Trip` attached.
-#[derive(Clone)]
+#[derive(serde::Serialize, serde::Deserialize)]
 struct Trip;
+
+impl stratum_stack::Attachment for Trip {
+    const NAME: &'static str = "trip";
+}
 
 impl Layer for Trip {
     const NAME: &'static str = "trip";

@@ -15,7 +15,7 @@ pub trait Database: Send + Sync + 'static {
     /// be restored.
     const IS_SHARDED: bool = false;
 
-    type Command: Wire;
+    type Command: Wire + Sync;
     type Reply: Wire;
     /// Why a command changed nothing. Every replica rejects it alike.
     type Rejection: Wire;
@@ -65,7 +65,7 @@ pub trait Database: Send + Sync + 'static {
     }
 
     /// A restore lists a dataset as its restored shards describe it here. A database that
-    /// [annotates](crate::Directory::annotate) or [removes](crate::Directory::remove) datasets
+    /// annotates or removes datasets
     /// needs this, or it may get notes and datasets from shortly before or after the moment.
     fn dataset_state(_view: &View, _dataset: DatasetId) -> Result<DatasetState, Fault> {
         Ok(DatasetState::default())

@@ -1,75 +1,9 @@
-//! All that the frontend of a sharded database knows of the cluster.
+//! Datasets, and how they are spread over shards.
 
-use std::sync::Arc;
-use std::time::Duration;
-
-use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use stratum_types::LogId;
 
-use crate::{Condition, Database, Failure, FailureKind, Handle, Place, WallTime};
-
-/// A child shard begins within moments of its parent's refusing, unless it needs a snapshot.
-const CHILD_WAIT_MAX: Duration = Duration::from_millis(200);
-
-/// Says where a database's datasets (tables, say) are, as one node sees it.
-#[async_trait]
-pub trait Directory<D: Database>: Send + Sync {
-    /// Spreads a new dataset over `shards` shards, or over the cluster's usual number if that is
-    /// zero. Returns false, and changes nothing, if there already is one of this name.
-    async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure>;
-
-    /// Cheap, and possibly out of date.
-    fn find(&self, name: &str) -> Option<Arc<Dataset>>;
-
-    /// Like [`find`](Self::find), for all of them, by name.
-    fn list(&self) -> Vec<(String, Arc<Dataset>)>;
-
-    /// Replaces a dataset's notes, if it still has this ID and the `old` ones. Says whether it did.
-    async fn annotate(
-        &self,
-        name: &str,
-        id: DatasetId,
-        old: &[u8],
-        new: &[u8],
-    ) -> Result<bool, Failure>;
-
-    /// Frees a name, if the dataset with this ID still has it. Its shards must have stopped serving
-    /// it, since other nodes hear of this late.
-    async fn remove(&self, name: &str, id: DatasetId) -> Result<(), Failure>;
-
-    /// Waits until [`find`](Self::find) knows of every change that was made before this call.
-    async fn refresh(&self) -> Result<(), Failure>;
-
-    /// Says why this node is not caught up and serving, if it is not.
-    async fn check_health(&self) -> Result<(), Failure>;
-
-    /// This node's replica of a shard, in whatever condition. Cheap.
-    fn replica(&self, shard: LogId) -> Option<Handle<D>>;
-
-    /// The frontends of the nodes that have a replica of a shard. Only ever a hint.
-    fn frontends(&self, shard: LogId) -> Frontends;
-
-    /// This node's frontend, as [`frontends`](Self::frontends) would name it.
-    fn own_frontend(&self) -> &str;
-
-    /// The replica to try next when that of `shard` does not own `place`. A split's child shard
-    /// begins on the same nodes, so there is one here unless this node's map is far behind.
-    async fn child(&self, shard: LogId, place: Place) -> Result<Handle<D>, Failure> {
-        let view = self.replica(shard).and_then(|replica| replica.read_stale().ok());
-        let child = view.and_then(|view| self.replica(view.ownership().child(place)?));
-        let gone = || {
-            FailureKind::Unavailable.because(format!(
-                "{shard} no longer has this, after a split or a drop; retry shortly"
-            ))
-        };
-        let child = child.ok_or_else(gone)?;
-        let is_begun = |now: &Condition| now.view().is_ok_and(|it| !it.ownership().is_undivided());
-        let begun = async { child.replica().condition().wait_for(is_begun).await.is_ok() };
-        child.host().timeout(CHILD_WAIT_MAX, begun).await.map_err(|_| gone())?;
-        Ok(child)
-    }
-}
+use crate::WallTime;
 
 /// Begins a dataset's keys. It is never given to a second dataset, even one of the same name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -108,15 +42,6 @@ pub struct HashRange {
     pub first_hash: u64,
     pub last_hash: u64,
     pub shard: LogId,
-}
-
-/// Addresses as `host:port`, best first.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Frontends {
-    /// Clients spread their reads over all of these, so list only those that read cheaply.
-    pub readers: Vec<String>,
-    /// Every replica, since any of them takes writes.
-    pub writers: Vec<String>,
 }
 
 impl Dataset {

@@ -42,6 +42,8 @@ pub enum FailureKind {
     OverBudget,
     /// It is more work than its entry had room for. Only layers see this: the stack sends it again.
     Postponed,
+    /// Its dataset has been dropped, or never was.
+    NoSuchDataset,
 }
 
 impl FailureKind {

@@ -1,6 +1,5 @@
 //! How a frontend uses its database.
 
-use std::any::Any;
 use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,8 +13,8 @@ use crate::database::Response;
 use crate::feed::Feeds;
 use crate::replica::Shared;
 use crate::{
-    Answer, ClientId, Database, Failure, FailureKind, Fault, Feed, Layer, Proposal, Replica,
-    ReplyTo, Tag, View,
+    Answer, Attachment, Attachments, ClientId, Database, Failure, FailureKind, Fault, Feed, Layer,
+    Proposal, Replica, ReplyTo, Tag, View,
 };
 
 /// One database on one replica. Clones share it, and any thread may use it.
@@ -116,8 +115,14 @@ pub struct Proposing<'a, D> {
 
 impl<D: Database> Proposing<'_, D> {
     /// Adds something for a layer, such as a request's ID for the sessions layer.
-    pub fn with(mut self, attachment: impl Any + Send + Clone) -> Self {
-        self.proposal.attach(attachment);
+    pub fn with(mut self, attachment: impl Attachment) -> Self {
+        self.proposal.attachments.add(&attachment);
+        self
+    }
+
+    /// Like [`with`](Self::with), for those that were gathered earlier, perhaps on another node.
+    pub fn with_all(mut self, attachments: &Attachments) -> Self {
+        self.proposal.attachments.add_all(attachments);
         self
     }
 

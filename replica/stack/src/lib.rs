@@ -7,6 +7,7 @@
 //! Read `database.rs` and `layer.rs` first. `state/` is what they read and write, and `replica/`
 //! is the machinery that calls them.
 
+mod attachments;
 mod context;
 mod database;
 mod directory;
@@ -26,9 +27,10 @@ mod stack;
 mod state;
 pub mod testing;
 
+pub use attachments::{Attachment, Attachments};
 pub use context::{Context, TrimPin};
 pub use database::{Abort, Answer, Database};
-pub use directory::{Dataset, DatasetId, DatasetState, Directory, Frontends, HashRange};
+pub use directory::{Dataset, DatasetId, DatasetState, HashRange};
 pub use entry::{Addressed, Entry, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};
 pub use feed::{Feed, Played};
@@ -37,7 +39,7 @@ pub use layer::Layer;
 pub use log::{Log, Members, Trimmed, Urgency};
 pub use ownership::{Ownership, Place, Slice};
 pub use proposal::{Proposal, ReplyTo};
-pub use query::Turns;
+pub use query::{BriefReader, Slow, Turns};
 pub use replica::{Condition, Load, Rebuild, Replica, StuckEntry, Sweep};
 pub use skip::Skip;
 pub use space::{

@@ -9,7 +9,7 @@ use stratum_types::LogId;
 use crate::{Database, DatasetId};
 
 /// Where a partition lies in a sharded database.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
     pub dataset: DatasetId,
     pub hash: u64,

@@ -1,14 +1,11 @@
 //! An entry on its way down.
 
-use std::any::Any;
-
 use bytes::Bytes;
 use serde::Serialize;
-use smallvec::SmallVec;
 use stratum_host::Instant;
 use stratum_types::wire;
 
-use crate::{ClientId, FailureKind, Layer, Outcome, Priority, Tag};
+use crate::{Attachment, Attachments, ClientId, FailureKind, Layer, Outcome, Priority, Tag};
 
 /// Left free in front of a body, so that wrapping it does not move it.
 const HEADROOM: usize = 64;
@@ -17,22 +14,12 @@ pub struct Proposal {
     /// The entry so far is `buffer[start..]`.
     buffer: Vec<u8>,
     start: usize,
-    attachments: SmallVec<[Box<dyn Attachment>; 1]>,
+    pub(crate) attachments: Attachments,
     pub(crate) priority: Priority,
     reply_to: ReplyTo,
     pub(crate) client: ClientId,
     /// When the command was first proposed.
     pub(crate) made: Instant,
-}
-
-trait Attachment: Any + Send {
-    fn copy(&self) -> Box<dyn Attachment>;
-}
-
-impl<T: Any + Send + Clone> Attachment for T {
-    fn copy(&self) -> Box<dyn Attachment> {
-        Box::new(self.clone())
-    }
 }
 
 /// Whoever waits for a proposal's outcome. They are told exactly once, even if this is dropped.
@@ -78,7 +65,7 @@ impl Proposal {
     }
 
     fn after_headroom(buffer: Vec<u8>) -> Self {
-        let (attachments, reply_to) = (SmallVec::new(), ReplyTo(None));
+        let (attachments, reply_to) = (Attachments::default(), ReplyTo(None));
         let (client, made) = Default::default();
         Self {
             buffer,
@@ -93,7 +80,7 @@ impl Proposal {
 
     /// One that nobody waits for yet.
     pub(crate) fn copy(&self) -> Self {
-        let attachments = self.attachments.iter().map(|it| (**it).copy()).collect();
+        let attachments = self.attachments.clone();
         Self { buffer: self.buffer.clone(), attachments, reply_to: ReplyTo(None), ..*self }
     }
 
@@ -126,15 +113,10 @@ impl Proposal {
         self.priority
     }
 
-    pub(crate) fn attach(&mut self, attachment: impl Any + Send + Clone) {
-        self.attachments.push(Box::new(attachment));
-    }
-
     /// Takes what the proposer [attached](crate::Proposing::with) for this layer. A proposal that
     /// reaches the log with something still attached is refused: the layer for it is missing.
-    pub fn detach<T: Any>(&mut self) -> Option<T> {
-        let index = self.attachments.iter().position(|it| (&**it as &dyn Any).is::<T>())?;
-        (self.attachments.remove(index) as Box<dyn Any>).downcast().ok().map(|it| *it)
+    pub fn detach<T: Attachment>(&mut self) -> Option<T> {
+        self.attachments.take()
     }
 
     /// Whether a layer further down still has to see this proposal by itself.

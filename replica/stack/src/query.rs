@@ -10,6 +10,50 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use crate::state::{Length, ReadMeter};
 use crate::{ClientId, Database, Failure, FailureKind, Handle, View};
 
+/// Runs one brief read after another on the caller's thread, with no allocation for each.
+pub struct BriefReader {
+    view: View,
+    meter: Arc<ReadMeter>,
+}
+
+/// Why a read must leave a thread that others need.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Slow {
+    /// It gets a row that is not in memory.
+    Cold,
+    /// It is more than a few rows.
+    Long,
+}
+
+impl BriefReader {
+    pub fn new(view: View) -> Self {
+        let meter = Arc::new(ReadMeter::new(Length::Brief));
+        Self { view: view.metered_by(meter.clone()), meter }
+    }
+
+    /// Like [`View::briefly`], but it also gives up at a get that would wait for the disk.
+    pub fn read_at_once<T>(&mut self, read: impl FnOnce(&View) -> T) -> Result<T, Slow> {
+        self.meter.restart(true);
+        let found = read(&self.view);
+        match (self.meter.is_cold(), self.meter.is_stopped()) {
+            (true, _) => Err(Slow::Cold),
+            (false, true) => Err(Slow::Long),
+            (false, false) => Ok(found),
+        }
+    }
+
+    /// The same as [`View::briefly`].
+    pub fn read<T>(&mut self, read: impl FnOnce(&View) -> T) -> Option<T> {
+        self.meter.restart(false);
+        Some(read(&self.view)).filter(|_| !self.meter.is_stopped())
+    }
+
+    /// About how much memory the rows of the last read take.
+    pub fn bytes_kept(&self) -> usize {
+        self.meter.bytes_kept()
+    }
+}
+
 impl View {
     /// Runs `read` on this thread, unless it proves to be more than a few rows.
     pub fn briefly<T>(&self, read: impl FnOnce(&View) -> T) -> Option<T> {

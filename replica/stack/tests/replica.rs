@@ -163,10 +163,17 @@ fn a_small_command_overtakes_those_that_give_way() {
     });
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
+struct ForNoLayer;
+
+impl stratum_stack::Attachment for ForNoLayer {
+    const NAME: &'static str = "for no layer";
+}
+
 #[test]
 fn a_command_for_a_missing_layer_is_refused() {
     with_shard(async |_, shard| {
-        let refused = shard.database::<Counters>(1).propose(&ONE).with("for no layer").await;
+        let refused = shard.database::<Counters>(1).propose(&ONE).with(ForNoLayer).await;
         assert_eq!(refused.unwrap_err().kind, FailureKind::Invalid);
         assert_eq!(shard.log.tail(), Position::ZERO);
     });

@@ -38,7 +38,8 @@ pub use rights::needs;
 pub use server::{Services, open};
 use stratum_access::{Account, OverBudget};
 use stratum_host::{Counter, Host, Task};
-use stratum_stack::{Directory, Failure, FailureKind};
+use stratum_serving::Directory;
+use stratum_stack::{Failure, FailureKind};
 use stratum_table_api::pb::{self, Code};
 
 use self::forward::Forwarder;
@@ -120,7 +121,10 @@ fn translate(Failure { kind, message }: Failure) -> pb::Failure {
     let code = match kind {
         FailureKind::OutcomeUnknown => Code::OutcomeUnknown,
         FailureKind::Invalid | FailureKind::OverBudget => Code::Invalid,
-        FailureKind::Unavailable | FailureKind::Moved | FailureKind::DiskFull => Code::Refused,
+        FailureKind::Unavailable
+        | FailureKind::Moved
+        | FailureKind::NoSuchDataset
+        | FailureKind::DiskFull => Code::Refused,
         FailureKind::Overloaded | FailureKind::Postponed => Code::Overloaded,
         FailureKind::Expired => Code::SessionExpired,
         FailureKind::Superseded => Code::Fenced,

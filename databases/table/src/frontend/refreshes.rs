@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_host::{Host, Rounds, Task};
-use stratum_stack::{Directory, Failure, FailureKind};
+use stratum_serving::Directory;
+use stratum_stack::{Failure, FailureKind};
 
 use super::PATIENCE;
 use crate::Table;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::response::Response;
 use stratum_host::Host;
-use stratum_stack::Directory;
+use stratum_serving::Directory;
 use stratum_table_api::DESCRIPTORS;
 use stratum_table_api::limits::MESSAGE_BYTES_MAX;
 use stratum_table_api::shallow::table_store_server::TableStoreServer;

@@ -16,10 +16,11 @@ use stratum_layers::sessions::{self, Sessions};
 use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
 use stratum_net::{Identity, Peers};
+use stratum_serving::{Directory, Hosts};
 use stratum_stack::testing::FakeLog;
 use stratum_stack::{
-    Dataset, DatasetId, Directory, DiskQuota, Failure, FailureKind, Frontends, Handle, Parts,
-    Position, Replica, Slice, Stack, Urgency,
+    Dataset, DatasetId, DiskQuota, Failure, FailureKind, Handle, Parts, Position, Replica, Slice,
+    Stack, Urgency,
 };
 use stratum_store::MemoryStore;
 use stratum_table::{Table, frontend};
@@ -126,9 +127,17 @@ impl Directory<Table> for StaleDirectory {
         self.replicas.lock().get(&shard).cloned()
     }
 
-    fn frontends(&self, _: LogId) -> Frontends {
-        let frontends = self.map.frontends.lock().clone();
-        Frontends { readers: frontends.clone(), writers: frontends }
+    fn home_shard(&self) -> Option<LogId> {
+        Some(SHARDS[0])
+    }
+
+    fn hosts(&self, _: LogId) -> Hosts {
+        let nodes = Vec::from_iter((1..NO_REPLICA).map(NodeId));
+        Hosts { readers: nodes.clone(), writers: nodes }
+    }
+
+    fn frontend_of(&self, node: NodeId) -> Option<String> {
+        self.map.frontends.lock().get(node.0 as usize - 1).cloned()
     }
 
     fn own_frontend(&self) -> &str {

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use stratum_stack::{Dataset, DatasetId, Directory, Failure, Frontends, Handle};
+use stratum_serving::{Directory, Hosts};
+use stratum_stack::{Dataset, DatasetId, Failure, Handle};
 use stratum_table::Table;
 use stratum_table::frontend::Across;
-use stratum_types::LogId;
+use stratum_types::{LogId, NodeId};
 
 use crate::writes::TABLES;
 
@@ -70,8 +71,16 @@ impl Directory<Table> for OneShard {
         Some(self.replica.clone())
     }
 
-    fn frontends(&self, _: LogId) -> Frontends {
-        Frontends::default()
+    fn home_shard(&self) -> Option<LogId> {
+        None
+    }
+
+    fn hosts(&self, _: LogId) -> Hosts {
+        Hosts::default()
+    }
+
+    fn frontend_of(&self, _: NodeId) -> Option<String> {
+        None
     }
 
     fn own_frontend(&self) -> &str {

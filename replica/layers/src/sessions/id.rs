@@ -7,7 +7,7 @@ use stratum_stack::{Dataset, DatasetId, Failure, FailureKind};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 /// Issuing one writes nothing, and it is good on every shard.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId {
     pub(super) name: Name,
     newest_dataset: DatasetId,

@@ -15,7 +15,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Host;
 use stratum_stack::FailureKind::{DiskFull, Expired, Invalid};
-use stratum_stack::{Context, Entry, Fault, Layer, Outcome, Proposal, Txn, View, WallTime};
+use stratum_stack::{
+    Attachment, Context, Entry, Fault, Layer, Outcome, Proposal, Txn, View, WallTime,
+};
 
 pub use self::id::SessionId;
 use self::id::{Name, Once, Owner};
@@ -26,13 +28,17 @@ const EVICTIONS_MAX: usize = 256;
 const ANY_TIME: WallTime = WallTime(u64::MAX);
 
 /// Attached to a command: it takes effect at most once, and every try gets the first answer.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct WriteId {
     pub session: SessionId,
     /// Requests may arrive in any order, and with gaps.
     pub request: u64,
     /// The client will never again ask about a request below this.
     pub settled_below: u64,
+}
+
+impl Attachment for WriteId {
+    const NAME: &'static str = "sessions.write_id";
 }
 
 /// Attached to a command: it applies only if it is the next of the session's newest epoch.
@@ -46,6 +52,10 @@ pub struct InOrder {
     /// From zero, in each epoch. A command that the database rejects uses up its number, and so
     /// does one that the disks have no room for.
     pub sequence: u64,
+}
+
+impl Attachment for InOrder {
+    const NAME: &'static str = "sessions.in_order";
 }
 
 /// What a database may [ask](Txn::ask): drop this ordered session, since it will itself reject

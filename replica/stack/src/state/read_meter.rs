@@ -23,11 +23,43 @@ pub(crate) struct ReadMeter {
     work: AtomicU64,
     memory: AtomicU64,
     is_stopped: AtomicBool,
+    /// Whether a get stops the read, if it would have to wait for the disk.
+    avoids_disk: AtomicBool,
+    /// Whether that is why it stopped.
+    is_cold: AtomicBool,
 }
 
 impl ReadMeter {
     pub fn new(length: Length) -> Self {
-        Self { length, work: 0.into(), memory: 0.into(), is_stopped: false.into() }
+        let (work, memory, is_stopped, avoids_disk, is_cold) = Default::default();
+        Self { length, work, memory, is_stopped, avoids_disk, is_cold }
+    }
+
+    /// Begins to count another read.
+    pub fn restart(&self, avoids_disk: bool) {
+        self.work.store(0, Relaxed);
+        self.memory.store(0, Relaxed);
+        self.is_stopped.store(false, Relaxed);
+        self.is_cold.store(false, Relaxed);
+        self.avoids_disk.store(avoids_disk, Relaxed);
+    }
+
+    pub fn avoids_disk(&self) -> bool {
+        self.avoids_disk.load(Relaxed)
+    }
+
+    pub fn stop_as_cold(&self) -> Fault {
+        self.is_cold.store(true, Relaxed);
+        self.stop();
+        Fault::OverBudget
+    }
+
+    pub fn is_cold(&self) -> bool {
+        self.is_cold.load(Relaxed)
+    }
+
+    pub fn bytes_kept(&self) -> usize {
+        self.memory.load(Relaxed) as usize
     }
 
     /// It fails only if the work was used up before, so that one row of any size can be read.

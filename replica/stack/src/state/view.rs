@@ -103,7 +103,13 @@ impl View {
 
 impl Read for View {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
-        let value = self.snapshot.get(&store_key(self.owner, key))?;
+        let value = match self.meter.as_deref().filter(|meter| meter.avoids_disk()) {
+            None => self.snapshot.get(&store_key(self.owner, key))?,
+            Some(meter) => match self.get_at_once(key)? {
+                Lookup::Known(value) => value,
+                Lookup::Cold => return Err(meter.stop_as_cold()),
+            },
+        };
         let bytes = value.as_ref().map_or(0, Bytes::len);
         self.spend(work::of_lookup(key.len() + bytes))?;
         self.keep(bytes).map(|()| value)

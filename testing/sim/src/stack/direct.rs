@@ -8,7 +8,8 @@ use async_trait::async_trait;
 use parking_lot::Mutex;
 use stratum_host::{Task, yield_now};
 use stratum_layers::sessions::WriteId;
-use stratum_stack::{Database, Directory, Failure, FailureKind, Fault, Handle, Place, Stack, View};
+use stratum_serving::Directory;
+use stratum_stack::{Database, Failure, FailureKind, Fault, Handle, Place, Stack, View};
 use stratum_types::{LogId, NodeId, wire};
 
 use super::calling::{BARRIER_READ, Ending, LEASE_READ, PATIENCE_MAX, Session};

@@ -13,8 +13,12 @@ use crate::stack::history::CallId;
 const TURNS: &[u8] = b"turns";
 
 /// Attached to each command.
-#[derive(Clone)]
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
 pub struct Witnessed(pub CallId);
+
+impl stratum_stack::Attachment for Witnessed {
+    const NAME: &'static str = "kit.witnessed";
+}
 
 pub struct Recorder {
     pub node: NodeId,

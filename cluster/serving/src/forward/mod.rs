@@ -1,0 +1,125 @@
+//! Having a node with a replica do a job.
+//!
+//! A job goes straight to a replica of its shard, which never passes it on. Jobs of one type that
+//! are bound for one node travel in batches: `sender` makes those, and `receiver` does them. They
+//! have lanes of their own on the network, so the log's messages never wait behind them.
+
+mod messages;
+mod receiver;
+mod sender;
+
+use std::any::{Any, type_name};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use stratum_host::Instant;
+use stratum_net::{Handler, Lane, Peers};
+use stratum_stack::{Database, Failure, FailureKind};
+use stratum_types::{LogId, NodeId, wire};
+
+use self::sender::{Delivery, Sender};
+use crate::job::{Job, Target};
+use crate::limits::{SMALL_BYTES_MAX, late, unconfirmed};
+use crate::{Hosts, Served};
+
+/// With this much queued for a node, a batch or its outcomes wait here, where they are charged to
+/// somebody. It is well below the size at which the network drops messages.
+const QUEUED_BYTES_MAX: usize = 2 << 20;
+const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
+
+/// The types of job that this node sends and receives, by name.
+#[derive(Default)]
+pub(crate) struct Channels(RwLock<BTreeMap<&'static str, Channel>>);
+
+struct Channel {
+    job_type: &'static str,
+    /// A [`Sender`] for the job's output.
+    sender: Arc<dyn Any + Send + Sync>,
+    _handlers: [Handler; 4],
+}
+
+/// The other nodes with a replica of one shard, in the order to try them.
+pub(crate) struct Detour {
+    readers: Vec<NodeId>,
+    writers: Vec<NodeId>,
+}
+
+impl<D: Database> Served<D> {
+    /// Lets jobs of this type go to other nodes, and come from them.
+    pub(crate) fn accept<J: Job<D>>(&self) {
+        let mut channels = self.shared.channels.0.write();
+        let channel = channels.entry(J::NAME).or_insert_with(|| {
+            let peers = self.shared.peers.about_name(&format!("{}/{}", D::NAME, J::NAME));
+            let sender = Arc::new(Sender::<J::Output>::new(self.host(), &peers, J::IS_WRITE));
+            let handlers = [
+                sender.hear_outcomes::<false>(),
+                sender.hear_outcomes::<true>(),
+                receiver::serve::<D, J, false>(self, &peers),
+                receiver::serve::<D, J, true>(self, &peers),
+            ];
+            Channel { job_type: type_name::<J>(), sender, _handlers: handlers }
+        });
+        assert_eq!(channel.job_type, type_name::<J>(), "two queries are named {:?}", J::NAME);
+    }
+
+    pub(crate) fn channel<J: Job<D>>(&self) -> Result<Arc<Sender<J::Output>>, Failure> {
+        let sender = self.shared.channels.0.read().get(J::NAME).map(|it| it.sender.clone());
+        sender.and_then(|sender| sender.downcast().ok()).ok_or_else(|| {
+            let (name, cure) = (J::NAME, "name its type in `Served::answering` as the node starts");
+            FailureKind::Invalid.because(format!("this node does not answer {name:?}; {cure}"))
+        })
+    }
+
+    pub(crate) fn detour(&self, shard: LogId) -> Detour {
+        let Hosts { mut readers, mut writers } = self.shared.directory.hosts(shard);
+        let first_reader = self.host().random() as usize % readers.len().max(1);
+        readers.rotate_left(first_reader);
+        let fallbacks = Vec::from_iter(writers.iter().filter(|it| !readers.contains(it)).copied());
+        readers.extend(fallbacks);
+        for nodes in [&mut readers, &mut writers] {
+            nodes.retain(|&node| node != self.shared.peers.me());
+        }
+        Detour { readers, writers }
+    }
+
+    /// Tries each node in turn, for as long as it is certain that nothing has changed.
+    pub(crate) async fn forward<J: Job<D>>(
+        &self,
+        detour: &Detour,
+        target: Target,
+        job: &J,
+        deadline: Instant,
+    ) -> Result<J::Output, Failure> {
+        let sender = self.channel::<J>()?;
+        let encoded = wire::encode(&(self.client.0, target, job));
+        let is_large = job.is_large() || encoded.len() > SMALL_BYTES_MAX;
+        let mut refusal = None;
+        sender.forwarded.inc();
+        for &node in if J::IS_WRITE { &detour.writers } else { &detour.readers } {
+            let sending = sender.send((node, is_large), encoded.clone(), &self.account, deadline);
+            refusal = Some(match self.until(deadline, sending).await {
+                Some(Delivery::Answered(Err(why), _)) if why.kind == FailureKind::Unavailable => {
+                    why
+                }
+                Some(Delivery::Answered(outcome, _)) => return outcome,
+                Some(Delivery::Lost) | None if J::IS_WRITE => return Err(unconfirmed()),
+                Some(Delivery::Lost | Delivery::NotSent) => FailureKind::Unavailable
+                    .because(format!("cannot reach a replica of {}; retry shortly", target.shard)),
+                None => return Err(late()),
+            });
+            self.host().mark("serving.tried_next_replica");
+        }
+        let why = || format!("no replica of {} can serve just now; retry shortly", target.shard);
+        Err(refusal.unwrap_or_else(|| FailureKind::Unavailable.because(why())))
+    }
+}
+
+/// The network tells nobody when a queue empties, since it is rarely full.
+async fn until_room(peers: &Peers, node: NodeId, lane: Lane) {
+    while peers.queued_bytes(node, lane) > QUEUED_BYTES_MAX {
+        peers.host().mark("serving.waited_for_network");
+        peers.host().sleep(ROOM_POLL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,215 @@
+//! The end where calls enter: it gathers jobs into batches, and hands out their outcomes.
+//!
+//! The first job for a node starts a task, which runs once its thread has done what else was ready.
+//! All that has been queued by then, on any thread, is one batch. So a lone job waits for nothing,
+//! and batches grow with the load.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stratum_access::{Account, Charge};
+use stratum_host::{Counter, Host, Instant};
+use stratum_net::{Handler, Health, Peers};
+use stratum_stack::Failure;
+use stratum_types::NodeId;
+use stratum_types::wire::{self, Wire};
+use tokio::sync::{mpsc, oneshot};
+
+use super::messages::{Batch, Jobs, Outcomes, lane};
+use super::until_room;
+use crate::limits::{PATIENCE, TURN_BYTES_MAX, TURN_REPLIES_MAX, over_budget};
+
+/// A node, and whether the way is for large jobs.
+type Way = (NodeId, bool);
+
+/// For one type of job, whose output is `T`.
+pub(crate) struct Sender<T> {
+    host: Host,
+    peers: Peers,
+    is_for_writes: bool,
+    /// A way is here exactly while a task is about to make its next batch. Callers' accounts pay
+    /// for what is queued, and their deadlines end it.
+    queues: Mutex<BTreeMap<Way, VecDeque<Queued<T>>>>,
+    /// Where the outcomes of each batch in flight go.
+    in_flight: Mutex<BTreeMap<u64, mpsc::UnboundedSender<Bytes>>>,
+    last_batch: AtomicU64,
+    pub(super) forwarded: Counter,
+    batches: Counter,
+}
+
+struct Queued<T> {
+    encoded: Bytes,
+    deadline: Instant,
+    caller: Caller<T>,
+}
+
+struct Caller<T> {
+    account: Account,
+    told: oneshot::Sender<Delivery<T>>,
+}
+
+pub(super) enum Delivery<T> {
+    /// The charge lasts until the caller takes the outcome, which comes whether or not it is polled.
+    Answered(Result<T, Failure>, #[expect(dead_code, reason = "it is only held")] Option<Charge>),
+    /// It certainly never left this node.
+    NotSent,
+    /// It may have been done, or may yet be.
+    Lost,
+}
+
+impl<T: Wire> Sender<T> {
+    pub(super) fn new(host: &Host, peers: &Peers, is_for_writes: bool) -> Self {
+        let metrics = host.metrics();
+        Self {
+            forwarded: metrics.counter("forwarded_calls", "Calls passed to another node"),
+            batches: metrics.counter("forwarded_batches", "Messages in which those went"),
+            last_batch: AtomicU64::new(host.random() / 2),
+            host: host.clone(),
+            peers: peers.clone(),
+            is_for_writes,
+            queues: Mutex::default(),
+            in_flight: Mutex::default(),
+        }
+    }
+
+    pub(super) fn hear_outcomes<const IS_LARGE: bool>(self: &Arc<Self>) -> Handler {
+        let sender = self.clone();
+        self.peers.on(move |_, Outcomes::<IS_LARGE> { batch, encoded }| {
+            if let Some(outcomes) = sender.in_flight.lock().get(&batch) {
+                let _ = outcomes.send(encoded);
+            }
+        })
+    }
+
+    /// Queues a job now. It is not sent if the result is dropped before its batch is made.
+    pub(super) fn send(
+        self: &Arc<Self>,
+        way: Way,
+        encoded: Bytes,
+        account: &Account,
+        deadline: Instant,
+    ) -> impl Future<Output = Delivery<T>> + use<T> {
+        let (told, delivery) = oneshot::channel();
+        let caller = Caller { account: account.clone(), told };
+        let mut queues = self.queues.lock();
+        let is_first = !queues.contains_key(&way);
+        queues.entry(way).or_default().push_back(Queued { encoded, deadline, caller });
+        drop(queues);
+        if is_first {
+            self.start_batch(way);
+        }
+        async move { delivery.await.unwrap_or(Delivery::Lost) }
+    }
+
+    fn start_batch(self: &Arc<Self>, way: Way) {
+        match way {
+            (node, false) => self.host.spawn(self.clone().carry_batch::<false>(node)).detach(),
+            (node, true) => self.host.spawn(self.clone().carry_batch::<true>(node)).detach(),
+        }
+    }
+
+    async fn carry_batch<const IS_LARGE: bool>(self: Arc<Self>, node: NodeId) {
+        let is_open = self.host.timeout(PATIENCE, self.is_open((node, IS_LARGE))).await == Ok(true);
+        if !is_open {
+            let queued = self.queues.lock().remove(&(node, IS_LARGE)).into_iter().flatten();
+            return queued.for_each(|it| drop(it.caller.told.send(Delivery::NotSent)));
+        }
+        let queued = self.take_batch((node, IS_LARGE));
+        let Some(deadline) = queued.iter().map(|it| it.deadline).max() else { return };
+        let patience = deadline - self.host.now();
+        let jobs = self.encode(&queued, patience);
+        let mut callers = Vec::from_iter(queued.into_iter().map(|it| Some(it.caller)));
+
+        let (batch, (heard, mut outcomes)) = (jobs.batch, mpsc::unbounded_channel());
+        self.in_flight.lock().insert(batch, heard);
+        self.batches.inc();
+        let mut reply = pin!(self.peers.call(node, &Batch::<IS_LARGE>(jobs), patience));
+        let mut lost = pin!(self.until_health(node, Health::is_down));
+        loop {
+            tokio::select! {
+                biased;
+                Some(encoded) = outcomes.recv() => self.hand_out(&encoded, &mut callers),
+                reply = &mut reply => break self.hand_out(&reply.unwrap_or_default(), &mut callers),
+                _ = &mut lost => break,
+            }
+        }
+        self.in_flight.lock().remove(&batch);
+        // Some may have come on another thread, between the look at them and that at the reply.
+        while let Ok(encoded) = outcomes.try_recv() {
+            self.hand_out(&encoded, &mut callers);
+        }
+    }
+
+    /// Waits to learn whether a node is up, and then for room. A write that is sent to a dead node
+    /// has an unknown outcome, but one that is held back can go to the next.
+    async fn is_open(&self, (node, is_large): Way) -> bool {
+        self.until_health(node, |health| health != Health::Unknown).await;
+        until_room(&self.peers, node, lane(is_large)).await;
+        !self.peers.health(node).is_down()
+    }
+
+    async fn until_health(&self, node: NodeId, holds: fn(Health) -> bool) {
+        let mut changes = self.peers.health_changes();
+        while !holds(self.peers.health(node)) && changes.changed().await.is_ok() {}
+    }
+
+    /// Takes a turn's worth of the jobs that are still wanted, and has another task take the rest.
+    fn take_batch(self: &Arc<Self>, way: Way) -> Vec<Queued<T>> {
+        let (mut batch, mut bytes, mut queues) = (Vec::new(), 0, self.queues.lock());
+        let queue = queues.get_mut(&way).expect("only the task of a way removes it");
+        while batch.len() < TURN_REPLIES_MAX
+            && bytes < TURN_BYTES_MAX
+            && let Some(queued) = queue.pop_front()
+        {
+            if !queued.caller.told.is_closed() {
+                bytes += queued.encoded.len();
+                batch.push(queued);
+            }
+        }
+        if queue.is_empty() {
+            queues.remove(&way);
+        } else {
+            drop(queues);
+            self.start_batch(way);
+        }
+        batch
+    }
+
+    fn encode(&self, queued: &[Queued<T>], patience: Duration) -> Jobs {
+        let encoded = match queued {
+            [alone] => alone.encoded.clone(),
+            _ => Vec::from_iter(queued.iter().map(|it| &it.encoded[..])).concat().into(),
+        };
+        let batch = self.last_batch.fetch_add(1, Relaxed);
+        Jobs {
+            batch,
+            patience_ms: patience.as_millis() as u64,
+            count: queued.len() as u32,
+            encoded,
+        }
+    }
+
+    /// A caller whose outcome does not decode is dropped with its batch, and finds it `Lost`.
+    fn hand_out(&self, mut encoded: &[u8], callers: &mut [Option<Caller<T>>]) {
+        while !encoded.is_empty()
+            && let Ok(((index, outcome), rest)) = wire::decode_prefix::<(u32, _)>(encoded)
+        {
+            let bytes = encoded.len() - rest.len();
+            encoded = rest;
+            let caller = callers.get_mut(index as usize).and_then(Option::take);
+            let Some(Caller { account, told }) = caller else { continue };
+            // What a write has done cannot be refused any more.
+            let charge =
+                if self.is_for_writes { Ok(account.hold(bytes)) } else { account.try_hold(bytes) };
+            let _ = told.send(match charge {
+                Ok(charge) => Delivery::Answered(outcome, Some(charge)),
+                Err(why) => Delivery::Answered(Err(over_budget(why)), None),
+            });
+        }
+    }
+}

@@ -1,0 +1,38 @@
+//! The limits that several parts share, and the refusals that they lead to.
+
+use std::time::Duration;
+
+use stratum_access::OverBudget;
+use stratum_stack::{Failure, FailureKind};
+
+/// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
+pub const PATIENCE: Duration = Duration::from_secs(3);
+
+/// A command or an answer that is larger than this lets smaller ones go first.
+pub(crate) const SMALL_BYTES_MAX: usize = 32 << 10;
+
+/// What a call in flight takes besides its own bytes, roughly.
+pub(crate) const CALL_OVERHEAD: usize = 512;
+
+/// Either is about a millisecond's work, after which other tasks get their turn.
+pub(crate) const TURN_REPLIES_MAX: usize = 512;
+pub(crate) const TURN_BYTES_MAX: usize = 128 << 10;
+
+/// For a call that has run out of time, and has changed nothing.
+pub(crate) fn late() -> Failure {
+    FailureKind::Unavailable.because("the cluster did not answer in time; try another node")
+}
+
+/// For a write that has run out of time after it was proposed.
+pub(crate) fn unconfirmed() -> Failure {
+    FailureKind::OutcomeUnknown
+        .because("the write is not confirmed yet; send it again with the same WriteId")
+}
+
+pub(crate) fn overloaded() -> Failure {
+    FailureKind::Overloaded.because("overloaded; back off")
+}
+
+pub(crate) fn over_budget(why: OverBudget) -> Failure {
+    FailureKind::Overloaded.because(why.to_string())
+}

@@ -1,0 +1,71 @@
+//! Commands.
+
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+use stratum_stack::{Answer, Attachment, Attachments, ClientId, Database, Failure, Handle};
+
+use crate::Served;
+use crate::job::Job;
+use crate::limits::SMALL_BYTES_MAX;
+
+/// A command that has not been sent yet. Commands that are in flight together may take effect in
+/// any order, so await one before proposing another that depends on it.
+#[must_use = "nothing is sent until this is awaited"]
+pub struct Proposing<'a, D: Database> {
+    served: &'a Served<D>,
+    write: Write<D>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
+pub(crate) struct Write<D: Database> {
+    pub command: D::Command,
+    pub attachments: Attachments,
+}
+
+impl<D: Database> Served<D> {
+    /// Prepares a command for the shard that owns [its place](Database::place_of), or for the home
+    /// shard if it names none. Await the result.
+    pub fn propose(&self, command: D::Command) -> Proposing<'_, D> {
+        Proposing { served: self, write: Write { command, attachments: Attachments::default() } }
+    }
+}
+
+impl<D: Database> Proposing<'_, D> {
+    /// Adds something for a layer, such as a request's ID for the sessions layer.
+    pub fn with(mut self, attachment: impl Attachment) -> Self {
+        self.write.attachments.add(&attachment);
+        self
+    }
+}
+
+impl<'a, D: Database> IntoFuture for Proposing<'a, D> {
+    type Output = Result<Answer<D>, Failure>;
+    type IntoFuture = BoxFuture<'a, Self::Output>;
+
+    fn into_future(self) -> Self::IntoFuture {
+        let Self { served, write } = self;
+        Box::pin(async move { served.perform(D::place_of(&write.command), &write).await })
+    }
+}
+
+impl<D: Database> Write<D> {
+    pub fn prepare<'a>(
+        &self,
+        replica: &'a Handle<D>,
+        client: ClientId,
+    ) -> stratum_stack::Proposing<'a, D> {
+        let proposing = replica.propose(&self.command).with_all(&self.attachments);
+        proposing.by(client).giving_way_above(SMALL_BYTES_MAX)
+    }
+}
+
+impl<D: Database> Job<D> for Write<D> {
+    const NAME: &'static str = "serving.write";
+    const IS_WRITE: bool = true;
+    type Output = Answer<D>;
+
+    async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<Answer<D>, Failure> {
+        self.prepare(replica, served.client).await
+    }
+}

@@ -1,0 +1,124 @@
+//! The handle that a frontend holds.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratum_access::{Account, Budget};
+use stratum_host::Host;
+use stratum_net::Peers;
+use stratum_stack::{ClientId, Database, Failure, Handle, Place};
+use stratum_types::LogId;
+
+use crate::forward::Channels;
+use crate::limits::{PATIENCE, late};
+use crate::lookup::Lookup;
+use crate::propose::Write;
+use crate::warming::Warming;
+use crate::{Directory, Frontends};
+
+/// One database, as one node serves it. It reaches every shard, whether or not that has a replica
+/// here. Clones are cheap, and any thread may use one.
+///
+/// No call waits for ever. A [`Failure`] promises that the call changed nothing, unless its kind is
+/// `OutcomeUnknown`. Its kind is never `Moved`.
+pub struct Served<D: Database> {
+    pub(crate) shared: Arc<Shared<D>>,
+    /// Pays for what the calls hold.
+    pub(crate) account: Account,
+    /// Whose turn the calls take at a replica.
+    pub(crate) client: ClientId,
+    pub(crate) patience: Duration,
+}
+
+/// What all of a node's calls to one database share.
+pub(crate) struct Shared<D: Database> {
+    /// Its tasks run on the threads that are for clients' work.
+    pub host: Host,
+    pub peers: Peers,
+    pub directory: Arc<dyn Directory<D>>,
+    pub budget: Budget,
+    pub lookup: Lookup,
+    pub channels: Channels,
+    pub warming: Warming,
+}
+
+impl<D: Database> Clone for Served<D> {
+    fn clone(&self) -> Self {
+        Self { shared: self.shared.clone(), account: self.account.clone(), ..*self }
+    }
+}
+
+impl<D: Database> Served<D> {
+    /// For a node, which calls it once for each database. It does the calls that other nodes forward
+    /// for as long as `peers` lasts, on the tasks of `host`, and charges them to `budget`.
+    pub fn start(
+        host: Host,
+        peers: &Peers,
+        directory: Arc<dyn Directory<D>>,
+        budget: Budget,
+    ) -> Self {
+        let shared = Arc::new(Shared {
+            lookup: Lookup::start(&host, directory.clone()),
+            channels: Channels::default(),
+            warming: Warming::default(),
+            peers: peers.clone(),
+            host,
+            directory,
+            budget,
+        });
+        let (account, client) = (Account::UNLIMITED, ClientId::default());
+        let served = Self { shared, account, client, patience: PATIENCE };
+        served.accept::<Write<D>>();
+        served
+    }
+
+    /// The same, for the calls of one client. They take its turns, and count against its memory.
+    /// Calls that name no client count as one client's, and have no limit on their memory.
+    pub fn by(&self, account: &Account) -> Self {
+        let (shared, client) = (self.shared.clone(), account.client());
+        Self { shared, account: account.clone(), client, patience: self.patience }
+    }
+
+    /// The same, with calls that give up after `patience`, in place of [`PATIENCE`].
+    pub fn within(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.shared.host
+    }
+
+    pub fn account(&self) -> &Account {
+        &self.account
+    }
+
+    /// Says why this node is not caught up and serving, if it is not.
+    pub async fn check_health(&self) -> Result<(), Failure> {
+        self.shared.directory.check_health().await
+    }
+
+    /// Where clients reach the replicas of a place, or of the home shard. It is for protocols that
+    /// can redirect a client, and only a hint: any node serves any call.
+    pub fn frontends_of(&self, place: Option<Place>) -> Frontends {
+        self.known_shard_of(place).map(|shard| self.frontends_of_shard(shard)).unwrap_or_default()
+    }
+
+    /// The same, for a shard that a dataset's ranges name.
+    pub fn frontends_of_shard(&self, shard: LogId) -> Frontends {
+        self.shared.directory.frontends(shard)
+    }
+
+    /// This node's replica of the home shard, in whatever condition. It is for a frontend whose
+    /// protocol ties a connection to one replica: see [`view_of`](Self::view_of).
+    pub fn home_replica(&self) -> Option<Handle<D>> {
+        self.shared.directory.replica(self.shared.directory.home_shard()?)
+    }
+
+    /// Gives up on work that changes nothing, or may be done twice.
+    pub(crate) async fn patiently<T>(
+        &self,
+        work: impl Future<Output = Result<T, Failure>>,
+    ) -> Result<T, Failure> {
+        self.host().timeout(self.patience, work).await.map_err(|_| late())?
+    }
+}

@@ -1,0 +1,47 @@
+//! Brings cold rows into memory on other threads, so that a frontend's thread does not wait for the
+//! disk. It answers nothing: the reads go back to their callers, and are read anew.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use stratum_stack::Database;
+use tokio::sync::{Semaphore, oneshot};
+
+use crate::Served;
+
+/// It is as many reads as the disk is asked for at once, for one database.
+const THREADS_MAX: usize = 32;
+const WAIT_MAX: Duration = Duration::from_millis(250);
+
+pub(crate) struct Warming(Arc<Semaphore>);
+
+impl Default for Warming {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(THREADS_MAX)))
+    }
+}
+
+impl<D: Database> Served<D> {
+    /// Runs `read` where it may wait for the disk, or gives `None` if the disk is overloaded. It has
+    /// a task of its own, or a client that stopped taking replies would keep its turn for ever.
+    pub(crate) fn warm<R: FnOnce() + Send + 'static>(
+        &self,
+        read: R,
+    ) -> impl Future<Output = Option<()>> + use<D, R> {
+        let (done, warmed) = oneshot::channel();
+        let (threads, host) = (self.shared.warming.0.clone(), self.host().clone());
+        let task = self.host().spawn(async move {
+            if let Ok(turn) = host.timeout(WAIT_MAX, threads.acquire_owned()).await {
+                let reading = host.unblock(move || {
+                    read();
+                    drop((turn, done.send(())));
+                });
+                reading.await;
+            }
+        });
+        async move {
+            let _task = task;
+            warmed.await.ok()
+        }
+    }
+}

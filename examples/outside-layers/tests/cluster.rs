@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::ensure;
 use stratum::node::config::{Config, Port};
-use stratum_lab::scratch_cluster::{ScratchCluster, eventually};
+use stratum_lab::scratch_cluster::{ScratchCluster, comes_true, eventually};
 use stratum_tls::Files;
 use stratum_types::NodeId;
 
@@ -60,7 +60,8 @@ fn assert_over_quota(cluster: &ScratchCluster, write: &str, bytes: usize) {
     let refused = || {
         let why = run(cluster, "acme", &filled(write, "over", bytes)).map(drop).expect_err(write);
         ensure!(why.to_string().to_lowercase().contains("quota"), "{write}: {why}");
-        Ok(println!("{write}: {why}"))
+        println!("{write}: {why}");
+        Ok(())
     };
     eventually(refused).unwrap();
 }
@@ -79,7 +80,7 @@ fn a_tenant_has_one_quota_in_all_three_databases_and_keeps_it_through_a_restart(
         // Each small write shows that the rights have arrived, so that the large one is sent once.
         eventually(|| run(&cluster, "acme", &filled(write, "small", 1))).unwrap();
         eventually(|| run(&cluster, "acme", &filled(write, "within", QUOTA / 5))).unwrap();
-        assert!(eventually(|| Ok(ensure!(is_kept(&cluster, read, "within", QUOTA / 5)))).is_ok());
+        assert!(comes_true(|| is_kept(&cluster, read, "within", QUOTA / 5)));
     }
 
     for _before_and_after_a_restart in 0..2 {

@@ -61,9 +61,9 @@ impl Attachments {
     }
 
     /// Adds the other's attachments, and takes its sender if it has one.
-    pub(crate) fn extend(&mut self, other: Self) {
+    pub(crate) fn extend(&mut self, other: &Self) {
         if self.bytes.is_empty() {
-            *self = other;
+            *self = other.clone();
             return;
         }
         self.bytes.extend_from_slice(&other.bytes[other.sender_bytes..]);

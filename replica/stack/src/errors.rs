@@ -46,6 +46,8 @@ pub enum FailureKind {
     Denied,
     /// A layer holds that its sender has used up an allowance. The message says when that ends.
     OverQuota,
+    /// Its dataset has been dropped, or never was.
+    NoSuchDataset,
 }
 
 impl FailureKind {

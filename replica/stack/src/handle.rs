@@ -119,7 +119,7 @@ impl<D: Database> Proposing<'_, D> {
     }
 
     /// Adds all that came with a command from elsewhere, such as from another node.
-    pub fn with_all(mut self, attachments: Attachments) -> Self {
+    pub fn with_all(mut self, attachments: &Attachments) -> Self {
         self.proposal.attachments.extend(attachments);
         self
     }

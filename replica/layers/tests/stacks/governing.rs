@@ -150,7 +150,7 @@ fn attachments_mean_the_same_after_they_have_travelled() {
             wire::encode(&attached.with(WriteId { session, request, settled_below: 0 }))
         };
         let write = |note: &str, encoded: &[u8]| {
-            send(notes.propose(&note.into()).with_all(wire::decode(encoded).unwrap()))
+            send(notes.propose(&note.into()).with_all(&wire::decode(encoded).unwrap()))
         };
         assert_eq!(write("first", &encoded(1, 5)).await, Ok(()));
         assert_eq!(write("a retry", &encoded(1, 5)).await, Ok(()));

@@ -113,6 +113,7 @@ impl Frontend {
             .handle
             .propose(&command)
             .by(self.account.client())
+            .sent_by(self.account.client_name())
             .giving_way_above(SMALL_BYTES_MAX);
         Ok(self.patiently(proposing.into_future()).await??)
     }

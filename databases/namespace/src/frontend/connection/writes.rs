@@ -177,6 +177,7 @@ impl Connection<'_> {
         };
         (self.frontend.handle.propose(&command))
             .by(client)
+            .sent_by(self.socket.account().client_name())
             .giving_way_above(if write.is_large() { 0 } else { usize::MAX })
             .with(InOrder { session, epoch: since, sequence })
             .then(move |outcome| mailbox.answer((sequence, outcome)));

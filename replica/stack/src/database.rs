@@ -1,5 +1,7 @@
 //! The contract of a database.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use stratum_types::wire::Wire;
 
@@ -61,6 +63,15 @@ pub trait Database: Send + Sync + 'static {
     /// big-endian. The bytes before the hash must decide both. A split leaves all keys on both
     /// halves, and later deletes these from the half that does not own them.
     fn hash_in_key(_key: &[u8]) -> Option<(DatasetId, usize)> {
+        None
+    }
+
+    /// For a key that can be watched: how long its changes are kept, and so how long a watcher may
+    /// be away. The stack then copies each write of it to a [`ChangeLog`](crate::ChangeLog), as a
+    /// part of the command's work. Give all such keys of a dataset the same time.
+    ///
+    /// A watch asks this about its prefix, so the first bytes of a key must decide.
+    fn retention_of(_key: &[u8]) -> Option<Duration> {
         None
     }
 

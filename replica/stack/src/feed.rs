@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -16,6 +17,8 @@ pub struct Played<E> {
     /// The state after them.
     pub view: View,
     pub events: Arc<[E]>,
+    /// The keys that the apply batch put in the database's [change logs](crate::ChangeLog).
+    pub logged_keys: Arc<[Bytes]>,
     /// Earlier events are missing, because the replica installed a snapshot or the reader lagged.
     /// Only `view` tells what they did, and it may even be behind an earlier one.
     pub after_gap: bool,
@@ -57,7 +60,7 @@ impl<E> Feeds<E> {
         Feed(queue)
     }
 
-    pub fn publish(&self, view: &View, events: Arc<[E]>, after_gap: bool) {
+    pub fn publish(&self, view: &View, events: Arc<[E]>, logged_keys: Arc<[Bytes]>, after_gap: bool) {
         self.0.lock().retain(|queue| {
             let Some(queue) = queue.upgrade() else { return false };
             let mut batches = queue.batches.lock();
@@ -65,8 +68,8 @@ impl<E> Feeds<E> {
             if overflows {
                 batches.clear();
             }
-            let (view, events) = (view.clone(), events.clone());
-            batches.push_back(Played { view, events, after_gap: after_gap || overflows });
+            let (view, events, logged_keys) = (view.clone(), events.clone(), logged_keys.clone());
+            batches.push_back(Played { view, events, logged_keys, after_gap: after_gap || overflows });
             queue.filled.notify_one();
             true
         });

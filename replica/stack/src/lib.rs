@@ -7,6 +7,7 @@
 //! Read `database.rs` and `layer.rs` first. `state/` is what they read and write, and `replica/`
 //! is the machinery that calls them.
 
+mod change_log;
 mod context;
 mod database;
 mod directory;
@@ -26,6 +27,7 @@ mod stack;
 mod state;
 pub mod testing;
 
+pub use change_log::{ChangeLog, LoggedWrite, Trimming};
 pub use context::{Context, TrimPin};
 pub use database::{Abort, Answer, Database};
 pub use directory::{Dataset, DatasetId, DatasetState, Directory, Frontends, HashRange};

@@ -59,9 +59,14 @@ impl Ownership {
         self.inherited.is_none() && self.ceded.is_empty()
     }
 
+    /// Whether it was born of a split.
+    pub(crate) fn is_child(&self) -> bool {
+        self.inherited.is_some()
+    }
+
     /// A database that is not sharded stays with the parent.
     pub(crate) fn hosts<D: Database>(&self) -> bool {
-        D::IS_SHARDED || self.inherited.is_none()
+        D::IS_SHARDED || !self.is_child()
     }
 
     pub(crate) fn admits<D: Database>(&self, command: &D::Command) -> bool {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use stratum_host::Instant;
@@ -14,6 +15,7 @@ use tokio::sync::Notify;
 use super::progress::Progress;
 use super::sweep::Finding;
 use super::switches::Switches;
+use crate::change_log::{self, CHANGE_LOGS};
 use crate::database::Response;
 use crate::entry::unreadable;
 use crate::feed::Feeds;
@@ -53,7 +55,8 @@ impl Levels {
     }
 
     pub fn add_database<D: Database>(&mut self, database: D) {
-        let served = Served { database, events: Mutex::default(), feeds: Arc::new(Feeds::new()) };
+        let (events, logged_keys) = Default::default();
+        let served = Served { database, events, logged_keys, feeds: Arc::new(Feeds::new()) };
         self.add(D::NAME, false, true, true, Arc::new(served));
     }
 
@@ -66,6 +69,7 @@ impl Levels {
         machine: Arc<dyn Machine>,
     ) {
         let tag = Tag::of(name);
+        assert_ne!(tag, CHANGE_LOGS, "{name:?} has the tag of the change logs; rename it");
         if let Ok((_, other)) = self.find(tag) {
             panic!("{name:?} and {:?} have the same tag; rename the newer one", other.name);
         }
@@ -221,6 +225,7 @@ pub(crate) struct Served<D: Database> {
     database: D,
     /// Those of the apply batch being applied.
     events: Mutex<Vec<D::Event>>,
+    logged_keys: Mutex<Vec<Bytes>>,
     pub feeds: Arc<Feeds<D::Event>>,
 }
 
@@ -231,14 +236,19 @@ impl<D: Database> Served<D> {
         &self,
         txn: &mut Txn,
         command: D::Command,
+        has_proposer: bool,
         events: &mut Vec<D::Event>,
     ) -> Result<ResponseOf<D>, Fault> {
-        let earlier_events = events.len();
+        let (mark, earlier_events) = (txn.mark(), events.len());
         // One that has no budget at all is not begun.
         let applied = match txn.spend(1) {
             Ok(()) => self.database.apply(txn, command, events),
             Err(fault) => Err(fault.into()),
         };
+        let applied = applied.and_then(|reply| {
+            change_log::capture::<D>(txn, mark, !has_proposer)?;
+            Ok(reply)
+        });
         let _ = txn.spend(work::EVENT * events.len().saturating_sub(earlier_events) as Work);
         match applied {
             Ok(reply) => Ok(Response::Replied(reply)),
@@ -260,13 +270,16 @@ impl<D: Database> Machine for Served<D> {
         let mut events = self.events.lock();
         let (mark, earlier_events) = (txn.mark(), events.len());
         txn.meter.begin_command(command_bytes, has_proposer);
-        let response = self.respond(txn, command, &mut events)?;
+        let response = self.respond(txn, command, has_proposer, &mut events)?;
         let response_bytes = wire::size(&response);
         let _ = txn.spend(work::of_bytes(command_bytes + response_bytes));
         let overrun = txn.meter.end_command().err();
         if overrun.is_some() || !matches!(response, Response::Replied(_)) {
             txn.roll_back(mark);
             events.truncate(earlier_events);
+            txn.logged_keys.clear();
+        } else if !txn.logged_keys.is_empty() {
+            self.logged_keys.lock().append(&mut txn.logged_keys);
         }
         Ok(match (overrun, response) {
             (Some(Overrun::Postponed), _) => Err(FailureKind::Postponed.because("")),
@@ -280,7 +293,8 @@ impl<D: Database> Machine for Served<D> {
 
     fn load(&self, view: &View) -> Result<(), Fault> {
         self.events.lock().clear();
-        self.feeds.publish(view, Arc::new([]), true);
+        self.logged_keys.lock().clear();
+        self.feeds.publish(view, Arc::default(), Arc::default(), true);
         Ok(())
     }
 
@@ -301,9 +315,9 @@ impl<D: Database> Machine for Served<D> {
     }
 
     fn announce(&self, view: &View) {
-        let mut events = self.events.lock();
-        if !events.is_empty() {
-            self.feeds.publish(view, events.drain(..).collect(), false);
+        let (mut events, mut keys) = (self.events.lock(), self.logged_keys.lock());
+        if !events.is_empty() || !keys.is_empty() {
+            self.feeds.publish(view, events.drain(..).collect(), keys.drain(..).collect(), false);
         }
     }
 }

@@ -36,6 +36,7 @@ pub use self::rebuild::Rebuild;
 pub use self::shared::Condition;
 pub(crate) use self::shared::Shared;
 pub use self::stuck::StuckEntry;
+pub(crate) use self::sweep::Finding;
 pub use self::sweep::Sweep;
 use crate::{Database, Failure, Fault, Handle, Layer, Members, Position, Proposal, ReplyTo};
 

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::Levels;
-use super::levels::Level;
-use crate::{Database, Direction, Fault, Ownership, Read, Tag, Txn};
+use crate::change_log::CHANGE_LOGS;
+use crate::{ChangeLog, Database, Direction, Fault, Ownership, Read, Tag, Txn};
 
 /// What one entry may read, so that the commands behind it wait a millisecond or two.
 const KEYS_MAX: usize = 1024;
@@ -30,23 +30,28 @@ pub(crate) enum Finding {
 impl Levels {
     pub fn sweep(&self, txn: &mut Txn, Sweep(from): Sweep) -> Result<Option<Sweep>, Fault> {
         let (first, key) = from.unwrap_or((Tag([0; 2]), Bytes::new()));
+        let databases = self.iter().filter(|it| it.machine.is_database());
+        let mut keyspaces = Vec::from_iter(databases.map(|level| (level.tag, Some(level))));
+        keyspaces.push((CHANGE_LOGS, None));
+        keyspaces.retain(|(tag, _)| *tag >= first);
         // By tag, since the order of a stack may differ between builds.
-        let mut databases = Vec::from_iter(self.iter().filter(|it| it.machine.is_database()));
-        databases.retain(|level| level.tag >= first);
-        databases.sort_by_key(|level| level.tag);
-        for level in databases {
-            let from = if level.tag == first { key.clone() } else { Bytes::new() };
-            if let Some(next) = txn.as_owner(level.tag, |txn| level.sweep(txn, from))? {
-                return Ok(Some(Sweep(Some((level.tag, next)))));
+        keyspaces.sort_by_key(|(tag, _)| *tag);
+        for (tag, database) in keyspaces {
+            let judge = |ownership: &Ownership, key: &[u8]| match database {
+                Some(level) => level.machine.judge_key(ownership, key),
+                None => ChangeLog::judge_key(ownership, key),
+            };
+            let from = if tag == first { key.clone() } else { Bytes::new() };
+            if let Some(next) = txn.as_owner(tag, |txn| sweep_keyspace(txn, from, judge))? {
+                return Ok(Some(Sweep(Some((tag, next)))));
             }
         }
         Ok(None)
     }
 }
 
-impl Level {
     /// Returns where to go on from, unless it came to the end.
-    fn sweep(&self, txn: &mut Txn, from: Bytes) -> Result<Option<Bytes>, Fault> {
+    fn sweep_keyspace(txn: &mut Txn, from: Bytes, judge: impl Fn(&Ownership, &[u8]) -> Finding) -> Result<Option<Bytes>, Fault> {
         let (mut next, mut foreign, mut keys, mut bytes) = (Some(from), Vec::new(), 0, 0);
         while let Some(from) = next.take_if(|_| keys < KEYS_MAX && bytes < BYTES_MAX) {
             keys += SEEK_COST;
@@ -57,7 +62,7 @@ impl Level {
                     break;
                 }
                 (keys, bytes) = (keys + 1, bytes + value.len());
-                match self.machine.judge_key(txn.ownership(), &key) {
+                match judge(txn.ownership(), &key) {
                     Finding::Foreign => foreign.push(key),
                     Finding::Own => {}
                     Finding::AllOwn => break,
@@ -71,7 +76,6 @@ impl Level {
         foreign.iter().for_each(|key| txn.delete(key));
         Ok(next)
     }
-}
 
 impl Finding {
     pub fn of<D: Database>(ownership: &Ownership, key: &[u8]) -> Self {

@@ -36,6 +36,8 @@ pub struct Txn {
     pub(crate) meter: Meter,
     pub(crate) range_cache: RefCell<RangeCache>,
     asks: Vec<(Tag, Box<dyn Any + Send>)>,
+    /// Those that the current command has put in a change log.
+    pub(crate) logged_keys: Vec<Bytes>,
     position: Position,
     now: WallTime,
     is_disk_full: bool,
@@ -198,6 +200,7 @@ impl Txn {
             meter: Meter::default(),
             range_cache: RefCell::default(),
             asks: Vec::new(),
+            logged_keys: Vec::new(),
             now: WallTime::default(),
             is_disk_full: false,
             batch_ends: false,

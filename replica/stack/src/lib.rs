@@ -8,6 +8,7 @@
 //! is the machinery that calls them.
 
 mod change_log;
+mod attachments;
 mod context;
 mod database;
 mod directory;
@@ -28,9 +29,10 @@ mod state;
 pub mod testing;
 
 pub use change_log::{ChangeLog, LoggedWrite, Trimming};
+pub use attachments::{Attachment, Attachments};
 pub use context::{Context, TrimPin};
 pub use database::{Abort, Answer, Database};
-pub use directory::{Dataset, DatasetId, DatasetState, Directory, Frontends, HashRange};
+pub use directory::{Dataset, DatasetId, DatasetState, HashRange};
 pub use entry::{Addressed, Entry, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};
 pub use feed::{Feed, Played};
@@ -39,7 +41,7 @@ pub use layer::Layer;
 pub use log::{Log, Members, Trimmed, Urgency};
 pub use ownership::{Ownership, Place, Slice};
 pub use proposal::{Proposal, ReplyTo};
-pub use query::Turns;
+pub use query::{BriefReader, Slow, Turns};
 pub use replica::{Condition, Load, Rebuild, Replica, StuckEntry, Sweep};
 pub use skip::Skip;
 pub use space::{

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use stratum_layers::lease::Lease;
 use stratum_log::MetaError;
 use stratum_stack::{
-    Database, Dataset, DatasetId, Directory, Failure, FailureKind, Frontends, Handle, Layer,
+    Database, Dataset, DatasetId, Directory, Failure, FailureKind, Frontends, Handle, Layer, Notes,
 };
 use stratum_types::{LogId, NodeId};
 
@@ -40,12 +40,12 @@ impl<D: Database> Directory<D> for Node {
         &self,
         name: &str,
         id: DatasetId,
-        old: &[u8],
-        new: &[u8],
+        old: &Notes,
+        new: &Notes,
     ) -> Result<bool, Failure> {
         let swap = |dataset: Option<Dataset>| {
-            let dataset = dataset.filter(|it| it.id == id && it.notes == old)?;
-            Some(Dataset { notes: new.into(), ..dataset })
+            let dataset = dataset.filter(|it| it.id == id && it.notes == *old)?;
+            Some(Dataset { notes: new.clone(), ..dataset })
         };
         self.update(Key::Dataset { database: D::NAME, name }, swap).await.map_err(unavailable)
     }

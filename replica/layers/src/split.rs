@@ -12,8 +12,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{
-    Condition, Context, Entry, Failure, FailureKind, Fault, Layer, Outcome, Ownership, Position,
-    Read, Slice, Sweep, Txn, View,
+    Condition, Context, Entry, Failure, FailureKind, Fault, Layer, Outcome, Position, Read, Slice,
+    Sweep, Txn, View,
 };
 use stratum_types::LogId;
 use tokio::sync::watch;
@@ -117,7 +117,7 @@ impl Split {
         if ownership.has_child(fork.child) {
             return Ok(());
         }
-        let are_own = fork.slices.iter().all(|&slice| ownership.owns_all(slice));
+        let are_own = fork.slices.iter().all(|&slice| ownership.can_cede(slice));
         if after >= fork.start || !are_own {
             return Err(FailureKind::Invalid.because("the split does not fit the shard's state"));
         }
@@ -198,7 +198,7 @@ impl Layer for Split {
         let lost = || Fault::Damaged("the store has lost a split".into());
         let (fork, _): (Fork, Position) = txn.get_value(FORK)?.ok_or_else(lost)?;
         txn.delete(FORK);
-        txn.set_ownership(Ownership::inheriting(fork.slices));
+        txn.set_ownership(txn.ownership().for_child(fork.slices));
         Ok(())
     }
 

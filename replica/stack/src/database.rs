@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stratum_types::wire::Wire;
 
-use crate::{DatasetId, DatasetState, Fault, Place, Priority, Txn, View};
+use crate::{DatasetId, Fault, Place, Priority, Txn, View};
 
 /// A deterministic state machine, and nothing more: it knows of no log, peer, disk or crash.
 ///
@@ -11,7 +11,7 @@ use crate::{DatasetId, DatasetState, Fault, Place, Priority, Txn, View};
 pub trait Database: Send + Sync + 'static {
     /// Marks this database's entries and keys, so it never changes.
     const NAME: &'static str;
-    /// Whether it is spread over shards by hash. If so, the last four methods let those split, and
+    /// Whether it is spread over shards by hash. If so, the last three methods let those split, and
     /// be restored.
     const IS_SHARDED: bool = false;
 
@@ -51,12 +51,6 @@ pub trait Database: Send + Sync + 'static {
         None
     }
 
-    /// Whether a rejection only means that the command's dataset is no longer here. That is no
-    /// answer: it fails as [`Moved`](crate::FailureKind::Moved), and no session keeps it.
-    fn is_misdirected(_rejection: &Self::Rejection) -> bool {
-        false
-    }
-
     /// For a key that belongs to a partition: the dataset, and where in the key the hash lies,
     /// big-endian. The bytes before the hash must decide both. A split leaves all keys on both
     /// halves, and later deletes these from the half that does not own them.
@@ -64,11 +58,10 @@ pub trait Database: Send + Sync + 'static {
         None
     }
 
-    /// A restore lists a dataset as its restored shards describe it here. A database that
-    /// [annotates](crate::Directory::annotate) or [removes](crate::Directory::remove) datasets
-    /// needs this, or it may get notes and datasets from shortly before or after the moment.
-    fn dataset_state(_view: &View, _dataset: DatasetId) -> Result<DatasetState, Fault> {
-        Ok(DatasetState::default())
+    /// Whether no command has changed anything of a dataset on this shard. Without this, a restore
+    /// may list an empty dataset that was created a few seconds after its moment.
+    fn is_untouched(_view: &View, _dataset: DatasetId) -> Result<bool, Fault> {
+        Ok(false)
     }
 }
 

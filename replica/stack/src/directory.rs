@@ -7,7 +7,7 @@ use async_trait::async_trait;
 use serde::{Deserialize, Serialize};
 use stratum_types::LogId;
 
-use crate::{Condition, Database, Failure, FailureKind, Handle, Place, WallTime};
+use crate::{Condition, Configuration, Database, Failure, FailureKind, Handle, Place, WallTime};
 
 /// A child shard begins within moments of its parent's refusing, unless it needs a snapshot.
 const CHILD_WAIT_MAX: Duration = Duration::from_millis(200);
@@ -30,8 +30,8 @@ pub trait Directory<D: Database>: Send + Sync {
         &self,
         name: &str,
         id: DatasetId,
-        old: &[u8],
-        new: &[u8],
+        old: &Notes,
+        new: &Notes,
     ) -> Result<bool, Failure>;
 
     /// Frees a name, if the dataset with this ID still has it. Its shards must have stopped serving
@@ -85,21 +85,24 @@ pub struct Dataset {
     pub is_successor: bool,
     #[serde(default)]
     pub created_at: WallTime,
-    /// The database's own.
     #[serde(default)]
-    pub notes: Vec<u8>,
+    pub notes: Notes,
 }
 
-/// What one shard's own state says of a dataset. Where shards differ, the greatest is the newest.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// What the map says that every shard of a dataset has, or is about to have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notes {
+    pub configuration: Configuration,
+    /// Some shard may not have it yet.
+    pub is_unsettled: bool,
+}
+
+/// What one shard's own state says of a dataset.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatasetState {
-    pub is_dropped: bool,
-    /// Grows with each change of the notes.
-    pub revision: u64,
+    pub configuration: Configuration,
     /// No command for the dataset has changed anything here, so it may not have existed yet.
     pub is_untouched: bool,
-    /// The [`Dataset::notes`] that go with this state, unless any do.
-    pub notes: Option<Vec<u8>>,
 }
 
 /// The part of a dataset whose hashes lie in `first_hash..=last_hash`.

@@ -31,7 +31,7 @@ pub enum FailureKind {
     /// What it was made under, such as its session, is over for good.
     Expired,
     /// A split has given its place to another shard, which the [`Ownership`](crate::Ownership)
-    /// names.
+    /// names, or its dataset has been dropped.
     Moved,
     /// A later holder of its lock has been here. It can never succeed.
     Superseded,

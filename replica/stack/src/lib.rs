@@ -7,6 +7,7 @@
 //! Read `database.rs` and `layer.rs` first. `state/` is what they read and write, and `replica/`
 //! is the machinery that calls them.
 
+mod configuration;
 mod context;
 mod database;
 mod directory;
@@ -26,9 +27,10 @@ mod stack;
 mod state;
 pub mod testing;
 
+pub use configuration::{Configurable, Configuration};
 pub use context::{Context, TrimPin};
 pub use database::{Abort, Answer, Database};
-pub use directory::{Dataset, DatasetId, DatasetState, Directory, Frontends, HashRange};
+pub use directory::{Dataset, DatasetId, DatasetState, Directory, Frontends, HashRange, Notes};
 pub use entry::{Addressed, Entry, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};
 pub use feed::{Feed, Played};

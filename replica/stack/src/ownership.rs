@@ -1,12 +1,15 @@
 //! Which hashes of which datasets a shard answers for. The log decides, so a route that is out of
 //! date can lead to a refusal that names the right shard, and never to a wrong answer.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use stratum_types::LogId;
 
 use crate::{Database, DatasetId};
+
+const NO_HASHES: RangeInclusive<u64> = RangeInclusive::new(1, 0);
 
 /// Where a partition lies in a sharded database.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,7 +33,8 @@ impl Slice {
 }
 
 /// A shard that has never split owns whatever is sent to it, since no route was ever wrong about
-/// it. A split gives away the top of what a shard has of a dataset, and nothing ever comes back.
+/// it. A split gives away the top of what a shard has of a dataset, a drop ends all of it, and
+/// nothing ever comes back.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ownership {
     /// All that it has ever owned, if it was born of a split.
@@ -40,23 +44,45 @@ pub struct Ownership {
     /// The last child shard's stores may not be durable yet, so this shard's log is still their
     /// source.
     pub has_dependant: bool,
+    /// The datasets that it has dropped, as the first and last ID of each run. They are never
+    /// forgotten, since a node may route by a map of any age.
+    dropped: BTreeMap<u32, u32>,
 }
 
-pub(crate) static UNDIVIDED: Ownership =
-    Ownership { inherited: None, ceded: Vec::new(), has_dependant: false };
+pub(crate) static UNDIVIDED: Ownership = Ownership {
+    inherited: None,
+    ceded: Vec::new(),
+    has_dependant: false,
+    dropped: BTreeMap::new(),
+};
 
 impl Ownership {
-    pub fn inheriting(slices: Vec<Slice>) -> Self {
-        Self { inherited: Some(slices), ..Self::default() }
+    /// What a child shard starts with, when this one gives it `slices`.
+    pub fn for_child(&self, slices: Vec<Slice>) -> Self {
+        Self { inherited: Some(slices), dropped: self.dropped.clone(), ..Self::default() }
+    }
+
+    pub(crate) fn drop_dataset(&mut self, DatasetId(id): DatasetId) {
+        assert!(!self.has_dropped(DatasetId(id)), "dataset {id} was dropped twice");
+        let last = id.checked_add(1).and_then(|next| self.dropped.remove(&next)).unwrap_or(id);
+        match self.dropped.range_mut(..id).next_back() {
+            Some((_, end)) if *end + 1 == id => *end = last,
+            _ => _ = self.dropped.insert(id, last),
+        }
+    }
+
+    pub fn has_dropped(&self, DatasetId(id): DatasetId) -> bool {
+        self.dropped.range(..=id).next_back().is_some_and(|(_, &last)| id <= last)
     }
 
     pub fn cede(&mut self, slices: &[Slice], child: LogId) {
         self.ceded.extend(slices.iter().map(|&slice| (slice, child)));
     }
 
-    /// Whether it has never had a part in a split, so that there is no need to work out a place.
+    /// Whether it has had no part in a split and has dropped nothing, so that there is no need to
+    /// work out a place.
     pub fn is_undivided(&self) -> bool {
-        self.inherited.is_none() && self.ceded.is_empty()
+        self.inherited.is_none() && self.ceded.is_empty() && self.dropped.is_empty()
     }
 
     /// A database that is not sharded stays with the parent.
@@ -69,19 +95,23 @@ impl Ownership {
             || self.hosts::<D>() && D::place_of(command).is_none_or(|place| self.owns(place))
     }
 
-    /// The hashes of a dataset that are not another shard's. It may be empty.
+    /// The hashes of a dataset that this shard answers for. It may be empty.
     pub fn hashes(&self, dataset: DatasetId) -> RangeInclusive<u64> {
-        const NONE: RangeInclusive<u64> = RangeInclusive::new(1, 0);
+        if self.has_dropped(dataset) { NO_HASHES } else { self.hashes_kept(dataset) }
+    }
+
+    /// Those that no split has made another shard's, whether or not the dataset is dropped.
+    pub(crate) fn hashes_kept(&self, dataset: DatasetId) -> RangeInclusive<u64> {
         let is_of_it = |slice: &&Slice| slice.dataset == dataset;
         let (first, last) = match self.inherited.as_ref().map(|all| all.iter().find(is_of_it)) {
             None => (0, u64::MAX),
             Some(Some(slice)) => (slice.first_hash, slice.last_hash),
-            Some(None) => return NONE,
+            Some(None) => return NO_HASHES,
         };
         let ceded = self.ceded.iter().map(|(slice, _)| slice).filter(is_of_it);
         match ceded.map(|slice| slice.first_hash).min() {
             None => first..=last,
-            Some(lowest) => lowest.checked_sub(1).map_or(NONE, |last| first..=last),
+            Some(lowest) => lowest.checked_sub(1).map_or(NO_HASHES, |last| first..=last),
         }
     }
 
@@ -89,8 +119,9 @@ impl Ownership {
         self.hashes(place.dataset).contains(&place.hash)
     }
 
-    pub fn owns_all(&self, slice: Slice) -> bool {
-        let owned = self.hashes(slice.dataset);
+    /// Whether a split may give these away. One that was planned before a drop still fits after it.
+    pub fn can_cede(&self, slice: Slice) -> bool {
+        let owned = self.hashes_kept(slice.dataset);
         owned.contains(&slice.first_hash) && owned.contains(&slice.last_hash)
     }
 
@@ -127,9 +158,20 @@ mod tests {
 
     #[test]
     fn a_child_has_only_what_it_was_given() {
-        let mut child = Ownership::inheriting(of_a(50, 99));
+        let mut child = Ownership::default().for_child(of_a(50, 99));
         child.cede(&of_a(75, 99), LogId(3));
         assert_eq!(child.hashes(A), 50..=74);
-        assert!(child.hashes(B).is_empty() && !child.owns_all(of_a(50, 75)[0]));
+        assert!(child.hashes(B).is_empty() && !child.can_cede(of_a(50, 75)[0]));
+    }
+
+    #[test]
+    fn dropped_datasets_are_kept_as_runs_and_stay_dropped_in_a_child() {
+        let mut parent = Ownership::default();
+        [1, 3, 7, 2, 6, u32::MAX].into_iter().for_each(|id| parent.drop_dataset(DatasetId(id)));
+        assert_eq!(parent.dropped, [(1, 3), (6, 7), (u32::MAX, u32::MAX)].into());
+        let owned = (0..9).filter(|&id| parent.owns(Place { dataset: DatasetId(id), hash: 0 }));
+        assert_eq!(Vec::from_iter(owned), [0, 4, 5, 8]);
+        assert!(parent.can_cede(of_a(50, 99)[0]));
+        assert!(parent.for_child(of_a(50, 99)).hashes(A).is_empty());
     }
 }

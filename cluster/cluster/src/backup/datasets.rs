@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use stratum_stack::{Dataset, DatasetId, DatasetState, WallTime};
+use stratum_stack::{Dataset, DatasetId, DatasetState, Notes, WallTime};
 use stratum_types::LogId;
 
 use super::Backups;
@@ -106,39 +106,46 @@ impl Backups {
 }
 
 /// A name is freed only once every shard has dropped its dataset. One that only some have dropped
-/// keeps the name, with notes by which its database finishes the drop.
+/// keeps the name. Its notes are unsettled, so that a change which the moment cut in two, a drop
+/// too, is finished as if its caller had died.
 fn choose(namesakes: &Namesakes, states: &States, time: WallTime) -> Option<Dataset> {
     let on_all =
         |dataset: &Dataset, holds: fn(&DatasetState) -> bool| states[&dataset.id].iter().all(holds);
-    let dataset = namesakes.values().find(|dataset| !on_all(dataset, |it| it.is_dropped))?;
-    if dataset.created_at > time && on_all(dataset, |it| it.is_untouched) {
+    let dataset =
+        namesakes.values().find(|dataset| !on_all(dataset, |it| it.configuration.is_dropped))?;
+    let configuration = states[&dataset.id].iter().map(|it| &it.configuration).max()?.clone();
+    let is_configured = configuration.revision > 0;
+    if dataset.created_at > time && !is_configured && on_all(dataset, |it| it.is_untouched) {
         return None;
     }
-    let notes = states[&dataset.id].iter().max()?.notes.as_ref().unwrap_or(&dataset.notes);
-    Some(Dataset { notes: notes.clone(), ..dataset.clone() })
+    Some(Dataset { notes: Notes { configuration, is_unsettled: is_configured }, ..dataset.clone() })
 }
 
 #[cfg(test)]
 mod tests {
+    use stratum_stack::Configuration;
+
     use super::*;
 
     #[test]
     fn a_change_that_reached_only_some_shards_is_restored_as_begun() {
         let dataset = |id| (DatasetId(id), Dataset::spread(DatasetId(id), &[LogId(1), LogId(2)]));
         let state = |(is_dropped, revision): (bool, u8)| DatasetState {
-            is_dropped,
-            revision: revision.into(),
+            configuration: Configuration {
+                is_dropped,
+                revision: revision.into(),
+                settings: vec![revision],
+            },
             is_untouched: false,
-            notes: Some(vec![revision]),
         };
         let chosen = |first: [(bool, u8); 2]| {
             let states = [(1, first), (2, [(false, 0); 2])];
             let states = states.map(|(id, it)| (DatasetId(id), it.map(state).into()));
             let chosen = choose(&[1, 2].map(dataset).into(), &states.into(), WallTime(1));
-            chosen.map(|it| (it.id.0, it.notes))
+            chosen.map(|it| (it.id.0, it.notes.configuration.settings, it.notes.is_unsettled))
         };
-        assert_eq!(chosen([(false, 7), (false, 8)]), Some((1, vec![8])));
-        assert_eq!(chosen([(true, 9), (false, 8)]), Some((1, vec![9])));
-        assert_eq!(chosen([(true, 9), (true, 9)]), Some((2, vec![0])));
+        assert_eq!(chosen([(false, 7), (false, 8)]), Some((1, vec![8], true)));
+        assert_eq!(chosen([(true, 9), (false, 8)]), Some((1, vec![9], true)));
+        assert_eq!(chosen([(true, 9), (true, 9)]), Some((2, vec![0], false)));
     }
 }

@@ -13,7 +13,6 @@ use super::reads::{Read, Slow};
 use super::translate;
 use super::warming::{GETS_A_THREAD, Warmed};
 use crate::Table;
-use crate::state::head::{Head, Mode};
 
 /// With this many waiting, the stream takes no more calls.
 const SLOW_WAITING_MAX: usize = 2048;
@@ -164,26 +163,6 @@ impl Group {
         };
         let view = self.replica.read_again(self.position).map_err(failed).ok()?;
         self.set_aside_foreign(&view, misrouted);
-        self.refuse_dropped(&view, outbox);
         Some(view)
-    }
-
-    /// It looks once for each run of reads of one table.
-    fn refuse_dropped(&mut self, view: &View, outbox: &mut Outbox) {
-        let (mut at, mut alive) = (0, None);
-        while let Some(table) = self.reads.get(at).map(|read| read.table) {
-            if alive != Some(table) {
-                let failure = match Head::read(view, table) {
-                    Ok(head) => (head.mode == Mode::Dropped).then(Head::dropped),
-                    Err(fault) => Some(self.replica.report(fault)),
-                };
-                if let Some(failure) = failure {
-                    let read = self.reads.remove(at).expect("it was just seen");
-                    outbox.fail(read.owed, translate(failure));
-                    continue;
-                }
-            }
-            (at, alive) = (at + 1, Some(table));
-        }
     }
 }

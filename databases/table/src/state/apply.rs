@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stratum_stack::{
-    Abort, Database, DatasetId, DatasetState, Fault, Place, Priority, Read, Txn, View, WallTime,
+    Abort, Configurable, Database, DatasetId, Fault, Place, Priority, Read, Txn, View, WallTime,
 };
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX};
 use stratum_table_api::partition_hash;
@@ -12,10 +12,10 @@ use stratum_table_api::pb::{Value, value::Kind};
 
 use super::cells::{Cells, Malformed};
 use super::features::{self, Followers};
-use super::head::{Head, Mode};
+use super::head::Head;
 use super::{
-    Change, Changed, ColumnNames, Columns, Command, Mutation, Partition, Rejection, StoredRow,
-    Written, chores, expiry,
+    Change, Changed, ColumnNames, Columns, Command, Mutation, Partition, Rejection, Settings,
+    StoredRow, Written, chores, expiry,
 };
 
 /// For decoding a mutation. One of three bytes may touch no row, and so cost nothing else.
@@ -39,6 +39,7 @@ impl Database for Table {
                 return write(txn, table, &partition, &mutations, events);
             }
             Command::Configure { table, settings } => features::configure(txn, table, settings)?,
+            Command::Discard { table } => features::discard(txn, table)?,
             Command::Chore { table } => chores::run(txn, table, events)?,
         }
         Ok(Written::default())
@@ -58,16 +59,24 @@ impl Database for Table {
         Some(Place { dataset: *table, hash: partition_hash(partition) })
     }
 
-    fn is_misdirected(rejection: &Rejection) -> bool {
-        *rejection == Rejection::Dropped
-    }
-
     fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
         super::keys::hash_in_key(key)
     }
 
-    fn dataset_state(view: &View, table: DatasetId) -> Result<DatasetState, Fault> {
-        features::dataset_state(view, table)
+    fn is_untouched(view: &View, table: DatasetId) -> Result<bool, Fault> {
+        Ok(Head::read(view, table)?.last_version == 0)
+    }
+}
+
+impl Configurable for Table {
+    type Settings = Settings;
+
+    fn configure(table: DatasetId, settings: Settings) -> Command {
+        Command::Configure { table, settings }
+    }
+
+    fn discard(table: DatasetId) -> Command {
+        Command::Discard { table }
     }
 }
 
@@ -80,9 +89,6 @@ fn write(
 ) -> Step<Written> {
     txn.spend(mutations.len() as u64 * MUTATION_WORK)?;
     let mut head = Head::read(txn, table)?;
-    if head.mode == Mode::Dropped {
-        return Err(Rejection::Dropped.into());
-    }
     let mut write = Write {
         table,
         partition: Partition::new(table, partition),

@@ -119,7 +119,7 @@ pub(super) fn run(txn: &mut Txn, table: DatasetId, events: &mut Vec<Changed>) ->
     let (mut chores, mut features) = (Chores::read(txn, table)?, Features::read(txn, table)?);
     chores.sweep_some(txn)?;
     let mut wanted = vec![(!chores.sweeps.is_empty()).then_some(txn.now())];
-    if !features.settings.is_dropped {
+    if !txn.ownership().has_dropped(table) {
         wanted.push(expiry::expire_some(txn, table, &mut chores.expired_before, events)?);
         wanted.push(index::build_some(txn, table, &mut features)?);
         wanted.push(feed::trim_some(txn, table, &mut features, &mut chores.feed_trimmed)?);

@@ -12,10 +12,12 @@ pub enum Command {
     /// Every condition is checked against the rows as they were. Then the changes are made in
     /// order, and each sees the ones before it.
     Write { table: DatasetId, partition: Bytes, mutations: Vec<Mutation> },
-    /// Does nothing if the table has had later settings here, or was dropped.
+    /// The stack gives it, and never one that is older than the last.
     Configure { table: DatasetId, settings: Settings },
     /// A bounded share of the table's background work. A timer gives it.
     Chore { table: DatasetId },
+    /// Begins to delete a table that is dropped.
+    Discard { table: DatasetId },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,6 +73,4 @@ pub enum Rejection {
     AnswerTooLarge,
     #[error("the write adds over {WRITE_CHANGES_BYTES_MAX} bytes to the feed; use several writes")]
     ChangesTooLarge,
-    #[error("the table is being dropped; retry shortly")]
-    Dropped,
 }

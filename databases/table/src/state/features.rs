@@ -1,12 +1,11 @@
 //! What a table keeps besides its rows, and how that follows each write.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{DatasetId, DatasetState, Fault, Read, Txn, View};
+use stratum_stack::{DatasetId, Fault, Read, Txn};
 use stratum_table_api::pb::row_change::Kind;
-use stratum_types::wire;
 
 use super::apply::Step;
 use super::chores::Chores;
@@ -19,26 +18,19 @@ use super::{Partition, StoredRow};
 /// What a table's owner has asked for. Every shard is sent the same.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Settings {
-    /// The greatest wins, so settings may be sent again, by anyone, in any order.
-    pub revision: u64,
-    /// By column.
-    pub indexes: BTreeMap<String, IndexId>,
+    /// The columns that have an index.
+    pub indexes: BTreeSet<String>,
     /// Zero for no feed.
     pub feed_retention_ms: u64,
-    pub is_dropped: bool,
 }
 
-/// What the map keeps with a table.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Notes {
-    pub settings: Settings,
-    /// Some shard may not have them yet.
-    pub is_unsettled: bool,
-}
-
+/// What one shard has made of a table's [`Settings`].
 #[derive(Default, Serialize, Deserialize)]
 pub struct Features {
-    pub settings: Settings,
+    /// By column.
+    pub indexes: BTreeMap<String, IndexId>,
+    last_index_id: IndexId,
+    pub feed_retention_ms: u64,
     /// The indexes that lack some rows, each with the address of the first that it may lack.
     pub building: BTreeMap<IndexId, Bytes>,
     /// The feed has every change after this version.
@@ -55,56 +47,42 @@ impl Features {
     }
 
     pub fn has_feed(&self) -> bool {
-        self.settings.feed_retention_ms > 0
+        self.feed_retention_ms > 0
     }
-}
-
-impl Settings {
-    /// Whether a shard that has these has no use for `other`.
-    pub fn outrank(&self, other: &Self) -> bool {
-        (self.is_dropped, self.revision) >= (other.is_dropped, other.revision)
-    }
-}
-
-/// The notes are unsettled, so a change that had reached only some shards is finished.
-pub(super) fn dataset_state(view: &View, table: DatasetId) -> Result<DatasetState, Fault> {
-    let settings = Features::read(view, table)?.settings;
-    let (is_dropped, revision) = (settings.is_dropped, settings.revision);
-    let is_untouched = revision == 0 && Head::read(view, table)?.last_version == 0;
-    let notes = wire::encode(&Notes { settings, is_unsettled: revision > 0 });
-    Ok(DatasetState { is_dropped, revision, is_untouched, notes: Some(notes.into()) })
 }
 
 pub(super) fn configure(txn: &mut Txn, table: DatasetId, new: Settings) -> Result<(), Fault> {
     let (mut head, mut features) = (Head::read(txn, table)?, Features::read(txn, table)?);
-    if features.settings.is_dropped || features.settings.outrank(&new) {
-        return Ok(());
-    }
     let mut chores = Chores::read(txn, table)?;
     if !features.has_feed() {
         features.feed_floor = head.last_version;
     }
-    let has = |settings: &Settings, id: &IndexId| settings.indexes.values().any(|it| it == id);
-    for id in features.settings.indexes.values().filter(|id| !has(&new, id)) {
-        features.building.remove(id);
-        let entries = index::prefix(table, *id);
+    features.feed_retention_ms = new.feed_retention_ms;
+    for (_, id) in features.indexes.extract_if(.., |column, _| !new.indexes.contains(column)) {
+        features.building.remove(&id);
+        let entries = index::prefix(table, id);
         chores.sweep(&entries, &keys::after(&entries));
     }
-    let added = new.indexes.values().filter(|id| !has(&features.settings, id));
-    features.building.extend(added.map(|&id| (id, Bytes::new())));
-    features.settings = new;
-
-    head.mode = if features.settings.is_dropped {
-        chores.sweep(&Space::Rows.of(table), &Space::Rows.end(table));
-        chores.sweep(&Space::Index.of(table), &Space::FeedChanges.end(table));
-        Mode::Dropped
-    } else if features.has_feed() || !features.settings.indexes.is_empty() {
-        Mode::Followed
-    } else {
-        Mode::Plain
-    };
+    for column in new.indexes {
+        features.indexes.entry(column).or_insert_with(|| {
+            features.last_index_id += 1;
+            features.building.insert(features.last_index_id, Bytes::new());
+            features.last_index_id
+        });
+    }
+    let is_followed = features.has_feed() || !features.indexes.is_empty();
+    head.mode = if is_followed { Mode::Followed } else { Mode::Plain };
     head.write(txn, table);
     features.write(txn, table);
+    chores.run_by(txn, table, txn.now());
+    Ok(())
+}
+
+/// The stack refuses the table's writes and reads from here on, so its keys can go at leisure.
+pub(super) fn discard(txn: &mut Txn, table: DatasetId) -> Result<(), Fault> {
+    let mut chores = Chores::read(txn, table)?;
+    chores.sweep(&Space::Head.of(table), &Space::Features.end(table));
+    chores.sweep(&Space::Index.of(table), &Space::FeedChanges.end(table));
     chores.run_by(txn, table, txn.now());
     Ok(())
 }
@@ -134,7 +112,7 @@ impl Followers {
     }
 
     pub fn wants_old_row(&self, sort: &[u8]) -> bool {
-        !self.features.settings.indexes.is_empty() && !self.touched.contains_key(sort)
+        !self.features.indexes.is_empty() && !self.touched.contains_key(sort)
     }
 
     pub fn touch(&mut self, sort: &Bytes, old: Option<StoredRow>) {
@@ -154,12 +132,12 @@ impl Followers {
         for (sort, old) in touched {
             let new = partition.get(txn, &sort)?;
             let address = &partition.key(&sort)[PREFIX_BYTES..];
-            index::update(txn, table, &features.settings.indexes, address, &old, &new);
+            index::update(txn, table, &features.indexes, address, &old, &new);
             changes.push((sort, new));
         }
         if features.has_feed() && !changes.is_empty() {
             let write = feed::Write { table, partition: partition.name, version, removal };
-            events.push(write.record(txn, &changes, features.settings.feed_retention_ms)?);
+            events.push(write.record(txn, &changes, features.feed_retention_ms)?);
         }
         Ok(())
     }

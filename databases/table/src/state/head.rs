@@ -1,7 +1,7 @@
 //! The one record that every write reads. It says whether any other need be read.
 
 use serde::{Deserialize, Serialize};
-use stratum_stack::{DatasetId, Failure, FailureKind, Fault, Read, Txn};
+use stratum_stack::{DatasetId, Fault, Read, Txn};
 use stratum_types::wire;
 
 use super::keys::Space;
@@ -19,8 +19,6 @@ pub enum Mode {
     Plain,
     /// It has an index or a feed.
     Followed,
-    /// For good. This is what stops a node that has not heard of the drop.
-    Dropped,
 }
 
 impl Head {
@@ -29,11 +27,6 @@ impl Head {
         let (last_version, rest) = wire::decode_prefix(&stored)?;
         let mode = if rest.is_empty() { Mode::Plain } else { wire::decode(rest)? };
         Ok(Self { last_version, mode })
-    }
-
-    /// What a call for a dropped table gets, until its node hears that the name is free.
-    pub fn dropped() -> Failure {
-        FailureKind::Moved.because(super::Rejection::Dropped.to_string())
     }
 
     pub(super) fn write(&self, txn: &mut Txn, table: DatasetId) {

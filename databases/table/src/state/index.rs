@@ -16,7 +16,7 @@ use super::features::Features;
 use super::keys::{self, Address, Hashes, Key, PREFIX_BYTES, Space};
 use super::listing::{Listing, Room};
 
-/// An index that is dropped and made again has another.
+/// Each shard gives these out by itself. An index that is dropped and made again has another.
 pub type IndexId = u64;
 
 /// How many entries of other shards' rows a page passes over for each row that it has room for.
@@ -107,7 +107,7 @@ pub(super) fn build_some(
         return Ok(Some(txn.now() + DISK_FULL_PAUSE));
     }
     let Some((id, from)) = features.building.pop_first() else { return Ok(None) };
-    let column = features.settings.indexes.iter().find(|(_, it)| **it == id).map(|(name, _)| name);
+    let column = features.indexes.iter().find(|(_, it)| **it == id).map(|(name, _)| name);
     let (first, until) = keys::rows_of(table, &txn.ownership().hashes(table));
     let Share { rows, next } =
         Share::of(txn, &first.max(Space::Rows.key(table, &[&from])), &until)?;

@@ -11,7 +11,7 @@ mod command;
 mod expiry;
 pub(crate) mod features;
 pub(crate) mod feed;
-pub(crate) mod head;
+mod head;
 pub(crate) mod index;
 pub(crate) mod keys;
 pub(crate) mod listing;

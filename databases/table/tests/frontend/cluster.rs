@@ -96,12 +96,12 @@ impl Directory<Table> for StaleDirectory {
         &self,
         name: &str,
         id: DatasetId,
-        old: &[u8],
-        new: &[u8],
+        old: &stratum_stack::Notes,
+        new: &stratum_stack::Notes,
     ) -> Result<bool, Failure> {
         let mut tables = self.map.tables.lock();
-        let table = tables.get_mut(name).filter(|it| it.id == id && it.notes == old);
-        Ok(table.map(|table| Arc::make_mut(table).notes = new.into()).is_some())
+        let table = tables.get_mut(name).filter(|it| it.id == id && it.notes == *old);
+        Ok(table.map(|table| Arc::make_mut(table).notes = new.clone()).is_some())
     }
 
     async fn remove(&self, _: &str, id: DatasetId) -> Result<(), Failure> {

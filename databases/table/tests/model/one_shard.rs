@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use stratum_stack::{Dataset, DatasetId, Directory, Failure, Frontends, Handle};
+use stratum_stack::{Dataset, DatasetId, Directory, Failure, Frontends, Handle, Notes};
 use stratum_table::Table;
 use stratum_table::frontend::Across;
 use stratum_types::LogId;
@@ -46,10 +46,10 @@ impl Directory<Table> for OneShard {
         &self,
         name: &str,
         _: DatasetId,
-        _: &[u8],
-        new: &[u8],
+        _: &Notes,
+        new: &Notes,
     ) -> Result<bool, Failure> {
-        Arc::make_mut(self.tables.lock().get_mut(name).unwrap()).notes = new.into();
+        Arc::make_mut(self.tables.lock().get_mut(name).unwrap()).notes = new.clone();
         Ok(true)
     }
 

@@ -14,17 +14,18 @@ use tokio::sync::Notify;
 use super::progress::Progress;
 use super::sweep::Finding;
 use super::switches::Switches;
+use crate::configuration::Configurations;
 use crate::database::Response;
 use crate::entry::unreadable;
 use crate::feed::Feeds;
 use crate::state::{Overrun, work};
 use crate::{
-    Abort, Database, DatasetId, DatasetState, Entry, FailureKind, Fault, Layer, Outcome, Ownership,
-    Proposal, Read, Tag, Txn, View, Work,
+    Abort, Database, DatasetId, Entry, FailureKind, Fault, Layer, Outcome, Ownership, Proposal,
+    Read, Tag, Txn, View, Work,
 };
 
 pub(crate) struct Levels {
-    /// Bottom up: the switches, the layers, the databases.
+    /// Bottom up: the switches, the configurations, the layers, the databases.
     all: Vec<Level>,
     pub progress: Progress,
 }
@@ -44,6 +45,7 @@ impl Levels {
     pub fn new() -> Self {
         let mut levels = Self { all: Vec::new(), progress: Progress::default() };
         levels.add_layer(Switches);
+        levels.add_layer(Configurations);
         levels
     }
 
@@ -155,8 +157,8 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn judge_key(&self, ownership: &Ownership, key: &[u8]) -> Finding {
         Finding::Own
     }
-    fn dataset_state(&self, view: &View, dataset: DatasetId) -> Result<DatasetState, Fault> {
-        Ok(DatasetState::default())
+    fn is_untouched(&self, view: &View, dataset: DatasetId) -> Result<bool, Fault> {
+        Ok(false)
     }
     fn hold(&self, position: Position) -> Option<Instant> {
         None
@@ -254,7 +256,7 @@ impl<D: Database> Machine for Served<D> {
         let (command_bytes, has_proposer) = (entry.len(), entry.has_proposer);
         let command = entry.take_last()?;
         if !txn.ownership().admits::<D>(&command) {
-            let why = "a split has moved this to another shard; send it again";
+            let why = "this shard no longer has this, after a split or a drop; send it again";
             return Ok(Err(FailureKind::Moved.because(why)));
         }
         let mut events = self.events.lock();
@@ -271,9 +273,6 @@ impl<D: Database> Machine for Served<D> {
         Ok(match (overrun, response) {
             (Some(Overrun::Postponed), _) => Err(FailureKind::Postponed.because("")),
             (Some(Overrun::Rejected), _) => Ok(wire::encode(&ResponseOf::<D>::OverBudget)),
-            (None, Response::Rejected(why)) if D::is_misdirected(&why) => {
-                Err(FailureKind::Moved.because("it is being dropped; retry shortly"))
-            }
             (None, response) => Ok(wire::encode(&response)),
         })
     }
@@ -296,8 +295,8 @@ impl<D: Database> Machine for Served<D> {
         Finding::of::<D>(ownership, key)
     }
 
-    fn dataset_state(&self, view: &View, dataset: DatasetId) -> Result<DatasetState, Fault> {
-        D::dataset_state(view, dataset)
+    fn is_untouched(&self, view: &View, dataset: DatasetId) -> Result<bool, Fault> {
+        D::is_untouched(view, dataset)
     }
 
     fn announce(&self, view: &View) {

@@ -40,7 +40,7 @@ impl Replica {
         }
     }
 
-    /// What the database of this name says of each of `datasets`, as of now.
+    /// What this shard has of each of the `datasets` of the database with this name, as of now.
     pub async fn dataset_states(
         &self,
         database: &str,
@@ -49,7 +49,14 @@ impl Replica {
         let (_, level) = self.levels.find(Tag::of(database))?;
         let (machine, view) = (level.machine.clone(), self.shared.barrier().await?.of(level.tag));
         let reading = move || -> Result<_, Fault> {
-            datasets.into_iter().map(|dataset| machine.dataset_state(&view, dataset)).collect()
+            let state = |dataset| {
+                let configuration = view.configuration(dataset)?;
+                Ok(DatasetState {
+                    configuration,
+                    is_untouched: machine.is_untouched(&view, dataset)?,
+                })
+            };
+            datasets.into_iter().map(state).collect()
         };
         Ok(self.shared.peers.host().unblock(reading).await?)
     }

@@ -25,7 +25,7 @@ pub struct View {
     pub(super) snapshot: Arc<dyn Snapshot>,
     position: Position,
     owner: Tag,
-    /// `None` until the shard has had a part in a split.
+    /// `None` until the shard has had a part in a split, or dropped a dataset.
     pub(crate) ownership: Option<Arc<Ownership>>,
     meter: Option<Arc<ReadMeter>>,
 }

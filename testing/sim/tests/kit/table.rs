@@ -27,13 +27,10 @@ fn command(sim: &Sim, written: &[Written]) -> Command {
 }
 
 fn settings(sim: &Sim) -> Settings {
-    let revision = sim.elapsed().as_millis() as u64;
-    let indexed = COLUMNS.iter().zip(0..).filter(|_| sim.chance(0.5));
+    let indexed = COLUMNS.into_iter().filter(|_| sim.chance(0.5));
     Settings {
-        revision,
-        indexes: indexed.map(|(&column, n)| (column.into(), (revision * 3 + n) as _)).collect(),
+        indexes: indexed.map(String::from).collect(),
         feed_retention_ms: *sim.pick(&[0, 2000]),
-        ..Settings::default()
     }
 }
 

@@ -5,18 +5,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{ClientId, DatasetId, Fault, Handle, View};
+use stratum_stack::{ClientId, Configuration, DatasetId, Fault, Handle, View};
 use stratum_table_api::pb::{Code, Failure};
 use stratum_types::LogId;
 
 use super::Across;
+use crate::Table;
 use crate::frontend::{patiently, translate};
 use crate::state::features::Features;
 use crate::state::feed::{Progress, Reading, Stretch};
 use crate::state::index::{self, Bounds};
 use crate::state::keys::Hashes;
 use crate::state::listing::{self, Listing, Room};
-use crate::{Command, Settings, Table};
 
 /// How long a job waits for a change. It is within the time for which a relay waits for the job.
 pub(super) const WAIT_MAX: Duration = Duration::from_secs(2);
@@ -33,7 +33,7 @@ pub(super) struct Work {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Job {
-    Configure(Settings),
+    Configure(Configuration),
     Describe,
     Scan { from: Bytes, room: Room },
     Query { column: String, bounds: Bounds, from: Bytes, room: Room },
@@ -65,10 +65,14 @@ impl Across {
         work: &Work,
     ) -> Result<Outcome, Failure> {
         match &work.job {
-            Job::Configure(settings) => {
-                let command = Command::Configure { table: work.table, settings: settings.clone() };
-                let configuring = replica.propose(&command).into_future();
-                let _never_rejected = patiently(&self.host, configuring).await?;
+            Job::Configure(configuration) => {
+                let configuring = replica.configure(work.table, configuration.clone());
+                let kept = patiently(&self.host, configuring).await?;
+                let last_hash = *work.hashes.end().min(kept.end());
+                return Ok(match kept.contains(work.hashes.start()) {
+                    true => Outcome::Done { last_hash, done: Done::Configured },
+                    false => Outcome::NotHere,
+                });
             }
             Job::Changes { partition, waits: true, .. } => {
                 // Before the view is taken, so that no change falls between the two.
@@ -118,8 +122,7 @@ impl Work {
     fn read(&self, view: &View) -> Result<Result<Outcome, Failure>, Fault> {
         let (owned, features) =
             (view.ownership().hashes(self.table), Features::read(view, self.table)?);
-        let is_gone = features.settings.is_dropped && !matches!(self.job, Job::Configure(_));
-        if is_gone || !owned.contains(self.hashes.start()) {
+        if !owned.contains(self.hashes.start()) {
             return Ok(Ok(Outcome::NotHere));
         }
         let last_hash = *self.hashes.end().min(owned.end());
@@ -133,7 +136,7 @@ impl Work {
         features: &Features,
         hashes: &Hashes,
     ) -> Result<Result<Done, Failure>, Fault> {
-        let (table, indexes) = (self.table, &features.settings.indexes);
+        let (table, indexes) = (self.table, &features.indexes);
         let is_ready = |id| !features.building.contains_key(id);
         Ok(match &self.job {
             Job::Configure(_) => Ok(Done::Configured),

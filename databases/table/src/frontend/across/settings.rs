@@ -7,27 +7,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_stack::{Dataset, Era, Handle};
+use stratum_stack::{Configuration, Era, Handle, Notes};
 use stratum_table_api::limits::INDEXES_MAX;
 use stratum_table_api::pb::{self, Code, Failure};
 use stratum_types::{LogId, wire};
 
 use super::jobs::{Done, Job};
-use super::{Across, Found, Stop, garbled};
-use crate::frontend::{checks, patiently};
-use crate::state::features::{Features, Notes};
+use super::{Across, Found, Stop};
+use crate::frontend::{checks, patiently, translate};
 use crate::{Settings, Table};
 
 const LOOK_PAUSE: Duration = Duration::from_secs(2);
-
-impl Notes {
-    fn of(dataset: &Dataset) -> Result<Self, Failure> {
-        match &dataset.notes[..] {
-            [] => Ok(Self::default()),
-            notes => wire::decode(notes).map_err(garbled),
-        }
-    }
-}
 
 impl Across {
     pub async fn list_tables(&self) -> Result<Vec<String>, Failure> {
@@ -41,7 +31,8 @@ impl Across {
     }
 
     async fn describe(&self, table: Found) -> Result<pb::DescribeTableResponse, Stop> {
-        let Settings { indexes, feed_retention_ms, .. } = Notes::of(&table.dataset)?.settings;
+        let Settings { indexes, feed_retention_ms, .. } =
+            table.dataset.notes.configuration.settings::<Table>().map_err(translate)?;
         let shards = match indexes.is_empty() {
             true => Vec::new(),
             false => self.ask_all(&table, &Job::Describe).await?,
@@ -54,7 +45,7 @@ impl Across {
         Ok(pb::DescribeTableResponse {
             id: table.dataset.id.0,
             shards: table.dataset.ranges.len() as u32,
-            indexes: indexes.into_keys().map(index).collect(),
+            indexes: indexes.into_iter().map(index).collect(),
             feed_retention_ms,
         })
     }
@@ -64,12 +55,7 @@ impl Across {
         self.refresh().await?;
         let is_meant = |table: &Found| if_id.is_none_or(|id| id == table.dataset.id.0);
         let Some(table) = self.known(name).filter(is_meant) else { return Ok(false) };
-        let drop = |settings: &mut Settings| {
-            *settings =
-                Settings { revision: settings.revision, is_dropped: true, ..Settings::default() };
-            Ok(true)
-        };
-        match self.change(table, &drop).await {
+        match self.change(table, true, &|_| Ok(true)).await {
             Ok(_) | Err(Stop::Gone) => Ok(true),
             Err(Stop::Failed(failure)) => Err(failure),
         }
@@ -78,20 +64,20 @@ impl Across {
     pub async fn create_index(&self, name: &str, column: &str) -> Result<bool, Failure> {
         checks::indexed_column(column)?;
         let add = |settings: &mut Settings| {
-            let is_new = !settings.indexes.contains_key(column);
+            let is_new = !settings.indexes.contains(column);
             if is_new && settings.indexes.len() == INDEXES_MAX {
                 let why = format!("the table has {INDEXES_MAX} indexes already; drop one first");
                 return Err(Code::Invalid.because(why));
             }
-            settings.indexes.entry(column.into()).or_insert(settings.revision);
+            settings.indexes.insert(column.into());
             Ok(is_new)
         };
-        self.with_table(name, |table| self.change(table, &add)).await
+        self.with_table(name, |table| self.change(table, false, &add)).await
     }
 
     pub async fn drop_index(&self, name: &str, column: &str) -> Result<bool, Failure> {
-        let remove = |settings: &mut Settings| Ok(settings.indexes.remove(column).is_some());
-        self.with_table(name, |table| self.change(table, &remove)).await
+        let remove = |settings: &mut Settings| Ok(settings.indexes.remove(column));
+        self.with_table(name, |table| self.change(table, false, &remove)).await
     }
 
     pub async fn configure_feed(&self, name: &str, retention_ms: u64) -> Result<(), Failure> {
@@ -99,50 +85,53 @@ impl Across {
             settings.feed_retention_ms = retention_ms;
             Ok(true)
         };
-        self.with_table(name, |table| self.change(table, &set)).await.map(drop)
+        self.with_table(name, |table| self.change(table, false, &set)).await.map(drop)
     }
 
     /// Returns what `edit` said, once every shard has its result or a later one.
     async fn change(
         &self,
         mut table: Found,
+        is_dropped: bool,
         edit: &(impl Fn(&mut Settings) -> Result<bool, Failure> + Sync),
     ) -> Result<bool, Stop> {
         loop {
             self.refresh().await?;
             let current = self.known(&table.name).filter(|it| it.dataset.id == table.dataset.id);
             table = current.ok_or(Stop::Gone)?;
-            let Notes { mut settings, .. } = Notes::of(&table.dataset)?;
-            if settings.is_dropped {
-                self.settle(&table, settings).await.map_err(in_doubt)?;
+            let old = table.dataset.notes.configuration.clone();
+            if old.is_dropped {
+                self.settle(&table, old).await.map_err(in_doubt)?;
                 return Err(Stop::Gone);
             }
             // After `stratum recover` the map may be behind its shards. Time gets it ahead.
-            settings.revision = (settings.revision + 1).max(self.host.wall_time().0);
+            let revision = (old.revision + 1).max(self.host.wall_time().0);
+            let mut settings = old.settings::<Table>().map_err(translate)?;
             let said = edit(&mut settings)?;
-            let notes = Notes { settings, is_unsettled: true };
+            let configuration =
+                Configuration { is_dropped, revision, settings: wire::encode(&settings).into() };
+            let notes = Notes { configuration, is_unsettled: true };
             if self.annotate(&table, &table.dataset.notes, &notes).await.map_err(in_doubt)? {
-                self.settle(&table, notes.settings).await.map_err(in_doubt)?;
+                self.settle(&table, notes.configuration).await.map_err(in_doubt)?;
                 return Ok(said);
             }
         }
     }
 
-    async fn settle(&self, table: &Found, settings: Settings) -> Result<(), Stop> {
+    async fn settle(&self, table: &Found, settings: Configuration) -> Result<(), Stop> {
         self.ask_all(table, &Job::Configure(settings.clone())).await?;
         if settings.is_dropped {
             let removing = self.directory.remove(&table.name, table.dataset.id);
             return Ok(patiently(&self.host, removing).await?);
         }
-        let mut notes = Notes { settings, is_unsettled: true };
-        let unsettled = wire::encode(&notes);
+        let mut notes = Notes { configuration: settings, is_unsettled: true };
+        let unsettled = notes.clone();
         notes.is_unsettled = false;
         self.annotate(table, &unsettled, &notes).await.map(drop)
     }
 
-    async fn annotate(&self, table: &Found, old: &[u8], new: &Notes) -> Result<bool, Stop> {
-        let new = wire::encode(new);
-        let swapping = self.directory.annotate(&table.name, table.dataset.id, old, &new);
+    async fn annotate(&self, table: &Found, old: &Notes, new: &Notes) -> Result<bool, Stop> {
+        let swapping = self.directory.annotate(&table.name, table.dataset.id, old, new);
         Ok(patiently(&self.host, swapping).await?)
     }
 
@@ -151,13 +140,13 @@ impl Across {
         loop {
             self.host.sleep(LOOK_PAUSE).await;
             for (name, dataset) in self.directory.list() {
-                let Ok(Notes { settings, is_unsettled }) = Notes::of(&dataset) else { continue };
+                let Notes { configuration: settings, is_unsettled } = dataset.notes.clone();
                 let table = Found { name: name.into(), dataset };
                 if is_unsettled && self.led_replica(table.dataset.shard_of(0)).is_some() {
                     self.host.mark("table.change_finished_by_another");
                     let _again_later = self.settle(&table, settings).await;
                 } else if !is_unsettled && let Some(settings) = self.after_loss(&table, settings) {
-                    let notes = Notes { settings, is_unsettled: true };
+                    let notes = Notes { configuration: settings, is_unsettled: true };
                     let _again_later = self.annotate(&table, &table.dataset.notes, &notes).await;
                 }
             }
@@ -166,13 +155,13 @@ impl Across {
 
     /// An accepted loss may take a shard or the map back to before a change. If a shard that this
     /// node leads has had one, and differs from the map, this gives the newer settings of the two.
-    fn after_loss(&self, table: &Found, noted: Settings) -> Option<Settings> {
+    fn after_loss(&self, table: &Found, noted: Configuration) -> Option<Configuration> {
         let held = table.dataset.ranges.iter().find_map(|range| {
             let view = self.led_replica(range.shard)?.read_stale().ok()?;
             view.era().ok().filter(|era| *era != Era::default())?;
-            Some(Features::read(&view, table.dataset.id).ok()?.settings).filter(|it| *it != noted)
+            view.configuration(table.dataset.id).ok().filter(|it| *it != noted)
         })?;
-        Some(if noted.outrank(&held) { noted } else { held })
+        Some(noted.max(held))
     }
 
     fn led_replica(&self, shard: LogId) -> Option<Handle<Table>> {

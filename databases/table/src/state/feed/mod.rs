@@ -93,7 +93,7 @@ pub(super) fn trim_some(
     features: &mut Features,
     trimmed: &mut u64,
 ) -> Result<Option<WallTime>, Fault> {
-    let (now, retention) = (txn.now(), Duration::from_millis(features.settings.feed_retention_ms));
+    let (now, retention) = (txn.now(), Duration::from_millis(features.feed_retention_ms));
     let kept_until = |value: &[u8]| split_number(value).map(|(made, _)| WallTime(made) + retention);
     let is_old = |(_, value): &(Bytes, Bytes)| kept_until(value).is_ok_and(|until| until <= now);
     let (from, until) = (order_key(table, *trimmed + 1), Space::FeedOrder.end(table));

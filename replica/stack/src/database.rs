@@ -15,7 +15,7 @@ pub trait Database: Send + Sync + 'static {
     /// be restored.
     const IS_SHARDED: bool = false;
 
-    type Command: Wire;
+    type Command: Wire + Sync;
     type Reply: Wire;
     /// Why a command changed nothing. Every replica rejects it alike.
     type Rejection: Wire;

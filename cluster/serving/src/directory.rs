@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use stratum_stack::{Condition, Database, Dataset, DatasetId, Failure, FailureKind, Handle, Place};
+use stratum_stack::{
+    Condition, Database, Dataset, DatasetId, Failure, FailureKind, Handle, Notes, Place,
+};
 use stratum_types::{LogId, NodeId};
 
 const CHILD_WAIT_MAX: Duration = Duration::from_millis(200);
@@ -27,8 +29,8 @@ pub trait Directory<D: Database>: Send + Sync {
         &self,
         name: &str,
         id: DatasetId,
-        old: &[u8],
-        new: &[u8],
+        old: &Notes,
+        new: &Notes,
     ) -> Result<bool, Failure>;
 
     /// Frees a name, if the dataset with this ID still has it. Its shards must have stopped serving

@@ -9,6 +9,7 @@
 
 mod change_log;
 mod attachments;
+mod configuration;
 mod context;
 mod database;
 mod directory;
@@ -30,9 +31,10 @@ pub mod testing;
 
 pub use change_log::{ChangeLog, LoggedWrite, Trimming};
 pub use attachments::{Attachment, Attachments};
+pub use configuration::{Configurable, Configuration};
 pub use context::{Context, TrimPin};
 pub use database::{Abort, Answer, Database};
-pub use directory::{Dataset, DatasetId, DatasetState, HashRange};
+pub use directory::{Dataset, DatasetId, DatasetState, HashRange, Notes};
 pub use entry::{Addressed, Entry, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};
 pub use feed::{Feed, Played};

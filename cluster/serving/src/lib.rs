@@ -8,12 +8,15 @@
 //! lookup     finding datasets on the map, and refreshing it
 //! propose    commands
 //! read       queries; those whose rows are on the disk wait for `warming`
-//! job        what both of those are: work for a replica, which follows splits
+//! watch      a listing and then changes, from a cursor
+//! hub        the subscriptions on one replica, for those and for protocols' own watches
+//! job        what all calls are: work for a replica, which follows splits
 //! forward    having another node do a job
 //! ```
 
 mod directory;
 mod forward;
+pub mod hub;
 mod job;
 mod limits;
 mod lookup;
@@ -21,9 +24,11 @@ mod propose;
 mod read;
 mod served;
 mod warming;
+mod watch;
 
 pub use directory::{Directory, Frontends, Hosts};
 pub use limits::PATIENCE;
 pub use propose::Proposing;
 pub use read::Query;
 pub use served::Served;
+pub use watch::{Batch, Batches, Cause, Change, Scope, WatchOptions, Watchable};

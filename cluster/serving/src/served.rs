@@ -14,6 +14,7 @@ use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
 use crate::propose::Write;
 use crate::warming::Warming;
+use crate::watch::Doorbells;
 use crate::{Directory, Frontends};
 
 /// One database, as one node serves it. It reaches every shard, whether or not that has a replica
@@ -40,6 +41,7 @@ pub(crate) struct Shared<D: Database> {
     pub lookup: Lookup,
     pub channels: Channels,
     pub warming: Warming,
+    pub doorbells: Doorbells<D>,
 }
 
 impl<D: Database> Clone for Served<D> {
@@ -61,6 +63,7 @@ impl<D: Database> Served<D> {
             lookup: Lookup::start(&host, directory.clone()),
             channels: Channels::default(),
             warming: Warming::default(),
+            doorbells: Doorbells::default(),
             peers: peers.clone(),
             host,
             directory,

@@ -60,7 +60,13 @@ impl<E> Feeds<E> {
         Feed(queue)
     }
 
-    pub fn publish(&self, view: &View, events: Arc<[E]>, logged_keys: Arc<[Bytes]>, after_gap: bool) {
+    pub fn publish(
+        &self,
+        view: &View,
+        events: Arc<[E]>,
+        logged_keys: Arc<[Bytes]>,
+        after_gap: bool,
+    ) {
         self.0.lock().retain(|queue| {
             let Some(queue) = queue.upgrade() else { return false };
             let mut batches = queue.batches.lock();
@@ -69,7 +75,12 @@ impl<E> Feeds<E> {
                 batches.clear();
             }
             let (view, events, logged_keys) = (view.clone(), events.clone(), logged_keys.clone());
-            batches.push_back(Played { view, events, logged_keys, after_gap: after_gap || overflows });
+            batches.push_back(Played {
+                view,
+                events,
+                logged_keys,
+                after_gap: after_gap || overflows,
+            });
             queue.filled.notify_one();
             true
         });

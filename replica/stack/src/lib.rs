@@ -7,8 +7,8 @@
 //! Read `database.rs` and `layer.rs` first. `state/` is what they read and write, and `replica/`
 //! is the machinery that calls them.
 
-mod change_log;
 mod attachments;
+mod change_log;
 mod configuration;
 mod context;
 mod database;
@@ -29,8 +29,8 @@ mod stack;
 mod state;
 pub mod testing;
 
-pub use change_log::{ChangeLog, LoggedWrite, Trimming};
 pub use attachments::{Attachment, Attachments};
+pub use change_log::{ChangeLog, LoggedWrite, Trimming};
 pub use configuration::{Configurable, Configuration};
 pub use context::{Context, TrimPin};
 pub use database::{Abort, Answer, Database};

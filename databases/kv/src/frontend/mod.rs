@@ -87,7 +87,7 @@ impl Frontend {
         let (cutting_off, cut_off) = tokio::sync::watch::channel(());
         let shared = Arc::new(Shared {
             liveness: handle.layer().expect("the key-value store needs the liveness layer"),
-            hub: Hub::new(handle.clone()),
+            hub: watch::Rules::start_hub(&handle),
             cut_off,
             calls: host.metrics().counter("kv_calls", "Calls to the etcd API"),
             host,

@@ -16,7 +16,7 @@ const STALE_FOR_MAX: Duration = Duration::from_secs(3);
 impl Frontend {
     pub(super) async fn keep_up(self: Arc<Self>, cut_off: watch::Sender<()>) {
         futures::join!(
-            self.hub.keep_dealing(),
+            self.hub.run(&self.host),
             self.keep_patrolling(cut_off),
             self.keep_compacting()
         );

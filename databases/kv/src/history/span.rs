@@ -32,12 +32,4 @@ impl Span {
     pub fn is_one_key(&self) -> bool {
         self.until.as_ref().is_some_and(|until| until.strip_suffix(&[0]) == Some(&self.from))
     }
-
-    /// A long prefix that all of its keys have.
-    pub fn stem(&self) -> Bytes {
-        let until = self.until.as_deref().unwrap_or_default();
-        let shared = self.from.iter().zip(until).take_while(|(a, b)| a == b).count();
-        let is_one_step = matches!((self.from.get(shared), &until[shared..]), (Some(&a), &[b]) if a < b && a + 1 == b);
-        self.from.slice(..shared + usize::from(is_one_step))
-    }
 }

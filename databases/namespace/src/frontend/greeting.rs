@@ -1,7 +1,6 @@
 //! From a client's first bytes to a session.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_stack::{ClientId, FailureKind, Fault, View};
@@ -11,7 +10,6 @@ use super::connection::Connection;
 use super::hangup::Hangup;
 use super::hub::Client;
 use super::isolation_check::patience;
-use super::mailbox::Mailbox;
 use super::socket::Socket;
 use crate::machine::{Command, Connect};
 use crate::model::acl::Credentials;
@@ -69,10 +67,9 @@ impl Frontend {
             return Err(Hangup::Finished);
         };
 
-        let mailbox = Arc::new(Mailbox::new(socket.account()));
-        let (credentials, watches) = (credentials_of(&address), socket.account().hold(0));
-        let client = Client { epoch, mailbox: mailbox.clone(), watches, address, timeout, renewed };
-        self.hub.attach(client)?;
+        let credentials = credentials_of(&address);
+        let client = Client { epoch, address, timeout, renewed };
+        let mailbox = self.hub.attach(client, socket.account())?;
         frame(socket.output(), &Welcome { session: epoch.session, password, timeout });
         Ok(Connection::new(self, socket, mailbox, epoch, credentials))
     }

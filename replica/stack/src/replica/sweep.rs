@@ -50,32 +50,36 @@ impl Levels {
     }
 }
 
-    /// Returns where to go on from, unless it came to the end.
-    fn sweep_keyspace(txn: &mut Txn, from: Bytes, judge: impl Fn(&Ownership, &[u8]) -> Finding) -> Result<Option<Bytes>, Fault> {
-        let (mut next, mut foreign, mut keys, mut bytes) = (Some(from), Vec::new(), 0, 0);
-        while let Some(from) = next.take_if(|_| keys < KEYS_MAX && bytes < BYTES_MAX) {
-            keys += SEEK_COST;
-            for row in txn.range(&from, None, Direction::Forward) {
-                let (key, value) = row?;
-                if keys >= KEYS_MAX + SEEK_COST || bytes >= BYTES_MAX {
-                    next = Some(key);
+/// Returns where to go on from, unless it came to the end.
+fn sweep_keyspace(
+    txn: &mut Txn,
+    from: Bytes,
+    judge: impl Fn(&Ownership, &[u8]) -> Finding,
+) -> Result<Option<Bytes>, Fault> {
+    let (mut next, mut foreign, mut keys, mut bytes) = (Some(from), Vec::new(), 0, 0);
+    while let Some(from) = next.take_if(|_| keys < KEYS_MAX && bytes < BYTES_MAX) {
+        keys += SEEK_COST;
+        for row in txn.range(&from, None, Direction::Forward) {
+            let (key, value) = row?;
+            if keys >= KEYS_MAX + SEEK_COST || bytes >= BYTES_MAX {
+                next = Some(key);
+                break;
+            }
+            (keys, bytes) = (keys + 1, bytes + value.len());
+            match judge(txn.ownership(), &key) {
+                Finding::Foreign => foreign.push(key),
+                Finding::Own => {}
+                Finding::AllOwn => break,
+                Finding::OwnUntil(later) => {
+                    next = Some(later);
                     break;
-                }
-                (keys, bytes) = (keys + 1, bytes + value.len());
-                match judge(txn.ownership(), &key) {
-                    Finding::Foreign => foreign.push(key),
-                    Finding::Own => {}
-                    Finding::AllOwn => break,
-                    Finding::OwnUntil(later) => {
-                        next = Some(later);
-                        break;
-                    }
                 }
             }
         }
-        foreign.iter().for_each(|key| txn.delete(key));
-        Ok(next)
     }
+    foreign.iter().for_each(|key| txn.delete(key));
+    Ok(next)
+}
 
 impl Finding {
     pub fn of<D: Database>(ownership: &Ownership, key: &[u8]) -> Self {

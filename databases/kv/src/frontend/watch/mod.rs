@@ -20,16 +20,17 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use stratum_access::{Charge, Permit};
 use stratum_host::Instant;
+use stratum_serving::hub::{Mail, Mailbox};
 use tonic::Status;
 
-pub(super) use self::hub::Hub;
-use self::hub::Mailbox;
+pub(super) use self::hub::{Hub, Rules};
 use self::page::Page;
 use super::{Frontend, Streaming, no_leader};
 use crate::history::{Change, Deletion, Revision, Span, Stamp, Totals};
 use crate::machine::Event;
 use crate::pb;
 
+const MAILBOX_BYTES_MAX: usize = 4 << 20;
 const PROGRESS_PAUSE: Duration = Duration::from_secs(5);
 /// For a watcher that is behind and cannot go on: the replica is rebuilding, memory is short, or a
 /// large deletion is still being recorded.
@@ -65,7 +66,7 @@ struct Stream {
     frontend: Arc<Frontend>,
     permit: Permit,
     requests: Streaming<pb::WatchRequest>,
-    mailbox: Arc<Mailbox>,
+    mailbox: Arc<Mailbox<Rules>>,
     watchers: BTreeMap<WatchId, Watcher>,
     watchers_charge: Charge,
     next_id: WatchId,
@@ -75,8 +76,9 @@ struct Stream {
     /// Whose turn is still to come in this round, with the events that were posted to each.
     turns: BTreeMap<WatchId, Vec<Arc<Event>>>,
     outbox: VecDeque<pb::WatchResponse>,
-    /// For the events in `turns`, and for the page that is being made or is in `outbox`.
-    turns_charge: Charge,
+    /// It has been emptied into `turns`, and is kept because it pays for those events.
+    mail: Option<Mail<Rules>>,
+    /// For the page that is being made or is in `outbox`.
     page_charge: Charge,
     /// Since it last let other tasks run.
     work: usize,
@@ -107,7 +109,7 @@ impl Frontend {
         let stream = Stream {
             // A client that has no more to ask may still listen.
             requests: requests.chain(stream::pending()).boxed(),
-            mailbox: self.hub.open_mailbox(permit.account()),
+            mailbox: self.hub.with(|_, all| all.open(permit.account(), MAILBOX_BYTES_MAX)),
             watchers: BTreeMap::new(),
             watchers_charge: permit.account().hold(0),
             next_id: 0,
@@ -115,7 +117,7 @@ impl Frontend {
             heard: 0,
             turns: BTreeMap::new(),
             outbox: VecDeque::new(),
-            turns_charge: permit.account().hold(0),
+            mail: None,
             page_charge: permit.account().hold(0),
             work: 0,
             is_stalled: false,
@@ -156,7 +158,7 @@ impl Stream {
     }
 
     async fn begin_round(&mut self) -> Result<(), Status> {
-        self.turns_charge.set(0);
+        self.mail = None;
         let host = &self.frontend.host;
         let pause = match std::mem::take(&mut self.is_stalled) {
             true => host.sleep(STALL_PAUSE),
@@ -167,22 +169,23 @@ impl Stream {
             biased;
             request = self.requests.next() => request,
             () = pause => None,
-            () = self.mailbox.filled.notified() => None,
+            () = self.mailbox.news() => None,
         };
         if let Some(request) = request {
             self.serve(request?).await?;
         }
 
-        let (mail, revision) = self.frontend.hub.collect(&self.mailbox);
-        self.turns_charge = mail.charge;
-        for (id, event) in mail.events {
+        // From now on the mailbox gets the events after this revision.
+        let (mut mail, revision) =
+            self.frontend.hub.with(|rules, _| (self.mailbox.take_all(), rules.revision));
+        for (id, event) in &mut mail {
             let at = event.change.stamp.revision;
             let is_news = self.watchers.get(&id).is_some_and(|it| at >= it.next) && at > self.heard;
             if is_news && !self.behind.contains(&id) {
                 self.turns.entry(id).or_default().push(event);
             }
         }
-        if let Some(whole) = mail.broken_after {
+        if let Some(whole) = mail.lapse() {
             self.frontend.host.mark("kv.watch_fell_behind");
             for (&id, watcher) in
                 self.watchers.iter_mut().filter(|(id, _)| self.behind.insert(**id))
@@ -191,7 +194,7 @@ impl Stream {
                 watcher.next = watcher.next.max(first_posted.unwrap_or(whole.max(self.heard) + 1));
             }
         }
-        self.heard = self.heard.max(revision);
+        (self.heard, self.mail) = (self.heard.max(revision), Some(mail));
         self.turns.extend(self.behind.iter().map(|&id| (id, Vec::new())));
         Ok(())
     }
@@ -199,7 +202,7 @@ impl Stream {
     /// Sends a watcher one page: of what was `posted`, or of the history if it is behind.
     async fn take_turn(&mut self, id: WatchId, posted: Vec<Arc<Event>>) -> Result<(), Status> {
         let Some(watcher) = self.watchers.get_mut(&id) else { return Ok(()) };
-        let (mut needed, mut page_bytes) = (self.heard, PAGE_BYTES);
+        let mut page_bytes = PAGE_BYTES;
         if let Some(first) = posted.first() {
             watcher.next = first.change.stamp.revision;
         } else {
@@ -210,12 +213,11 @@ impl Stream {
                     .pace(&self.frontend.host, BYTE_TIME * page_bytes as u32)
                     .await;
             }
-            // Before the view is taken, so that no event falls between the two.
-            needed = needed.max(self.frontend.hub.subscribe(&self.mailbox, id, &watcher.span));
         }
         let view = self.frontend.stale_view()?;
         let totals = self.frontend.sound(Totals::load(&view))?;
-        let (page, newest) = if totals.revision < needed {
+        // The mailbox has nothing up to `heard` any more, so the view must.
+        let (page, newest) = if totals.revision < self.heard {
             (Ok(None), self.heard)
         } else if !posted.is_empty() {
             let changes = posted.iter().map(|it| Ok((it.change.clone(), it.value.clone())));

@@ -4,13 +4,15 @@ use bytes::Bytes;
 use stratum_access::Right;
 use tonic::Status;
 
+use super::hub::topic_of;
 use super::{NO_WATCH, PAGE_BYTES_MIN, Stream, WatchId, Watcher};
 use crate::frontend::rights;
 use crate::history::{Span, Totals};
 use crate::pb::{self, event::Kind, watch_request::Request};
 
-/// About what a watcher takes in its stream and in the hub, besides its keys.
-const WATCHER_BYTES: usize = 1200;
+/// About what a watcher takes in its stream, besides its keys.
+const WATCHER_BYTES: usize = 750;
+const NO_ROOM: &str = "this client's watches hold too much of the node's memory; cancel some";
 
 impl Stream {
     pub(super) async fn serve(&mut self, request: pb::WatchRequest) -> Result<(), Status> {
@@ -37,7 +39,18 @@ impl Stream {
         let span = Span::new(&request.key, &request.range_end);
         let header = self.frontend.header(now);
         let created = pb::WatchResponse { header, created: true, ..Default::default() };
-        if let Some(why) = self.objection(&request, &span) {
+        let mut watch_id = request.watch_id;
+        while request.watch_id == 0
+            && (watch_id < self.next_id || self.watchers.contains_key(&watch_id))
+        {
+            watch_id = self.next_id.max(watch_id + 1);
+        }
+        let subscribe = || {
+            let topic = topic_of(&span);
+            self.frontend.hub.with(|_, all| all.subscribe(&self.mailbox, watch_id, topic))
+        };
+        let objection = self.objection(&request, &span);
+        if let Some(why) = objection.or_else(|| subscribe().err().map(|_| NO_ROOM)) {
             let (watch_id, cancel_reason) = (NO_WATCH, why.into());
             self.outbox.push_back(pb::WatchResponse {
                 watch_id,
@@ -46,12 +59,6 @@ impl Stream {
                 ..created
             });
             return Ok(());
-        }
-        let mut watch_id = request.watch_id;
-        while request.watch_id == 0
-            && (watch_id < self.next_id || self.watchers.contains_key(&watch_id))
-        {
-            watch_id = self.next_id.max(watch_id + 1);
         }
         if request.watch_id == 0 {
             self.next_id = watch_id + 1;
@@ -75,7 +82,7 @@ impl Stream {
         } else if request.watch_id != 0 && self.watchers.contains_key(&request.watch_id) {
             Some("mvcc: duplicate watch ID provided on the WatchStream")
         } else if !self.watchers_charge.allows(self.watchers_charge.bytes() + bytes_of(request)) {
-            Some("this client's watches hold too much of the node's memory; cancel some")
+            Some(NO_ROOM)
         } else {
             None
         }
@@ -84,7 +91,8 @@ impl Stream {
     /// Ends a watch, with an answer that gives the `reason`.
     pub(super) fn cancel(&mut self, watch_id: WatchId, reason: pb::WatchResponse) {
         let Some(watcher) = self.watchers.remove(&watch_id) else { return };
-        self.frontend.hub.unsubscribe(&self.mailbox, watch_id, &watcher.span);
+        let topic = topic_of(&watcher.span);
+        self.frontend.hub.with(|_, all| all.unsubscribe(&self.mailbox, watch_id, topic));
         self.watchers_charge.set(self.watchers_charge.bytes() - bytes_of(&watcher.request));
         self.behind.remove(&watch_id);
         let header = self.frontend.header(self.heard);
@@ -92,15 +100,13 @@ impl Stream {
     }
 }
 
-/// The span of one key has a second copy of it.
+/// The span of one key has a second copy of it. The hub charges for the first.
 fn bytes_of(request: &pb::WatchCreate) -> usize {
-    WATCHER_BYTES + 2 * request.key.len() + request.range_end.len()
+    WATCHER_BYTES + request.key.len() + request.range_end.len()
 }
 
 impl Drop for Stream {
     fn drop(&mut self) {
-        for (&id, watcher) in &self.watchers {
-            self.frontend.hub.unsubscribe(&self.mailbox, id, &watcher.span);
-        }
+        self.frontend.hub.with(|_, all| all.close(&self.mailbox));
     }
 }

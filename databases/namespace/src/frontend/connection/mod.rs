@@ -173,7 +173,7 @@ impl<'a> Connection<'a> {
 
 impl Drop for Connection<'_> {
     fn drop(&mut self) {
-        self.frontend.hub.detach(self.epoch);
+        self.frontend.hub.detach(self.epoch, &self.mailbox);
         self.frontend.traffic.outstanding.dec_by((self.received - self.answered) as i64);
     }
 }

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 
-use crate::frontend::mailbox;
+use stratum_serving::hub::Protocol;
+
+use super::Rules;
 use crate::machine::Notice;
 use crate::model::{Zxid, path};
 
@@ -57,6 +59,6 @@ impl Deletions {
     }
 }
 
-fn weight(deletion: &Notice) -> usize {
-    DELETION_BYTES + mailbox::weight(deletion) + deletion.path.len()
+fn weight(deletion: &Arc<Notice>) -> usize {
+    DELETION_BYTES + Rules::weight(deletion) + deletion.path.len()
 }

@@ -1,0 +1,149 @@
+//! Decides who hears of which notices, for many notices at once.
+//!
+//! Each topic that fires gets one list of notices, which its subscribers share. So the work under
+//! the hub's lock grows with the notices plus the subscriptions, and not with their product. A
+//! subscriber reads its lists later, in its own client's time.
+
+use std::sync::Arc;
+
+use super::index::{Holder, Match};
+use super::mailbox::{NoticeList, Numbered};
+use super::{Mailbox, Protocol, Subscriptions, Topic};
+
+/// All subscribers wait during a fan-out. This many steps are some 20 ms.
+const STEPS_MAX: usize = 1 << 19;
+/// Adding a notice to a list mostly misses the cache.
+const LISTING_STEPS: usize = 6;
+
+pub struct FanOut<'a, P: Protocol> {
+    subscriptions: &'a mut Subscriptions<P>,
+    fired: Vec<Fired<P>>,
+    steps: usize,
+    /// Each with the number of the last notice before it.
+    lapses: Vec<(Arc<Mailbox<P>>, P::Lapse, u64)>,
+    /// Once everybody has lapsed, nothing more need be published.
+    lapse_of_all: Option<P::Lapse>,
+}
+
+struct Fired<P: Protocol> {
+    topic: Topic,
+    holders: Vec<Holder>,
+    notices: Vec<Numbered<P>>,
+}
+
+impl<'a, P: Protocol> FanOut<'a, P> {
+    pub(super) fn new(subscriptions: &'a mut Subscriptions<P>) -> Self {
+        Self { subscriptions, fired: Vec::new(), steps: 0, lapses: Vec::new(), lapse_of_all: None }
+    }
+
+    /// Whether anybody could hear of a notice. If not, there is no need to make one.
+    pub fn has_audience(&self) -> bool {
+        self.lapse_of_all.is_none() && !self.subscriptions.index.is_empty()
+    }
+
+    /// Whether what is left should be left to the history, by [`interrupt_all`](Self::interrupt_all).
+    /// There each subscriber finds its own part, in its own client's share of the node.
+    pub fn is_too_costly(&self) -> bool {
+        P::HAS_HISTORY && self.steps > STEPS_MAX && self.has_audience()
+    }
+
+    /// Sends one notice to those who subscribe to any of these keys.
+    pub fn publish(&mut self, keys: &[&[u8]], notice: &P::Notice) {
+        if !self.has_audience() {
+            return;
+        }
+        let Subscriptions { index, notices_published, lists_made, .. } = &mut *self.subscriptions;
+        *notices_published += 1;
+        let (fired, mut listed) = (&mut self.fired, 0);
+        let first_list = *lists_made + 1 - fired.len() as u64;
+        for key in keys {
+            self.steps += index.fire(key, |Match { list, describe }| {
+                if *list < first_list {
+                    let (topic, holders) = describe();
+                    fired.push(Fired { topic, holders, notices: Vec::new() });
+                    *lists_made += 1;
+                    *list = *lists_made;
+                }
+                let notices = &mut fired[(*list - first_list) as usize].notices;
+                if notices.last().is_none_or(|(last, _)| last != notices_published) {
+                    notices.push((*notices_published, notice.clone()));
+                }
+                listed += 1;
+            });
+        }
+        self.steps += listed * LISTING_STEPS;
+    }
+
+    /// Makes one subscriber lapse, after the notices that have been published so far.
+    pub fn interrupt(&mut self, mailbox: &Arc<Mailbox<P>>, lapse: P::Lapse) {
+        if self.lapse_of_all.is_none() {
+            self.lapses.push((mailbox.clone(), lapse, self.subscriptions.notices_published));
+        }
+    }
+
+    /// Like [`interrupt`](Self::interrupt), for every subscriber.
+    pub fn interrupt_all(&mut self, lapse: P::Lapse) {
+        self.lapse_of_all.get_or_insert(lapse);
+    }
+
+    pub(super) fn finish(self) {
+        let Self { subscriptions, mut fired, lapses, lapse_of_all, .. } = self;
+        // A prefix then comes straight before all that it includes.
+        fired.sort_by(|a, b| (a.topic.first_key(), &a.topic).cmp(&(b.topic.first_key(), &b.topic)));
+        release_used_up(subscriptions, &fired);
+        let hearings = hearings(&fired);
+        let mut readers = vec![0; fired.len()];
+        hearings.iter().for_each(|&(_, place)| readers[place] += 1);
+        let lists = fired.into_iter().zip(readers).map(|(it, n)| NoticeList::new(it.notices, n));
+        let lists = Vec::from_iter(lists);
+
+        for own in hearings.chunk_by(|((one, _), _), ((other, _), _)| one == other) {
+            let ((number, _), _) = own[0];
+            let Some(subscriber) = subscriptions.subscribers.get(&number) else { continue };
+            let mailbox = subscriber.mailbox.clone();
+            mailbox.post(own.iter().map(|&((_, label), place)| (label, &lists[place])));
+            subscriptions.wake(&mailbox);
+        }
+        for (mailbox, lapse, last_notice) in lapses {
+            mailbox.interrupt(lapse, last_notice);
+            subscriptions.wake(&mailbox);
+        }
+        if let Some(lapse) = lapse_of_all {
+            let all = subscriptions.subscribers.values().map(|it| it.mailbox.clone());
+            Vec::from_iter(all).iter().for_each(|it| subscriptions.interrupt(it, lapse));
+        }
+    }
+}
+
+/// Ends the subscriptions that were for one notice. They have left the index already.
+fn release_used_up<P: Protocol>(subscriptions: &mut Subscriptions<P>, fired: &[Fired<P>]) {
+    for Fired { topic, holders, .. } in
+        fired.iter().filter(|it| matches!(it.topic, Topic::KeyOnce(_)))
+    {
+        for (number, label) in holders {
+            let subscriber = subscriptions.subscribers.get_mut(number);
+            let was_held = subscriber.is_some_and(|it| it.release(&(*label, topic.clone())));
+            subscriptions.count -= usize::from(was_held);
+        }
+    }
+}
+
+/// Who gets which of the sorted `fired`, in order. A holder is spared the lists that a prefix of its
+/// own includes, so nesting its topics does not multiply what it is sent and charged for.
+fn hearings<P: Protocol>(fired: &[Fired<P>]) -> Vec<(Holder, usize)> {
+    let all = fired.iter().enumerate();
+    let mut hearings =
+        Vec::from_iter(all.flat_map(|(place, it)| it.holders.iter().map(move |&by| (by, place))));
+    hearings.sort_unstable();
+    let mut cover: Option<(Holder, &[u8])> = None;
+    hearings.retain(|&(holder, place)| {
+        let topic = &fired[place].topic;
+        let includes = |(by, prefix)| by == holder && topic.first_key().starts_with(prefix);
+        let is_spared = !matches!(topic, Topic::Range(_)) && cover.is_some_and(includes);
+        if let (false, Topic::Prefix(prefix)) = (is_spared, topic) {
+            cover = Some((holder, prefix));
+        }
+        !is_spared
+    });
+    hearings
+}

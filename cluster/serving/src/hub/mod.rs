@@ -1,0 +1,161 @@
+//! The subscriptions on one replica, for every kind of watch.
+//!
+//! The hub is the one reader of a database's feed. A [`Protocol`] turns each event into notices,
+//! the `index` finds the [`Topic`]s that they concern, and `fan_out` posts them to the subscribers'
+//! [`Mailbox`]es. A subscriber gets every notice of its topics in order, or else is told that it
+//! has lapsed. The player never waits for any of this, and the hub never waits for a client.
+//!
+//! Most databases need only [`Served::watch`](crate::Served::watch), which is built on this. Use
+//! the hub itself for a wire protocol that has its own rules for watches.
+
+mod fan_out;
+mod index;
+mod mailbox;
+mod subscriptions;
+mod topic;
+
+use parking_lot::Mutex;
+use stratum_access::Budget;
+use stratum_host::Host;
+use stratum_stack::{Database, Failure, Feed, Handle, Played, Position, View};
+use tokio::sync::Notify;
+
+pub use self::fan_out::FanOut;
+pub use self::mailbox::{Mail, Mailbox, Overflow};
+pub use self::subscriptions::{Label, Subscriptions};
+pub use self::topic::Topic;
+
+/// The hub yields after waking this many. Ten thousand tasks that are woken at once would stand
+/// ahead of all other work. With much shorter turns, those who were told first ask again before the
+/// last are told.
+const WAKES_PER_TURN: usize = 1024;
+
+/// One wire protocol's rules for watches. All of it runs under the hub's lock, so it must be brief.
+pub trait Protocol: Send + Sized + 'static {
+    type Database: Database;
+    /// What subscribers are sent. It should be cheap to clone.
+    type Notice: Clone + Send + Sync + 'static;
+    /// What a subscriber is told when it has missed notices.
+    type Lapse: Copy + Send + 'static;
+
+    /// Whether a subscriber that lapses can read what it missed from a history, and go on. If so,
+    /// it is made to whenever that spares the node: it pays in full for the notices that it shares
+    /// with others, and [costly fan-outs](FanOut::is_too_costly) are cut short.
+    const HAS_HISTORY: bool;
+
+    /// Publishes what one apply batch did.
+    fn hear(&mut self, played: &PlayedBy<Self>, fan_out: &mut FanOut<Self>);
+
+    /// Events are missing before `view`, as after a snapshot. Every subscriber lapses.
+    fn gap(&mut self, view: &View) -> Self::Lapse;
+
+    /// A subscriber has no room for `first_missed`, or for what follows it.
+    fn overflow(first_missed: &Self::Notice, why: Overflow) -> Self::Lapse;
+
+    /// About how many bytes a notice takes.
+    fn weight(notice: &Self::Notice) -> usize;
+}
+
+pub type PlayedBy<P> = Played<<<P as Protocol>::Database as Database>::Event>;
+
+/// Somebody must [`run`](Self::run) it.
+pub struct Hub<P: Protocol> {
+    handle: Handle<P::Database>,
+    feed: Feed<<P::Database as Database>::Event>,
+    state: Mutex<State<P>>,
+    /// There are subscribers to wake, or subscriptions to free.
+    has_chores: Notify,
+}
+
+struct State<P: Protocol> {
+    protocol: P,
+    subscriptions: Subscriptions<P>,
+    /// How far the feed has been followed.
+    position: Position,
+}
+
+impl<P: Protocol> Hub<P> {
+    /// `protocol` is made once the feed is open, so no event after a view that it takes is missed.
+    pub fn new(handle: Handle<P::Database>, protocol: impl FnOnce() -> P) -> Self {
+        let (feed, subscriptions) = (handle.feed(), Subscriptions::new());
+        let state = State { protocol: protocol(), subscriptions, position: Position::ZERO };
+        Self { handle, feed, state: Mutex::new(state), has_chores: Notify::new() }
+    }
+
+    pub fn handle(&self) -> &Handle<P::Database> {
+        &self.handle
+    }
+
+    /// Runs brief `work`, after posting the notices of all that this replica has shown to anyone.
+    pub fn with<T>(&self, work: impl FnOnce(&mut P, &mut Subscriptions<P>) -> T) -> T {
+        let state = &mut *self.state.lock();
+        self.follow_feed(state);
+        self.lend(state, work)
+    }
+
+    /// Like [`with`](Self::with), at the newest view that this replica has. Every notice up to that
+    /// view is in its mailboxes, and no later one is. So a notice can precede whatever shows its
+    /// change, and a subscription that `work` makes gets exactly the changes after the view.
+    pub fn at_view<T>(
+        &self,
+        work: impl FnOnce(View, &mut P, &mut Subscriptions<P>) -> T,
+    ) -> Result<T, Failure> {
+        let state = &mut *self.state.lock();
+        loop {
+            let view = self.handle.read_stale()?;
+            self.follow_feed(state);
+            // The feed is ahead only if a player on another thread is about to show a newer view.
+            if state.position <= view.position() {
+                return Ok(self.lend(state, |protocol, all| work(view, protocol, all)));
+            }
+        }
+    }
+
+    /// Follows the feed when nobody else does, and wakes the subscribers that have news. An apply
+    /// batch therefore costs the player one wake-up, however many watch it.
+    ///
+    /// Run it where the subscribers run. It has a client's share there, since clients can keep it
+    /// busy without end.
+    pub async fn run(&self, host: &Host) {
+        let running = async {
+            loop {
+                tokio::select! {
+                    biased;
+                    () = self.feed.ready() => {}
+                    () = self.has_chores.notified() => {}
+                }
+                let woken = self.with(|_, subscriptions| subscriptions.take_turn(WAKES_PER_TURN));
+                woken.iter().for_each(|mailbox| mailbox.wake());
+                stratum_host::yield_now().await;
+            }
+        };
+        Budget::default().open_account("hub").schedule(host, running).await
+    }
+
+    fn lend<T>(
+        &self,
+        state: &mut State<P>,
+        work: impl FnOnce(&mut P, &mut Subscriptions<P>) -> T,
+    ) -> T {
+        let result = work(&mut state.protocol, &mut state.subscriptions);
+        if state.subscriptions.has_chores() {
+            self.has_chores.notify_one();
+        }
+        result
+    }
+
+    fn follow_feed(&self, State { protocol, subscriptions, position }: &mut State<P>) {
+        // Taken first, so that a player which keeps ahead cannot keep the lock held.
+        let batches = Vec::from_iter(std::iter::from_fn(|| self.feed.try_next()));
+        let Some(last) = batches.last() else { return };
+        let mut fan_out = FanOut::new(subscriptions);
+        for played in &batches {
+            if played.after_gap {
+                fan_out.interrupt_all(protocol.gap(&played.view));
+            }
+            protocol.hear(played, &mut fan_out);
+        }
+        fan_out.finish();
+        *position = last.view.position();
+    }
+}

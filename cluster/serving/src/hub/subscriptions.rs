@@ -1,0 +1,158 @@
+//! Who subscribes to what, and what that costs them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use stratum_access::{Account, Charge, OverBudget};
+
+use super::index::{Index, Serial};
+use super::{Mailbox, Protocol, Topic};
+
+/// A mailbox that is closed has so many of its subscriptions freed at once, and the rest in turns.
+const FREED_AT_ONCE: usize = 16;
+
+/// Tells one subscriber's subscriptions apart. Under one label it gets each notice once, however
+/// many of its topics have it.
+pub type Label = i64;
+
+pub struct Subscriptions<P: Protocol> {
+    pub(super) index: Index,
+    /// By the numbers of their mailboxes.
+    pub(super) subscribers: BTreeMap<u64, Subscriber<P>>,
+    /// Those whose mailboxes are closed. What they held is still in the index, and still charged.
+    abandoned: Vec<Subscriber<P>>,
+    /// Those to be woken, each once at most.
+    line: VecDeque<Arc<Mailbox<P>>>,
+    /// Of the subscriptions of `subscribers`.
+    pub(super) count: usize,
+    mailboxes_opened: u64,
+    pub(super) notices_published: u64,
+    pub(super) lists_made: Serial,
+}
+
+pub(super) struct Subscriber<P: Protocol> {
+    pub mailbox: Arc<Mailbox<P>>,
+    held: BTreeSet<(Label, Topic)>,
+    /// For what it holds.
+    charge: Charge,
+}
+
+impl<P: Protocol> Subscriptions<P> {
+    pub(super) fn new() -> Self {
+        let (index, subscribers, abandoned, line) = Default::default();
+        let (count, mailboxes_opened, notices_published, lists_made) = Default::default();
+        Self {
+            index,
+            subscribers,
+            abandoned,
+            line,
+            count,
+            mailboxes_opened,
+            notices_published,
+            lists_made,
+        }
+    }
+
+    /// Adds a subscriber, who must be [closed](Self::close) in the end. `account` pays for its
+    /// subscriptions and its notices. It lapses if the notices that wait for it weigh more than
+    /// `bytes_max`.
+    pub fn open(&mut self, account: &Account, bytes_max: usize) -> Arc<Mailbox<P>> {
+        self.mailboxes_opened += 1;
+        let mailbox = Arc::new(Mailbox::new(self.mailboxes_opened, account, bytes_max));
+        let (held, charge) = (BTreeSet::new(), account.hold(0));
+        self.subscribers
+            .insert(mailbox.number, Subscriber { mailbox: mailbox.clone(), held, charge });
+        mailbox
+    }
+
+    pub fn close(&mut self, mailbox: &Mailbox<P>) {
+        if let Some(subscriber) = self.subscribers.remove(&mailbox.number) {
+            self.count -= subscriber.held.len();
+            self.abandoned.push(subscriber);
+            self.free_abandoned(FREED_AT_ONCE);
+        }
+    }
+
+    /// It changes nothing if there is such a subscription already, or the mailbox is closed.
+    pub fn subscribe(
+        &mut self,
+        mailbox: &Mailbox<P>,
+        label: Label,
+        topic: Topic,
+    ) -> Result<(), OverBudget> {
+        let (subscriber, mut new) = (self.subscribers.get_mut(&mailbox.number), (label, topic));
+        if let Some(Subscriber { held, charge, .. }) =
+            subscriber.filter(|it| !it.held.contains(&new))
+        {
+            charge.try_set(charge.bytes() + new.1.bytes())?;
+            self.index.add((mailbox.number, label), &mut new.1);
+            held.insert(new);
+            self.count += 1;
+        }
+        Ok(())
+    }
+
+    /// Says whether there was such a subscription.
+    pub fn unsubscribe(&mut self, mailbox: &Mailbox<P>, label: Label, topic: Topic) -> bool {
+        let (subscriber, old) = (self.subscribers.get_mut(&mailbox.number), (label, topic));
+        let was_held = subscriber.is_some_and(|it| it.release(&old));
+        if was_held {
+            self.index.remove((mailbox.number, label), &old.1);
+            self.count -= 1;
+        }
+        was_held
+    }
+
+    pub fn has(&self, mailbox: &Mailbox<P>, label: Label, topic: Topic) -> bool {
+        self.subscribers.get(&mailbox.number).is_some_and(|it| it.held.contains(&(label, topic)))
+    }
+
+    /// How many subscriptions there are.
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// Makes a subscriber lapse, unless it has.
+    pub fn interrupt(&mut self, mailbox: &Arc<Mailbox<P>>, lapse: P::Lapse) {
+        mailbox.interrupt(lapse, self.notices_published);
+        self.wake(mailbox);
+    }
+
+    /// Has the hub wake a subscriber in its turn.
+    pub fn wake(&mut self, mailbox: &Arc<Mailbox<P>>) {
+        if mailbox.join_line() {
+            self.line.push_back(mailbox.clone());
+        }
+    }
+
+    pub(super) fn has_chores(&self) -> bool {
+        !self.line.is_empty() || !self.abandoned.is_empty()
+    }
+
+    /// Frees `count` abandoned subscriptions, and returns as many mailboxes that are to be woken.
+    pub(super) fn take_turn(&mut self, count: usize) -> Vec<Arc<Mailbox<P>>> {
+        self.free_abandoned(count);
+        self.line.drain(..count.min(self.line.len())).collect()
+    }
+
+    fn free_abandoned(&mut self, count: usize) {
+        for _ in 0..count {
+            let Some(Subscriber { mailbox, held, .. }) = self.abandoned.last_mut() else { return };
+            match held.pop_last() {
+                Some((label, topic)) => self.index.remove((mailbox.number, label), &topic),
+                None => drop(self.abandoned.pop()),
+            }
+        }
+    }
+}
+
+impl<P: Protocol> Subscriber<P> {
+    /// Says whether it held the subscription. The caller sees to the index.
+    pub fn release(&mut self, subscription: &(Label, Topic)) -> bool {
+        let was_held = self.held.remove(subscription);
+        if was_held {
+            self.charge.set(self.charge.bytes() - subscription.1.bytes());
+        }
+        was_held
+    }
+}

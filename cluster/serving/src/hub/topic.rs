@@ -1,0 +1,69 @@
+//! The keys that a subscription is for.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+/// All subscribers of one key or prefix share the work of finding it, and one list of its notices.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Topic {
+    Prefix(Bytes),
+    Key(Bytes),
+    /// Its first notice ends the subscription.
+    KeyOnce(Bytes),
+    /// Made by [`range`](Self::range). Each is compared with every key that has its stem.
+    Range(Arc<KeyRange>),
+}
+
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct KeyRange {
+    pub(super) from: Bytes,
+    until: Option<Bytes>,
+}
+
+impl Topic {
+    /// The keys with `from <= key < until`, as a key or a prefix if that is what they are.
+    pub fn range(from: Bytes, until: Option<Bytes>) -> Self {
+        let range = KeyRange { from, until };
+        let stem = range.stem();
+        match range.until.as_deref().and_then(<[u8]>::split_last) {
+            Some((0, key)) if key == range.from => Self::Key(range.from),
+            Some((_, start)) if stem == range.from && start.len() + 1 == stem.len() => {
+                Self::Prefix(stem)
+            }
+            None if range.until.is_none() && range.from.is_empty() => Self::Prefix(stem),
+            _ => Self::Range(Arc::new(range)),
+        }
+    }
+
+    /// No key of the topic is before this one.
+    pub(super) fn first_key(&self) -> &Bytes {
+        match self {
+            Self::Prefix(key) | Self::Key(key) | Self::KeyOnce(key) => key,
+            Self::Range(range) => &range.from,
+        }
+    }
+
+    /// Roughly what a subscription takes in memory, if no other has its topic.
+    pub(super) fn bytes(&self) -> usize {
+        let until = if let Self::Range(range) = self { range.until.as_ref() } else { None };
+        448 + self.first_key().len() + until.map_or(0, Bytes::len)
+    }
+}
+
+impl KeyRange {
+    pub(super) fn contains(&self, key: &[u8]) -> bool {
+        key >= self.from && self.until.as_ref().is_none_or(|until| key < until)
+    }
+
+    /// A long prefix that all of its keys have.
+    pub(super) fn stem(&self) -> Bytes {
+        let until = self.until.as_deref().unwrap_or_default();
+        let shared = self.from.iter().zip(until).take_while(|(a, b)| a == b).count();
+        let is_one_step = match (self.from.get(shared), &until[shared..]) {
+            (Some(first), &[end]) => first.checked_add(1) == Some(end),
+            _ => false,
+        };
+        self.from.slice(..shared + usize::from(is_one_step))
+    }
+}

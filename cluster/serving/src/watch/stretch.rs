@@ -1,0 +1,185 @@
+//! One step of a watch, on one replica: the next changes, and then the next part of the listing.
+//!
+//! A watcher that is still being sent the listing is sent changes only to the keys that it has, and
+//! more keys only once it has every change, both from one view. So what it has is always exactly a
+//! part of one instant's state, and no view need outlive a step.
+
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stratum_stack::{Abort, Failure, FailureKind, Fault, Handle, LoggedWrite, View, WallTime};
+
+use super::cursor::Progress;
+use super::{Cause, Change, Scope, Watchable};
+use crate::Served;
+use crate::job::Job;
+
+/// How long a job waits for a change.
+pub(super) const WAIT_MAX: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct ReadStretch {
+    pub scope: Scope,
+    pub progress: Progress,
+    pub room: Room,
+    /// Whether to wait for a change if there is nothing to send.
+    pub waits: bool,
+}
+
+/// How much a stretch may have. A listed key counts as a write.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Room {
+    pub writes: usize,
+    pub bytes: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Stretch {
+    pub changes: Vec<Change>,
+    /// It is for the job's hashes up to this one. The shard has given the rest away.
+    pub last_hash: u64,
+    pub progress: Progress,
+    /// There was nothing more to read.
+    pub is_all: bool,
+}
+
+impl<D: Watchable> Job<D> for ReadStretch {
+    const NAME: &'static str = "serving.watch";
+    type Output = Stretch;
+
+    fn is_large(&self) -> bool {
+        true
+    }
+
+    async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<Stretch, Failure> {
+        let read_from = async |view| {
+            let job = self.clone();
+            let reading = served.run_read(replica, view, move |view| match job.read::<D>(view) {
+                Ok(stretch) => Ok(Ok(stretch)),
+                Err(Abort::Rejected(why)) => Ok(Err(why)),
+                Err(Abort::Fault(fault)) => Err(fault),
+            });
+            reading.await?
+        };
+        // Before the view is taken, so that no change falls between the two.
+        let waiter = self.waits.then(|| served.wait_for_change(replica, &self.scope.prefix));
+        let (waiter, view) = (waiter.transpose()?, replica.read().await?);
+        let position = view.position();
+        let stretch = read_from(view).await?;
+        let is_idle = stretch.is_all
+            && stretch.changes.is_empty()
+            && stretch.last_hash == *self.scope.hashes.end();
+        let Some(waiter) = waiter.filter(|_| is_idle) else { return Ok(stretch) };
+        match served.host().timeout(WAIT_MAX, waiter.changed()).await {
+            // Any later view will do, so a change costs its watchers no round trip.
+            Ok(view) => match view.filter(|view| view.position() >= position) {
+                Some(view) => read_from(view).await,
+                None => Ok(stretch),
+            },
+            Err(_) => Ok(stretch),
+        }
+    }
+}
+
+impl ReadStretch {
+    fn read<D: Watchable>(&self, view: &View) -> Result<Stretch, Abort<Failure>> {
+        let scope = self.owned_part::<D>(view).map_err(Abort::Rejected)?;
+        let (era, versions) = (view.era()?, D::versions(view, &scope)?);
+        let (known_era, after) = self.progress.after.unwrap_or((era, *versions.end()));
+        if known_era != era || !versions.contains(&after) {
+            let why = "the cursor is older than the history, or than a restore or a recovery; \
+                       watch again without it";
+            return Err(Abort::Rejected(FailureKind::Expired.because(why)));
+        }
+        let (mut room, mut changes) = (self.room, Vec::new());
+        let stopped = self.add_writes::<D>(view, &scope, after, &mut room, &mut changes)?;
+        let (version, mut list_from) =
+            (stopped.unwrap_or(*versions.end()), self.progress.list_from.clone());
+        if let Some(from) = list_from.take_if(|_| stopped.is_none() && room.is_left()) {
+            let (first, until) = scope.bounds();
+            D::list(view, (&first[..]).max(&from), until.as_deref(), |key, value| {
+                if !room.is_left() {
+                    list_from = Some(key);
+                    return ControlFlow::Break(());
+                }
+                room.take(weight(&key, Some(&value)));
+                let (value, time) = (Some(value), WallTime::default());
+                changes.push(Change { key, value, cause: Cause::Listed, version, time });
+                ControlFlow::Continue(())
+            })?;
+        }
+        let is_all = stopped.is_none() && list_from.is_none();
+        let progress = Progress { after: Some((era, version)), list_from };
+        Ok(Stretch { changes, last_hash: *scope.hashes.end(), progress, is_all })
+    }
+
+    /// A shard keeps the keys that it has given away for a while, and they grow stale.
+    fn owned_part<D: Watchable>(&self, view: &View) -> Result<Scope, Failure> {
+        let (first, last) = self.scope.hashes.clone().into_inner();
+        let owned = view.ownership().hashes(self.scope.dataset);
+        match D::IS_SHARDED {
+            false => Ok(self.scope.clone()),
+            true if owned.contains(&first) => {
+                Ok(Scope { hashes: first..=last.min(*owned.end()), ..self.scope.clone() })
+            }
+            true => Err(FailureKind::Moved.because("the shard no longer has these keys")),
+        }
+    }
+
+    /// Returns the last version that it looked at, if there was no room for the next.
+    fn add_writes<D: Watchable>(
+        &self,
+        view: &View,
+        scope: &Scope,
+        after: u64,
+        room: &mut Room,
+        out: &mut Vec<Change>,
+    ) -> Result<Option<u64>, Fault> {
+        let (mut reached, mut is_full) = (after, false);
+        let list_from = self.progress.list_from.as_deref();
+        let is_wanted =
+            |key: &[u8]| key.starts_with(&scope.prefix) && list_from.is_none_or(|from| key < from);
+        D::writes_after(
+            view,
+            scope,
+            after,
+            |version, LoggedWrite { time, is_by_timer, changes }| {
+                let bytes = changes.iter().map(|(key, value)| weight(key, value.as_deref())).sum();
+                // A large write goes alone, so that no batch is larger than one write may be.
+                is_full = !room.is_left() || (!out.is_empty() && bytes > room.bytes);
+                if is_full {
+                    return ControlFlow::Break(());
+                }
+                room.take(bytes);
+                reached = version;
+                let cause = if is_by_timer { Cause::Timer } else { Cause::Command };
+                let wanted = changes.into_iter().filter(|(key, _)| is_wanted(key));
+                out.extend(wanted.map(|(key, value)| Change { key, value, cause, version, time }));
+                ControlFlow::Continue(())
+            },
+        )?;
+        Ok(is_full.then_some(reached))
+    }
+}
+
+impl Room {
+    fn is_left(self) -> bool {
+        self.writes > 0 && self.bytes > 0
+    }
+
+    fn take(&mut self, bytes: usize) {
+        (self.writes, self.bytes) = (self.writes - 1, self.bytes.saturating_sub(bytes));
+    }
+}
+
+impl Stretch {
+    pub fn bytes(&self) -> usize {
+        self.changes.iter().map(|it| weight(&it.key, it.value.as_deref())).sum()
+    }
+}
+
+/// About what a change takes in memory.
+fn weight(key: &[u8], value: Option<&[u8]>) -> usize {
+    size_of::<Change>() + key.len() + value.map_or(0, <[u8]>::len)
+}

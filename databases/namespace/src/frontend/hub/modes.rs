@@ -1,0 +1,60 @@
+//! ZooKeeper's kinds of watch, as topics.
+//!
+//! A node has one key for its data and one for its children. Each ends with a slash, so that it is
+//! a prefix of the keys below the node and of no others.
+
+use stratum_serving::hub::Topic;
+
+use crate::model::{Change, path};
+
+const DATA: u8 = b'd';
+const CHILDREN: u8 = b'c';
+
+#[derive(Clone, Copy, Debug)]
+pub(in crate::frontend) enum Mode {
+    /// Fires once, when the node comes, changes or goes.
+    Data,
+    /// Fires once, when a child comes or goes, or the node does.
+    Children,
+    /// A persistent watch is these two, and ZooKeeper 3.8 can remove either alone.
+    LastingData,
+    LastingChildren,
+    /// Like `LastingData`, for the node and everything below it.
+    Recursive,
+}
+
+impl Mode {
+    pub const OF_DATA: &[Self] = &[Self::Data, Self::LastingData, Self::Recursive];
+    pub const OF_CHILDREN: &[Self] = &[Self::Children, Self::LastingChildren];
+    pub const ALL: &[Self] =
+        &[Self::Data, Self::Children, Self::LastingData, Self::LastingChildren, Self::Recursive];
+
+    pub(super) fn topic(self, path: &str) -> Topic {
+        match self {
+            Self::Data => Topic::KeyOnce(key(DATA, path).into()),
+            Self::Children => Topic::KeyOnce(key(CHILDREN, path).into()),
+            Self::LastingData => Topic::Key(key(DATA, path).into()),
+            Self::LastingChildren => Topic::Key(key(CHILDREN, path).into()),
+            Self::Recursive => Topic::Prefix(key(DATA, path).into()),
+        }
+    }
+}
+
+/// Calls `publish` with the keys whose watches a change fires.
+pub(super) fn with_keys(change: Change, path: &str, publish: impl FnOnce(&[&[u8]])) {
+    match change {
+        Change::Created | Change::Data => publish(&[&key(DATA, path)]),
+        Change::Children => publish(&[&key(CHILDREN, path)]),
+        Change::Deleted => publish(&[&key(DATA, path), &key(CHILDREN, path)]),
+    }
+}
+
+/// A watch may be on a path that no node can have. It then has a key that no node has.
+fn key(aspect: u8, path: &str) -> Vec<u8> {
+    let path = match path {
+        path::ROOT => "",
+        "" => "\0",
+        _ => path,
+    };
+    [&[aspect], path.as_bytes(), b"/"].concat()
+}

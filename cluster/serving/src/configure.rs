@@ -1,0 +1,193 @@
+//! Changing a dataset's settings on every shard, and dropping it.
+//!
+//! 1. The new configuration is swapped into the dataset's record in the map, marked as unsettled.
+//!    From here on the change only goes forward.
+//! 2. Every shard is sent it. A shard keeps the newest that it has had, so any node may repeat this.
+//! 3. The record is marked as settled, or for a drop it is removed, which frees the name.
+//!
+//! If the asking node dies after step 1, the leader of the dataset's first shard does the rest. The
+//! name is freed last, so no node says that a dataset is gone while some shard still serves it.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use stratum_stack::{
+    Configurable, Configuration, Dataset, DatasetId, Era, Failure, FailureKind, Handle, Notes,
+};
+use stratum_types::{LogId, wire};
+
+use crate::Served;
+use crate::datasets::no_such_dataset;
+use crate::fan_out::{Covered, OnSlice};
+use crate::job::Job;
+
+/// How often a node looks for changes that were cut short.
+const SETTLE_INTERVAL: Duration = Duration::from_secs(2);
+/// Settings are part of the map, which every node holds.
+const SETTINGS_BYTES_MAX: usize = 16 << 10;
+
+impl<D: Configurable> Served<D> {
+    /// Has this node take part in [`configure`](Self::configure) and
+    /// [`drop_dataset`](Self::drop_dataset), and finish those that other nodes have left half done.
+    /// Every node must call this as it starts.
+    #[must_use]
+    pub fn configuring(self) -> Self {
+        self.accept::<OnSlice<Configuration>>();
+        if !self.shared.is_settling.swap(true, Relaxed) {
+            self.host().spawn(self.clone().keep_settling()).detach();
+        }
+        self
+    }
+
+    /// Changes a dataset's settings. Returns what `edit` said, once every shard has applied its
+    /// result or a later one. Changes that are made at the same time all take effect, one after
+    /// another. After `OutcomeUnknown`, the change reaches either every shard or none.
+    ///
+    /// `edit` may be run several times, and after a lost message even on its own result. So it
+    /// should say what the settings are to be: set a limit to 5, and do not add 1 to it.
+    pub async fn configure<T>(
+        &self,
+        name: &str,
+        edit: impl Fn(&mut D::Settings) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        let edit = &|configuration: &mut Configuration| {
+            let mut settings = configuration.settings::<D>()?;
+            let said = edit(&mut settings)?;
+            configuration.settings = wire::encode(&settings).into();
+            if configuration.settings.len() > SETTINGS_BYTES_MAX {
+                let why = format!("settings may take {SETTINGS_BYTES_MAX} bytes; keep more in rows");
+                return Err(FailureKind::Invalid.because(why));
+            }
+            Ok(said)
+        };
+        self.with_dataset(name, |dataset| self.change(name, dataset.id, edit)).await
+    }
+
+    /// Drops the dataset with this name, if there is one, and it has the ID `if_id` where that is
+    /// given. Says whether there was. Once this returns, no shard takes a command or answers a read
+    /// for it. Until then, the shards that have heard of the drop hold its calls up.
+    pub async fn drop_dataset(&self, name: &str, if_id: Option<DatasetId>) -> Result<bool, Failure> {
+        let found = self.find_latest(name).await?.map(|dataset| dataset.id);
+        let Some(id) = found.filter(|&id| if_id.is_none_or(|meant| meant == id)) else {
+            return Ok(false);
+        };
+        let edit = |configuration: &mut Configuration| {
+            configuration.is_dropped = true;
+            Ok(())
+        };
+        match self.change(name, id, &edit).await {
+            Ok(()) | Err(Failure { kind: FailureKind::NoSuchDataset, .. }) => Ok(true),
+            Err(failure) => Err(failure),
+        }
+    }
+
+    /// It fails as `NoSuchDataset` if the dataset with this ID is dropped first, or meanwhile.
+    async fn change<T>(
+        &self,
+        name: &str,
+        id: DatasetId,
+        edit: &impl Fn(&mut Configuration) -> Result<T, Failure>,
+    ) -> Result<T, Failure> {
+        self.channel::<OnSlice<Configuration>>()?;
+        // After a swap that seemed lost, an earlier attempt at it may have won.
+        let mut has_swapped = false;
+        let changing = async {
+            loop {
+                let dataset = self.find_latest(name).await?.filter(|dataset| dataset.id == id);
+                let dataset = dataset.ok_or_else(|| no_such_dataset::<D>(name))?;
+                let mut new = dataset.notes.configuration.clone();
+                if new.is_dropped {
+                    has_swapped = true;
+                    self.settle(name, &dataset, new).await?;
+                    return Err(no_such_dataset::<D>(name));
+                }
+                let said = edit(&mut new)?;
+                // After `stratum recover` the map may be behind its shards. Time gets it ahead.
+                new.revision = (new.revision + 1).max(self.host().wall_time().0);
+                has_swapped = true;
+                if self.note_unsettled(name, &dataset, new.clone()).await? {
+                    self.host().mark("serving.change_noted");
+                    return self.settle(name, &dataset, new).await.map(|()| said);
+                }
+            }
+        };
+        let outcome = changing.await;
+        outcome.map_err(|why| match why.kind {
+            FailureKind::NoSuchDataset => why,
+            _ if !has_swapped => why,
+            _ => FailureKind::OutcomeUnknown.because(format!("the change is not confirmed yet: {why}")),
+        })
+    }
+
+    /// Step 1. Returns false if the record has changed since `dataset` was read.
+    async fn note_unsettled(
+        &self,
+        name: &str,
+        dataset: &Dataset,
+        configuration: Configuration,
+    ) -> Result<bool, Failure> {
+        let notes = Notes { configuration, is_unsettled: true };
+        self.patiently(self.shared.directory.annotate(name, dataset.id, &dataset.notes, &notes)).await
+    }
+
+    /// Steps 2 and 3. If a newer change has been noted meanwhile, it stays unsettled.
+    async fn settle(
+        &self,
+        name: &str,
+        dataset: &Dataset,
+        configuration: Configuration,
+    ) -> Result<(), Failure> {
+        self.fan_out(dataset, &configuration, |()| Ok(())).await?;
+        self.host().mark("serving.change_sent");
+        let directory = &self.shared.directory;
+        if configuration.is_dropped {
+            return self.patiently(directory.remove(name, dataset.id)).await;
+        }
+        let unsettled = Notes { configuration, is_unsettled: true };
+        let settled = Notes { is_unsettled: false, ..unsettled.clone() };
+        self.patiently(directory.annotate(name, dataset.id, &unsettled, &settled)).await.map(drop)
+    }
+
+    /// Whatever fails here is tried again in the next round.
+    async fn keep_settling(self) {
+        loop {
+            self.host().sleep(SETTLE_INTERVAL).await;
+            for (name, dataset) in self.shared.directory.list() {
+                let Notes { configuration, is_unsettled } = &dataset.notes;
+                if *is_unsettled && self.led_replica(dataset.shard_of(0)).is_some() {
+                    self.host().mark("serving.change_finished_by_another");
+                    let _ = self.settle(&name, &dataset, configuration.clone()).await;
+                } else if !is_unsettled && let Some(held) = self.held_after_loss(&dataset) {
+                    let _ = self.note_unsettled(&name, &dataset, held.max(configuration.clone())).await;
+                }
+            }
+        }
+    }
+
+    /// An accepted loss may take a shard or the map back to before a change. If a shard that this
+    /// node leads has had such a loss, and differs from the map, this gives its configuration.
+    fn held_after_loss(&self, dataset: &Dataset) -> Option<Configuration> {
+        dataset.ranges.iter().find_map(|range| {
+            let view = self.led_replica(range.shard)?.read_stale().ok()?;
+            view.era().ok().filter(|era| *era != Era::default())?;
+            view.configuration(dataset.id).ok().filter(|held| *held != dataset.notes.configuration)
+        })
+    }
+
+    fn led_replica(&self, shard: LogId) -> Option<Handle<D>> {
+        let leads = |it: &Handle<D>| it.replica().members().leader == it.replica().node();
+        self.shared.directory.replica(shard).filter(leads)
+    }
+}
+
+/// It may be done any number of times, so it does not count as a write.
+impl<D: Configurable> Job<D> for OnSlice<Configuration> {
+    const NAME: &'static str = "serving.configure";
+    type Output = Covered<()>;
+
+    async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<Covered<()>, Failure> {
+        let kept = replica.configure(self.slice.dataset, self.job.clone()).await?;
+        served.host().mark("serving.shard_configured");
+        Ok(Covered { last_hash: self.part_within(kept)?.last_hash, output: () })
+    }
+}

@@ -55,7 +55,8 @@ impl<D: Configurable> Served<D> {
             let said = edit(&mut settings)?;
             configuration.settings = wire::encode(&settings).into();
             if configuration.settings.len() > SETTINGS_BYTES_MAX {
-                let why = format!("settings may take {SETTINGS_BYTES_MAX} bytes; keep more in rows");
+                let why =
+                    format!("settings may take {SETTINGS_BYTES_MAX} bytes; keep more in rows");
                 return Err(FailureKind::Invalid.because(why));
             }
             Ok(said)
@@ -66,7 +67,11 @@ impl<D: Configurable> Served<D> {
     /// Drops the dataset with this name, if there is one, and it has the ID `if_id` where that is
     /// given. Says whether there was. Once this returns, no shard takes a command or answers a read
     /// for it. Until then, the shards that have heard of the drop hold its calls up.
-    pub async fn drop_dataset(&self, name: &str, if_id: Option<DatasetId>) -> Result<bool, Failure> {
+    pub async fn drop_dataset(
+        &self,
+        name: &str,
+        if_id: Option<DatasetId>,
+    ) -> Result<bool, Failure> {
         let found = self.find_latest(name).await?.map(|dataset| dataset.id);
         let Some(id) = found.filter(|&id| if_id.is_none_or(|meant| meant == id)) else {
             return Ok(false);
@@ -115,7 +120,8 @@ impl<D: Configurable> Served<D> {
         outcome.map_err(|why| match why.kind {
             FailureKind::NoSuchDataset => why,
             _ if !has_swapped => why,
-            _ => FailureKind::OutcomeUnknown.because(format!("the change is not confirmed yet: {why}")),
+            _ => FailureKind::OutcomeUnknown
+                .because(format!("the change is not confirmed yet: {why}")),
         })
     }
 
@@ -127,7 +133,8 @@ impl<D: Configurable> Served<D> {
         configuration: Configuration,
     ) -> Result<bool, Failure> {
         let notes = Notes { configuration, is_unsettled: true };
-        self.patiently(self.shared.directory.annotate(name, dataset.id, &dataset.notes, &notes)).await
+        self.patiently(self.shared.directory.annotate(name, dataset.id, &dataset.notes, &notes))
+            .await
     }
 
     /// Steps 2 and 3. If a newer change has been noted meanwhile, it stays unsettled.
@@ -158,7 +165,8 @@ impl<D: Configurable> Served<D> {
                     self.host().mark("serving.change_finished_by_another");
                     let _ = self.settle(&name, &dataset, configuration.clone()).await;
                 } else if !is_unsettled && let Some(held) = self.held_after_loss(&dataset) {
-                    let _ = self.note_unsettled(&name, &dataset, held.max(configuration.clone())).await;
+                    let _ =
+                        self.note_unsettled(&name, &dataset, held.max(configuration.clone())).await;
                 }
             }
         }

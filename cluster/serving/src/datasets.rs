@@ -30,7 +30,8 @@ impl<D: Database> Served<D> {
     /// zero. Returns false, and changes nothing, if there already is one of this name.
     pub async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure> {
         if !D::IS_SHARDED {
-            let why = format!("{:?} is not sharded, so it has no datasets; set IS_SHARDED", D::NAME);
+            let why =
+                format!("{:?} is not sharded, so it has no datasets; set IS_SHARDED", D::NAME);
             return Err(FailureKind::Invalid.because(why));
         }
         if !(1..=NAME_BYTES_MAX).contains(&name.len()) || name.contains(char::is_control) {

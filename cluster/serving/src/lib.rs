@@ -8,22 +8,32 @@
 //! lookup     finding datasets on the map, and refreshing it
 //! propose    commands
 //! read       queries; those whose rows are on the disk wait for `warming`
-//! job        what both of those are: work for a replica, which follows splits
+//! datasets   creating and listing them
+//! configure  a dataset's settings on every shard, and dropping it
+//! read_all   a whole dataset in pages
+//! fan_out    what those two stand on: a job for every hash of a dataset
+//! job        what all of those are: work for a replica, which follows splits
 //! forward    having another node do a job
 //! ```
 
+mod configure;
+mod datasets;
 mod directory;
+mod fan_out;
 mod forward;
 mod job;
 mod limits;
 mod lookup;
 mod propose;
 mod read;
+mod read_all;
 mod served;
 mod warming;
 
 pub use directory::{Directory, Frontends, Hosts};
+pub use fan_out::ShardQuery;
 pub use limits::PATIENCE;
 pub use propose::Proposing;
 pub use read::Query;
+pub use read_all::{KeyRange, Listing, PAGE_BYTES_MAX, PAGE_ITEMS_MAX, Page};
 pub use served::Served;

@@ -1,6 +1,7 @@
 //! The handle that a frontend holds.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use stratum_access::{Account, Budget};
@@ -40,6 +41,8 @@ pub(crate) struct Shared<D: Database> {
     pub lookup: Lookup,
     pub channels: Channels,
     pub warming: Warming,
+    /// Whether the task that finishes other nodes' changes of settings has been started.
+    pub is_settling: AtomicBool,
 }
 
 impl<D: Database> Clone for Served<D> {
@@ -61,6 +64,7 @@ impl<D: Database> Served<D> {
             lookup: Lookup::start(&host, directory.clone()),
             channels: Channels::default(),
             warming: Warming::default(),
+            is_settling: AtomicBool::new(false),
             peers: peers.clone(),
             host,
             directory,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stratum_types::LogId;
 
-use crate::{Configuration, WallTime};
+use crate::{Configurable, Configuration, Failure, WallTime};
 
 /// Begins a dataset's keys. It is never given to a second dataset, even one of the same name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -68,6 +68,11 @@ impl Dataset {
         let last_hash = std::mem::replace(&mut range.last_hash, first_hash.checked_sub(1)?);
         self.ranges.insert(index + 1, HashRange { first_hash, last_hash, shard: child });
         Some(self)
+    }
+
+    /// What its shards have been given, or are being given.
+    pub fn settings<D: Configurable>(&self) -> Result<D::Settings, Failure> {
+        self.notes.configuration.settings::<D>()
     }
 
     pub fn shard_of(&self, hash: u64) -> LogId {

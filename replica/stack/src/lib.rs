@@ -48,7 +48,7 @@ pub use space::{
     Claim, DiskBudget, DiskQuota, Headroom, Priority, QuotaGroups, Shortfall, mebibytes,
 };
 pub use stack::{Parts, Stack};
-pub use state::{Era, Mark, Read, Tally, Txn, View, Work};
+pub use state::{Era, Mark, Read, Tally, Txn, View, Work, after_prefix};
 pub use stratum_host::WallTime;
 pub use stratum_store::{Direction, Lookup};
 pub use stratum_types::{ClientId, Position};

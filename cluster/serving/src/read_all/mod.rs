@@ -11,7 +11,9 @@ mod share;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use stratum_stack::{Abort, Database, Dataset, DatasetId, Failure, FailureKind, Fault, Slice, View};
+use stratum_stack::{
+    Abort, Database, Dataset, DatasetId, Failure, FailureKind, Fault, Slice, View,
+};
 use stratum_types::wire::Wire;
 
 use self::share::{Room, Share, ShareQuery};

@@ -123,8 +123,11 @@ impl<L: Listing> ShareQuery<L> {
     /// The first key to look at, and the first that is past the end.
     fn bounds(&self, keys: &KeyRange, slice: Slice) -> (Vec<u8>, Option<Vec<u8>>) {
         let key_at = |position: &[u8]| [&keys.prefix, position].concat();
-        let mut first = key_at(keys.from[..].max(&self.from));
-        let mut ends = vec![after_prefix(&keys.prefix).map(|it| it.to_vec()), keys.until.as_deref().map(key_at)];
+        let mut first = key_at(keys.from.as_slice().max(&self.from));
+        let mut ends = vec![
+            after_prefix(&keys.prefix).map(|it| it.to_vec()),
+            keys.until.as_deref().map(key_at),
+        ];
         if L::IS_IN_HASH_ORDER {
             first = first.max(key_at(&slice.first_hash.to_be_bytes()));
             ends.push(slice.last_hash.checked_add(1).map(|hash| key_at(&hash.to_be_bytes())));
@@ -133,12 +136,16 @@ impl<L: Listing> ShareQuery<L> {
     }
 
     fn place_of(key: &[u8], keys: &KeyRange) -> Result<Option<Place>, Abort<Failure>> {
-        let Some((dataset, offset)) = L::Database::hash_in_key(key) else { return Ok(None) };
-        if L::IS_IN_HASH_ORDER && offset != keys.prefix.len() {
-            let why = format!("the hash does not follow the prefix of {:?}; unset IS_IN_HASH_ORDER", L::NAME);
+        let found = L::Database::hash_in_key(key);
+        if L::IS_IN_HASH_ORDER && found.is_none_or(|(_, offset)| offset != keys.prefix.len()) {
+            let why = format!(
+                "the hash does not follow the prefix of {:?}; unset IS_IN_HASH_ORDER",
+                L::NAME
+            );
             return Err(Abort::Rejected(FailureKind::Invalid.because(why)));
         }
-        let hash = key.get(offset..).and_then(<[u8]>::first_chunk);
-        Ok(hash.map(|&hash| Place { dataset, hash: u64::from_be_bytes(hash) }))
+        Ok(found.and_then(|(dataset, offset)| {
+            Some(Place { dataset, hash: u64::from_be_bytes(*key.get(offset..)?.first_chunk()?) })
+        }))
     }
 }

@@ -6,21 +6,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{DatasetId, Direction, Fault, Read, Txn, WallTime};
+use stratum_serving::{KeyRange, Listing, ShardQuery};
+use stratum_stack::{Abort, DatasetId, Failure, FailureKind, Fault, Read, Slice, Txn, View, WallTime};
 use stratum_table_api::limits::INDEXED_BYTES_MAX;
 use stratum_table_api::pb::value::Kind;
 
-use super::StoredRow;
+use super::{StoredRow, Table};
 use super::chores::Share;
 use super::features::Features;
-use super::keys::{self, Address, Hashes, Key, PREFIX_BYTES, Space};
-use super::listing::{Listing, Room};
+use super::keys::{self, Address, Key, PREFIX_BYTES, Space};
 
 /// Each shard gives these out by itself. An index that is dropped and made again has another.
 pub type IndexId = u64;
 
-/// How many entries of other shards' rows a page passes over for each row that it has room for.
-const PASSED_A_ROW: usize = 8;
+/// Where the value begins in an entry.
+const VALUE_START: usize = PREFIX_BYTES + size_of::<IndexId>();
 const DISK_FULL_PAUSE: Duration = Duration::from_secs(1);
 
 pub(super) fn prefix(table: DatasetId, id: IndexId) -> Key {
@@ -56,14 +56,13 @@ fn entry(table: DatasetId, id: IndexId, value: &[u8], address: &[u8]) -> Key {
 
 /// Where the value ends in an entry.
 pub(super) fn address_start(entry: &[u8]) -> Option<usize> {
-    let start = PREFIX_BYTES + size_of::<IndexId>();
-    let (kind, rest) = entry.get(start..)?.split_first()?;
+    let (kind, rest) = entry.get(VALUE_START..)?.split_first()?;
     let length = match kind {
         1 | 2 => rest.windows(2).position(|pair| pair == [0, 0])? + 2,
         3 | 4 => 8,
         _ => 1,
     };
-    Some(start + 1 + length)
+    Some(VALUE_START + 1 + length)
 }
 
 fn value_in(row: &StoredRow, column: &str, bytes_max: usize) -> Option<Vec<u8>> {
@@ -131,10 +130,6 @@ pub struct Bounds {
 }
 
 impl Bounds {
-    pub fn bytes(&self) -> usize {
-        self.values.0.len() + self.values.1.len()
-    }
-
     pub fn equal_to(value: &Kind) -> Self {
         let around = |bytes_max| {
             let value = ordered(value, bytes_max);
@@ -163,40 +158,60 @@ impl Bounds {
     }
 }
 
-/// The rows with these hashes whose `column` is within `bounds`, from the place `from`.
-pub fn query(
-    state: &impl Read,
-    (table, hashes): (DatasetId, &Hashes),
-    (column, id): (&str, IndexId),
-    (bounds, from): (&Bounds, &[u8]),
-    mut room: Room,
-) -> Result<Listing, Fault> {
-    let key_at = |place: &[u8]| Space::Index.key(table, &[&id.to_be_bytes(), place]);
-    let (first, until) = (key_at(from.max(&bounds.entries.0)), key_at(&bounds.entries.1));
-    let (mut listing, place_start) = (Listing::default(), key_at(&[]).len());
-    let mut entries_left = room.rows.saturating_mul(PASSED_A_ROW);
-    for entry in state.range(&first, Some(&until), Direction::Forward) {
-        let (key, _) = entry?;
-        let place = key.slice(place_start..);
-        if !room.is_left() || entries_left == 0 {
-            listing.next = Some(place);
-            break;
+/// The rows whose `column` is within `bounds`, in the order of its values, as `Row` messages.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct IndexedRows {
+    pub column: String,
+    pub bounds: Bounds,
+}
+
+impl Listing for IndexedRows {
+    type Database = Table;
+    const NAME: &'static str = "indexed_rows";
+    type Item = Bytes;
+
+    fn keys(&self, view: &View, table: DatasetId) -> Result<KeyRange, Abort<Failure>> {
+        let (column, features) = (&self.column, Features::read(view, table)?);
+        let Some(id) = features.indexes.get(column) else {
+            let why = format!("the table has no index on {column:?}; create one");
+            return Err(Abort::Rejected(FailureKind::Invalid.because(why)));
+        };
+        if features.building.contains_key(id) {
+            let why = format!("the index on {column:?} is being built; retry later");
+            return Err(Abort::Rejected(FailureKind::Unavailable.because(why)));
         }
-        entries_left -= 1;
-        let address =
-            address_start(&key).and_then(|start| key.get(start..)).ok_or_else(keys::too_short)?;
-        let Address { hash, partition, sort } = Address::parse(address)?;
-        if !hashes.contains(&hash) {
-            continue;
-        }
-        let row = state.get(&Space::Rows.key(table, &[address]))?.map(StoredRow);
-        let row = row.ok_or_else(|| Fault::Damaged("an index entry has no row".into()))?;
-        room.take(row.message_size(partition, sort));
-        let may_be_cut = place.len() - address.len() > INDEXED_BYTES_MAX;
-        let is_within = |value: Vec<u8>| bounds.values.0 <= value && value < bounds.values.1;
-        if !may_be_cut || value_in(&row, column, usize::MAX).is_some_and(is_within) {
-            listing.rows.push((place, row.to_message(partition, sort)));
-        }
+        let (from, until) = self.bounds.entries.clone();
+        Ok(KeyRange { prefix: prefix(table, *id).to_vec(), from, until: Some(until) })
     }
-    Ok(listing)
+
+    fn item(&self, view: &View, entry: &[u8], _: Bytes) -> Result<Option<Bytes>, Fault> {
+        let parts = address_start(entry).and_then(|start| entry.split_at_checked(start));
+        let (before, address) = parts.ok_or_else(keys::too_short)?;
+        let row = view.get(&Space::Rows.key(keys::table_of(entry)?, &[address]))?.map(StoredRow);
+        let row = row.ok_or_else(|| Fault::Damaged("an index entry has no row".into()))?;
+        let may_be_cut = before.len() - VALUE_START > INDEXED_BYTES_MAX;
+        let (from, until) = &self.bounds.values;
+        let is_within = |value: Vec<u8>| *from <= value && value < *until;
+        if may_be_cut && !value_in(&row, &self.column, usize::MAX).is_some_and(is_within) {
+            return Ok(None);
+        }
+        let Address { partition, sort, .. } = Address::parse(address)?;
+        Ok(Some(row.to_message(partition, sort)))
+    }
+}
+
+/// The columns whose indexes a shard has finished building.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadyIndexes;
+
+impl ShardQuery for ReadyIndexes {
+    type Database = Table;
+    const NAME: &'static str = "ready_indexes";
+    type Answer = Vec<String>;
+
+    fn read(&self, view: &View, slice: Slice) -> Result<Vec<String>, Fault> {
+        let Features { mut indexes, building, .. } = Features::read(view, slice.dataset)?;
+        indexes.retain(|_, id| !building.contains_key(id));
+        Ok(indexes.into_keys().collect())
+    }
 }

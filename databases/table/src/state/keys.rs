@@ -113,6 +113,10 @@ impl<'a> Address<'a> {
     }
 }
 
+pub fn table_of(key: &[u8]) -> Result<DatasetId, Fault> {
+    Ok(DatasetId(u32::from_be_bytes(*key.first_chunk().ok_or_else(too_short)?)))
+}
+
 pub fn split_number(bytes: &[u8]) -> Result<(u64, &[u8]), Fault> {
     let (number, rest) = bytes.split_first_chunk().ok_or_else(too_short)?;
     Ok((u64::from_be_bytes(*number), rest))

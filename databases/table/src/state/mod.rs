@@ -4,6 +4,7 @@
 //! `feed` in the same transaction, and a row with a time to live has an entry in `expiry`. What is
 //! too much for one entry of the log is left to `chores`. `keys` says where all of it is kept.
 
+pub(crate) mod all_rows;
 mod apply;
 pub(crate) mod cells;
 mod chores;

@@ -10,7 +10,7 @@ pub(crate) mod work;
 
 pub(crate) use meter::{Budget, Meter, Overrun};
 pub(crate) use range_cache::RangeCache;
-pub use read::Read;
+pub use read::{Read, after_prefix};
 pub(crate) use read_meter::{Length, ReadMeter};
 pub use txn::{Mark, Tally, Txn};
 pub use view::{Era, View};

@@ -58,7 +58,7 @@ pub trait Read {
 }
 
 /// The first key after all that begin with `prefix`, if there is one.
-fn after_prefix(prefix: &[u8]) -> Option<StoreKey> {
+pub fn after_prefix(prefix: &[u8]) -> Option<SmallVec<[u8; 48]>> {
     let last = prefix.iter().rposition(|&byte| byte != 0xff)?;
     let mut after = StoreKey::from_slice(&prefix[..=last]);
     after[last] += 1;

@@ -19,12 +19,15 @@
 //! status     what an operator is told of a quiet cluster in trouble, in runs of their own
 //! wide       shards of twenty replicas, in runs of their own
 //! scenarios  tests that go straight to what few seeds would find
+//! fan_out    tests of listings, settings and drops over all shards, with a small database of their own
 //! ending     what must hold once the faults stop
 //! ```
 
 mod calling;
 mod direct;
 mod ending;
+#[cfg(test)]
+mod fan_out;
 mod history;
 mod inspector;
 pub mod kit;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{ClientId, Configuration, DatasetId, Fault, Handle, View};
+use stratum_stack::{ClientId, DatasetId, Fault, Handle, View};
 use stratum_table_api::pb::{Code, Failure};
 use stratum_types::LogId;
 
@@ -14,9 +14,8 @@ use crate::Table;
 use crate::frontend::{patiently, translate};
 use crate::state::features::Features;
 use crate::state::feed::{Progress, Reading, Stretch};
-use crate::state::index::{self, Bounds};
 use crate::state::keys::Hashes;
-use crate::state::listing::{self, Listing, Room};
+use crate::state::listing::Room;
 
 /// How long a job waits for a change. It is within the time for which a relay waits for the job.
 pub(super) const WAIT_MAX: Duration = Duration::from_secs(2);
@@ -33,10 +32,6 @@ pub(super) struct Work {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) enum Job {
-    Configure(Configuration),
-    Describe,
-    Scan { from: Bytes, room: Room },
-    Query { column: String, bounds: Bounds, from: Bytes, room: Room },
     Changes { partition: Option<Bytes>, progress: Progress, room: Room, waits: bool },
 }
 
@@ -52,9 +47,6 @@ pub(super) enum Outcome {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Done {
-    Configured,
-    ReadyIndexes(Vec<String>),
-    Rows(Listing),
     Changes(Stretch),
 }
 
@@ -65,15 +57,6 @@ impl Across {
         work: &Work,
     ) -> Result<Outcome, Failure> {
         match &work.job {
-            Job::Configure(configuration) => {
-                let configuring = replica.configure(work.table, configuration.clone());
-                let kept = patiently(&self.host, configuring).await?;
-                let last_hash = *work.hashes.end().min(kept.end());
-                return Ok(match kept.contains(work.hashes.start()) {
-                    true => Outcome::Done { last_hash, done: Done::Configured },
-                    false => Outcome::NotHere,
-                });
-            }
             Job::Changes { partition, waits: true, .. } => {
                 // Before the view is taken, so that no change falls between the two.
                 let mut waiter = self.waiters.join(replica, work.table, partition.as_deref());
@@ -103,8 +86,6 @@ impl Across {
 impl Done {
     pub(super) fn bytes(&self) -> usize {
         match self {
-            Self::Configured | Self::ReadyIndexes(_) => 0,
-            Self::Rows(listing) => listing.bytes(),
             Self::Changes(stretch) => stretch.changes.len(),
         }
     }
@@ -136,27 +117,8 @@ impl Work {
         features: &Features,
         hashes: &Hashes,
     ) -> Result<Result<Done, Failure>, Fault> {
-        let (table, indexes) = (self.table, &features.indexes);
-        let is_ready = |id| !features.building.contains_key(id);
+        let table = self.table;
         Ok(match &self.job {
-            Job::Configure(_) => Ok(Done::Configured),
-            Job::Describe => {
-                let ready = indexes.iter().filter(|(_, id)| is_ready(id));
-                Ok(Done::ReadyIndexes(ready.map(|(column, _)| column.clone()).collect()))
-            }
-            Job::Scan { from, room } => {
-                Ok(Done::Rows(listing::rows(view, table, (hashes, None), from, *room)?))
-            }
-            Job::Query { column, bounds, from, room } => match indexes.get(column) {
-                Some(id) if is_ready(id) => {
-                    let (index, part) = ((column.as_str(), *id), (table, hashes));
-                    Ok(Done::Rows(index::query(view, part, index, (bounds, from), *room)?))
-                }
-                Some(_) => Err(Code::Refused
-                    .because(format!("the index on {column:?} is being built; retry later"))),
-                None => Err(Code::Invalid
-                    .because(format!("the table has no index on {column:?}; create one"))),
-            },
             Job::Changes { .. } if !features.has_feed() => Err(Code::Invalid
                 .because("the table has no change feed; give it one with `stratum table feed`")),
             Job::Changes { partition, progress, room, .. } => {

@@ -7,8 +7,6 @@
 
 mod cursor;
 mod jobs;
-mod pages;
-mod settings;
 mod waiters;
 mod watch;
 
@@ -16,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::BoxFuture;
 use stratum_access::{Account, Charge};
 use stratum_host::Host;
 use stratum_serving::Directory;
@@ -170,26 +168,6 @@ impl Across {
         Ok(dataset.ok_or(Stop::Gone)?.range_of(hash))
     }
 
-    /// Has a job done for every hash of a table.
-    async fn ask_all(&self, table: &Found, job: &Job) -> Result<Vec<Done>, Stop> {
-        let of_range = async |mut first: u64, last: u64| {
-            let mut all = Vec::new();
-            loop {
-                let (reached, done) = self.ask(table, first..=last, job.clone()).await?;
-                // It may have to wait for a slow shard's.
-                let charge = self.hold(done.bytes())?;
-                all.push((done, charge));
-                if reached >= last {
-                    return Ok::<_, Stop>(all);
-                }
-                first = reached + 1;
-            }
-        };
-        let ranges = table.dataset.ranges.iter();
-        let asking =
-            Vec::from_iter(ranges.map(|range| of_range(range.first_hash, range.last_hash)));
-        Ok(try_join_all(asking).await?.into_iter().flatten().map(|(done, _)| done).collect())
-    }
 }
 
 /// For each of `shares` jobs that run at once.

@@ -1,0 +1,136 @@
+//! The calls that concern a whole table. Each is checked, and becomes one call on the serving path.
+
+use bytes::Bytes;
+use stratum_access::Account;
+use stratum_serving::{Listing, Page, Served};
+use stratum_stack::{DatasetId, FailureKind};
+use stratum_table_api::limits::{INDEXES_MAX, ROW_BYTES_MAX};
+use stratum_table_api::pb::{self, Code, Failure, Value, value::Kind};
+use stratum_table_api::shallow::RowsPage;
+
+use super::{checks, no_such_table, translate};
+use crate::state::all_rows::AllRows;
+use crate::state::index::{Bounds, IndexedRows, ReadyIndexes};
+use crate::state::page_rows;
+use crate::{Settings, Table};
+
+/// It has no sockets of its own, so that it runs in simulations too.
+#[derive(Clone)]
+pub struct Tables(Served<Table>);
+
+impl Tables {
+    /// Every node must call this as it starts, since it also does its part of other nodes' calls.
+    pub fn new(served: Served<Table>) -> Self {
+        let served = served.listing::<AllRows>().listing::<IndexedRows>();
+        Self(served.answering_each::<ReadyIndexes>().configuring())
+    }
+
+    /// The same, for the calls of one client.
+    pub(super) fn by(&self, account: &Account) -> Self {
+        Self(self.0.by(account))
+    }
+
+    pub async fn create_table(&self, name: &str, shards: u32) -> Result<bool, Failure> {
+        checks::table_name(name)?;
+        self.0.create(name, shards).await.map_err(translate)
+    }
+
+    pub async fn list_tables(&self) -> Result<Vec<String>, Failure> {
+        Ok(self.0.list().await.map_err(translate)?.into_iter().map(|(name, _)| name).collect())
+    }
+
+    pub async fn describe_table(&self, name: &str) -> Result<pb::DescribeTableResponse, Failure> {
+        checks::table_name(name)?;
+        let table = self.0.find_latest(name).await.map_err(translate)?;
+        let table = table.ok_or_else(|| no_such_table(name))?;
+        let Settings { indexes, feed_retention_ms } = table.settings::<Table>().map_err(translate)?;
+        let shards = match indexes.is_empty() {
+            true => Vec::new(),
+            false => self.0.read_each(&table, ReadyIndexes).await.map_err(translate)?,
+        };
+        let index = |column| pb::Index { ready: shards.iter().all(|it| it.contains(&column)), column };
+        Ok(pb::DescribeTableResponse {
+            id: table.id.0,
+            shards: table.ranges.len() as u32,
+            indexes: indexes.into_iter().map(index).collect(),
+            feed_retention_ms,
+        })
+    }
+
+    pub async fn drop_table(&self, name: &str, if_id: Option<u32>) -> Result<bool, Failure> {
+        checks::table_name(name)?;
+        self.0.drop_dataset(name, if_id.map(DatasetId)).await.map_err(translate)
+    }
+
+    pub async fn create_index(&self, name: &str, column: &str) -> Result<bool, Failure> {
+        checks::table_name(name)?;
+        checks::indexed_column(column)?;
+        let add = |settings: &mut Settings| {
+            let is_new = settings.indexes.insert(column.into());
+            if settings.indexes.len() > INDEXES_MAX {
+                let why = format!("the table has {INDEXES_MAX} indexes already; drop one first");
+                return Err(FailureKind::Invalid.because(why));
+            }
+            Ok(is_new)
+        };
+        self.0.configure(name, add).await.map_err(translate)
+    }
+
+    pub async fn drop_index(&self, name: &str, column: &str) -> Result<bool, Failure> {
+        checks::table_name(name)?;
+        let remove = |settings: &mut Settings| Ok(settings.indexes.remove(column));
+        self.0.configure(name, remove).await.map_err(translate)
+    }
+
+    pub async fn configure_feed(&self, name: &str, retention_ms: u64) -> Result<(), Failure> {
+        checks::table_name(name)?;
+        let set = |settings: &mut Settings| {
+            settings.feed_retention_ms = retention_ms;
+            Ok(())
+        };
+        self.0.configure(name, set).await.map_err(translate)
+    }
+
+    pub async fn scan_table(&self, scan: &pb::ScanTableRequest) -> Result<RowsPage, Failure> {
+        self.page(&scan.table, AllRows, &scan.page, scan.limit).await
+    }
+
+    pub async fn query_index(&self, query: &pb::QueryIndexRequest) -> Result<RowsPage, Failure> {
+        checks::indexed_column(&query.column)?;
+        let rows = IndexedRows { column: query.column.clone(), bounds: bounds(query)? };
+        self.page(&query.table, rows, &query.page, query.limit).await
+    }
+
+    async fn page(
+        &self,
+        name: &str,
+        rows: impl Listing<Database = Table, Item = Bytes>,
+        page: &[u8],
+        limit: u32,
+    ) -> Result<RowsPage, Failure> {
+        checks::page(page)?;
+        checks::table_name(name)?;
+        let reading = self.0.read_all(name, rows, page, page_rows(limit as usize));
+        let Page { items, next } = reading.await.map_err(translate)?;
+        Ok(RowsPage { rows: items, next })
+    }
+}
+
+fn bounds(query: &pb::QueryIndexRequest) -> Result<Bounds, Failure> {
+    fn kind(bound: &Option<Value>) -> Option<&Kind> {
+        bound.as_ref()?.kind.as_ref()
+    }
+    let bounds = [&query.equals, &query.from, &query.to];
+    let bytes = bounds.into_iter().flatten().map(prost::Message::encoded_len).max().unwrap_or(0);
+    if bytes > ROW_BYTES_MAX {
+        return Err(Code::Invalid.because("a value is larger than a row may be; shorten it"));
+    }
+    let is_whole = bounds.iter().all(|bound| bound.is_some() == kind(bound).is_some());
+    let bounds = match bounds.map(kind) {
+        [Some(value), None, None] => Some(Bounds::equal_to(value)),
+        [None, from, to] => Bounds::between(from, to),
+        _ => None,
+    };
+    let why = "give a value for `equals`, or else values of one kind for `from` and `to`";
+    bounds.filter(|_| is_whole).ok_or_else(|| Code::Invalid.because(why))
+}

@@ -1,0 +1,200 @@
+//! What the serving path does on all of a dataset's shards, tried with a database that has no code
+//! for it: listings, settings and drops, while shards split and move and the asking node dies.
+
+mod rig;
+mod shelf;
+mod under_load;
+
+use std::collections::BTreeSet;
+use std::future::ready;
+use std::time::Duration;
+
+use futures::future::join_all;
+use stratum_access::{Budget, MemoryLimits};
+use stratum_cluster::Node;
+use stratum_host::sim::Sim;
+use stratum_serving::{PAGE_BYTES_MAX, Served};
+use stratum_stack::{Failure, FailureKind};
+use stratum_types::{LogId, NodeId};
+
+use self::rig::{ITEMS, Rig};
+use self::shelf::{Command, Dials, DialsAt, Items, Shelf};
+use crate::ms;
+
+const NAME: &str = "shelf";
+const STEPS: [&str; 3] = ["serving.change_noted", "serving.shard_configured", "serving.change_sent"];
+
+fn run(seed: u64, story: impl AsyncFn(&Rig)) {
+    let sim = Sim::new(seed);
+    sim.run(async { story(&Rig::start(&sim).await).await });
+}
+
+async fn turn_up(served: Served<Shelf>, dial: u8, value: u64) -> Result<(), Failure> {
+    let turn = |dials: &mut Dials| {
+        dials.insert(dial, value.max(dials.get(&dial).copied().unwrap_or(0)));
+        Ok(())
+    };
+    served.configure(NAME, turn).await
+}
+
+/// Waits until the dataset is gone, or its last change is settled. Returns its settings.
+async fn settled(rig: &Rig) -> Option<Dials> {
+    rig.call(|_, served| async move {
+        match served.find_latest(NAME).await? {
+            Some(it) if it.notes.is_unsettled => Err(FailureKind::Unavailable.because("unsettled")),
+            dataset => dataset.map(|it| it.settings::<Shelf>()).transpose(),
+        }
+    })
+    .await
+}
+
+/// Makes a call, and kills its node at one of the [`STEPS`], or else after `delay`.
+async fn cut_short<Calling>(
+    rig: &Rig,
+    (step, delay): (Option<&'static str>, Duration),
+    call: impl FnOnce(Served<Shelf>) -> Calling,
+) where
+    Calling: Future<Output = Result<(), Failure>> + Send + 'static,
+{
+    rig.sim.sleep(ms(5000)).await;
+    let asker = rig.any_node();
+    let killing = async {
+        match step {
+            Some(step) => drop(rig.sim.next_mark(step).await),
+            None => rig.sim.sleep(delay).await,
+        }
+        rig.cluster.machine(asker).kill();
+    };
+    let _ = futures::join!(killing, rig.call_at(asker, |_, served| call(served)));
+    rig.sim.sleep(ms(1000)).await;
+}
+
+fn moments() -> impl Iterator<Item = (Option<&'static str>, Duration)> {
+    let delays = (0..8).map(|power| (None, ms(1 << power) / 2));
+    STEPS.map(|step| (Some(step), Duration::ZERO)).into_iter().chain(delays)
+}
+
+#[test]
+fn a_change_reaches_every_shard_or_none_whenever_its_node_dies() {
+    run(1, async |rig| {
+        let id = rig.filled(NAME).await;
+        for (value, moment) in (1..).zip(moments()) {
+            cut_short(rig, moment, |served| turn_up(served, 0, value)).await;
+            let noted = settled(rig).await.unwrap();
+            assert!(moment.0.is_none() || noted[&0] == value, "it was lost at {moment:?}");
+            assert_eq!(rig.dials(id).await, [noted].into(), "at {moment:?}");
+        }
+        assert!(rig.sim.marked("serving.change_finished_by_another") >= STEPS.len() as u64);
+    });
+}
+
+#[test]
+fn a_drop_ends_every_shard_or_none_whenever_its_node_dies() {
+    run(2, async |rig| {
+        for moment in moments() {
+            let id = rig.filled(NAME).await;
+            let dropping = async |served: Served<Shelf>| served.drop_dataset(NAME, None).await.map(drop);
+            cut_short(rig, moment, dropping).await;
+            if settled(rig).await.is_some() {
+                assert!(moment.0.is_none(), "it was lost at {moment:?}");
+                assert_eq!(rig.list::<true, _>(NAME, 100, || ready(())).await, (0..ITEMS).collect());
+                continue;
+            }
+            // Straight to every replica, as a node with an old map would go.
+            let refusals = |node: Node, _| async move {
+                for replica in (1..=2).filter_map(|shard| node.replica(LogId(shard))) {
+                    let shelf = replica.database::<Shelf>().unwrap();
+                    let late = shelf.propose(&Command::Put(id, 0)).await;
+                    assert!(late.is_err(), "a write was taken after a drop at {moment:?}");
+                }
+                Ok(())
+            };
+            for &node in rig.cluster.nodes.iter() {
+                let _may_be_down = rig.call_at(node, refusals).await;
+            }
+            let read = rig.call(|_, served| async move {
+                match served.read(DialsAt(id, 0)).await {
+                    Err(why) if why.kind != FailureKind::NoSuchDataset => Err(why),
+                    read => Ok(read.ok()),
+                }
+            });
+            assert_eq!(read.await, None);
+        }
+    });
+}
+
+#[test]
+fn changes_that_are_made_at_once_all_take_effect_on_a_child_that_no_map_has_yet() {
+    run(3, async |rig| {
+        let id = rig.filled(NAME).await;
+        rig.fork_without_rerouting(NAME).await;
+        join_all((0..4).map(|dial| rig.call(move |_, served| turn_up(served, dial, 7)))).await;
+        assert!(rig.sim.marked("serving.slice_was_split") > 0);
+        assert_eq!(rig.dials(id).await, [(0..4).map(|dial| (dial, 7)).collect()].into());
+    });
+}
+
+#[test]
+fn a_split_that_was_planned_before_a_drop_ends_and_its_child_has_the_drop() {
+    run(4, async |rig| {
+        let id = rig.filled(NAME).await;
+        let driver = rig.any_node();
+        let dropping = async {
+            rig.sim.next_mark("split.planned").await.pause();
+            rig.sim.host().timeout(ms(1500), rig.call_at(NodeId(driver.0 % 7 + 1), |_, served| async move { served.drop_dataset(NAME, None).await })).await.unwrap().unwrap();
+            assert_eq!(rig.sim.marked("split.forked"), 0);
+            rig.cluster.machine(driver).resume();
+        };
+        futures::join!(dropping, rig.split_at(driver, NAME)).1.unwrap();
+        let child = rig.call(|node, _| async move {
+            let child = node.replica(LogId(3)).and_then(|it| it.database::<Shelf>());
+            child.ok_or(FailureKind::Unavailable.because("it is not here"))?.read().await
+        });
+        assert!(child.await.ownership().hashes(id).is_empty());
+    });
+}
+
+#[test]
+fn a_listing_has_no_gap_or_repeat_while_shards_split_and_move_between_its_pages() {
+    async fn disturb(rig: &Rig, page: u32) {
+        match page {
+            2 | 5 => rig.fork_without_rerouting(NAME).await,
+            4 => while rig.move_any(NAME).await.is_err() {
+                rig.sim.sleep(ms(500)).await;
+            },
+            _ => {}
+        }
+    }
+    for seed in 0..4 {
+        run(seed, async |rig| {
+            rig.filled(NAME).await;
+            let mut pages = 0..;
+            let between = || disturb(rig, pages.next().unwrap());
+            let listed = match seed % 2 {
+                0 => rig.list::<true, _>(NAME, 3, between).await,
+                _ => rig.list::<false, _>(NAME, 3, between).await,
+            };
+            assert_eq!(listed, BTreeSet::from_iter(0..ITEMS));
+        });
+    }
+}
+
+#[test]
+fn a_page_is_bounded_in_bytes_and_charged_to_its_client() {
+    const ITEM_BYTES: usize = PAGE_BYTES_MAX / 4;
+    run(5, async |rig| {
+        rig.filled(NAME).await;
+        let page = |client_bytes| {
+            rig.call(move |_, served| async move {
+                let budget = Budget::new(MemoryLimits { client_bytes, ..Default::default() });
+                let served = served.by(&budget.open_account("client"));
+                match served.read_all(NAME, Items::<false>(ITEM_BYTES), &[], 0).await {
+                    Err(why) if why.kind != FailureKind::Overloaded => Err(why),
+                    page => Ok(page.ok().map(|it| Vec::from_iter(it.items.iter().map(|it| it.0)))),
+                }
+            })
+        };
+        assert_eq!(page(4 * PAGE_BYTES_MAX).await, Some(vec![0, 1, 2, 3]));
+        assert_eq!(page(2 * ITEM_BYTES).await, None);
+    });
+}

@@ -1,0 +1,137 @@
+//! A small sharded database: numbered items, which can be listed by hash or by number.
+//!
+//! ```text
+//! dataset 'h' hash         an item's number
+//! dataset 'n' number hash  the same
+//! dataset 's'              the settings
+//! ```
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use stratum_serving::{KeyRange, Listing, Query};
+use stratum_stack::{
+    Abort, Configurable, Database, DatasetId, Failure, Fault, Place, Read, Txn, View,
+};
+use stratum_types::wire;
+
+pub struct Shelf;
+
+/// Each client has a dial of its own, which it only ever turns up.
+pub type Dials = BTreeMap<u8, u64>;
+
+#[derive(Serialize, Deserialize)]
+pub enum Command {
+    Put(DatasetId, u32),
+    Configure(DatasetId, Dials),
+    Discard(DatasetId),
+}
+
+/// Numbers that are close lie on different shards.
+pub fn hash_of(number: u32) -> u64 {
+    u64::from(number).reverse_bits()
+}
+
+fn key(dataset: DatasetId, parts: &[&[u8]]) -> Vec<u8> {
+    [&dataset.0.to_be_bytes()[..], &parts.concat()].concat()
+}
+
+fn dials(state: &impl Read, dataset: DatasetId) -> Result<Dials, Fault> {
+    Ok(state.get_value(&key(dataset, &[b"s"]))?.unwrap_or_default())
+}
+
+impl Database for Shelf {
+    const NAME: &'static str = "shelf";
+    const IS_SHARDED: bool = true;
+    type Command = Command;
+    type Reply = ();
+    type Rejection = ();
+    type Event = Infallible;
+
+    fn apply(&self, txn: &mut Txn, command: Command, _: &mut Vec<Infallible>) -> Result<(), Abort<()>> {
+        match command {
+            Command::Put(dataset, number) => {
+                let hash = hash_of(number).to_be_bytes();
+                txn.put_value(&key(dataset, &[b"h", &hash]), &number);
+                txn.put_value(&key(dataset, &[b"n", &number.to_be_bytes(), &hash]), &number);
+            }
+            Command::Configure(dataset, new) => {
+                let old = dials(txn, dataset)?;
+                let is_later = old.iter().all(|(dial, value)| new.get(dial) >= Some(value));
+                assert!(is_later, "SettingsGoForward: {new:?} came after {old:?}");
+                txn.put_value(&key(dataset, &[b"s"]), &new);
+            }
+            Command::Discard(dataset) => {
+                let rows: Vec<_> = txn.with_prefix(&key(dataset, &[])).collect::<Result<_, _>>()?;
+                rows.iter().for_each(|(key, _)| txn.delete(key));
+            }
+        }
+        Ok(())
+    }
+
+    fn place_of(command: &Command) -> Option<Place> {
+        let &Command::Put(dataset, number) = command else { return None };
+        Some(Place { dataset, hash: hash_of(number) })
+    }
+
+    fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
+        let (&dataset, rest) = key.split_first_chunk()?;
+        let offset = match rest.first()? {
+            b'h' => 5,
+            b'n' => 9,
+            _ => return None,
+        };
+        Some((DatasetId(u32::from_be_bytes(dataset)), offset))
+    }
+}
+
+impl Configurable for Shelf {
+    type Settings = Dials;
+
+    fn configure(dataset: DatasetId, dials: Dials) -> Command {
+        Command::Configure(dataset, dials)
+    }
+
+    fn discard(dataset: DatasetId) -> Command {
+        Command::Discard(dataset)
+    }
+}
+
+/// Every item's number, with this many bytes of padding.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Items<const BY_HASH: bool>(pub usize);
+
+impl<const BY_HASH: bool> Listing for Items<BY_HASH> {
+    type Database = Shelf;
+    const NAME: &'static str = if BY_HASH { "by_hash" } else { "by_number" };
+    const IS_IN_HASH_ORDER: bool = BY_HASH;
+    type Item = (u32, Bytes);
+
+    fn keys(&self, _: &View, dataset: DatasetId) -> Result<KeyRange, Abort<Failure>> {
+        Ok(KeyRange::with_prefix(key(dataset, &[if BY_HASH { b"h" } else { b"n" }])))
+    }
+
+    fn item(&self, _: &View, _: &[u8], value: Bytes) -> Result<Option<Self::Item>, Fault> {
+        Ok(Some((wire::decode(&value)?, vec![0; self.0].into())))
+    }
+}
+
+/// The settings on the shard that has an item. It uses no fan-out, so it can check those that do.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DialsAt(pub DatasetId, pub u32);
+
+impl Query for DialsAt {
+    type Database = Shelf;
+    const NAME: &'static str = "dials";
+    type Answer = Dials;
+
+    fn place(&self) -> Option<Place> {
+        Some(Place { dataset: self.0, hash: hash_of(self.1) })
+    }
+
+    fn read(&self, view: &View) -> Result<Dials, Fault> {
+        dials(view, self.0)
+    }
+}

@@ -25,7 +25,7 @@ pub struct Metrics {
 #[derive(Default)]
 struct Families {
     registry: Registry,
-    by_name: BTreeMap<&'static str, Box<dyn Any + Send>>,
+    by_name: BTreeMap<String, Box<dyn Any + Send>>,
 }
 
 impl Metrics {
@@ -36,7 +36,7 @@ impl Metrics {
         labelled
     }
 
-    pub fn counter(&self, name: &'static str, help: &str) -> Counter {
+    pub fn counter(&self, name: &str, help: &str) -> Counter {
         self.metric(name, help, Counter::default)
     }
 
@@ -66,12 +66,12 @@ impl Metrics {
         page
     }
 
-    fn metric<M: Clone>(&self, name: &'static str, help: &str, new: fn() -> M) -> M
+    fn metric<M: Clone>(&self, name: &str, help: &str, new: fn() -> M) -> M
     where
         Family<Labels, M>: Metric,
     {
         let Families { registry, by_name } = &mut *self.shared.lock();
-        let family = by_name.entry(name).or_insert_with(|| {
+        let family = by_name.entry(name.into()).or_insert_with(|| {
             let family = Family::<Labels, M>::new_with_constructor(new);
             registry.register(format!("stratum_{name}"), help, family.clone());
             Box::new(family)

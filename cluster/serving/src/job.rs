@@ -61,20 +61,35 @@ impl<D: Database> Served<D> {
         job: &J,
     ) -> Result<J::Output, Failure> {
         let deadline = self.host().now() + self.patience;
-        let mut known = self.known_shard_of(place);
+        let first = match self.known_shard_of(place) {
+            Some(shard) => Some(self.perform_at(Target { shard, place }, job, deadline).await),
+            None => None,
+        };
+        self.or_reroute(first, place, job, deadline).await
+    }
+
+    /// Gives the outcome of a first try. If there was none, or the map proved stale, it refreshes
+    /// the map and tries again.
+    pub(crate) async fn or_reroute<J: Job<D>>(
+        &self,
+        mut outcome: Option<Result<J::Output, Failure>>,
+        place: Option<Place>,
+        job: &J,
+        deadline: Instant,
+    ) -> Result<J::Output, Failure> {
         loop {
-            let shard = match known.take() {
-                Some(shard) => shard,
-                None => {
-                    self.until(deadline, self.latest_shard_of(place)).await.ok_or_else(late)??
-                }
-            };
-            match self.perform_at(Target { shard, place }, job, deadline).await {
-                Err(Failure { kind: FailureKind::Moved, .. }) => {
-                    self.host().mark("serving.stale_map")
-                }
-                outcome => return outcome,
+            match outcome {
+                None | Some(Err(Failure { kind: FailureKind::Moved, .. })) => {}
+                Some(outcome) => return outcome,
             }
+            self.host().mark("serving.stale_map");
+            // Boxed, so that the many calls that need none of this are small futures.
+            let again = Box::pin(async {
+                let shard = self.until(deadline, self.latest_shard_of(place)).await;
+                self.perform_at(Target { shard: shard.ok_or_else(late)??, place }, job, deadline)
+                    .await
+            });
+            outcome = Some(again.await);
         }
     }
 
@@ -89,7 +104,29 @@ impl<D: Database> Served<D> {
         let Some(replica) = self.fit_replica(target.shard) else {
             return self.forward(&self.detour(target.shard), target, job, deadline).await;
         };
-        let outcome = self.until(deadline, self.perform_here(&replica, target.place, job)).await;
+        self.perform_until(&replica, target.place, job, deadline).await
+    }
+
+    /// Like [`perform_at`](Self::perform_at), for a job that this node's replica of the target has
+    /// refused already. It gives `None` if the child shard is not here.
+    pub(crate) async fn perform_at_child<J: Job<D>>(
+        &self,
+        Target { shard, place }: Target,
+        job: &J,
+        deadline: Instant,
+    ) -> Option<Result<J::Output, Failure>> {
+        let child = self.child_of(&self.shared.directory.replica(shard)?, place?).await?;
+        Some(self.perform_until(&child, place, job, deadline).await)
+    }
+
+    async fn perform_until<J: Job<D>>(
+        &self,
+        replica: &Handle<D>,
+        place: Option<Place>,
+        job: &J,
+        deadline: Instant,
+    ) -> Result<J::Output, Failure> {
+        let outcome = self.until(deadline, self.perform_here(replica, place, job)).await;
         outcome.unwrap_or_else(|| Err(if J::IS_WRITE { unconfirmed() } else { late() }))
     }
 
@@ -106,7 +143,6 @@ impl<D: Database> Served<D> {
             match (job.run(self, replica).await, place) {
                 (Err(moved @ Failure { kind: FailureKind::Moved, .. }), Some(place)) => {
                     child = Some(Box::pin(self.child_of(replica, place)).await.ok_or(moved)?);
-                    self.host().mark("serving.followed_split");
                 }
                 (outcome, _) => return outcome,
             }
@@ -127,6 +163,7 @@ impl<D: Database> Served<D> {
     async fn child_of(&self, parent: &Handle<D>, place: Place) -> Option<Handle<D>> {
         let shard = parent.read_stale().ok()?.ownership().child(place)?;
         let child = self.shared.directory.replica(shard)?;
+        self.host().mark("serving.followed_split");
         let is_begun = |now: &Condition| now.view().is_ok_and(|it| !it.ownership().is_undivided());
         let begun = async { child.replica().condition().wait_for(is_begun).await.is_ok() };
         (self.host().timeout(CHILD_WAIT_MAX, begun).await == Ok(true)).then_some(child)

@@ -8,10 +8,16 @@
 //! lookup     finding datasets on the map, and refreshing it
 //! propose    commands
 //! read       queries; those whose rows are on the disk wait for `warming`
-//! job        what both of those are: work for a replica, which follows splits
+//! calls      both of those for a stream of many, which wait in its `backlog`
+//! admission  refusing calls while the threads or the memory are short
+//! job        what commands and queries are: work for a replica, which follows splits
 //! forward    having another node do a job
 //! ```
 
+mod admission;
+mod backlog;
+mod calls;
+mod counters;
 mod directory;
 mod forward;
 mod job;
@@ -22,6 +28,8 @@ mod read;
 mod served;
 mod warming;
 
+pub use backlog::{Backlog, Taken};
+pub use calls::{Calls, Owed, Replies};
 pub use directory::{Directory, Frontends, Hosts};
 pub use limits::PATIENCE;
 pub use propose::Proposing;

@@ -27,7 +27,11 @@ impl<D: Database> Served<D> {
     /// Prepares a command for the shard that owns [its place](Database::place_of), or for the home
     /// shard if it names none. Await the result.
     pub fn propose(&self, command: D::Command) -> Proposing<'_, D> {
-        Proposing { served: self, write: Write { command, attachments: Attachments::default() } }
+        Proposing { served: self, write: self.write(command, Attachments::default()) }
+    }
+
+    pub(crate) fn write(&self, command: D::Command, attachments: Attachments) -> Write<D> {
+        Write { command, attachments }
     }
 }
 
@@ -45,7 +49,11 @@ impl<'a, D: Database> IntoFuture for Proposing<'a, D> {
 
     fn into_future(self) -> Self::IntoFuture {
         let Self { served, write } = self;
-        Box::pin(async move { served.perform(D::place_of(&write.command), &write).await })
+        Box::pin(async move {
+            served.admit()?;
+            served.shared.counters.calls.inc();
+            served.perform(D::place_of(&write.command), &write).await
+        })
     }
 }
 

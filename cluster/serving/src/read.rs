@@ -10,7 +10,7 @@ use stratum_types::wire::Wire;
 
 use crate::Served;
 use crate::job::Job;
-use crate::limits::overloaded;
+use crate::limits::{over_budget, overloaded};
 
 /// A read, as a value. A closure could not go to a node that has a replica.
 pub trait Query: Wire + Clone + Sync {
@@ -53,6 +53,8 @@ impl<D: Database> Served<D> {
     pub async fn read<Q: Query<Database = D>>(&self, query: Q) -> Result<Q::Answer, Failure> {
         // Even where the replica is here, or the mistake would show only in a large cluster.
         self.channel::<Reading<Q>>()?;
+        self.admit()?;
+        self.shared.counters.calls.inc();
         self.perform(query.place(), &Reading(query)).await
     }
 
@@ -88,12 +90,29 @@ impl<D: Database> Served<D> {
             let read = Arc::new(read);
             if slow == Slow::Cold {
                 let (view, read) = (view.clone(), read.clone());
-                let warming = self.warm(move || drop(view.briefly(&*read)));
+                let warming = self.warm(1, move || drop(view.briefly(&*read)));
                 warming.await.ok_or_else(overloaded)?;
             }
-            replica.query(self.client, view, move |view| read(view)).await
+            self.read_long(replica, view, move |view| read(view)).await
         });
-        aside.await?.map_err(|fault| replica.report(fault))
+        aside.await
+    }
+
+    /// Lets a read wait its turn for another thread. It ends there whether or not this is polled,
+    /// so that is where its result is charged.
+    pub(crate) async fn read_long<T: Send + 'static>(
+        &self,
+        replica: &Handle<D>,
+        view: View,
+        read: impl Fn(&View) -> Result<T, Fault> + Send + Sync + 'static,
+    ) -> Result<T, Failure> {
+        let account = self.account.clone();
+        let charged = move |view: &View| {
+            read(view)
+                .map(|found| account.try_hold(view.bytes_kept()).map(|charge| (found, charge)))
+        };
+        let found = replica.query(self.client, view, charged).await?;
+        Ok(found.map_err(|fault| replica.report(fault))?.map_err(over_budget)?.0)
     }
 }
 

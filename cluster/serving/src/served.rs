@@ -9,6 +9,8 @@ use stratum_net::Peers;
 use stratum_stack::{ClientId, Database, Failure, Handle, Place};
 use stratum_types::LogId;
 
+use crate::admission::RunQueue;
+use crate::counters::Counters;
 use crate::forward::Channels;
 use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
@@ -40,6 +42,8 @@ pub(crate) struct Shared<D: Database> {
     pub lookup: Lookup,
     pub channels: Channels,
     pub warming: Warming,
+    pub run_queue: RunQueue,
+    pub counters: Counters,
 }
 
 impl<D: Database> Clone for Served<D> {
@@ -61,6 +65,8 @@ impl<D: Database> Served<D> {
             lookup: Lookup::start(&host, directory.clone()),
             channels: Channels::default(),
             warming: Warming::default(),
+            run_queue: RunQueue::default(),
+            counters: Counters::new(&host, D::NAME),
             peers: peers.clone(),
             host,
             directory,
@@ -94,7 +100,7 @@ impl<D: Database> Served<D> {
 
     /// Says why this node is not caught up and serving, if it is not.
     pub async fn check_health(&self) -> Result<(), Failure> {
-        self.shared.directory.check_health().await
+        self.patiently(self.shared.directory.check_health()).await
     }
 
     /// Where clients reach the replicas of a place, or of the home shard. It is for protocols that

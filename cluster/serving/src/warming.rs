@@ -22,12 +22,14 @@ impl Default for Warming {
 }
 
 impl<D: Database> Served<D> {
-    /// Runs `read` where it may wait for the disk, or gives `None` if the disk is overloaded. It has
+    /// Runs `read`, which does so many `reads`, where it may wait for the disk, or gives `None` if the disk is overloaded. It has
     /// a task of its own, or a client that stopped taking replies would keep its turn for ever.
     pub(crate) fn warm<R: FnOnce() + Send + 'static>(
         &self,
+        reads: usize,
         read: R,
     ) -> impl Future<Output = Option<()>> + use<D, R> {
+        self.shared.counters.cold_gets.inc_by(reads as u64);
         let (done, warmed) = oneshot::channel();
         let (threads, host) = (self.shared.warming.0.clone(), self.host().clone());
         let task = self.host().spawn(async move {

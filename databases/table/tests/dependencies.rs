@@ -8,6 +8,7 @@ use std::process::Command;
 /// what is allowed also catches crates that have not been written yet.
 const ALLOWED: &[&str] = &[
     "stratum-frontend",
+    "stratum-serving",
     "stratum-stack",
     "stratum-layers",
     "stratum-store",

@@ -35,7 +35,7 @@ pub(super) fn open_tables(node: &Node, config: &Config) -> (Tables, axum::Router
     let host = real::on_threads(node.host(), "grpc", config.tuning.threads);
     let secret = config.secret.0.clone().into();
     let Services { grpc, json } =
-        stratum_table::frontend::open(host.clone(), Arc::new(node.clone()), secret);
+        stratum_table::frontend::open(node.serve(&host, None), Arc::new(node.clone()), secret);
     (Tables(host, grpc), json)
 }
 

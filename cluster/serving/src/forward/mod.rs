@@ -52,7 +52,9 @@ impl<D: Database> Served<D> {
         let mut channels = self.shared.channels.0.write();
         let channel = channels.entry(J::NAME).or_insert_with(|| {
             let peers = self.shared.peers.about_name(&format!("{}/{}", D::NAME, J::NAME));
-            let sender = Arc::new(Sender::<J::Output>::new(self.host(), &peers, J::IS_WRITE));
+            let batches = self.shared.counters.forwarded_batches.clone();
+            let sender =
+                Arc::new(Sender::<J::Output>::new(self.host(), &peers, batches, J::IS_WRITE));
             let handlers = [
                 sender.hear_outcomes::<false>(),
                 sender.hear_outcomes::<true>(),
@@ -96,8 +98,12 @@ impl<D: Database> Served<D> {
         let encoded = wire::encode(&(self.client.0, target, job));
         let is_large = job.is_large() || encoded.len() > SMALL_BYTES_MAX;
         let mut refusal = None;
-        sender.forwarded.inc();
+        self.shared.counters.forwarded.inc();
+        self.host().mark("serving.forwarded");
         for &node in if J::IS_WRITE { &detour.writers } else { &detour.readers } {
+            if self.host().now() >= deadline {
+                return Err(late());
+            }
             let sending = sender.send((node, is_large), encoded.clone(), &self.account, deadline);
             refusal = Some(match self.until(deadline, sending).await {
                 Some(Delivery::Answered(Err(why), _)) if why.kind == FailureKind::Unavailable => {

@@ -34,13 +34,15 @@ pub(super) fn serve<D: Database, J: Job<D>, const IS_LARGE: bool>(
     peers.serve(move |from, Batch::<IS_LARGE>(jobs), responder| {
         let account = served.shared.budget.open_account(&format!("forwarded by {from}"));
         let bytes = COPIES * jobs.encoded.len() + CALL_OVERHEAD * jobs.count as usize;
-        let charge = match account.try_hold(bytes) {
+        let charge = served.admit().and_then(|()| account.try_hold(bytes).map_err(over_budget));
+        let charge = match charge {
             Ok(charge) => charge,
-            Err(why) => return responder.reply(&refuse_all::<J::Output>(&jobs, over_budget(why))),
+            Err(why) => return responder.reply(&refuse_all::<J::Output>(&jobs, why)),
         };
         let (host, served, peers) = (served.host(), served.by(&account), own_peers.clone());
         let deadline = host.now() + Duration::from_millis(jobs.patience_ms);
-        let working = async move {
+        // A turn has limits of its own. Under tokio's, most jobs would be polled in vain.
+        let working = tokio::task::unconstrained(async move {
             let doing =
                 do_batch::<D, J, IS_LARGE>(&served, (&peers, from), jobs, charge, responder);
             // The sender finds the jobs that have no outcome by then to be lost.
@@ -49,7 +51,7 @@ pub(super) fn serve<D: Database, J: Job<D>, const IS_LARGE: bool>(
                 _ = served.until(deadline, doing) => {}
                 () = served.account.until_evicted() => {}
             }
-        };
+        });
         host.spawn(account.schedule(host, working)).detach();
     })
 }
@@ -62,6 +64,7 @@ async fn do_batch<D: Database, J: Job<D>, const IS_LARGE: bool>(
     responder: Responder<Batch<IS_LARGE>>,
 ) {
     let (batch, mut left, held) = (jobs.batch, jobs.count, charge.bytes());
+    served.shared.counters.calls.inc_by(left.into());
     let mut running = begin::<D, J>(served, from, jobs);
     loop {
         let (mut encoded, mut next) = (Vec::new(), running.next().await);

@@ -38,7 +38,6 @@ pub(crate) struct Sender<T> {
     /// Where the outcomes of each batch in flight go.
     in_flight: Mutex<BTreeMap<u64, mpsc::UnboundedSender<Bytes>>>,
     last_batch: AtomicU64,
-    pub(super) forwarded: Counter,
     batches: Counter,
 }
 
@@ -63,11 +62,9 @@ pub(super) enum Delivery<T> {
 }
 
 impl<T: Wire> Sender<T> {
-    pub(super) fn new(host: &Host, peers: &Peers, is_for_writes: bool) -> Self {
-        let metrics = host.metrics();
+    pub(super) fn new(host: &Host, peers: &Peers, batches: Counter, is_for_writes: bool) -> Self {
         Self {
-            forwarded: metrics.counter("forwarded_calls", "Calls passed to another node"),
-            batches: metrics.counter("forwarded_batches", "Messages in which those went"),
+            batches,
             last_batch: AtomicU64::new(host.random() / 2),
             host: host.clone(),
             peers: peers.clone(),

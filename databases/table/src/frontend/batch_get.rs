@@ -13,7 +13,6 @@ use stratum_table_api::pb::{self, Code, Failure};
 use stratum_table_api::shallow::{BatchGetResponse, Reply, reply::Response};
 
 use super::exchange::Exchange;
-use super::forward::Caller;
 use super::{Frontend, over_budget};
 
 pub(super) async fn answer(
@@ -27,7 +26,7 @@ pub(super) async fn answer(
         return Err(Code::Invalid.because(format!("ask for {PAGE_ROWS_MAX} keys or fewer at once")));
     }
     let mut charge = permit.account().hold(0);
-    let mut exchange = Exchange::new(frontend, Caller::Client, permit);
+    let mut exchange = Exchange::new(frontend, permit);
     for (tag, key) in (0..).zip(keys) {
         let get = Request::Get(pb::GetRequest { table: table.clone(), key: Some(key) });
         exchange.admit(tag, get.encoded_len(), get);

@@ -22,7 +22,7 @@ impl Health {
         if !["", SERVICE_NAME].contains(&service) {
             return ServingStatus::ServiceUnknown;
         }
-        let checked = super::patiently(&self.0.host, self.0.directory.check_health()).await;
+        let checked = self.0.served.check_health().await;
         checked.map_or(ServingStatus::NotServing, |()| ServingStatus::Serving)
     }
 

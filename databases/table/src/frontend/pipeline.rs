@@ -8,18 +8,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::Stream;
 use prost::{DecodeError, Message};
-use stratum_access::{Account, Charge};
-use stratum_frontend::{permit_of, requests_of};
+use stratum_frontend::{Requests, permit_of, requests_of};
 use stratum_host::Instant;
+use stratum_serving::{Backlog, Replies, Taken};
 use stratum_table_api::Batch;
 use stratum_table_api::limits::{MESSAGE_BYTES_MAX, WRITE_BYTES_MAX};
 use stratum_table_api::pb::{Call, Code, Failure};
 use tonic::{Status, Streaming};
 
-use super::backlog::{Backlog, Taken};
 use super::exchange::Exchange;
 use super::forward::Caller;
-use super::{FIELD_TIME, Frontend, UNPACED_WORK_MAX, checks};
+use super::{FIELD_TIME, Frontend, checks};
 
 /// The calls taken in one turn share their barriers, whichever messages they came in.
 const TURN_CALLS_MAX: usize = 1024;
@@ -30,15 +29,13 @@ const TURN_SHED_MAX: usize = 8 * TURN_CALLS_MAX;
 const CALL_OVERHEAD_MAX: usize = 25;
 
 pub(super) struct Pipeline {
-    frontend: Arc<Frontend>,
-    backlog: Backlog,
+    backlog: Backlog<Requests, Batch, Status>,
     exchange: Exchange,
     /// The last turn stopped at a limit, so other tasks go first.
     is_busy: bool,
-    /// A node's stream has none, since it carries the calls of many clients, who were paced there.
-    paced: Option<Account>,
+    caller: Caller,
     /// A write that ended the last turn, with how long it will take to decode.
-    wide_write: Option<(Bytes, Duration, Charge)>,
+    wide_write: Option<(Bytes, Duration)>,
 }
 
 /// A call's tag, for when the rest cannot be decoded or should not be.
@@ -50,13 +47,10 @@ struct TagOnly {
 
 impl Pipeline {
     pub fn new(frontend: Arc<Frontend>, request: tonic::Request<Streaming<Batch>>) -> Self {
-        let exchange =
-            Exchange::new(frontend.clone(), Caller::of(&request), permit_of(&request).clone());
-        let charge = permit_of(&request).account().hold(0);
-        let backlog = Backlog::new(requests_of(&request, MESSAGE_BYTES_MAX), charge);
-        let is_client = Caller::of(&request) == Caller::Client;
-        let paced = is_client.then(|| permit_of(&request).account().clone());
-        Self { exchange, frontend, backlog, is_busy: false, paced, wide_write: None }
+        let (permit, caller) = (permit_of(&request), Caller::of(&request));
+        let backlog = Backlog::new(requests_of(&request, MESSAGE_BYTES_MAX), permit.account());
+        let exchange = Exchange::new(frontend, permit.clone());
+        Self { exchange, backlog, is_busy: false, caller, wide_write: None }
     }
 
     pub fn into_replies(self) -> impl Stream<Item = Result<Batch, Status>> {
@@ -70,8 +64,8 @@ impl Pipeline {
             if std::mem::take(&mut self.is_busy) {
                 tokio::task::yield_now().await;
             }
-            if let Some((call, work, charge)) = self.wide_write.take() {
-                self.frontend.pace(charge.account(), work).await;
+            if let Some((call, work)) = self.wide_write.take() {
+                self.exchange.served().clone().pace(work, call.len()).await;
                 if let Err(error) = self.decode(call) {
                     self.backlog.end_with(Failure::malformed(&error).into());
                 }
@@ -88,14 +82,12 @@ impl Pipeline {
 
     /// The output ends as the input did, once every call has its reply.
     fn ended(&self) -> Option<&Result<(), Status>> {
-        self.backlog
-            .ended()
-            .filter(|_| self.exchange.outbox.is_settled() && self.wide_write.is_none())
+        self.backlog.ended().filter(|_| self.exchange.is_settled() && self.wide_write.is_none())
     }
 
     /// Pending only if there is nothing to send and nothing more to do.
     fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
-        let now = self.frontend.host.now();
+        let now = self.exchange.served().host().now();
         self.is_busy |= !self.backlog.fill(now, context);
         let wanted_calls = self.exchange.wants_calls();
         if wanted_calls && let Err(error) = self.take_calls(now) {
@@ -109,11 +101,12 @@ impl Pipeline {
     }
 
     fn take_calls(&mut self, now: Instant) -> Result<(), DecodeError> {
-        let is_frontend_overloaded = self.frontend.run_queue.must_shed(&self.frontend.host, now);
+        let is_frontend_overloaded = self.exchange.served().must_shed();
         let (mut served, mut bytes, mut shed) = (0, 0, 0);
         while served < TURN_CALLS_MAX && bytes < TURN_BYTES_MAX && shed < TURN_SHED_MAX {
-            match self.backlog.take(now)? {
+            match self.backlog.take(now) {
                 Some(Taken::ToServe(call)) if !is_frontend_overloaded => {
+                    let call = call?;
                     (served, bytes) = (served + 1, bytes + call.len());
                     self.admit(call)?;
                     if self.wide_write.is_some() {
@@ -122,7 +115,7 @@ impl Pipeline {
                 }
                 Some(Taken::ToServe(call) | Taken::ToShed(call)) => {
                     shed += 1;
-                    self.exchange.outbox.shed(TagOnly::decode(&call[..])?.tag);
+                    self.exchange.outbox.shed(TagOnly::decode(&call?[..])?.tag);
                 }
                 None => return Ok(()),
             }
@@ -140,18 +133,26 @@ impl Pipeline {
             Ok(fields) => FIELD_TIME * fields as u32,
             Err(failure) => return self.turn_away(failure, call),
         };
-        let Some(account) = self.paced.as_ref().filter(|_| work > UNPACED_WORK_MAX) else {
+        if !self.exchange.served().is_paced(work) {
             return self.decode(call);
-        };
-        let charge = account.hold(call.len());
-        self.wide_write = Some((call, work, charge));
+        }
+        self.wide_write = Some((call, work));
         Ok(())
     }
 
     fn decode(&mut self, call: Bytes) -> Result<(), DecodeError> {
         let failure = match Call::decode(call.clone()) {
-            Ok(Call { tag, client, request: Some(request) }) => {
-                self.exchange.admit_for(client, tag, call.len(), request);
+            // RELAY
+            Ok(Call {
+                tag,
+                request: Some(stratum_table_api::pb::call::Request::Part(work)),
+                ..
+            }) if self.caller == Caller::Node => {
+                self.exchange.admit_job(tag, call.len(), work);
+                return Ok(());
+            }
+            Ok(Call { tag, request: Some(request), .. }) => {
+                self.exchange.admit(tag, call.len(), request);
                 return Ok(());
             }
             Ok(_) => Code::Invalid.because("the call is empty; set its get, scan or write"),
@@ -161,7 +162,7 @@ impl Pipeline {
     }
 
     fn turn_away(&mut self, failure: Failure, call: Bytes) -> Result<(), DecodeError> {
-        self.exchange.outbox.turn_away(TagOnly::decode(call)?.tag, failure);
+        self.exchange.outbox.refuse(TagOnly::decode(call)?.tag, failure);
         Ok(())
     }
 }

@@ -11,8 +11,8 @@ use prost::Message;
 use stratum_access::{Keys, Right};
 use stratum_frontend::{encode_protobuf, permit_of, stream_replies};
 use stratum_layers::sessions::SessionId;
-use stratum_serving::Frontends;
-use stratum_stack::{Dataset, DatasetId};
+use stratum_serving::{Frontends, Replies};
+use stratum_stack::DatasetId;
 use stratum_table_api::Batch;
 use stratum_table_api::limits::WRITE_BYTES_MAX;
 use stratum_table_api::pb::{self, Code, call};
@@ -21,11 +21,8 @@ use stratum_table_api::shallow::{self, reply};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::exchange::{COLUMN_BYTES, Exchange};
-use super::forward::Caller;
 use super::pipeline::Pipeline;
-use super::{
-    Across, FIELD_TIME, Frontend, batch_get, checks, no_such_table, over_budget, rights, translate,
-};
+use super::{Across, FIELD_TIME, Frontend, batch_get, checks, find, rights, translate};
 
 /// New shards may have to be started for it.
 const CREATE_WAIT_MAX: Duration = Duration::from_secs(30);
@@ -66,9 +63,10 @@ impl TableStore for Service {
 
     async fn routes(&self, request: Request<pb::RoutesRequest>) -> Answer<pb::RoutesResponse> {
         rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::Any)?;
-        let table = self.find(&request.get_ref().table).await?;
+        checks::table_name(&request.get_ref().table)?;
+        let table = find(&self.0.served, &request.get_ref().table).await?;
         let routes = table.ranges.iter().map(|range| {
-            let Frontends { readers, writers } = self.0.directory.frontends(range.shard);
+            let Frontends { readers, writers } = self.0.served.frontends_of_shard(range.shard);
             pb::Route { first_hash: range.first_hash, last_hash: range.last_hash, readers, writers }
         });
         Ok(Response::new(request.get_ref().answer(routes.collect())))
@@ -92,13 +90,14 @@ impl TableStore for Service {
         &self,
         request: Request<shallow::WriteRequest>,
     ) -> Answer<shallow::WriteResponse> {
-        let (account, encoded) = (permit_of(&request).account(), request.get_ref().0.clone());
+        let encoded = request.get_ref().0.clone();
         if encoded.len() > WRITE_BYTES_MAX {
             return Err(pb::Failure::oversized(encoded.len()).into());
         }
         let fields = checks::encoded_write(&encoded, checks::IN_WRITE)?;
-        self.0.pace(account, FIELD_TIME * fields as u32).await;
-        account.check_room_for(fields * COLUMN_BYTES).map_err(over_budget)?;
+        let served = self.0.served.by(permit_of(&request).account());
+        served.pace(FIELD_TIME * fields as u32, 0).await;
+        served.check_room_for(fields * COLUMN_BYTES).map_err(translate)?;
         let write = pb::WriteRequest::decode(encoded).map_err(|it| pb::Failure::malformed(&it))?;
         self.write_decoded(request.map(|_| write)).await.map(Response::new)
     }
@@ -229,28 +228,18 @@ impl Service {
 
     /// Fails if the node is overloaded.
     fn across(&self) -> Result<&Arc<Across>, pb::Failure> {
-        match self.0.run_queue.must_shed(&self.0.host, self.0.host.now()) {
+        match self.0.served.must_shed() {
             true => Err(Code::Overloaded.because("overloaded; back off")),
             false => Ok(&self.0.across),
         }
     }
 
-    async fn find(&self, name: &str) -> Result<Arc<Dataset>, pb::Failure> {
-        checks::table_name(name)?;
-        if let Some(table) = self.0.directory.find(name) {
-            return Ok(table);
-        }
-        self.0.refresh_directory().await?;
-        self.0.directory.find(name).ok_or_else(|| no_such_table(name))
-    }
-
     /// A unary call is a pipeline of one, so that the two cannot come to differ.
     async fn call_alone(&self, request: Request<call::Request>) -> Result<reply::Response, Status> {
-        let permit = permit_of(&request).clone();
-        let mut exchange = Exchange::new(self.0.clone(), Caller::Client, permit.clone());
+        let mut exchange = Exchange::new(self.0.clone(), permit_of(&request).clone());
         let request = request.into_inner();
         let is_read = !request.is_write();
-        if self.0.run_queue.must_shed(&self.0.host, self.0.host.now()) {
+        if self.0.served.must_shed() {
             exchange.outbox.shed(0);
         } else {
             exchange.admit(0, request.encoded_len(), request);
@@ -261,7 +250,7 @@ impl Service {
         })
         .await;
         if is_read {
-            permit.account().check_room_for(replies.bytes()).map_err(over_budget)?;
+            exchange.served().check_room_for(replies.bytes()).map_err(translate)?;
         }
         let reply = replies.next().and_then(|reply| shallow::Reply::decode(reply.ok()?).ok());
         reply.and_then(|reply| reply.response).ok_or_else(|| Status::internal("a garbled reply"))

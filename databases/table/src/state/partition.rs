@@ -1,7 +1,8 @@
 //! The rows of one partition, and how they are read.
 
 use bytes::Bytes;
-use stratum_stack::{DatasetId, Direction, Fault, Lookup, Read, View};
+use serde::{Deserialize, Serialize};
+use stratum_stack::{DatasetId, Direction, Fault, Read};
 use stratum_table_api::limits::{PAGE_BYTES_MAX, PAGE_ROWS_MAX};
 
 use super::StoredRow;
@@ -14,18 +15,12 @@ pub struct Partition<'a> {
     prefix: Key,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Page {
     /// Each with its sort key.
     pub rows: Vec<(Bytes, StoredRow)>,
     /// If there are more rows, the bound to go on with: `from`, or `to` when going backward.
     pub next: Option<Bytes>,
-}
-
-impl Page {
-    pub fn bytes(&self) -> usize {
-        self.rows.iter().map(|(sort, row)| sort.len() + row.bytes()).sum()
-    }
 }
 
 impl<'a> Partition<'a> {
@@ -37,13 +32,6 @@ impl<'a> Partition<'a> {
 
     pub fn get(&self, state: &impl Read, sort: &[u8]) -> Result<Option<StoredRow>, Fault> {
         Ok(state.get(&self.key(sort))?.map(StoredRow))
-    }
-
-    pub fn get_at_once(&self, view: &View, sort: &[u8]) -> Result<Lookup<StoredRow>, Fault> {
-        Ok(match view.get_at_once(&self.key(sort))? {
-            Lookup::Known(row) => Lookup::Known(row.map(StoredRow)),
-            Lookup::Cold => Lookup::Cold,
-        })
     }
 
     /// The first rows with `from <= sort < to`. An empty `to` is no end, and a `limit` of zero is

@@ -42,7 +42,7 @@ impl FromIterator<String> for ColumnNames {
     }
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StoredRow(pub(super) Bytes);
 
 impl StoredRow {

@@ -1,6 +1,7 @@
 //! Four nodes in this process. Nodes 1 to 3 have a replica of both shards, and node 4 has none.
 
 use std::collections::BTreeMap;
+use std::iter::repeat;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
@@ -16,7 +17,7 @@ use stratum_layers::sessions::{self, Sessions};
 use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
 use stratum_net::{Identity, Peers};
-use stratum_serving::{Directory, Hosts};
+use stratum_serving::{Directory, Hosts, Served};
 use stratum_stack::testing::FakeLog;
 use stratum_stack::{
     Dataset, DatasetId, DiskQuota, Failure, FailureKind, Handle, Parts, Position, Replica, Slice,
@@ -49,7 +50,9 @@ pub struct Node {
     /// Behind the relay.
     pub address: String,
     pub budget: Budget,
-    host: Host,
+    /// Stands in front of its port for other nodes.
+    pub peer_relay: Relay,
+    peers: Peers,
     directory: Arc<StaleDirectory>,
     /// Dropping these stops its replicas, and leaves its frontend open.
     players: Vec<Task>,
@@ -157,6 +160,9 @@ impl Cluster {
         for node in 1..=NO_REPLICA {
             cluster.nodes.push(cluster.start_node(NodeId(node), sessions).await);
         }
+        for (node, other) in cluster.nodes.iter().flat_map(|it| repeat(it).zip(&cluster.nodes)) {
+            node.peers.set_address(other.peers.me(), other.peer_relay.address.clone());
+        }
         assert!(cluster.client(&[1]).create_table(TABLE, None).await.unwrap());
         cluster
     }
@@ -167,10 +173,10 @@ impl Cluster {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let relay = Relay::to(address.clone()).await;
+        let (peers, peer_relay) = start_peers(&host, node).await;
         let (mut replicas, mut players) = (BTreeMap::new(), Vec::new());
         if node.0 != NO_REPLICA {
             self.map.frontends.lock().push(relay.address.clone());
-            let peers = lone_peers(&host, node).await;
             for (shard, log) in SHARDS.into_iter().zip(&self.logs) {
                 let (replica, player) = start_replica(&peers, shard, log, sessions);
                 replicas.insert(shard, replica.database().unwrap());
@@ -180,15 +186,17 @@ impl Cluster {
         let (map, own_frontend) = (self.map.clone(), relay.address.clone());
         let (known, replicas) = (Tables::default(), replicas.into());
         let directory = Arc::new(StaleDirectory { map, known, replicas, own_frontend });
-        let routes = frontend::open(host.clone(), directory.clone(), b"secret".into()).grpc;
         let entrance = Entrance::from(Box::<dyn stratum_host::Listener>::from(listener));
         let budget = entrance.budget.clone();
+        let served = Served::start(host.clone(), &peers, directory.clone(), budget.clone());
+        let routes = frontend::open(served, directory.clone(), b"secret".into()).grpc;
         let serving = host.spawn(stratum_frontend::serve_grpc(host.clone(), entrance, routes));
         Node {
             relay,
             address,
             budget,
-            host,
+            peer_relay,
+            peers,
             directory,
             players,
             _frontend: serving,
@@ -213,8 +221,7 @@ impl Cluster {
             if id == 1 {
                 layer.fork(fork.clone()).await.unwrap();
             }
-            let peers = lone_peers(&node.host, NodeId(id)).await;
-            let (child, player) = start_replica(&peers, fork.child, &log, Default::default());
+            let (child, player) = start_replica(&node.peers, fork.child, &log, Default::default());
             let (_, position) = layer.until_forking().await;
             child.until_needs_snapshot_or_at(start).await;
             assert!(parent.replica().fork(position, &child, start).await);
@@ -227,6 +234,15 @@ impl Cluster {
 
     pub fn node(&self, node: u32) -> &Node {
         &self.nodes[node as usize - 1]
+    }
+
+    /// Waits until a node has had an answer from each replica.
+    pub async fn until_heard(&self, node: u32) {
+        let peers = &self.node(node).peers;
+        let mut changes = peers.health_changes();
+        while !(1..NO_REPLICA).all(|other| peers.health(NodeId(other)).is_up()) {
+            changes.changed().await.unwrap();
+        }
     }
 
     pub fn stop_replicas(&mut self, node: u32) {
@@ -253,7 +269,7 @@ impl Cluster {
 
 impl Node {
     pub fn count(&self, counter: &'static str) -> u64 {
-        self.host.metrics().counter(counter, "").get()
+        self.peers.host().metrics().counter(counter, "").get()
     }
 }
 
@@ -268,7 +284,7 @@ fn start_replica(
         shard,
         log: log.alone_at(peers.me()),
         store,
-        peers: peers.clone(),
+        peers: peers.about(shard),
         quota: DiskQuota::unlimited(peers.host()),
     };
     let stack = Stack::over(parts)
@@ -285,9 +301,17 @@ pub fn partition_on(shard: u64) -> String {
     names.find(|name| partition_hash(name.as_bytes()) >> 63 == shard).unwrap()
 }
 
-/// The layers used here send no messages to other nodes.
-async fn lone_peers(host: &Host, node: NodeId) -> Peers {
-    let incarnation = Incarnation { disk: DiskId(0), boot: BootId(0) };
-    let identity = Identity { cluster: "test".into(), node, incarnation, address: String::new() };
-    Peers::start(host.clone(), identity, "127.0.0.1:0").await.unwrap()
+async fn start_peers(host: &Host, node: NodeId) -> (Peers, Relay) {
+    // `Peers` does not say which port it was given, and another test may take this one first.
+    loop {
+        let free =
+            TcpListener::bind("127.0.0.1:0").await.unwrap().local_addr().unwrap().to_string();
+        let relay = Relay::to(free.clone()).await;
+        let incarnation = Incarnation { disk: DiskId(0), boot: BootId(0) };
+        let address = relay.address.clone();
+        let identity = Identity { cluster: "test".into(), node, incarnation, address };
+        if let Ok(peers) = Peers::start(host.clone(), identity, &free).await {
+            return (peers, relay);
+        }
+    }
 }

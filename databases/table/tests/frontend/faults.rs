@@ -127,8 +127,11 @@ async fn a_forwarded_write_whose_reply_is_lost_is_unknown_and_not_sent_again() {
     let cluster = Cluster::start().await;
     let mut pipeline = Pipeline::open(cluster.stub(NO_REPLICA).await).await;
     assert_eq!(code(&pipeline.call(a_write()).await), None);
-    cluster.node(1).relay.set(Passage::InOnly);
+    // Replies come on connections that the replicas open.
+    cluster.node(NO_REPLICA).peer_relay.set(Passage::Silent);
     assert_eq!(code(&pipeline.call(a_write()).await), Some(Code::OutcomeUnknown));
+    cluster.node(NO_REPLICA).peer_relay.set(Passage::Open);
+    cluster.until_heard(NO_REPLICA).await;
 
     let Response::Write(third) = pipeline.call(a_write()).await else { panic!() };
     assert_eq!(third.rows[0].columns["v"].kind, Some(Kind::Integer(3)));

@@ -55,6 +55,11 @@ impl View {
         Ok(self.snapshot.get_at_once(&store_key(self.owner, key))?)
     }
 
+    /// About how much memory the rows take that a metered read has got from this so far.
+    pub fn bytes_kept(&self) -> usize {
+        self.meter.as_ref().map_or(0, |meter| meter.bytes_kept())
+    }
+
     /// Every keyspace, in the store's own terms. Replicas at one position have the same.
     pub fn everything(&self) -> Rows<'_> {
         self.everything_from(&[])

@@ -13,8 +13,8 @@ use stratum_table_api::pb::value::Kind;
 
 use super::failure::{Failed, invalid};
 use crate::frontend::checks::NESTED_FIELDS_MAX as ITEMS_MAX;
-use crate::frontend::over_budget;
 use crate::frontend::service::Service;
+use crate::frontend::translate;
 
 /// About what it takes to parse an item, and make it a part of a command.
 const ITEM_TIME: Duration = Duration::from_micros(1);
@@ -95,13 +95,15 @@ impl Call {
     }
 
     pub async fn body<T: for<'a> Deserialize<'a>>(&mut self, example: &str) -> Result<T, Failed> {
-        let (items, account) = (count_items(&self.body), self.permit.account());
+        let (items, served) =
+            (count_items(&self.body), self.service.0.served.by(self.permit.account()));
         if items > ITEMS_MAX {
             return Err(invalid(format!("a body may have {ITEMS_MAX} items; split it")));
         }
-        self.service.0.pace(account, ITEM_TIME * items as u32).await;
-        (account.check_room_for(items * ITEM_BYTES))
-            .map_err(|why| tonic::Status::from(over_budget(why)))?;
+        served.pace(ITEM_TIME * items as u32, 0).await;
+        served
+            .check_room_for(items * ITEM_BYTES)
+            .map_err(|why| tonic::Status::from(translate(why)))?;
         serde_json::from_slice(&std::mem::take(&mut self.body))
             .map_err(|why| invalid(format!("{why}; send a body like {example}")))
     }

@@ -24,10 +24,9 @@ struct Columns<'a>(&'a [u8]);
 impl Call {
     /// Waits for the client's turn to have these rows written as JSON.
     pub async fn pace_rows(&self, rows: impl IntoIterator<Item = Bytes>) -> Vec<Row> {
-        let (account, rows) = (self.permit.account(), Vec::from_iter(rows.into_iter().map(Row)));
+        let rows = Vec::from_iter(rows.into_iter().map(Row));
         let bytes = rows.iter().map(|row| row.0.len()).sum();
-        let _charge = account.hold(bytes);
-        self.service.0.pace(account, BYTE_TIME * bytes as u32).await;
+        self.service.0.served.by(self.permit.account()).pace(BYTE_TIME * bytes as u32, bytes).await;
         rows
     }
 }

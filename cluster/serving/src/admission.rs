@@ -1,11 +1,17 @@
-//! How long the frontend's tasks wait for a thread. When overload comes on thousands of streams, or
-//! in unary calls, no stream has a backlog, and this is the only queue that there is.
+//! Refusing work while the node's threads or a client's memory are short.
+//!
+//! When overload comes on thousands of streams, or in lone calls, no stream has a backlog. The only
+//! queue is then that of tasks waiting for a thread, so the wait in it is measured.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use stratum_host::{Congestion, Host, Instant, Wait};
+use stratum_stack::{Database, Failure};
+
+use crate::Served;
+use crate::limits::{over_budget, overloaded};
 
 /// More than a backlog tolerates, so that a greedy stream is shed before everyone is.
 const WAIT_TOLERATED: Duration = Duration::from_millis(25);
@@ -13,8 +19,43 @@ const PROBE_PAUSE: Duration = Duration::from_millis(5);
 /// A verdict with no probe after it, as on a frontend that has gone idle, lapses.
 const VERDICT_LIFE: Duration = Duration::from_millis(100);
 
+/// Clients share a thread by turns. A step longer than this would make too long a turn, so it also
+/// leaves the thread idle for as long.
+const UNPACED_WORK_MAX: Duration = Duration::from_millis(20);
+
+impl<D: Database> Served<D> {
+    /// Whether the node is overloaded, so that new calls should be refused before they cost more.
+    pub fn must_shed(&self) -> bool {
+        self.shared.run_queue.must_shed(self.host(), self.host().now())
+    }
+
+    /// Fails as `Overloaded` if [`must_shed`](Self::must_shed). `read` and `propose` begin with it.
+    pub fn admit(&self) -> Result<(), Failure> {
+        if self.must_shed() { Err(overloaded()) } else { Ok(()) }
+    }
+
+    /// Comes before a step that takes memory of the client's choosing, such as decoding a request.
+    pub fn check_room_for(&self, bytes: usize) -> Result<(), Failure> {
+        self.account.check_room_for(bytes).map_err(over_budget)
+    }
+
+    /// Whether [`pace`](Self::pace) would wait.
+    pub fn is_paced(&self, work: Duration) -> bool {
+        work > UNPACED_WORK_MAX
+    }
+
+    /// Comes before a step that cannot be interrupted, with an estimate of its `work`. The client
+    /// is charged for the `bytes` that are held meanwhile.
+    pub async fn pace(&self, work: Duration, bytes: usize) {
+        if self.is_paced(work) {
+            let _charge = self.account.hold(bytes);
+            self.account.pace(self.host(), work).await;
+        }
+    }
+}
+
 #[derive(Default)]
-pub(super) struct RunQueue(Arc<Mutex<Probes>>);
+pub(crate) struct RunQueue(Arc<Mutex<Probes>>);
 
 #[derive(Default)]
 struct Probes {
@@ -26,7 +67,7 @@ struct Probes {
 
 impl RunQueue {
     /// Whether to refuse a turn's calls. Now and then it queues an empty task, and times it.
-    pub fn must_shed(&self, host: &Host, now: Instant) -> bool {
+    fn must_shed(&self, host: &Host, now: Instant) -> bool {
         let mut probes = self.0.lock();
         if !probes.is_one_out && now >= probes.next_due {
             probes.is_one_out = true;

@@ -1,18 +1,14 @@
-//! One stream's calls that have come and are not begun. They are taken from HTTP/2 as early as
-//! possible, since nobody could see how long they wait in its windows.
+//! One stream's calls that have come and are not begun. They are taken from the connection as early
+//! as possible, since nobody could see how long they wait in its buffers.
 
 use std::collections::VecDeque;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use prost::DecodeError;
-use stratum_access::Charge;
-use stratum_frontend::Requests;
+use futures::{Stream, StreamExt};
+use stratum_access::{Account, Charge};
 use stratum_host::{Congestion, Instant, Wait};
-use stratum_table_api::Batch;
-use tonic::Status;
 
 const WAIT_TOLERATED: Duration = Duration::from_millis(10);
 /// Enough that a full backlog is a late one, even of writes, which are quick to pass on.
@@ -20,32 +16,39 @@ const BYTES_MAX: usize = 16 << 20;
 /// What a message counts for besides its bytes, so that empty ones have a limit too.
 const MESSAGE_OVERHEAD: usize = 256;
 
-pub(super) struct Backlog {
-    input: Requests,
-    ended: Option<Result<(), Status>>,
-    messages: VecDeque<Message>,
+/// It reads messages from a stream `S`, which may end with an error `E`. Each becomes an `M`, which
+/// gives its calls one by one. While the backlog stays late, whole messages are shed.
+pub struct Backlog<S, M, E> {
+    input: S,
+    ended: Option<Result<(), E>>,
+    messages: VecDeque<Message<M>>,
     bytes: usize,
     charge: Charge,
     congestion: Congestion,
 }
 
-struct Message {
-    calls: Batch,
+struct Message<M> {
+    calls: M,
     bytes: usize,
     arrived: Instant,
     /// Decided when its first call is taken.
     is_shed: Option<bool>,
 }
 
-pub(super) enum Taken {
-    ToServe(Bytes),
-    ToShed(Bytes),
+pub enum Taken<Call> {
+    ToServe(Call),
+    /// Refuse it as overloaded, and decode no more of it than that takes.
+    ToShed(Call),
 }
 
-impl Backlog {
-    pub fn new(input: Requests, charge: Charge) -> Self {
+impl<S, M, E> Backlog<S, M, E>
+where
+    S: Stream<Item = Result<Bytes, E>> + Unpin,
+    M: From<Bytes> + Iterator,
+{
+    pub fn new(input: S, account: &Account) -> Self {
         let (messages, congestion) = Default::default();
-        Self { input, ended: None, messages, bytes: 0, charge, congestion }
+        Self { input, ended: None, messages, bytes: 0, charge: account.hold(0), congestion }
     }
 
     /// Takes what has come, and says whether that was all. If so, the task is woken by more.
@@ -53,11 +56,11 @@ impl Backlog {
         while self.ended.is_none() && self.bytes < BYTES_MAX && self.charge.allows(self.bytes) {
             match self.input.poll_next_unpin(context) {
                 Poll::Ready(Some(Ok(calls))) => {
-                    let (bytes, calls) = (calls.len() + MESSAGE_OVERHEAD, Batch::from(calls));
+                    let (bytes, calls) = (calls.len() + MESSAGE_OVERHEAD, M::from(calls));
                     self.bytes += bytes;
                     self.messages.push_back(Message { calls, bytes, arrived: now, is_shed: None });
                 }
-                Poll::Ready(Some(Err(status))) => self.ended = Some(Err(status)),
+                Poll::Ready(Some(Err(error))) => self.ended = Some(Err(error)),
                 Poll::Ready(None) => self.ended = Some(Ok(())),
                 Poll::Pending => return true,
             }
@@ -65,34 +68,34 @@ impl Backlog {
         self.ended.is_some()
     }
 
-    /// The oldest call. An error ends the stream.
-    pub fn take(&mut self, now: Instant) -> Result<Option<Taken>, DecodeError> {
+    /// The oldest call.
+    pub fn take(&mut self, now: Instant) -> Option<Taken<M::Item>> {
         while let Some(Message { calls, bytes, arrived, is_shed }) = self.messages.front_mut() {
             let wait = Wait { arrived: *arrived, now };
             let judge = || self.congestion.must_shed(wait, WAIT_TOLERATED);
             let is_shed = *is_shed.get_or_insert_with(judge);
-            if let Some(call) = calls.next().transpose()? {
-                return Ok(Some(if is_shed { Taken::ToShed(call) } else { Taken::ToServe(call) }));
+            if let Some(call) = calls.next() {
+                return Some(if is_shed { Taken::ToShed(call) } else { Taken::ToServe(call) });
             }
             self.bytes -= *bytes;
             self.messages.pop_front();
         }
-        Ok(None)
+        None
     }
 
-    /// Charges the caller for what this holds.
+    /// Charges the caller for what this holds. Call it once a turn.
     pub fn account(&mut self) {
         self.charge.set(self.bytes);
     }
 
-    pub fn end_with(&mut self, status: Status) {
+    pub fn end_with(&mut self, error: E) {
         self.messages.clear();
         self.bytes = 0;
-        self.ended = Some(Err(status));
+        self.ended = Some(Err(error));
     }
 
     /// How the input ended, once all of its calls are taken.
-    pub fn ended(&self) -> Option<&Result<(), Status>> {
+    pub fn ended(&self) -> Option<&Result<(), E>> {
         self.ended.as_ref().filter(|_| self.messages.is_empty())
     }
 }

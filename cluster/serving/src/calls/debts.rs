@@ -1,0 +1,105 @@
+//! The replies that one stream is owed. They are bounded, and charged to its client.
+
+use stratum_access::{Account, Charge, SMALL_BYTES_MAX};
+use stratum_stack::{Answer, Failure, FailureKind};
+
+use super::Replies;
+use super::ready::Read;
+use crate::Query;
+use crate::limits::{CALL_OVERHEAD, TURN_BYTES_MAX, TURN_REPLIES_MAX};
+
+/// For reads, and again for writes, so that neither crowds out the other.
+const OWED_BYTES_MAX: usize = 32 << 20;
+
+/// A call that was let in. Replying uses this up, so no call is answered twice.
+#[must_use = "the call stays charged until this is given back"]
+pub struct Owed {
+    tag: u64,
+    bytes: usize,
+    is_write: bool,
+}
+
+/// The size of the calls that were let in and are not answered.
+pub(super) struct Debts {
+    reads: usize,
+    writes: usize,
+    charge: Charge,
+}
+
+impl Debts {
+    pub fn charging(account: &Account) -> Self {
+        Self { reads: 0, writes: 0, charge: account.hold(0) }
+    }
+
+    pub fn owe(&mut self, tag: u64, bytes: usize, is_write: bool) -> Option<Owed> {
+        let bytes = bytes + CALL_OVERHEAD;
+        let debt = *self.of(is_write) + bytes;
+        // The other kind's debt must not make a small one large.
+        let is_affordable =
+            debt <= SMALL_BYTES_MAX || self.charge.allows(self.reads + self.writes + bytes);
+        if debt > OWED_BYTES_MAX.max(bytes) || !is_affordable {
+            return None;
+        }
+        *self.of(is_write) = debt;
+        Some(Owed { tag, bytes, is_write })
+    }
+
+    pub fn settle(&mut self, Owed { tag, bytes, is_write }: Owed) -> u64 {
+        *self.of(is_write) -= bytes;
+        tag
+    }
+
+    /// Brings the charge up to date. Once a turn is enough.
+    pub fn account(&mut self) {
+        self.charge.set(self.reads + self.writes);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.reads + self.writes == 0
+    }
+
+    fn of(&mut self, is_write: bool) -> &mut usize {
+        if is_write { &mut self.writes } else { &mut self.reads }
+    }
+}
+
+/// Gives a call its reply, and settles its debt.
+pub(super) struct Payer<'a, R> {
+    pub debts: &'a mut Debts,
+    pub replies: &'a mut R,
+}
+
+/// Whether a turn has made as many replies as it may.
+pub(super) fn is_full(replies: &impl Replies) -> bool {
+    let (count, bytes) = replies.waiting();
+    count >= TURN_REPLIES_MAX || bytes >= TURN_BYTES_MAX
+}
+
+impl<Q: Query, R: Replies<Query = Q>> Payer<'_, R> {
+    pub fn is_full(&self) -> bool {
+        is_full(self.replies)
+    }
+
+    pub fn answer(&mut self, Read { owed, query }: Read<Q>, answer: Result<Q::Answer, Failure>) {
+        match answer {
+            Ok(answer) => self.replies.answer(self.debts.settle(owed), &query, answer),
+            Err(failure) => self.fail(owed, &failure),
+        }
+    }
+
+    pub fn written(&mut self, owed: Owed, answer: Result<Answer<Q::Database>, Failure>) {
+        match answer {
+            Ok(answer) => self.replies.written(self.debts.settle(owed), answer),
+            Err(failure) if failure.kind == FailureKind::Overloaded => self.shed(owed),
+            Err(failure) => self.fail(owed, &failure),
+        }
+    }
+
+    pub fn fail(&mut self, owed: Owed, failure: &Failure) {
+        self.replies.fail(self.debts.settle(owed), failure);
+    }
+
+    pub fn shed(&mut self, owed: Owed) {
+        self.replies.shed(self.debts.settle(owed));
+    }
+}

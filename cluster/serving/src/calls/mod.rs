@@ -1,0 +1,344 @@
+//! Many calls of one client at once, for a frontend whose protocol has streams of them.
+//!
+//! It does what [`Served::read`] and [`Served::propose`] do, at less cost. The reads of one turn
+//! share a barrier for each shard, the writes share one timer, and a call that a local replica
+//! answers from memory needs no future. What is rare takes the ordinary path.
+//!
+//! It has no task of its own: whoever wants the replies polls it, so a client that stops reading
+//! stops its own work and nobody else's.
+
+mod debts;
+mod ready;
+mod writes;
+
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use stratum_host::{FutureSet, Instant};
+use stratum_stack::{Answer, Attachments, Database, Dataset, Failure, Handle, Place, View};
+use stratum_types::LogId;
+use tokio::sync::Semaphore;
+
+pub use self::debts::Owed;
+use self::debts::{Debts, Payer, is_full};
+use self::ready::{Group, Read, Ready};
+use self::writes::Writes;
+use crate::forward::Detour;
+use crate::job::{Job, Target};
+use crate::limits::late;
+use crate::propose::Write;
+use crate::read::Reading;
+use crate::{Query, Served};
+
+/// Their answers come whether or not the client is reading, and have to be kept.
+const READS_ELSEWHERE_MAX: usize = 512;
+
+type Command<Q> = <<Q as Query>::Database as Database>::Command;
+
+/// Where [`Calls`] puts replies. Each call gets exactly one, under the tag that it came with.
+pub trait Replies {
+    type Query: Query;
+
+    fn answer(&mut self, tag: u64, query: &Self::Query, answer: <Self::Query as Query>::Answer);
+    fn written(&mut self, tag: u64, answer: Answer<<Self::Query as Query>::Database>);
+    fn fail(&mut self, tag: u64, failure: &Failure);
+    /// Refuses a call as overloaded. It should cost next to nothing, since there may be millions.
+    fn shed(&mut self, tag: u64);
+    /// How many replies wait to be sent, and their bytes. A turn ends when either is large.
+    fn waiting(&self) -> (usize, usize);
+}
+
+/// The calls of one stream, from admission to reply. They are answered in any order.
+pub struct Calls<Q: Query> {
+    served: Served<Q::Database>,
+    debts: Debts,
+    turn: Option<Turn<Q>>,
+    waits: FutureSet<Resumed<Q>>,
+    reads_elsewhere: Option<Arc<Semaphore>>,
+    ready: Ready<Q>,
+    writes: Writes<Q::Database>,
+}
+
+/// What the calls since the last [`advance`](Calls::advance) share.
+struct Turn<Q: Query> {
+    deadline: Instant,
+    calls: u64,
+    last_dataset: Option<Arc<Dataset>>,
+    destinations: BTreeMap<LogId, Destination<Q>>,
+}
+
+enum Destination<Q: Query> {
+    Here(Local<Q>),
+    Elsewhere(Arc<Detour>),
+}
+
+struct Local<Q: Query> {
+    replica: Handle<Q::Database>,
+    /// They will share a barrier.
+    reads: Vec<Read<Q>>,
+}
+
+/// How a call that needs a future of its own begins.
+enum Path {
+    Forward(Arc<Detour>, LogId),
+    /// This shard has refused it as `Moved`.
+    Follow(LogId),
+    /// This node's map does not have its place.
+    Refresh,
+}
+
+/// What a wait ended with.
+enum Resumed<Q: Query> {
+    Barrier(Handle<Q::Database>, Vec<Read<Q>>, Result<View, Failure>),
+    /// With whether the rows were read, or the disk is overloaded.
+    Warmed(Group<Q>, bool),
+    LongRead(Read<Q>, Result<Q::Answer, Failure>),
+    Read(Read<Q>, Result<Q::Answer, Failure>),
+    Written(Owed, Result<Answer<Q::Database>, Failure>),
+}
+
+impl<D: Database> Served<D> {
+    /// For one stream of calls whose reads are of type `Q`, which this must be
+    /// [answering](Self::answering).
+    pub fn calls<Q: Query<Database = D>>(self) -> Calls<Q> {
+        Calls {
+            debts: Debts::charging(&self.account),
+            writes: Writes::default(),
+            turn: None,
+            waits: FutureSet::default(),
+            reads_elsewhere: None,
+            ready: Ready::default(),
+            served: self,
+        }
+    }
+}
+
+impl<Q: Query> Calls<Q> {
+    pub fn served(&self) -> &Served<Q::Database> {
+        &self.served
+    }
+
+    /// False while there are reads that only wait for the client to take more replies, or very
+    /// many that wait for the disk.
+    pub fn wants_more(&self) -> bool {
+        self.ready.has_room()
+    }
+
+    /// Whether every call that was let in has had its reply.
+    pub fn is_settled(&self) -> bool {
+        self.debts.is_empty()
+    }
+
+    /// Lets in a call that takes about `bytes` of memory, unless the stream or its client holds too
+    /// much already. Then shed it. Give the result to `read`, `propose` or `withdraw`.
+    pub fn admit(&mut self, tag: u64, bytes: usize, is_write: bool) -> Option<Owed> {
+        self.debts.owe(tag, bytes, is_write)
+    }
+
+    /// For a call that the frontend answers itself after all. It gives back the tag.
+    pub fn withdraw(&mut self, owed: Owed) -> u64 {
+        self.debts.settle(owed)
+    }
+
+    pub fn read(&mut self, owed: Owed, query: Q) {
+        let turn = self.turn.get_or_insert_with(|| Turn::begin(&self.served));
+        let (deadline, place, read) = (turn.deadline, query.place(), Read { owed, query });
+        match turn.route(&self.served, place) {
+            Ok(local) => local.reads.push(read),
+            Err(path) => self.read_elsewhere(read, path, deadline),
+        }
+    }
+
+    pub fn propose(&mut self, owed: Owed, command: Command<Q>, attachments: Attachments) {
+        let turn = self.turn.get_or_insert_with(|| Turn::begin(&self.served));
+        let (deadline, place) = (turn.deadline, Q::Database::place_of(&command));
+        let write = self.served.write(command, attachments);
+        match turn.route(&self.served, place) {
+            Ok(local) => self.writes.propose(&self.served, &local.replica, owed, write, deadline),
+            Err(path) => self.write_elsewhere(owed, write, path, deadline),
+        }
+    }
+
+    /// Does a turn's work, and says whether that was all that can be done now. If so, the task is
+    /// woken when there is more. If not, send the replies, let other tasks run, and call it again.
+    pub fn advance(
+        &mut self,
+        context: &mut Context,
+        replies: &mut impl Replies<Query = Q>,
+    ) -> bool {
+        self.end_turn();
+        while !is_full(replies)
+            && let Poll::Ready(Some(resumed)) = self.poll_waits(context)
+        {
+            self.resume(resumed, replies);
+        }
+        let payer = &mut Payer { debts: &mut self.debts, replies };
+        self.writes.collect(self.served.host(), payer, context);
+        self.ready.answer(payer, self.served.host());
+        self.debts.account();
+        if self.follow_splits() | self.warm() | self.read_aside() {
+            context.waker().wake_by_ref();
+        }
+        self.ready.is_empty() && !is_full(replies)
+    }
+
+    fn poll_waits(&mut self, context: &mut Context) -> Poll<Option<Resumed<Q>>> {
+        // A turn has limits of its own. Under tokio's, every wait past the limit would be polled in
+        // vain, in every turn.
+        pin!(tokio::task::unconstrained(self.waits.next())).poll(context)
+    }
+
+    /// Sends each shard's reads to one barrier.
+    fn end_turn(&mut self) {
+        let Some(Turn { deadline, calls, destinations, .. }) = self.turn.take() else { return };
+        self.served.shared.counters.calls.inc_by(calls);
+        for destination in destinations.into_values() {
+            match destination {
+                Destination::Here(Local { replica, reads }) if !reads.is_empty() => {
+                    self.pass_barrier(replica, reads, deadline);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn pass_barrier(&mut self, replica: Handle<Q::Database>, reads: Vec<Read<Q>>, by: Instant) {
+        if let Some(view) = replica.try_read() {
+            return self.ready.add(replica, &view, reads);
+        }
+        let served = self.served.clone();
+        self.waits.push(async move {
+            let view = served.until(by, replica.read()).await.unwrap_or_else(|| Err(late()));
+            Resumed::Barrier(replica, reads, view)
+        });
+    }
+
+    fn resume(&mut self, resumed: Resumed<Q>, replies: &mut impl Replies<Query = Q>) {
+        let payer = &mut Payer { debts: &mut self.debts, replies };
+        match resumed {
+            Resumed::Barrier(replica, reads, Ok(view)) => self.ready.add(replica, &view, reads),
+            Resumed::Barrier(_, reads, Err(failure)) => {
+                reads.into_iter().for_each(|read| payer.fail(read.owed, &failure));
+            }
+            Resumed::Warmed(group, is_warm) => {
+                self.ready.add_warmed(group, is_warm, payer, self.served.host().now());
+            }
+            Resumed::LongRead(read, answer) => {
+                self.ready.awaits_long_read = false;
+                payer.answer(read, answer);
+            }
+            Resumed::Read(read, answer) => payer.answer(read, answer),
+            Resumed::Written(owed, answer) => payer.written(owed, answer),
+        }
+    }
+
+    fn read_elsewhere(&mut self, Read { owed, query }: Read<Q>, path: Path, deadline: Instant) {
+        let new_room = || Arc::new(Semaphore::new(READS_ELSEWHERE_MAX));
+        let room = self.reads_elsewhere.get_or_insert_with(new_room).clone();
+        let (served, place, job) = (self.served.clone(), query.place(), Reading(query));
+        self.waits.push(async move {
+            let _turn = room.acquire().await;
+            let answer = path.take(&served, place, &job, deadline).await;
+            Resumed::Read(Read { owed, query: job.0 }, answer)
+        });
+    }
+
+    fn write_elsewhere(&mut self, owed: Owed, job: Write<Q::Database>, path: Path, by: Instant) {
+        let (served, place) = (self.served.clone(), Q::Database::place_of(&job.command));
+        self.waits
+            .push(async move { Resumed::Written(owed, path.take(&served, place, &job, by).await) });
+    }
+
+    /// Sends on the calls that a split has overtaken, and says whether there were any.
+    fn follow_splits(&mut self) -> bool {
+        if self.ready.moved.is_empty() && self.writes.moved.is_empty() {
+            return false;
+        }
+        let deadline = self.served.host().now() + self.served.patience;
+        for (shard, read) in std::mem::take(&mut self.ready.moved) {
+            self.read_elsewhere(read, Path::Follow(shard), deadline);
+        }
+        for write in std::mem::take(&mut self.writes.moved) {
+            self.write_elsewhere(write.owed, write.job, Path::Follow(write.shard), write.deadline);
+        }
+        true
+    }
+
+    /// Starts to read the rows that were not in memory, and says whether there were any.
+    fn warm(&mut self) -> bool {
+        let cold = std::mem::take(&mut self.ready.cold);
+        let is_any = !cold.is_empty();
+        for group in cold {
+            let warming = self.served.warm(group.reads.len(), group.warmer());
+            self.waits.push(async move { Resumed::Warmed(group, warming.await.is_some()) });
+        }
+        is_any
+    }
+
+    /// Starts the read that was too long for this thread, and says whether there was one.
+    fn read_aside(&mut self) -> bool {
+        let Some((replica, view, read)) = self.ready.long_read.take() else { return false };
+        let (served, query) = (self.served.clone(), read.query.clone());
+        self.waits.push(async move {
+            let reading = served.read_long(&replica, view, move |view| query.read(view));
+            Resumed::LongRead(read, served.patiently(reading).await)
+        });
+        true
+    }
+}
+
+impl<Q: Query> Turn<Q> {
+    fn begin(served: &Served<Q::Database>) -> Self {
+        let deadline = served.host().now() + served.patience;
+        Self { deadline, calls: 0, last_dataset: None, destinations: BTreeMap::new() }
+    }
+
+    /// The replica here that is to do a call, or else the call's own path.
+    fn route(
+        &mut self,
+        served: &Served<Q::Database>,
+        place: Option<Place>,
+    ) -> Result<&mut Local<Q>, Path> {
+        self.calls += 1;
+        let shard = self.shard_of(served, place).ok_or(Path::Refresh)?;
+        let find = || match served.fit_replica(shard) {
+            Some(replica) => Destination::Here(Local { replica, reads: Vec::new() }),
+            None => Destination::Elsewhere(Arc::new(served.detour(shard))),
+        };
+        match self.destinations.entry(shard).or_insert_with(find) {
+            Destination::Here(local) => Ok(local),
+            Destination::Elsewhere(detour) => Err(Path::Forward(detour.clone(), shard)),
+        }
+    }
+
+    fn shard_of(&mut self, served: &Served<Q::Database>, place: Option<Place>) -> Option<LogId> {
+        let Some(Place { dataset, hash }) = place else { return served.known_shard_of(None) };
+        if self.last_dataset.as_ref().is_none_or(|last| last.id != dataset) {
+            self.last_dataset = served.known_by_id(dataset);
+        }
+        Some(self.last_dataset.as_ref()?.shard_of(hash))
+    }
+}
+
+impl Path {
+    async fn take<D: Database, J: Job<D>>(
+        self,
+        served: &Served<D>,
+        place: Option<Place>,
+        job: &J,
+        deadline: Instant,
+    ) -> Result<J::Output, Failure> {
+        let outcome = match self {
+            Self::Forward(detour, shard) => {
+                Some(served.forward(&detour, Target { shard, place }, job, deadline).await)
+            }
+            Self::Follow(shard) => {
+                Box::pin(served.perform_at_child(Target { shard, place }, job, deadline)).await
+            }
+            Self::Refresh => None,
+        };
+        served.or_reroute(outcome, place, job, deadline).await
+    }
+}

@@ -8,6 +8,8 @@
 //! lookup     finding datasets on the map, and refreshing it
 //! propose    commands
 //! read       queries; those whose rows are on the disk wait for `warming`
+//! calls      both of those for a stream of many, which wait in its `backlog`
+//! admission  refusing calls while the threads or the memory are short
 //! datasets   creating and listing them
 //! configure  a dataset's settings on every shard, and dropping it
 //! read_all   a whole dataset in pages
@@ -16,7 +18,11 @@
 //! forward    having another node do a job
 //! ```
 
+mod admission;
+mod backlog;
+mod calls;
 mod configure;
+mod counters;
 mod datasets;
 mod directory;
 mod fan_out;
@@ -30,6 +36,8 @@ mod read_all;
 mod served;
 mod warming;
 
+pub use backlog::{Backlog, Taken};
+pub use calls::{Calls, Owed, Replies};
 pub use directory::{Directory, Frontends, Hosts};
 pub use fan_out::ShardQuery;
 pub use limits::PATIENCE;

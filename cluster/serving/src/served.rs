@@ -10,6 +10,8 @@ use stratum_net::Peers;
 use stratum_stack::{ClientId, Database, Failure, Handle, Place};
 use stratum_types::LogId;
 
+use crate::admission::RunQueue;
+use crate::counters::Counters;
 use crate::forward::Channels;
 use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
@@ -41,6 +43,8 @@ pub(crate) struct Shared<D: Database> {
     pub lookup: Lookup,
     pub channels: Channels,
     pub warming: Warming,
+    pub run_queue: RunQueue,
+    pub counters: Counters,
     /// Whether the task that finishes other nodes' changes of settings has been started.
     pub is_settling: AtomicBool,
 }
@@ -64,6 +68,8 @@ impl<D: Database> Served<D> {
             lookup: Lookup::start(&host, directory.clone()),
             channels: Channels::default(),
             warming: Warming::default(),
+            run_queue: RunQueue::default(),
+            counters: Counters::new(&host, D::NAME),
             is_settling: AtomicBool::new(false),
             peers: peers.clone(),
             host,
@@ -98,7 +104,7 @@ impl<D: Database> Served<D> {
 
     /// Says why this node is not caught up and serving, if it is not.
     pub async fn check_health(&self) -> Result<(), Failure> {
-        self.shared.directory.check_health().await
+        self.patiently(self.shared.directory.check_health()).await
     }
 
     /// Where clients reach the replicas of a place, or of the home shard. It is for protocols that

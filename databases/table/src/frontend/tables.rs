@@ -32,21 +32,21 @@ impl Tables {
 
     pub async fn create_table(&self, name: &str, shards: u32) -> Result<bool, Failure> {
         checks::table_name(name)?;
-        self.0.create(name, shards).await.map_err(translate)
+        self.0.create(name, shards).await.map_err(failed)
     }
 
     pub async fn list_tables(&self) -> Result<Vec<String>, Failure> {
-        Ok(self.0.list().await.map_err(translate)?.into_iter().map(|(name, _)| name).collect())
+        Ok(self.0.list().await.map_err(failed)?.into_iter().map(|(name, _)| name).collect())
     }
 
     pub async fn describe_table(&self, name: &str) -> Result<pb::DescribeTableResponse, Failure> {
         checks::table_name(name)?;
-        let table = self.0.find_latest(name).await.map_err(translate)?;
+        let table = self.0.find_latest(name).await.map_err(failed)?;
         let table = table.ok_or_else(|| no_such_table(name))?;
-        let Settings { indexes, feed_retention_ms } = table.settings::<Table>().map_err(translate)?;
+        let Settings { indexes, feed_retention_ms } = table.settings::<Table>().map_err(failed)?;
         let shards = match indexes.is_empty() {
             true => Vec::new(),
-            false => self.0.read_each(&table, ReadyIndexes).await.map_err(translate)?,
+            false => self.0.read_each(&table, ReadyIndexes).await.map_err(failed)?,
         };
         let index = |column| pb::Index { ready: shards.iter().all(|it| it.contains(&column)), column };
         Ok(pb::DescribeTableResponse {
@@ -59,7 +59,7 @@ impl Tables {
 
     pub async fn drop_table(&self, name: &str, if_id: Option<u32>) -> Result<bool, Failure> {
         checks::table_name(name)?;
-        self.0.drop_dataset(name, if_id.map(DatasetId)).await.map_err(translate)
+        self.0.drop_dataset(name, if_id.map(DatasetId)).await.map_err(failed)
     }
 
     pub async fn create_index(&self, name: &str, column: &str) -> Result<bool, Failure> {
@@ -73,13 +73,13 @@ impl Tables {
             }
             Ok(is_new)
         };
-        self.0.configure(name, add).await.map_err(translate)
+        self.0.configure(name, add).await.map_err(failed)
     }
 
     pub async fn drop_index(&self, name: &str, column: &str) -> Result<bool, Failure> {
         checks::table_name(name)?;
         let remove = |settings: &mut Settings| Ok(settings.indexes.remove(column));
-        self.0.configure(name, remove).await.map_err(translate)
+        self.0.configure(name, remove).await.map_err(failed)
     }
 
     pub async fn configure_feed(&self, name: &str, retention_ms: u64) -> Result<(), Failure> {
@@ -88,7 +88,7 @@ impl Tables {
             settings.feed_retention_ms = retention_ms;
             Ok(())
         };
-        self.0.configure(name, set).await.map_err(translate)
+        self.0.configure(name, set).await.map_err(failed)
     }
 
     pub async fn scan_table(&self, scan: &pb::ScanTableRequest) -> Result<RowsPage, Failure> {
@@ -111,8 +111,16 @@ impl Tables {
         checks::page(page)?;
         checks::table_name(name)?;
         let reading = self.0.read_all(name, rows, page, page_rows(limit as usize));
-        let Page { items, next } = reading.await.map_err(translate)?;
+        let Page { items, next } = reading.await.map_err(failed)?;
         Ok(RowsPage { rows: items, next })
+    }
+}
+
+/// These calls name their table, so a dataset that is not there is a table that is not.
+fn failed(why: stratum_stack::Failure) -> Failure {
+    match why.kind {
+        FailureKind::NoSuchDataset => Code::NoSuchTable.because(why.message),
+        _ => translate(why),
     }
 }
 

@@ -55,7 +55,7 @@ impl View {
         Ok(self.snapshot.get_at_once(&store_key(self.owner, key))?)
     }
 
-    /// About how much memory the rows take that the read which was given this view has had so far.
+    /// About how much memory the rows take that a metered read has got from this so far.
     pub fn bytes_kept(&self) -> usize {
         self.meter.as_ref().map_or(0, |meter| meter.bytes_kept())
     }

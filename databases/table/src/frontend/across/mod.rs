@@ -1,5 +1,4 @@
-//! Calls that may concern more than one shard: a table's `settings`, `pages` of a whole table or of
-//! an index, and a `watch` with its `cursor`.
+//! A `watch` of a table, with its `cursor`.
 //!
 //! Each is made of `jobs`. A job names a range of hashes, and goes to the shard with the first of
 //! them, which does as much of the range as it owns and says how much that was. So the map is only

@@ -1,6 +1,7 @@
 //! The handle that a frontend holds.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use stratum_access::{Account, Budget};
@@ -9,6 +10,8 @@ use stratum_net::Peers;
 use stratum_stack::{ClientId, Database, Failure, Handle, Place};
 use stratum_types::LogId;
 
+use crate::admission::RunQueue;
+use crate::counters::Counters;
 use crate::forward::Channels;
 use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
@@ -42,6 +45,10 @@ pub(crate) struct Shared<D: Database> {
     pub channels: Channels,
     pub warming: Warming,
     pub doorbells: Doorbells<D>,
+    pub run_queue: RunQueue,
+    pub counters: Counters,
+    /// Whether the task that finishes other nodes' changes of settings has been started.
+    pub is_settling: AtomicBool,
 }
 
 impl<D: Database> Clone for Served<D> {
@@ -64,6 +71,9 @@ impl<D: Database> Served<D> {
             channels: Channels::default(),
             warming: Warming::default(),
             doorbells: Doorbells::default(),
+            run_queue: RunQueue::default(),
+            counters: Counters::new(&host, D::NAME),
+            is_settling: AtomicBool::new(false),
             peers: peers.clone(),
             host,
             directory,
@@ -97,7 +107,7 @@ impl<D: Database> Served<D> {
 
     /// Says why this node is not caught up and serving, if it is not.
     pub async fn check_health(&self) -> Result<(), Failure> {
-        self.shared.directory.check_health().await
+        self.patiently(self.shared.directory.check_health()).await
     }
 
     /// Where clients reach the replicas of a place, or of the home shard. It is for protocols that

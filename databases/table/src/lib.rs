@@ -7,6 +7,6 @@ pub mod frontend;
 mod state;
 
 pub use state::{
-    Change, Changed, ColumnNames, Columns, Command, Mutation, Page, Partition, Rejection, Settings,
+    Change, ColumnNames, Columns, Command, Mutation, Page, Partition, Rejection, Settings,
     StoredRow, Table, Written,
 };

@@ -87,7 +87,7 @@ impl Scope {
     }
 
     /// Its first key, and the first key after it if there is one.
-    pub(super) fn bounds(&self) -> (Vec<u8>, Option<Vec<u8>>) {
+    pub fn bounds(&self) -> (Vec<u8>, Option<Vec<u8>>) {
         let [first, last] = [self.hashes.start(), self.hashes.end()].map(|hash| {
             match self.hash_offset.filter(|offset| self.prefix.len() < offset + size_of::<u64>()) {
                 Some(offset) => [&self.prefix[..offset], &hash.to_be_bytes()].concat(),

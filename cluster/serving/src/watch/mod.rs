@@ -122,7 +122,7 @@ impl<D: Watchable> Served<D> {
     }
 
     /// Reads a stretch at the shard with the first of the job's hashes, for as many as that has.
-    async fn read_stretch(&self, mut job: ReadStretch) -> Result<Stretch, Failure> {
+    async fn read_stretch(&self, mut job: ReadStretch, is_under_way: bool) -> Result<Stretch, Failure> {
         let Scope { dataset, hashes, .. } = &mut job.scope;
         let place = D::IS_SHARDED.then_some(Place { dataset: *dataset, hash: *hashes.start() });
         if let Some(Place { dataset, hash }) = place {
@@ -130,7 +130,7 @@ impl<D: Watchable> Served<D> {
             let known = self.known_by_id(dataset).ok_or_else(dropped)?;
             *hashes = hash..=known.range_of(hash).last_hash.min(*hashes.end());
         }
-        if !job.waits {
+        if !is_under_way {
             return self.perform(place, &job).await;
         }
         // A watch that is under way outlasts a replica's short absence, as in a move.
@@ -212,10 +212,10 @@ impl<D: Watchable> Watch<D> {
         };
         let scope = Scope { hashes: first..=last_hash, ..self.cursor.scope.clone() };
         let job = ReadStretch { scope, progress, room, waits: !self.behind.contains(&first) };
-        let served = self.served.clone();
+        let (served, is_under_way) = (self.served.clone(), self.last_batch.is_some());
         self.jobs.push(async move {
             let (host, account) = (served.host().clone(), served.account.clone());
-            let reading = async move { served.read_stretch(job).await };
+            let reading = async move { served.read_stretch(job, is_under_way).await };
             let bytes_of = |read: &Result<Stretch, _>| read.as_ref().map_or(0, Stretch::bytes);
             let read = run_aside(&host, &account, reading, bytes_of).await;
             (first, read.map_err(over_budget).and_then(|(read, _charge)| read))

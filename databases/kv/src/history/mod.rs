@@ -16,6 +16,7 @@ mod deletion;
 mod lease;
 mod scan;
 mod span;
+mod watchable;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

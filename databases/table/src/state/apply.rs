@@ -1,5 +1,6 @@
 //! Applying a write.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +15,7 @@ use super::cells::{Cells, Malformed};
 use super::features::{self, Followers};
 use super::head::Head;
 use super::{
-    Change, Changed, ColumnNames, Columns, Command, Mutation, Partition, Rejection, Settings,
+    Change, ColumnNames, Columns, Command, Mutation, Partition, Rejection, Settings,
     StoredRow, Written, chores, expiry,
 };
 
@@ -31,16 +32,16 @@ impl Database for Table {
     type Command = Command;
     type Reply = Written;
     type Rejection = Rejection;
-    type Event = Changed;
+    type Event = Infallible;
 
-    fn apply(&self, txn: &mut Txn, command: Command, events: &mut Vec<Changed>) -> Step<Written> {
+    fn apply(&self, txn: &mut Txn, command: Command, _: &mut Vec<Infallible>) -> Step<Written> {
         match command {
             Command::Write { table, partition, mutations } => {
-                return write(txn, table, &partition, &mutations, events);
+                return write(txn, table, &partition, &mutations);
             }
             Command::Configure { table, settings } => features::configure(txn, table, settings)?,
             Command::Discard { table } => features::discard(txn, table)?,
-            Command::Chore { table } => chores::run(txn, table, events)?,
+            Command::Chore { table } => chores::run(txn, table)?,
         }
         Ok(Written::default())
     }
@@ -85,7 +86,6 @@ fn write(
     table: DatasetId,
     partition: &[u8],
     mutations: &[Mutation],
-    events: &mut Vec<Changed>,
 ) -> Step<Written> {
     txn.spend(mutations.len() as u64 * MUTATION_WORK)?;
     let mut head = Head::read(txn, table)?;
@@ -105,7 +105,7 @@ fn write(
         write.change(index, mutation)?;
     }
     if let Some(followers) = write.followers {
-        followers.follow(write.txn, &write.partition, write.written.version, events)?;
+        followers.follow(write.txn, &write.partition, write.written.version)?;
     }
     Ok(write.written)
 }

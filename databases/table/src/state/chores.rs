@@ -13,11 +13,11 @@ use stratum_stack::{Addressed, DatasetId, Direction, Fault, Read, Txn, WallTime}
 
 use super::features::Features;
 use super::keys::Space;
-use super::{Changed, Command, Table, expiry, feed, index};
+use super::{Command, Table, expiry, feed, index};
 
 /// For each kind of work in one chore. Writes wait while it runs. These decide what an entry does,
 /// so changing them needs a new command.
-const SHARE_ROWS_MAX: usize = 500;
+pub(super) const SHARE_ROWS_MAX: usize = 500;
 const SHARE_BYTES_MAX: usize = 1 << 20;
 
 /// Each kind of work goes on from where it was, since looking at deleted keys again is slow.
@@ -31,8 +31,6 @@ pub(super) struct Chores {
     swept_bytes: u64,
     /// No row expires before this.
     expired_before: WallTime,
-    /// The feed has nothing up to this version.
-    feed_trimmed: u64,
 }
 
 /// The first rows of a range.
@@ -91,6 +89,13 @@ impl Chores {
         txn.put_value(&Space::Chores.of(table), &self);
     }
 
+    /// Says whether it is all gone. It goes before the rest, whose end reports what was freed.
+    fn discard_some_of_feed(&mut self, txn: &mut Txn, table: DatasetId) -> Result<bool, Fault> {
+        let trimming = feed::log_of(table).trim(txn, Duration::ZERO, SHARE_ROWS_MAX)?;
+        self.swept_bytes += trimming.bytes_freed;
+        Ok(trimming.oldest.is_none())
+    }
+
     fn sweep_some(&mut self, txn: &mut Txn) -> Result<(), Fault> {
         let Some((from, until)) = self.sweeps.pop_front() else { return Ok(()) };
         let Share { rows, next } = Share::of(txn, &from, &until)?;
@@ -115,14 +120,17 @@ pub(super) fn wake_by(txn: &mut Txn, table: DatasetId, at: WallTime) -> Result<(
     Ok(())
 }
 
-pub(super) fn run(txn: &mut Txn, table: DatasetId, events: &mut Vec<Changed>) -> Result<(), Fault> {
+pub(super) fn run(txn: &mut Txn, table: DatasetId) -> Result<(), Fault> {
     let (mut chores, mut features) = (Chores::read(txn, table)?, Features::read(txn, table)?);
-    chores.sweep_some(txn)?;
+    let is_dropped = txn.ownership().has_dropped(table);
+    if !is_dropped || chores.discard_some_of_feed(txn, table)? {
+        chores.sweep_some(txn)?;
+    }
     let mut wanted = vec![(!chores.sweeps.is_empty()).then_some(txn.now())];
-    if !txn.ownership().has_dropped(table) {
-        wanted.push(expiry::expire_some(txn, table, &mut chores.expired_before, events)?);
+    if !is_dropped {
+        wanted.push(expiry::expire_some(txn, table, &mut chores.expired_before)?);
         wanted.push(index::build_some(txn, table, &mut features)?);
-        wanted.push(feed::trim_some(txn, table, &mut features, &mut chores.feed_trimmed)?);
+        wanted.push(feed::trim_some(txn, table, &features)?);
         features.write(txn, table);
     }
     chores.due = None;

@@ -6,13 +6,12 @@
 
 use bytes::Bytes;
 use stratum_stack::{Abort, DatasetId, Fault, Read, Txn, WallTime};
-use stratum_table_api::pb::row_change::Kind;
 
 use super::chores::{self, Share};
 use super::features::Followers;
 use super::head::Head;
 use super::keys::{Address, Key, PREFIX_BYTES, Space, split_number};
-use super::{Changed, Partition, StoredRow};
+use super::{Partition, StoredRow};
 
 fn entry(table: DatasetId, at: WallTime, address: &[u8]) -> Key {
     Space::Expiry.key(table, &[&at.0.to_be_bytes(), address])
@@ -41,7 +40,6 @@ pub(super) fn expire_some(
     txn: &mut Txn,
     table: DatasetId,
     expired_before: &mut WallTime,
-    events: &mut Vec<Changed>,
 ) -> Result<Option<WallTime>, Fault> {
     let (now, owned) = (txn.now(), txn.ownership().hashes(table));
     let (from, until) = (entry(table, *expired_before, &[]), Space::Expiry.end(table));
@@ -59,7 +57,7 @@ pub(super) fn expire_some(
         if let Some(row) =
             row.filter(|row| row.expiry() == Some(at) && owned.contains(&address.hash))
         {
-            expire(txn, table, &address, row, events)?;
+            expire(txn, table, &address, row)?;
         }
     }
     let next = next.map(|key| parse(&key).map(|(at, _)| at)).transpose()?;
@@ -73,15 +71,14 @@ fn expire(
     table: DatasetId,
     address: &Address,
     row: StoredRow,
-    events: &mut Vec<Changed>,
 ) -> Result<(), Fault> {
     let (mut head, partition) = (Head::read(txn, table)?, Partition::new(table, address.partition));
     let version = head.next_version(txn, table);
     txn.delete(&partition.key(address.sort));
     let Some(mut followers) = Followers::of(txn, table, &head)? else { return Ok(()) };
-    followers.removal = Kind::Expired;
+    followers.is_expiry = true;
     followers.touch(&Bytes::copy_from_slice(address.sort), Some(row));
-    match followers.follow(txn, &partition, version, events) {
+    match followers.follow(txn, &partition, version) {
         Err(Abort::Fault(fault)) => Err(fault),
         // One key is never too large for the feed.
         Ok(()) | Err(Abort::Rejected(_)) => Ok(()),

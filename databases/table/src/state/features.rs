@@ -5,11 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{DatasetId, Fault, Read, Txn};
-use stratum_table_api::pb::row_change::Kind;
 
 use super::apply::Step;
 use super::chores::Chores;
-use super::feed::{self, Changed};
+use super::feed;
 use super::head::{Head, Mode};
 use super::index::{self, IndexId};
 use super::keys::{self, PREFIX_BYTES, Space};
@@ -33,8 +32,6 @@ pub struct Features {
     pub feed_retention_ms: u64,
     /// The indexes that lack some rows, each with the address of the first that it may lack.
     pub building: BTreeMap<IndexId, Bytes>,
-    /// The feed has every change after this version.
-    pub feed_floor: u64,
 }
 
 impl Features {
@@ -54,10 +51,10 @@ impl Features {
 pub(super) fn configure(txn: &mut Txn, table: DatasetId, new: Settings) -> Result<(), Fault> {
     let (mut head, mut features) = (Head::read(txn, table)?, Features::read(txn, table)?);
     let mut chores = Chores::read(txn, table)?;
-    if !features.has_feed() {
-        features.feed_floor = head.last_version;
-    }
     features.feed_retention_ms = new.feed_retention_ms;
+    if features.has_feed() {
+        feed::log_of(table).skip_to(txn, head.last_version)?;
+    }
     for (_, id) in features.indexes.extract_if(.., |column, _| !new.indexes.contains(column)) {
         features.building.remove(&id);
         let entries = index::prefix(table, id);
@@ -82,7 +79,7 @@ pub(super) fn configure(txn: &mut Txn, table: DatasetId, new: Settings) -> Resul
 pub(super) fn discard(txn: &mut Txn, table: DatasetId) -> Result<(), Fault> {
     let mut chores = Chores::read(txn, table)?;
     chores.sweep(&Space::Head.of(table), &Space::Features.end(table));
-    chores.sweep(&Space::Index.of(table), &Space::FeedChanges.end(table));
+    chores.sweep(&Space::Index.of(table), &Space::Expiry.end(table));
     chores.run_by(txn, table, txn.now());
     Ok(())
 }
@@ -93,8 +90,8 @@ pub(super) struct Followers {
     features: Features,
     /// The rows that it changes, by sort key, as they were if an index needs to know.
     touched: BTreeMap<Bytes, Option<StoredRow>>,
-    /// Why a row that is gone went.
-    pub removal: Kind,
+    /// The write is a row's expiry, and no client's.
+    pub is_expiry: bool,
 }
 
 impl Followers {
@@ -107,7 +104,7 @@ impl Followers {
             table,
             features,
             touched: BTreeMap::new(),
-            removal: Kind::Deleted,
+            is_expiry: false,
         })))
     }
 
@@ -125,9 +122,8 @@ impl Followers {
         txn: &mut Txn,
         partition: &Partition,
         version: u64,
-        events: &mut Vec<Changed>,
     ) -> Step {
-        let Self { table, features, touched, removal } = self;
+        let Self { table, features, touched, is_expiry } = self;
         let mut changes = Vec::with_capacity(touched.len());
         for (sort, old) in touched {
             let new = partition.get(txn, &sort)?;
@@ -136,8 +132,8 @@ impl Followers {
             changes.push((sort, new));
         }
         if features.has_feed() && !changes.is_empty() {
-            let write = feed::Write { table, partition: partition.name, version, removal };
-            events.push(write.record(txn, &changes, features.feed_retention_ms)?);
+            let write = feed::Write { table, partition, version, is_expiry };
+            write.record(txn, changes, features.feed_retention_ms)?;
         }
         Ok(())
     }

@@ -7,14 +7,12 @@
 //! table 9                                its chores
 //! table 10 index value address           an index entry
 //! table 11 time address                  a row that may expire then
-//! table 12 version                       when a write was made, and to which partition
-//! table 13 hash length partition version what that write changed
 //!
 //! address = hash length partition sort
 //! ```
 //! Numbers are big-endian. So a table is one range of keys, and so are the rows of any range of its
 //! hashes. After a split each half deletes the keys with the other's hashes, and keeps all the
-//! rest.
+//! rest. The feed is in a change log, which the stack keeps apart.
 
 use std::ops::RangeInclusive;
 
@@ -37,8 +35,6 @@ pub enum Space {
     Chores = 9,
     Index = 10,
     Expiry = 11,
-    FeedOrder = 12,
-    FeedChanges = 13,
 }
 
 impl Space {
@@ -63,7 +59,7 @@ impl Space {
 pub fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
     let (&table, rest) = key.split_first_chunk()?;
     let is_in = |space: Space| rest.first() == Some(&(space as u8));
-    let offset = if is_in(Space::Rows) || is_in(Space::FeedChanges) {
+    let offset = if is_in(Space::Rows) {
         PREFIX_BYTES
     } else if is_in(Space::Expiry) {
         PREFIX_BYTES + size_of::<u64>()

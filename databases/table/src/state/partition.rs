@@ -72,7 +72,7 @@ impl<'a> Partition<'a> {
         Ok(page)
     }
 
-    pub(super) fn key(&self, sort: &[u8]) -> Key {
+    pub(crate) fn key(&self, sort: &[u8]) -> Key {
         let mut key = Key::from_slice(&self.prefix);
         key.extend_from_slice(sort);
         key

@@ -43,7 +43,7 @@ impl FromIterator<String> for ColumnNames {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StoredRow(pub(super) Bytes);
+pub struct StoredRow(pub(crate) Bytes);
 
 impl StoredRow {
     pub fn bytes(&self) -> usize {

@@ -47,7 +47,7 @@ pub struct LoggedWrite {
     pub time: WallTime,
     /// A timer or an expiry made it, and no client.
     pub is_by_timer: bool,
-    /// Each key once, in order, with the value that it was left with.
+    /// Each key with its new value, or with none if it was deleted.
     pub changes: Vec<(Bytes, Option<Bytes>)>,
 }
 
@@ -115,7 +115,8 @@ impl ChangeLog {
         self.edit(txn, |txn, head| self.trim_from(txn, head, retention, writes_max))
     }
 
-    /// A log that was never written to has no head, and gets none from being trimmed.
+    /// A log that was never written to has no head, and gets none from being trimmed. A dropped
+    /// dataset's loses its head with its last write.
     fn edit<T>(
         self,
         txn: &mut Txn,
@@ -127,7 +128,9 @@ impl ChangeLog {
             let result = change(txn, &mut head)?;
             let Head { trimmed, floor, last } = head;
             assert!(trimmed <= floor && floor <= last, "{self:?}: {trimmed}, {floor}, {last}");
-            if (trimmed, last) != before {
+            if trimmed == last && last > 0 && txn.ownership().has_dropped(self.dataset()) {
+                txn.delete(&self.key(HEAD, &[]));
+            } else if (trimmed, last) != before {
                 txn.put_value(&self.key(HEAD, &[]), &head);
             }
             Ok(result)
@@ -174,6 +177,11 @@ impl ChangeLog {
         }
     }
 
+    fn dataset(self) -> DatasetId {
+        let [_, _, _, dataset @ ..] = self.0;
+        DatasetId(u32::from_be_bytes(dataset))
+    }
+
     fn head(self, state: &impl Read) -> Result<Head, Fault> {
         Ok(state.get_value(&self.key(HEAD, &[]))?.unwrap_or_default())
     }
@@ -187,8 +195,8 @@ impl ChangeLog {
     /// has a part, and trims that as usual.
     pub(crate) fn judge_key(ownership: &Ownership, key: &[u8]) -> Finding {
         let Some((&name, rest)) = key.split_first_chunk() else { return Finding::Own };
-        let (log, [_, _, is_sharded, dataset @ ..]) = (Self(name), name);
-        let owned = ownership.hashes(DatasetId(u32::from_be_bytes(dataset)));
+        let (log, [_, _, is_sharded, ..]) = (Self(name), name);
+        let owned = ownership.hashes(log.dataset());
         let hash = rest.strip_prefix(&[CHANGES]).and_then(<[u8]>::first_chunk).copied();
         let own_until = |key: &[u8]| Finding::OwnUntil(Bytes::copy_from_slice(key));
         match hash.map(u64::from_be_bytes) {

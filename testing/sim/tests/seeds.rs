@@ -95,7 +95,7 @@ fn the_key_value_store_keeps_its_promises() {
 fn feeds_and_indexes_agree_with_the_rows() {
     let report = run(stratum_sim::stack::simulate_tables, 32);
     assert_reached(&report, "table", "watch_followed_split job_relayed job_rerouted");
-    assert_reached(&report, "table", "change_finished_by_another");
+    assert_reached(&report, "serving", "change_finished_by_another");
     assert_reached(&report, "client", "cursor_too_old saw_expiry index_read table_dropped");
 }
 

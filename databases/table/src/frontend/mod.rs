@@ -29,12 +29,12 @@ use std::time::Duration;
 pub use across::{Across, Relay};
 pub use rights::needs;
 pub use server::{Services, open};
-pub use tables::Tables;
 use stratum_access::OverBudget;
 use stratum_host::{Counter, Host};
 use stratum_serving::{Directory, PATIENCE, Served};
 use stratum_stack::{Dataset, Failure, FailureKind};
 use stratum_table_api::pb::{self, Code};
+pub use tables::Tables;
 
 use self::reads::Read;
 use crate::Table;

@@ -48,7 +48,8 @@ impl Tables {
             true => Vec::new(),
             false => self.0.read_each(&table, ReadyIndexes).await.map_err(failed)?,
         };
-        let index = |column| pb::Index { ready: shards.iter().all(|it| it.contains(&column)), column };
+        let index =
+            |column| pb::Index { ready: shards.iter().all(|it| it.contains(&column)), column };
         Ok(pb::DescribeTableResponse {
             id: table.id.0,
             shards: table.ranges.len() as u32,

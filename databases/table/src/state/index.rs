@@ -7,14 +7,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_serving::{KeyRange, Listing, ShardQuery};
-use stratum_stack::{Abort, DatasetId, Failure, FailureKind, Fault, Read, Slice, Txn, View, WallTime};
+use stratum_stack::{
+    Abort, DatasetId, Failure, FailureKind, Fault, Read, Slice, Txn, View, WallTime,
+};
 use stratum_table_api::limits::INDEXED_BYTES_MAX;
 use stratum_table_api::pb::value::Kind;
 
-use super::{StoredRow, Table};
 use super::chores::Share;
 use super::features::Features;
 use super::keys::{self, Address, Key, PREFIX_BYTES, Space};
+use super::{StoredRow, Table};
 
 /// Each shard gives these out by itself. An index that is dropped and made again has another.
 pub type IndexId = u64;

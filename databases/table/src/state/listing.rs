@@ -24,12 +24,6 @@ pub struct Listing {
     pub next: Option<Bytes>,
 }
 
-impl Listing {
-    pub fn bytes(&self) -> usize {
-        self.rows.iter().map(|(_, row)| row.len()).sum()
-    }
-}
-
 impl Room {
     pub fn is_left(self) -> bool {
         self.rows > 0 && self.bytes > 0

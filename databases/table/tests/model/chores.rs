@@ -7,12 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use stratum_host::sim::Sim;
+use stratum_stack::testing::TestShard;
 use stratum_stack::{FailureKind, Handle, Read};
-use stratum_table::frontend::Across;
+use stratum_table::frontend::{Across, Tables};
 use stratum_table::{Change, Columns, Command, Mutation, Rejection, Table};
 use stratum_table_api::pb::{self, Code, Value, value::Kind};
 
-use crate::one_shard::{across, name};
+use crate::one_shard::{name, open};
 use crate::start;
 use crate::whole::all_pages;
 use crate::writes::TABLES;
@@ -26,6 +27,7 @@ const LONG: Duration = Duration::from_secs(10);
 struct Rig {
     sim: Sim,
     replica: Handle<Table>,
+    tables: Tables,
     across: Arc<Across>,
     table: String,
 }
@@ -34,8 +36,7 @@ fn run(test: impl AsyncFn(Rig)) {
     let sim = Sim::new(7);
     sim.run(async {
         let shard = start(&sim).await;
-        let (replica, table) = (shard.database::<Table>(1), name(TABLES[0]));
-        test(Rig { sim: sim.clone(), across: across(replica.clone()), replica, table }).await;
+        test(Rig::on(&sim, &shard)).await;
         assert_eq!(shard.contents(1).await, shard.contents(2).await);
     });
 }
@@ -50,6 +51,17 @@ fn puts(rows: impl Iterator<Item = u64>, value: Kind, ttl_ms: u64) -> Command {
 }
 
 impl Rig {
+    fn on(sim: &Sim, shard: &TestShard) -> Self {
+        let (tables, across) = open(shard, 1);
+        Self {
+            sim: sim.clone(),
+            replica: shard.database(1),
+            tables,
+            across,
+            table: name(TABLES[0]),
+        }
+    }
+
     async fn put(&self, rows: impl Iterator<Item = u64>, value: i64, ttl_ms: u64) {
         self.replica.propose(&puts(rows, Kind::Integer(value), ttl_ms)).await.unwrap().unwrap();
     }
@@ -66,7 +78,7 @@ impl Rig {
             ..Default::default()
         };
         all_pages(async |page| {
-            self.across.query_index(&pb::QueryIndexRequest { page, ..query.clone() }).await
+            self.tables.query_index(&pb::QueryIndexRequest { page, ..query.clone() }).await
         })
         .await
     }
@@ -84,7 +96,7 @@ fn an_index_is_built_while_rows_change_and_leaves_nothing_when_dropped() {
     run(async |rig| {
         rig.put(0..ROWS, 0, 0).await;
         assert_eq!(rig.query().await, Err(Code::Invalid));
-        rig.across.create_index(&rig.table, "v").await.unwrap();
+        rig.tables.create_index(&rig.table, "v").await.unwrap();
         let mut writes = 0;
         while rig.query().await == Err(Code::Refused) {
             writes += 1;
@@ -95,7 +107,7 @@ fn an_index_is_built_while_rows_change_and_leaves_nothing_when_dropped() {
         let rows = rig.query().await.unwrap();
         assert!(rows.len() == ROWS as usize && rows.is_sorted_by_key(|row| row.version));
         assert_eq!(rig.keys_after_a_while().await, 2 * ROWS as usize + RECORDS);
-        rig.across.drop_index(&rig.table, "v").await.unwrap();
+        rig.tables.drop_index(&rig.table, "v").await.unwrap();
         assert_eq!(rig.keys_after_a_while().await, ROWS as usize + RECORDS);
     });
 }
@@ -105,13 +117,12 @@ fn an_index_is_not_built_while_the_disks_are_full() {
     let sim = Sim::new(7);
     sim.run(async {
         let mut shard = start(&sim).await;
-        let (replica, table) = (shard.database::<Table>(1), name(TABLES[0]));
-        let rig = Rig { sim: sim.clone(), across: across(replica.clone()), replica, table };
+        let rig = Rig::on(&sim, &shard);
         rig.put(0..ROWS, 0, 0).await;
         (1..=2).for_each(|node| shard.machine(node).set_disk_size(0));
         shard.measure_disks();
         sim.sleep(LONG).await;
-        rig.across.create_index(&rig.table, "v").await.unwrap();
+        rig.tables.create_index(&rig.table, "v").await.unwrap();
         assert_eq!(rig.keys_after_a_while().await, ROWS as usize + RECORDS);
         (1..=2).for_each(|node| shard.machine(node).set_disk_size(1 << 30));
         assert_eq!(rig.keys_after_a_while().await, 2 * ROWS as usize + RECORDS);
@@ -122,8 +133,8 @@ fn an_index_is_not_built_while_the_disks_are_full() {
 #[test]
 fn rows_that_expire_and_a_feed_that_ages_leave_nothing() {
     run(async |rig| {
-        rig.across.create_index(&rig.table, "v").await.unwrap();
-        rig.across.configure_feed(&rig.table, 1000).await.unwrap();
+        rig.tables.create_index(&rig.table, "v").await.unwrap();
+        rig.tables.configure_feed(&rig.table, 1000).await.unwrap();
         let cursor = rig.watch(Bytes::new()).await.unwrap().cursor;
         rig.put(0..ROWS, 0, 1000).await;
         rig.put(0..ROWS / 2, 1, 2000).await;
@@ -137,15 +148,15 @@ fn rows_that_expire_and_a_feed_that_ages_leave_nothing() {
 fn a_cursor_is_too_old_only_if_a_change_after_it_is_missing() {
     run(async |rig| {
         assert_eq!(rig.watch(Bytes::new()).await, Err(Code::Invalid));
-        rig.across.configure_feed(&rig.table, 1000).await.unwrap();
+        rig.tables.configure_feed(&rig.table, 1000).await.unwrap();
         rig.put(0..1, 0, 0).await;
         let cursor = rig.watch(Bytes::new()).await.unwrap().cursor;
         rig.sim.sleep(LONG).await;
         assert!(rig.watch(cursor.clone()).await.unwrap().synced);
 
-        rig.across.configure_feed(&rig.table, 0).await.unwrap();
+        rig.tables.configure_feed(&rig.table, 0).await.unwrap();
         rig.put(0..1, 1, 0).await;
-        rig.across.configure_feed(&rig.table, 1000).await.unwrap();
+        rig.tables.configure_feed(&rig.table, 1000).await.unwrap();
         assert_eq!(rig.watch(cursor).await, Err(Code::CursorTooOld));
     });
 }
@@ -153,7 +164,7 @@ fn a_cursor_is_too_old_only_if_a_change_after_it_is_missing() {
 #[test]
 fn a_write_too_large_for_the_feed_is_rejected_whole() {
     run(async |rig| {
-        rig.across.configure_feed(&rig.table, 1000).await.unwrap();
+        rig.tables.configure_feed(&rig.table, 1000).await.unwrap();
         let huge = puts(0..4, Kind::Blob(vec![0; 900_000].into()), 0);
         assert_eq!(rig.replica.propose(&huge).await, Ok(Err(Rejection::ChangesTooLarge)));
         assert_eq!(rig.keys_after_a_while().await, RECORDS);
@@ -163,11 +174,11 @@ fn a_write_too_large_for_the_feed_is_rejected_whole() {
 #[test]
 fn a_dropped_table_takes_no_write_and_leaves_only_its_tombstone() {
     run(async |rig| {
-        rig.across.create_index(&rig.table, "v").await.unwrap();
-        rig.across.configure_feed(&rig.table, u64::MAX).await.unwrap();
+        rig.tables.create_index(&rig.table, "v").await.unwrap();
+        rig.tables.configure_feed(&rig.table, u64::MAX).await.unwrap();
         rig.put(0..ROWS, 0, u64::MAX).await;
-        assert_eq!(rig.across.drop_table(&rig.table, Some(1)).await, Ok(false));
-        assert_eq!(rig.across.drop_table(&rig.table, None).await, Ok(true));
+        assert_eq!(rig.tables.drop_table(&rig.table, Some(1)).await, Ok(false));
+        assert_eq!(rig.tables.drop_table(&rig.table, None).await, Ok(true));
         let late = rig.replica.propose(&puts(0..1, Kind::Flag(true), 0)).await;
         assert_eq!(late.unwrap_err().kind, FailureKind::Moved);
         assert_eq!(rig.keys_after_a_while().await, 1, "only the record of its chores is left");

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use stratum_serving::{Directory, Hosts};
+use stratum_serving::{Directory, Hosts, Served};
+use stratum_stack::testing::TestShard;
 use stratum_stack::{Dataset, DatasetId, Failure, Handle, Notes};
 use stratum_table::Table;
-use stratum_table::frontend::Across;
+use stratum_table::frontend::{Across, Tables};
 use stratum_types::{LogId, NodeId};
 
 use crate::writes::TABLES;
@@ -22,11 +23,15 @@ pub fn name(table: DatasetId) -> String {
 }
 
 /// Each table has three ranges, so that pages are merged and cursors have several spans.
-pub fn across(replica: Handle<Table>) -> Arc<Across> {
+pub fn open(shard: &TestShard, node: u32) -> (Tables, Arc<Across>) {
+    let replica = shard.database::<Table>(node);
     let tables = TABLES.map(|id| (name(id), Arc::new(Dataset::spread(id, &[LogId(1); 3]))));
     let (host, tables) = (replica.host().clone(), Mutex::new(tables.into()));
     let relay = Box::new(|_, _| unreachable!("the replica is here"));
-    Across::new(host, Arc::new(OneShard { replica, tables }), relay)
+    let directory = Arc::new(OneShard { replica, tables });
+    let served =
+        Served::start(host.clone(), shard.peers(node), directory.clone(), Default::default());
+    (Tables::new(served), Across::new(host, directory, relay))
 }
 
 #[tonic::async_trait]

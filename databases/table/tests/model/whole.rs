@@ -11,18 +11,19 @@ use futures::StreamExt;
 use stratum_host::sim::Sim;
 use stratum_stack::DatasetId;
 use stratum_stack::testing::TestShard;
-use stratum_table::frontend::Across;
+use stratum_table::frontend::{Across, Tables};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::row_change::Kind as Happened;
 use stratum_table_api::pb::{self, Code, Key, Row, Value, value::Kind};
 
-use crate::one_shard::{across, name};
+use crate::one_shard::{name, open};
 use crate::writes::{COLUMNS, Model, PARTITIONS, TABLES, random_value, timeless};
 
 const WATCHED: DatasetId = TABLES[0];
 
 pub struct Whole {
     sim: Sim,
+    tables: Tables,
     across: Arc<Across>,
     cursor: Bytes,
     /// A watch that takes a response or two at a time, and so copies while rows change.
@@ -79,19 +80,19 @@ pub async fn all_pages(
 
 impl Whole {
     pub async fn start(sim: &Sim, shard: &TestShard) -> Self {
-        let (across, table) = (across(shard.database(2)), name(WATCHED));
-        across.configure_feed(&table, u64::MAX).await.unwrap();
+        let ((tables, across), table) = (open(shard, 2), name(WATCHED));
+        tables.configure_feed(&table, u64::MAX).await.unwrap();
         let from_now = pb::WatchRequest { table, ..Default::default() };
         let cursor =
             pin!(across.watch(&from_now).await.unwrap()).next().await.unwrap().unwrap().cursor;
         let copier = pb::WatchRequest { with_rows: true, ..from_now };
-        Self { sim: sim.clone(), across, cursor, copier, copy: BTreeMap::new() }
+        Self { sim: sim.clone(), tables, across, cursor, copier, copy: BTreeMap::new() }
     }
 
     pub async fn compare(&mut self, model: &mut Model, expired: Vec<(DatasetId, Key)>) {
         let (table, limit) = (*self.sim.pick(&TABLES), self.sim.below(4) as u32);
         let scan = async |page| {
-            self.across.scan_table(&pb::ScanTableRequest { table: name(table), page, limit }).await
+            self.tables.scan_table(&pb::ScanTableRequest { table: name(table), page, limit }).await
         };
         assert_eq!(all_pages(scan).await, Ok(all_rows(model, table)));
         self.compare_index(model, table).await;
@@ -102,9 +103,9 @@ impl Whole {
     async fn compare_index(&self, model: &Model, table: DatasetId) {
         let (sim, column) = (&self.sim, *self.sim.pick(&COLUMNS));
         if sim.chance(0.2) {
-            self.across.drop_index(&name(table), COLUMNS[sim.below(3) as usize]).await.unwrap();
+            self.tables.drop_index(&name(table), COLUMNS[sim.below(3) as usize]).await.unwrap();
         }
-        self.across.create_index(&name(table), column).await.unwrap();
+        self.tables.create_index(&name(table), column).await.unwrap();
         sim.sleep(Duration::from_millis(100)).await;
         let value = |row: &Row| row.columns.get(column).and_then(|it| it.kind.clone());
         for _ in 0..8 {
@@ -142,7 +143,7 @@ impl Whole {
                 page: Bytes::new(),
             };
             let ask = async |page| {
-                self.across.query_index(&pb::QueryIndexRequest { page, ..query.clone() }).await
+                self.tables.query_index(&pb::QueryIndexRequest { page, ..query.clone() }).await
             };
             assert_eq!(
                 all_pages(ask).await,

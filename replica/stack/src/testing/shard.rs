@@ -104,6 +104,10 @@ impl TestShard {
         &self.replicas[&node].0
     }
 
+    pub fn peers(&self, node: u32) -> &Peers {
+        &self.replica(node).shared().peers
+    }
+
     pub fn database<D: Database>(&self, node: u32) -> Handle<D> {
         self.replica(node).database().expect("the stack serves that database")
     }

@@ -56,19 +56,16 @@ impl Across {
         replica: &Handle<Table>,
         work: &Work,
     ) -> Result<Outcome, Failure> {
-        match &work.job {
-            Job::Changes { partition, waits: true, .. } => {
-                // Before the view is taken, so that no change falls between the two.
-                let mut waiter = self.waiters.join(replica, work.table, partition.as_deref());
-                let outcome = self.read(replica, work).await?;
-                if !outcome.is_idle(&work.hashes) {
-                    return Ok(outcome);
-                }
-                if self.host.timeout(WAIT_MAX, waiter.changed()).await.is_err() {
-                    return Ok(outcome);
-                }
+        if let Job::Changes { partition, waits: true, .. } = &work.job {
+            // Before the view is taken, so that no change falls between the two.
+            let mut waiter = self.waiters.join(replica, work.table, partition.as_deref());
+            let outcome = self.read(replica, work).await?;
+            if !outcome.is_idle(&work.hashes) {
+                return Ok(outcome);
             }
-            _ => {}
+            if self.host.timeout(WAIT_MAX, waiter.changed()).await.is_err() {
+                return Ok(outcome);
+            }
         }
         self.read(replica, work).await
     }

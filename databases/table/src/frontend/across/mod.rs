@@ -166,7 +166,6 @@ impl Across {
         let dataset = self.directory.find(name).filter(|dataset| dataset.id == id);
         Ok(dataset.ok_or(Stop::Gone)?.range_of(hash))
     }
-
 }
 
 /// For each of `shares` jobs that run at once.

@@ -122,9 +122,7 @@ impl Watch {
     async fn next(&mut self) -> Result<WatchResponse, Stop> {
         loop {
             let (first, asked) = self.jobs.next().await.expect("every span has a job");
-            let (reached, Done::Changes(stretch)) = asked? else {
-                return Err(garbled("changes were asked for").into());
-            };
+            let (reached, Done::Changes(stretch)) = asked?;
             let changes = WatchResponse::decode(stretch.changes.clone()).map_err(garbled)?.changes;
             self.advance(first, reached, stretch);
             if !self.cursor.is_placed() {

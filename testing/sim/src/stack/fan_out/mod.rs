@@ -22,7 +22,8 @@ use self::shelf::{Command, Dials, DialsAt, Items, Shelf};
 use crate::ms;
 
 const NAME: &str = "shelf";
-const STEPS: [&str; 3] = ["serving.change_noted", "serving.shard_configured", "serving.change_sent"];
+const STEPS: [&str; 3] =
+    ["serving.change_noted", "serving.shard_configured", "serving.change_sent"];
 
 fn run(seed: u64, story: impl AsyncFn(&Rig)) {
     let sim = Sim::new(seed);
@@ -93,11 +94,15 @@ fn a_drop_ends_every_shard_or_none_whenever_its_node_dies() {
     run(2, async |rig| {
         for moment in moments() {
             let id = rig.filled(NAME).await;
-            let dropping = async |served: Served<Shelf>| served.drop_dataset(NAME, None).await.map(drop);
+            let dropping =
+                async |served: Served<Shelf>| served.drop_dataset(NAME, None).await.map(drop);
             cut_short(rig, moment, dropping).await;
             if settled(rig).await.is_some() {
                 assert!(moment.0.is_none(), "it was lost at {moment:?}");
-                assert_eq!(rig.list::<true, _>(NAME, 100, || ready(())).await, (0..ITEMS).collect());
+                assert_eq!(
+                    rig.list::<true, _>(NAME, 100, || ready(())).await,
+                    (0..ITEMS).collect()
+                );
                 continue;
             }
             // Straight to every replica, as a node with an old map would go.
@@ -141,7 +146,17 @@ fn a_split_that_was_planned_before_a_drop_ends_and_its_child_has_the_drop() {
         let driver = rig.any_node();
         let dropping = async {
             rig.sim.next_mark("split.planned").await.pause();
-            rig.sim.host().timeout(ms(1500), rig.call_at(NodeId(driver.0 % 7 + 1), |_, served| async move { served.drop_dataset(NAME, None).await })).await.unwrap().unwrap();
+            rig.sim
+                .host()
+                .timeout(
+                    ms(1500),
+                    rig.call_at(NodeId(driver.0 % 7 + 1), |_, served| async move {
+                        served.drop_dataset(NAME, None).await
+                    }),
+                )
+                .await
+                .unwrap()
+                .unwrap();
             assert_eq!(rig.sim.marked("split.forked"), 0);
             rig.cluster.machine(driver).resume();
         };
@@ -159,9 +174,11 @@ fn a_listing_has_no_gap_or_repeat_while_shards_split_and_move_between_its_pages(
     async fn disturb(rig: &Rig, page: u32) {
         match page {
             2 | 5 => rig.fork_without_rerouting(NAME).await,
-            4 => while rig.move_any(NAME).await.is_err() {
-                rig.sim.sleep(ms(500)).await;
-            },
+            4 => {
+                while rig.move_any(NAME).await.is_err() {
+                    rig.sim.sleep(ms(500)).await;
+                }
+            }
             _ => {}
         }
     }

@@ -35,7 +35,11 @@ pub struct Rig {
 }
 
 impl Nodes {
-    async fn start_node(self: Arc<Self>, id: NodeId, host: Host) -> io::Result<(Node, Served<Shelf>, Task)> {
+    async fn start_node(
+        self: Arc<Self>,
+        id: NodeId,
+        host: Host,
+    ) -> io::Result<(Node, Served<Shelf>, Task)> {
         let (frontends, location) = Default::default();
         let settings = Settings {
             cluster: "sim".into(),
@@ -83,7 +87,9 @@ impl Rig {
         let nodes = Arc::new(Nodes { site, running: Processes::new(sim) });
         let cluster = Cluster::start(sim, &nodes.site.nodes, nodes.clone());
         let node = nodes.running.started(NodeId(1)).await.0.clone();
-        let found = async || node.found(Founding { nodes: 7, shards: 2 }).await.map_err(|why| why.to_string());
+        let found = async || {
+            node.found(Founding { nodes: 7, shards: 2 }).await.map_err(|why| why.to_string())
+        };
         cluster.expect_success("the cluster is founded", found).await;
         Self { sim: sim.clone(), cluster, nodes }
     }
@@ -134,7 +140,8 @@ impl Rig {
     pub async fn filled(&self, name: &'static str) -> DatasetId {
         self.call(|_, served| async move {
             let id = served.dataset(name).await?;
-            try_join_all((0..ITEMS).map(|it| served.propose(Command::Put(id, it)).into_future())).await?;
+            try_join_all((0..ITEMS).map(|it| served.propose(Command::Put(id, it)).into_future()))
+                .await?;
             Ok(id)
         })
         .await
@@ -142,7 +149,9 @@ impl Rig {
 
     /// The different settings that a dataset's shards have.
     pub async fn dials(&self, id: DatasetId) -> BTreeSet<Dials> {
-        let read = async |served: Served<Shelf>, id| try_join_all((0..ITEMS).map(|it| served.read(DialsAt(id, it)))).await;
+        let read = async |served: Served<Shelf>, id| {
+            try_join_all((0..ITEMS).map(|it| served.read(DialsAt(id, it)))).await
+        };
         self.call(|_, served| read(served, id)).await.into_iter().collect()
     }
 
@@ -176,7 +185,10 @@ impl Rig {
         let hash = self.sim.random();
         self.call_at(id, |node, served| async move {
             let shard = served.find_latest(name).await?.expect("it is there").shard_of(hash);
-            node.split_shard(shard).await.map(drop).map_err(|why| FailureKind::Unavailable.because(why.to_string()))
+            node.split_shard(shard)
+                .await
+                .map(drop)
+                .map_err(|why| FailureKind::Unavailable.because(why.to_string()))
         })
         .await
     }
@@ -187,7 +199,9 @@ impl Rig {
         self.sim.shuffle(&mut to);
         self.call_at(self.any_node(), |node, served| async move {
             let shard = served.find_latest(name).await?.expect("it is there").shard_of(hash);
-            node.move_shard(shard, to[..5].into()).await.map_err(|why| FailureKind::Unavailable.because(why.to_string()))
+            node.move_shard(shard, to[..5].into())
+                .await
+                .map_err(|why| FailureKind::Unavailable.because(why.to_string()))
         })
         .await
     }

@@ -50,7 +50,12 @@ impl Database for Shelf {
     type Rejection = ();
     type Event = Infallible;
 
-    fn apply(&self, txn: &mut Txn, command: Command, _: &mut Vec<Infallible>) -> Result<(), Abort<()>> {
+    fn apply(
+        &self,
+        txn: &mut Txn,
+        command: Command,
+        _: &mut Vec<Infallible>,
+    ) -> Result<(), Abort<()>> {
         match command {
             Command::Put(dataset, number) => {
                 let hash = hash_of(number).to_be_bytes();

@@ -28,9 +28,17 @@ struct Clients {
 fn listings_settings_and_drops_keep_their_promises_under_load_and_faults() {
     let seeds = std::env::var("SEEDS").map_or(8, |it| it.parse().unwrap());
     let report = runner::run(simulate, 0..seeds, 4, |_, _| {});
-    eprintln!("{:?}", Vec::from_iter(report.marks.iter().filter(|it| it.0.starts_with("serving") || it.0.starts_with("client") || it.0.starts_with("split") || it.0.starts_with("move") || it.0.contains("asker"))));
+    eprintln!(
+        "{:?}",
+        Vec::from_iter(report.marks.iter().filter(|it| it.0.starts_with("serving")
+            || it.0.starts_with("client")
+            || it.0.starts_with("split")
+            || it.0.starts_with("move")
+            || it.0.contains("asker")))
+    );
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
-    for path in ["serving.change_finished_by_another", "serving.slice_was_split", "client.dropped"] {
+    for path in ["serving.change_finished_by_another", "serving.slice_was_split", "client.dropped"]
+    {
         assert!(report.marks.contains_key(path), "no seed reached {path}");
     }
 }
@@ -42,7 +50,8 @@ fn simulate(sim: &Sim) -> Result<(), String> {
         let nemesis = Nemesis::new(&rig.cluster, HarmedDisks::default());
         let clients = Clients { rig, id, acknowledged };
         let steps = STEPS.into_iter().chain(["split.forked"]);
-        let timed = steps.map(|step| sim.host().spawn(nemesis.clone().crash_at(step, "fault.died_at_step")));
+        let timed = steps
+            .map(|step| sim.host().spawn(nemesis.clone().crash_at(step, "fault.died_at_step")));
         let faults = Fault::without_amnesia();
         let load = [
             clients.keep_writing().boxed_local(),
@@ -73,7 +82,10 @@ impl Clients {
     async fn keep_writing(&self) {
         for number in ITEMS.. {
             let id = self.id;
-            self.rig.call(|_, served| async move { served.propose(Command::Put(id, number)).await }).await.unwrap();
+            self.rig
+                .call(|_, served| async move { served.propose(Command::Put(id, number)).await })
+                .await
+                .unwrap();
             self.acknowledged.lock().insert(number);
             self.pause(200).await;
         }
@@ -98,7 +110,8 @@ impl Clients {
 
     async fn keep_configuring(&self, dial: u8) {
         for value in 1.. {
-            let turning = self.rig.call_at(self.rig.any_node(), |_, served| turn_up(served, dial, value));
+            let turning =
+                self.rig.call_at(self.rig.any_node(), |_, served| turn_up(served, dial, value));
             if turning.await.is_ok() {
                 let held = self.rig.dials(self.id).await;
                 let is_everywhere = held.iter().all(|dials| dials.get(&dial) == Some(&value));
@@ -113,7 +126,9 @@ impl Clients {
         loop {
             let id = self.rig.filled(SCRATCH).await;
             self.pause(1000).await;
-            self.rig.call(|_, served| async move { served.drop_dataset(SCRATCH, Some(id)).await }).await;
+            self.rig
+                .call(|_, served| async move { served.drop_dataset(SCRATCH, Some(id)).await })
+                .await;
             self.rig.sim.host().mark("client.dropped");
             let number = self.rig.sim.below(ITEMS.into()) as u32;
             let late = self.rig.call_at(self.rig.any_node(), |_, served| async move {

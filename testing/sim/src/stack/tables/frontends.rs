@@ -11,7 +11,7 @@ use stratum_cluster::Node;
 use stratum_host::{Host, Task};
 use stratum_serving::Directory;
 use stratum_stack::{Dataset, Handle};
-use stratum_table::frontend::Across;
+use stratum_table::frontend::{Across, Tables};
 use stratum_table::{Command, Mutation, Table, Written};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::{Code, Failure};
@@ -42,7 +42,11 @@ impl Frontends {
             Box::new(move |shard, work| Box::pin(frontends.clone().relay(shard, work)) as _);
         let frontend = Across::new(node.host().clone(), Arc::new(node.clone()), relay);
         self.open.lock().insert(node.id(), Arc::downgrade(&frontend));
-        node.host().spawn(frontend.keep_settling())
+        Tables::new(node.serve(node.host(), None));
+        node.host().spawn(async move {
+            let _kept = frontend;
+            std::future::pending().await
+        })
     }
 
     async fn relay(self: Arc<Self>, shard: LogId, work: Bytes) -> Result<Bytes, Failure> {
@@ -83,12 +87,14 @@ impl Frontends {
 
     pub async fn call<T: Send + 'static, Work>(
         &self,
-        work: impl FnOnce(Arc<Across>) -> Work,
+        work: impl FnOnce(Tables) -> Work,
     ) -> Result<T, Failure>
     where
         Work: Future<Output = Result<T, Failure>> + Send + 'static,
     {
-        let running = self.any().map(|(node, frontend)| self.run(node.host(), work(frontend)))?;
+        let running = self.any().map(|(node, _)| {
+            self.run(node.host(), work(Tables::new(node.serve(node.host(), None))))
+        })?;
         running.await
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use stratum_serving::{Directory, Hosts};
-use stratum_stack::{Dataset, DatasetId, Failure, Handle};
+use stratum_stack::{Dataset, DatasetId, Failure, Handle, Notes};
 use stratum_table::Table;
 use stratum_table::frontend::Across;
 use stratum_types::{LogId, NodeId};
@@ -47,10 +47,10 @@ impl Directory<Table> for OneShard {
         &self,
         name: &str,
         _: DatasetId,
-        _: &[u8],
-        new: &[u8],
+        _: &Notes,
+        new: &Notes,
     ) -> Result<bool, Failure> {
-        Arc::make_mut(self.tables.lock().get_mut(name).unwrap()).notes = new.into();
+        Arc::make_mut(self.tables.lock().get_mut(name).unwrap()).notes = new.clone();
         Ok(true)
     }
 

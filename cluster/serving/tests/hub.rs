@@ -148,7 +148,10 @@ fn a_subscriber_without_room_is_told_where_it_lapsed_and_holds_nobody_up() {
         for (mailbox, why) in [(slow, Overflow::TooSlow), (poor, Overflow::OverBudget)] {
             let mail = mailbox.take_all();
             let (lapse, kept) = (mail.lapse(), Vec::from_iter(mail));
-            assert_eq!((lapse, &kept[..]), (Some(Some((adds[kept.len()].1, why))), &adds[..kept.len()]));
+            assert_eq!(
+                (lapse, &kept[..]),
+                (Some(Some((adds[kept.len()].1, why))), &adds[..kept.len()])
+            );
             assert!(kept.len() <= 2);
         }
     });

@@ -94,7 +94,8 @@ fn the_key_value_store_keeps_its_promises() {
 #[test]
 fn feeds_and_indexes_agree_with_the_rows() {
     let report = run(stratum_sim::stack::simulate_tables, 32);
-    assert_reached(&report, "table", "watch_followed_split job_relayed job_rerouted");
+    assert_reached(&report, "watch", "followed_split resumed");
+    assert_reached(&report, "serving", "forwarded followed_split stale_map");
     assert_reached(&report, "serving", "change_finished_by_another");
     assert_reached(&report, "client", "cursor_too_old saw_expiry index_read table_dropped");
 }

@@ -122,7 +122,11 @@ impl<D: Watchable> Served<D> {
     }
 
     /// Reads a stretch at the shard with the first of the job's hashes, for as many as that has.
-    async fn read_stretch(&self, mut job: ReadStretch, is_under_way: bool) -> Result<Stretch, Failure> {
+    async fn read_stretch(
+        &self,
+        mut job: ReadStretch,
+        is_under_way: bool,
+    ) -> Result<Stretch, Failure> {
         let Scope { dataset, hashes, .. } = &mut job.scope;
         let place = D::IS_SHARDED.then_some(Place { dataset: *dataset, hash: *hashes.start() });
         if let Some(Place { dataset, hash }) = place {

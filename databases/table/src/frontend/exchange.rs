@@ -11,7 +11,6 @@ use stratum_serving::{Calls, Owed, Replies, Served};
 use stratum_stack::Dataset;
 use stratum_table_api::pb::Failure;
 use stratum_table_api::pb::call::Request;
-use stratum_table_api::shallow::reply::Response; // RELAY
 
 use super::outbox::Outbox;
 use super::reads::Read;
@@ -29,7 +28,6 @@ pub(super) struct Exchange {
     last_table: Option<(String, Arc<Dataset>)>,
     /// Calls for tables that this node had not heard of.
     strangers: FuturesUnordered<BoxFuture<'static, Stranger>>,
-    jobs: FuturesUnordered<BoxFuture<'static, (Owed, Response)>>, // RELAY
     pub outbox: Outbox,
 }
 
@@ -42,7 +40,6 @@ impl Exchange {
             outbox: Outbox::new(frontend.clone()),
             last_table: None,
             strangers: FuturesUnordered::new(),
-            jobs: FuturesUnordered::new(), // RELAY
             frontend,
             permit,
         }
@@ -85,22 +82,9 @@ impl Exchange {
         self.last_table = Some((name, table));
     }
 
-    // RELAY
-    pub fn admit_job(&mut self, tag: u64, bytes: usize, work: bytes::Bytes) {
-        let Some(owed) = self.calls.admit(tag, bytes, false) else { return self.outbox.shed(tag) };
-        let across = self.frontend.across.clone();
-        self.jobs.push(Box::pin(async move {
-            (owed, across.serve(&work).await.map_or_else(Response::Failure, Response::Part))
-        }));
-    }
-
     /// Does a turn's work, and says whether that was all that can be done now. If so, the task is
     /// woken when there is more.
     pub fn advance(&mut self, context: &mut Context) -> bool {
-        // RELAY
-        while let Poll::Ready(Some((owed, response))) = self.jobs.poll_next_unpin(context) {
-            self.outbox.reply(self.calls.withdraw(owed), &response);
-        }
         self.last_table = None;
         while let Poll::Ready(Some((owed, request, table))) =
             self.strangers.poll_next_unpin(context)
@@ -123,7 +107,7 @@ impl Exchange {
                 Ok((command, attachments)) => self.calls.propose(owed, command, attachments),
                 Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
             },
-            Request::Part(_) => unreachable!("it was checked"), // RELAY
+            Request::Part(_) => unreachable!("it was checked"),
         }
     }
 }
@@ -132,11 +116,4 @@ impl Exchange {
 fn decoded_bytes(request: &Request) -> usize {
     let Request::Write(write) = request else { return 0 };
     write.mutations.len() * MUTATION_BYTES + checks::columns_named(write) * COLUMN_BYTES
-}
-
-/// RELAY
-pub(super) fn is_fit(handle: &stratum_stack::Handle<Table>) -> bool {
-    let replica = handle.replica();
-    let leads = || replica.members().leader == replica.node();
-    handle.read_stale().is_ok() && (replica.lag().as_millis() < 500 || leads())
 }

@@ -3,35 +3,33 @@
 //! Every call, unary or pipelined, goes through an `exchange`, which `checks` it and its caller's
 //! `rights`, and hands it to the serving path as one of the `reads` or `writes`. Its reply collects
 //! in the `outbox`. A `pipeline` feeds one exchange from a stream, `service` is the gRPC methods,
-//! and `server` gathers them. `tables` has the calls that concern a whole table. `json` makes the
+//! and `server` gathers them. `tables` has the calls that concern a whole table, and `watch` is one
+//! more. `json` makes the
 //! same calls for HTTP.
 
-mod across;
 mod batch_get;
 mod checks;
 mod exchange;
-mod forward;
 mod health;
 mod json;
 mod outbox;
 mod pipeline;
 mod reads;
-mod refreshes;
 mod rights;
 mod server;
 mod service;
 mod tables;
+mod watch;
 mod writes;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use across::{Across, Relay};
 pub use rights::needs;
 pub use server::{Services, open};
 use stratum_access::OverBudget;
 use stratum_host::{Counter, Host};
-use stratum_serving::{Directory, PATIENCE, Served};
+use stratum_serving::{Directory, Served};
 use stratum_stack::{Dataset, Failure, FailureKind};
 use stratum_table_api::pb::{self, Code};
 pub use tables::Tables;
@@ -48,7 +46,6 @@ struct Frontend {
     directory: Arc<dyn Directory<Table>>,
     secret: Vec<u8>,
     served: Served<Table>,
-    across: Arc<Across>,
     tables: Tables,
     failures: Counter,
     shed: Counter,
@@ -58,11 +55,8 @@ impl Frontend {
     fn new(served: Served<Table>, directory: Arc<dyn Directory<Table>>, secret: Vec<u8>) -> Self {
         let host = served.host().clone();
         let metrics = host.metrics();
-        let across =
-            Across::new(host.clone(), directory.clone(), forward::relay(&host, &directory));
         Self {
             tables: Tables::new(served.clone()),
-            across,
             failures: metrics.counter("table_failures", "Calls answered with a failure"),
             shed: metrics.counter("table_shed", "Calls refused as overloaded"),
             served: served.answering::<Read>(),
@@ -75,15 +69,6 @@ impl Frontend {
 
 async fn find(served: &Served<Table>, name: &str) -> Result<Arc<Dataset>, pb::Failure> {
     served.find(name).await.map_err(translate)?.ok_or_else(|| no_such_table(name))
-}
-
-/// Gives up on work that changes nothing, or may be done twice.
-async fn patiently<T>(
-    host: &Host,
-    work: impl Future<Output = Result<T, Failure>>,
-) -> Result<T, pb::Failure> {
-    let late = |_| Code::Refused.because("the cluster did not answer in time; try another node");
-    host.timeout(PATIENCE, work).await.map_err(late)?.map_err(translate)
 }
 
 fn translate(Failure { kind, message }: Failure) -> pb::Failure {

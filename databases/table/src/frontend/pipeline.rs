@@ -17,7 +17,6 @@ use stratum_table_api::pb::{Call, Code, Failure};
 use tonic::{Status, Streaming};
 
 use super::exchange::Exchange;
-use super::forward::Caller;
 use super::{FIELD_TIME, Frontend, checks};
 
 /// The calls taken in one turn share their barriers, whichever messages they came in.
@@ -33,7 +32,6 @@ pub(super) struct Pipeline {
     exchange: Exchange,
     /// The last turn stopped at a limit, so other tasks go first.
     is_busy: bool,
-    caller: Caller,
     /// A write that ended the last turn, with how long it will take to decode.
     wide_write: Option<(Bytes, Duration)>,
 }
@@ -47,10 +45,10 @@ struct TagOnly {
 
 impl Pipeline {
     pub fn new(frontend: Arc<Frontend>, request: tonic::Request<Streaming<Batch>>) -> Self {
-        let (permit, caller) = (permit_of(&request), Caller::of(&request));
+        let permit = permit_of(&request);
         let backlog = Backlog::new(requests_of(&request, MESSAGE_BYTES_MAX), permit.account());
         let exchange = Exchange::new(frontend, permit.clone());
-        Self { exchange, backlog, is_busy: false, caller, wide_write: None }
+        Self { exchange, backlog, is_busy: false, wide_write: None }
     }
 
     pub fn into_replies(self) -> impl Stream<Item = Result<Batch, Status>> {
@@ -142,15 +140,6 @@ impl Pipeline {
 
     fn decode(&mut self, call: Bytes) -> Result<(), DecodeError> {
         let failure = match Call::decode(call.clone()) {
-            // RELAY
-            Ok(Call {
-                tag,
-                request: Some(stratum_table_api::pb::call::Request::Part(work)),
-                ..
-            }) if self.caller == Caller::Node => {
-                self.exchange.admit_job(tag, call.len(), work);
-                return Ok(());
-            }
             Ok(Call { tag, request: Some(request), .. }) => {
                 self.exchange.admit(tag, call.len(), request);
                 return Ok(());

@@ -21,7 +21,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::exchange::{COLUMN_BYTES, Exchange};
 use super::pipeline::Pipeline;
-use super::{Across, FIELD_TIME, Frontend, Tables, batch_get, checks, find, rights, translate};
+use super::{FIELD_TIME, Frontend, Tables, batch_get, checks, find, rights, translate};
 
 pub(super) struct Service(pub Arc<Frontend>);
 
@@ -211,12 +211,8 @@ impl Service {
         let keys = if partition.is_empty() { Keys::All } else { Keys::One(partition) };
         rights::table(permit_of(&request), Right::Read, table, keys)?;
         // Failures go in the stream, since OUT_OF_RANGE in a header is taken for tonic's own.
-        let opened = self.across_for(&request)?.watch(request.get_ref()).await;
+        let opened = self.tables_for(&request)?.watch(request.get_ref()).await;
         Ok(futures::stream::iter([opened]).try_flatten().err_into().boxed())
-    }
-
-    fn across_for<T>(&self, request: &Request<T>) -> Result<Arc<Across>, pb::Failure> {
-        self.check_load().map(|()| self.0.across.charging(permit_of(request).account()))
     }
 
     fn tables_for<T>(&self, request: &Request<T>) -> Result<Tables, pb::Failure> {

@@ -16,13 +16,13 @@ use crate::{Settings, Table};
 
 /// It has no sockets of its own, so that it runs in simulations too.
 #[derive(Clone)]
-pub struct Tables(Served<Table>);
+pub struct Tables(pub(super) Served<Table>);
 
 impl Tables {
     /// Every node must call this as it starts, since it also does its part of other nodes' calls.
     pub fn new(served: Served<Table>) -> Self {
         let served = served.listing::<AllRows>().listing::<IndexedRows>();
-        Self(served.answering_each::<ReadyIndexes>().configuring())
+        Self(served.answering_each::<ReadyIndexes>().answering_watches().configuring())
     }
 
     /// The same, for the calls of one client.

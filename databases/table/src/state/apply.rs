@@ -15,8 +15,8 @@ use super::cells::{Cells, Malformed};
 use super::features::{self, Followers};
 use super::head::Head;
 use super::{
-    Change, ColumnNames, Columns, Command, Mutation, Partition, Rejection, Settings,
-    StoredRow, Written, chores, expiry,
+    Change, ColumnNames, Columns, Command, Mutation, Partition, Rejection, Settings, StoredRow,
+    Written, chores, expiry,
 };
 
 /// For decoding a mutation. One of three bytes may touch no row, and so cost nothing else.

@@ -66,12 +66,7 @@ pub(super) fn expire_some(
 }
 
 /// It is a write like any other: it takes a version, and indexes and the feed follow it.
-fn expire(
-    txn: &mut Txn,
-    table: DatasetId,
-    address: &Address,
-    row: StoredRow,
-) -> Result<(), Fault> {
+fn expire(txn: &mut Txn, table: DatasetId, address: &Address, row: StoredRow) -> Result<(), Fault> {
     let (mut head, partition) = (Head::read(txn, table)?, Partition::new(table, address.partition));
     let version = head.next_version(txn, table);
     txn.delete(&partition.key(address.sort));

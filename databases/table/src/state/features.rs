@@ -100,12 +100,7 @@ impl Followers {
             return Ok(None);
         }
         let features = Features::read(txn, table)?;
-        Ok(Some(Box::new(Self {
-            table,
-            features,
-            touched: BTreeMap::new(),
-            is_expiry: false,
-        })))
+        Ok(Some(Box::new(Self { table, features, touched: BTreeMap::new(), is_expiry: false })))
     }
 
     pub fn wants_old_row(&self, sort: &[u8]) -> bool {
@@ -117,12 +112,7 @@ impl Followers {
     }
 
     /// Comes after the write's last change.
-    pub fn follow(
-        self,
-        txn: &mut Txn,
-        partition: &Partition,
-        version: u64,
-    ) -> Step {
+    pub fn follow(self, txn: &mut Txn, partition: &Partition, version: u64) -> Step {
         let Self { table, features, touched, is_expiry } = self;
         let mut changes = Vec::with_capacity(touched.len());
         for (sort, old) in touched {

@@ -7,8 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use stratum_serving::{Scope, Watchable};
 use stratum_stack::{
-    Abort, ChangeLog, DatasetId, Failure, FailureKind, Fault, LoggedWrite, Txn, View,
-    WallTime,
+    Abort, ChangeLog, DatasetId, Failure, FailureKind, Fault, LoggedWrite, Txn, View, WallTime,
 };
 use stratum_table_api::limits::WRITE_CHANGES_BYTES_MAX;
 use stratum_table_api::pb::row_change::Kind;
@@ -36,6 +35,7 @@ impl Watchable for Table {
     }
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct Write<'a> {
     pub table: DatasetId,
     pub partition: &'a Partition<'a>,
@@ -89,6 +89,7 @@ pub(super) fn trim_some(
     features: &Features,
 ) -> Result<Option<WallTime>, Fault> {
     let (now, retention) = (txn.now(), Duration::from_millis(features.feed_retention_ms));
-    let kept_until = log_of(table).trim(txn, retention, SHARE_ROWS_MAX)?.oldest.map(|it| it + retention);
+    let kept_until =
+        log_of(table).trim(txn, retention, SHARE_ROWS_MAX)?.oldest.map(|it| it + retention);
     Ok(kept_until.map(|until| if until <= now { now } else { until + TRIM_DELAY }))
 }

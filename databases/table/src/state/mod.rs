@@ -15,7 +15,6 @@ mod feed;
 mod head;
 pub(crate) mod index;
 pub(crate) mod keys;
-pub(crate) mod listing;
 mod partition;
 mod row;
 

@@ -1,15 +1,15 @@
 //! Work that takes many entries, and what is left in the store after it.
 
+use std::ops::ControlFlow;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use stratum_host::sim::Sim;
 use stratum_stack::testing::TestShard;
-use stratum_stack::{FailureKind, Handle, Read};
-use stratum_table::frontend::{Across, Tables};
+use stratum_stack::{ChangeLog, FailureKind, Handle, Read};
+use stratum_table::frontend::Tables;
 use stratum_table::{Change, Columns, Command, Mutation, Rejection, Table};
 use stratum_table_api::pb::{self, Code, Value, value::Kind};
 
@@ -28,7 +28,6 @@ struct Rig {
     sim: Sim,
     replica: Handle<Table>,
     tables: Tables,
-    across: Arc<Across>,
     table: String,
 }
 
@@ -52,14 +51,8 @@ fn puts(rows: impl Iterator<Item = u64>, value: Kind, ttl_ms: u64) -> Command {
 
 impl Rig {
     fn on(sim: &Sim, shard: &TestShard) -> Self {
-        let (tables, across) = open(shard, 1);
-        Self {
-            sim: sim.clone(),
-            replica: shard.database(1),
-            tables,
-            across,
-            table: name(TABLES[0]),
-        }
+        let tables = open(shard, 1);
+        Self { sim: sim.clone(), replica: shard.database(1), tables, table: name(TABLES[0]) }
     }
 
     async fn put(&self, rows: impl Iterator<Item = u64>, value: i64, ttl_ms: u64) {
@@ -68,7 +61,14 @@ impl Rig {
 
     async fn keys_after_a_while(&self) -> usize {
         self.sim.sleep(LONG).await;
-        self.replica.read().await.unwrap().with_prefix(&[]).count()
+        let (view, mut writes) = (self.replica.read().await.unwrap(), 0);
+        // The feed has a keyspace of its own. Each write that is left there counts as a key.
+        let count = |_, _| {
+            writes += 1;
+            ControlFlow::Continue(())
+        };
+        ChangeLog::of::<Table>(TABLES[0]).read(&view, &(0..=u64::MAX), 0, count).unwrap();
+        view.with_prefix(&[]).count() + writes
     }
 
     async fn query(&self) -> Result<Vec<pb::Row>, Code> {
@@ -86,7 +86,7 @@ impl Rig {
     async fn watch(&self, cursor: Bytes) -> Result<pb::WatchResponse, Code> {
         let (table, partition) = (self.table.clone(), "p".into());
         let request = pb::WatchRequest { table, partition, cursor, ..Default::default() };
-        let responses = self.across.watch(&request).await.map_err(|failure| failure.code())?;
+        let responses = self.tables.watch(&request).await.map_err(|failure| failure.code())?;
         Ok(pin!(responses).next().await.unwrap().unwrap().decode_rows().unwrap())
     }
 }

@@ -8,7 +8,7 @@ use stratum_serving::{Directory, Hosts, Served};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{Dataset, DatasetId, Failure, Handle, Notes};
 use stratum_table::Table;
-use stratum_table::frontend::{Across, Tables};
+use stratum_table::frontend::Tables;
 use stratum_types::{LogId, NodeId};
 
 use crate::writes::TABLES;
@@ -23,15 +23,12 @@ pub fn name(table: DatasetId) -> String {
 }
 
 /// Each table has three ranges, so that pages are merged and cursors have several spans.
-pub fn open(shard: &TestShard, node: u32) -> (Tables, Arc<Across>) {
+pub fn open(shard: &TestShard, node: u32) -> Tables {
     let replica = shard.database::<Table>(node);
     let tables = TABLES.map(|id| (name(id), Arc::new(Dataset::spread(id, &[LogId(1); 3]))));
     let (host, tables) = (replica.host().clone(), Mutex::new(tables.into()));
-    let relay = Box::new(|_, _| unreachable!("the replica is here"));
     let directory = Arc::new(OneShard { replica, tables });
-    let served =
-        Served::start(host.clone(), shard.peers(node), directory.clone(), Default::default());
-    (Tables::new(served), Across::new(host, directory, relay))
+    Tables::new(Served::start(host, shard.peers(node), directory, Default::default()))
 }
 
 #[tonic::async_trait]

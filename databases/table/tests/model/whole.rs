@@ -3,7 +3,6 @@
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +10,7 @@ use futures::StreamExt;
 use stratum_host::sim::Sim;
 use stratum_stack::DatasetId;
 use stratum_stack::testing::TestShard;
-use stratum_table::frontend::{Across, Tables};
+use stratum_table::frontend::Tables;
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::row_change::Kind as Happened;
 use stratum_table_api::pb::{self, Code, Key, Row, Value, value::Kind};
@@ -24,7 +23,6 @@ const WATCHED: DatasetId = TABLES[0];
 pub struct Whole {
     sim: Sim,
     tables: Tables,
-    across: Arc<Across>,
     cursor: Bytes,
     /// A watch that takes a response or two at a time, and so copies while rows change.
     copier: pb::WatchRequest,
@@ -80,13 +78,13 @@ pub async fn all_pages(
 
 impl Whole {
     pub async fn start(sim: &Sim, shard: &TestShard) -> Self {
-        let ((tables, across), table) = (open(shard, 2), name(WATCHED));
+        let (tables, table) = (open(shard, 2), name(WATCHED));
         tables.configure_feed(&table, u64::MAX).await.unwrap();
         let from_now = pb::WatchRequest { table, ..Default::default() };
         let cursor =
-            pin!(across.watch(&from_now).await.unwrap()).next().await.unwrap().unwrap().cursor;
+            pin!(tables.watch(&from_now).await.unwrap()).next().await.unwrap().unwrap().cursor;
         let copier = pb::WatchRequest { with_rows: true, ..from_now };
-        Self { sim: sim.clone(), tables, across, cursor, copier, copy: BTreeMap::new() }
+        Self { sim: sim.clone(), tables, cursor, copier, copy: BTreeMap::new() }
     }
 
     pub async fn compare(&mut self, model: &mut Model, expired: Vec<(DatasetId, Key)>) {
@@ -158,7 +156,7 @@ impl Whole {
         let request =
             pb::WatchRequest { table: name(WATCHED), cursor, limit, ..Default::default() };
         let (mut responses, mut changes) =
-            (pin!(self.across.watch(&request).await.unwrap()), Vec::new());
+            (pin!(self.tables.watch(&request).await.unwrap()), Vec::new());
         loop {
             let response = responses.next().await.unwrap().unwrap().decode_rows().unwrap();
             self.cursor = response.cursor;
@@ -188,7 +186,7 @@ impl Whole {
     }
 
     async fn copy_some(&mut self, model: &Model) {
-        let mut responses = pin!(self.across.watch(&self.copier).await.unwrap());
+        let mut responses = pin!(self.tables.watch(&self.copier).await.unwrap());
         for _ in 0..*self.sim.pick(&[1, 3, 10, 1000]) {
             let response = responses.next().await.unwrap().unwrap().decode_rows().unwrap();
             self.copier.cursor = response.cursor;

@@ -1,17 +1,15 @@
 //! The part of the table's frontend that needs no sockets, on every node. Work for a node runs on a
 //! task of that node, and so is paused or killed with it.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use stratum_cluster::Node;
-use stratum_host::{Host, Task};
+use stratum_host::Host;
 use stratum_serving::Directory;
 use stratum_stack::{Dataset, Handle};
-use stratum_table::frontend::{Across, Tables};
+use stratum_table::frontend::Tables;
 use stratum_table::{Command, Mutation, Table, Written};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::{Code, Failure};
@@ -24,7 +22,6 @@ pub const PATIENCE: Duration = ms(4000);
 
 pub struct Frontends {
     stage: Stage,
-    open: Mutex<BTreeMap<NodeId, Weak<Across>>>,
 }
 
 fn refused(why: impl ToString) -> Failure {
@@ -33,26 +30,7 @@ fn refused(why: impl ToString) -> Failure {
 
 impl Frontends {
     pub fn new(stage: &Stage) -> Arc<Self> {
-        Arc::new(Self { stage: stage.clone(), open: Mutex::default() })
-    }
-
-    pub fn open(self: &Arc<Self>, node: &Node) -> Task {
-        let frontends = self.clone();
-        let relay =
-            Box::new(move |shard, work| Box::pin(frontends.clone().relay(shard, work)) as _);
-        let frontend = Across::new(node.host().clone(), Arc::new(node.clone()), relay);
-        self.open.lock().insert(node.id(), Arc::downgrade(&frontend));
-        Tables::new(node.serve(node.host(), None));
-        node.host().spawn(async move {
-            let _kept = frontend;
-            std::future::pending().await
-        })
-    }
-
-    async fn relay(self: Arc<Self>, shard: LogId, work: Bytes) -> Result<Bytes, Failure> {
-        let (node, frontend) = self.at(self.with_replica(shard)?)?;
-        node.host().mark("table.job_relayed");
-        self.run(node.host(), async move { frontend.serve(&work).await }).await
+        Arc::new(Self { stage: stage.clone() })
     }
 
     fn with_replica(&self, shard: LogId) -> Result<NodeId, Failure> {
@@ -61,13 +39,13 @@ impl Frontends {
         if nodes.is_empty() { Err(refused("no replica")) } else { Ok(*self.stage.sim.pick(&nodes)) }
     }
 
-    fn at(&self, node: NodeId) -> Result<(Node, Arc<Across>), Failure> {
-        let frontend = self.open.lock().get(&node).and_then(Weak::upgrade);
-        self.stage.node(node).zip(frontend).ok_or_else(|| refused("the node is down"))
+    fn at(&self, node: NodeId) -> Result<Node, Failure> {
+        self.stage.node(node).ok_or_else(|| refused("the node is down"))
     }
 
-    pub fn any(&self) -> Result<(Node, Arc<Across>), Failure> {
-        self.at(self.stage.any_node())
+    pub fn any(&self) -> Result<(Node, Tables), Failure> {
+        let node = self.at(self.stage.any_node())?;
+        Ok((node.clone(), Tables::new(node.serve(node.host(), None))))
     }
 
     /// The work goes on if the caller gives up.
@@ -92,9 +70,7 @@ impl Frontends {
     where
         Work: Future<Output = Result<T, Failure>> + Send + 'static,
     {
-        let running = self.any().map(|(node, _)| {
-            self.run(node.host(), work(Tables::new(node.serve(node.host(), None))))
-        })?;
+        let running = self.any().map(|(node, tables)| self.run(node.host(), work(tables)))?;
         running.await
     }
 
@@ -114,7 +90,7 @@ impl Frontends {
     }
 
     pub fn find_at(&self, node: NodeId, name: &str) -> Result<Arc<Dataset>, Failure> {
-        Directory::<Table>::find(&self.at(node)?.0, name).ok_or_else(|| refused("not on its map"))
+        Directory::<Table>::find(&self.at(node)?, name).ok_or_else(|| refused("not on its map"))
     }
 
     /// One attempt, by the routes in `table`, however old they are.

@@ -134,7 +134,8 @@ impl Workload for Tables {
     }
 
     fn open_frontend(&self, node: &Node) -> Option<Task> {
-        Some(self.frontends.open(node))
+        stratum_table::frontend::Tables::new(node.serve(node.host(), None));
+        None
     }
 
     async fn prepare(&self) {

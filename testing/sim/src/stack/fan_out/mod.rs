@@ -1,9 +1,10 @@
 //! What the serving path does on all of a dataset's shards, tried with a database that has no code
-//! for it: listings, settings and drops, while shards split and move and the asking node dies.
+//! for it: listings, settings, drops and watches, while shards split and move and the asking node dies.
 
 mod rig;
 mod shelf;
 mod under_load;
+mod watches;
 
 use std::collections::BTreeSet;
 use std::future::ready;

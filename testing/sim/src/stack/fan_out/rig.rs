@@ -13,7 +13,7 @@ use stratum_serving::Served;
 use stratum_stack::{DatasetId, Failure, FailureKind};
 use stratum_types::NodeId;
 
-use super::shelf::{Command, Dials, DialsAt, Items, Shelf, hash_of};
+use super::shelf::{Command, Dials, DialsAt, Items, Shelf, TallyAt, hash_of};
 use crate::meta::site::{Site, address};
 use crate::processes::Processes;
 use crate::stack::stores::MemoryStores;
@@ -58,7 +58,12 @@ impl Nodes {
             stack: Arc::new(|parts| standard_layers(parts, Default::default()).serve(Shelf)),
         };
         let (node, running) = Node::start(host.clone(), settings).await?;
-        let served = node.serve(&host, None).answering::<DialsAt>().configuring();
+        let served = node
+            .serve(&host, None)
+            .answering::<DialsAt>()
+            .answering::<TallyAt>()
+            .answering_watches()
+            .configuring();
         Ok((node, served.listing::<Items<true>>().listing::<Items<false>>(), running))
     }
 }

@@ -4,20 +4,29 @@
 //! dataset 'h' hash         an item's number
 //! dataset 'n' number hash  the same
 //! dataset 's'              the settings
+//! dataset 't' hash         a tally, which can be watched
+//! dataset 't' hash "flag"  the same, until a timer deletes it
 //! ```
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_serving::{KeyRange, Listing, Query};
+use stratum_layers::time::Timer;
+use stratum_serving::{KeyRange, Listing, Query, Watchable};
 use stratum_stack::{
-    Abort, Configurable, Database, DatasetId, Failure, Fault, Place, Read, Txn, View,
+    Abort, Addressed, Configurable, Database, DatasetId, Failure, Fault, Place, Read, Txn, View,
 };
 use stratum_types::wire;
 
 pub struct Shelf;
+
+pub const RETENTION: Duration = Duration::from_secs(5);
+const FLAG_TIME: Duration = Duration::from_millis(300);
+/// A count of this tally is made, and then rejected.
+pub const REFUSED: u32 = 13;
 
 /// Each client has a dial of its own, which it only ever turns up.
 pub type Dials = BTreeMap<u8, u64>;
@@ -27,6 +36,8 @@ pub enum Command {
     Put(DatasetId, u32),
     Configure(DatasetId, Dials),
     Discard(DatasetId),
+    Count(DatasetId, u32),
+    Unflag(DatasetId, u32),
 }
 
 /// Numbers that are close lie on different shards.
@@ -34,8 +45,12 @@ pub fn hash_of(number: u32) -> u64 {
     u64::from(number).reverse_bits()
 }
 
-fn key(dataset: DatasetId, parts: &[&[u8]]) -> Vec<u8> {
+pub fn key(dataset: DatasetId, parts: &[&[u8]]) -> Vec<u8> {
     [&dataset.0.to_be_bytes()[..], &parts.concat()].concat()
+}
+
+pub fn tally_keys(dataset: DatasetId, number: u32) -> [Vec<u8>; 2] {
+    [&b""[..], b"flag"].map(|end| key(dataset, &[b"t", &hash_of(number).to_be_bytes(), end]))
 }
 
 fn dials(state: &impl Read, dataset: DatasetId) -> Result<Dials, Fault> {
@@ -62,6 +77,18 @@ impl Database for Shelf {
                 txn.put_value(&key(dataset, &[b"h", &hash]), &number);
                 txn.put_value(&key(dataset, &[b"n", &number.to_be_bytes(), &hash]), &number);
             }
+            Command::Count(dataset, number) => {
+                let [tally, flag] = tally_keys(dataset, number);
+                let count = txn.get_value::<u64>(&tally)?.unwrap_or(0) + 1;
+                txn.put_value(&tally, &count);
+                txn.put_value(&flag, &count);
+                let command = Addressed::to::<Self>(&Command::Unflag(dataset, number));
+                txn.ask(Timer::Set { key: flag.into(), at: txn.now() + FLAG_TIME, command });
+                if number == REFUSED {
+                    return Err(Abort::Rejected(()));
+                }
+            }
+            Command::Unflag(dataset, number) => txn.delete(&tally_keys(dataset, number)[1]),
             Command::Configure(dataset, new) => {
                 let old = dials(txn, dataset)?;
                 let is_later = old.iter().all(|(dial, value)| new.get(dial) >= Some(value));
@@ -77,20 +104,30 @@ impl Database for Shelf {
     }
 
     fn place_of(command: &Command) -> Option<Place> {
-        let &Command::Put(dataset, number) = command else { return None };
+        use Command::{Count, Put, Unflag};
+        let &(Put(dataset, number) | Count(dataset, number) | Unflag(dataset, number)) = command
+        else {
+            return None;
+        };
         Some(Place { dataset, hash: hash_of(number) })
     }
 
     fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
         let (&dataset, rest) = key.split_first_chunk()?;
         let offset = match rest.first()? {
-            b'h' => 5,
+            b'h' | b't' => 5,
             b'n' => 9,
             _ => return None,
         };
         Some((DatasetId(u32::from_be_bytes(dataset)), offset))
     }
+
+    fn retention_of(key: &[u8]) -> Option<Duration> {
+        (key.get(4) == Some(&b't')).then_some(RETENTION)
+    }
 }
+
+impl Watchable for Shelf {}
 
 impl Configurable for Shelf {
     type Settings = Dials;
@@ -138,5 +175,22 @@ impl Query for DialsAt {
 
     fn read(&self, view: &View) -> Result<Dials, Fault> {
         dials(view, self.0)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TallyAt(pub DatasetId, pub u32);
+
+impl Query for TallyAt {
+    type Database = Shelf;
+    const NAME: &'static str = "tally";
+    type Answer = Option<u64>;
+
+    fn place(&self) -> Option<Place> {
+        Some(Place { dataset: self.0, hash: hash_of(self.1) })
+    }
+
+    fn read(&self, view: &View) -> Result<Option<u64>, Fault> {
+        view.get_value(&tally_keys(self.0, self.1)[0])
     }
 }

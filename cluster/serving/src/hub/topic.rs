@@ -28,6 +28,7 @@ impl Topic {
         let stem = range.stem();
         match range.until.as_deref().and_then(<[u8]>::split_last) {
             Some((0, key)) if key == range.from => Self::Key(range.from),
+            _ if !range.contains(&range.from) => Self::Range(Arc::new(range)),
             Some((_, start)) if stem == range.from && start.len() + 1 == stem.len() => {
                 Self::Prefix(stem)
             }

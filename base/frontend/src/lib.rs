@@ -4,24 +4,28 @@
 mod aside;
 mod counted_io;
 mod fields;
+mod framed;
 mod grpc;
 mod http;
 mod replies;
 mod requests;
+mod tcp;
 mod unread;
 mod window;
 
 pub use aside::run_aside;
 pub use fields::count_fields;
+pub use framed::FramedSocket;
 pub use grpc::{permit_of, refuse, serve_grpc};
 pub use http::serve_http;
 pub use replies::{Encode, encode_protobuf, send_replies, send_reply, stream_replies};
 pub use requests::{Requests, requests_of};
 use stratum_access::Permit;
 use stratum_host::Host;
+pub use tcp::{Caller, Closed, Protocol, serve_tcp};
 
 /// A request is charged this many times its length: as it came, and as a command or a copy.
-const COPIES: usize = 2;
+pub const COPIES: usize = 2;
 /// About what a header, or a decoded field of a message, takes besides its bytes.
 const FIELD_BYTES: usize = 256;
 
@@ -31,7 +35,7 @@ fn head_bytes(head: &axum::http::request::Parts) -> usize {
 }
 
 /// Ends when the connection must be closed, because it holds most of a budget that has overflowed.
-pub async fn until_evicted(host: &Host, permit: &Permit) {
+async fn until_evicted(host: &Host, permit: &Permit) {
     permit.account().until_evicted().await;
     let help = "Connections closed because their client, or all clients, held too much memory";
     host.metrics().counter("client_evictions", help).inc();

@@ -34,6 +34,11 @@ impl<T: Clone> Rounds<T> {
         round.answer.clone().map(Result::ok)
     }
 
+    /// Ends the next round with no answer.
+    pub fn abandon(&self) {
+        *self.next.lock() = None;
+    }
+
     /// Waits until someone has joined, and returns where to send that round's answer.
     pub async fn begin(&self) -> oneshot::Sender<T> {
         loop {

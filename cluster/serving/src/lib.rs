@@ -8,6 +8,7 @@
 //! lookup     finding datasets on the map, and refreshing it
 //! propose    commands
 //! read       queries; those whose rows are on the disk wait for `warming`
+//! pinned     the same for a frontend that is tied to one of this node's replicas
 //! job        what both of those are: work for a replica, which follows splits
 //! forward    having another node do a job
 //! ```
@@ -17,13 +18,16 @@ mod forward;
 mod job;
 mod limits;
 mod lookup;
+mod pinned;
 mod propose;
 mod read;
 mod served;
+pub mod testing;
 mod warming;
 
 pub use directory::{Directory, Frontends, Hosts};
 pub use limits::PATIENCE;
+pub use pinned::Pinned;
 pub use propose::Proposing;
 pub use read::Query;
 pub use served::Served;

@@ -49,9 +49,7 @@ impl<D: Database> Handle<D> {
     pub async fn read(&self) -> Result<View, Failure> {
         match self.try_read() {
             Some(view) => Ok(view),
-            None => {
-                Ok(self.replica.shared().catch_up_to(self.replica.barrier()).await?.of(Self::TAG))
-            }
+            None => Ok(self.replica.fresh_view().await?.of(Self::TAG)),
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use stratum_host::sim::Sim;
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
 use stratum_stack::{
@@ -61,13 +62,33 @@ fn a_write_through_one_replica_is_read_at_another() {
 }
 
 #[test]
+fn readers_share_a_barrier_but_never_one_that_began_before_they_asked() {
+    with_shard(async |sim, mut shard| {
+        let counters = shard.database::<Counters>(2);
+        counters.read().await.unwrap();
+        let (before, read_all) =
+            (shard.log.barriers(), || join_all((0..20).map(|_| counters.read())));
+        shard.log.hold_barriers(true);
+        let later = async {
+            sim.sleep(Duration::from_millis(10)).await;
+            shard.log.hold_barriers(false);
+            read_all().await
+        };
+        let (early, late) = futures::join!(read_all(), later);
+        assert!(early.iter().chain(&late).all(Result::is_ok));
+        assert_eq!(shard.log.barriers() - before, 2);
+        shard.restart(2).await;
+        assert_eq!(counters.read().await.err().unwrap().kind, FailureKind::Unavailable);
+    });
+}
+
+#[test]
 fn a_rejection_takes_back_only_its_own_writes_and_events() {
     with_shard(async |_, shard| {
         let counters = shard.database::<Counters>(1);
         let feed = counters.feed();
         let adds = [ONE, Add { amount: u64::MAX, ..ONE }, ONE];
-        let answers =
-            futures::future::join_all(adds.map(|add| counters.propose(&add).into_future()));
+        let answers = join_all(adds.map(|add| counters.propose(&add).into_future()));
         assert_eq!(answers.await, [Ok(Ok(1)), Ok(Err(Overflow)), Ok(Ok(2))]);
         let runs = std::iter::from_fn(|| feed.try_next());
         assert_eq!(runs.flat_map(|run| run.events.to_vec()).collect::<Vec<_>>(), [ONE, ONE]);

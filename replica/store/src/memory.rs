@@ -3,6 +3,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use imbl::OrdMap;
@@ -12,8 +13,8 @@ use stratum_types::wire;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Change, Checkpoint, CheckpointFile, Direction, Footprint, Incoming, Rows, Snapshot, Store,
-    StoreError,
+    Change, Checkpoint, CheckpointFile, Direction, Footprint, Incoming, Lookup, Rows, Snapshot,
+    Store, StoreError,
 };
 
 type Map = OrdMap<Bytes, Bytes>;
@@ -23,6 +24,7 @@ pub struct MemoryStore {
     disk: Arc<dyn Disk>,
     file: PathBuf,
     rows: Arc<Mutex<Map>>,
+    is_cold: Arc<AtomicBool>,
 }
 
 impl MemoryStore {
@@ -30,7 +32,17 @@ impl MemoryStore {
     pub fn open(disk: Arc<dyn Disk>, file: impl Into<PathBuf>) -> Result<Self, StoreError> {
         let file = file.into();
         let rows = disk.read_whole(&file)?.and_then(|image| from_image(&image).ok());
-        Ok(Self { disk, file, rows: Arc::new(Mutex::new(rows.unwrap_or_default())) })
+        Ok(Self {
+            disk,
+            file,
+            rows: Arc::new(Mutex::new(rows.unwrap_or_default())),
+            is_cold: Arc::default(),
+        })
+    }
+
+    /// From the next snapshot on, every row counts as being only on the disk.
+    pub fn make_cold(&self) {
+        self.is_cold.store(true, Relaxed);
     }
 
     fn replace(&self, rows: Map) -> Result<(), StoreError> {
@@ -58,7 +70,7 @@ fn from_image(image: &[u8]) -> Result<Map, StoreError> {
 
 impl Store for MemoryStore {
     fn snapshot(&self) -> Arc<dyn Snapshot> {
-        Arc::new(self.rows.lock().clone())
+        Arc::new(Frozen { rows: self.rows.lock().clone(), is_cold: self.is_cold.load(Relaxed) })
     }
 
     fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
@@ -100,9 +112,18 @@ impl Store for MemoryStore {
     }
 }
 
-impl Snapshot for Map {
+struct Frozen {
+    rows: Map,
+    is_cold: bool,
+}
+
+impl Snapshot for Frozen {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        Ok(OrdMap::get(self, key).cloned())
+        Ok(self.rows.get(key).cloned())
+    }
+
+    fn get_at_once(&self, key: &[u8]) -> Result<Lookup<Bytes>, StoreError> {
+        if self.is_cold { Ok(Lookup::Cold) } else { self.get(key).map(Lookup::Known) }
     }
 
     fn range(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
@@ -110,7 +131,7 @@ impl Snapshot for Map {
             return Box::new(std::iter::empty());
         }
         let bounds = Bytes::copy_from_slice(from)..Bytes::copy_from_slice(until);
-        let rows = OrdMap::range(self, bounds).map(|(key, value)| Ok((key.clone(), value.clone())));
+        let rows = self.rows.range(bounds).map(|(key, value)| Ok((key.clone(), value.clone())));
         match direction {
             Direction::Forward => Box::new(rows),
             Direction::Backward => Box::new(rows.rev()),

@@ -28,6 +28,12 @@ pub(super) fn addresses(config: &Config) -> BTreeMap<String, String> {
     frontends.map(|(database, port)| (database.to_owned(), config.address(port))).into()
 }
 
+/// Has this node do the calls that others forward, whether or not its own ports are open.
+pub(super) fn start_serving(node: &Node, threads: &ClientThreads) {
+    node.serve::<Namespace>(&threads.host(node.host()), None);
+    node.serve::<Kv>(&threads.host(node.host()), None);
+}
+
 /// The table store's gRPC services.
 pub(super) struct Tables(Host, Routes);
 
@@ -78,7 +84,13 @@ async fn serve_zookeeper(node: &Node, config: &Config, host: Host) -> anyhow::Re
     let serve = async |replica: Replica| {
         let namespace = replica.database().expect("every stack has the namespace");
         let listener = listen(node, config, Port::ZooKeeper).await?;
-        frontend::serve(host.clone(), namespace, listener, frontend::Settings::default()).await;
+        frontend::serve(
+            node.serve(&host, None),
+            namespace,
+            listener,
+            frontend::Settings::default(),
+        )
+        .await;
         Ok(())
     };
     node.while_replica_of(Purpose::HOME, &serve).await
@@ -90,6 +102,7 @@ async fn serve_etcd(node: &Node, config: &Config, host: Host) -> anyhow::Result<
 
     let serve = async |replica: Replica| {
         let listener = listen(node, config, Port::Etcd).await?;
+        let served = node.serve(&host, None);
         let (node, shard, scheme) = (node.clone(), replica.shard(), config.scheme());
         let settings = Settings {
             cluster_id: xxhash_rust::xxh3::xxh3_64(config.cluster.as_bytes()),
@@ -102,7 +115,7 @@ async fn serve_etcd(node: &Node, config: &Config, host: Host) -> anyhow::Result<
             }),
         };
         let kv = replica.database().expect("every stack has the key-value store");
-        let (frontend, _open) = Frontend::open(host.clone(), kv, settings);
+        let (frontend, _open) = Frontend::open(served, kv, settings);
         stratum_frontend::serve_grpc(host.clone(), listener, frontend.routes()).await;
         Ok(())
     };

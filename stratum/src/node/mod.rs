@@ -134,8 +134,8 @@ async fn serve(
     tracing::info!("{} has started; its console is at {http}/", config.node);
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });
-    let _browsing = tree::serve_peers(&node);
     let client_threads = real::ClientThreads::new(config.tuning.threads);
+    frontends::start_serving(&node, &client_threads);
     let (tables, tables_as_json) = frontends::open_tables(&node, &config, &client_threads);
     let http_threads = real::on_threads(&host, "http", config.tuning.threads);
     let paths = http::routes(node.clone(), &config, &http_threads).merge(tables_as_json);

@@ -67,7 +67,8 @@ fn the_whole_stack_keeps_its_promises() {
     assert_reached(&report, "operator", "sealed moved switched verified");
     assert_reached(&report, "client", "lease_read lock_taken notified");
     assert_reached(&report, "client", "session_abandoned write_refused");
-    assert_reached(&report, "namespace", "cut_off missed_change session_moved barrier_retried");
+    assert_reached(&report, "namespace", "cut_off missed_change session_moved");
+    assert_reached(&report, "serving", "barrier_retried");
     assert_reached(&report, "snapshot", "installed resumed");
     assert_reached(&report, "trim", "trimmed");
     assert_reached(&report, "lease", "waited_out");
@@ -87,7 +88,7 @@ fn splits_keep_every_promise() {
 fn the_key_value_store_keeps_its_promises() {
     let report = run(stratum_sim::stack::simulate_kv, 32);
     assert_reached(&report, "operator", "sealed");
-    assert_reached(&report, "kv", "cut_off");
+    assert_reached(&report, "serving", "cut_off");
     assert_reached(&report, "client", "lease_renewed watch_progressed");
 }
 

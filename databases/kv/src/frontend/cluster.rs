@@ -3,7 +3,7 @@
 use stratum_types::NodeId;
 use tonic::Status;
 
-use super::Frontend;
+use super::{Frontend, translate};
 use crate::history::Totals;
 use crate::pb;
 
@@ -22,8 +22,9 @@ impl Frontend {
     }
 
     pub async fn status(&self, _: pb::Empty) -> Result<pb::StatusResponse, Status> {
-        let (view, replica) = (self.stale_view()?, self.handle.replica());
-        let totals = self.sound(Totals::load(&view))?;
+        let reading = self.pinned.read_stale(|view| Ok((Totals::load(view)?, view.position())));
+        let ((totals, position), replica) =
+            (reading.await.map_err(translate)?, self.handle.replica());
         Ok(pb::StatusResponse {
             header: self.header(totals.revision),
             version: ETCD_VERSION.into(),
@@ -31,8 +32,8 @@ impl Frontend {
             db_size: totals.bytes.cast_signed().max(1),
             db_size_in_use: totals.bytes.cast_signed().max(1),
             leader: replica.check_writable().map_or(0, |()| replica.members().leader.0.into()),
-            raft_index: view.position().0,
-            raft_applied_index: view.position().0,
+            raft_index: position.0,
+            raft_applied_index: position.0,
             raft_term: 1,
         })
     }

@@ -86,7 +86,7 @@ impl Observer {
         let (frontend, name) = (self.frontend.clone(), self.name.clone());
         let reading = async move { frontend.leader_at(&name, revision).await };
         let bytes_of = |read: &Result<_, _>| read.as_ref().map_or(0, Message::encoded_len);
-        let read = run_aside(&self.frontend.host, &self.frontend.account, reading, bytes_of).await;
+        let read = run_aside(&self.frontend.host, self.frontend.account(), reading, bytes_of).await;
         let (found, charge) = read.map_err(|_| overloaded())?;
         let found = found?;
         // Copied, so that it cannot keep the value for as long as the stream lasts.

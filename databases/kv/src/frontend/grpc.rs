@@ -15,6 +15,7 @@ use stratum_stack::Replica;
 use tonic::service::Routes;
 use tonic::{Code, Status};
 
+use self::Effect::{Reads, Writes};
 use super::checks::{REQUEST_BYTES_MAX, operations, writes};
 use super::rights::{DENIED, Guarded};
 use super::{Frontend, Streaming, overloaded};
@@ -44,39 +45,41 @@ async fn dispatch(State(frontend): State<Arc<Frontend>>, request: Request) -> Re
     let (permit, requests) =
         (&permit_of(&request).clone(), requests_of(&request, MESSAGE_BYTES_MAX));
     drop(request);
-    let frontend = &frontend.for_client(permit.account().clone());
+    let frontend = &frontend.for_client(permit.account());
     let call = Call { frontend, permit, requests };
     match uri.path() {
-        "/etcdserverpb.KV/Range" => call.read(|it| frontend.range(it)).await,
-        "/etcdserverpb.KV/Put" => call.unary(|it| frontend.put(it)).await,
-        "/etcdserverpb.KV/DeleteRange" => call.unary(|it| frontend.delete(it)).await,
+        "/etcdserverpb.KV/Range" => call.unary(Reads, |it| frontend.range(it)).await,
+        "/etcdserverpb.KV/Put" => call.unary(Writes, |it| frontend.put(it)).await,
+        "/etcdserverpb.KV/DeleteRange" => call.unary(Writes, |it| frontend.delete(it)).await,
         "/etcdserverpb.KV/Txn" => call.txn().await,
-        "/etcdserverpb.KV/Compact" => call.unary(|it| frontend.compact(it)).await,
+        "/etcdserverpb.KV/Compact" => call.unary(Writes, |it| frontend.compact(it)).await,
         "/etcdserverpb.Watch/Watch" => {
             call.stream(|it| frontend.clone().watch_within(permit.clone(), it, wants_leader))
         }
-        "/etcdserverpb.Lease/LeaseGrant" => call.unary(|it| frontend.grant(it)).await,
+        "/etcdserverpb.Lease/LeaseGrant" => call.unary(Writes, |it| frontend.grant(it)).await,
         "/etcdserverpb.Lease/LeaseRevoke" => {
-            call.unary(|it| frontend.revoke_within(permit, it)).await
+            call.unary(Writes, |it| frontend.revoke_within(permit, it)).await
         }
         "/etcdserverpb.Lease/LeaseKeepAlive" => call.stream(|it| frontend.clone().keep_alive(it)),
         "/etcdserverpb.Lease/LeaseTimeToLive" => {
-            call.read(|it| frontend.time_to_live_within(permit, it)).await
+            call.unary(Reads, |it| frontend.time_to_live_within(permit, it)).await
         }
         "/etcdserverpb.Lease/LeaseLeases" => {
-            call.read(|it| frontend.leases_within(permit, it)).await
+            call.unary(Reads, |it| frontend.leases_within(permit, it)).await
         }
         "/v3lockpb.Lock/Lock" => call.contend(|it| frontend.lock(it)).await,
-        "/v3lockpb.Lock/Unlock" => call.unary(|it| frontend.unlock(it)).await,
+        "/v3lockpb.Lock/Unlock" => call.unary(Writes, |it| frontend.unlock(it)).await,
         "/v3electionpb.Election/Campaign" => call.contend(|it| frontend.campaign(it)).await,
-        "/v3electionpb.Election/Proclaim" => call.unary(|it| frontend.proclaim(it)).await,
-        "/v3electionpb.Election/Resign" => call.unary(|it| frontend.resign(it)).await,
-        "/v3electionpb.Election/Leader" => call.read(|it| frontend.leader(it)).await,
+        "/v3electionpb.Election/Proclaim" => call.unary(Writes, |it| frontend.proclaim(it)).await,
+        "/v3electionpb.Election/Resign" => call.unary(Writes, |it| frontend.resign(it)).await,
+        "/v3electionpb.Election/Leader" => call.unary(Reads, |it| frontend.leader(it)).await,
         "/v3electionpb.Election/Observe" => call.observe().await,
-        "/etcdserverpb.Cluster/MemberList" => call.unary(|it| frontend.members(it)).await,
-        "/etcdserverpb.Maintenance/Status" => call.unary(|it| frontend.status(it)).await,
-        "/etcdserverpb.Maintenance/Alarm" => call.unary(|it| frontend.alarm(it)).await,
-        "/etcdserverpb.Maintenance/Defragment" => call.unary(|it| frontend.defragment(it)).await,
+        "/etcdserverpb.Cluster/MemberList" => call.unary(Reads, |it| frontend.members(it)).await,
+        "/etcdserverpb.Maintenance/Status" => call.unary(Reads, |it| frontend.status(it)).await,
+        "/etcdserverpb.Maintenance/Alarm" => call.unary(Reads, |it| frontend.alarm(it)).await,
+        "/etcdserverpb.Maintenance/Defragment" => {
+            call.unary(Reads, |it| frontend.defragment(it)).await
+        }
         path => Err(Status::unimplemented(format!("{path} is not served here; see docs/kv.md"))),
     }
     .unwrap_or_else(Status::into_http)
@@ -88,6 +91,13 @@ struct Call<'a> {
     requests: Requests,
 }
 
+/// Only a read's answer can be refused for want of room, since a refusal says that nothing changed.
+#[derive(Clone, Copy, PartialEq)]
+enum Effect {
+    Reads,
+    Writes,
+}
+
 type Answer = Result<Response, Status>;
 
 trait Payload: Message + Default + Guarded + 'static {}
@@ -97,30 +107,20 @@ impl<M: Message + Default + Guarded + 'static> Payload for M {}
 impl Call<'_> {
     async fn unary<In: Payload, Out: Message + 'static, F>(
         mut self,
+        effect: Effect,
         method: impl Fn(In) -> F,
     ) -> Answer
     where
         F: Future<Output = Result<Out, Status>>,
     {
         let request = self.request(&[]).await?;
-        self.reply(method(request).await?, false)
-    }
-
-    async fn read<In: Payload, Out: Message + 'static, F>(
-        mut self,
-        method: impl Fn(In) -> F,
-    ) -> Answer
-    where
-        F: Future<Output = Result<Out, Status>>,
-    {
-        let request = self.request(&[]).await?;
-        self.reply(method(request).await?, true)
+        self.reply(method(request).await?, effect)
     }
 
     async fn txn(mut self) -> Answer {
         let txn = self.request(TXN_FIELDS).await?;
-        let is_read = !operations(&txn).any(writes);
-        self.reply(self.frontend.txn(txn).await?, is_read)
+        let effect = if operations(&txn).any(writes) { Writes } else { Reads };
+        self.reply(self.frontend.txn(txn).await?, effect)
     }
 
     async fn contend<Out: Message + 'static, F>(
@@ -132,7 +132,7 @@ impl Call<'_> {
     {
         let request: pb::CampaignRequest = self.request(&[]).await?;
         self.requests.charge_decoded(0, NAME_COPIES * request.name.len()).map_err(as_etcd)?;
-        self.reply(method(request).await?, false)
+        self.reply(method(request).await?, Writes)
     }
 
     async fn observe(mut self) -> Answer {
@@ -163,9 +163,8 @@ impl Call<'_> {
         decode(self.permit, message)
     }
 
-    /// Only a read's answer can be refused for want of room.
-    fn reply(&self, answer: impl Message + 'static, is_read: bool) -> Answer {
-        if is_read {
+    fn reply(&self, answer: impl Message + 'static, effect: Effect) -> Answer {
+        if effect == Reads {
             self.permit.account().check_room_for(answer.encoded_len()).map_err(|_| overloaded())?;
         }
         Ok(send_reply(answer))

@@ -1,12 +1,12 @@
 //! The KV service.
 
-use stratum_stack::View;
+use prost::Message;
 use tonic::Status;
 
 use super::checks::{check, check_range, operations, writes};
-use super::{Frontend, PATIENCE, STEPS_CHECK};
+use super::{Frontend, PATIENCE};
 use crate::history::{Deletion, Revision, Totals};
-use crate::machine::{self, Command, Proto};
+use crate::machine::{Command, Proto};
 use crate::pb;
 use crate::pb::request_op::Request;
 use crate::pb::response_op::Response;
@@ -14,10 +14,8 @@ use crate::pb::response_op::Response;
 impl Frontend {
     pub async fn range(&self, request: pb::RangeRequest) -> Result<pb::RangeResponse, Status> {
         check_range(&request)?;
-        let view = self.view_for(stale_from(&request)).await?;
-        let reading = self.query(view, move |view, totals| machine::range(view, totals, &request));
-        let (revision, found) = reading.await?;
-        Ok(pb::RangeResponse { header: self.header(revision), ..found })
+        let (header, found) = self.read_from(stale_from(&request), request).await?;
+        Ok(pb::RangeResponse { header, ..found })
     }
 
     pub async fn put(&self, request: pb::PutRequest) -> Result<pb::PutResponse, Status> {
@@ -33,14 +31,11 @@ impl Frontend {
             return Err(mismatch());
         };
         // Large deletions go one at a time, so this client's next must not meet its last.
-        let is_this =
-            |it: Deletion| Some(it.next.revision) == header.as_ref().map(|it| it.revision);
-        let stored = || Deletion::load(&self.handle.read_stale().ok()?).ok()?;
-        let recording = async {
-            while stored().is_some_and(is_this) {
-                self.host.sleep(STEPS_CHECK).await;
-            }
-        };
+        let begun = header.unwrap_or_default().revision;
+        let recording = self.pinned.read_until(move |view| {
+            let is_under_way = Deletion::load(view)?.is_some_and(|it| it.next.revision == begun);
+            Ok((Totals::load(view)?.revision >= begun && !is_under_way).then_some(()))
+        });
         let _it_has_taken_effect = self.host.timeout(PATIENCE / 2, recording).await;
         Ok(pb::DeleteResponse { header, ..done })
     }
@@ -58,24 +53,13 @@ impl Frontend {
             _ => Revision::MAX,
         });
         let needed = needs.max().unwrap_or(Revision::MAX);
-        let view = self.view_for(needed).await?;
-        let reading =
-            self.query(view, move |view, totals| machine::read_only(view, totals, &request));
-        let (revision, found) = reading.await?;
-        Ok(pb::TxnResponse { header: self.header(revision), ..found.ok_or_else(mismatch)? })
+        let (header, found) = self.read_from(needed, request).await?;
+        Ok(pb::TxnResponse { header, ..found })
     }
 
     pub async fn compact(&self, request: pb::CompactRequest) -> Result<pb::Done, Status> {
         let reply = self.propose(Command::Compact(request.revision)).await?;
         Ok(pb::Done { header: self.header(reply.revision) })
-    }
-
-    /// What this replica has, if that reaches the `needed` revision, and otherwise a fresh view.
-    async fn view_for(&self, needed: Revision) -> Result<View, Status> {
-        let stale = self.stale_view()?;
-        let will_do =
-            needed < Revision::MAX && self.sound(Totals::load(&stale))?.revision >= needed;
-        if will_do { Ok(stale) } else { self.fresh_view().await }
     }
 
     async fn write(
@@ -85,7 +69,8 @@ impl Frontend {
         check(&request)?;
         let op = pb::RequestOp { request: Some(request) };
         let reply = self.propose(Command::Write(Proto(op))).await?;
-        Ok((self.header(reply.revision), reply.op.0.response))
+        let op = pb::ResponseOp::decode(reply.op).map_err(|_| mismatch())?;
+        Ok((self.header(reply.revision), op.response))
     }
 }
 

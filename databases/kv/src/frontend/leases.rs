@@ -3,13 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use stratum_stack::{Fault, View};
 use tonic::Status;
 
-use super::{Frontend, STEPS_CHECK, Streaming, no_leader, timed_out, translate};
+use super::{Frontend, PATIENCE, Streaming, no_leader, timed_out, translate};
 use crate::Refusal::TtlTooLarge;
-use crate::history::{Deletion, Lease, Totals, Version};
+use crate::history::{Lease, Totals};
 use crate::machine::Command;
 use crate::{Kv, pb};
 
@@ -33,23 +33,15 @@ impl Frontend {
     }
 
     pub async fn revoke(&self, request: pb::LeaseId) -> Result<pb::Done, Status> {
-        let reply = self.propose(Command::Revoke(request.id)).await?;
+        let begun = self.propose(Command::Revoke(request.id)).await?.revision;
+        // A lease of very many keys loses them in steps, and the answer says that all are gone.
+        let ending = self.pinned.read_until(move |view| {
+            // A view is older than the answer if this replica lags, or has been rebuilt since.
+            let revision = Totals::load(view)?.revision;
+            Ok((revision >= begun && !Lease::is_ending(view, request.id)?).then_some(revision))
+        });
         // It has taken effect, so no failure from here on may pass for a refusal.
-        self.until_ended(request, reply.revision).await.map_err(|_| timed_out())
-    }
-
-    /// A lease of very many keys loses them in steps, and the answer says that all are gone.
-    async fn until_ended(&self, request: pb::LeaseId, begun: i64) -> Result<pb::Done, Status> {
-        let mut view = self.stale_view()?;
-        loop {
-            let revision = self.sound(Totals::load(&view))?.revision;
-            // The view is older than the answer only if the replica has been rebuilt since.
-            if revision >= begun && !self.sound(Lease::is_ending(&view, request.id))? {
-                return Ok(pb::Done { header: self.header(revision) });
-            }
-            self.host.sleep(STEPS_CHECK).await;
-            view = self.fresh_view().await?;
-        }
+        Ok(pb::Done { header: self.header(ending.await.map_err(|_| timed_out())?) })
     }
 
     pub fn keep_alive(
@@ -59,7 +51,7 @@ impl Frontend {
         let renew_all = move |leases: Vec<pb::LeaseId>| {
             let frontend = self.clone();
             async move {
-                let charge = frontend.account.hold(RENEWAL_BYTES * leases.len());
+                let charge = frontend.account().hold(RENEWAL_BYTES * leases.len());
                 let renewed = stream::iter(frontend.renew_all(&leases).await?);
                 Ok::<_, Status>(renewed.map(move |it| (&charge, Ok(it)).1))
             }
@@ -78,55 +70,48 @@ impl Frontend {
         let renewing = self.liveness.keep_all_alive_confirmed::<Kv>(&ids);
         let renewed = self.host.timeout(RENEWAL_WAIT_MAX, renewing).await;
         let renewed = renewed.map_err(|_| no_leader())?.map_err(translate)?;
+        let renewals = Vec::from_iter(leases.iter().map(|lease| lease.id).zip(renewed));
+        let own = renewals.clone();
+        let look = move |view: &View| {
+            let ttl = |&(id, is_renewed)| {
+                let lease = Lease::load(view, id)?.filter(|_| is_renewed);
+                Ok(lease.map_or(0, |lease| lease.ttl_seconds))
+            };
+            let ttls = own.iter().map(ttl).collect::<Result<Vec<_>, Fault>>()?;
+            Ok((Totals::load(view)?.revision, ttls))
+        };
+        let (mut revision, mut ttls) =
+            self.pinned.read_stale(look.clone()).await.map_err(translate)?;
         // A replica that is rebuilding may have forgotten a lease, and must not say that it is
         // gone.
-        let (mut view, mut is_fresh, mut answers) = (self.stale_view()?, false, Vec::new());
-        for (&pb::LeaseId { id }, is_renewed) in leases.iter().zip(renewed) {
-            let mut lease = self.sound(Lease::load(&view, id))?.filter(|_| is_renewed);
-            if is_renewed && lease.is_none() && !is_fresh {
-                (view, is_fresh) = (self.fresh_view().await?, true);
-                lease = self.sound(Lease::load(&view, id))?;
-            }
-            let ttl = lease.map_or(0, |lease| lease.ttl_seconds);
-            answers.push(pb::LeaseResponse { header: None, id, ttl });
+        if renewals.iter().zip(&ttls).any(|(&(_, is_renewed), &ttl)| is_renewed && ttl == 0) {
+            let reading = self.pinned.read(self.fresh_view().await?, look);
+            (revision, ttls) = reading.await.map_err(translate)?;
         }
-        let header = self.header(self.sound(Totals::load(&view))?.revision);
-        answers.iter_mut().for_each(|answer| answer.header = header);
-        Ok(answers)
+        let header = self.header(revision);
+        let answer =
+            |(lease, ttl): (&pb::LeaseId, _)| pb::LeaseResponse { header, id: lease.id, ttl };
+        Ok(leases.iter().zip(ttls).map(answer).collect())
     }
 
     pub async fn time_to_live(
         &self,
         pb::TimeToLiveRequest { id, keys }: pb::TimeToLiveRequest,
     ) -> Result<pb::TimeToLiveResponse, Status> {
-        let left = self.patiently(self.liveness.time_left::<Kv>(id.cast_unsigned())).await?;
-        let reading = self.query(self.fresh_view().await?, move |view, _| {
-            let mut answer = pb::TimeToLiveResponse { id, ttl: -1, ..Default::default() };
-            if let (Some(left), Some(lease)) = (left, Lease::load(view, id)?) {
-                (answer.ttl, answer.granted_ttl) =
-                    (left.as_secs().cast_signed(), lease.ttl_seconds);
-                if keys {
-                    answer.keys = Lease::keys(view, id, &[]).collect::<Result<_, _>>()?;
-                    if let Some(deletion) = Deletion::load(view)? {
-                        let is_hidden = |key: &Bytes| {
-                            deletion.span.contains(key)
-                                && matches!(Version::current(view, key), Ok(None))
-                        };
-                        answer.keys.retain(|key| !is_hidden(key));
-                    }
-                }
+        let asking = self.host.timeout(PATIENCE, self.liveness.time_left::<Kv>(id.cast_unsigned()));
+        let left = asking.await.map_err(|_| timed_out())?.map_err(translate)?;
+        let (header, lease) =
+            self.read(pb::TimeToLiveRequest { id, keys: keys && left.is_some() }).await?;
+        Ok(match left.filter(|_| lease.granted_ttl > 0) {
+            Some(left) => {
+                pb::TimeToLiveResponse { header, id, ttl: left.as_secs().cast_signed(), ..lease }
             }
-            Ok(answer)
-        });
-        let (revision, answer) = reading.await?;
-        Ok(pb::TimeToLiveResponse { header: self.header(revision), ..answer })
+            None => pb::TimeToLiveResponse { header, id, ttl: -1, ..Default::default() },
+        })
     }
 
-    pub async fn leases(&self, _: pb::Empty) -> Result<pb::LeasesResponse, Status> {
-        let reading = self.query(self.fresh_view().await?, |view, _| {
-            Lease::ids(view).map(|id| Ok(pb::LeaseId { id: id? })).collect()
-        });
-        let (revision, leases) = reading.await?;
-        Ok(pb::LeasesResponse { header: self.header(revision), leases })
+    pub async fn leases(&self, request: pb::Empty) -> Result<pb::LeasesResponse, Status> {
+        let (header, found) = self.read(request).await?;
+        Ok(pb::LeasesResponse { header, ..found })
     }
 }

@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use tonic::{Code, Status};
 
 use super::{Frontend, Streaming, timed_out};
-use crate::history::{Lease, Revision};
+use crate::history::Revision;
 use crate::pb::compare::{Operand, Relation, Target};
 use crate::pb::range_request::SortTarget;
 use crate::pb::request_op::Request;
@@ -45,7 +45,7 @@ impl Frontend {
     ) -> Result<pb::CampaignResponse, Status> {
         let (frontend, (mut answer, answered)) = (self.clone(), oneshot::channel());
         let contending = async move {
-            let _charge = frontend.account.hold(CONTENDER_BYTES);
+            let _charge = frontend.account().hold(CONTENDER_BYTES);
             let (leader, joined) = match frontend.join(request).await {
                 Ok(place) => place,
                 Err(status) => return drop(answer.send(Err(status))),
@@ -54,7 +54,7 @@ impl Frontend {
             let first = tokio::select! {
                 biased;
                 () = answer.closed() => Err(timed_out()),
-                first = frontend.until_first(&leader) => first,
+                first = frontend.until_first(&leader) => first.map_err(after_joining),
             };
             let won =
                 first.map(|header| pb::CampaignResponse { header, leader: Some(leader.clone()) });
@@ -66,7 +66,7 @@ impl Frontend {
                 let _or_with_its_lease = frontend.leave(leader, joined).await;
             }
         };
-        self.host.spawn(self.account.schedule(&self.host, contending)).detach();
+        self.host.spawn(self.account().schedule(&self.host, contending)).detach();
         answered.await.map_err(|_| timed_out())?
     }
 
@@ -137,12 +137,10 @@ impl Frontend {
             let Some(Response::Range(found)) =
                 look.responses.into_iter().find_map(|op| op.response)
             else {
-                let lease = self.sound(Lease::load(&self.fresh_view().await?, place.lease))?;
-                return Err(match lease {
-                    Some(_) => {
-                        Status::aborted("mutex: the key was deleted while it waited; ask again")
-                    }
-                    None => Status::unknown("mutex: session is expired"),
+                let asking = pb::TimeToLiveRequest { id: place.lease, keys: false };
+                return Err(match self.read(asking).await?.1.granted_ttl {
+                    0 => Status::unknown("mutex: session is expired"),
+                    _ => Status::aborted("mutex: the key was deleted while it waited; ask again"),
                 });
             };
             let Some(ahead) = found.kvs.into_iter().next() else { return Ok(look.header) };
@@ -174,10 +172,18 @@ impl Frontend {
             // Collected, so that the values are not kept.
             stream::iter(changed.map(|kv| kv.mod_revision).collect::<BTreeSet<_>>()).map(Ok)
         };
-        let permit = Permit::UNLIMITED.charging(self.account.clone());
+        let permit = Permit::UNLIMITED.charging(self.account().clone());
         let responses = self.watch_within(permit, stream::iter([Ok(create)]).boxed(), false);
         let open = responses.try_take_while(|response| future::ok(!response.canceled));
         open.map_ok(revisions).try_flatten().boxed()
+    }
+}
+
+/// The contender's key is in the line, and may stay there, so no failure may pass for a refusal.
+fn after_joining(failure: Status) -> Status {
+    match failure.code() {
+        Code::Unavailable | Code::ResourceExhausted => timed_out(),
+        _ => failure,
     }
 }
 

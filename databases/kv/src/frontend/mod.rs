@@ -1,45 +1,43 @@
 //! Serves the etcd v3 API from one replica.
 //!
 //! `grpc` checks each call's `rights`, and turns it into a method of [`Frontend`]: those of `keys`
-//! (after their `checks`), `watch`, `leases`, `locks`, `elections` and `cluster`. `upkeep` is what
-//! it does unasked.
+//! (after their `checks`), `watch`, `leases`, `locks`, `elections` and `cluster`. Their reads are
+//! `queries`. Writes and linearizable reads go to any fit replica, and the rest need this one.
 
 mod checks;
 mod cluster;
+mod compaction;
 mod elections;
 mod grpc;
 mod keys;
 mod leases;
 mod locks;
+mod queries;
 mod rights;
-mod upkeep;
 mod watch;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join;
 use futures::stream::BoxStream;
 use stratum_access::Account;
 use stratum_host::{Counter, Host, Task};
 use stratum_layers::liveness::Liveness;
-use stratum_stack::{Abort, Failure, FailureKind, Fault, Handle, View};
+use stratum_serving::{Pinned, Served};
+use stratum_stack::{Failure, FailureKind, Fault, Handle, View};
 use stratum_types::NodeId;
 use tonic::Status;
 
 pub use self::rights::needs;
 use self::watch::Hub;
 use crate::Refusal::TooMuchWork;
-use crate::history::{Revision, Totals};
+use crate::history::Revision;
 use crate::machine::{Command, Reply};
-use crate::refusal::Checked;
 use crate::{Kv, pb};
 
 /// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// How often a call looks whether the work that it began has had its last step.
-const STEPS_CHECK: Duration = Duration::from_millis(20);
-/// A command beyond this size gives way to those within it.
-const SMALL_BYTES_MAX: usize = 32 << 10;
 
 pub type Streaming<T> = BoxStream<'static, Result<T, Status>>;
 
@@ -55,7 +53,8 @@ pub struct Settings {
 /// The API, as one client has it.
 pub struct Frontend {
     shared: Arc<Shared>,
-    account: Account,
+    /// For this client's calls.
+    pinned: Pinned<Kv>,
 }
 
 impl std::ops::Deref for Frontend {
@@ -73,8 +72,6 @@ pub struct Shared {
     liveness: Arc<Liveness>,
     settings: Settings,
     hub: Hub,
-    /// Changes whenever the node is found unfit to serve watches, and closes with the frontend.
-    cut_off: tokio::sync::watch::Receiver<()>,
     calls: Counter,
 }
 
@@ -83,24 +80,37 @@ impl Frontend {
     ///
     /// # Panics
     /// If the stack has no liveness layer.
-    pub fn open(host: Host, handle: Handle<Kv>, settings: Settings) -> (Arc<Self>, Task) {
-        let (cutting_off, cut_off) = tokio::sync::watch::channel(());
+    pub fn open(served: Served<Kv>, handle: Handle<Kv>, settings: Settings) -> (Arc<Self>, Task) {
+        let served = queries::answering_all(served).within(PATIENCE);
+        let (host, (pinned, pinning)) = (served.host().clone(), served.pin(handle.clone()));
         let shared = Arc::new(Shared {
             liveness: handle.layer().expect("the key-value store needs the liveness layer"),
             hub: Hub::new(handle.clone()),
-            cut_off,
             calls: host.metrics().counter("kv_calls", "Calls to the etcd API"),
             host,
             handle,
             settings,
         });
-        let frontend = Arc::new(Self { shared, account: Account::UNLIMITED });
-        (frontend.clone(), frontend.host.spawn(frontend.clone().keep_up(cutting_off)))
+        let frontend = Arc::new(Self { shared, pinned });
+        let own = frontend.clone();
+        let task = frontend.host.spawn(async move {
+            let _pinning = pinning;
+            join(own.hub.keep_dealing(), own.keep_compacting()).await;
+        });
+        (frontend, task)
     }
 
     /// The same frontend, at a client's expense.
-    pub fn for_client(&self, account: Account) -> Arc<Self> {
-        Arc::new(Self { shared: self.shared.clone(), account })
+    pub fn for_client(&self, account: &Account) -> Arc<Self> {
+        Arc::new(Self { shared: self.shared.clone(), pinned: self.pinned.by(account) })
+    }
+
+    fn served(&self) -> &Served<Kv> {
+        self.pinned.served()
+    }
+
+    fn account(&self) -> &Account {
+        self.served().account()
     }
 
     fn header(&self, revision: Revision) -> Option<pb::Header> {
@@ -109,44 +119,16 @@ impl Frontend {
     }
 
     async fn propose(&self, command: Command) -> Result<Reply, Status> {
-        let proposing = self
-            .handle
-            .propose(&command)
-            .by(self.account.client())
-            .giving_way_above(SMALL_BYTES_MAX);
-        Ok(self.patiently(proposing.into_future()).await??)
-    }
-
-    async fn patiently<T>(
-        &self,
-        work: impl Future<Output = Result<T, Failure>>,
-    ) -> Result<T, Status> {
-        self.host.timeout(PATIENCE, work).await.map_err(|_| timed_out())?.map_err(translate)
+        Ok(self.served().propose(command).await.map_err(translate)??)
     }
 
     /// A view that shows every write that was answered before this call.
     async fn fresh_view(&self) -> Result<View, Status> {
-        self.patiently(self.handle.read()).await
+        self.served().view_of(&self.handle).await.map_err(translate)
     }
 
     fn stale_view(&self) -> Result<View, Status> {
         self.handle.read_stale().map_err(translate)
-    }
-
-    async fn query<T: Send + 'static>(
-        &self,
-        view: View,
-        read: impl Fn(&View, &Totals) -> Checked<T> + Send + Sync + 'static,
-    ) -> Result<(Revision, T), Status> {
-        let totals = self.sound(Totals::load(&view))?;
-        let reading =
-            self.handle.query(self.account.client(), view, move |view| read(view, &totals));
-        let found = self.patiently(reading).await?;
-        match found {
-            Ok(found) => Ok((totals.revision, found)),
-            Err(Abort::Rejected(refusal)) => Err(refusal.into()),
-            Err(Abort::Fault(fault)) => self.sound(Err(fault)),
-        }
     }
 
     /// Has the replica rebuild if a read met a fault.

@@ -32,8 +32,9 @@ pub enum Command {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Reply {
     pub revision: Revision,
-    /// It is empty for all but a write.
-    pub op: Proto<pb::ResponseOp>,
+    /// A [`pb::ResponseOp`], which is empty for all but a write. It may be tens of megabytes, so it
+    /// is encoded once, and not each time that the stack measures or copies the reply.
+    pub op: Bytes,
 }
 
 pub struct Event {

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use prost::Message;
 use stratum_stack::{Database, Priority, Txn};
 
 pub use self::command::{Command, Event, Proto, Reply};
@@ -70,7 +71,10 @@ impl Database for Kv {
         if edit.totals != before {
             edit.totals.save(edit.txn);
         }
-        Ok(Reply { revision: edit.totals.revision, op: Proto(pb::ResponseOp { response }) })
+        Ok(Reply {
+            revision: edit.totals.revision,
+            op: pb::ResponseOp { response }.encode_to_vec().into(),
+        })
     }
 }
 

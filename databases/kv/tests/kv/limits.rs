@@ -66,6 +66,21 @@ fn a_lease_of_very_many_keys_ends_at_once_and_loses_them_in_steps() {
 }
 
 #[test]
+fn a_revocation_that_has_begun_is_never_answered_with_a_refusal() {
+    simulate(async |rig| {
+        rig.frontend.grant(pb::GrantRequest { ttl: 600, id: -1 }).await.unwrap();
+        put_many(&rig, 10_000, -1).await;
+        let cutting_off = async {
+            let count = pb::RangeRequest { count_only: true, ..everything() };
+            while rig.frontend.range(count.clone()).await.unwrap().count == 10_000 {}
+            rig.shard.isolate(2);
+        };
+        let (revoked, ()) = tokio::join!(rig.frontend.revoke(pb::LeaseId { id: -1 }), cutting_off);
+        assert_eq!(revoked.unwrap_err().message(), "etcdserver: request timed out");
+    });
+}
+
+#[test]
 fn a_transaction_that_ranges_again_and_again_over_what_it_deleted_is_refused() {
     simulate(async |rig| {
         put_many(&rig, 5000, 0).await;

@@ -151,3 +151,18 @@ fn a_put_that_lands_after_its_client_has_come_and_gone_is_taken_back() {
         assert!(leases_in_line(&rig.frontend).await.is_empty());
     });
 }
+
+#[test]
+fn a_call_that_has_joined_the_line_is_never_answered_with_a_refusal() {
+    simulate(async |rig| {
+        let (other, _open) = open_frontend(&rig.shard, 3);
+        begin(&rig).await;
+        rig.shard.log.hold_barriers(true);
+        let call = ask(&rig, &rig.frontend, CLIENT).await;
+        rig.shard.isolate(SLOW.0);
+        let failure = call.answer.await.unwrap().unwrap_err();
+        rig.shard.log.hold_barriers(false);
+        assert_eq!(leases_in_line(&other).await, [RIVAL, CLIENT]);
+        assert_eq!(failure.message(), "etcdserver: request timed out");
+    });
+}

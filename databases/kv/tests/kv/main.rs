@@ -21,6 +21,7 @@ use stratum_layers::liveness::Liveness;
 use stratum_layers::quota::{DiskPressure, Quota};
 use stratum_layers::snapshot::Snapshot;
 use stratum_layers::time::Time;
+use stratum_serving::testing::serve_alone;
 use stratum_stack::Stack;
 use stratum_stack::testing::TestShard;
 
@@ -57,7 +58,7 @@ fn simulate(test: impl AsyncFnOnce(Rig)) {
 fn open_frontend(shard: &TestShard, node: u32) -> (Arc<Frontend>, Task) {
     let kv = shard.database::<Kv>(node);
     let settings = Settings { cluster_id: 1, history: HISTORY, url_of: Box::new(|_| None) };
-    Frontend::open(kv.host().clone(), kv, settings)
+    Frontend::open(serve_alone(kv.host(), shard.peers(node), kv.clone()), kv, settings)
 }
 
 fn put(key: impl Into<Bytes>, value: impl Into<Bytes>) -> pb::PutRequest {

@@ -2,7 +2,8 @@
 //! authenticated.
 
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Abort, ClientId, Failure, Handle, View};
+use stratum_serving::Query;
+use stratum_stack::{Abort, Fault, View};
 
 use crate::Namespace;
 use crate::model::acl::{Credentials, permission::READ};
@@ -23,17 +24,30 @@ pub struct Sight {
     pub next: Option<u32>,
 }
 
-/// A linearizable read of bounded size. The caller must limit how many one client has under way.
-pub async fn browse(
-    namespace: &Handle<Namespace>,
-    path: String,
-    from: u32,
-) -> Result<Result<Sight, Code>, Failure> {
-    let view = namespace.read().await?;
-    match namespace.query(ClientId::default(), view, move |view| look(view, &path, from)).await? {
-        Ok(sight) => Ok(Ok(sight)),
-        Err(Abort::Rejected(code)) => Ok(Err(code)),
-        Err(Abort::Fault(fault)) => Err(namespace.report(fault)),
+/// A read of bounded size. The caller must limit how many one client has under way.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Look {
+    pub path: String,
+    #[serde(default)]
+    pub from: u32,
+}
+
+impl Query for Look {
+    type Database = Namespace;
+    const NAME: &'static str = "look";
+    type Answer = Result<Sight, Code>;
+
+    fn is_large(&self) -> bool {
+        true
+    }
+
+    fn read(&self, view: &View) -> Result<Self::Answer, Fault> {
+        match look(view, &self.path, self.from) {
+            Ok(sight) => Ok(Ok(sight)),
+            Err(Abort::Rejected(code)) => Ok(Err(code)),
+            Err(Abort::Fault(fault)) => Err(fault),
+        }
     }
 }
 

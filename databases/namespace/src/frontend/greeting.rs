@@ -4,15 +4,18 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_stack::{ClientId, FailureKind, Fault, View};
+use stratum_access::Right;
+use stratum_frontend::{Caller, Closed, FramedSocket, Protocol};
+use stratum_serving::Pinned;
+use stratum_stack::FailureKind;
 
-use super::Frontend;
 use super::connection::Connection;
 use super::hangup::Hangup;
 use super::hub::Client;
 use super::isolation_check::patience;
 use super::mailbox::Mailbox;
-use super::socket::Socket;
+use super::{Frontend, WHOLE};
+use crate::Namespace;
 use crate::machine::{Command, Connect};
 use crate::model::acl::Credentials;
 use crate::model::{ConnectionEpoch, Password, Zxid};
@@ -23,10 +26,47 @@ use crate::tree::{Session, Totals};
 const HELLO_WAIT: Duration = Duration::from_secs(10);
 /// A real one takes 45.
 const HELLO_BYTES_MAX: usize = 1024;
+/// How long a client may take over the last bytes that it is sent.
+const FAREWELL_WAIT: Duration = Duration::from_secs(5);
+
+impl Protocol for Frontend {
+    fn connections_max(&self) -> usize {
+        self.settings.connections_max
+    }
+
+    fn is_open(&self) -> bool {
+        !self.handle.replica().is_leaving()
+    }
+
+    async fn converse(&self, Caller { mut socket, permit, address, greeted }: Caller<'_>) {
+        let Err(why) = async {
+            permit.allows(Right::Read, WHOLE).then_some(()).ok_or(Hangup::Denied)?;
+            let hello = self.hear_hello(&mut socket).await?;
+            greeted();
+            // Boxed, since every idle connection would otherwise keep room for it.
+            let connection = Box::pin(self.welcome(&mut socket, hello, address)).await?;
+            connection.run(permit).await
+        }
+        .await;
+        self.note_hangup(why);
+        if why == Hangup::Finished {
+            let _ = self.host().timeout(FAREWELL_WAIT, socket.close()).await;
+        }
+    }
+
+    fn note_closed(&self, why: Closed) {
+        self.note_hangup(why.into());
+    }
+}
 
 impl Frontend {
+    fn note_hangup(&self, why: Hangup) {
+        self.host().mark(why.mark());
+        self.traffic.hung_up(why);
+    }
+
     /// A four-letter word is answered here, and goes no further.
-    pub(super) async fn hear_hello(&self, socket: &mut Socket) -> Result<Hello, Hangup> {
+    async fn hear_hello(&self, socket: &mut FramedSocket) -> Result<Hello, Hangup> {
         let hearing = async {
             loop {
                 socket.receive().await?;
@@ -45,18 +85,17 @@ impl Frontend {
         self.host().timeout(HELLO_WAIT, hearing).await.unwrap_or(Err(Hangup::Silent))
     }
 
-    pub(super) async fn welcome<'a>(
+    async fn welcome<'a>(
         &'a self,
-        socket: &'a mut Socket,
+        socket: &'a mut FramedSocket,
         hello: Hello,
         address: String,
     ) -> Result<Connection<'a>, Hangup> {
         let (shortest, longest) =
             (self.settings.session_timeout_min, self.settings.session_timeout_max);
         let (timeout, renewed) = (hello.timeout.max(shortest).min(longest), self.host().now());
-        let joining = self
-            .host()
-            .timeout(patience(timeout), self.join(socket.account().client(), &hello, timeout));
+        let pinned = self.pinned.by(socket.account());
+        let joining = self.host().timeout(patience(timeout), self.join(&pinned, &hello, timeout));
         // A node that wakes from a pause finds hellos whose clients have long since gone elsewhere.
         // Acting on those would take their sessions from them.
         let joined = tokio::select! {
@@ -74,13 +113,13 @@ impl Frontend {
         let client = Client { epoch, mailbox: mailbox.clone(), watches, address, timeout, renewed };
         self.hub.attach(client)?;
         frame(socket.output(), &Welcome { session: epoch.session, password, timeout });
-        Ok(Connection::new(self, socket, mailbox, epoch, credentials))
+        Ok(Connection::new(self, pinned, socket, mailbox, epoch, credentials))
     }
 
     /// Opens or resumes the session in the log. There is none if it is over, or not this client's.
     async fn join(
         &self,
-        client: ClientId,
+        pinned: &Pinned<Namespace>,
         hello: &Hello,
         timeout: Duration,
     ) -> Result<Option<(ConnectionEpoch, Password)>, Hangup> {
@@ -89,7 +128,7 @@ impl Frontend {
             (Some(_), None) => return Ok(None),
             (Some(session), Some(password)) => {
                 // In a storm the log may be slow, and the session must not expire in the queue.
-                if self.glance(|view| Session::admits(view, session, &password))? {
+                if pinned.read_stale(move |view| Session::admits(view, session, &password)).await? {
                     self.keep_alive(session);
                 }
                 password
@@ -98,7 +137,7 @@ impl Frontend {
         self.reach(hello.last_seen).await?;
         let connect = Connect { resume: hello.resume, password, timeout };
         loop {
-            match self.handle.propose(&Command::Connect(connect.clone())).by(client).await {
+            match pinned.propose(&Command::Connect(connect.clone())).await {
                 Err(failure) if failure.kind == FailureKind::Overloaded => self.back_off().await,
                 answer => {
                     return Ok(answer?.ok().map(|done| (connect.epoch(done.zxid), password)));
@@ -109,19 +148,14 @@ impl Frontend {
 
     /// Makes sure that this namespace has come as far as what the client has seen.
     async fn reach(&self, seen: Zxid) -> Result<(), Hangup> {
-        let is_behind = || self.glance(|view| Ok(Totals::load(view)?.zxid < seen));
-        if is_behind()? {
+        let is_behind = || self.pinned.read_stale(move |view| Ok(Totals::load(view)?.zxid < seen));
+        if is_behind().await? {
             self.handle.read().await?;
-            if is_behind()? {
+            if is_behind().await? {
                 return Err(Hangup::Foreign);
             }
         }
         Ok(())
-    }
-
-    /// Reads what this replica has, which may be old.
-    fn glance<T>(&self, read: impl FnOnce(&View) -> Result<T, Fault>) -> Result<T, Hangup> {
-        Ok(read(&self.handle.read_stale()?).map_err(|fault| self.handle.report(fault))?)
     }
 
     fn draw_password(&self) -> Password {
@@ -131,10 +165,10 @@ impl Frontend {
 }
 
 /// Ends if the client leaves. Requests that it sends early stay in the socket's buffer.
-async fn until_gone(socket: &mut Socket) -> Hangup {
+async fn until_gone(socket: &mut FramedSocket) -> Hangup {
     while socket.received().len() < HELLO_BYTES_MAX {
         if let Err(why) = socket.receive().await {
-            return why;
+            return why.into();
         }
     }
     std::future::pending().await

@@ -1,6 +1,7 @@
 //! Why a connection ends. A client whose session lives on simply connects again.
 
 use stratum_access::OverBudget;
+use stratum_frontend::Closed;
 use stratum_stack::Failure;
 
 use crate::protocol::jute::Garbled;
@@ -53,9 +54,14 @@ impl Hangup {
     }
 }
 
-impl From<std::io::Error> for Hangup {
-    fn from(_: std::io::Error) -> Self {
-        Self::ClientLeft
+impl From<Closed> for Hangup {
+    fn from(why: Closed) -> Self {
+        match why {
+            Closed::ClientLeft => Self::ClientLeft,
+            Closed::FrameTooLong => Self::BadInput,
+            Closed::Denied => Self::Denied,
+            Closed::NoRoom => Self::NoRoom,
+        }
     }
 }
 

@@ -83,7 +83,6 @@ struct Contents {
     cost: usize,
     charge: Charge,
     outcomes: Vec<Outcome>,
-    fresh_until: u64,
     /// With the number of the last notice before it.
     dismissal: Option<(Hangup, u64)>,
     has_news: bool,
@@ -102,7 +101,6 @@ impl Mailbox {
             cost: 0,
             charge: account.hold(0),
             outcomes: Vec::new(),
-            fresh_until: 0,
             dismissal: None,
             has_news: false,
             waker: None,
@@ -143,11 +141,6 @@ impl Mailbox {
         self.announce(|contents| contents.outcomes.push(outcome));
     }
 
-    /// This replica has caught up with all that preceded the connection's first `count` requests.
-    pub fn freshen(&self, count: u64) {
-        self.announce(|contents| contents.fresh_until = count);
-    }
-
     fn announce(&self, change: impl FnOnce(&mut Contents)) {
         let mut contents = self.0.lock();
         change(&mut contents);
@@ -174,10 +167,6 @@ impl Mailbox {
 
     pub fn take_outcomes(&self) -> Vec<Outcome> {
         std::mem::take(&mut self.0.lock().outcomes)
-    }
-
-    pub fn fresh_until(&self) -> u64 {
-        self.0.lock().fresh_until
     }
 
     /// The next notice up to `zxid`. After a dismissal some may be missing, so that comes instead.

@@ -1,13 +1,11 @@
 //! Serves the ZooKeeper protocol from one replica.
 //!
-//! `accept` gives each client one task, which goes through `greeting` and then runs a
-//! `connection`. Connections share the `hub`, which has their watches, and `barriers`, which make
-//! their reads fresh. Everything reaches a connection through its `mailbox`.
+//! Each client has one task, which goes through `greeting` and then runs a `connection`.
+//! Connections share the `hub`, which has their watches. Notices and the answers to writes reach a
+//! connection through its `mailbox`.
 //!
 //! `journal/ordering-and-watches-in-the-namespace.md` says why the ordering rules hold.
 
-mod accept;
-mod barriers;
 mod browse;
 mod connection;
 mod four_letter;
@@ -18,7 +16,6 @@ mod isolation_check;
 mod mailbox;
 mod missed;
 mod queries;
-mod socket;
 mod traffic;
 
 use std::sync::Arc;
@@ -26,12 +23,13 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, join3};
 use stratum_access::{Entrance, Resource};
+use stratum_frontend::serve_tcp;
 use stratum_host::Host;
 use stratum_layers::liveness::Liveness;
+use stratum_serving::{Pinned, Served};
 use stratum_stack::{Database, Handle};
 
-use self::barriers::Barriers;
-pub use self::browse::{Sight, browse};
+pub use self::browse::{Look, Sight};
 use self::hub::Hub;
 use self::traffic::Traffic;
 use crate::Namespace;
@@ -63,46 +61,43 @@ impl Default for Settings {
 }
 
 /// Serves until it is dropped, which closes every connection. Connections, and all else that takes
-/// the hub's lock, run on `host`, which may have other threads than the replica's.
+/// the hub's lock, run on the tasks of `served`, which may have other threads than the replica's.
 ///
 /// # Panics
 /// If the stack has no liveness layer.
 pub async fn serve(
-    host: Host,
+    served: Served<Namespace>,
     handle: Handle<Namespace>,
     entrance: impl Into<Entrance>,
     settings: Settings,
 ) {
+    let (pinned, _pinning) = served.pin(handle.clone());
     let frontend = Arc::new(Frontend {
         liveness: handle.layer().expect("the namespace needs the liveness layer"),
         hub: Hub::new(handle.clone(), settings),
-        barriers: Barriers::default(),
         traffic: Traffic::new(handle.host().metrics().labelled("shard", handle.replica().shard())),
-        host,
+        pinned,
         handle,
         settings,
     });
-    let _tasks = [
-        frontend.host.spawn(frontend.clone().keep_up()),
-        frontend.handle.host().spawn(frontend.clone().keep_passing_barriers()),
-    ];
-    accept::keep_accepting(&frontend, entrance.into()).await;
+    let _keeping_up = frontend.host().spawn(frontend.clone().keep_up());
+    let open = &frontend.traffic.connections;
+    serve_tcp(frontend.host(), entrance.into(), frontend.clone(), open).await;
 }
 
 /// What all of one listener's connections share.
 struct Frontend {
-    host: Host,
+    pinned: Pinned<Namespace>,
     handle: Handle<Namespace>,
     liveness: Arc<Liveness>,
     hub: Hub,
-    barriers: Barriers,
     traffic: Traffic,
     settings: Settings,
 }
 
 impl Frontend {
     fn host(&self) -> &Host {
-        &self.host
+        self.pinned.served().host()
     }
 
     /// In one task, so that a node without clients starts one thread for it.

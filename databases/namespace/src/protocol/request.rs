@@ -38,7 +38,7 @@ pub enum Shape {
     Multi(Vec<i32>),
 }
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub enum Query {
     Exists(String),
     Data(String),

@@ -103,7 +103,7 @@ fn a_flood_of_connections_is_bounded_and_does_not_lock_clients_out() {
         for mut stream in flood {
             assert!(host.timeout(Duration::from_secs(1), stream.read_u8()).await.unwrap().is_err());
         }
-        cluster.assert_ran("namespace.full");
+        cluster.assert_ran("frontend.full");
     });
 }
 

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use stratum_host::sim::Sim;
-use stratum_namespace::model::Code;
+use stratum_namespace::model::{Change, Code};
 use stratum_namespace::protocol::opcode::*;
 use stratum_stack::FailureKind;
+use stratum_store::MemoryStore;
 use stratum_types::NodeId;
 
 use crate::support::calls::*;
-use crate::support::client::{Client, Message, refused};
+use crate::support::client::{Client, Message, event, refused};
 use crate::support::cluster::{Cluster, NODES, simulate};
 
 /// Each succeeds only if just the ones before it have.
@@ -113,7 +114,7 @@ fn a_node_that_is_behind_holds_reads_back_and_drops_nobody_for_a_short_outage() 
         cluster.sim.sleep(Duration::from_millis(900)).await;
         cluster.shard.heal();
         assert!(matches!(reader.next().await, Some(Message::Reply(answer)) if answer.is_ok()));
-        cluster.assert_ran("namespace.barrier_retried");
+        cluster.assert_ran("serving.barrier_retried");
     });
 }
 
@@ -178,5 +179,36 @@ fn full_disks_refuse_a_write_in_its_turn_while_sessions_reads_and_deletes_go_on(
         (1..=NODES).for_each(|node| cluster.shard.machine(node).set_disk_size(1 << 30));
         sim.sleep(Duration::from_secs(2)).await;
         client.ok(create("/m", PERSISTENT)).await;
+    });
+}
+
+#[test]
+fn a_cold_read_leaves_the_thread_and_its_watch_fires_for_just_the_next_change() {
+    simulate(async |cluster| {
+        let store: &dyn std::any::Any = cluster.shard.store(2);
+        store.downcast_ref::<MemoryStore>().unwrap().make_cold();
+        let (mut writer, mut reader) = (cluster.client(1).await, cluster.client(2).await);
+        writer.ok(create("/n", PERSISTENT)).await;
+        let writing = async {
+            loop {
+                writer.ok(set("/n", "")).await;
+            }
+        };
+        let reading = async {
+            for reads in 1..=200 {
+                let watched = reader.ok(get_and_watch("/n")).await.version();
+                assert!(cluster.sim.marked("namespace.cold_read") >= reads);
+                assert_eq!(reader.events, [], "an event came early, or twice");
+                while reader.ok(get("/n")).await.version() == watched {
+                    assert_eq!(reader.events, [], "an event came with no change");
+                }
+                assert_eq!(std::mem::take(&mut reader.events), [event(Change::Data, "/n")]);
+            }
+        };
+        tokio::select! {
+            biased;
+            () = reading => {}
+            () = writing => {}
+        }
     });
 }

@@ -1,5 +1,6 @@
 //! A running stack. `proposer` is the way down, and `player` the way up.
 
+mod barriers;
 mod batch_size;
 mod costly;
 mod fork;
@@ -58,6 +59,7 @@ impl Replica {
         let mut tasks = vec![
             host.spawn(replica.clone().keep_playing(loaded)),
             host.spawn(replica.clone().keep_proposing()),
+            host.spawn(replica.clone().keep_passing_barriers()),
             host.spawn(replica.clone().note_tail_at_start()),
         ];
         tasks.extend((0..replica.levels.len()).map(|index| {
@@ -68,6 +70,7 @@ impl Replica {
         let running = Task::stopped_by(move || {
             drop((tasks, serving));
             shared.stop(Condition::Halted("it was shut down".into()));
+            shared.barriers.abandon();
             shared.stuck.lock().clear();
             shared.inbox.close();
         });

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stratum_host::{Counter, Metrics};
+use stratum_host::{Counter, Metrics, Rounds};
 use stratum_net::Peers;
 use stratum_store::{Store, StoreError};
 use stratum_types::{LogId, Position};
@@ -62,6 +62,7 @@ pub(crate) struct Shared {
     /// Set when the replica starts.
     pub levels: OnceLock<Weak<Levels>>,
     pub condition: watch::Sender<Condition>,
+    pub barriers: Rounds<Result<View, Failure>>,
     pub nudged: Notify,
     pub lag: Mutex<Lag>,
     pub counts: Counts,
@@ -100,6 +101,7 @@ impl Shared {
             levels: OnceLock::new(),
             peers: peers.about(shard),
             condition: watch::Sender::new(Condition::Loading),
+            barriers: Rounds::default(),
             nudged: Notify::new(),
             lag: Mutex::default(),
             stuck: Mutex::default(),
@@ -130,14 +132,14 @@ impl Shared {
 
     /// A view with everything that was committed before this call.
     pub async fn barrier(&self) -> Result<View, Failure> {
-        self.catch_up_to(self.log.barrier()).await
+        self.catch_up_to(self.checked_tail(self.log.barrier()).await?).await
     }
 
-    /// A view that reaches `tail`, which must not begin its search until it is polled.
-    pub async fn catch_up_to(
+    /// Awaits `tail`, which must not begin its search until it is polled.
+    pub async fn checked_tail(
         &self,
         tail: impl Future<Output = Result<Position, Failure>>,
-    ) -> Result<View, Failure> {
+    ) -> Result<Position, Failure> {
         let applied = self.view()?.position();
         let tail = tail.await?;
         if tail < applied {
@@ -148,6 +150,10 @@ impl Shared {
             self.report(fault.clone());
             return Err(fault.into());
         }
+        Ok(tail)
+    }
+
+    pub async fn catch_up_to(&self, tail: Position) -> Result<View, Failure> {
         let mut condition = self.condition.subscribe();
         let is_settled =
             |now: &Condition| !matches!(now, Condition::Playing(view) if view.position() < tail);

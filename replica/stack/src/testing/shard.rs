@@ -108,6 +108,10 @@ impl TestShard {
         self.replica(node).database().expect("the stack serves that database")
     }
 
+    pub fn peers(&self, node: u32) -> &Peers {
+        &self.replica(node).shared().peers
+    }
+
     /// For flushing it before a restart, or damaging it.
     pub fn store(&self, node: u32) -> &dyn Store {
         &*self.replica(node).shared().store

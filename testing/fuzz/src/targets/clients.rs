@@ -17,6 +17,7 @@ use stratum_namespace::protocol::jute::{Encode, Input};
 use stratum_namespace::protocol::{Tagged, opcode};
 use stratum_namespace::testing::calls;
 use stratum_namespace::testing::client::{Session, TIMEOUT};
+use stratum_serving::testing::serve_alone;
 use stratum_table_api::{Batch, pb};
 use stratum_tls::Subject;
 
@@ -94,7 +95,8 @@ pub(super) const KV: Target = Target {
             let shard = whole_stack(&sim).await;
             let (history, url_of) = (Duration::ZERO, Box::new(|_| None));
             let settings = Settings { cluster_id: 1, history, url_of };
-            let (frontend, _open) = Frontend::open(sim.host(), shard.database(1), settings);
+            let served = serve_alone(&sim.host(), shard.peers(1), shard.database(1));
+            let (frontend, _open) = Frontend::open(served, shard.database(1), settings);
             let put =
                 stratum_kv::pb::PutRequest { key: protobuf::NAME.into(), ..Default::default() };
             while frontend.put(put.clone()).await.is_err() {

@@ -102,8 +102,7 @@ impl Frontend {
         requests: Streaming<pb::WatchRequest>,
         wants_leader: bool,
     ) -> Streaming<pb::WatchResponse> {
-        let mut cut_off = self.cut_off.clone();
-        cut_off.mark_unchanged();
+        let mut cut_off = self.pinned.cut_offs();
         let stream = Stream {
             // A client that has no more to ask may still listen.
             requests: requests.chain(stream::pending()).boxed(),

@@ -5,11 +5,12 @@ use std::future::poll_fn;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures::FutureExt;
+use stratum_frontend::COPIES;
 use stratum_host::yield_now;
 
 use super::{Connection, ITEM_BYTES};
 use crate::frontend::hangup::Hangup;
-use crate::frontend::socket::COPIES;
 use crate::model::acl::permission::READ;
 use crate::model::{Code, Zxid};
 use crate::protocol::jute::Encode;
@@ -81,8 +82,9 @@ impl Connection<'_> {
         }
         self.retry_writes_when_due(context);
         self.charge();
+        let is_fresh = self.barrier.take_if(|it| it.poll_unpin(context).is_ready()).is_some();
         let has_news = self.mailbox.has_news(context);
-        if has_input || is_relieved || has_news {
+        if has_input || is_relieved || is_fresh || has_news {
             return Poll::Ready(Ok(()));
         }
         self.turn_began = None;

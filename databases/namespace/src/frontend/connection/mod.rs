@@ -12,15 +12,17 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use stratum_access::{Permit, Right, SMALL_BYTES_MAX};
+use stratum_frontend::{COPIES, FramedSocket};
 use stratum_host::Instant;
-use stratum_stack::ClientId;
+use stratum_serving::Pinned;
 
 use self::writes::Writes;
 use super::hangup::Hangup;
 use super::mailbox::Mailbox;
-use super::socket::{COPIES, Socket};
 use super::{Frontend, WHOLE};
+use crate::Namespace;
 use crate::model::acl::Credentials;
 use crate::model::{Code, ConnectionEpoch, Zxid};
 use crate::protocol::{Request, Shape, Tagged, opcode};
@@ -31,7 +33,9 @@ const ITEM_BYTES: usize = 128;
 
 pub(super) struct Connection<'a> {
     frontend: &'a Frontend,
-    socket: &'a mut Socket,
+    /// For this client's calls.
+    pinned: Pinned<Namespace>,
+    socket: &'a mut FramedSocket,
     mailbox: Arc<Mailbox>,
     epoch: ConnectionEpoch,
     credentials: Credentials,
@@ -46,6 +50,8 @@ pub(super) struct Connection<'a> {
     answered: u64,
     /// This replica has applied all that was committed before this many requests had arrived.
     fresh_until: u64,
+    /// What the request that is being served waits for, so that it will be fresh.
+    barrier: Option<BoxFuture<'static, ()>>,
     /// The request that is being timed, and when it arrived.
     timed: Option<(u64, Instant)>,
     /// Since when it has had the thread.
@@ -59,13 +65,15 @@ impl<'a> Connection<'a> {
     /// For a client that the hub has attached. Dropping this detaches it.
     pub fn new(
         frontend: &'a Frontend,
-        socket: &'a mut Socket,
+        pinned: Pinned<Namespace>,
+        socket: &'a mut FramedSocket,
         mailbox: Arc<Mailbox>,
         epoch: ConnectionEpoch,
         credentials: Credentials,
     ) -> Self {
         Self {
             frontend,
+            pinned,
             socket,
             mailbox,
             epoch,
@@ -77,6 +85,7 @@ impl<'a> Connection<'a> {
             received: 0,
             answered: 0,
             fresh_until: 0,
+            barrier: None,
             timed: None,
             turn_began: None,
             is_closing: false,
@@ -101,10 +110,6 @@ impl<'a> Connection<'a> {
                 self.serving_bytes = 0;
             }
         }
-    }
-
-    fn client(&self) -> ClientId {
-        self.socket.account().client()
     }
 
     /// The node is stopping, and the client is owed nothing, so it loses nothing by moving now.
@@ -154,13 +159,9 @@ impl<'a> Connection<'a> {
 
     /// A session of very many ephemeral nodes loses them in steps, and its close is answered after.
     async fn until_cleared(&mut self) -> Result<(), Hangup> {
-        let (frontend, session) = (self.frontend, self.epoch.session);
-        while Session::is_ending(&frontend.handle.read_stale()?, session)
-            .map_err(|fault| frontend.handle.report(fault))?
-        {
-            self.meanwhile(frontend.back_off()).await?;
-        }
-        Ok(())
+        let (pinned, session) = (self.pinned.clone(), self.epoch.session);
+        let cleared = move |view: &_| Ok((!Session::is_ending(view, session)?).then_some(()));
+        Ok(self.meanwhile(pinned.read_until(cleared)).await??)
     }
 
     /// Replies in turn, but with no zxid: a client that logs in on a new connection has yet to

@@ -1,9 +1,8 @@
 //! Reads, and the watches that come with them.
 
-use std::time::Duration;
-
+use futures::FutureExt;
 use stratum_access::SMALL_BYTES_MAX;
-use stratum_stack::{Abort, FailureKind, View};
+use stratum_stack::{Abort, BriefReader, FailureKind, Slow, View};
 
 use super::Connection;
 use crate::frontend::hangup::Hangup;
@@ -15,13 +14,30 @@ use crate::protocol::Query;
 use crate::protocol::reply::Found;
 use crate::tree::Node;
 
-/// Paces a client's large answers to 500 MB a second.
-const BYTE_TIME: Duration = Duration::from_nanos(1);
 /// What a read that is not brief is taken to answer, until that is known.
 const LONG_READ_BYTES: usize = 512 << 10;
 /// A small multiRead may ask for the same large node again and again. Its reply is encoded in one
 /// go.
 const MULTI_BYTES_MAX: usize = 16 << 20;
+
+type Looked = Result<Checked<Found>, Slow>;
+
+/// How a read on the connection's own thread treats rows that are not in the row cache.
+#[derive(Clone, Copy)]
+pub(super) enum Disk {
+    Avoided,
+    /// Another thread has just read them, so they are in some cache below it.
+    Warmed,
+}
+
+impl Disk {
+    pub fn read<T>(self, view: &View, read: impl FnOnce(&View) -> T) -> Result<T, Slow> {
+        match self {
+            Self::Avoided => BriefReader::new(view.clone()).read_at_once(read),
+            Self::Warmed => view.briefly(read).ok_or(Slow::Long),
+        }
+    }
+}
 
 impl Connection<'_> {
     /// Waits until the request being served may look at this replica: the session's earlier writes
@@ -30,10 +46,9 @@ impl Connection<'_> {
         let number = self.answered + self.writes.len() + 1;
         if number > self.fresh_until.max(self.writes.will_freshen()) {
             let arrived = self.received;
-            if self.frontend.handle.try_read().is_none() {
-                self.frontend.barriers.request(self.mailbox.clone(), arrived);
-                self.until(|this| this.mailbox.fresh_until() == arrived).await?;
-            }
+            // Reads sit out a failover. If it is more than that, `isolation_check` ends the wait.
+            self.barrier = self.pinned.barrier().map(FutureExt::boxed);
+            self.until(|this| this.barrier.is_none()).await?;
             self.fresh_until = arrived;
         }
         self.until(|this| this.writes.is_empty()).await
@@ -41,12 +56,11 @@ impl Connection<'_> {
 
     pub(super) async fn read(&mut self, xid: i32, query: Query, watch: bool) -> Result<(), Hangup> {
         self.until_fresh().await?;
-        let (Moment { view, zxid }, answer) = if watch {
-            self.read_and_watch(&query)?
-        } else {
-            let moment = self.frontend.hub.moment()?;
-            let answer = self.answer_if_short(&moment.view, &query);
-            (moment, answer)
+        let (Moment { view, zxid }, answer) = match self.look(&query, watch, Disk::Avoided)? {
+            (moment, Err(Slow::Cold)) => {
+                Box::pin(self.warm_and_look(moment, &query, watch)).await?
+            }
+            (moment, answer) => (moment, answer.ok()),
         };
         let bytes = answer.as_ref().map_or(LONG_READ_BYTES, bytes_of);
         let answer = match answer.filter(|_| bytes <= SMALL_BYTES_MAX) {
@@ -60,16 +74,24 @@ impl Connection<'_> {
         }
     }
 
-    fn read_and_watch(&self, query: &Query) -> Result<(Moment, Option<Checked<Found>>), Hangup> {
+    /// Answers from the newest moment, if that is quick. A watch is set unless the read is cold.
+    fn look(&self, query: &Query, watch: bool, disk: Disk) -> Result<(Moment, Looked), Hangup> {
+        let read = |view: &View| answer(view, self.epoch.session, &self.credentials, query);
+        if !watch {
+            let moment = self.frontend.hub.moment()?;
+            let answer = disk.read(&moment.view, read);
+            return Ok((moment, answer));
+        }
         self.frontend.hub.at_moment(|view, clients| {
-            let answer = self.answer_if_short(view, query);
+            let answer = disk.read(view, read);
             // The watch must be set at this moment, also if the answer is found later.
             let succeeds = |path| match &answer {
-                Some(answer) => answer.is_ok(),
-                None => Node::open(view, path, &self.credentials, READ).is_ok(),
+                Ok(answer) => answer.is_ok(),
+                Err(_) => Node::open(view, path, &self.credentials, READ).is_ok(),
             };
             match (query, &answer) {
-                (Query::Exists(path), None | Some(Ok(_) | Err(Abort::Rejected(Code::NoNode)))) => {
+                (_, Err(Slow::Cold)) => {}
+                (Query::Exists(path), Err(_) | Ok(Ok(_) | Err(Abort::Rejected(Code::NoNode)))) => {
                     clients.watch(self.epoch, Mode::Data, path)?;
                 }
                 (Query::Data(path), _) if succeeds(path) => {
@@ -84,21 +106,37 @@ impl Connection<'_> {
         })
     }
 
-    fn answer_if_short(&self, view: &View, query: &Query) -> Option<Checked<Found>> {
-        view.briefly(|view| answer(view, self.epoch.session, &self.credentials, query))
+    /// The second look is at a new moment, since a watch can be set only at the newest.
+    async fn warm_and_look(
+        &mut self,
+        cold: Moment,
+        query: &Query,
+        watch: bool,
+    ) -> Result<(Moment, Option<Checked<Found>>), Hangup> {
+        let (session, who, same) = (self.epoch.session, self.credentials.clone(), query.clone());
+        self.warm(cold.view, move |view| drop(answer(view, session, &who, &same))).await?;
+        self.look(query, watch, Disk::Warmed).map(|(moment, answer)| (moment, answer.ok()))
     }
 
-    /// A client's large answers are made at a limited rate, so that a crowd which asks for the same
-    /// can read them before they fill its budget. None is kept while it waits.
+    pub(super) async fn warm(
+        &mut self,
+        view: View,
+        read: impl Fn(&View) + Send + Sync + 'static,
+    ) -> Result<(), Hangup> {
+        let pinned = self.pinned.clone();
+        self.frontend.host().mark("namespace.cold_read");
+        self.meanwhile(pinned.warm(view, read)).await
+    }
+
+    /// No answer is kept while it waits for its turn.
     async fn answer_in_turn(
         &mut self,
         view: View,
         query: Query,
         expected_bytes: usize,
     ) -> Result<Checked<Found>, Hangup> {
-        let account = self.socket.account().clone();
-        self.meanwhile(account.pace(self.frontend.host(), BYTE_TIME * expected_bytes as u32))
-            .await?;
+        let pinned = self.pinned.clone();
+        self.meanwhile(pinned.pace_answer(expected_bytes)).await?;
         let (session, who) = (self.epoch.session, self.credentials.clone());
         let read = move |view: &View| answer(view, session, &who, &query);
         let answer = self.query(view, read, bytes_of).await?;
@@ -113,15 +151,12 @@ impl Connection<'_> {
         read: impl Fn(&View) -> T + Send + Sync + 'static,
         bytes_of: fn(&T) -> usize,
     ) -> Result<Option<T>, Hangup> {
-        let (frontend, account) = (self.frontend, self.socket.account().clone());
-        frontend.host().mark("namespace.long_read");
-        let read = move |view: &View| {
-            let found = read(view);
-            account.try_hold(bytes_of(&found)).map(|charge| (found, charge))
-        };
-        match self.meanwhile(frontend.handle.query(self.client(), view, read)).await? {
+        let pinned = self.pinned.clone();
+        self.frontend.host().mark("namespace.long_read");
+        match self.meanwhile(pinned.read_large(view, read, bytes_of)).await? {
             Err(failure) if failure.kind == FailureKind::OverBudget => Ok(None),
-            found => Ok(Some(found??.0)),
+            Err(failure) if failure.kind == FailureKind::Overloaded => Err(Hangup::NoRoom),
+            found => Ok(Some(found?)),
         }
     }
 }

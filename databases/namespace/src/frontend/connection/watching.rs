@@ -1,6 +1,7 @@
 //! The requests that are only about watches.
 
 use super::Connection;
+use super::reads::Disk;
 use crate::frontend::hangup::Hangup;
 use crate::frontend::hub::{Clients, Mode, Moment};
 use crate::frontend::missed::Absence;
@@ -53,6 +54,7 @@ impl Connection<'_> {
         {
             for path in paths {
                 self.yield_if_turn_is_over().await?;
+                self.warm_node(&path).await?;
                 self.restore_one(watched, &path, last_seen)?;
             }
         }
@@ -64,6 +66,16 @@ impl Connection<'_> {
         }
         // More of its watches may follow, so the client must not move its `last_seen` on yet.
         self.acknowledge(xid, Ok(())).await
+    }
+
+    /// So that loading the node under the hub's lock does not wait for the disk.
+    async fn warm_node(&mut self, path: &str) -> Result<(), Hangup> {
+        let view = self.frontend.handle.read_stale()?;
+        if Disk::Avoided.read(&view, |view| Node::load(view, path)).is_err() {
+            let path = path.to_owned();
+            self.warm(view, move |view| drop(Node::load(view, &path))).await?;
+        }
+        Ok(())
     }
 
     /// Fires a one-time watch if its change came while the client was away, or else sets it again.

@@ -160,7 +160,6 @@ impl Connection<'_> {
 
     /// Decodes the write's `steps` again if they are not at hand.
     fn propose(&mut self, index: usize, steps: Option<Vec<Step>>) {
-        let client = self.client();
         let (write, sequence) =
             (&mut self.writes.in_flight[index], self.writes.first + index as u64);
         let (session, since) = (self.epoch.session.number(), self.epoch.since.0.cast_unsigned());
@@ -172,8 +171,7 @@ impl Connection<'_> {
             let steps = steps.unwrap_or_else(|| write.decode());
             Command::Write { epoch: self.epoch, credentials: write.credentials.clone(), steps }
         };
-        (self.frontend.handle.propose(&command))
-            .by(client)
+        (self.pinned.propose(&command))
             .giving_way_above(if write.is_large() { 0 } else { usize::MAX })
             .with(InOrder { session, epoch: since, sequence })
             .then(move |outcome| mailbox.answer((sequence, outcome)));

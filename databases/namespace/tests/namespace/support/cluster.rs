@@ -15,6 +15,7 @@ use stratum_layers::sessions::Sessions;
 use stratum_layers::snapshot::{self, Snapshot};
 use stratum_layers::time::Time;
 use stratum_namespace::{Namespace, frontend};
+use stratum_serving::testing::serve_alone;
 use stratum_stack::testing::TestShard;
 use stratum_stack::{Entry, FailureKind, Fault, Layer, Outcome, Parts, Proposal, Stack, Txn};
 
@@ -111,7 +112,8 @@ impl Cluster {
             let mut entrance = Entrance::from(listener);
             entrance.budget = Budget::new(limits);
             budgets.push(entrance.budget.clone());
-            frontends.push(host.spawn(frontend::serve(host.clone(), handle, entrance, settings)));
+            let served = serve_alone(&host, shard.peers(node), handle.clone());
+            frontends.push(host.spawn(frontend::serve(served, handle, entrance, settings)));
         }
         // Until the nodes have compared their wall clocks, log time stands still.
         sim.sleep(Duration::from_secs(1)).await;

@@ -8,6 +8,7 @@ use stratum_host::real::{on_threads, unused_address};
 use stratum_host::{Host, Task};
 use stratum_namespace::{Namespace, frontend};
 use stratum_net::{Identity, Peers};
+use stratum_serving::testing::serve_alone;
 use stratum_stack::testing::FakeLog;
 use stratum_stack::{DiskQuota, Parts};
 use stratum_store::MemoryStore;
@@ -46,16 +47,16 @@ impl Stratum {
             log,
             store,
             quota: DiskQuota::unlimited(peers.host()),
-            peers,
+            peers: peers.clone(),
         })
         .start();
 
         let address = unused_address();
         let listener = host.network().listen(&address).await.unwrap();
         let handle = replica.database::<Namespace>().unwrap();
-        let threads = on_threads(&host, "zookeeper", count);
+        let served = serve_alone(&on_threads(&host, "zookeeper", count), &peers, handle.clone());
         let serving =
-            host.spawn(frontend::serve(threads, handle, listener, frontend::Settings::default()));
+            host.spawn(frontend::serve(served, handle, listener, frontend::Settings::default()));
         Self { address, host, _running: ([serving, playing], folder) }
     }
 }

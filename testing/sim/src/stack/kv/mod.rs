@@ -109,11 +109,12 @@ impl Workload for EtcdClients {
     fn open_frontend(&self, node: &Node) -> Option<Task> {
         let (host, node, frontends) =
             (node.host().clone(), node.clone(), Arc::downgrade(&self.frontends));
+        let served = node.serve(&host, None);
         let serve = move |replica: Replica| {
             let kv = replica.database::<Kv>().expect("it is served here");
             let (host, history) = (kv.host().clone(), Duration::ZERO);
             let settings = Settings { cluster_id: 1, history, url_of: Box::new(|_| None) };
-            let (frontend, open) = Frontend::open(host.clone(), kv, settings);
+            let (frontend, open) = Frontend::open(served.clone(), kv, settings);
             let entry = (host, Arc::downgrade(&frontend));
             frontends.upgrade().map(|frontends| frontends.lock().insert(replica.node(), entry));
             async move {

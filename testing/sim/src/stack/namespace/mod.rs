@@ -128,17 +128,15 @@ impl Workload for ZooKeeperClients {
 
     fn open_frontend(&self, node: &Node) -> Option<Task> {
         let (host, node) = (node.host().clone(), node.clone());
-        let serve = |replica: Replica| async move {
-            let namespace = replica.database::<Namespace>().expect("it is served here");
-            let address = frontend_address(replica.node());
-            let listener = namespace.host().network().listen(&address).await;
-            frontend::serve(
-                namespace.host().clone(),
-                namespace,
-                listener.expect("a free port"),
-                Default::default(),
-            )
-            .await;
+        let served = node.serve(&host, None);
+        let serve = move |replica: Replica| {
+            let served = served.clone();
+            async move {
+                let namespace = replica.database::<Namespace>().expect("it is served here");
+                let address = frontend_address(replica.node());
+                let listener = served.host().network().listen(&address).await.expect("a free port");
+                frontend::serve(served, namespace, listener, Default::default()).await;
+            }
         };
         Some(host.spawn(async move { node.while_replica_of(Purpose::HOME, serve).await }))
     }

@@ -1,4 +1,5 @@
-//! A client's byte stream, with buffers that take next to no memory while it is idle.
+//! A client's stream of frames, each behind its length in four big-endian bytes. The buffers are
+//! charged to the client, and take next to no memory while it is idle.
 
 use std::future::poll_fn;
 use std::mem::MaybeUninit;
@@ -9,10 +10,8 @@ use stratum_access::{Account, Charge};
 use stratum_host::Connection;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
-use super::hangup::Hangup;
+use crate::{COPIES, Closed};
 
-/// A request is charged this many times its length: as it came, and as a command in a queue.
-pub(super) const COPIES: usize = 2;
 const READ_BYTES_MAX: usize = 32 << 10;
 /// With TLS, one read may give no more.
 const TLS_RECORD_BYTES: usize = 16 << 10;
@@ -23,7 +22,7 @@ const IDLE_BYTES_MAX: usize = 1024;
 /// So that ordinary requests leave the account alone.
 const CHARGE_STEP_BYTES: usize = 4 << 10;
 
-pub(super) struct Socket {
+pub struct FramedSocket {
     stream: Box<dyn Connection>,
     input: Buffer,
     output: Buffer,
@@ -56,7 +55,7 @@ impl Buffer {
     }
 }
 
-impl Socket {
+impl FramedSocket {
     pub fn new(stream: Box<dyn Connection>, account: &Account) -> Self {
         let (input, output) = Default::default();
         Self { stream, input, output, charge: account.hold(0), admitted: 0, was_read_full: false }
@@ -79,7 +78,7 @@ impl Socket {
     }
 
     /// Reads once. The buffer grows by what really arrives, never by what a length promises.
-    pub fn poll_receive(&mut self, context: &mut Context) -> Poll<Result<(), Hangup>> {
+    pub fn poll_receive(&mut self, context: &mut Context) -> Poll<Result<(), Closed>> {
         // A client that keeps its socket full leaves other tasks a turn after each read.
         if std::mem::take(&mut self.was_read_full) {
             context.waker().wake_by_ref();
@@ -90,10 +89,10 @@ impl Socket {
         ready!(Pin::new(&mut self.stream).poll_read(context, &mut chunk))?;
         self.was_read_full = chunk.filled().len() >= TLS_RECORD_BYTES;
         self.input.bytes.extend_from_slice(chunk.filled());
-        Poll::Ready(if chunk.filled().is_empty() { Err(Hangup::ClientLeft) } else { Ok(()) })
+        Poll::Ready(if chunk.filled().is_empty() { Err(Closed::ClientLeft) } else { Ok(()) })
     }
 
-    pub async fn receive(&mut self) -> Result<(), Hangup> {
+    pub async fn receive(&mut self) -> Result<(), Closed> {
         poll_fn(|context| self.poll_receive(context)).await
     }
 
@@ -103,11 +102,11 @@ impl Socket {
     }
 
     /// The next frame, if all of it has arrived.
-    pub fn take_frame(&mut self, bytes_max: usize) -> Result<Option<Box<[u8]>>, Hangup> {
+    pub fn take_frame(&mut self, bytes_max: usize) -> Result<Option<Box<[u8]>>, Closed> {
         let Some((prefix, rest)) = self.input.unused().split_first_chunk() else { return Ok(None) };
         let length = u32::from_be_bytes(*prefix) as usize;
         if length > bytes_max {
-            return Err(Hangup::BadInput);
+            return Err(Closed::FrameTooLong);
         }
         let Some(frame) = rest.get(..length) else {
             if self.admitted == 0 {
@@ -131,10 +130,10 @@ impl Socket {
         self.output.unused().len() >= CONGESTED_BYTES
     }
 
-    pub fn poll_flush(&mut self, context: &mut Context) -> Poll<Result<(), Hangup>> {
+    pub fn poll_flush(&mut self, context: &mut Context) -> Poll<Result<(), Closed>> {
         while !self.output.unused().is_empty() {
             match ready!(Pin::new(&mut self.stream).poll_write(context, self.output.unused()))? {
-                0 => return Poll::Ready(Err(Hangup::ClientLeft)),
+                0 => return Poll::Ready(Err(Closed::ClientLeft)),
                 count => self.output.advance(count),
             }
         }
@@ -142,7 +141,7 @@ impl Socket {
     }
 
     /// Sends what is left. A TLS client takes an end that is not announced for a failure.
-    pub async fn close(&mut self) -> Result<(), Hangup> {
+    pub async fn close(&mut self) -> Result<(), Closed> {
         poll_fn(|context| self.poll_flush(context)).await?;
         Ok(self.stream.shutdown().await?)
     }

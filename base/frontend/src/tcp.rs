@@ -1,0 +1,165 @@
+//! A protocol of its own on a listener: takes connections, and keeps their number bounded.
+//!
+//! At the limit, a newcomer takes the place of the oldest stranger: a connection that has not yet
+//! said who it is. So a flood of silent connections cannot lock real clients out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use stratum_access::{Admission, Entrance, OverBudget, Permit};
+use stratum_host::{Gauge, Host, Task};
+use tokio::sync::mpsc;
+
+use crate::grpc::ACCEPT_PAUSE;
+use crate::{FramedSocket, until_evicted};
+
+/// A storm of connections leaves other tasks a turn after this many.
+const ACCEPTS_PER_TURN: u64 = 16;
+
+/// What [`serve_tcp`] does with its connections.
+pub trait Protocol: Send + Sync + 'static {
+    /// Keep it below the process's limit of open files, with room for the store and the peers.
+    fn connections_max(&self) -> usize;
+
+    /// While this is false, new connections are closed at once.
+    fn is_open(&self) -> bool;
+
+    /// Serves one connection, in its client's share of the thread. It must check the caller's
+    /// rights, and yield every millisecond or so.
+    fn converse(&self, caller: Caller<'_>) -> impl Future<Output = ()> + Send;
+
+    /// A connection was turned away, or its `converse` was dropped.
+    fn note_closed(&self, why: Closed);
+}
+
+pub struct Caller<'a> {
+    pub socket: FramedSocket,
+    pub permit: &'a Permit,
+    pub address: String,
+    /// Call it once the caller has said who it is, so that it no longer gives way to newcomers.
+    pub greeted: &'a (dyn Fn() + Sync),
+}
+
+/// Why a connection cannot go on, whatever its protocol.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Closed {
+    ClientLeft,
+    FrameTooLong,
+    /// It was not admitted, or has just lost some right.
+    Denied,
+    /// Its client or the node holds too much memory, and this connection more than its share.
+    NoRoom,
+}
+
+impl From<std::io::Error> for Closed {
+    fn from(_: std::io::Error) -> Self {
+        Self::ClientLeft
+    }
+}
+
+impl From<OverBudget> for Closed {
+    fn from(_: OverBudget) -> Self {
+        Self::NoRoom
+    }
+}
+
+/// What a connection's task tells the acceptor, by its number. Each is said once at most.
+enum Progress {
+    Greeted(u64),
+    Ended(u64),
+}
+
+#[derive(Default)]
+struct Connections {
+    strangers: BTreeMap<u64, Task>,
+    known: BTreeMap<u64, Task>,
+}
+
+impl Connections {
+    fn len(&self) -> usize {
+        self.strangers.len() + self.known.len()
+    }
+
+    fn note(&mut self, progress: Progress) {
+        match progress {
+            Progress::Greeted(number) => self.known.extend(self.strangers.remove_entry(&number)),
+            Progress::Ended(number) => {
+                self.strangers.remove(&number);
+                self.known.remove(&number);
+            }
+        }
+    }
+
+    fn evict_stranger(&mut self) -> bool {
+        self.strangers.pop_first().is_some()
+    }
+}
+
+/// Serves until it is dropped, which closes every connection. `open` shows how many there are.
+pub async fn serve_tcp(
+    host: &Host,
+    mut entrance: Entrance,
+    protocol: Arc<impl Protocol>,
+    open: &Gauge,
+) {
+    let (report, mut reports) = mpsc::unbounded_channel();
+    let (mut connections, mut number) = (Connections::default(), 0);
+    loop {
+        open.set(connections.len() as i64);
+        let accepted = tokio::select! {
+            biased;
+            Some(progress) = reports.recv() => {
+                connections.note(progress);
+                continue;
+            }
+            accepted = entrance.accept() => accepted,
+        };
+        let Ok((admission, address)) = accepted else {
+            // Most likely the process is out of files.
+            connections.evict_stranger();
+            host.sleep(ACCEPT_PAUSE).await;
+            continue;
+        };
+        if !protocol.is_open() {
+            continue;
+        }
+        number += 1;
+        if connections.len() < protocol.connections_max() || connections.evict_stranger() {
+            let attending =
+                attend(host.clone(), protocol.clone(), admission, address, number, report.clone());
+            connections.strangers.insert(number, host.spawn(attending));
+        } else {
+            host.mark("frontend.full");
+        }
+        if number.is_multiple_of(ACCEPTS_PER_TURN) {
+            stratum_host::yield_now().await;
+        }
+    }
+}
+
+/// A connection's whole life.
+async fn attend(
+    host: Host,
+    protocol: Arc<impl Protocol>,
+    admission: Admission,
+    address: String,
+    number: u64,
+    report: mpsc::UnboundedSender<Progress>,
+) {
+    let closed = match admission.await {
+        Ok((stream, ref permit)) => {
+            let greeted = &|| drop(report.send(Progress::Greeted(number)));
+            let socket = FramedSocket::new(stream, permit.account());
+            let conversing = protocol.converse(Caller { socket, permit, address, greeted });
+            tokio::select! {
+                biased;
+                () = until_evicted(&host, permit) => Some(Closed::NoRoom),
+                () = permit.account().schedule(&host, conversing) => None,
+                () = permit.until_narrowed() => Some(Closed::Denied),
+            }
+        }
+        Err(_) => Some(Closed::Denied),
+    };
+    closed.into_iter().for_each(|why| protocol.note_closed(why));
+    let _ = report.send(Progress::Ended(number));
+}

@@ -1,0 +1,199 @@
+//! For frontends whose protocol ties a connection to one replica, as ZooKeeper's does.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::join;
+use stratum_access::Account;
+use stratum_host::{Rounds, Task};
+use stratum_stack::{BriefReader, Database, Failure, Fault, Handle, Proposing, Slow, View};
+use tokio::sync::watch;
+
+use crate::Served;
+use crate::limits::over_budget;
+
+/// Between tries of a barrier, and between looks at work that goes in steps.
+const RETRY_PAUSE: Duration = Duration::from_millis(20);
+const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// A replica that can show no fresh view for this long is in more than a failover.
+const STALE_FOR_MAX: Duration = Duration::from_secs(3);
+/// Paces a client's large answers to 500 MB a second.
+const BYTE_TIME: Duration = Duration::from_nanos(1);
+
+/// One of this node's replicas, as a frontend uses it. Nothing is forwarded, so a client sees its
+/// own writes in the next view. Clones are cheap.
+pub struct Pinned<D: Database> {
+    served: Served<D>,
+    shared: Arc<Shared<D>>,
+}
+
+struct Shared<D: Database> {
+    replica: Handle<D>,
+    barriers: Rounds<()>,
+    cut_off: watch::Receiver<()>,
+}
+
+impl<D: Database> Clone for Pinned<D> {
+    fn clone(&self) -> Self {
+        Self { served: self.served.clone(), shared: self.shared.clone() }
+    }
+}
+
+impl<D: Database> Served<D> {
+    /// Ties calls to `replica`. The result works for as long as the task is kept.
+    pub fn pin(&self, replica: Handle<D>) -> (Pinned<D>, Task) {
+        let (cutting_off, cut_off) = watch::channel(());
+        let shared = Arc::new(Shared { replica, barriers: Rounds::default(), cut_off });
+        let pinned = Pinned { served: self.clone(), shared: shared.clone() };
+        // It runs beside the replica's own tasks, so a barrier wakes a client's thread only once.
+        let task = pinned.replica().host().spawn(async move {
+            join(shared.keep_passing_barriers(), shared.keep_checking_isolation(cutting_off)).await;
+        });
+        (pinned, task)
+    }
+}
+
+impl<D: Database> Pinned<D> {
+    /// The same, for the calls of [one client](Served::by).
+    pub fn by(&self, account: &Account) -> Self {
+        Self { served: self.served.by(account), shared: self.shared.clone() }
+    }
+
+    /// For the same client's calls that any replica may do.
+    pub fn served(&self) -> &Served<D> {
+        &self.served
+    }
+
+    pub fn replica(&self) -> &Handle<D> {
+        &self.shared.replica
+    }
+
+    /// Prepares a command in this client's turn. Commands enter the log in the order sent, and have
+    /// no deadline.
+    pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
+        self.replica().propose(command).by(self.served.client)
+    }
+
+    /// `None` if the replica has applied every write that anyone was told of, or saw, before this
+    /// call. Otherwise the future ends once it has, and sits out any outage. All who wait share one
+    /// barrier, and one retry of it.
+    pub fn barrier(&self) -> Option<impl Future<Output = ()> + Send + use<D>> {
+        let round = self.replica().try_read().is_none().then(|| self.shared.barriers.join())?;
+        Some(async {
+            if round.await.is_none() {
+                std::future::pending().await
+            }
+        })
+    }
+
+    /// Changes whenever the replica is found to be cut off from its shard, and closes with the
+    /// task. To a watcher such a replica looks like a quiet one, so send it to another.
+    pub fn cut_offs(&self) -> watch::Receiver<()> {
+        let mut cut_offs = self.shared.cut_off.clone();
+        cut_offs.mark_unchanged();
+        cut_offs
+    }
+
+    /// Runs `read` on a view that the caller has chosen. It leaves the thread if it is cold or long.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        view: View,
+        read: impl Fn(&View) -> Result<T, Fault> + Send + Sync + 'static,
+    ) -> Result<T, Failure> {
+        self.served.read_view(self.replica(), view, read).await
+    }
+
+    /// The same on whatever the replica has applied, which may be old.
+    pub async fn read_stale<T: Send + 'static>(
+        &self,
+        read: impl Fn(&View) -> Result<T, Fault> + Send + Sync + 'static,
+    ) -> Result<T, Failure> {
+        self.read(self.replica().read_stale()?, read).await
+    }
+
+    /// Reads again and again until `read` finds something, such as the end of work that goes in
+    /// steps. It fails if the replica stops following its shard meanwhile.
+    pub async fn read_until<T: Send + 'static>(
+        &self,
+        read: impl Fn(&View) -> Result<Option<T>, Fault> + Clone + Send + Sync + 'static,
+    ) -> Result<T, Failure> {
+        loop {
+            if let Some(found) = self.read_stale(read.clone()).await? {
+                return Ok(found);
+            }
+            self.served.host().sleep(RETRY_PAUSE).await;
+            if let Some(barrier) = self.barrier() {
+                self.served.patiently(barrier.map(Ok)).await?;
+            }
+        }
+    }
+
+    /// Brings the rows that `read` gets into memory, however long the disk takes. It is for a read
+    /// that was [cold](Slow::Cold), and must be done on its own thread, as under a lock.
+    pub async fn warm(&self, view: View, read: impl Fn(&View) + Send + Sync + 'static) {
+        let read = Arc::new(read);
+        let warming = move || _ = view.briefly(&*read);
+        while self.served.warm(warming.clone()).await.is_none() {}
+    }
+
+    /// Waits for the client's turn to make a large answer. They are made at a limited rate, so that
+    /// a crowd which asks for the same can read them before they fill its budget.
+    pub async fn pace_answer(&self, bytes: usize) {
+        self.served.account.pace(self.served.host(), BYTE_TIME * bytes as u32).await;
+    }
+
+    /// Runs a read of any size, with no deadline. Its answer is charged to the client until the
+    /// caller gets it, and it fails as `Overloaded` if there is no room for that.
+    pub async fn read_large<T: Send + 'static>(
+        &self,
+        view: View,
+        read: impl Fn(&View) -> T + Send + Sync + 'static,
+        bytes_of: fn(&T) -> usize,
+    ) -> Result<T, Failure> {
+        let account = self.served.account.clone();
+        let read = Arc::new(move |view: &View| {
+            let found = read(view);
+            account.try_hold(bytes_of(&found)).map(|charge| (found, charge))
+        });
+        let found = match BriefReader::new(view.clone()).read_at_once(&*read) {
+            Ok(found) => found,
+            Err(slow) => {
+                if slow == Slow::Cold {
+                    let read = read.clone();
+                    self.warm(view.clone(), move |view| drop(read(view))).await;
+                }
+                self.replica().query(self.served.client, view, move |view| read(view)).await?
+            }
+        };
+        found.map(|(found, _charge)| found).map_err(over_budget)
+    }
+}
+
+impl<D: Database> Shared<D> {
+    async fn keep_passing_barriers(&self) {
+        let host = self.replica.host();
+        loop {
+            let announce = self.barriers.begin().await;
+            while !announce.is_closed() && self.replica.read().await.is_err() {
+                host.mark("serving.barrier_retried");
+                host.sleep(host.jitter(RETRY_PAUSE)).await;
+            }
+            let _ = announce.send(());
+        }
+    }
+
+    async fn keep_checking_isolation(&self, cut_off: watch::Sender<()>) {
+        let host = self.replica.host();
+        loop {
+            host.sleep(ISOLATION_CHECK_INTERVAL).await;
+            // One receiver is only for making others.
+            if cut_off.receiver_count() > 1
+                && host.timeout(STALE_FOR_MAX, self.barriers.join()).await.is_err()
+            {
+                host.mark("serving.cut_off");
+                cut_off.send_replace(());
+            }
+        }
+    }
+}

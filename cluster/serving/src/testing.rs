@@ -1,0 +1,74 @@
+//! A database with no cluster around it, for the tests of a frontend.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use stratum_access::Budget;
+use stratum_host::Host;
+use stratum_net::Peers;
+use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Handle};
+use stratum_types::{LogId, NodeId};
+
+use crate::{Directory, Hosts, Served};
+
+/// Serves `replica` as the home shard, on a node that knows of no other replica and no dataset.
+pub fn serve_alone<D: Database>(threads: &Host, peers: &Peers, replica: Handle<D>) -> Served<D> {
+    Served::start(threads.clone(), peers, Arc::new(Alone(replica)), Budget::default())
+}
+
+struct Alone<D: Database>(Handle<D>);
+
+fn no_map<T>() -> Result<T, Failure> {
+    Err(FailureKind::Invalid.because("this test has no cluster, and so no datasets"))
+}
+
+#[async_trait]
+impl<D: Database> Directory<D> for Alone<D> {
+    async fn create(&self, _: &str, _: u32) -> Result<bool, Failure> {
+        no_map()
+    }
+
+    fn find(&self, _: &str) -> Option<Arc<Dataset>> {
+        None
+    }
+
+    fn list(&self) -> Vec<(String, Arc<Dataset>)> {
+        Vec::new()
+    }
+
+    async fn annotate(&self, _: &str, _: DatasetId, _: &[u8], _: &[u8]) -> Result<bool, Failure> {
+        no_map()
+    }
+
+    async fn remove(&self, _: &str, _: DatasetId) -> Result<(), Failure> {
+        no_map()
+    }
+
+    async fn refresh(&self) -> Result<(), Failure> {
+        Ok(())
+    }
+
+    async fn check_health(&self) -> Result<(), Failure> {
+        self.0.read().await.map(drop)
+    }
+
+    fn replica(&self, _: LogId) -> Option<Handle<D>> {
+        Some(self.0.clone())
+    }
+
+    fn home_shard(&self) -> Option<LogId> {
+        Some(self.0.replica().shard())
+    }
+
+    fn hosts(&self, _: LogId) -> Hosts {
+        Hosts::default()
+    }
+
+    fn frontend_of(&self, _: NodeId) -> Option<String> {
+        None
+    }
+
+    fn own_frontend(&self) -> &str {
+        ""
+    }
+}

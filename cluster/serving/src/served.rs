@@ -1,6 +1,7 @@
 //! The handle that a frontend holds.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use stratum_access::{Account, Budget};
@@ -44,6 +45,8 @@ pub(crate) struct Shared<D: Database> {
     pub warming: Warming,
     pub run_queue: RunQueue,
     pub counters: Counters,
+    /// Whether the task that finishes other nodes' changes of settings has been started.
+    pub is_settling: AtomicBool,
 }
 
 impl<D: Database> Clone for Served<D> {
@@ -67,6 +70,7 @@ impl<D: Database> Served<D> {
             warming: Warming::default(),
             run_queue: RunQueue::default(),
             counters: Counters::new(&host, D::NAME),
+            is_settling: AtomicBool::new(false),
             peers: peers.clone(),
             host,
             directory,

@@ -3,8 +3,8 @@
 //! Every call, unary or pipelined, goes through an `exchange`, which `checks` it and its caller's
 //! `rights`, and hands it to the serving path as one of the `reads` or `writes`. Its reply collects
 //! in the `outbox`. A `pipeline` feeds one exchange from a stream, `service` is the gRPC methods,
-//! and `server` gathers them. Calls that need more than one shard go `across` them. `json` makes
-//! the same calls for HTTP.
+//! and `server` gathers them. `tables` has the calls that concern a whole table. `json` makes the
+//! same calls for HTTP.
 
 mod across;
 mod batch_get;
@@ -20,6 +20,7 @@ mod refreshes;
 mod rights;
 mod server;
 mod service;
+mod tables;
 mod writes;
 
 use std::sync::Arc;
@@ -29,10 +30,11 @@ pub use across::{Across, Relay};
 pub use rights::needs;
 pub use server::{Services, open};
 use stratum_access::OverBudget;
-use stratum_host::{Counter, Host, Task};
+use stratum_host::{Counter, Host};
 use stratum_serving::{Directory, PATIENCE, Served};
 use stratum_stack::{Dataset, Failure, FailureKind};
 use stratum_table_api::pb::{self, Code};
+pub use tables::Tables;
 
 use self::reads::Read;
 use crate::Table;
@@ -47,7 +49,7 @@ struct Frontend {
     secret: Vec<u8>,
     served: Served<Table>,
     across: Arc<Across>,
-    _settling: Task,
+    tables: Tables,
     failures: Counter,
     shed: Counter,
 }
@@ -59,7 +61,7 @@ impl Frontend {
         let across =
             Across::new(host.clone(), directory.clone(), forward::relay(&host, &directory));
         Self {
-            _settling: host.spawn(across.clone().keep_settling()),
+            tables: Tables::new(served.clone()),
             across,
             failures: metrics.counter("table_failures", "Calls answered with a failure"),
             shed: metrics.counter("table_shed", "Calls refused as overloaded"),

@@ -3,7 +3,6 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
@@ -22,10 +21,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::exchange::{COLUMN_BYTES, Exchange};
 use super::pipeline::Pipeline;
-use super::{Across, FIELD_TIME, Frontend, batch_get, checks, find, rights, translate};
-
-/// New shards may have to be started for it.
-const CREATE_WAIT_MAX: Duration = Duration::from_secs(30);
+use super::{Across, FIELD_TIME, Frontend, Tables, batch_get, checks, find, rights, translate};
 
 pub(super) struct Service(pub Arc<Frontend>);
 
@@ -38,12 +34,9 @@ impl TableStore for Service {
         request: Request<pb::CreateTableRequest>,
     ) -> Answer<pb::CreateTableResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
-        let (frontend, request) = (&self.0, request.into_inner());
-        checks::table_name(&request.table)?;
-        let creating = frontend.directory.create(&request.table, request.shards);
-        let late = |_| Code::OutcomeUnknown.because("the table is not confirmed yet; ask again");
-        let created = frontend.host.timeout(CREATE_WAIT_MAX, creating).await.map_err(late)?;
-        Ok(Response::new(pb::CreateTableResponse { created: created.map_err(translate)? }))
+        let pb::CreateTableRequest { table, shards } = request.get_ref();
+        let created = self.0.tables.create_table(table, *shards).await?;
+        Ok(Response::new(pb::CreateTableResponse { created }))
     }
 
     async fn open_session(
@@ -113,7 +106,7 @@ impl TableStore for Service {
         &self,
         request: Request<pb::ListTablesRequest>,
     ) -> Answer<pb::ListTablesResponse> {
-        let mut tables = self.across()?.list_tables().await?;
+        let mut tables = self.tables_for(&request)?.list_tables().await?;
         tables.retain(|it| rights::table(permit_of(&request), Right::Read, it, Keys::Any).is_ok());
         Ok(Response::new(pb::ListTablesResponse { tables }))
     }
@@ -124,7 +117,7 @@ impl TableStore for Service {
     ) -> Answer<pb::DescribeTableResponse> {
         rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::Any)?;
         let pb::DescribeTableRequest { table } = request.get_ref();
-        Ok(Response::new(self.across()?.describe_table(table).await?))
+        Ok(Response::new(self.tables_for(&request)?.describe_table(table).await?))
     }
 
     async fn drop_table(
@@ -133,7 +126,7 @@ impl TableStore for Service {
     ) -> Answer<pb::DropTableResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
         let pb::DropTableRequest { table, if_id } = request.get_ref();
-        let dropped = self.across()?.drop_table(table, *if_id).await?;
+        let dropped = self.tables_for(&request)?.drop_table(table, *if_id).await?;
         Ok(Response::new(pb::DropTableResponse { dropped }))
     }
 
@@ -143,7 +136,7 @@ impl TableStore for Service {
     ) -> Answer<pb::CreateIndexResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
         let pb::CreateIndexRequest { table, column } = request.get_ref();
-        let created = self.across()?.create_index(table, column).await?;
+        let created = self.tables_for(&request)?.create_index(table, column).await?;
         Ok(Response::new(pb::CreateIndexResponse { created }))
     }
 
@@ -153,7 +146,7 @@ impl TableStore for Service {
     ) -> Answer<pb::DropIndexResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
         let pb::DropIndexRequest { table, column } = request.get_ref();
-        let dropped = self.across()?.drop_index(table, column).await?;
+        let dropped = self.tables_for(&request)?.drop_index(table, column).await?;
         Ok(Response::new(pb::DropIndexResponse { dropped }))
     }
 
@@ -163,7 +156,7 @@ impl TableStore for Service {
     ) -> Answer<pb::ConfigureFeedResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
         let pb::ConfigureFeedRequest { table, retention_ms } = request.get_ref();
-        self.across()?.configure_feed(table, *retention_ms).await?;
+        self.tables_for(&request)?.configure_feed(table, *retention_ms).await?;
         Ok(Response::new(pb::ConfigureFeedResponse {}))
     }
 
@@ -171,7 +164,7 @@ impl TableStore for Service {
         &self,
         request: Request<pb::BatchGetRequest>,
     ) -> Answer<shallow::BatchGetResponse> {
-        self.across()?;
+        self.check_load()?;
         let permit = permit_of(&request).clone();
         Ok(Response::new(batch_get::answer(self.0.clone(), permit, request.into_inner()).await?))
     }
@@ -181,7 +174,7 @@ impl TableStore for Service {
         request: Request<pb::ScanTableRequest>,
     ) -> Answer<shallow::RowsPage> {
         rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::All)?;
-        Ok(Response::new(self.across_for(&request)?.scan_table(request.get_ref()).await?))
+        Ok(Response::new(self.tables_for(&request)?.scan_table(request.get_ref()).await?))
     }
 
     async fn query_index(
@@ -189,7 +182,7 @@ impl TableStore for Service {
         request: Request<pb::QueryIndexRequest>,
     ) -> Answer<shallow::RowsPage> {
         rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::All)?;
-        Ok(Response::new(self.across_for(&request)?.query_index(request.get_ref()).await?))
+        Ok(Response::new(self.tables_for(&request)?.query_index(request.get_ref()).await?))
     }
 
     type WatchStream = BoxStream<'static, Result<shallow::WatchResponse, Status>>;
@@ -223,14 +216,17 @@ impl Service {
     }
 
     fn across_for<T>(&self, request: &Request<T>) -> Result<Arc<Across>, pb::Failure> {
-        Ok(self.across()?.charging(permit_of(request).account()))
+        self.check_load().map(|()| self.0.across.charging(permit_of(request).account()))
     }
 
-    /// Fails if the node is overloaded.
-    fn across(&self) -> Result<&Arc<Across>, pb::Failure> {
+    fn tables_for<T>(&self, request: &Request<T>) -> Result<Tables, pb::Failure> {
+        self.check_load().map(|()| self.0.tables.by(permit_of(request).account()))
+    }
+
+    fn check_load(&self) -> Result<(), pb::Failure> {
         match self.0.served.must_shed() {
             true => Err(Code::Overloaded.because("overloaded; back off")),
-            false => Ok(&self.0.across),
+            false => Ok(()),
         }
     }
 

@@ -9,11 +9,24 @@
 //! propose    commands
 //! read       queries; those whose rows are on the disk wait for `warming`
 //! pinned     the same for a frontend that is tied to one of this node's replicas
-//! job        what both of those are: work for a replica, which follows splits
+//! calls      both of those for a stream of many, which wait in its `backlog`
+//! admission  refusing calls while the threads or the memory are short
+//! datasets   creating and listing them
+//! configure  a dataset's settings on every shard, and dropping it
+//! read_all   a whole dataset in pages
+//! fan_out    what those two stand on: a job for every hash of a dataset
+//! job        what all of those are: work for a replica, which follows splits
 //! forward    having another node do a job
 //! ```
 
+mod admission;
+mod backlog;
+mod calls;
+mod configure;
+mod counters;
+mod datasets;
 mod directory;
+mod fan_out;
 mod forward;
 mod job;
 mod limits;
@@ -21,13 +34,18 @@ mod lookup;
 mod pinned;
 mod propose;
 mod read;
+mod read_all;
 mod served;
 pub mod testing;
 mod warming;
 
+pub use backlog::{Backlog, Taken};
+pub use calls::{Calls, Owed, Replies};
 pub use directory::{Directory, Frontends, Hosts};
+pub use fan_out::ShardQuery;
 pub use limits::PATIENCE;
 pub use pinned::Pinned;
 pub use propose::Proposing;
 pub use read::Query;
+pub use read_all::{KeyRange, Listing, PAGE_BYTES_MAX, PAGE_ITEMS_MAX, Page};
 pub use served::Served;

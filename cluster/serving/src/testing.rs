@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use stratum_access::Budget;
 use stratum_host::Host;
 use stratum_net::Peers;
-use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Handle};
+use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Handle, Notes};
 use stratum_types::{LogId, NodeId};
 
 use crate::{Directory, Hosts, Served};
@@ -36,7 +36,7 @@ impl<D: Database> Directory<D> for Alone<D> {
         Vec::new()
     }
 
-    async fn annotate(&self, _: &str, _: DatasetId, _: &[u8], _: &[u8]) -> Result<bool, Failure> {
+    async fn annotate(&self, _: &str, _: DatasetId, _: &Notes, _: &Notes) -> Result<bool, Failure> {
         no_map()
     }
 

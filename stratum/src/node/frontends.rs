@@ -46,7 +46,7 @@ pub(super) fn open_tables(
     let host = threads.host(node.host());
     let secret = config.secret.0.clone().into();
     let Services { grpc, json } =
-        stratum_table::frontend::open(host.clone(), Arc::new(node.clone()), secret);
+        stratum_table::frontend::open(node.serve(&host, None), Arc::new(node.clone()), secret);
     (Tables(host, grpc), json)
 }
 

@@ -4,6 +4,7 @@
 //! `feed` in the same transaction, and a row with a time to live has an entry in `expiry`. What is
 //! too much for one entry of the log is left to `chores`. `keys` says where all of it is kept.
 
+pub(crate) mod all_rows;
 mod apply;
 pub(crate) mod cells;
 mod chores;
@@ -11,7 +12,7 @@ mod command;
 mod expiry;
 pub(crate) mod features;
 pub(crate) mod feed;
-pub(crate) mod head;
+mod head;
 pub(crate) mod index;
 pub(crate) mod keys;
 pub(crate) mod listing;

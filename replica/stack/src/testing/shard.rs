@@ -104,12 +104,12 @@ impl TestShard {
         &self.replicas[&node].0
     }
 
-    pub fn database<D: Database>(&self, node: u32) -> Handle<D> {
-        self.replica(node).database().expect("the stack serves that database")
-    }
-
     pub fn peers(&self, node: u32) -> &Peers {
         &self.replica(node).shared().peers
+    }
+
+    pub fn database<D: Database>(&self, node: u32) -> Handle<D> {
+        self.replica(node).database().expect("the stack serves that database")
     }
 
     /// For flushing it before a restart, or damaging it.

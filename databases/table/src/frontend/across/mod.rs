@@ -1,5 +1,4 @@
-//! Calls that may concern more than one shard: a table's `settings`, `pages` of a whole table or of
-//! an index, and a `watch` with its `cursor`.
+//! A `watch` of a table, with its `cursor`.
 //!
 //! Each is made of `jobs`. A job names a range of hashes, and goes to the shard with the first of
 //! them, which does as much of the range as it owns and says how much that was. So the map is only
@@ -7,8 +6,6 @@
 
 mod cursor;
 mod jobs;
-mod pages;
-mod settings;
 mod waiters;
 mod watch;
 
@@ -16,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::BoxFuture;
 use stratum_access::{Account, Charge};
 use stratum_host::Host;
 use stratum_serving::Directory;
@@ -168,27 +165,6 @@ impl Across {
     fn range_of(&self, name: &str, id: DatasetId, hash: u64) -> Result<HashRange, Stop> {
         let dataset = self.directory.find(name).filter(|dataset| dataset.id == id);
         Ok(dataset.ok_or(Stop::Gone)?.range_of(hash))
-    }
-
-    /// Has a job done for every hash of a table.
-    async fn ask_all(&self, table: &Found, job: &Job) -> Result<Vec<Done>, Stop> {
-        let of_range = async |mut first: u64, last: u64| {
-            let mut all = Vec::new();
-            loop {
-                let (reached, done) = self.ask(table, first..=last, job.clone()).await?;
-                // It may have to wait for a slow shard's.
-                let charge = self.hold(done.bytes())?;
-                all.push((done, charge));
-                if reached >= last {
-                    return Ok::<_, Stop>(all);
-                }
-                first = reached + 1;
-            }
-        };
-        let ranges = table.dataset.ranges.iter();
-        let asking =
-            Vec::from_iter(ranges.map(|range| of_range(range.first_hash, range.last_hash)));
-        Ok(try_join_all(asking).await?.into_iter().flatten().map(|(done, _)| done).collect())
     }
 }
 

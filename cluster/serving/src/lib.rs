@@ -8,6 +8,7 @@
 //! lookup     finding datasets on the map, and refreshing it
 //! propose    commands
 //! read       queries; those whose rows are on the disk wait for `warming`
+//! pinned     the same for a frontend that is tied to one of this node's replicas
 //! calls      both of those for a stream of many, which wait in its `backlog`
 //! admission  refusing calls while the threads or the memory are short
 //! datasets   creating and listing them
@@ -33,10 +34,12 @@ pub mod hub;
 mod job;
 mod limits;
 mod lookup;
+mod pinned;
 mod propose;
 mod read;
 mod read_all;
 mod served;
+pub mod testing;
 mod warming;
 mod watch;
 
@@ -45,6 +48,7 @@ pub use calls::{Calls, Owed, Replies};
 pub use directory::{Directory, Frontends, Hosts};
 pub use fan_out::ShardQuery;
 pub use limits::PATIENCE;
+pub use pinned::Pinned;
 pub use propose::Proposing;
 pub use read::Query;
 pub use read_all::{KeyRange, Listing, PAGE_BYTES_MAX, PAGE_ITEMS_MAX, Page};

@@ -17,34 +17,19 @@ use crate::model::Zxid;
 pub(super) type Outcome = (u64, Result<Answer<Namespace>, Failure>);
 
 pub(super) struct Mailbox {
-    /// It wakes the connection for the `contents` too.
+    /// It wakes the connection for the `outcomes` too.
     pub notices: Arc<hub::Mailbox<Rules>>,
-    contents: Mutex<Contents>,
-}
-
-#[derive(Default)]
-struct Contents {
-    outcomes: Vec<Outcome>,
-    fresh_until: u64,
+    outcomes: Mutex<Vec<Outcome>>,
 }
 
 /// For the senders.
 impl Mailbox {
     pub fn new(notices: Arc<hub::Mailbox<Rules>>) -> Self {
-        Self { notices, contents: Mutex::default() }
+        Self { notices, outcomes: Mutex::default() }
     }
 
     pub fn answer(&self, outcome: Outcome) {
-        self.announce(|contents| contents.outcomes.push(outcome));
-    }
-
-    /// This replica has caught up with all that preceded the connection's first `count` requests.
-    pub fn freshen(&self, count: u64) {
-        self.announce(|contents| contents.fresh_until = count);
-    }
-
-    fn announce(&self, change: impl FnOnce(&mut Contents)) {
-        change(&mut self.contents.lock());
+        self.outcomes.lock().push(outcome);
         self.notices.announce();
     }
 }
@@ -62,11 +47,7 @@ impl Mailbox {
     }
 
     pub fn take_outcomes(&self) -> Vec<Outcome> {
-        std::mem::take(&mut self.contents.lock().outcomes)
-    }
-
-    pub fn fresh_until(&self) -> u64 {
-        self.contents.lock().fresh_until
+        std::mem::take(&mut self.outcomes.lock())
     }
 
     /// The next notice up to `zxid`. After a dismissal some may be missing, so that comes instead.

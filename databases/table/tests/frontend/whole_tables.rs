@@ -95,19 +95,24 @@ async fn a_node_that_has_not_heard_of_a_drop_neither_reads_nor_writes() {
     let table = client.table(TABLE);
     table.configure_feed(std::time::Duration::from_hours(1)).await.unwrap();
     let cursor = table.watch(Watch::table()).next().await.unwrap().cursor;
-    cluster.client(&[3]).table(TABLE).describe().await.unwrap();
-    let mut stale = Pipeline::open(cluster.stub(3).await).await;
+    // A refusal makes a node refresh its map, so each call below needs a stale node of its own.
+    cluster.client(&[NO_REPLICA]).table(TABLE).describe().await.unwrap();
     let put = || Request::Write(write([put("p", "s", blob(1))]));
-    while code(&stale.call(put()).await).is_some() {}
+    let mut stale = Vec::new();
+    for (node, request) in [(2, Request::Get(get("p", "s"))), (3, put())] {
+        let mut pipeline = Pipeline::open(cluster.stub(node).await).await;
+        while code(&pipeline.call(put()).await).is_some() {}
+        stale.push((pipeline, request));
+    }
 
     assert_eq!(client.drop_table(TABLE).await, Ok(true));
     assert_eq!(client.list_tables().await, Ok(Vec::new()));
-    for request in [Request::Get(get("p", "s")), put()] {
-        assert_eq!(code(&stale.call(request).await), Some(Code::Refused));
+    for (mut pipeline, request) in stale {
+        assert_eq!(code(&pipeline.call(request).await), Some(Code::Refused));
     }
 
     assert!(client.create_table(TABLE, None).await.unwrap());
-    let stale = cluster.client(&[3]).table(TABLE);
+    let stale = cluster.client(&[NO_REPLICA]).table(TABLE);
     assert_eq!(stale.scan_all().try_collect::<Vec<_>>().await, Ok(Vec::new()));
     let resumed = stale.watch(Watch::table().after(cursor)).next().await;
     assert!(matches!(resumed, Err(Error::CursorTooOld(_))), "{resumed:?}");

@@ -26,16 +26,7 @@ struct Clients {
 
 #[test]
 fn listings_settings_and_drops_keep_their_promises_under_load_and_faults() {
-    let seeds = std::env::var("SEEDS").map_or(8, |it| it.parse().unwrap());
-    let report = runner::run(simulate, 0..seeds, 4, |_, _| {});
-    eprintln!(
-        "{:?}",
-        Vec::from_iter(report.marks.iter().filter(|it| it.0.starts_with("serving")
-            || it.0.starts_with("client")
-            || it.0.starts_with("split")
-            || it.0.starts_with("move")
-            || it.0.contains("asker")))
-    );
+    let report = runner::run(simulate, 0..8, 4, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
     for path in ["serving.change_finished_by_another", "serving.slice_was_split", "client.dropped"]
     {

@@ -10,8 +10,8 @@ use super::Tables;
 use super::writers::mutation;
 
 const NAME: &str = "scratch";
-/// A table's head, features and chores.
-const TOMBSTONE_KEYS: usize = 3;
+/// The record of a table's chores.
+const TOMBSTONE_KEYS: usize = 1;
 
 impl Tables {
     pub(super) async fn keep_dropping(self: Arc<Self>) {

@@ -11,6 +11,7 @@
 //! in a [`FutureSet`], and not in a `FuturesUnordered`. `stratum-sim --replay` finds a breach.
 
 mod congestion;
+mod congestion_window;
 mod contain;
 mod current;
 mod disk;
@@ -29,6 +30,7 @@ mod time;
 mod watermark;
 
 pub use congestion::{Congestion, Wait};
+pub use congestion_window::{CongestionWindow, Flight};
 pub use contain::is_panic_contained;
 pub use disk::{Disk, DiskSpace, File};
 pub use disk_health::{DiskPace, DiskRetry, is_out_of_room};

@@ -4,7 +4,17 @@ use std::fmt;
 
 use stratum_log::AppendError;
 
+use crate::ENTRY_BYTES_MAX;
 use crate::pb::{Code, Failure};
+
+pub(crate) fn check_size(entry: &[u8]) -> Result<(), Failure> {
+    match entry.len() {
+        ..=ENTRY_BYTES_MAX => Ok(()),
+        bytes => Err(Code::Invalid.because(format!(
+            "an entry of {bytes} bytes is over the limit of {ENTRY_BYTES_MAX}; split it"
+        ))),
+    }
+}
 
 impl Code {
     pub(crate) fn because(self, message: impl Into<String>) -> Failure {

@@ -14,8 +14,11 @@ pub mod pb {
     include!(concat!(env!("OUT_DIR"), "/stratum.log.v1.rs"));
 }
 
-/// Twice the largest entry, so that one that is merely too large fails alone.
-pub const MESSAGE_BYTES_MAX: usize = 2 * stratum_log::PAYLOAD_BYTES_MAX;
+/// An entry crosses links and reaches disks whole, ahead of the databases' own. This bounds how
+/// long they wait when one comes through every node at once.
+pub const ENTRY_BYTES_MAX: usize = 2 << 20;
+/// Well above the largest entry, so that one that is merely too large fails alone.
+pub const MESSAGE_BYTES_MAX: usize = 16 << 20;
 /// A batch of entries ends with the one that takes it to this size.
 const BATCH_BYTES_MAX: usize = 1 << 20;
 /// The metadata in which a node that does not host a log names those that do.

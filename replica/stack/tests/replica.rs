@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use stratum_host::sim::Sim;
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
 use stratum_stack::{
@@ -170,4 +171,41 @@ fn a_command_for_a_missing_layer_is_refused() {
         assert_eq!(refused.unwrap_err().kind, FailureKind::Invalid);
         assert_eq!(shard.log.tail(), Position::ZERO);
     });
+}
+
+/// Another node's write waits for all that is ahead of it in the log.
+#[test]
+fn a_flood_of_writes_keeps_little_in_flight_while_the_log_is_late() {
+    const COMMAND_BYTES: usize = 400_000;
+    let sim = Sim::new(1);
+    sim.run(async {
+        let shard = TestShard::start(&sim, 1, |parts| Stack::over(parts).serve(Sink)).await;
+        let sink = shard.database::<Sink>(1);
+        sink.propose(&Bytes::new()).await.unwrap().unwrap();
+        for _ in 0..5 {
+            shard.log.delay_appends(NodeId(1));
+            let command = Bytes::from(vec![0; COMMAND_BYTES]);
+            (0..10).for_each(|_| sink.propose(&command).then(drop));
+            sim.sleep(Duration::from_millis(200)).await;
+            let before = shard.log.tail();
+            shard.log.land_appends(NodeId(1));
+            let in_flight_bytes = (shard.log.tail() - before) as usize * COMMAND_BYTES;
+            assert!((1..2 << 20).contains(&in_flight_bytes), "{in_flight_bytes}");
+        }
+    });
+}
+
+/// Takes any bytes, and keeps none.
+struct Sink;
+
+impl Database for Sink {
+    const NAME: &'static str = "sink";
+    type Command = Bytes;
+    type Reply = ();
+    type Rejection = ();
+    type Event = ();
+
+    fn apply(&self, _: &mut Txn, _: Bytes, _: &mut Vec<()>) -> Result<(), Abort<()>> {
+        Ok(())
+    }
 }

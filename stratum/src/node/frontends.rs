@@ -13,6 +13,7 @@ use stratum_table::Table;
 use stratum_table::frontend::Services;
 use tonic::service::Routes;
 
+use super::bare_logs::BareLogs;
 use super::config::{Config, Port};
 use super::needs;
 
@@ -55,8 +56,7 @@ async fn serve_grpc(
     Tables(host, routes): Tables,
 ) -> anyhow::Result<()> {
     let listener = listen(node, config, Port::Table).await?;
-    let routes =
-        routes.add_service(stratum_log_service::frontend::service(node.clone(), Table::NAME));
+    let routes = routes.add_service(stratum_log_service::frontend::service(BareLogs(node.clone())));
     stratum_frontend::serve_grpc(host.clone(), listener, routes).await;
     Ok(())
 }

@@ -1,6 +1,7 @@
 //! `stratum node`: one server.
 
 mod backups;
+mod bare_logs;
 pub mod config;
 mod console;
 mod extension;

@@ -25,6 +25,7 @@ mod recover;
 mod security;
 mod switch;
 mod table;
+mod tiers;
 mod unread_pages;
 mod watched_table;
 

@@ -19,4 +19,5 @@ stories!(
     a_shard_is_down_once_every_replica_has_halted,
     recover_revives_an_idle_shard_that_lost_its_majority,
     verify_tells_a_move_from_a_loss_and_from_divergence,
+    backup_status_has_every_shard_of_the_saved_map,
 );

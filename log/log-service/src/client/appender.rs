@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use stratum_log::{AppendError, PAYLOAD_BYTES_MAX};
+use stratum_log::AppendError;
 use stratum_types::Position;
 use tokio::sync::{mpsc, oneshot};
 use tonic::{Status, Streaming};
@@ -37,8 +37,8 @@ impl Appender {
         entry: Bytes,
     ) -> impl Future<Output = Result<Position, Failure>> + use<> {
         let (tell, outcome) = oneshot::channel();
-        if entry.len() > PAYLOAD_BYTES_MAX {
-            let _ = tell.send(Err(AppendError::TooLarge(entry.len()).into()));
+        if let Err(refusal) = crate::failure::check_size(&entry) {
+            let _ = tell.send(Err(refusal));
         } else {
             let _ = self.queue.send((entry, tell)).await;
         }

@@ -9,16 +9,15 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use stratum_access::{Account, Charge};
-use stratum_host::Host;
-use stratum_log::{AppendError, Unavailable, VirtualLog};
-use stratum_stack::{DiskQuota, Failure, FailureKind, Priority};
+use stratum_log::VirtualLog;
 use stratum_types::Position;
 use tokio::sync::Notify;
 use tonic::Status;
 
-use super::congestion::{CongestionWindow, Flight};
+use super::AdmitToDisk;
+use super::congestion::{InFlight, SharedWindow};
 use crate::pb::outcome;
-use crate::{AppendRequest, BATCH_ENTRIES_MAX, pb};
+use crate::{AppendRequest, BATCH_ENTRIES_MAX, failure, pb};
 
 /// With this much unanswered, a stream is not read.
 const UNANSWERED_BYTES_MAX: usize = 16 << 20;
@@ -33,24 +32,24 @@ const LONE_BYTES_MAX: usize = 4 << 10;
 type Requests = BoxStream<'static, Result<AppendRequest, Status>>;
 
 pub(super) fn outcomes(
-    (host, log, quota): (Host, VirtualLog, DiskQuota),
-    congestion: Arc<CongestionWindow>,
+    log: VirtualLog,
+    admit_to_disk: AdmitToDisk,
+    congestion: Arc<SharedWindow>,
     requests: Requests,
     account: &Account,
 ) -> impl Stream<Item = Result<pb::Outcomes, Status>> + use<> {
     let ((window, waiting, ending), charge) = (Default::default(), account.hold(0));
     let appending =
-        Appending { host, log, quota, congestion, requests, waiting, ending, window, charge };
+        Appending { log, admit_to_disk, congestion, requests, waiting, ending, window, charge };
     stream::try_unfold(appending, async |mut appending| {
         Ok(appending.next().await?.map(|outcomes| (outcomes, appending)))
     })
 }
 
 struct Appending {
-    host: Host,
     log: VirtualLog,
-    quota: DiskQuota,
-    congestion: Arc<CongestionWindow>,
+    admit_to_disk: AdmitToDisk,
+    congestion: Arc<SharedWindow>,
     requests: Requests,
     /// What is left of the last message, which is charged until the next is asked for.
     waiting: VecDeque<Bytes>,
@@ -116,20 +115,19 @@ impl Appending {
         }
     }
 
-    fn append(&self, entry: Bytes, flight: Arc<Flight>) {
+    fn append(&self, entry: Bytes, flight: Arc<InFlight>) {
         let (window, number) = (self.window.clone(), self.window.admit(weight(&entry)));
-        match self.quota.admit(Priority::Data, entry.len() + ENTRY_OVERHEAD_BYTES, self.host.now())
-        {
+        let admitted = failure::check_size(&entry).and_then(|()| {
+            (self.admit_to_disk)(entry.len() + ENTRY_OVERHEAD_BYTES).map_err(pb::Failure::from)
+        });
+        match admitted {
             Ok(()) => self.log.append(entry, move |outcome| {
                 if outcome.is_ok() {
                     flight.has_committed.store(true, Relaxed);
                 }
-                window.decide(number, outcome);
+                window.decide(number, outcome.map_err(pb::Failure::from));
             }),
-            Err(Failure { kind: FailureKind::DiskFull, message }) => {
-                window.decide(number, Err(Unavailable(message).into()));
-            }
-            Err(_) => window.decide(number, Err(AppendError::Overloaded)),
+            Err(refusal) => window.decide(number, Err(refusal)),
         }
     }
 }
@@ -148,7 +146,7 @@ struct Window {
 #[derive(Default)]
 struct Slots {
     /// Each entry's weight, and its outcome if it has one.
-    queue: VecDeque<(usize, Option<Result<Position, AppendError>>)>,
+    queue: VecDeque<(usize, Option<Result<Position, pb::Failure>>)>,
     /// The number of the first in the queue.
     oldest: u64,
     bytes: usize,
@@ -162,7 +160,7 @@ impl Window {
         slots.oldest + slots.queue.len() as u64 - 1
     }
 
-    fn decide(&self, number: u64, outcome: Result<Position, AppendError>) {
+    fn decide(&self, number: u64, outcome: Result<Position, pb::Failure>) {
         let mut slots = self.slots.lock();
         let index = (number - slots.oldest) as usize;
         slots.queue[index].1 = Some(outcome);
@@ -181,7 +179,7 @@ impl Window {
             slots.bytes -= weight;
             let result = match outcome {
                 Ok(position) => outcome::Result::Position(position.0),
-                Err(error) => outcome::Result::Failure(error.into()),
+                Err(error) => outcome::Result::Failure(error),
             };
             outcomes.push(pb::Outcome { result: Some(result) });
         }

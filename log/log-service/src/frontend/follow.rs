@@ -9,7 +9,7 @@ use futures::{Stream, stream};
 use stratum_access::{Account, SMALL_BYTES_MAX};
 use stratum_frontend::run_aside;
 use stratum_host::Host;
-use stratum_log::{PAYLOAD_BYTES_MAX, Trimmed, VirtualLog};
+use stratum_log::{Trimmed, VirtualLog};
 use stratum_types::Position;
 use tokio::sync::Semaphore;
 use tonic::Status;
@@ -19,7 +19,7 @@ use crate::{BATCH_BYTES_MAX, pb};
 /// How many reads a node does at once for which no room could be reserved.
 pub(super) const UNRESERVED_READS_MAX: usize = 1;
 /// As it is loaded, and as a reply.
-const READ_BYTES_MAX: usize = 2 * (BATCH_BYTES_MAX + PAYLOAD_BYTES_MAX);
+const READ_BYTES_MAX: usize = 2 * (BATCH_BYTES_MAX + crate::ENTRY_BYTES_MAX);
 const ROOM_PAUSE: Duration = Duration::from_millis(50);
 
 pub(super) struct Follower {

@@ -3,6 +3,7 @@
 mod append;
 mod congestion;
 mod follow;
+mod node;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,30 +12,25 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use prost::Message;
 use stratum_access::{Keys, Need, Permit, Resource, Right};
-use stratum_cluster::{AdminError, Node};
 use stratum_frontend::{encode_protobuf, permit_of, refuse, requests_of, stream_replies};
 use stratum_log::VirtualLog;
 use stratum_types::{LogId, Position};
 use tokio::sync::Semaphore;
 use tonic::{Request, Response, Status, Streaming};
 
-use self::congestion::CongestionWindows;
+use self::congestion::SharedWindows;
 use self::follow::{Follower, UNRESERVED_READS_MAX};
+pub use self::node::{AdmitToDisk, LogNode};
 use crate::pb::logs_server::{Logs, LogsServer};
 use crate::{AppendRequest, HOSTS_KEY, MESSAGE_BYTES_MAX, pb};
 
 /// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-/// The service, for the port that the nodes' records list under the name `frontend`.
-pub fn service(node: Node, frontend: &'static str) -> LogsServer<impl Logs> {
+pub fn service(node: impl LogNode) -> LogsServer<impl Logs> {
     let unreserved_reads = Arc::new(Semaphore::new(UNRESERVED_READS_MAX));
-    LogsServer::new(Frontend {
-        node,
-        frontend,
-        unreserved_reads,
-        windows: CongestionWindows::default(),
-    })
+    let windows = SharedWindows::default();
+    LogsServer::new(Frontend { node: Arc::new(node), unreserved_reads, windows })
 }
 
 /// What grants call bare logs.
@@ -52,10 +48,9 @@ fn check(permit: &Permit, right: Right, name: &str) -> Result<(), Status> {
 }
 
 struct Frontend {
-    node: Node,
-    frontend: &'static str,
+    node: Arc<dyn LogNode>,
     unreserved_reads: Arc<Semaphore>,
-    windows: CongestionWindows,
+    windows: SharedWindows,
 }
 
 type Answer<T> = Result<Response<T>, Status>;
@@ -65,8 +60,8 @@ type Answers<T> = BoxStream<'static, Result<T, Status>>;
 impl Logs for Frontend {
     async fn create(&self, request: Request<pb::Name>) -> Answer<pb::Location> {
         check(permit_of(&request), Right::Admin, &request.get_ref().log)?;
-        let creating = self.node.create_bare_log(&request.get_ref().log);
-        Ok(Response::new(self.location(self.patiently(creating).await?.map_err(translate)?)))
+        let creating = self.node.create(&request.get_ref().log);
+        Ok(Response::new(self.location(self.patiently(creating).await??)))
     }
 
     async fn locate(&self, request: Request<pb::Name>) -> Answer<pb::Location> {
@@ -87,10 +82,10 @@ impl Logs for Frontend {
         let log = self.open(&first.log).await?;
         let requests = stream::iter([Ok(first)]).chain(later).boxed();
         let gone = || Status::unavailable("the log has just left this node; locate it again");
-        let (id, quota) = (log.id(), self.node.quota(log.id()).ok_or_else(gone)?);
+        let (id, admit_to_disk) = (log.id(), self.node.disk_admission(log.id()).ok_or_else(gone)?);
         let window = self.windows.of(self.node.host(), &log);
-        let target = (self.node.host().clone(), log, quota);
-        Ok(self.while_hosted(id, append::outcomes(target, window, requests, permit.account())))
+        let outcomes = append::outcomes(log, admit_to_disk, window, requests, permit.account());
+        Ok(self.while_hosted(id, outcomes))
     }
 
     type FollowStream = Answers<pb::Entries>;
@@ -129,17 +124,17 @@ impl Logs for Frontend {
 
 impl Frontend {
     async fn find(&self, name: &str) -> Result<LogId, Status> {
-        self.patiently(self.node.find_bare_log(name)).await?.map_err(translate)
+        self.patiently(self.node.find(name)).await?
     }
 
     /// The only way in which a call gets hold of a log, and it finds none but bare ones.
     async fn open(&self, name: &str) -> Result<VirtualLog, Status> {
         let shard = self.find(name).await?;
-        self.node.log(shard).ok_or_else(|| self.elsewhere(shard))
+        self.node.open(shard).ok_or_else(|| self.elsewhere(shard))
     }
 
     fn location(&self, shard: LogId) -> pb::Location {
-        let hosts = self.node.hosts_of(shard, self.frontend).into_iter();
+        let hosts = self.node.hosts_of(shard).into_iter();
         let hosts = hosts.map(|(node, address)| pb::Host { node: node.to_string(), address });
         pb::Location { shard: shard.to_string(), hosts: hosts.collect() }
     }
@@ -190,12 +185,4 @@ impl Frontend {
 fn bounds(log: &VirtualLog, tail: Position) -> Response<pb::Bounds> {
     let first_kept = log.trimmed();
     Response::new(pb::Bounds { first_kept: first_kept.0, tail: tail.max(first_kept).0 })
-}
-
-fn translate(error: AdminError) -> Status {
-    match error {
-        AdminError::NotFound(why) => Status::not_found(why),
-        AdminError::Invalid(why) => Status::invalid_argument(why),
-        AdminError::Unavailable(why) => Status::unavailable(why),
-    }
 }

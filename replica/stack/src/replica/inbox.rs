@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_host::Instant;
-use stratum_types::wire;
+use stratum_host::{CongestionWindow, Flight, Host, Instant};
+use stratum_types::{NodeId, wire};
 use tokio::sync::{Notify, oneshot};
 
 use super::batch_size::{self, BatchSize};
@@ -63,6 +63,7 @@ pub(super) enum Backlog {
 }
 
 pub(crate) struct Inbox {
+    host: Host,
     /// Drawn at random for each start of a replica.
     proposer: [u8; 8],
     queues: Mutex<Queues>,
@@ -77,6 +78,10 @@ struct Queues {
     costly: Costly,
     others_about_until: Instant,
     batch_size: BatchSize,
+    /// For each class by itself, so that a large command leaves room for small ones.
+    window: CongestionWindow,
+    /// Where the window was measured to.
+    leader: Option<NodeId>,
     /// Layers' own entries, each with the number of layers that it has to pass.
     urgent: Vec<(usize, Proposal)>,
     in_flight: BTreeMap<u64, InFlight>,
@@ -91,14 +96,20 @@ struct Queues {
 
 struct InFlight {
     class: Class,
-    bytes: usize,
+    flight: Flight,
     reply_to: ReplyTo,
 }
 
 impl Queues {
+    /// A batch must be quick to apply, and a small part of what the log takes without a queue.
+    fn batch_weight_max(&self) -> usize {
+        self.batch_size.weight_max().min(self.window.bytes() / 2)
+    }
+
     /// A command that is larger than a batch counts as several.
     fn has_room_in_flight(&self, class: Class, entries_max: usize) -> bool {
         let bytes_max = ENTRIES_IN_FLIGHT_MAX * self.batch_size.weight_max();
+        let bytes_max = bytes_max.min(self.window.bytes());
         self.in_flight(class) < entries_max && self.in_flight_bytes[class as usize] < bytes_max
     }
 
@@ -112,8 +123,9 @@ impl Queues {
 }
 
 impl Inbox {
-    pub(super) fn new(random: u64) -> Self {
-        Self { proposer: random.to_le_bytes(), queues: Mutex::default(), stirred: Notify::new() }
+    pub(super) fn new(host: Host) -> Self {
+        let proposer = host.random().to_le_bytes();
+        Self { host, proposer, queues: Mutex::default(), stirred: Notify::new() }
     }
 
     pub fn push(&self, mut proposal: Proposal, is_bulky: bool, now: Instant) {
@@ -174,7 +186,7 @@ impl Inbox {
             || !queues.has_room_in_flight(Class::Common, ENTRIES_IN_FLIGHT_MAX)
         {
             Backlog::Blocked
-        } else if queues.common.weight() >= queues.batch_size.weight_max() {
+        } else if queues.common.weight() >= queues.batch_weight_max() {
             Backlog::Full
         } else {
             Backlog::Partial { overlaps: in_flight > 0 }
@@ -185,7 +197,7 @@ impl Inbox {
     pub(super) fn take_batch(&self, now: Instant) -> Vec<Proposal> {
         let mut queues = self.queues.lock();
         queues.others_about_until = now + OTHERS_ARE_ABOUT_FOR;
-        let weight_max = queues.batch_size.weight_max();
+        let weight_max = queues.batch_weight_max();
         queues.common.take_batch(weight_max, now)
     }
 
@@ -195,7 +207,8 @@ impl Inbox {
         let is_shared = now < queues.others_about_until;
         let most = if is_shared { BULKY_IN_FLIGHT_AMONG_OTHERS_MAX } else { ENTRIES_IN_FLIGHT_MAX };
         let may_go = !queues.bulky.is_empty() && queues.has_room_in_flight(Class::Bulky, most);
-        may_go.then(|| queues.bulky.take_batch(batch_size::WEIGHT_MAX, now))
+        let weight_max = batch_size::WEIGHT_MAX.min(queues.window.bytes() / 2);
+        may_go.then(|| queues.bulky.take_batch(weight_max, now))
     }
 
     /// When the next costly batch may go, if there is one and none is in flight.
@@ -222,6 +235,13 @@ impl Inbox {
         self.queues.lock().batch_size.note_applied(batch_size::weight(commands, bytes), took);
     }
 
+    pub(super) fn note_leader(&self, leader: NodeId) {
+        let mut queues = self.queues.lock();
+        if queues.leader.replace(leader) != Some(leader) {
+            queues.window.note_new_route();
+        }
+    }
+
     pub(super) fn refuse_commands(&self, why: &Failure) {
         let lanes = {
             let Queues { common, bulky, costly, .. } = &mut *self.queues.lock();
@@ -239,9 +259,11 @@ impl Inbox {
         let ticket = Ticket { proposer: self.proposer, number: queues.tickets_issued, costly_turn };
         proposal.prepend(&ticket);
         let (entry, reply_to) = proposal.into_entry();
-        queues.in_flight.insert(ticket.number, InFlight { class, bytes: entry.len(), reply_to });
         queues.in_flight_bytes[class as usize] += entry.len();
         queues.in_flight_counts[class as usize] += 1;
+        let in_flight_bytes = queues.in_flight_bytes[class as usize];
+        let flight = queues.window.begin(entry.len(), in_flight_bytes, self.host.now());
+        queues.in_flight.insert(ticket.number, InFlight { class, flight, reply_to });
         (ticket, entry)
     }
 
@@ -251,11 +273,14 @@ impl Inbox {
 
     pub(super) fn finish(&self, ticket: Ticket, outcome: Outcome) {
         let mut queues = self.queues.lock();
-        let Some(InFlight { class, bytes, reply_to }) = queues.in_flight.remove(&ticket.number)
+        let Some(InFlight { class, flight, reply_to }) = queues.in_flight.remove(&ticket.number)
         else {
             return;
         };
-        queues.in_flight_bytes[class as usize] -= bytes;
+        if outcome.is_ok() {
+            queues.window.note_committed(flight, self.host.now());
+        }
+        queues.in_flight_bytes[class as usize] -= flight.bytes;
         queues.in_flight_counts[class as usize] -= 1;
         if queues.has_waiting() {
             self.stirred.notify_one();

@@ -15,11 +15,13 @@ const OUTAGE_CHECK: Duration = Duration::from_millis(50);
 /// ask.
 const READY_WAIT_MAX: Duration = Duration::from_secs(3);
 const READY_CHECK: Duration = Duration::from_millis(5);
+/// How soon the congestion window learns that the log has another leader.
+const LEADER_CHECK: Duration = Duration::from_millis(500);
 
 impl Replica {
     pub(super) async fn keep_proposing(self) {
         let (inbox, host) = (&self.shared.inbox, self.shared.peers.host());
-        let mut pace = Pace::default();
+        let (mut pace, mut leader_check_due) = (Pace::default(), host.now());
         self.hold_commands_until_ready().await;
         loop {
             self.send_urgent_and_refuse_hopeless();
@@ -38,6 +40,10 @@ impl Replica {
                 stratum_host::yield_now().await;
             }
             let now = host.now();
+            if now >= leader_check_due {
+                inbox.note_leader(self.members().leader);
+                leader_check_due = now + LEADER_CHECK;
+            }
             let look_again = match inbox.backlog() {
                 Backlog::None => None,
                 Backlog::Blocked => Some(now + OUTAGE_CHECK),

@@ -96,7 +96,7 @@ impl Shared {
             log,
             store,
             metrics,
-            inbox: Inbox::new(peers.host().random()),
+            inbox: Inbox::new(peers.host().clone()),
             levels: OnceLock::new(),
             peers: peers.about(shard),
             condition: watch::Sender::new(Condition::Loading),

@@ -48,6 +48,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_moment_is_not_before_the_first_look_when_the_answering_clock_is_behind() {
+        let (began, behind) = (60_000, 30_000);
+        let status = |now: u64| {
+            let (map, now) = (Some(WallTime(now)), WallTime(now - behind));
+            BackupStatus { plan: None, map, shards: [(LogId(1), map)].into(), now }
+        };
+        let mut waiting = Waiting::default();
+        let moment = (began..).step_by(200).find_map(|now| waiting.note(&status(now)).ok());
+        assert!(moment > Some(WallTime(began)), "{moment:?}");
+    }
+
+    #[test]
     fn the_moment_is_clear_of_a_split_whenever_that_comes() {
         let (look_every, margin) = (300, MARGIN.as_millis() as u64);
         for (begins, lasts) in (1000..7000).step_by(50).flat_map(|at| [(at, 20), (at, 900)]) {

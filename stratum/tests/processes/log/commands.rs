@@ -5,7 +5,7 @@ use std::process::{Output, Stdio};
 
 use serde_json::{Value, json};
 use stratum_lab::scratch_cluster::{ScratchCluster, comes_true};
-use stratum_log::PAYLOAD_BYTES_MAX;
+use stratum_log_service::ENTRY_BYTES_MAX;
 
 use super::start_with_log;
 use crate::{complaint, printed, start, stratum};
@@ -78,7 +78,7 @@ fn mistakes_are_explained_and_a_database_keeps_its_log_to_itself() {
     says(&["log", "trim", "s1", "1"], "a shard's ID");
     assert!(printed(&cluster, &["log", "chain", "s1"]).contains("segment"));
 
-    let oversized = append_lines(&cluster, &vec![b'x'; PAYLOAD_BYTES_MAX + 1]);
+    let oversized = append_lines(&cluster, &vec![b'x'; ENTRY_BYTES_MAX + 1]);
     assert!(!oversized.status.success());
     assert!(String::from_utf8(oversized.stderr).unwrap().contains("over the limit"));
     assert_eq!(printed(&cluster, &["log", "follow", "events", "--to-tail"]), "");

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use futures::stream;
 use stratum_lab::scratch_cluster::{ScratchCluster, comes_true};
-use stratum_log::PAYLOAD_BYTES_MAX;
+use stratum_log_service::ENTRY_BYTES_MAX;
 use stratum_log_service::pb::logs_client::LogsClient;
 use stratum_log_service::pb::{self, Code, outcome};
 use stratum_log_service::{AppendRequest, BATCH_ENTRIES_MAX};
@@ -39,7 +39,7 @@ async fn append_batches(
 #[test]
 fn an_oversized_entry_is_refused_in_its_turn_and_the_largest_is_kept() {
     let (cluster, _) = start_with_log(3);
-    let (largest, oversized) = (vec![1; PAYLOAD_BYTES_MAX], vec![2; PAYLOAD_BYTES_MAX + 1]);
+    let (largest, oversized) = (vec![1; ENTRY_BYTES_MAX], vec![2; ENTRY_BYTES_MAX + 1]);
     let batches = vec![vec![entry(0), oversized.into(), entry(1)], vec![largest.clone().into()]];
     let (outcomes, ending) = wait(append_batches(&cluster, batches));
     assert_eq!(outcomes, [Ok(0), Err(Code::Invalid), Ok(1), Ok(2)]);
@@ -67,12 +67,12 @@ fn a_flood_on_one_stream_is_slowed_down_and_not_refused() {
 #[test]
 fn followers_of_large_entries_wait_for_room() {
     let (cluster, _) = start_with_log(1);
-    let largest = Bytes::from(vec![1; PAYLOAD_BYTES_MAX]);
+    let largest = Bytes::from(vec![1; ENTRY_BYTES_MAX]);
     wait(append_batches(&cluster, vec![vec![largest.clone()]; 4])).1.unwrap();
     wait(async {
         let stub = LogsClient::connect(format!("http://{}", cluster.node(N1).table)).await.unwrap();
         let (mut stub, mut followers) = (stub.max_decoding_message_size(usize::MAX), Vec::new());
-        for _ in 0..40 {
+        for _ in 0..(320 << 20) / ENTRY_BYTES_MAX {
             let first = pb::FollowRequest { log: NAME.into(), from: 0, until: Some(1) };
             followers.push(stub.follow(first).await.unwrap().into_inner());
         }

@@ -16,7 +16,7 @@ use std::time::Instant;
 use anyhow::anyhow;
 use clap::value_parser;
 use parking_lot::Mutex;
-use stratum_log::PAYLOAD_BYTES_MAX;
+use stratum_log_service::ENTRY_BYTES_MAX;
 use stratum_log_service::client::{Appender, Log};
 use stratum_log_service::pb::{Failure, Location};
 use stratum_tls::Dialer;
@@ -40,7 +40,7 @@ pub struct Options {
     /// It is created if need be. Nobody else may append to it, and ALL OF IT IS TRIMMED
     #[arg(long, default_value = "bench")]
     log: String,
-    #[arg(long, default_value_t = 600, value_parser = value_parser!(u64).range(ENTRY_BYTES_MIN..=PAYLOAD_BYTES_MAX as u64))]
+    #[arg(long, default_value_t = 600, value_parser = value_parser!(u64).range(ENTRY_BYTES_MIN..=ENTRY_BYTES_MAX as u64))]
     entry_bytes: u64,
     /// How many read the whole log back, each from another node
     #[arg(long, default_value_t = 3, value_parser = value_parser!(u16).range(1..=64))]

@@ -3,9 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use async_trait::async_trait;
+use bytes::Bytes;
+use stratum_cluster::backup::{Backups, Destination, Plan};
 use stratum_cluster::{Node, Verification};
+use stratum_host::Host;
 use stratum_host::sim::Sim;
-use stratum_stack::{Fault, Replica};
+use stratum_layers::backup::{Archive, MemoryArchive, Schedule};
+use stratum_stack::{Directory, Fault, Replica};
 use stratum_table::Table;
 use stratum_types::{LogId, NodeId};
 
@@ -109,6 +114,60 @@ pub fn verify_tells_a_move_from_a_loss_and_from_divergence(sim: &Sim) -> Result<
         scene.replica(rest[1]).layer::<Inspector>().expect("every stack has it").plant_stray_row();
         assert_eq!(gist(verify(rest).await), (false, true, vec![dead], vec![new]));
     })
+}
+
+/// `backup wait` relies on this. With the old shards and a newer map, it would miss the split.
+pub fn backup_status_has_every_shard_of_the_saved_map(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, GROUP, async |scene| {
+        let (node, archive) = (scene.node(NodeId(1)), Arc::new(MemoryArchive::default()));
+        Directory::<Table>::create(&node, table::NAME, 1).await.expect("nothing has failed");
+        let shard = Directory::<Table>::find(&node, table::NAME).expect("it was made").shard_of(0);
+        let backups = |node: Node, delay| {
+            let slow = Arc::new(SlowArchive(archive.clone(), node.host().clone(), delay));
+            Backups::new(node, Arc::new(move |_| Ok(slow.clone())))
+        };
+        for &id in &scene.servers {
+            let own = backups(scene.node(id), Duration::ZERO);
+            scene.node(id).host().spawn(async move { own.run().await }).detach();
+        }
+        let destination = Destination { url: "memory".into(), endpoint: None, region: None };
+        let schedule =
+            Schedule { ship_every: ms(200), snapshot_every: TROUBLE_TIME, keep: TROUBLE_TIME };
+        let plan = Plan { destination, schedule };
+        backups(node.clone(), Duration::ZERO).start(plan).await.expect("the archive is empty");
+        sim.sleep(NOTICE_TIME).await;
+
+        let slow = backups(node.clone(), NOTICE_TIME);
+        let (status, (child, split_ended)) = futures::join!(slow.status(), async {
+            sim.sleep(sim.between(ms(0)..NOTICE_TIME / 2)).await;
+            (node.split_shard(shard).await.expect("nothing has failed"), node.host().logical_time())
+        });
+        let status = status.expect("the archive works");
+        assert!(status.shards.contains_key(&child) || status.map < Some(split_ended), "{status:?}");
+    })
+}
+
+/// Lists a folder only after a delay.
+struct SlowArchive(Arc<MemoryArchive>, Host, Duration);
+
+#[async_trait]
+impl Archive for SlowArchive {
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), String> {
+        self.0.put(name, bytes).await
+    }
+
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, String> {
+        self.0.get(name).await
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, String> {
+        self.1.sleep(self.2).await;
+        self.0.list(folder).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), String> {
+        self.0.delete(name).await
+    }
 }
 
 impl Scene {

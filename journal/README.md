@@ -80,3 +80,4 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The independent audit](independent-audit.md)
 - [The second review, and the audit repeated](second-review.md)
 - [The third audit](third-audit.md), and [the search for costly inputs](costly-inputs.md)
+- [Bytes in flight](bytes-in-flight.md)

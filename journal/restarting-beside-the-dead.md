@@ -1,7 +1,7 @@
 # Restarting beside the dead
 
 2027-01-01. Code: `base/host/src/watermark.rs`, `log/loglets/src/storage/lineage.rs`,
-`log/loglets/src/native/{roster,monitor}.rs`, `log/meta/src/member/{proof,roster}.rs`.
+`log/loglets/src/native/{membership,monitor}.rs`, `log/meta/src/member/{proof,voters}.rs`.
 
 ## The problem
 

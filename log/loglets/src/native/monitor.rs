@@ -135,7 +135,7 @@ impl Native {
     /// Whether something looks wrong from here that may look fine from elsewhere.
     fn needs_survey(&self) -> bool {
         self.is_down(self.membership.sequencer)
-            || self.is_in_another_life(self.membership.sequencer)
+            || self.is_in_another_incarnation(self.membership.sequencer)
             || self.symptoms.borrow().stalled
             || self.symptoms.borrow().short_handed
             || self.copies.storage.has_failed()
@@ -183,7 +183,8 @@ impl Native {
     /// new one at once, even on an idle log, keeps suspects from piling up.
     fn diagnose_returns(&self, turn: Duration) -> Option<Condition> {
         let me = self.peers().me();
-        let is_back = |node| self.is_in_another_life(node) && !self.peers().has_bad_disk(node);
+        let is_back =
+            |node| self.is_in_another_incarnation(node) && !self.peers().has_bad_disk(node);
         let (node, turn) = if !self.membership.contains(me) {
             return None;
         } else if is_back(me) {
@@ -194,7 +195,7 @@ impl Native {
         Some(Condition::Impaired { why: format!("{node} is back"), turn })
     }
 
-    fn is_in_another_life(&self, node: NodeId) -> bool {
+    fn is_in_another_incarnation(&self, node: NodeId) -> bool {
         self.peers().health(node).is_up()
             && self.peers().incarnation(node) != self.membership.recorded(node)
     }

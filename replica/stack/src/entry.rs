@@ -93,6 +93,11 @@ impl<'a> Entry<'a> {
         self.levels.sweep(txn, from)
     }
 
+    /// For a database: its command, and that command's number in the whole entry.
+    pub(crate) fn as_command(&self) -> (&'a [u8], u32) {
+        (self.bytes, self.levels.progress.command())
+    }
+
     pub(crate) fn len(&self) -> usize {
         self.bytes.len()
     }

@@ -8,6 +8,7 @@ use stratum_store::Store;
 use stratum_types::LogId;
 
 use crate::replica::{Levels, Shared};
+use crate::testing::Observer;
 use crate::{Context, Database, DiskQuota, Layer, Log, Replica};
 
 /// What one replica stands on.
@@ -43,7 +44,13 @@ impl Stack {
 
     /// Adds a database on top. All of a stack's databases share its log and its layers.
     pub fn serve<D: Database>(mut self, database: D) -> Self {
-        self.levels.add_database(database);
+        self.levels.add_database(database, None);
+        self
+    }
+
+    /// As [`serve`](Self::serve), for a test that wants to see each command and what it did.
+    pub fn serve_observed<D: Database>(mut self, database: D, observer: Observer<D>) -> Self {
+        self.levels.add_database(database, Some(observer));
         self
     }
 

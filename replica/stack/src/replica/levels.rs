@@ -18,6 +18,7 @@ use crate::database::Response;
 use crate::entry::unreadable;
 use crate::feed::Feeds;
 use crate::state::{Overrun, work};
+use crate::testing::{Applied, Observer};
 use crate::{
     Abort, Database, DatasetId, DatasetState, Entry, FailureKind, Fault, Layer, Outcome, Ownership,
     Proposal, Read, Tag, Txn, View, Work,
@@ -52,8 +53,9 @@ impl Levels {
         self.add(L::NAME, L::OPTIONAL, L::STARTS_ON, false, Arc::new(layer));
     }
 
-    pub fn add_database<D: Database>(&mut self, database: D) {
-        let served = Served { database, events: Mutex::default(), feeds: Arc::new(Feeds::new()) };
+    pub fn add_database<D: Database>(&mut self, database: D, observer: Option<Observer<D>>) {
+        let (events, feeds) = (Mutex::default(), Arc::new(Feeds::new()));
+        let served = Served { database, observer, events, feeds };
         self.add(D::NAME, false, true, true, Arc::new(served));
     }
 
@@ -219,6 +221,7 @@ impl<L: Layer> Machine for L {
 
 pub(crate) struct Served<D: Database> {
     database: D,
+    observer: Option<Observer<D>>,
     /// Those of the apply batch being applied.
     events: Mutex<Vec<D::Event>>,
     pub feeds: Arc<Feeds<D::Event>>,
@@ -252,6 +255,7 @@ impl<D: Database> Served<D> {
 impl<D: Database> Machine for Served<D> {
     fn apply(&self, txn: &mut Txn, entry: Entry) -> Result<Outcome, Fault> {
         let (command_bytes, has_proposer) = (entry.len(), entry.has_proposer);
+        let (encoded, index) = entry.as_command();
         let command = entry.take_last()?;
         if !txn.ownership().admits::<D>(&command) {
             let why = "a split has moved this to another shard; send it again";
@@ -268,14 +272,19 @@ impl<D: Database> Machine for Served<D> {
             txn.roll_back(mark);
             events.truncate(earlier_events);
         }
-        Ok(match (overrun, response) {
+        let outcome = match (overrun, response) {
             (Some(Overrun::Postponed), _) => Err(FailureKind::Postponed.because("")),
             (Some(Overrun::Rejected), _) => Ok(wire::encode(&ResponseOf::<D>::OverBudget)),
             (None, Response::Rejected(why)) if D::is_misdirected(&why) => {
                 Err(FailureKind::Moved.because("it is being dropped; retry shortly"))
             }
             (None, response) => Ok(wire::encode(&response)),
-        })
+        };
+        if let Some(observe) = &self.observer {
+            let (outcome, events) = (&outcome, &events[earlier_events..]);
+            observe(&Applied { command: encoded, index, outcome, events, txn, began: mark });
+        }
+        Ok(outcome)
     }
 
     fn load(&self, view: &View) -> Result<(), Fault> {

@@ -42,6 +42,11 @@ impl Progress {
         number
     }
 
+    /// The number of the command that was last begun.
+    pub fn command(&self) -> u32 {
+        self.commands.load(Relaxed) - 1
+    }
+
     #[inline]
     pub fn within<T>(&self, level: usize, work: impl FnOnce() -> T) -> T {
         let outer = self.level.load(Relaxed);

@@ -241,6 +241,23 @@ impl Txn {
         }
     }
 
+    /// A copy from before the writes since `mark`, without the keys that `keep` hides.
+    pub(crate) fn as_it_was_at(
+        &self,
+        mark: Mark,
+        keep: impl Fn(&[u8]) -> bool + Clone + Send + Sync + 'static,
+    ) -> Self {
+        let base = self.base.clone().of(self.owner).keeping(keep.clone());
+        let mut copy = Self::new(base, self.owner, std::iter::empty());
+        (copy.position, copy.now, copy.is_disk_full) = (self.position, self.now, self.is_disk_full);
+        for Write { key, value, .. } in &self.writes[..mark.writes] {
+            if let Some(key) = key.strip_prefix(&self.owner.0).filter(|key| keep(key)) {
+                copy.write(key, value.clone());
+            }
+        }
+        copy
+    }
+
     pub(crate) fn has_asks(&self) -> bool {
         !self.asks.is_empty()
     }

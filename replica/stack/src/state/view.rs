@@ -24,7 +24,7 @@ pub struct Era(pub(crate) u64);
 pub struct View {
     pub(super) snapshot: Arc<dyn Snapshot>,
     position: Position,
-    owner: Tag,
+    pub(super) owner: Tag,
     /// `None` until the shard has had a part in a split.
     pub(crate) ownership: Option<Arc<Ownership>>,
     meter: Option<Arc<ReadMeter>>,

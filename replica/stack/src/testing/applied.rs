@@ -1,0 +1,65 @@
+//! What a test is shown of each command that a replica's database applies.
+
+use bytes::Bytes;
+use stratum_types::{Position, wire};
+
+use crate::database::Response;
+use crate::state::Mark;
+use crate::{Abort, Database, Fault, Outcome, Ownership, Tag, Txn};
+
+/// Runs on the apply thread, after each command. That includes the commands of timers and expiries,
+/// which no layer above those sees. See [`serve_observed`](crate::Stack::serve_observed).
+pub type Observer<D> = Box<dyn Fn(&Applied<D>) + Send + Sync>;
+
+/// A key of the database's, and its new value unless it was deleted.
+pub type Write = (Bytes, Option<Bytes>);
+
+pub struct Applied<'a, D: Database> {
+    /// As it is encoded.
+    pub command: &'a [u8],
+    /// How many commands came before it in its entry.
+    pub index: u32,
+    pub outcome: &'a Outcome,
+    pub events: &'a [D::Event],
+    pub(crate) txn: &'a Txn,
+    pub(crate) began: Mark,
+}
+
+impl<D: Database> Applied<'_, D> {
+    /// That of its entry.
+    pub fn position(&self) -> Position {
+        self.txn.position()
+    }
+
+    pub fn ownership(&self) -> &Ownership {
+        self.txn.ownership()
+    }
+
+    /// In the order made.
+    pub fn writes(&self) -> Vec<Write> {
+        writes_since(self.txn, self.began)
+    }
+
+    /// What `database` answers and writes, given the same command and the same state but for the
+    /// keys that `keep` hides. The replica is not changed.
+    pub fn retry_keeping(
+        &self,
+        database: &D,
+        keep: impl Fn(&[u8]) -> bool + Clone + Send + Sync + 'static,
+    ) -> Result<(Bytes, Vec<Write>), Fault> {
+        let mut txn = self.txn.as_it_was_at(self.began, keep);
+        let began = txn.mark();
+        let applied = database.apply(&mut txn, wire::decode(self.command)?, &mut Vec::new());
+        let (response, writes) = match applied {
+            Ok(reply) => (Response::Replied(reply), writes_since(&txn, began)),
+            Err(Abort::Rejected(why)) => (Response::Rejected(why), Vec::new()),
+            Err(Abort::Fault(fault)) => return Err(fault),
+        };
+        Ok((wire::encode(&response), writes))
+    }
+}
+
+fn writes_since(txn: &Txn, mark: Mark) -> Vec<Write> {
+    let untagged = |key: &[u8]| Bytes::copy_from_slice(&key[size_of::<Tag>()..]);
+    txn.writes_since(mark).map(|(key, value)| (untagged(key), value.cloned())).collect()
+}

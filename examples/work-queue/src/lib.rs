@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stratum_layers::time::Timer;
 use stratum_stack::{Abort, Addressed, Database, Fault, Read, Txn};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Command {
     Push { work: String },

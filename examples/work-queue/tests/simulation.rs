@@ -1,6 +1,6 @@
 //! The queue under crashes, pauses, partitions, lost disks and moves.
 
-use stratum_sim::kit::{self, Sim};
+use stratum_sim::kit::{Kit, Sim};
 use work_queue::{Command, Job, Queue};
 
 fn command(sim: &Sim, replies: &[Job]) -> Command {
@@ -13,5 +13,5 @@ fn command(sim: &Sim, replies: &[Job]) -> Command {
 
 #[test]
 fn the_queue_passes_the_test_kit() {
-    kit::check(|| Queue, command, 0..24);
+    Kit::new(|| Queue, command).check(0..24);
 }

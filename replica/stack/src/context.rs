@@ -8,7 +8,7 @@ use bytes::Bytes;
 use stratum_host::Host;
 use stratum_net::Peers;
 use stratum_store::{Incoming, Store};
-use stratum_types::{NodeId, Position};
+use stratum_types::{LogId, NodeId, Position};
 use tokio::sync::watch;
 
 use crate::replica::Shared;
@@ -126,6 +126,10 @@ impl<L: Layer> Context<L> {
 
     pub fn me(&self) -> NodeId {
         self.shared.peers.me()
+    }
+
+    pub fn shard(&self) -> LogId {
+        self.shared.shard
     }
 
     /// The host's metrics, labelled with this shard.

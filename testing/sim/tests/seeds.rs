@@ -80,7 +80,8 @@ fn splits_keep_every_promise() {
     let report = run(stratum_sim::stack::simulate_splits, 48);
     assert_reached(&report, "split", "handed_over released taken_over swept");
     assert_reached(&report, "fault", "split_driver_died power_loss_of_all");
-    assert_reached(&report, "client", "rerouted");
+    assert_reached(&report, "serving", "followed_split stale_map tried_next_replica");
+    assert_reached(&report, "client", "forwarded");
 }
 
 #[test]

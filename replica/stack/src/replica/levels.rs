@@ -18,7 +18,7 @@ use crate::database::Response;
 use crate::entry::unreadable;
 use crate::feed::Feeds;
 use crate::state::{Overrun, work};
-use crate::testing::{Applied, Observer};
+use crate::testing::{Observed, Observer};
 use crate::{
     Abort, Database, DatasetId, DatasetState, Entry, FailureKind, Fault, Layer, Outcome, Ownership,
     Proposal, Read, Tag, Txn, View, Work,
@@ -282,7 +282,7 @@ impl<D: Database> Machine for Served<D> {
         };
         if let Some(observe) = &self.observer {
             let (outcome, events) = (&outcome, &events[earlier_events..]);
-            observe(&Applied { command: encoded, index, outcome, events, txn, began: mark });
+            observe(&Observed { command: encoded, index, outcome, events, txn, began: mark });
         }
         Ok(outcome)
     }

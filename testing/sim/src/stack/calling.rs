@@ -1,4 +1,5 @@
-//! How clients that stand in for a frontend call on nodes, and try again.
+//! How clients call on a node's serving path, and try again. Each call runs on a task of that node,
+//! as a frontend's would, and so is paused or killed with it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -6,10 +7,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use stratum_host::Host;
 use stratum_host::sim::Sim;
+use stratum_host::{Host, yield_now};
 use stratum_layers::sessions::{SessionId, WriteId};
-use stratum_stack::{Failure, FailureKind};
+use stratum_serving::{Query, Served};
+use stratum_stack::{Database, Failure, FailureKind, Handle};
 use stratum_types::{LogId, NodeId};
 use tokio::sync::oneshot;
 
@@ -20,6 +22,8 @@ use crate::ms;
 /// Marked just as a node takes a read of either kind.
 pub const LEASE_READ: &str = "client.lease_read";
 pub const BARRIER_READ: &str = "client.barrier_read";
+/// Marked when a node that has no replica of a shard has answered for it.
+pub const FORWARDED: &str = "client.forwarded";
 
 /// Longer than any pause, since it is the late answers that are stale.
 pub const PATIENCE_MAX: Duration = ms(10_000);
@@ -97,6 +101,88 @@ impl Stage {
         ending
     }
 
+    /// Has `node` do `work`, which is for `shard` as far as the client knows.
+    pub async fn call<D: Database, T: Send + 'static, F>(
+        &self,
+        (node, shard): (NodeId, LogId),
+        patience: Duration,
+        work: impl FnOnce(Served<D>) -> F,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
+        let served = self.served::<D>(node)?;
+        // Sometimes the node gives up before the client does, and must say what it then knows.
+        let is_hasty = self.is_under_load() && self.sim.chance(0.2);
+        let served = served.within(if is_hasty { ms(250) } else { PATIENCE_MAX });
+        let had_replica = self.replica(node, shard).is_some();
+        let answer = self.start_on(&served.host().clone(), patience, work(served));
+        let answer = answer.await.unwrap_or_else(|| Err(no_answer()));
+        let has_moved = answer.as_ref().is_err_and(|why| why.kind == FailureKind::Moved);
+        assert!(!has_moved, "Routed: a client was told that its place had moved");
+        if answer.is_ok() && !had_replica {
+            self.sim.host().mark(FORWARDED);
+        }
+        answer
+    }
+
+    pub async fn read<Q: Query>(
+        &self,
+        (node, shard): (NodeId, LogId),
+        query: Q,
+    ) -> Result<Q::Answer, Failure> {
+        let replica = self.handle::<Q::Database>(node, shard).ok();
+        let reading = async move |served: Served<Q::Database>| {
+            if let Some(replica) = replica {
+                let has_lease = replica.try_read().is_some();
+                served.host().mark(if has_lease { LEASE_READ } else { BARRIER_READ });
+                // The node can be paused here, with its lease still good.
+                yield_now().await;
+            }
+            served.read(query).await
+        };
+        self.call((node, shard), PATIENCE_MAX, reading).await
+    }
+
+    /// Goes round the serving path, which would hide a replica that does not work by passing it by.
+    pub async fn call_replica<D: Database, T: Send + 'static, F>(
+        &self,
+        (node, shard): (NodeId, LogId),
+        work: impl FnOnce(Handle<D>) -> F,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
+        let handle = self.handle::<D>(node, shard)?;
+        let answer = self.start_on(&handle.host().clone(), PATIENCE_MAX, work(handle));
+        answer.await.unwrap_or_else(|| Err(no_answer()))
+    }
+
+    pub async fn read_replica<Q: Query>(
+        &self,
+        replica: (NodeId, LogId),
+        query: Q,
+    ) -> Result<Q::Answer, Failure> {
+        let reading = async move |handle: Handle<Q::Database>| {
+            let view = handle.read().await?;
+            if query.place().is_some_and(|place| !view.ownership().owns(place)) {
+                return Err(FailureKind::Unavailable.because("it has split"));
+            }
+            Ok(query.read(&view)?)
+        };
+        self.call_replica(replica, reading).await
+    }
+
+    pub fn served<D: Database>(&self, node: NodeId) -> Result<Served<D>, Failure> {
+        let served = self.nodes.get(node).map(|process| process.serving.of());
+        served.ok_or_else(|| FailureKind::Unavailable.because("it is down"))
+    }
+
+    fn handle<D: Database>(&self, node: NodeId, shard: LogId) -> Result<Handle<D>, Failure> {
+        let handle = self.replica(node, shard).and_then(|replica| replica.database());
+        handle.ok_or_else(|| FailureKind::Unavailable.because("it has no replica"))
+    }
+
     /// Starts `work` on a node, to be paused or killed with it. It goes on if the client gives up.
     pub fn start_on<T: Send + 'static, Work: Future<Output = T> + Send + 'static>(
         &self,
@@ -108,14 +194,8 @@ impl Stage {
         node.spawn(async move { drop(answer.send(work.await)) }).detach();
         async move { client.timeout(patience, answered).await.ok()?.ok() }
     }
+}
 
-    pub async fn run_on<T: Send + 'static>(
-        &self,
-        node: &Host,
-        patience: Duration,
-        work: impl Future<Output = Result<T, Failure>> + Send + 'static,
-    ) -> Result<T, Failure> {
-        let answer = self.start_on(node, patience, work).await;
-        answer.unwrap_or_else(|| Err(FailureKind::OutcomeUnknown.because("it gave no answer")))
-    }
+fn no_answer() -> Failure {
+    FailureKind::OutcomeUnknown.because("it gave no answer")
 }

@@ -7,9 +7,11 @@
 //! operator   seals, moves, layer switches and audits
 //! workload   what a database brings: its clients, and the checks of its promises
 //! history    what clients were told of some registers, and the checkers of that
-//! calling    how clients without a frontend reach a node, and retry
+//! serving    each node's serving path, on a map that may lag
+//! calling    how clients call on that, and retry
 //! kit        clients and checkers for any database at all, in runs of their own
-//! direct     clients for any database that can play registers, such as the `table`
+//! table      a table with registers in it
+//! direct     clients of those registers, which need no frontend
 //! namespace  ZooKeeper clients, with watches and a lock
 //! kv         etcd clients, with watches and leases, in runs of their own
 //! splits     an operator who splits shards, in runs of their own
@@ -35,6 +37,7 @@ mod node;
 mod operator;
 #[cfg(test)]
 mod scenarios;
+mod serving;
 mod splits;
 mod stalls;
 pub mod status;
@@ -56,8 +59,7 @@ use stratum_host::{Host, Task};
 use stratum_layers::lease::Lease;
 use stratum_log::MetaStore;
 use stratum_stack::Layer;
-use stratum_table::Table;
-use stratum_types::{LogId, NodeId};
+use stratum_types::NodeId;
 
 use self::calling::{BARRIER_READ, LEASE_READ};
 use self::direct::DirectClients;
@@ -67,6 +69,7 @@ use self::namespace::ZooKeeperClients;
 use self::node::Process;
 use self::splits::Splits;
 pub use self::stalls::simulate_stalls;
+use self::table::TableStore;
 use self::tables::Tables;
 use self::upkeep::Upkeep;
 use self::workload::{Stage, Workload};
@@ -151,7 +154,8 @@ pub fn simulate_kv(sim: &Sim) -> Result<(), String> {
 pub fn simulate_tables(sim: &Sim) -> Result<(), String> {
     run(sim, |sim| {
         let system = StackSystem::draw(sim);
-        let workloads = vec![Splits::alone(&system.stage), Tables::new(&system.stage) as _];
+        let stage = &system.stage;
+        let workloads = vec![TableStore::new(stage), Splits::alone(stage), Tables::new(stage) as _];
         StackSystem { workloads, has_splits: true, ..system }
     })
 }
@@ -229,7 +233,8 @@ impl StackSystem {
     }
 
     fn with_splits(self) -> Self {
-        let mut workloads = Splits::workloads(&self.stage);
+        let mut workloads = vec![TableStore::new(&self.stage)];
+        workloads.extend(Splits::workloads(&self.stage));
         workloads.push(ZooKeeperClients::new(&self.stage));
         Self { workloads, has_splits: true, ..self }
     }
@@ -238,9 +243,8 @@ impl StackSystem {
         use Hazard::*;
         let sim = &site.sim.clone();
         let stage = Stage::draw(sim, &site.nodes);
-        let table =
-            |&shard: &LogId| DirectClients::new(|| Table, &stage, shard) as Arc<dyn Workload>;
-        let mut workloads: Vec<_> = stage.shards.iter().map(table).collect();
+        let mut workloads = vec![TableStore::new(&stage)];
+        workloads.extend(stage.shards.iter().map(|&shard| DirectClients::on(shard, &stage)));
         workloads.push(ZooKeeperClients::new(&stage));
         let hazard = *sim.pick(&[Amnesia, Amnesia, Amnesia, Amnesia, FrozenClocks, Divergence]);
         let layers = node::draw_layer_settings(sim);

@@ -15,7 +15,7 @@ use stratum_types::NodeId;
 
 use super::StackSystem;
 use super::inspector::Inspector;
-use super::splits::Splits;
+use super::serving::Serving;
 use super::stores::MemoryStores;
 use crate::meta::site::address;
 use crate::ms;
@@ -25,6 +25,7 @@ const HEALTH_LIFE: Duration = ms(250);
 
 pub struct Process {
     pub node: Node,
+    pub serving: Serving,
     sim: Sim,
     health: Arc<Mutex<Health>>,
     _tasks: Vec<Task>,
@@ -85,7 +86,10 @@ impl StackSystem {
         let (node, running) = Node::start(host.clone(), self.settings(id, &host)).await?;
         let mut tasks = vec![running, host.spawn(self.site.clone().operate(node.meta().clone()))];
         tasks.extend(self.workloads.iter().filter_map(|it| it.open_frontend(&node)));
-        Ok(Process { node, sim: self.site.sim.clone(), health: Arc::default(), _tasks: tasks })
+        let sim = self.site.sim.clone();
+        let serving = Serving::new(&node, self.has_splits && sim.chance(0.4));
+        self.workloads.iter().for_each(|workload| workload.answer(&serving));
+        Ok(Process { node, serving, sim, health: Arc::default(), _tasks: tasks })
     }
 
     fn settings(self: &Arc<Self>, id: NodeId, host: &Host) -> Settings {
@@ -120,10 +124,6 @@ impl StackSystem {
             digests,
             stuck_until: Mutex::default(),
         });
-        if self.has_splits {
-            return Splits::serve_all(layers);
-        }
-        let here = self.workloads.iter().filter(|workload| workload.shard() == shard);
-        here.fold(layers, |stack, workload| workload.serve(stack))
+        self.workloads.iter().fold(layers, |stack, workload| workload.serve(stack))
     }
 }

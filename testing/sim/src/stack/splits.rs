@@ -8,7 +8,7 @@ use stratum_host::Task;
 use stratum_layers::split::Split;
 use stratum_namespace::Namespace;
 use stratum_serving::Directory;
-use stratum_stack::{Dataset, Handle, Place, Read, Replica, Stack};
+use stratum_stack::{Database, Dataset, Handle, Place, Read, Replica};
 use stratum_table::{Partition, Table};
 use stratum_table_api::partition_hash;
 use stratum_types::{LogId, NodeId};
@@ -16,6 +16,7 @@ use stratum_types::{LogId, NodeId};
 use super::direct::DirectClients;
 use super::table::{self, NAME, TABLE};
 use super::workload::{Stage, Workload};
+use crate::cluster::RECOVERY_TIME_MAX;
 use crate::ms;
 
 /// Each has clients and a history of its own.
@@ -39,41 +40,9 @@ impl Splits {
         let mut workloads = vec![Arc::new(Self { stage: stage.clone(), ballast }) as _];
         for _ in 0..PARTITIONS {
             let partition = format!("p{}", stage.sim.below(1 << 32));
-            workloads.push(DirectClients::following(table::layout(partition), stage) as _);
+            workloads.push(DirectClients::of(partition, stage));
         }
         workloads
-    }
-
-    /// Every shard has both, as in the real program, since a child starts with all of its parent.
-    pub fn serve_all(layers: Stack) -> Stack {
-        layers.serve(Table).serve(Namespace)
-    }
-
-    async fn keep_splitting(self: Arc<Self>) {
-        let (sim, mut under_way) = (&self.stage.sim, Vec::new());
-        let gap_max = *sim.pick(&[ms(1000), ms(6000), ms(12_000)]);
-        loop {
-            sim.sleep(sim.between(ms(0)..gap_max)).await;
-            let shards = self.stage.known_shards();
-            if !self.stage.may_split() || shards.len() >= self.stage.shards.len() + SPLITS_MAX {
-                return under_way.into_iter().for_each(Task::detach);
-            }
-            let Some(node) = self.stage.node(self.stage.any_node()) else { continue };
-            let (shard, host) = (*sim.pick(&shards), node.host().clone());
-            let new_table = sim.chance(0.2).then(|| format!("t{}", sim.below(100)));
-            let width = self.stage.shards.len() as u32 + 1;
-            tracing::info!(?new_table, "operator: {shard} is to be split");
-            under_way.push(host.spawn(async move {
-                let creating = async {
-                    if let Some(name) = new_table {
-                        let _may_fail = Directory::<Table>::create(&node, &name, width).await;
-                    }
-                };
-                if futures::join!(node.split_shard(shard), creating).0.is_ok() {
-                    node.host().mark("operator.split");
-                }
-            }));
-        }
     }
 
     fn any_node(&self) -> Result<Node, String> {
@@ -117,7 +86,8 @@ impl Splits {
                 return Err(format!("{place} has {} rows of {name}, not {due}", page.rows.len()));
             }
         }
-        let namespace = replica.database::<Namespace>().unwrap().read_stale();
+        let Some(namespace) = replica.database::<Namespace>() else { return Ok(()) };
+        let namespace = namespace.read_stale();
         let is_empty = namespace.is_ok_and(|view| view.with_prefix(&[]).next().is_none());
         let is_child = !self.stage.shards.contains(&shard);
         if is_child && !is_empty { Err(format!("{place} has kept the namespace")) } else { Ok(()) }
@@ -137,39 +107,56 @@ impl Splits {
     }
 }
 
+impl Stage {
+    /// The operator. Now and then it makes a dataset of `D`'s at the same moment.
+    pub async fn keep_splitting<D: Database>(self) {
+        let (sim, mut under_way) = (&self.sim, Vec::new());
+        let gap_max = *sim.pick(&[ms(1000), ms(6000), ms(12_000)]);
+        loop {
+            sim.sleep(sim.between(ms(0)..gap_max)).await;
+            let shards = self.known_shards();
+            if !self.may_split() || shards.len() >= self.shards.len() + SPLITS_MAX {
+                return under_way.into_iter().for_each(Task::detach);
+            }
+            let Some(node) = self.node(self.any_node()) else { continue };
+            let (shard, host) = (*sim.pick(&shards), node.host().clone());
+            let new_table = sim.chance(0.2).then(|| format!("t{}", sim.below(100)));
+            let width = self.shards.len() as u32 + 1;
+            tracing::info!(?new_table, "operator: {shard} is to be split");
+            under_way.push(host.spawn(async move {
+                let creating = async {
+                    if let Some(name) = new_table {
+                        let _may_fail = Directory::<D>::create(&node, &name, width).await;
+                    }
+                };
+                if futures::join!(node.split_shard(shard), creating).0.is_ok() {
+                    node.host().mark("operator.split");
+                }
+            }));
+        }
+    }
+}
+
 #[async_trait]
 impl Workload for Splits {
     fn shard(&self) -> LogId {
         self.stage.shards[0]
     }
 
-    fn serve(&self, layers: Stack) -> Stack {
-        layers
-    }
-
     async fn prepare(&self) {
-        let node = self.any_node().expect("nothing is wrong yet");
-        Directory::<Table>::create(&node, NAME, 0).await.expect("nothing is wrong yet");
-        let dataset = Directory::<Table>::find(&node, NAME).expect("it was just created");
-        assert_eq!(dataset.id, TABLE);
-        for (name, at) in self.ballast() {
-            let replica = self.replicas(dataset.shard_of(at.hash)).next().expect("a replica");
-            let table: Handle<Table> = replica.database().expect("every stack has it");
-            let written = table.propose(&table::ballast(name)).await;
+        let served = self.stage.served::<Table>(self.stage.any_node()).expect("it is up");
+        for (name, _) in self.ballast() {
+            let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
             written.expect("nothing is wrong yet").expect("a plain put");
         }
     }
 
     fn start_clients(self: Arc<Self>) -> Vec<Task> {
-        vec![self.stage.sim.host().spawn(self.keep_splitting())]
+        vec![self.stage.sim.host().spawn(self.stage.clone().keep_splitting::<Table>())]
     }
 
     async fn check_settled(&self) -> Result<(), String> {
         self.check_all().await
-    }
-
-    async fn check_service(&self, _: NodeId) -> Result<(), String> {
-        Ok(())
     }
 
     async fn finish(&self, _: NodeId) -> Result<(), String> {

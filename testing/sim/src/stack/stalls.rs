@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use clap::ValueEnum;
 use stratum_host::sim::Sim;
 use stratum_layers::lease::Lease;
 use stratum_log::{Change, MetaStore};
@@ -17,7 +18,8 @@ use crate::{Cluster, ms};
 /// Several times what it takes to find a stall.
 const LONG: Duration = ms(12_000);
 
-#[derive(Clone, Copy, Debug)]
+/// Seeds take these in turn. Clap's derive is here only to list them.
+#[derive(Clone, Copy, Debug, ValueEnum)]
 enum Trouble {
     LeadersDiskHangs,
     FollowersDiskHangs,
@@ -40,21 +42,8 @@ pub fn simulate_stalls(sim: &Sim) -> Result<(), String> {
 impl StackSystem {
     pub(super) async fn stall(&self, cluster: &Cluster) {
         use Trouble::*;
-        const ALL: [Trouble; 11] = [
-            LeadersDiskHangs,
-            FollowersDiskHangs,
-            EveryDiskHangs,
-            LeadersDiskIsSlow,
-            LeadersApplyHangs,
-            EveryApplyHangs,
-            LeaderHalts,
-            EveryReplicaHalts,
-            SomeDisksFill,
-            SomeSyncsFail,
-            StartOnFullDisk,
-        ];
-        let sim = &self.site.sim;
-        let trouble = ALL[(sim.seed() % ALL.len() as u64) as usize];
+        let (sim, all) = (&self.site.sim, Trouble::value_variants());
+        let trouble = all[(sim.seed() % all.len() as u64) as usize];
         let group = self.gather_leads(cluster).await;
         let (leader, some) = (group[0], &group[..1 + sim.below(group.len() as u64) as usize]);
         let machines =

@@ -8,10 +8,12 @@ use async_trait::async_trait;
 use stratum_cluster::Node;
 use stratum_host::Task;
 use stratum_host::sim::Sim;
-use stratum_stack::{Replica, Stack};
+use stratum_serving::Directory;
+use stratum_stack::{Database, Dataset, Replica, Stack};
 use stratum_types::{LogId, NodeId};
 
 use super::node::Process;
+use super::serving::Serving;
 use crate::ms;
 use crate::processes::Processes;
 
@@ -24,8 +26,13 @@ const SHARD_ID_MAX: u32 = 48;
 pub trait Workload: Send + Sync {
     fn shard(&self) -> LogId;
 
-    /// Puts the database on one replica's layers.
-    fn serve(&self, layers: Stack) -> Stack;
+    /// Puts the database on one replica's layers. Every shard has it, as in the real program.
+    fn serve(&self, layers: Stack) -> Stack {
+        layers
+    }
+
+    /// Names the queries that a node which has just started is to answer.
+    fn answer(&self, _serving: &Serving) {}
 
     /// Starts what clients connect to, on a node that has just started.
     fn open_frontend(&self, _node: &Node) -> Option<Task> {
@@ -35,7 +42,9 @@ pub trait Workload: Send + Sync {
     /// Runs once, while all is well.
     async fn prepare(&self) {}
 
-    fn start_clients(self: Arc<Self>) -> Vec<Task>;
+    fn start_clients(self: Arc<Self>) -> Vec<Task> {
+        Vec::new()
+    }
 
     /// Whether what was set off under load, such as watches and expiries, has come to its end.
     async fn check_settled(&self) -> Result<(), String> {
@@ -43,15 +52,19 @@ pub trait Workload: Send + Sync {
     }
 
     /// Writes and reads through this node's replica.
-    async fn check_service(&self, node: NodeId) -> Result<(), String>;
+    async fn check_service(&self, _node: NodeId) -> Result<(), String> {
+        Ok(())
+    }
 
-    /// For a database on several shards: writes to every part of it, through these nodes alone.
+    /// Writes to every part of the database through these nodes alone, with replicas or without.
     async fn check_every_part(&self, _nodes: &[NodeId]) -> Result<(), String> {
         Ok(())
     }
 
     /// Reads what is left through this node's replica, and judges the whole run by that.
-    async fn finish(&self, node: NodeId) -> Result<(), String>;
+    async fn finish(&self, _node: NodeId) -> Result<(), String> {
+        Ok(())
+    }
 }
 
 /// The cluster as clients see it. Clones share it.
@@ -87,6 +100,20 @@ impl Stage {
         let is_open = |&shard: &LogId| nodes.iter().any(|it| it.node.log(shard).is_some());
         let later = (self.shards.len() as u32 + 1..=SHARD_ID_MAX).map(LogId).filter(is_open);
         self.shards.iter().copied().chain(later).collect()
+    }
+
+    /// With the most splits that any node has heard of, unless none that knows it is up.
+    pub fn newest<D: Database>(&self, name: &str) -> Option<Arc<Dataset>> {
+        let nodes = self.nodes.all();
+        let known = nodes.iter().filter_map(|it| Directory::<D>::find(&it.node, name));
+        known.max_by_key(|dataset| dataset.ranges.len())
+    }
+
+    /// For while nothing is wrong yet.
+    pub async fn create<D: Database>(&self, name: &str) -> Arc<Dataset> {
+        let node = self.node(self.any_node()).expect("nothing is wrong yet");
+        Directory::<D>::create(&node, name, 0).await.expect("nothing is wrong yet");
+        Directory::<D>::find(&node, name).expect("it was just created")
     }
 
     pub fn any_node(&self) -> NodeId {

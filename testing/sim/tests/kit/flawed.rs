@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use stratum_layers::time::Timer;
-use stratum_sim::kit::{self, Sim};
+use stratum_sim::kit::{Kit, Sim};
 use stratum_stack::{Abort, Addressed, Database, Txn};
 
 /// Its commands are numbers, and all that it does with one is `step`.
@@ -36,7 +36,7 @@ fn wall_clock() -> u64 {
 
 /// Every seed must fail, and for this reason.
 fn assert_caught(database: fn() -> Flawed, verdict: &str) {
-    let report = kit::run(database, |sim: &Sim, _| 1 + sim.below(100), 0..4);
+    let report = Kit::new(database, |sim: &Sim, _| 1 + sim.below(100)).run(0..4);
     assert_eq!(report.failures.len(), 4);
     assert!(report.failures.values().all(|why| why.contains(verdict)), "{:#?}", report.failures);
 }

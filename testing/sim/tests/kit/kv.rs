@@ -4,11 +4,11 @@ use stratum_kv::Kv;
 use stratum_kv::machine::{Command, Proto, Reply};
 use stratum_kv::pb::request_op::Request;
 use stratum_kv::pb::{self, RequestOp};
-use stratum_sim::kit::{self, Sim};
+use stratum_sim::kit::{Kit, Sim};
 
 #[test]
 fn the_key_value_store_passes() {
-    kit::check(|| Kv, command, crate::SEEDS);
+    Kit::new(|| Kv, command).check(crate::seeds());
 }
 
 fn command(sim: &Sim, replies: &[Reply]) -> Command {

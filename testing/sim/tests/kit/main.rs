@@ -3,6 +3,10 @@
 mod flawed;
 mod kv;
 mod namespace;
+mod sharded;
 mod table;
 
-const SEEDS: std::ops::Range<u64> = 0..24;
+/// Set `KIT_SEEDS` for a longer sweep.
+fn seeds() -> std::ops::Range<u64> {
+    0..std::env::var("KIT_SEEDS").map_or(24, |count| count.parse().expect("a number of seeds"))
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use stratum_namespace::Namespace;
 use stratum_namespace::machine::{Command, Connect, Create, Reply, Step};
 use stratum_namespace::model::acl::Acl;
-use stratum_sim::kit::{self, Sim};
+use stratum_sim::kit::{Kit, Sim};
 
 const PATHS: [&str; 5] = ["/a", "/b", "/a/x", "/a/y", "/b/x"];
 /// ZooKeeper's numbers for the modes that take a time to live.
@@ -13,7 +13,7 @@ const TTL_MODES: [i32; 2] = [5, 6];
 
 #[test]
 fn the_namespace_passes() {
-    kit::check(|| Namespace, command, crate::SEEDS);
+    Kit::new(|| Namespace, command).check(crate::seeds());
 }
 
 fn command(sim: &Sim, replies: &[Reply]) -> Command {

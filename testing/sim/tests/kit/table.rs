@@ -1,6 +1,6 @@
 //! Writes of every kind to two tables, while indexes and feeds come and go, and rows expire.
 
-use stratum_sim::kit::{self, Sim};
+use stratum_sim::kit::{Kit, Sim};
 use stratum_stack::DatasetId;
 use stratum_table::{Change, Columns, Command, Mutation, Settings, Table, Written};
 use stratum_table_api::pb::{Value, value::Kind};
@@ -9,7 +9,7 @@ const COLUMNS: [&str; 3] = ["a", "b", "c"];
 
 #[test]
 fn the_table_store_passes() {
-    kit::check(|| Table, command, crate::SEEDS);
+    Kit::new(|| Table, command).check(crate::seeds());
 }
 
 fn command(sim: &Sim, written: &[Written]) -> Command {

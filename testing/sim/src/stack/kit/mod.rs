@@ -1,64 +1,131 @@
 //! The test kit: one call puts any database through all of the simulation's faults.
 //!
 //! ```
-//! use stratum_sim::kit::{self, Sim};
+//! use stratum_sim::kit::{Kit, Sim};
 //! use stratum_stack::testing::{Add, Counters};
 //!
-//! kit::check(|| Counters, |sim: &Sim, _| Add { counter: sim.below(3), amount: 1 }, 0..1);
+//! Kit::new(|| Counters, |sim: &Sim, _| Add { counter: sim.below(3), amount: 1 }).check(0..1);
 //! ```
 //!
-//! It needs no model of the database. A [`recorder`] on each replica notes the order in which
-//! commands were applied and what each did, and the [`journal`] holds that against the other
-//! replicas and against all that the [`clients`] are told:
+//! Each seed runs a cluster whose shards split and move, while clients call on the serving path of
+//! every node, with replicas or without. It needs no model of the database. A [`recorder`] on each
+//! replica notes the order in which commands were applied and what each did, and that is held
+//! against the other replicas and against all that the [`clients`] are told:
 //! - **ReplicasAgree**: each command gives the same answer and writes on every replica, and again
 //!   when it is replayed after a crash. So the database is deterministic.
 //! - **Linearizable**: every answer and every read fits that one order, at a point between its
 //!   request and its reply. So nothing acknowledged is lost.
 //! - **AtMostOnce**: a retried command is applied once, and a refused one never.
-//! - **Progress**: every replica serves again once the faults end. A panic in `apply` fails the run.
+//! - **Placement**: `place_of`, `hash_in_key` and each query's `place` name the partition that is
+//!   really used. **RowsKept**: after the splits, each shard has its own rows and no others.
+//! - **Progress**: every node serves again once the faults end. A panic in `apply` fails the run.
 //!
 //! Whether the answers are the ones that you meant is for the database's own tests.
 
 mod clients;
 mod journal;
+mod placement;
+mod reads;
 mod recorder;
+mod rows;
 
+use std::fmt::Debug;
 use std::ops::Range;
 use std::sync::Arc;
 
 pub use stratum_host::sim::Sim;
-use stratum_stack::Database;
+use stratum_serving::Query;
+use stratum_stack::{Database, DatasetId, Stack};
 
 use self::clients::{ACCEPTED, Clients};
+use self::reads::{Queries, Reader};
 use super::StackSystem;
+use super::calling::FORWARDED;
 use super::workload::Workload;
+use crate::meta::site::{GROUP, Site};
 use crate::runner::{self, Report};
 
+/// The ID of a dataset that the kit has made, for the commands and queries of a sharded database.
+pub const DATASET: DatasetId = DatasetId(1);
+/// Another, on the same shards.
+pub const OTHER_DATASET: DatasetId = DatasetId(2);
+const DATASETS: [(DatasetId, &str); 2] = [(DATASET, "first"), (OTHER_DATASET, "second")];
+
 const THREADS: usize = 4;
+/// Fewer seeds than this may well miss a rare path.
+const SEEDS_FOR_RARE_PATHS: usize = 16;
 
 /// Makes a command, with randomness from the [`Sim`] alone. It is also given the last few replies,
 /// oldest first, so that it can name sessions, jobs or whatever else the database hands out.
+///
+/// Keep to a few partitions, six say, so that commands and reads meet each other's rows.
 pub type Generator<D> = fn(&Sim, &[<D as Database>::Reply]) -> <D as Database>::Command;
 
-/// Runs a cluster of this database for each seed, and panics if any breaks a promise.
-#[track_caller]
-pub fn check<D: Database>(database: fn() -> D, generate: Generator<D>, seeds: Range<u64>) {
-    let report = run(database, generate, seeds);
-    if let Some((seed, why)) = report.failures.first_key_value() {
-        let (failed, next) = (report.failures.len(), seed + 1);
-        panic!(
-            "{failed} seeds failed. To watch the first, run {seed}..{next} with RUST_LOG=info: {why}"
-        );
-    }
-    assert!(report.marks.contains_key(ACCEPTED), "the database rejected every command");
+/// A database, and what its clients are to do.
+#[must_use = "nothing runs until `check`"]
+pub struct Kit<D: Database> {
+    database: fn() -> D,
+    generate: Generator<D>,
+    readers: Vec<Box<dyn Reader<D>>>,
+    add_layers: fn(Stack) -> Stack,
 }
 
-/// As [`check`], but it only reports.
-pub fn run<D: Database>(database: fn() -> D, generate: Generator<D>, seeds: Range<u64>) -> Report {
-    let draw = |sim: &Sim| {
-        let system = StackSystem::draw(sim);
-        let clients: Arc<dyn Workload> = Clients::new(database, generate, &system.stage);
-        StackSystem { workloads: vec![clients], restarts_one: true, ..system }
-    };
-    runner::run(|sim: &Sim| super::run(sim, draw), seeds, THREADS, |_, _| {})
+impl<D: Database<Command: Debug>> Kit<D> {
+    pub fn new(database: fn() -> D, generate: Generator<D>) -> Self {
+        Self { database, generate, readers: Vec::new(), add_layers: |stack| stack }
+    }
+
+    /// Has clients also read with such queries. Call it once for each type of query.
+    pub fn reading<Q: Query<Database = D> + Debug>(mut self, generate: fn(&Sim) -> Q) -> Self {
+        self.readers.push(Box::new(Queries(generate)));
+        self
+    }
+
+    /// Has `add_layers` put layers of your own anywhere among the standard ones, on every replica.
+    pub fn with_layers(self, add_layers: fn(Stack) -> Stack) -> Self {
+        Self { add_layers, ..self }
+    }
+
+    /// Runs a cluster for each seed, and panics if any breaks a promise. Given 16 seeds or more, it
+    /// also insists that the rare things happened, such as a split.
+    #[track_caller]
+    pub fn check(self, seeds: Range<u64>) {
+        let mut paths = vec![
+            ("split.swept", "split a shard"),
+            ("operator.moved", "moved a shard"),
+            (FORWARDED, "had a call answered by a node without a replica"),
+        ];
+        if D::IS_SHARDED {
+            paths
+                .push(("serving.followed_split", "had a call follow a split; use more partitions"));
+        }
+        paths.extend(self.readers.iter().flat_map(|reader| reader.rare_paths()));
+
+        let Report { failures, marks, fingerprints, .. } = self.run(seeds);
+        if let Some((seed, why)) = failures.first_key_value() {
+            let (failed, next) = (failures.len(), seed + 1);
+            panic!(
+                "{why}\n{failed} seeds failed. To watch that one, run {seed}..{next} with \
+                 RUST_LOG=info"
+            );
+        }
+        assert!(marks.contains_key(ACCEPTED), "the database rejected every command");
+        for (mark, what) in paths {
+            let may_miss = fingerprints.len() < SEEDS_FOR_RARE_PATHS;
+            assert!(may_miss || marks.contains_key(mark), "no seed {what}");
+        }
+    }
+
+    /// As [`check`](Self::check), but it only reports.
+    pub fn run(self, seeds: Range<u64>) -> Report {
+        let kit = Arc::new(self);
+        let draw = |sim: &Sim| {
+            // One or two more nodes than a shard has replicas.
+            let site = Site::draw(sim).grown_to(GROUP as u32 + 1 + sim.below(2) as u32);
+            let system = StackSystem::draw_on(site);
+            let clients: Arc<dyn Workload> = Clients::new(kit.clone(), &system.stage);
+            StackSystem { workloads: vec![clients], has_splits: true, restarts_one: true, ..system }
+        };
+        runner::run(|sim: &Sim| super::run(sim, draw), seeds, THREADS, |_, _| {})
+    }
 }

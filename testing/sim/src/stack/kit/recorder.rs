@@ -1,53 +1,97 @@
-//! A layer just below the database, which tells the journal what this replica did.
+//! What stands on each replica, and tells the run's checkers what that did.
+//!
+//! A layer carries each call's number through the log. An observer of the database then sees the
+//! command that was really applied, whatever the layers between made of it, and timers' too.
 
+use std::fmt::Debug;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use stratum_stack::{Entry, Fault, Layer, Outcome, Proposal, Read, Tag, Txn, View};
-use stratum_types::{NodeId, wire};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_stack::testing::Observed;
+use stratum_stack::{
+    Attachment, Database, Entry, Fault, Layer, Outcome, Proposal, Stack, Tag, Txn, View,
+};
+use stratum_types::{LogId, NodeId};
 
+use super::DATASET;
 use super::journal::{Effect, Journal, Turn};
+use super::placement::Placement;
+use super::rows::Rows;
 use crate::stack::history::CallId;
 
-const TURNS: &[u8] = b"turns";
+/// The checkers of one run.
+#[derive(Default)]
+pub struct Record {
+    pub journal: Journal,
+    pub placement: Placement,
+    pub rows: Rows,
+}
 
 /// Attached to each command.
-#[derive(Clone, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Witnessed(pub CallId);
 
-impl stratum_stack::Attachment for Witnessed {
+impl Attachment for Witnessed {
     const NAME: &'static str = "kit.witnessed";
 }
 
-pub struct Recorder {
-    pub node: NodeId,
-    pub database: Tag,
-    pub journal: Arc<Journal>,
+pub struct Recorder(Arc<Shared>);
+
+/// What one replica's layer and observer share.
+struct Shared {
+    record: Arc<Record>,
+    database: Tag,
+    replica: OnceLock<(NodeId, LogId)>,
+    /// Whose command is on its way up.
+    call: Mutex<Option<CallId>>,
 }
 
 impl Recorder {
-    /// How many commands a view shows.
-    pub fn turn_of(view: &View) -> Turn {
-        let count = rows_of(Tag::of(Self::NAME), view).next();
-        count.map_or(0, |(_, count)| wire::decode(&count).expect("a count"))
+    /// Adds the database to a stack, with the layer and the observer.
+    pub fn serve<D: Database<Command: Debug>>(
+        stack: Stack,
+        database: fn() -> D,
+        record: Arc<Record>,
+    ) -> Stack {
+        let (replica, call) = Default::default();
+        let shared = Arc::new(Shared { record, database: Tag::of(D::NAME), replica, call });
+        let stack = stack.layer(|context| {
+            shared.replica.get_or_init(|| (context.me(), context.shard()));
+            Self(shared.clone())
+        });
+        stack.serve_observed(database(), Box::new(move |it| shared.observe(database, it)))
     }
 
-    /// Of the database's whole state, so that it covers what timers did too.
+    /// Of all of a database's rows.
     pub fn digest_of(database: Tag, view: &View) -> u64 {
-        digest(rows_of(database, view))
+        let rows = view.everything_from(&database.bytes()).map(|row| row.expect("it is in memory"));
+        let mut hasher = DefaultHasher::new();
+        rows.take_while(|(key, _)| key.starts_with(&database.bytes()))
+            .for_each(|row| row.hash(&mut hasher));
+        hasher.finish()
     }
 }
 
-fn rows_of(owner: Tag, view: &View) -> impl Iterator<Item = (Bytes, Bytes)> {
-    let rows = view.everything().map(|row| row.expect("a store in memory"));
-    rows.filter(move |(key, _)| key.starts_with(&owner.bytes()))
-}
+impl Shared {
+    fn replica(&self) -> (NodeId, LogId) {
+        *self.replica.get().expect("the layer was made before the replica started")
+    }
 
-fn digest(items: impl Iterator<Item: Hash>) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    items.for_each(|item| item.hash(&mut hasher));
-    hasher.finish()
+    fn observe<D: Database<Command: Debug>>(&self, database: fn() -> D, observed: &Observed<D>) {
+        let ((node, shard), Record { journal, placement, rows }) = (self.replica(), &*self.record);
+        let (turn, call) = (Turn(observed.position(), observed.index), self.call.lock().take());
+        let (command, outcome) = (Bytes::copy_from_slice(observed.command), observed.outcome);
+        let effect = Effect { call, command, outcome: outcome.clone(), writes: observed.writes() };
+        if journal.applied(node, shard, turn, effect) && outcome.is_ok() {
+            if D::IS_SHARDED {
+                placement.check(&database(), observed, call.is_some());
+            }
+            rows.note(shard, turn, observed);
+        }
+    }
 }
 
 impl Layer for Recorder {
@@ -63,16 +107,20 @@ impl Layer for Recorder {
     }
 
     fn apply(&self, txn: &mut Txn, call: CallId, rest: Entry) -> Result<Outcome, Fault> {
-        let turn = txn.get_value::<Turn>(TURNS)?.unwrap_or(0) + 1;
-        txn.put_value(TURNS, &turn);
-        let before = txn.mark();
-        let outcome = rest.apply(txn)?;
-        let writes = digest(txn.writes_since(before));
-        self.journal.applied(self.node, turn, Effect { call, outcome: outcome.clone(), writes });
-        Ok(outcome)
+        *self.0.call.lock() = Some(call);
+        let outcome = rest.apply(txn);
+        *self.0.call.lock() = None;
+        outcome
+    }
+
+    fn load(&self, view: &View) -> Result<(), Fault> {
+        self.played(view);
+        Ok(())
     }
 
     fn played(&self, view: &View) {
-        self.journal.reached(self.node, view.position(), Self::digest_of(self.database, view));
+        let ((node, shard), journal) = (self.0.replica(), &self.0.record.journal);
+        journal.reached(node, shard, view.position(), Self::digest_of(self.0.database, view));
+        journal.begins_at(shard, *view.ownership().hashes(DATASET).start());
     }
 }

@@ -23,7 +23,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stratum_cluster::Node;
 use stratum_host::Task;
-use stratum_stack::{DatasetId, Stack};
+use stratum_stack::DatasetId;
 use stratum_table_api::pb::{self, Row};
 use stratum_table_api::shallow;
 use stratum_types::{LogId, NodeId};
@@ -127,10 +127,6 @@ impl Tables {
 impl Workload for Tables {
     fn shard(&self) -> LogId {
         self.stage.shards[0]
-    }
-
-    fn serve(&self, layers: Stack) -> Stack {
-        layers
     }
 
     fn open_frontend(&self, node: &Node) -> Option<Task> {

@@ -9,12 +9,12 @@ use crate::{Abort, Database, Fault, Outcome, Ownership, Tag, Txn};
 
 /// Runs on the apply thread, after each command. That includes the commands of timers and expiries,
 /// which no layer above those sees. See [`serve_observed`](crate::Stack::serve_observed).
-pub type Observer<D> = Box<dyn Fn(&Applied<D>) + Send + Sync>;
+pub type Observer<D> = Box<dyn Fn(&Observed<D>) + Send + Sync>;
 
 /// A key of the database's, and its new value unless it was deleted.
 pub type Write = (Bytes, Option<Bytes>);
 
-pub struct Applied<'a, D: Database> {
+pub struct Observed<'a, D: Database> {
     /// As it is encoded.
     pub command: &'a [u8],
     /// How many commands came before it in its entry.
@@ -25,7 +25,7 @@ pub struct Applied<'a, D: Database> {
     pub(crate) began: Mark,
 }
 
-impl<D: Database> Applied<'_, D> {
+impl<D: Database> Observed<'_, D> {
     /// That of its entry.
     pub fn position(&self) -> Position {
         self.txn.position()

@@ -8,6 +8,7 @@
 //! is the machinery that calls them.
 
 mod attachments;
+mod configuration;
 mod context;
 mod database;
 mod directory;
@@ -28,9 +29,10 @@ mod state;
 pub mod testing;
 
 pub use attachments::{Attachment, Attachments};
+pub use configuration::{Configurable, Configuration};
 pub use context::{Context, TrimPin};
 pub use database::{Abort, Answer, Database};
-pub use directory::{Dataset, DatasetId, DatasetState, HashRange};
+pub use directory::{Dataset, DatasetId, DatasetState, HashRange, Notes};
 pub use entry::{Addressed, Entry, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};
 pub use feed::{Feed, Played};

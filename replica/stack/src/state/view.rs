@@ -25,7 +25,7 @@ pub struct View {
     pub(super) snapshot: Arc<dyn Snapshot>,
     position: Position,
     pub(super) owner: Tag,
-    /// `None` until the shard has had a part in a split.
+    /// `None` until the shard has had a part in a split, or dropped a dataset.
     pub(crate) ownership: Option<Arc<Ownership>>,
     meter: Option<Arc<ReadMeter>>,
 }
@@ -53,6 +53,11 @@ impl View {
     /// A `get` that never waits for the disk.
     pub fn get_at_once(&self, key: &[u8]) -> Result<Lookup<Bytes>, Fault> {
         Ok(self.snapshot.get_at_once(&store_key(self.owner, key))?)
+    }
+
+    /// About how much memory the rows take that a metered read has got from this so far.
+    pub fn bytes_kept(&self) -> usize {
+        self.meter.as_ref().map_or(0, |meter| meter.bytes_kept())
     }
 
     /// Every keyspace, in the store's own terms. Replicas at one position have the same.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use stratum_cluster::Node;
 use stratum_host::Instant;
 use stratum_serving::{Directory, Hosts, Served};
-use stratum_stack::{Database, Dataset, DatasetId, Failure, Handle};
+use stratum_stack::{Database, Dataset, DatasetId, Failure, Handle, Notes};
 use stratum_types::{LogId, NodeId};
 
 use crate::ms;
@@ -91,8 +91,8 @@ impl<D: Database> Directory<D> for LaggingMap {
         &self,
         name: &str,
         id: DatasetId,
-        old: &[u8],
-        new: &[u8],
+        old: &Notes,
+        new: &Notes,
     ) -> Result<bool, Failure> {
         self.map::<D>().annotate(name, id, old, new).await
     }

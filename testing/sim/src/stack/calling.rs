@@ -128,18 +128,32 @@ impl Stage {
 
     pub async fn read<Q: Query>(
         &self,
-        (node, shard): (NodeId, LogId),
+        at: (NodeId, LogId),
         query: Q,
     ) -> Result<Q::Answer, Failure> {
-        let replica = self.handle::<Q::Database>(node, shard).ok();
-        let reading = async move |served: Served<Q::Database>| {
-            if let Some(replica) = replica {
-                let has_lease = replica.try_read().is_some();
-                served.host().mark(if has_lease { LEASE_READ } else { BARRIER_READ });
-                // The node can be paused here, with its lease still good.
-                yield_now().await;
+        self.call_to_read(at, async move |served| served.read(query).await).await
+    }
+
+    pub async fn call_to_read<D: Database, T: Send + 'static, F>(
+        &self,
+        (node, shard): (NodeId, LogId),
+        read: impl FnOnce(Served<D>) -> F,
+    ) -> Result<T, Failure>
+    where
+        F: Future<Output = Result<T, Failure>> + Send + 'static,
+    {
+        let replica = self.handle::<D>(node, shard).ok();
+        let reading = |served| {
+            let reading = read(served);
+            async move {
+                if let Some(replica) = replica {
+                    let has_lease = replica.try_read().is_some();
+                    replica.host().mark(if has_lease { LEASE_READ } else { BARRIER_READ });
+                    // The node can be paused here, with its lease still good.
+                    yield_now().await;
+                }
+                reading.await
             }
-            served.read(query).await
         };
         self.call((node, shard), PATIENCE_MAX, reading).await
     }

@@ -1,20 +1,23 @@
 //! Clients of the registers in one partition. They call on the serving path of any node, pipeline,
 //! and retry through other nodes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use stratum_host::Task;
 use stratum_layers::sessions::WriteId;
 use stratum_serving::Served;
-use stratum_stack::{Answer, Dataset, Failure, FailureKind, Handle};
+use stratum_stack::{Answer, Attachments, Dataset, Failure, FailureKind, Handle};
 use stratum_table::Table;
 use stratum_types::{LogId, NodeId, wire};
 
 use super::calling::{Ending, PATIENCE_MAX, Session};
 use super::history::{Call, CallId, Event, History, KEYS, Key, Seen, Write};
+use super::stream::Stream;
 use super::table::{self, Get, NAME, Receipts, TABLE};
 use super::workload::{Stage, Workload};
 use crate::ms;
@@ -29,13 +32,20 @@ pub struct DirectClients {
     /// Where the partition was last known to be.
     shard: Mutex<LogId>,
     history: History,
+    streams: Mutex<BTreeMap<NodeId, Stream>>,
 }
 
 impl DirectClients {
     pub fn of(partition: String, stage: &Stage) -> Arc<dyn Workload> {
         let history = History::new(&stage.sim, format!("the partition {partition}"));
         let (partition, shard) = (partition.into(), stage.shards[0].into());
-        Arc::new(Self { stage: stage.clone(), partition, shard, history })
+        Arc::new(Self {
+            stage: stage.clone(),
+            partition,
+            shard,
+            history,
+            streams: Mutex::default(),
+        })
     }
 
     /// Of a partition that begins on this one of the stage's shards, in a small cluster.
@@ -86,9 +96,22 @@ impl DirectClients {
 
     async fn read(&self, node: NodeId, key: Key) -> Result<(), Failure> {
         let id = self.history.begin(Call::of(key, None));
-        let value = self.stage.read((node, self.shard()), Get(self.partition.clone(), key)).await?;
-        self.saw(id, value);
+        let get = Get(self.partition.clone(), key);
+        let reading = |served: Served<Table>| match self.maybe_stream(node, &served) {
+            Some(stream) => stream.read(get).boxed(),
+            None => async move { served.read(get).await }.boxed(),
+        };
+        self.saw(id, self.stage.call_to_read((node, self.shard()), reading).await?);
         Ok(())
+    }
+
+    /// Half of all calls take the stream to their node.
+    fn maybe_stream(&self, node: NodeId, served: &Served<Table>) -> Option<Stream> {
+        let mut streams = self.streams.lock();
+        streams.retain(|_, stream| stream.is_open());
+        // A stream keeps the deadline that it was opened with.
+        let open = || Stream::open(served.within(*self.stage.sim.pick(&[ms(1000), PATIENCE_MAX])));
+        self.stage.sim.chance(0.5).then(|| streams.entry(node).or_insert_with(open).clone())
     }
 
     fn saw(&self, id: CallId, value: Option<CallId>) {
@@ -120,8 +143,15 @@ impl DirectClients {
         write: Write,
     ) -> Result<(), Failure> {
         let command = table::command(&self.partition, id, key, write);
-        let proposing = async move |served: Served<Table>| {
-            once.into_iter().fold(served.propose(command), |it, once| it.with(once)).await
+        let proposing = |served: Served<Table>| match self.maybe_stream(node, &served) {
+            Some(stream) => {
+                let mut attachments = Attachments::default();
+                once.iter().for_each(|once| attachments.add(once));
+                stream.write(command, attachments).boxed()
+            }
+            None => Box::pin(async move {
+                once.into_iter().fold(served.propose(command), |it, once| it.with(once)).await
+            }),
         };
         let sim = &self.stage.sim;
         let patience = *sim.pick(&[ms(300), ms(1500), PATIENCE_MAX]);

@@ -11,7 +11,7 @@
 //! calling    how clients call on that, and retry
 //! kit        clients and checkers for any database at all, in runs of their own
 //! table      a table with registers in it
-//! direct     clients of those registers, which need no frontend
+//! direct     clients of those registers, which need no frontend, and may use a `stream`
 //! namespace  ZooKeeper clients, with watches and a lock
 //! kv         etcd clients, with watches and leases, in runs of their own
 //! splits     an operator who splits shards, in runs of their own
@@ -42,6 +42,7 @@ mod splits;
 mod stalls;
 pub mod status;
 mod stores;
+mod stream;
 mod table;
 mod tables;
 #[cfg(test)]

@@ -34,6 +34,10 @@ pub trait Machine: Send + Sync + 'static {
     }
     /// Says that a rare path ran, so that a test can insist that it did.
     fn mark(&self, _path: &'static str) {}
+    /// See [`Host::is_replayed`].
+    fn is_replayed(&self) -> bool {
+        false
+    }
 }
 
 /// One node's view of the world. Clones share it.
@@ -156,6 +160,12 @@ impl Host {
     /// Says that a rare path ran, so that a simulation can insist that it did.
     pub fn mark(&self, path: &'static str) {
         self.machine.mark(path);
+    }
+
+    /// Whether the running task is a simulation's, which a seed must replay exactly. The simulator
+    /// sorts the tasks that were woken together, so a scheduler of our own must let it see each wake.
+    pub fn is_replayed(&self) -> bool {
+        self.machine.is_replayed()
     }
 }
 

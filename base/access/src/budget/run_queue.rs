@@ -109,6 +109,14 @@ impl<F: Future> Future for Scheduled<F> {
         }
         let Some(Member { entry, waker }) = this.member else { return poll_work(context) };
         entry.task.register(context.waker());
+        // A `watch` channel wakes in a random order, which must not become the queue's. So in a
+        // simulation the executor is woken, and the task joins the queue when that polls it.
+        let is_replayed = this.host.is_replayed();
+        if is_replayed && entry.state.load(Relaxed) == IDLE {
+            entry.wake_by_ref();
+            return Poll::Pending;
+        }
+        let waker = if is_replayed { context.waker() } else { &*waker };
         let Some(_turn) = entry.begin_turn() else { return Poll::Pending };
         let began = this.host.now();
         let polled = poll_work(&mut Context::from_waker(waker));

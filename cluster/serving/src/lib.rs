@@ -10,28 +10,43 @@
 //! read       queries; those whose rows are on the disk wait for `warming`
 //! calls      both of those for a stream of many, which wait in its `backlog`
 //! admission  refusing calls while the threads or the memory are short
-//! job        what commands and queries are: work for a replica, which follows splits
+//! datasets   creating and listing them
+//! configure  a dataset's settings on every shard, and dropping it
+//! read_all   a whole dataset in pages
+//! fan_out    what those two stand on: a job for every hash of a dataset
+//! watch      a listing and then changes, from a cursor
+//! hub        the subscriptions on one replica, for those and for protocols' own watches
+//! job        what all of those are: work for a replica, which follows splits
 //! forward    having another node do a job
 //! ```
 
 mod admission;
 mod backlog;
 mod calls;
+mod configure;
 mod counters;
+mod datasets;
 mod directory;
+mod fan_out;
 mod forward;
+pub mod hub;
 mod job;
 mod limits;
 mod lookup;
 mod propose;
 mod read;
+mod read_all;
 mod served;
 mod warming;
+mod watch;
 
 pub use backlog::{Backlog, Taken};
 pub use calls::{Calls, Owed, Replies};
 pub use directory::{Directory, Frontends, Hosts};
+pub use fan_out::ShardQuery;
 pub use limits::PATIENCE;
 pub use propose::Proposing;
 pub use read::Query;
+pub use read_all::{KeyRange, Listing, PAGE_BYTES_MAX, PAGE_ITEMS_MAX, Page};
 pub use served::Served;
+pub use watch::{Batch, Batches, Cause, Change, Scope, WatchOptions, Watchable};

@@ -1,6 +1,7 @@
 //! The handle that a frontend holds.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use stratum_access::{Account, Budget};
@@ -16,6 +17,7 @@ use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
 use crate::propose::Write;
 use crate::warming::Warming;
+use crate::watch::Doorbells;
 use crate::{Directory, Frontends};
 
 /// One database, as one node serves it. It reaches every shard, whether or not that has a replica
@@ -42,8 +44,11 @@ pub(crate) struct Shared<D: Database> {
     pub lookup: Lookup,
     pub channels: Channels,
     pub warming: Warming,
+    pub doorbells: Doorbells<D>,
     pub run_queue: RunQueue,
     pub counters: Counters,
+    /// Whether the task that finishes other nodes' changes of settings has been started.
+    pub is_settling: AtomicBool,
 }
 
 impl<D: Database> Clone for Served<D> {
@@ -65,8 +70,10 @@ impl<D: Database> Served<D> {
             lookup: Lookup::start(&host, directory.clone()),
             channels: Channels::default(),
             warming: Warming::default(),
+            doorbells: Doorbells::default(),
             run_queue: RunQueue::default(),
             counters: Counters::new(&host, D::NAME),
+            is_settling: AtomicBool::new(false),
             peers: peers.clone(),
             host,
             directory,

@@ -8,6 +8,7 @@
 //! is the machinery that calls them.
 
 mod attachments;
+mod change_log;
 mod configuration;
 mod context;
 mod database;
@@ -29,6 +30,7 @@ mod state;
 pub mod testing;
 
 pub use attachments::{Attachment, Attachments};
+pub use change_log::{ChangeLog, LoggedWrite, Trimming};
 pub use configuration::{Configurable, Configuration};
 pub use context::{Context, TrimPin};
 pub use database::{Abort, Answer, Database};
@@ -48,7 +50,7 @@ pub use space::{
     Claim, DiskBudget, DiskQuota, Headroom, Priority, QuotaGroups, Shortfall, mebibytes,
 };
 pub use stack::{Parts, Stack};
-pub use state::{Era, Mark, Read, Tally, Txn, View, Work};
+pub use state::{Era, Mark, Read, Tally, Txn, View, Work, after_prefix};
 pub use stratum_host::WallTime;
 pub use stratum_store::{Direction, Lookup};
 pub use stratum_types::{ClientId, Position};

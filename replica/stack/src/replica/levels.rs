@@ -21,6 +21,7 @@ use crate::database::Response;
 use crate::entry::unreadable;
 use crate::feed::Feeds;
 use crate::state::{Overrun, work};
+use crate::testing::{Observed, Observer};
 use crate::{
     Abort, Database, DatasetId, Entry, FailureKind, Fault, Layer, Outcome, Ownership, Proposal,
     Read, Tag, Txn, View, Work,
@@ -56,9 +57,9 @@ impl Levels {
         self.add(L::NAME, L::OPTIONAL, L::STARTS_ON, false, Arc::new(layer));
     }
 
-    pub fn add_database<D: Database>(&mut self, database: D) {
-        let (events, logged_keys) = Default::default();
-        let served = Served { database, events, logged_keys, feeds: Arc::new(Feeds::new()) };
+    pub fn add_database<D: Database>(&mut self, database: D, observer: Option<Observer<D>>) {
+        let ((events, logged_keys), feeds) = (Default::default(), Arc::new(Feeds::new()));
+        let served = Served { database, observer, events, logged_keys, feeds };
         self.add(D::NAME, false, true, true, Arc::new(served));
     }
 
@@ -225,6 +226,7 @@ impl<L: Layer> Machine for L {
 
 pub(crate) struct Served<D: Database> {
     database: D,
+    observer: Option<Observer<D>>,
     /// Those of the apply batch being applied.
     events: Mutex<Vec<D::Event>>,
     logged_keys: Mutex<Vec<Bytes>>,
@@ -264,6 +266,7 @@ impl<D: Database> Served<D> {
 impl<D: Database> Machine for Served<D> {
     fn apply(&self, txn: &mut Txn, entry: Entry) -> Result<Outcome, Fault> {
         let (command_bytes, has_proposer) = (entry.len(), entry.has_proposer);
+        let (encoded, index) = entry.as_command();
         let command = entry.take_last()?;
         if !txn.ownership().admits::<D>(&command) {
             let why = "this shard no longer has this, after a split or a drop; send it again";
@@ -283,11 +286,16 @@ impl<D: Database> Machine for Served<D> {
         } else if !txn.logged_keys.is_empty() {
             self.logged_keys.lock().append(&mut txn.logged_keys);
         }
-        Ok(match (overrun, response) {
+        let outcome = match (overrun, response) {
             (Some(Overrun::Postponed), _) => Err(FailureKind::Postponed.because("")),
             (Some(Overrun::Rejected), _) => Ok(wire::encode(&ResponseOf::<D>::OverBudget)),
             (None, response) => Ok(wire::encode(&response)),
-        })
+        };
+        if let Some(observe) = &self.observer {
+            let (outcome, events) = (&outcome, &events[earlier_events..]);
+            observe(&Observed { command: encoded, index, outcome, events, txn, began: mark });
+        }
+        Ok(outcome)
     }
 
     fn load(&self, view: &View) -> Result<(), Fault> {

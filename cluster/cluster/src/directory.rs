@@ -7,7 +7,7 @@ use stratum_host::Host;
 use stratum_layers::lease::Lease;
 use stratum_log::MetaError;
 use stratum_serving::{Directory, Hosts, Served};
-use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Handle, Layer};
+use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Handle, Layer, Notes};
 use stratum_types::{LogId, NodeId};
 
 use crate::map::Key;
@@ -40,12 +40,12 @@ impl<D: Database> Directory<D> for Node {
         &self,
         name: &str,
         id: DatasetId,
-        old: &[u8],
-        new: &[u8],
+        old: &Notes,
+        new: &Notes,
     ) -> Result<bool, Failure> {
         let swap = |dataset: Option<Dataset>| {
-            let dataset = dataset.filter(|it| it.id == id && it.notes == old)?;
-            Some(Dataset { notes: new.into(), ..dataset })
+            let dataset = dataset.filter(|it| it.id == id && it.notes == *old)?;
+            Some(Dataset { notes: new.clone(), ..dataset })
         };
         self.update(Key::Dataset { database: D::NAME, name }, swap).await.map_err(unavailable)
     }

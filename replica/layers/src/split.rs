@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{
     Applied, Condition, Context, Entry, Failure, FailureKind, Fault, Freed, Layer, LayerTxn,
-    Ownership, Position, Read, Roles, Rule, Slice, Sweep, View,
+    Position, Read, Roles, Rule, Slice, Sweep, View,
 };
 use stratum_types::LogId;
 use tokio::sync::watch;
@@ -117,7 +117,7 @@ impl Split {
         if ownership.has_child(fork.child) {
             return Ok(());
         }
-        let are_own = fork.slices.iter().all(|&slice| ownership.owns_all(slice));
+        let are_own = fork.slices.iter().all(|&slice| ownership.can_cede(slice));
         if after >= fork.start || !are_own {
             return Err(FailureKind::Invalid.because("the split does not fit the shard's state"));
         }
@@ -212,7 +212,7 @@ impl Split {
         let lost = || Fault::Damaged("the store has lost a split".into());
         let (fork, _): (Fork, Position) = txn.get_value(FORK)?.ok_or_else(lost)?;
         txn.delete(FORK);
-        txn.set_ownership(Ownership::inheriting(fork.slices));
+        txn.set_ownership(txn.ownership().for_child(fork.slices));
         Ok(())
     }
 

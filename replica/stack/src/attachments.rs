@@ -54,7 +54,7 @@ impl Attachments {
         std::str::from_utf8(&self.bytes[..self.sender_bytes]).expect("it was given as a string")
     }
 
-    pub(crate) fn set_sender(&mut self, sender: &str) {
+    pub fn set_sender(&mut self, sender: &str) {
         self.bytes.drain(..self.sender_bytes);
         self.bytes.insert_from_slice(0, sender.as_bytes());
         self.sender_bytes = sender.len();

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use stratum_types::LogId;
 
-use crate::WallTime;
+use crate::{Configurable, Configuration, Failure, WallTime};
 
 /// Begins a dataset's keys. It is never given to a second dataset, even one of the same name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -19,21 +19,24 @@ pub struct Dataset {
     pub is_successor: bool,
     #[serde(default)]
     pub created_at: WallTime,
-    /// The database's own.
     #[serde(default)]
-    pub notes: Vec<u8>,
+    pub notes: Notes,
 }
 
-/// What one shard's own state says of a dataset. Where shards differ, the greatest is the newest.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// What the map says that every shard of a dataset has, or is about to have.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notes {
+    pub configuration: Configuration,
+    /// Some shard may not have it yet.
+    pub is_unsettled: bool,
+}
+
+/// What one shard's own state says of a dataset.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatasetState {
-    pub is_dropped: bool,
-    /// Grows with each change of the notes.
-    pub revision: u64,
+    pub configuration: Configuration,
     /// No command for the dataset has changed anything here, so it may not have existed yet.
     pub is_untouched: bool,
-    /// The [`Dataset::notes`] that go with this state, unless any do.
-    pub notes: Option<Vec<u8>>,
 }
 
 /// The part of a dataset whose hashes lie in `first_hash..=last_hash`.
@@ -65,6 +68,11 @@ impl Dataset {
         let last_hash = std::mem::replace(&mut range.last_hash, first_hash.checked_sub(1)?);
         self.ranges.insert(index + 1, HashRange { first_hash, last_hash, shard: child });
         Some(self)
+    }
+
+    /// What its shards have been given, or are being given.
+    pub fn settings<D: Configurable>(&self) -> Result<D::Settings, Failure> {
+        self.notes.configuration.settings::<D>()
     }
 
     pub fn shard_of(&self, hash: u64) -> LogId {

@@ -122,6 +122,11 @@ impl<'a> Entry<'a> {
         self.levels.sweep(txn, from)
     }
 
+    /// For a database: its command, and that command's number in the whole entry.
+    pub(crate) fn as_command(&self) -> (&'a [u8], u32) {
+        (self.bytes, self.levels.progress.command())
+    }
+
     /// Takes a command, which is all that may be left. More would be a field that a newer build
     /// added, and to ignore it would be to apply something else than that build does.
     pub(crate) fn take_last<T: DeserializeOwned>(mut self) -> Result<T, Fault> {

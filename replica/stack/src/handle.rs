@@ -34,9 +34,12 @@ impl<D: Database> Handle<D> {
 
     /// Prepares a command. Await the result, or finish it with [`then`](Proposing::then).
     pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
+        let dataset = D::place_of(command).map(|place| place.dataset);
+        let mut proposal = Proposal::of_command::<D>(command, dataset);
+        proposal.priority = D::priority_of(command);
         Proposing {
             shared: self.replica.shared(),
-            proposal: Proposal::of_command::<D>(command),
+            proposal,
             is_bulky: false,
             database: PhantomData,
         }
@@ -47,9 +50,7 @@ impl<D: Database> Handle<D> {
     pub async fn read(&self) -> Result<View, Failure> {
         match self.try_read() {
             Some(view) => Ok(view),
-            None => {
-                Ok(self.replica.shared().catch_up_to(self.replica.barrier()).await?.of(Self::TAG))
-            }
+            None => Ok(self.replica.fresh_view().await?.of(Self::TAG)),
         }
     }
 

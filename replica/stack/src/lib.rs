@@ -9,6 +9,8 @@
 //! is the machinery that calls them.
 
 mod attachments;
+mod change_log;
+mod configuration;
 mod context;
 mod database;
 mod directory;
@@ -33,9 +35,11 @@ mod state;
 pub mod testing;
 
 pub use attachments::{Attachment, Attachments};
+pub use change_log::{ChangeLog, LoggedWrite, Trimming};
+pub use configuration::{Configurable, Configuration};
 pub use context::{Context, TrimPin};
 pub use database::{Abort, Answer, Database};
-pub use directory::{Dataset, DatasetId, DatasetState, HashRange};
+pub use directory::{Dataset, DatasetId, DatasetState, HashRange, Notes};
 pub use entry::{Addressed, Entry, Tag};
 pub use errors::{Failure, FailureKind, Fault, Outcome};
 pub use feed::{Feed, Played};
@@ -55,7 +59,7 @@ pub use space::{
     Claim, DiskBudget, DiskQuota, Freed, Headroom, Priority, QuotaGroups, Shortfall, mebibytes,
 };
 pub use stack::{Parts, Stack};
-pub use state::{Era, LayerTxn, Mark, Read, Tally, Txn, View, Work};
+pub use state::{Era, LayerTxn, Mark, Read, Tally, Txn, View, Work, after_prefix};
 pub use stratum_host::WallTime;
 pub use stratum_store::{Direction, Lookup};
 pub use stratum_types::{ClientId, Position};

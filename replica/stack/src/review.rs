@@ -12,6 +12,7 @@ use crate::{Failure, LayerTxn, Mark, Tag};
 /// What a command did, before it is final.
 pub struct Effect<'a> {
     pub database: &'static str,
+    pub(crate) tag: Tag,
     pub(crate) txn: &'a LayerTxn,
     pub(crate) since: Mark,
 }
@@ -19,7 +20,9 @@ pub struct Effect<'a> {
 impl Effect<'_> {
     /// The database's own keys in the order written, each with its value or `None` for a deletion.
     pub fn writes(&self) -> impl Iterator<Item = (&[u8], Option<&Bytes>)> {
-        self.txn.writes_since(self.since).map(|(key, value)| (&key[size_of::<Tag>()..], value))
+        // The stack writes in another keyspace too, for watches.
+        let all = self.txn.writes_since(self.since);
+        all.filter_map(|(key, value)| Some((key.strip_prefix(&self.tag.bytes())?, value)))
     }
 }
 

@@ -2,6 +2,7 @@
 //! wrong one may seem to work until its first split, its first full disk or its first restore.
 
 use crate::Tag;
+use crate::change_log::CHANGE_LOGS;
 use crate::state::PLAYER;
 
 /// One thing that a layer or a service requires. Each names another, and gives a reason that
@@ -59,7 +60,7 @@ pub(crate) fn problems(stack: &[&Declared]) -> Vec<String> {
 
 fn clash(it: &Declared, earlier: &[&Declared]) -> Option<String> {
     let tag = Tag::of(it.name);
-    if tag == PLAYER {
+    if [PLAYER, CHANGE_LOGS].contains(&tag) {
         return Some(format!("{it} has a tag that the stack uses itself, so rename it"));
     }
     let other = earlier.iter().find(|other| Tag::of(other.name) == tag)?;

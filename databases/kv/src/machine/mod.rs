@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use prost::Message;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::time::Time;
 use stratum_stack::{Database, Layer, Priority, Txn};
@@ -73,7 +74,10 @@ impl Database for Kv {
         if edit.totals != before {
             edit.totals.save(edit.txn);
         }
-        Ok(Reply { revision: edit.totals.revision, op: Proto(pb::ResponseOp { response }) })
+        Ok(Reply {
+            revision: edit.totals.revision,
+            op: pb::ResponseOp { response }.encode_to_vec().into(),
+        })
     }
 }
 

@@ -1,9 +1,13 @@
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use stratum_access::{Budget, MemoryLimits, Permit};
 use stratum_kv::Kv;
 use stratum_kv::frontend::Streaming;
 use stratum_kv::machine::{Command, Proto};
 use stratum_kv::pb::{self, watch_request::Request};
+use stratum_serving::Batch;
+use stratum_serving::testing::serve_alone;
+use stratum_stack::FailureKind;
 
 use crate::{Rig, ZERO, delete_everything, put, simulate};
 
@@ -164,5 +168,40 @@ fn watchers_that_make_dealing_too_costly_read_the_history_and_nobody_misses_an_e
         for _ in 0..WATCHERS {
             assert_eq!(revisions(&next(&mut greedy).await), [4]);
         }
+    });
+}
+
+#[test]
+fn the_serving_path_watches_the_store_by_its_own_revisions() {
+    simulate(async |rig| {
+        let kv = rig.shard.database::<Kv>(1);
+        let served = serve_alone(kv.host(), rig.shard.peers(1), kv.clone()).answering_watches();
+        let told = |batch: &Batch| {
+            Vec::from_iter(
+                batch.changes.iter().map(|it| (it.key.clone(), it.value.clone(), it.version)),
+            )
+        };
+        let change = |key: &'static str, value: Option<&'static str>, revision| {
+            (Bytes::from(key), value.map(Bytes::from), revision)
+        };
+        for key in ["a/1", "b"] {
+            rig.frontend.put(put(key, "old")).await.unwrap();
+        }
+        let listing = served.watch("a/", &[]).next().await.unwrap().unwrap();
+        assert_eq!(
+            (told(&listing), listing.is_synced),
+            (vec![change("a/1", Some("old"), 3)], true)
+        );
+
+        rig.frontend.put(put("a/2", "new")).await.unwrap();
+        rig.frontend.delete(delete_everything()).await.unwrap();
+        rig.frontend.compact(pb::CompactRequest { revision: 4 }).await.unwrap();
+        assert_eq!(
+            told(&served.watch("a/", &listing.cursor).next().await.unwrap().unwrap()),
+            [change("a/2", Some("new"), 4), change("a/1", None, 5), change("a/2", None, 5)]
+        );
+        rig.frontend.compact(pb::CompactRequest { revision: 5 }).await.unwrap();
+        let refusal = served.watch("a/", &listing.cursor).next().await.unwrap().unwrap_err();
+        assert_eq!(refusal.kind, FailureKind::Expired);
     });
 }

@@ -3,7 +3,6 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
-use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
@@ -11,8 +10,8 @@ use prost::Message;
 use stratum_access::{Keys, Right};
 use stratum_frontend::{encode_protobuf, permit_of, stream_replies};
 use stratum_layers::sessions::SessionId;
-use stratum_serving::Frontends;
-use stratum_stack::{Dataset, DatasetId};
+use stratum_serving::{Frontends, Replies};
+use stratum_stack::DatasetId;
 use stratum_table_api::Batch;
 use stratum_table_api::limits::WRITE_BYTES_MAX;
 use stratum_table_api::pb::{self, Code, call};
@@ -21,14 +20,8 @@ use stratum_table_api::shallow::{self, reply};
 use tonic::{Request, Response, Status, Streaming};
 
 use super::exchange::{COLUMN_BYTES, Exchange};
-use super::forward::Caller;
 use super::pipeline::Pipeline;
-use super::{
-    Across, FIELD_TIME, Frontend, batch_get, checks, no_such_table, over_budget, rights, translate,
-};
-
-/// New shards may have to be started for it.
-const CREATE_WAIT_MAX: Duration = Duration::from_secs(30);
+use super::{FIELD_TIME, Frontend, Tables, batch_get, checks, find, rights, translate};
 
 pub(super) struct Service(pub Arc<Frontend>);
 
@@ -41,12 +34,9 @@ impl TableStore for Service {
         request: Request<pb::CreateTableRequest>,
     ) -> Answer<pb::CreateTableResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
-        let (frontend, request) = (&self.0, request.into_inner());
-        checks::table_name(&request.table)?;
-        let creating = frontend.directory.create(&request.table, request.shards);
-        let late = |_| Code::OutcomeUnknown.because("the table is not confirmed yet; ask again");
-        let created = frontend.host.timeout(CREATE_WAIT_MAX, creating).await.map_err(late)?;
-        Ok(Response::new(pb::CreateTableResponse { created: created.map_err(translate)? }))
+        let pb::CreateTableRequest { table, shards } = request.get_ref();
+        let created = self.0.tables.create_table(table, *shards).await?;
+        Ok(Response::new(pb::CreateTableResponse { created }))
     }
 
     async fn open_session(
@@ -66,9 +56,10 @@ impl TableStore for Service {
 
     async fn routes(&self, request: Request<pb::RoutesRequest>) -> Answer<pb::RoutesResponse> {
         rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::Any)?;
-        let table = self.find(&request.get_ref().table).await?;
+        checks::table_name(&request.get_ref().table)?;
+        let table = find(&self.0.served, &request.get_ref().table).await?;
         let routes = table.ranges.iter().map(|range| {
-            let Frontends { readers, writers } = self.0.directory.frontends(range.shard);
+            let Frontends { readers, writers } = self.0.served.frontends_of_shard(range.shard);
             pb::Route { first_hash: range.first_hash, last_hash: range.last_hash, readers, writers }
         });
         Ok(Response::new(request.get_ref().answer(routes.collect())))
@@ -92,13 +83,14 @@ impl TableStore for Service {
         &self,
         request: Request<shallow::WriteRequest>,
     ) -> Answer<shallow::WriteResponse> {
-        let (account, encoded) = (permit_of(&request).account(), request.get_ref().0.clone());
+        let encoded = request.get_ref().0.clone();
         if encoded.len() > WRITE_BYTES_MAX {
             return Err(pb::Failure::oversized(encoded.len()).into());
         }
         let fields = checks::encoded_write(&encoded, checks::IN_WRITE)?;
-        self.0.pace(account, FIELD_TIME * fields as u32).await;
-        account.check_room_for(fields * COLUMN_BYTES).map_err(over_budget)?;
+        let served = self.0.served.by(permit_of(&request).account());
+        served.pace(FIELD_TIME * fields as u32, 0).await;
+        served.check_room_for(fields * COLUMN_BYTES).map_err(translate)?;
         let write = pb::WriteRequest::decode(encoded).map_err(|it| pb::Failure::malformed(&it))?;
         self.write_decoded(request.map(|_| write)).await.map(Response::new)
     }
@@ -114,7 +106,7 @@ impl TableStore for Service {
         &self,
         request: Request<pb::ListTablesRequest>,
     ) -> Answer<pb::ListTablesResponse> {
-        let mut tables = self.across()?.list_tables().await?;
+        let mut tables = self.tables_for(&request)?.list_tables().await?;
         tables.retain(|it| rights::table(permit_of(&request), Right::Read, it, Keys::Any).is_ok());
         Ok(Response::new(pb::ListTablesResponse { tables }))
     }
@@ -125,7 +117,7 @@ impl TableStore for Service {
     ) -> Answer<pb::DescribeTableResponse> {
         rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::Any)?;
         let pb::DescribeTableRequest { table } = request.get_ref();
-        Ok(Response::new(self.across()?.describe_table(table).await?))
+        Ok(Response::new(self.tables_for(&request)?.describe_table(table).await?))
     }
 
     async fn drop_table(
@@ -134,7 +126,7 @@ impl TableStore for Service {
     ) -> Answer<pb::DropTableResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
         let pb::DropTableRequest { table, if_id } = request.get_ref();
-        let dropped = self.across()?.drop_table(table, *if_id).await?;
+        let dropped = self.tables_for(&request)?.drop_table(table, *if_id).await?;
         Ok(Response::new(pb::DropTableResponse { dropped }))
     }
 
@@ -144,7 +136,7 @@ impl TableStore for Service {
     ) -> Answer<pb::CreateIndexResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
         let pb::CreateIndexRequest { table, column } = request.get_ref();
-        let created = self.across()?.create_index(table, column).await?;
+        let created = self.tables_for(&request)?.create_index(table, column).await?;
         Ok(Response::new(pb::CreateIndexResponse { created }))
     }
 
@@ -154,7 +146,7 @@ impl TableStore for Service {
     ) -> Answer<pb::DropIndexResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
         let pb::DropIndexRequest { table, column } = request.get_ref();
-        let dropped = self.across()?.drop_index(table, column).await?;
+        let dropped = self.tables_for(&request)?.drop_index(table, column).await?;
         Ok(Response::new(pb::DropIndexResponse { dropped }))
     }
 
@@ -164,7 +156,7 @@ impl TableStore for Service {
     ) -> Answer<pb::ConfigureFeedResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
         let pb::ConfigureFeedRequest { table, retention_ms } = request.get_ref();
-        self.across()?.configure_feed(table, *retention_ms).await?;
+        self.tables_for(&request)?.configure_feed(table, *retention_ms).await?;
         Ok(Response::new(pb::ConfigureFeedResponse {}))
     }
 
@@ -172,7 +164,7 @@ impl TableStore for Service {
         &self,
         request: Request<pb::BatchGetRequest>,
     ) -> Answer<shallow::BatchGetResponse> {
-        self.across()?;
+        self.check_load()?;
         let permit = permit_of(&request).clone();
         Ok(Response::new(batch_get::answer(self.0.clone(), permit, request.into_inner()).await?))
     }
@@ -182,7 +174,7 @@ impl TableStore for Service {
         request: Request<pb::ScanTableRequest>,
     ) -> Answer<shallow::RowsPage> {
         rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::All)?;
-        Ok(Response::new(self.across_for(&request)?.scan_table(request.get_ref()).await?))
+        Ok(Response::new(self.tables_for(&request)?.scan_table(request.get_ref()).await?))
     }
 
     async fn query_index(
@@ -190,7 +182,7 @@ impl TableStore for Service {
         request: Request<pb::QueryIndexRequest>,
     ) -> Answer<shallow::RowsPage> {
         rights::table(permit_of(&request), Right::Read, &request.get_ref().table, Keys::All)?;
-        Ok(Response::new(self.across_for(&request)?.query_index(request.get_ref()).await?))
+        Ok(Response::new(self.tables_for(&request)?.query_index(request.get_ref()).await?))
     }
 
     type WatchStream = BoxStream<'static, Result<shallow::WatchResponse, Status>>;
@@ -219,38 +211,27 @@ impl Service {
         let keys = if partition.is_empty() { Keys::All } else { Keys::One(partition) };
         rights::table(permit_of(&request), Right::Read, table, keys)?;
         // Failures go in the stream, since OUT_OF_RANGE in a header is taken for tonic's own.
-        let opened = self.across_for(&request)?.watch(request.get_ref()).await;
+        let opened = self.tables_for(&request)?.watch(request.get_ref()).await;
         Ok(futures::stream::iter([opened]).try_flatten().err_into().boxed())
     }
 
-    fn across_for<T>(&self, request: &Request<T>) -> Result<Arc<Across>, pb::Failure> {
-        Ok(self.across()?.charging(permit_of(request).account()))
+    fn tables_for<T>(&self, request: &Request<T>) -> Result<Tables, pb::Failure> {
+        self.check_load().map(|()| self.0.tables.by(permit_of(request).account()))
     }
 
-    /// Fails if the node is overloaded.
-    fn across(&self) -> Result<&Arc<Across>, pb::Failure> {
-        match self.0.run_queue.must_shed(&self.0.host, self.0.host.now()) {
+    fn check_load(&self) -> Result<(), pb::Failure> {
+        match self.0.served.must_shed() {
             true => Err(Code::Overloaded.because("overloaded; back off")),
-            false => Ok(&self.0.across),
+            false => Ok(()),
         }
-    }
-
-    async fn find(&self, name: &str) -> Result<Arc<Dataset>, pb::Failure> {
-        checks::table_name(name)?;
-        if let Some(table) = self.0.directory.find(name) {
-            return Ok(table);
-        }
-        self.0.refresh_directory().await?;
-        self.0.directory.find(name).ok_or_else(|| no_such_table(name))
     }
 
     /// A unary call is a pipeline of one, so that the two cannot come to differ.
     async fn call_alone(&self, request: Request<call::Request>) -> Result<reply::Response, Status> {
-        let permit = permit_of(&request).clone();
-        let mut exchange = Exchange::new(self.0.clone(), Caller::Client, permit.clone());
+        let mut exchange = Exchange::new(self.0.clone(), permit_of(&request).clone());
         let request = request.into_inner();
         let is_read = !request.is_write();
-        if self.0.run_queue.must_shed(&self.0.host, self.0.host.now()) {
+        if self.0.served.must_shed() {
             exchange.outbox.shed(0);
         } else {
             exchange.admit(0, request.encoded_len(), request);
@@ -261,7 +242,7 @@ impl Service {
         })
         .await;
         if is_read {
-            permit.account().check_room_for(replies.bytes()).map_err(over_budget)?;
+            exchange.served().check_room_for(replies.bytes()).map_err(translate)?;
         }
         let reply = replies.next().and_then(|reply| shallow::Reply::decode(reply.ok()?).ok());
         reply.and_then(|reply| reply.response).ok_or_else(|| Status::internal("a garbled reply"))

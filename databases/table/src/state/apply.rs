@@ -1,11 +1,12 @@
 //! Applying a write.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
 use stratum_layers::time::Time;
 use stratum_stack::{
-    Abort, Database, DatasetId, DatasetState, Fault, Freed, Layer, Place, Priority, Read, Txn,
+    Abort, Configurable, Database, DatasetId, Fault, Freed, Layer, Place, Priority, Read, Txn,
     View, WallTime,
 };
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX};
@@ -14,9 +15,9 @@ use stratum_table_api::pb::{Value, value::Kind};
 
 use super::cells::{Cells, Malformed};
 use super::features::{self, Followers};
-use super::head::{Head, Mode};
+use super::head::Head;
 use super::{
-    Change, Changed, ColumnNames, Columns, Command, Mutation, Partition, Rejection, StoredRow,
+    Change, ColumnNames, Columns, Command, Mutation, Partition, Rejection, Settings, StoredRow,
     Written, chores, expiry,
 };
 
@@ -34,15 +35,16 @@ impl Database for Table {
     type Command = Command;
     type Reply = Written;
     type Rejection = Rejection;
-    type Event = Changed;
+    type Event = Infallible;
 
-    fn apply(&self, txn: &mut Txn, command: Command, events: &mut Vec<Changed>) -> Step<Written> {
+    fn apply(&self, txn: &mut Txn, command: Command, _: &mut Vec<Infallible>) -> Step<Written> {
         match command {
             Command::Write { table, partition, mutations } => {
-                return write(txn, table, &partition, &mutations, events);
+                return write(txn, table, &partition, &mutations);
             }
             Command::Configure { table, settings } => features::configure(txn, table, settings)?,
-            Command::Chore { table } => chores::run(txn, table, events)?,
+            Command::Discard { table } => features::discard(txn, table)?,
+            Command::Chore { table } => chores::run(txn, table)?,
         }
         Ok(Written::default())
     }
@@ -61,16 +63,24 @@ impl Database for Table {
         Some(Place { dataset: *table, hash: partition_hash(partition) })
     }
 
-    fn is_misdirected(rejection: &Rejection) -> bool {
-        *rejection == Rejection::Dropped
-    }
-
     fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
         super::keys::hash_in_key(key)
     }
 
-    fn dataset_state(view: &View, table: DatasetId) -> Result<DatasetState, Fault> {
-        features::dataset_state(view, table)
+    fn is_untouched(view: &View, table: DatasetId) -> Result<bool, Fault> {
+        Ok(Head::read(view, table)?.last_version == 0)
+    }
+}
+
+impl Configurable for Table {
+    type Settings = Settings;
+
+    fn configure(table: DatasetId, settings: Settings) -> Command {
+        Command::Configure { table, settings }
+    }
+
+    fn discard(table: DatasetId) -> Command {
+        Command::Discard { table }
     }
 }
 
@@ -79,13 +89,9 @@ fn write(
     table: DatasetId,
     partition: &[u8],
     mutations: &[Mutation],
-    events: &mut Vec<Changed>,
 ) -> Step<Written> {
     txn.spend(mutations.len() as u64 * MUTATION_WORK)?;
     let mut head = Head::read(txn, table)?;
-    if head.mode == Mode::Dropped {
-        return Err(Rejection::Dropped.into());
-    }
     let mut write = Write {
         table,
         partition: Partition::new(table, partition),
@@ -102,7 +108,7 @@ fn write(
         write.change(index, mutation)?;
     }
     if let Some(followers) = write.followers {
-        followers.follow(write.txn, &write.partition, write.written.version, events)?;
+        followers.follow(write.txn, &write.partition, write.written.version)?;
     }
     Ok(write.written)
 }

@@ -110,7 +110,10 @@ fn a_layer_goes_where_it_is_told_to() {
         };
         let shard = TestShard::start(&sim, 1, stack).await;
         let names = Vec::from_iter(shard.replica(1).layer_names().map(|(name, _)| name));
-        assert_eq!(names, ["switches", NAMES[1], "time", NAMES[3], "batching", NAMES[0]]);
+        assert_eq!(
+            names,
+            ["switches", "configurations", NAMES[1], "time", NAMES[3], "batching", NAMES[0]]
+        );
     });
 }
 

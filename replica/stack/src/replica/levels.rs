@@ -6,12 +6,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use stratum_types::wire;
 use tokio::sync::Notify;
 
 use super::progress::Progress;
 use super::sweep::Finding;
+use crate::change_log;
 use crate::database::Response;
 use crate::entry::unreadable;
 use crate::feed::Feeds;
@@ -19,13 +21,14 @@ use crate::review::Review;
 use crate::roles::Hooks;
 use crate::rules::{Declared, Kind};
 use crate::state::{Overrun, work};
+use crate::testing::{Observed, Observer};
 use crate::{
-    Abort, Applied, Database, DatasetId, DatasetState, Effect, Entry, FailureKind, Fault, Layer,
-    LayerTxn, Ownership, Proposal, Read, Roles, Service, Tag, Txn, View, Work,
+    Abort, Applied, Database, DatasetId, Effect, Entry, FailureKind, Fault, Layer, LayerTxn,
+    Ownership, Proposal, Read, Roles, Service, Tag, Txn, View, Work,
 };
 
 pub(crate) struct Levels {
-    /// Bottom up: the switches, the layers, the databases. The services come last.
+    /// Bottom up: the switches, the configurations, the layers, the databases. The services come last.
     all: Vec<Level>,
     pub hooks: Hooks,
     pub progress: Progress,
@@ -142,8 +145,8 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn judge_key(&self, ownership: &Ownership, key: &[u8]) -> Finding {
         Finding::Own
     }
-    fn dataset_state(&self, view: &View, dataset: DatasetId) -> Result<DatasetState, Fault> {
-        Ok(DatasetState::default())
+    fn is_untouched(&self, view: &View, dataset: DatasetId) -> Result<bool, Fault> {
+        Ok(false)
     }
 }
 
@@ -184,30 +187,38 @@ impl<S: Service> Machine for AsService<S> {
 
 pub(crate) struct Served<D: Database> {
     database: D,
+    observer: Option<Observer<D>>,
     /// Those of the apply batch being applied.
     events: Mutex<Vec<D::Event>>,
+    logged_keys: Mutex<Vec<Bytes>>,
     pub feeds: Arc<Feeds<D::Event>>,
 }
 
 type ResponseOf<D> = Response<<D as Database>::Reply, <D as Database>::Rejection>;
 
 impl<D: Database> Served<D> {
-    pub fn new(database: D) -> Self {
-        Self { database, events: Mutex::default(), feeds: Arc::new(Feeds::new()) }
+    pub fn new(database: D, observer: Option<Observer<D>>) -> Self {
+        let ((events, logged_keys), feeds) = (Default::default(), Arc::new(Feeds::new()));
+        Self { database, observer, events, logged_keys, feeds }
     }
 
     fn respond(
         &self,
         txn: &mut Txn,
         command: D::Command,
+        has_proposer: bool,
         events: &mut Vec<D::Event>,
     ) -> Result<ResponseOf<D>, Fault> {
-        let earlier_events = events.len();
+        let (mark, earlier_events) = (txn.mark(), events.len());
         // One that has no budget at all is not begun.
         let applied = match txn.spend(1) {
             Ok(()) => self.database.apply(txn, command, events),
             Err(fault) => Err(fault.into()),
         };
+        let applied = applied.and_then(|reply| {
+            change_log::capture::<D>(txn, mark, !has_proposer)?;
+            Ok(reply)
+        });
         let _ = txn.spend(work::EVENT * events.len().saturating_sub(earlier_events) as Work);
         match applied {
             Ok(reply) => Ok(Response::Replied(reply)),
@@ -220,11 +231,12 @@ impl<D: Database> Served<D> {
 
 impl<D: Database> Machine for Served<D> {
     fn apply(&self, txn: &mut LayerTxn, entry: Entry) -> Applied {
-        let (command_bytes, has_proposer, review) =
-            (entry.bytes().len(), entry.has_proposer, entry.review);
+        let ((encoded, index), has_proposer, review) =
+            (entry.as_command(), entry.has_proposer, entry.review);
+        let command_bytes = encoded.len();
         let command = entry.take_last()?;
         if !txn.ownership().admits::<D>(&command) {
-            let why = "a split has moved this to another shard; send it again";
+            let why = "this shard no longer has this, after a split or a drop; send it again";
             return Ok(Err(FailureKind::Moved.because(why)));
         }
         if let Some(Err(rejection)) = review.map(Review::admit) {
@@ -233,33 +245,38 @@ impl<D: Database> Machine for Served<D> {
         let mut events = self.events.lock();
         let (mark, earlier_events) = (txn.mark(), events.len());
         txn.meter.begin_command(command_bytes, has_proposer);
-        let response = self.respond(txn, command, &mut events)?;
+        let response = self.respond(txn, command, has_proposer, &mut events)?;
         let response_bytes = wire::size(&response);
         let _ = txn.spend(work::of_bytes(command_bytes + response_bytes));
         let overrun = txn.meter.end_command().err();
         let is_accepted = overrun.is_none() && matches!(response, Response::Replied(_));
-        let effect = Effect { database: D::NAME, txn, since: mark };
+        let effect =
+            Effect { database: D::NAME, tag: const { Tag::of(D::NAME) }, txn, since: mark };
         let veto = review.filter(|_| is_accepted).and_then(|it| it.approve(&effect).err());
         if !is_accepted || veto.is_some() {
             txn.roll_back(mark);
             events.truncate(earlier_events);
+            txn.logged_keys.clear();
+        } else if !txn.logged_keys.is_empty() {
+            self.logged_keys.lock().append(&mut txn.logged_keys);
         }
-        if let Some(veto) = veto {
-            return Ok(Err(veto));
-        }
-        Ok(match (overrun, response) {
+        let outcome = match (overrun, response) {
+            _ if let Some(veto) = veto => Err(veto),
             (Some(Overrun::Postponed), _) => Err(FailureKind::Postponed.because("")),
             (Some(Overrun::Rejected), _) => Ok(wire::encode(&ResponseOf::<D>::OverBudget)),
-            (None, Response::Rejected(why)) if D::is_misdirected(&why) => {
-                Err(FailureKind::Moved.because("it is being dropped; retry shortly"))
-            }
             (None, response) => Ok(wire::encode(&response)),
-        })
+        };
+        if let Some(observe) = &self.observer {
+            let (outcome, events) = (&outcome, &events[earlier_events..]);
+            observe(&Observed { command: encoded, index, outcome, events, txn, began: mark });
+        }
+        Ok(outcome)
     }
 
     fn load(&self, view: &View) -> Result<(), Fault> {
         self.events.lock().clear();
-        self.feeds.publish(view, Arc::new([]), true);
+        self.logged_keys.lock().clear();
+        self.feeds.publish(view, Arc::default(), Arc::default(), true);
         Ok(())
     }
 
@@ -271,14 +288,14 @@ impl<D: Database> Machine for Served<D> {
         Finding::of::<D>(ownership, key)
     }
 
-    fn dataset_state(&self, view: &View, dataset: DatasetId) -> Result<DatasetState, Fault> {
-        D::dataset_state(view, dataset)
+    fn is_untouched(&self, view: &View, dataset: DatasetId) -> Result<bool, Fault> {
+        D::is_untouched(view, dataset)
     }
 
     fn announce(&self, view: &View) {
-        let mut events = self.events.lock();
-        if !events.is_empty() {
-            self.feeds.publish(view, events.drain(..).collect(), false);
+        let (mut events, mut keys) = (self.events.lock(), self.logged_keys.lock());
+        if !events.is_empty() || !keys.is_empty() {
+            self.feeds.publish(view, events.drain(..).collect(), keys.drain(..).collect(), false);
         }
     }
 }

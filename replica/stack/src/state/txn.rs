@@ -39,6 +39,8 @@ pub struct Txn {
     pub(crate) meter: Meter,
     pub(crate) range_cache: RefCell<RangeCache>,
     asks: Vec<(Tag, Box<dyn Any + Send>)>,
+    /// Those that the current command has put in a change log.
+    pub(crate) logged_keys: Vec<Bytes>,
     position: Position,
     now: WallTime,
     is_disk_full: bool,
@@ -132,10 +134,26 @@ impl Txn {
             meter: Meter::default(),
             range_cache: RefCell::default(),
             asks: Vec::new(),
+            logged_keys: Vec::new(),
             now: WallTime::default(),
             is_disk_full: false,
             batch_ends: false,
         }
+    }
+
+    pub(crate) fn as_owner<T>(&mut self, owner: Tag, work: impl FnOnce(&mut Self) -> T) -> T {
+        let below = std::mem::replace(&mut self.owner, owner);
+        let result = work(self);
+        self.owner = below;
+        result
+    }
+
+    pub(crate) fn mark(&self) -> Mark {
+        Mark { writes: self.writes.len(), asks: self.asks.len() }
+    }
+
+    pub(crate) fn writes_since(&self, mark: Mark) -> impl Iterator<Item = Change<'_>> {
+        self.writes[mark.writes..].iter().map(|write| (&write.key[..], write.value.as_ref()))
     }
 
     pub(crate) fn roll_back(&mut self, mark: Mark) {
@@ -146,6 +164,23 @@ impl Txn {
                 None => self.latest.remove(&key),
             };
         }
+    }
+
+    /// A copy from before the writes since `mark`, without the keys that `keep` hides.
+    pub(crate) fn as_it_was_at(
+        &self,
+        mark: Mark,
+        keep: impl Fn(&[u8]) -> bool + Clone + Send + Sync + 'static,
+    ) -> Self {
+        let base = self.base.clone().of(self.owner).keeping(keep.clone());
+        let mut copy = Self { owner: self.owner, ..Self::new(base) };
+        (copy.position, copy.now, copy.is_disk_full) = (self.position, self.now, self.is_disk_full);
+        for Write { key, value, .. } in &self.writes[..mark.writes] {
+            if let Some(key) = key.strip_prefix(&self.owner.0).filter(|key| keep(key)) {
+                copy.write(key, value.clone());
+            }
+        }
+        copy
     }
 
     pub(crate) fn has_asks(&self) -> bool {

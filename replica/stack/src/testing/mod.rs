@@ -3,8 +3,10 @@
 
 mod counters;
 mod fake_log;
+mod observed;
 mod shard;
 
 pub use counters::{Add, Counters, Overflow};
 pub use fake_log::FakeLog;
+pub use observed::{Observed, Observer, Write};
 pub use shard::TestShard;

@@ -1,6 +1,6 @@
 //! Writes of every kind to two tables, while indexes and feeds come and go, and rows expire.
 
-use stratum_sim::kit::{self, Sim};
+use stratum_sim::kit::{Kit, Sim};
 use stratum_stack::DatasetId;
 use stratum_table::{Change, Columns, Command, Mutation, Settings, Table, Written};
 use stratum_table_api::pb::{Value, value::Kind};
@@ -9,7 +9,7 @@ const COLUMNS: [&str; 3] = ["a", "b", "c"];
 
 #[test]
 fn the_table_store_passes() {
-    kit::check(|| Table, command, crate::SEEDS);
+    Kit::new(|| Table, command).check(crate::seeds());
 }
 
 fn command(sim: &Sim, written: &[Written]) -> Command {
@@ -27,13 +27,10 @@ fn command(sim: &Sim, written: &[Written]) -> Command {
 }
 
 fn settings(sim: &Sim) -> Settings {
-    let revision = sim.elapsed().as_millis() as u64;
-    let indexed = COLUMNS.iter().zip(0..).filter(|_| sim.chance(0.5));
+    let indexed = COLUMNS.into_iter().filter(|_| sim.chance(0.5));
     Settings {
-        revision,
-        indexes: indexed.map(|(&column, n)| (column.into(), (revision * 3 + n) as _)).collect(),
+        indexes: indexed.map(String::from).collect(),
         feed_retention_ms: *sim.pick(&[0, 2000]),
-        ..Settings::default()
     }
 }
 

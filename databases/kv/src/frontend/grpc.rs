@@ -45,7 +45,7 @@ async fn dispatch(State(frontend): State<Arc<Frontend>>, request: Request) -> Re
     let (permit, requests) =
         (&permit_of(&request).clone(), requests_of(&request, MESSAGE_BYTES_MAX));
     drop(request);
-    let frontend = &frontend.for_client(permit.account());
+    let frontend = &frontend.for_client(permit.account().clone());
     let call = Call { frontend, permit, requests };
     match uri.path() {
         "/etcdserverpb.KV/Range" => call.unary(Reads, |it| frontend.range(it)).await,

@@ -101,8 +101,8 @@ impl Frontend {
     }
 
     /// The same frontend, at a client's expense.
-    pub fn for_client(&self, account: &Account) -> Arc<Self> {
-        Arc::new(Self { shared: self.shared.clone(), pinned: self.pinned.by(account) })
+    pub fn for_client(&self, account: Account) -> Arc<Self> {
+        Arc::new(Self { shared: self.shared.clone(), pinned: self.pinned.by(&account) })
     }
 
     fn served(&self) -> &Served<Kv> {

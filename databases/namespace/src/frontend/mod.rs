@@ -103,7 +103,7 @@ impl Frontend {
     /// In one task, so that a node without clients starts one thread for it.
     async fn keep_up(self: Arc<Self>) {
         join3(
-            self.hub.keep_notifying(&self.host),
+            self.hub.keep_notifying(self.host()),
             self.keep_checking_isolation(),
             self.wake_all_when_leaving(),
         )

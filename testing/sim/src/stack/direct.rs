@@ -146,7 +146,7 @@ impl DirectClients {
         let proposing = |served: Served<Table>| match self.maybe_stream(node, &served) {
             Some(stream) => {
                 let mut attachments = Attachments::default();
-                once.iter().for_each(|once| attachments.attach(once));
+                once.into_iter().for_each(|once| attachments.attach(once));
                 stream.write(command, attachments).boxed()
             }
             None => Box::pin(async move {

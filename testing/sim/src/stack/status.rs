@@ -10,7 +10,8 @@ use stratum_cluster::{Node, Verification};
 use stratum_host::Host;
 use stratum_host::sim::Sim;
 use stratum_services::backup::{Archive, MemoryArchive, Schedule};
-use stratum_stack::{Directory, Fault, Replica};
+use stratum_serving::Directory;
+use stratum_stack::{Fault, Replica};
 use stratum_table::Table;
 use stratum_types::{LogId, NodeId};
 

@@ -13,15 +13,17 @@ use crate::frame::Envelope;
 use crate::strand::Strand;
 use crate::{Lane, Peers, Request};
 
-/// Why a call got no reply. In every case the request may have been carried out, or may yet be.
+/// Why a call got no reply. Unless it was `Unhandled`, it may have been carried out, or may yet be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CallError {
     #[error("{0} cannot be reached")]
     Unreachable(NodeId),
     #[error("{0} did not answer in time")]
     TimedOut(NodeId),
-    #[error("{0} is not serving that request")]
+    #[error("{0} gave that request no answer")]
     Unanswered(NodeId),
+    #[error("{0} is not serving that request")]
+    Unhandled(NodeId),
 }
 
 /// Never used twice, even across restarts, so a late reply cannot pass for a fresh one.

@@ -40,10 +40,12 @@ pub(crate) enum Envelope {
     Message(Route),
     Request(Route, CallId),
     Reply(CallId),
-    /// The request had no handler, or its handler dropped it.
+    /// The request's handler dropped it.
     Unanswered(CallId),
     /// The sender was blank when it opened this connection, and has now joined this cluster.
     Joined(ClusterId),
+    /// The request had no handler.
+    Unhandled(CallId),
 }
 
 /// Appends one frame to `buffer`.

@@ -172,7 +172,7 @@ impl Peers {
                     Some(handle) => handle(from, Some(id), body)?,
                     None => {
                         self.note_use(&link);
-                        link.post(strand, Envelope::Unanswered(id), &());
+                        link.post(strand, Envelope::Unhandled(id), &());
                     }
                 }
             }
@@ -180,6 +180,7 @@ impl Peers {
                 frame.advance(frame.len() - body.len());
                 self.calls().finish(id, Ok(frame));
             }
+            Envelope::Unhandled(id) => self.calls().finish(id, Err(CallError::Unhandled(from))),
             Envelope::Unanswered(id) => self.calls().finish(id, Err(CallError::Unanswered(from))),
         }
         Ok(())

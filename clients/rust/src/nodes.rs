@@ -60,8 +60,8 @@ impl Nodes {
     pub fn at(&self, address: &str) -> Arc<Node> {
         let open = || Node {
             address: address.into(),
-            small: Link::new(address, self.dialer.clone(), Default::default(), self.silence_max),
-            large: Link::new(address, self.dialer.clone(), Default::default(), self.silence_max),
+            small: Link::new(address, self.dialer.clone(), self.silence_max),
+            large: Link::new(address, self.dialer.clone(), self.silence_max),
             stub: stub(address, self.dialer.clone()),
         };
         self.known.lock().entry(address.into()).or_insert_with(|| Arc::new(open())).clone()

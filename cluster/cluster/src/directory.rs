@@ -92,10 +92,6 @@ impl<D: Database> Directory<D> for Node {
     fn frontend_of(&self, node: NodeId) -> Option<String> {
         self.map().nodes.get(&node)?.frontends.get(D::NAME).cloned()
     }
-
-    fn own_frontend(&self) -> &str {
-        self.settings().record.frontends.get(D::NAME).map_or("", String::as_str)
-    }
 }
 
 impl Node {

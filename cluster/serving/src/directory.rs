@@ -1,15 +1,10 @@
 //! All that the serving path knows of the cluster. Databases and frontends never use it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
-use stratum_stack::{
-    Condition, Database, Dataset, DatasetId, Failure, FailureKind, Handle, Notes, Place,
-};
+use stratum_stack::{Database, Dataset, DatasetId, Failure, Handle, Notes};
 use stratum_types::{LogId, NodeId};
-
-const CHILD_WAIT_MAX: Duration = Duration::from_millis(200);
 
 /// Says where a database's datasets (tables, say) are, as one node sees it.
 #[async_trait]
@@ -54,33 +49,6 @@ pub trait Directory<D: Database>: Send + Sync {
 
     /// Where a node has said that clients reach this database.
     fn frontend_of(&self, node: NodeId) -> Option<String>;
-
-    /// The frontends of a shard's [`hosts`](Self::hosts).
-    fn frontends(&self, shard: LogId) -> Frontends {
-        let Hosts { readers, writers } = self.hosts(shard);
-        let of = |nodes: Vec<_>| nodes.into_iter().filter_map(|it| self.frontend_of(it)).collect();
-        Frontends { readers: of(readers), writers: of(writers) }
-    }
-
-    /// This node's frontend, as [`frontends`](Self::frontends) would name it.
-    fn own_frontend(&self) -> &str;
-
-    /// The replica to try next when that of `shard` does not own `place`. A split's child shard
-    /// begins on the same nodes, so there is one here unless this node's map is far behind.
-    async fn child(&self, shard: LogId, place: Place) -> Result<Handle<D>, Failure> {
-        let view = self.replica(shard).and_then(|replica| replica.read_stale().ok());
-        let child = view.and_then(|view| self.replica(view.ownership().child(place)?));
-        let gone = || {
-            FailureKind::Unavailable.because(format!(
-                "{shard} no longer has this, after a split or a drop; retry shortly"
-            ))
-        };
-        let child = child.ok_or_else(gone)?;
-        let is_begun = |now: &Condition| now.view().is_ok_and(|it| !it.ownership().is_undivided());
-        let begun = async { child.replica().condition().wait_for(is_begun).await.is_ok() };
-        child.host().timeout(CHILD_WAIT_MAX, begun).await.map_err(|_| gone())?;
-        Ok(child)
-    }
 }
 
 /// The nodes with a replica of one shard, best first.

@@ -47,7 +47,7 @@ pub use backlog::{Backlog, Taken};
 pub use calls::{Calls, Owed, Replies};
 pub use directory::{Directory, Frontends, Hosts};
 pub use fan_out::ShardQuery;
-pub use limits::PATIENCE;
+pub use limits::{PATIENCE, over_budget};
 pub use pinned::Pinned;
 pub use propose::Proposing;
 pub use read::Query;

@@ -33,6 +33,7 @@ pub(crate) fn overloaded() -> Failure {
     FailureKind::Overloaded.because("overloaded; back off")
 }
 
-pub(crate) fn over_budget(why: OverBudget) -> Failure {
+/// For a call that its client has no memory left for.
+pub fn over_budget(why: OverBudget) -> Failure {
     FailureKind::Overloaded.because(why.to_string())
 }

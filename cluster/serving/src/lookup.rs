@@ -62,6 +62,21 @@ impl<D: Database> Served<D> {
         self.shared.directory.find(name)
     }
 
+    /// Like [`find`](Self::find), for the dataset of a place. It fails if that has been dropped.
+    pub async fn find_by_id(&self, id: DatasetId) -> Result<Arc<Dataset>, Failure> {
+        if let Some(dataset) = self.known_by_id(id) {
+            return Ok(dataset);
+        }
+        self.refresh().await?;
+        self.known_by_id(id).ok_or_else(dropped)
+    }
+
+    /// The highest ID that this node knows, or zero. A session records it when it is opened.
+    pub fn newest_dataset(&self) -> DatasetId {
+        let ids = self.shared.directory.list().into_iter().map(|(_, dataset)| dataset.id);
+        ids.max().unwrap_or(DatasetId(0))
+    }
+
     /// Waits for a refresh of the map that begins after this call.
     pub(crate) async fn refresh(&self) -> Result<(), Failure> {
         let late = || FailureKind::Unavailable.because("the cluster's map is out of reach; retry");
@@ -92,10 +107,12 @@ impl<D: Database> Served<D> {
     pub(crate) async fn latest_shard_of(&self, place: Option<Place>) -> Result<LogId, Failure> {
         self.refresh().await?;
         self.known_shard_of(place).ok_or_else(|| match place {
-            Some(_) => {
-                FailureKind::NoSuchDataset.because("the dataset was dropped; look it up anew")
-            }
+            Some(_) => dropped(),
             None => FailureKind::Unavailable.because("the cluster has not been founded yet"),
         })
     }
+}
+
+fn dropped() -> Failure {
+    FailureKind::NoSuchDataset.because("the dataset was dropped; look it up anew")
 }

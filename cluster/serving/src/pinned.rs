@@ -134,7 +134,7 @@ impl<D: Database> Pinned<D> {
     pub async fn warm(&self, view: View, read: impl Fn(&View) + Send + Sync + 'static) {
         let read = Arc::new(read);
         let warming = move || _ = view.briefly(&*read);
-        while self.served.warm(warming.clone()).await.is_none() {}
+        while self.served.warm(1, warming.clone()).await.is_none() {}
     }
 
     /// Waits for the client's turn to make a large answer. They are made at a limited rate, so that

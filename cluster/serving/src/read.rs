@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use stratum_host::yield_now;
 use stratum_stack::{
     BriefReader, Database, Failure, FailureKind, Fault, Handle, Place, Slow, View,
 };
@@ -10,7 +11,7 @@ use stratum_types::wire::Wire;
 
 use crate::Served;
 use crate::job::Job;
-use crate::limits::{over_budget, overloaded};
+use crate::limits::{SMALL_BYTES_MAX, over_budget, overloaded};
 
 /// A read, as a value. A closure could not go to a node that has a replica.
 pub trait Query: Wire + Clone + Sync {
@@ -129,11 +130,21 @@ impl<Q: Query> Job<Q::Database> for Reading<Q> {
         served: &Served<Q::Database>,
         replica: &Handle<Q::Database>,
     ) -> Result<Q::Answer, Failure> {
-        let (view, query) = (replica.read().await?, self.0.clone());
-        if !may_answer(&view, &query) {
+        let view = replica.read().await?;
+        if !may_answer(&view, &self.0) {
             return Err(FailureKind::Moved.because("the shard no longer has this partition"));
         }
         replica.count_reads(1);
+        if !self.0.is_large() {
+            let mut reader = BriefReader::new(view.clone());
+            let attempt = reader.read_at_once(|view| self.0.read(view));
+            if let Some(answer) = attempt.ok().filter(|_| reader.bytes_kept() <= SMALL_BYTES_MAX) {
+                return answer.map_err(|fault| replica.report(fault));
+            }
+        }
+        // The small reads of a forwarded batch go first. Meanwhile this one holds no rows.
+        yield_now().await;
+        let query = self.0.clone();
         served.run_read(replica, view, move |view| query.read(view)).await
     }
 }

@@ -18,7 +18,7 @@ use crate::lookup::Lookup;
 use crate::propose::Write;
 use crate::warming::Warming;
 use crate::watch::Doorbells;
-use crate::{Directory, Frontends};
+use crate::{Directory, Frontends, Hosts};
 
 /// One database, as one node serves it. It reaches every shard, whether or not that has a replica
 /// here. Clones are cheap, and any thread may use one.
@@ -118,7 +118,10 @@ impl<D: Database> Served<D> {
 
     /// The same, for a shard that a dataset's ranges name.
     pub fn frontends_of_shard(&self, shard: LogId) -> Frontends {
-        self.shared.directory.frontends(shard)
+        let directory = &self.shared.directory;
+        let Hosts { readers, writers } = directory.hosts(shard);
+        let of = |all: Vec<_>| all.into_iter().filter_map(|it| directory.frontend_of(it)).collect();
+        Frontends { readers: of(readers), writers: of(writers) }
     }
 
     /// This node's replica of the home shard, in whatever condition. It is for a frontend whose

@@ -13,17 +13,31 @@ use crate::{Directory, Hosts, Served};
 
 /// Serves `replica` as the home shard, on a node that knows of no other replica and no dataset.
 pub fn serve_alone<D: Database>(threads: &Host, peers: &Peers, replica: Handle<D>) -> Served<D> {
-    Served::start(threads.clone(), peers, Arc::new(Alone(replica)), Budget::default())
+    serve_among(threads, peers, Some(replica), Vec::new(), Budget::default())
 }
 
-struct Alone<D: Database>(Handle<D>);
+/// The same, on a node that may have no replica, and that tries `hosts` in their order.
+pub fn serve_among<D: Database>(
+    threads: &Host,
+    peers: &Peers,
+    replica: Option<Handle<D>>,
+    hosts: Vec<NodeId>,
+    budget: Budget,
+) -> Served<D> {
+    Served::start(threads.clone(), peers, Arc::new(HomeOnly { replica, hosts }), budget)
+}
+
+struct HomeOnly<D: Database> {
+    replica: Option<Handle<D>>,
+    hosts: Vec<NodeId>,
+}
 
 fn no_map<T>() -> Result<T, Failure> {
     Err(FailureKind::Invalid.because("this test has no cluster, and so no datasets"))
 }
 
 #[async_trait]
-impl<D: Database> Directory<D> for Alone<D> {
+impl<D: Database> Directory<D> for HomeOnly<D> {
     async fn create(&self, _: &str, _: u32) -> Result<bool, Failure> {
         no_map()
     }
@@ -49,26 +63,23 @@ impl<D: Database> Directory<D> for Alone<D> {
     }
 
     async fn check_health(&self) -> Result<(), Failure> {
-        self.0.read().await.map(drop)
+        let Some(replica) = &self.replica else { return Ok(()) };
+        replica.read().await.map(drop)
     }
 
     fn replica(&self, _: LogId) -> Option<Handle<D>> {
-        Some(self.0.clone())
+        self.replica.clone()
     }
 
     fn home_shard(&self) -> Option<LogId> {
-        Some(self.0.replica().shard())
+        Some(self.replica.as_ref().map_or(LogId(1), |it| it.replica().shard()))
     }
 
     fn hosts(&self, _: LogId) -> Hosts {
-        Hosts::default()
+        Hosts { readers: self.hosts.iter().take(1).copied().collect(), writers: self.hosts.clone() }
     }
 
     fn frontend_of(&self, _: NodeId) -> Option<String> {
         None
-    }
-
-    fn own_frontend(&self) -> &str {
-        ""
     }
 }

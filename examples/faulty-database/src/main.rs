@@ -3,12 +3,12 @@
 use std::process::ExitCode;
 use std::time::Duration;
 
-use axum::extract::State;
-use axum::{Json, Router, http::StatusCode, routing::get};
+use axum::{Json, Router, routing::get};
 use serde::{Deserialize, Serialize};
 use stratum::node::config::Config;
+use stratum::node::http_frontend::{Caller, Reply};
 use stratum::node::{self, Node};
-use stratum_stack::{Abort, Database, Failure, Fault, Handle, Read, Stack, Txn};
+use stratum_stack::{Abort, Database, FailureKind, Fault, Read, Stack, Txn};
 
 fn main() -> ExitCode {
     stratum::main(Faulty { is_mended: std::env::var_os("MENDED").is_some() })
@@ -65,22 +65,20 @@ impl stratum::Extension for Faulty {
     }
 
     async fn serve(&self, node: &Node, config: &Config) -> anyhow::Result<()> {
+        let counter = node::serve_database::<Self>(node, config);
         let routes = Router::new().route("/count", get(read).post(write));
-        node::serve_http_frontend(node, config, |counter| routes.clone().with_state(counter)).await
+        node::serve_http_frontend(node, config, counter, routes).await
     }
 }
 
-type Response = Result<Json<Option<u64>>, (StatusCode, String)>;
-
-async fn write(State(counter): State<Handle<Faulty>>, Json(command): Json<Command>) -> Response {
-    counter.propose(&command).await.map(|answer| Json(answer.ok())).map_err(failed)
+async fn write(counter: Caller<Faulty>, Json(command): Json<Command>) -> Reply<Option<u64>> {
+    Ok(Json(counter.propose(command).await?.ok()))
 }
 
-async fn read(State(counter): State<Handle<Faulty>>) -> Response {
-    let view = counter.read().await.map_err(failed)?;
-    count(&view).map(|count| Json(Some(count))).map_err(|fault| failed(counter.report(fault)))
-}
-
-fn failed(Failure { kind, message }: Failure) -> (StatusCode, String) {
-    (StatusCode::CONFLICT, format!("{kind:?}: {message}"))
+/// It asks this node's own replica and no other, so that it shows which ones are stuck.
+async fn read(counter: Caller<Faulty>) -> Reply<u64> {
+    let absent = || FailureKind::Unavailable.because("this node has no replica; ask another");
+    let replica = counter.home_replica().ok_or_else(absent)?;
+    let view = counter.view_of(&replica).await?;
+    Ok(Json(counter.read_view(&replica, view, count).await?))
 }

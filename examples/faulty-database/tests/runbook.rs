@@ -70,7 +70,7 @@ fn a_panic_halts_one_shard_until_it_is_skipped_everywhere_and_in_the_backup() {
     ] {
         run(&cluster, words).unwrap();
     }
-    assert!(refusal(send(&cluster, NodeId(1), "panic")).contains("OutcomeUnknown"));
+    assert!(refusal(send(&cluster, NodeId(1), "panic")).contains("outcome_unknown"));
     let entry = until_stuck(&cluster, &NODES).skip.position;
 
     let words =
@@ -108,7 +108,7 @@ fn a_panic_halts_one_shard_until_it_is_skipped_everywhere_and_in_the_backup() {
 fn a_hang_is_named_holds_up_no_shutdown_and_can_be_skipped() {
     let mut cluster = start(&["--shards", "2"]);
     run(&cluster, "table create t --shards 2").unwrap();
-    assert!(refusal(send(&cluster, NodeId(1), "hang")).contains("OutcomeUnknown"));
+    assert!(refusal(send(&cluster, NodeId(1), "hang")).contains("outcome_unknown"));
     let entry = until_stuck(&cluster, &NODES);
     let position = entry.skip.position;
     assert_eq!(

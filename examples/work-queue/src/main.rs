@@ -1,16 +1,13 @@
 //! `stratum`, with the queue in every node and an HTTP frontend to it.
 
 use std::process::ExitCode;
-use std::time::Duration;
 
-use axum::extract::{Query, State};
-use axum::routing::{get, post};
-use axum::{Json, Router, http::StatusCode};
-use serde::Deserialize;
-use stratum::node::config::Config;
-use stratum::node::{self, Node};
-use stratum_layers::sessions::{SessionId, WriteId};
-use stratum_stack::{Answer, Failure, FailureKind, Handle, Stack};
+use axum::{Json, Router, routing::get};
+use serde::{Deserialize, Serialize};
+use stratum::node::http_frontend::{Caller, Reply, RequestId};
+use stratum::node::{self, Node, config::Config};
+use stratum_serving::Query;
+use stratum_stack::{Answer, Fault, Stack, View};
 use work_queue::{Command, Job, Queue, next_job};
 
 fn main() -> ExitCode {
@@ -25,60 +22,33 @@ impl stratum::Extension for WithQueue {
     }
 
     async fn serve(&self, node: &Node, config: &Config) -> anyhow::Result<()> {
-        let routes = Router::new()
-            .route("/sessions", post(open_session))
-            .route("/queue", get(read).post(write));
-        let secret = config.secret.0.clone();
-        node::serve_http_frontend(node, config, |queue| {
-            routes.clone().with_state(Frontend { queue, secret: secret.clone() })
-        })
-        .await
+        let queue = node::serve_database(node, config).answering::<NextJob>();
+        let routes = Router::new().route("/queue", get(read).post(write));
+        node::serve_http_frontend(node, config, queue, routes).await
     }
 }
 
-#[derive(Clone)]
-struct Frontend {
-    queue: Handle<Queue>,
-    secret: String,
-}
-
-/// A command that is sent again with the same two takes effect once, through whichever node.
-#[derive(Deserialize)]
-struct Once {
-    #[serde(with = "hex")]
-    session: Vec<u8>,
-    request: u64,
-}
-
-type Response<T> = Result<Json<T>, (StatusCode, String)>;
-
-async fn open_session(State(frontend): State<Frontend>) -> Json<String> {
-    Json(hex::encode(
-        SessionId::issue(frontend.queue.host(), frontend.secret.as_bytes()).to_bytes(),
-    ))
-}
-
 async fn write(
-    State(Frontend { queue, secret }): State<Frontend>,
-    Query(Once { session, request }): Query<Once>,
+    queue: Caller<Queue>,
+    id: RequestId,
     Json(command): Json<Command>,
-) -> Response<Answer<Queue>> {
-    let session = SessionId::parse(&session, secret.as_bytes()).map_err(failed)?;
-    let proposing =
-        queue.propose(&command).with(WriteId { session, request, settled_below: request });
-    let late = |_| failed(FailureKind::OutcomeUnknown.because("no answer yet; send it again"));
-    let answer = queue.host().timeout(Duration::from_secs(5), proposing.into_future()).await;
-    answer.map_err(late)?.map(Json).map_err(failed)
+) -> Reply<Answer<Queue>> {
+    Ok(Json(queue.propose_once(id, command).await?))
 }
 
-async fn read(State(Frontend { queue, .. }): State<Frontend>) -> Response<Option<Job>> {
-    let view = queue.read().await.map_err(failed)?;
-    next_job(&view).map(Json).map_err(|fault| failed(queue.report(fault)))
+async fn read(queue: Caller<Queue>) -> Reply<Option<Job>> {
+    Ok(Json(queue.read(NextJob).await?))
 }
 
-fn failed(Failure { kind, message }: Failure) -> (StatusCode, String) {
-    match kind {
-        FailureKind::Invalid | FailureKind::Expired => (StatusCode::BAD_REQUEST, message),
-        _ => (StatusCode::SERVICE_UNAVAILABLE, message),
+#[derive(Clone, Serialize, Deserialize)]
+struct NextJob;
+
+impl Query for NextJob {
+    type Database = Queue;
+    const NAME: &'static str = "next job";
+    type Answer = Option<Job>;
+
+    fn read(&self, view: &View) -> Result<Option<Job>, Fault> {
+        next_job(view)
     }
 }

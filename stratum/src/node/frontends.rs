@@ -1,7 +1,6 @@
 //! The databases that this program has, and where their clients come in.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use stratum_access::Entrance;
 use stratum_cluster::{Node, Purpose};
@@ -46,8 +45,7 @@ pub(super) fn open_tables(
 ) -> (Tables, axum::Router) {
     let host = threads.host(node.host());
     let secret = config.secret.0.clone().into();
-    let Services { grpc, json } =
-        stratum_table::frontend::open(node.serve(&host, None), Arc::new(node.clone()), secret);
+    let Services { grpc, json } = stratum_table::frontend::open(node.serve(&host, None), secret);
     (Tables(host, grpc), json)
 }
 

@@ -9,6 +9,7 @@ pub mod findings;
 mod frontends;
 pub mod grants;
 pub mod http;
+pub mod http_frontend;
 pub(crate) mod huge_pages;
 mod log_writer;
 pub mod members;
@@ -34,8 +35,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use self::config::{Config, LogFormat, Port};
-pub use self::extension::{Extension, serve_http_frontend};
+pub use self::extension::Extension;
 pub use self::frontends::listen;
+pub use self::http_frontend::{serve_database, serve_http_frontend};
 use self::log_writer::LogWriter;
 use self::stores::RocksStores;
 

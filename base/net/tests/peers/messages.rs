@@ -37,7 +37,7 @@ fn a_call_says_why_it_failed() {
         let held = Arc::new(Mutex::new(Vec::new()));
         let _drops = n2.peers.about(LogId(1)).serve(|_, _: Echo, _| {});
         let _holds = n2.peers.about(LogId(2)).serve(move |_, _: Echo, to| held.lock().push(to));
-        assert_eq!(call(0).await, Err(CallError::Unanswered(N2)));
+        assert_eq!(call(0).await, Err(CallError::Unhandled(N2)));
         assert_eq!(call(1).await, Err(CallError::Unanswered(N2)));
         assert_eq!(call(2).await, Err(CallError::TimedOut(N2)));
         assert_eq!(n1.echo(N3).await, Err(CallError::Unreachable(N3)));

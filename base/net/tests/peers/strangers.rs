@@ -55,7 +55,7 @@ fn a_connection_between_blank_nodes_goes_on_only_if_they_join_the_same_cluster()
     pair(async |sim, n1, n2| {
         n1.echo(N2).await.unwrap();
         assert!(n1.peers.owner().join(ClusterId(1)));
-        assert_eq!(n1.echo(N2).await, Err(CallError::Unanswered(N2)));
+        assert_eq!(n1.echo(N2).await, Err(CallError::Unhandled(N2)));
 
         let is_same = sim.chance(0.5);
         assert!(n2.peers.owner().join(ClusterId(if is_same { 1 } else { 2 })));

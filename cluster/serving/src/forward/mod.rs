@@ -25,7 +25,7 @@ use crate::limits::{SMALL_BYTES_MAX, late, unconfirmed};
 use crate::{Hosts, Served};
 
 /// With this much queued for a node, a batch or its outcomes wait here, where they are charged to
-/// somebody. It is well below the size at which the network drops messages.
+/// somebody. The network drops messages at eight times this.
 const QUEUED_BYTES_MAX: usize = 2 << 20;
 const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -111,7 +111,7 @@ impl<D: Database> Served<D> {
                 }
                 Some(Delivery::Answered(outcome, _)) => return outcome,
                 Some(Delivery::Lost) | None if J::IS_WRITE => return Err(unconfirmed()),
-                Some(Delivery::Lost | Delivery::NotSent) => FailureKind::Unavailable
+                Some(Delivery::Lost | Delivery::NotTaken) => FailureKind::Unavailable
                     .because(format!("cannot reach a replica of {}; retry shortly", target.shard)),
                 None => return Err(late()),
             });
@@ -122,9 +122,11 @@ impl<D: Database> Served<D> {
     }
 }
 
-/// The network tells nobody when a queue empties, since it is rarely full.
-async fn until_room(peers: &Peers, node: NodeId, lane: Lane) {
-    while peers.queued_bytes(node, lane) > QUEUED_BYTES_MAX {
+/// Waits until about `bytes` may be sent. A small message does not wait for the room that large ones
+/// keep taking. The network tells nobody when a queue empties, since it is rarely full.
+async fn until_room(peers: &Peers, (node, lane): (NodeId, Lane), bytes: usize) {
+    let queued_max = if bytes <= SMALL_BYTES_MAX { 4 * QUEUED_BYTES_MAX } else { QUEUED_BYTES_MAX };
+    while peers.queued_bytes(node, lane) > queued_max {
         peers.host().mark("serving.waited_for_network");
         peers.host().sleep(ROOM_POLL_INTERVAL).await;
     }

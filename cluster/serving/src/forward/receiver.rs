@@ -75,7 +75,7 @@ async fn do_batch<D: Database, J: Job<D>, const IS_LARGE: bool>(
             next = has_room.then(|| running.next().now_or_never()).flatten().flatten();
         }
         charge.set(held + encoded.len());
-        until_room(peers, from, lane(IS_LARGE)).await;
+        until_room(peers, (from, lane(IS_LARGE)), encoded.len()).await;
         if left == 0 {
             return responder.reply(&encoded.into());
         }

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use stratum_access::{Account, Charge};
 use stratum_host::{Counter, Host, Instant};
-use stratum_net::{Handler, Health, Peers};
+use stratum_net::{CallError, Handler, Health, Peers};
 use stratum_stack::Failure;
 use stratum_types::NodeId;
 use stratum_types::wire::{self, Wire};
@@ -55,8 +55,8 @@ struct Caller<T> {
 pub(super) enum Delivery<T> {
     /// The charge lasts until the caller takes the outcome, which comes whether or not it is polled.
     Answered(Result<T, Failure>, #[expect(dead_code, reason = "it is only held")] Option<Charge>),
-    /// It certainly never left this node.
-    NotSent,
+    /// It was certainly not done, and never will be.
+    NotTaken,
     /// It may have been done, or may yet be.
     Lost,
 }
@@ -114,7 +114,7 @@ impl<T: Wire> Sender<T> {
         let is_open = self.host.timeout(PATIENCE, self.is_open((node, IS_LARGE))).await == Ok(true);
         if !is_open {
             let queued = self.queues.lock().remove(&(node, IS_LARGE)).into_iter().flatten();
-            return queued.for_each(|it| drop(it.caller.told.send(Delivery::NotSent)));
+            return turn_away(queued.map(|it| it.caller));
         }
         let queued = self.take_batch((node, IS_LARGE));
         let Some(deadline) = queued.iter().map(|it| it.deadline).max() else { return };
@@ -131,7 +131,12 @@ impl<T: Wire> Sender<T> {
             tokio::select! {
                 biased;
                 Some(encoded) = outcomes.recv() => self.hand_out(&encoded, &mut callers),
-                reply = &mut reply => break self.hand_out(&reply.unwrap_or_default(), &mut callers),
+                reply = &mut reply => break match reply {
+                    Ok(encoded) => self.hand_out(&encoded, &mut callers),
+                    // The node is starting, or its build does not have this type of job.
+                    Err(CallError::Unhandled(_)) => turn_away(callers.drain(..).flatten()),
+                    Err(_) => {}
+                },
                 _ = &mut lost => break,
             }
         }
@@ -146,7 +151,7 @@ impl<T: Wire> Sender<T> {
     /// has an unknown outcome, but one that is held back can go to the next.
     async fn is_open(&self, (node, is_large): Way) -> bool {
         self.until_health(node, |health| health != Health::Unknown).await;
-        until_room(&self.peers, node, lane(is_large)).await;
+        until_room(&self.peers, (node, lane(is_large)), TURN_BYTES_MAX).await;
         !self.peers.health(node).is_down()
     }
 
@@ -209,4 +214,8 @@ impl<T: Wire> Sender<T> {
             });
         }
     }
+}
+
+fn turn_away<T>(callers: impl Iterator<Item = Caller<T>>) {
+    callers.for_each(|caller| drop(caller.told.send(Delivery::NotTaken)));
 }

@@ -10,8 +10,6 @@ use crate::{fields, pb};
 const ITEMS: u32 = 1;
 /// The tag's field in a `Call` and in a `Reply`.
 const TAG: u32 = 1;
-/// In a `Call`.
-const CLIENT: u32 = 14;
 const USUAL_BYTES_MAX: usize = 64 << 10;
 
 /// A batch that is still encoded. Iterating gives each item's bytes, so that a huge batch can be
@@ -83,14 +81,6 @@ impl BatchWriter {
 
     pub fn call(&mut self, tag: u64, request: &pb::call::Request) {
         request.encode(self.begin(tag, request.encoded_len()));
-    }
-
-    /// A call that a node forwards for one of its clients.
-    pub fn call_for(&mut self, client: u64, tag: u64, request: &pb::call::Request) {
-        let length = encoding::fixed64::encoded_len(CLIENT, &client) + request.encoded_len();
-        let out = self.begin(tag, length);
-        request.encode(out);
-        encoding::fixed64::encode(CLIENT, &client, out);
     }
 
     pub fn reply(&mut self, tag: u64, response: &pb::reply::Response) {

@@ -37,7 +37,6 @@ impl pb::call::Request {
             Self::Get(get) => &get.table,
             Self::Scan(scan) => &scan.table,
             Self::Write(write) => &write.table,
-            Self::Part(_) => "",
         }
     }
 
@@ -47,7 +46,6 @@ impl pb::call::Request {
             Self::Get(get) => get.key.as_ref(),
             Self::Scan(scan) => return &scan.partition,
             Self::Write(write) => write.mutations.first().and_then(|first| first.key.as_ref()),
-            Self::Part(_) => None,
         };
         key.map_or(&[], |key| &key.partition)
     }

@@ -33,7 +33,6 @@ impl reply::Response {
                 Decoded::Write(pb::WriteResponse { applied, version, rows: rows(encoded)? })
             }
             Self::Failure(failure) => Decoded::Failure(failure),
-            Self::Part(part) => Decoded::Part(part),
         })
     }
 }

@@ -13,7 +13,7 @@ use stratum_table_api::pb::{self, Code, Failure};
 use stratum_table_api::shallow::{BatchGetResponse, Reply, reply::Response};
 
 use super::exchange::Exchange;
-use super::{Frontend, over_budget};
+use super::{Frontend, translate};
 
 pub(super) async fn answer(
     frontend: Arc<Frontend>,
@@ -56,7 +56,7 @@ pub(super) async fn answer(
                 (wanted, bytes) = (tag, bytes - last.encoded_len());
             }
         }
-        charge.try_set(bytes).map_err(over_budget)?;
+        charge.try_set(bytes).map_err(|why| translate(stratum_serving::over_budget(why)))?;
     }
     Ok(BatchGetResponse { results: results.into_values().collect() })
 }

@@ -32,11 +32,8 @@ macro_rules! require {
 }
 
 pub(super) fn request(request: &Request) -> Checked {
-    if !matches!(request, Request::Part(_)) {
-        table_name(request.table())?;
-    }
+    table_name(request.table())?;
     match request {
-        Request::Part(_) => Err(not_for_clients()),
         Request::Get(get) => key(get.key.as_ref().unwrap_or(&Key::default())),
         Request::Scan(request) => scan(request),
         Request::Write(request) => write(request),
@@ -78,10 +75,6 @@ pub(super) fn table_name(name: &str) -> Checked {
         "give the table's name as 1 to {TABLE_NAME_BYTES_MAX} bytes, without control characters"
     );
     Ok(())
-}
-
-pub(super) fn not_for_clients() -> Failure {
-    Code::Invalid.because("`part` is for calls between nodes; set get, scan or write")
 }
 
 pub(super) fn not_a_page() -> Failure {

@@ -107,7 +107,6 @@ impl Exchange {
                 Ok((command, attachments)) => self.calls.propose(owed, command, attachments),
                 Err(failure) => self.outbox.refuse(self.calls.withdraw(owed), failure),
             },
-            Request::Part(_) => unreachable!("it was checked"),
         }
     }
 }

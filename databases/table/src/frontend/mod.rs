@@ -4,8 +4,7 @@
 //! `rights`, and hands it to the serving path as one of the `reads` or `writes`. Its reply collects
 //! in the `outbox`. A `pipeline` feeds one exchange from a stream, `service` is the gRPC methods,
 //! and `server` gathers them. `tables` has the calls that concern a whole table, and `watch` is one
-//! more. `json` makes the
-//! same calls for HTTP.
+//! more. `json` makes the same calls for HTTP.
 
 mod batch_get;
 mod checks;
@@ -27,9 +26,8 @@ use std::time::Duration;
 
 pub use rights::needs;
 pub use server::{Services, open};
-use stratum_access::OverBudget;
 use stratum_host::{Counter, Host};
-use stratum_serving::{Directory, Served};
+use stratum_serving::Served;
 use stratum_stack::{Dataset, Failure, FailureKind};
 use stratum_table_api::pb::{self, Code};
 pub use tables::Tables;
@@ -43,7 +41,6 @@ const FIELD_TIME: Duration = Duration::from_nanos(700);
 /// What all of a node's calls share.
 struct Frontend {
     host: Host,
-    directory: Arc<dyn Directory<Table>>,
     secret: Vec<u8>,
     served: Served<Table>,
     tables: Tables,
@@ -52,7 +49,7 @@ struct Frontend {
 }
 
 impl Frontend {
-    fn new(served: Served<Table>, directory: Arc<dyn Directory<Table>>, secret: Vec<u8>) -> Self {
+    fn new(served: Served<Table>, secret: Vec<u8>) -> Self {
         let host = served.host().clone();
         let metrics = host.metrics();
         Self {
@@ -61,7 +58,6 @@ impl Frontend {
             shed: metrics.counter("table_shed", "Calls refused as overloaded"),
             served: served.answering::<Read>(),
             host,
-            directory,
             secret,
         }
     }
@@ -75,19 +71,13 @@ fn translate(Failure { kind, message }: Failure) -> pb::Failure {
     let code = match kind {
         FailureKind::OutcomeUnknown => Code::OutcomeUnknown,
         FailureKind::Invalid | FailureKind::OverBudget => Code::Invalid,
-        FailureKind::Unavailable
-        | FailureKind::Moved
-        | FailureKind::NoSuchDataset
-        | FailureKind::DiskFull => Code::Refused,
         FailureKind::Overloaded | FailureKind::Postponed => Code::Overloaded,
         FailureKind::Expired => Code::SessionExpired,
         FailureKind::Superseded => Code::Fenced,
+        // A call for a table that was dropped is among these, since another may have its name.
+        _ => Code::Refused,
     };
     code.because(message)
-}
-
-fn over_budget(why: OverBudget) -> pb::Failure {
-    Code::Overloaded.because(why.to_string())
 }
 
 fn no_such_table(name: &str) -> pb::Failure {

@@ -24,8 +24,8 @@ const TURN_CALLS_MAX: usize = 1024;
 const TURN_BYTES_MAX: usize = 1 << 20;
 /// Refusing a call costs next to nothing, as long as it is not decoded.
 const TURN_SHED_MAX: usize = 8 * TURN_CALLS_MAX;
-/// What a `Call` adds to its request: a tag, a client, and a field's key and length.
-const CALL_OVERHEAD_MAX: usize = 25;
+/// What a `Call` adds to its request: a tag, and a field's key and length.
+const CALL_OVERHEAD_MAX: usize = 16;
 
 pub(super) struct Pipeline {
     backlog: Backlog<Requests, Batch, Status>,
@@ -140,7 +140,7 @@ impl Pipeline {
 
     fn decode(&mut self, call: Bytes) -> Result<(), DecodeError> {
         let failure = match Call::decode(call.clone()) {
-            Ok(Call { tag, request: Some(request), .. }) => {
+            Ok(Call { tag, request: Some(request) }) => {
                 self.exchange.admit(tag, call.len(), request);
                 return Ok(());
             }

@@ -52,7 +52,6 @@ pub(super) fn call(permit: &Permit, request: &Request) -> Result<(), Failure> {
             }
             Right::Write
         }
-        Request::Part(_) => return Err(super::checks::not_for_clients()),
     };
     table(permit, right, request.table(), Keys::One(request.partition()))
 }

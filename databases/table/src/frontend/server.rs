@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::response::Response;
-use stratum_serving::{Directory, Served};
+use stratum_serving::Served;
 use stratum_table_api::DESCRIPTORS;
 use stratum_table_api::limits::MESSAGE_BYTES_MAX;
 use stratum_table_api::shallow::table_store_server::TableStoreServer;
@@ -25,12 +25,8 @@ pub struct Services {
 }
 
 /// `secret` signs sessions, so it is the same on every node.
-pub fn open(
-    served: Served<Table>,
-    directory: Arc<dyn Directory<Table>>,
-    secret: Vec<u8>,
-) -> Services {
-    let frontend = Arc::new(Frontend::new(served, directory, secret));
+pub fn open(served: Served<Table>, secret: Vec<u8>) -> Services {
+    let frontend = Arc::new(Frontend::new(served, secret));
     let tables = TableStoreServer::new(Service(frontend.clone()))
         .max_decoding_message_size(MESSAGE_BYTES_MAX);
     let finishing = axum::middleware::map_response(finish);

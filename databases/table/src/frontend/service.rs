@@ -11,7 +11,6 @@ use stratum_access::{Keys, Right};
 use stratum_frontend::{encode_protobuf, permit_of, stream_replies};
 use stratum_layers::sessions::SessionId;
 use stratum_serving::{Frontends, Replies};
-use stratum_stack::DatasetId;
 use stratum_table_api::Batch;
 use stratum_table_api::limits::WRITE_BYTES_MAX;
 use stratum_table_api::pb::{self, Code, call};
@@ -43,14 +42,9 @@ impl TableStore for Service {
         &self,
         request: Request<pb::OpenSessionRequest>,
     ) -> Answer<pb::OpenSessionResponse> {
-        let newest = self.0.directory.list().iter().map(|(_, table)| table.id).max();
+        let newest = self.0.served.newest_dataset();
         let client = permit_of(&request).account().client_name();
-        let session = SessionId::issue_to(
-            client,
-            &self.0.host,
-            &self.0.secret,
-            newest.unwrap_or(DatasetId(0)),
-        );
+        let session = SessionId::issue_to(client, &self.0.host, &self.0.secret, newest);
         Ok(Response::new(pb::OpenSessionResponse { session: session.to_bytes().into() }))
     }
 

@@ -75,7 +75,6 @@ struct StaleDirectory {
     map: Arc<Map>,
     known: Tables,
     replicas: Mutex<BTreeMap<LogId, Handle<Table>>>,
-    own_frontend: String,
 }
 
 #[tonic::async_trait]
@@ -142,10 +141,6 @@ impl Directory<Table> for StaleDirectory {
     fn frontend_of(&self, node: NodeId) -> Option<String> {
         self.map.frontends.lock().get(node.0 as usize - 1).cloned()
     }
-
-    fn own_frontend(&self) -> &str {
-        &self.own_frontend
-    }
 }
 
 impl Cluster {
@@ -183,13 +178,13 @@ impl Cluster {
                 players.push(player);
             }
         }
-        let (map, own_frontend) = (self.map.clone(), relay.address.clone());
+        let map = self.map.clone();
         let (known, replicas) = (Tables::default(), replicas.into());
-        let directory = Arc::new(StaleDirectory { map, known, replicas, own_frontend });
+        let directory = Arc::new(StaleDirectory { map, known, replicas });
         let entrance = Entrance::from(Box::<dyn stratum_host::Listener>::from(listener));
         let budget = entrance.budget.clone();
         let served = Served::start(host.clone(), &peers, directory.clone(), budget.clone());
-        let routes = frontend::open(served, directory.clone(), b"secret".into()).grpc;
+        let routes = frontend::open(served, b"secret".into()).grpc;
         let serving = host.spawn(stratum_frontend::serve_grpc(host.clone(), entrance, routes));
         Node {
             relay,

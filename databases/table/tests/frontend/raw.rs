@@ -74,7 +74,6 @@ pub async fn unary(stub: &mut Stub, request: Request) -> Result<Response, Status
         Request::Get(get) => Response::Get(stub.get(get).await?.into_inner()),
         Request::Scan(scan) => Response::Scan(stub.scan(scan).await?.into_inner()),
         Request::Write(write) => Response::Write(stub.write(write).await?.into_inner()),
-        Request::Part(_) => unreachable!("it has no method of its own"),
     })
 }
 

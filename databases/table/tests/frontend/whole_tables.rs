@@ -119,11 +119,8 @@ async fn a_node_that_has_not_heard_of_a_drop_neither_reads_nor_writes() {
 }
 
 #[tokio::test]
-async fn a_client_cannot_send_a_job_or_a_made_up_cursor() {
+async fn a_client_cannot_send_a_made_up_cursor() {
     let cluster = Cluster::start().await;
-    let mut pipeline = Pipeline::open(cluster.stub(1).await).await;
-    assert_eq!(code(&pipeline.call(Request::Part("work".into())).await), Some(Code::Invalid));
-
     let table = cluster.client(&[1]).table(TABLE);
     table.configure_feed(std::time::Duration::from_hours(1)).await.unwrap();
     let whole = table.watch(Watch::table()).next().await.unwrap().cursor;

@@ -84,8 +84,4 @@ impl Directory<Table> for OneShard {
     fn frontend_of(&self, _: NodeId) -> Option<String> {
         None
     }
-
-    fn own_frontend(&self) -> &str {
-        ""
-    }
 }

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use prost::Message;
 use tokio::time::{Instant, sleep, timeout};
-use tonic::metadata::MetadataMap;
 
 use super::Shared;
 use crate::failure::root_cause;
@@ -28,7 +27,6 @@ pub(super) struct Driver<D> {
     pub shared: Arc<Shared>,
     pub address: String,
     pub dial: D,
-    pub metadata: MetadataMap,
     pub silence_max: Duration,
 }
 
@@ -56,7 +54,7 @@ impl<D: Dial> Driver<D> {
         let stream = shared.calls.lock().stream();
         shared.calls.lock().ping();
         let calls = futures::stream::poll_fn(move |cx| shared.calls.lock().poll_batch(stream, cx));
-        let request = tonic::Request::from_parts(self.metadata.clone(), Default::default(), calls);
+        let request = tonic::Request::new(calls);
         let mut stub = stub(&self.address, self.dial.clone());
         let mut replies = stub.pipeline(request).await?.into_inner();
         while let Some(batch) = replies.message().await? {

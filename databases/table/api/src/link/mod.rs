@@ -12,13 +12,12 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
-use tonic::metadata::MetadataMap;
 
 use self::driver::Driver;
 use self::pending_calls::PendingCalls;
+use crate::Dial;
 use crate::pb::call::Request;
 use crate::pb::reply::Response;
-use crate::{Dial, shallow};
 
 /// One pipeline to one node. It opens when it is needed, and closes when it is idle. Calls made
 /// before its task next runs share a batch.
@@ -64,16 +63,9 @@ impl Patience {
 impl Link {
     /// A node that owes replies, and for `silence_max` answers not even a ping, is given up on.
     /// It is suspect after a fifth of that.
-    /// `metadata` goes with every stream.
-    pub fn new(
-        address: &str,
-        dial: impl Dial,
-        metadata: MetadataMap,
-        silence_max: Duration,
-    ) -> Self {
+    pub fn new(address: &str, dial: impl Dial, silence_max: Duration) -> Self {
         let shared = Arc::<Shared>::default();
-        let driver =
-            Driver { shared: shared.clone(), address: address.into(), dial, metadata, silence_max };
+        let driver = Driver { shared: shared.clone(), address: address.into(), dial, silence_max };
         Self { shared, driver: tokio::spawn(driver.run()) }
     }
 
@@ -91,27 +83,16 @@ impl Link {
         request: &Request,
         patience: Patience,
     ) -> impl Future<Output = Result<Response, Lost>> + Send + use<> {
-        let reply = self.call_shallow(None, request, patience);
-        let garbled = |why| Lost { may_have_arrived: true, why: format!("{why}").into() };
-        async move { reply.await?.decode_rows().map_err(garbled) }
-    }
-
-    /// Leaves the reply's rows encoded. Only a node may say which `client` a call is for.
-    pub fn call_shallow(
-        &self,
-        client: Option<u64>,
-        request: &Request,
-        patience: Patience,
-    ) -> impl Future<Output = Result<shallow::reply::Response, Lost>> + Send + use<> {
         let mut calls = self.shared.calls.lock();
         if calls.is_settled() {
             self.shared.needed.notify_one();
         }
-        let reply = calls.add(client, request, patience);
+        let reply = calls.add(request, patience);
         async {
             let closed =
                 |_| Err(Lost { may_have_arrived: true, why: "the link was closed".into() });
-            reply.await.unwrap_or_else(closed)
+            let garbled = |why| Lost { may_have_arrived: true, why: format!("{why}").into() };
+            reply.await.unwrap_or_else(closed)?.decode_rows().map_err(garbled)
         }
     }
 

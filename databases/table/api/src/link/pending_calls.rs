@@ -81,7 +81,6 @@ impl PendingCalls {
 
     pub fn add(
         &mut self,
-        client: Option<u64>,
         request: &Request,
         patience: Patience,
     ) -> oneshot::Receiver<Result<Response, Lost>> {
@@ -97,10 +96,7 @@ impl PendingCalls {
             self.last_tag += 1;
             let tag = self.last_tag;
             self.calls.insert(tag, Call { reply_to, patience });
-            self.queue(|batch| match client {
-                Some(client) => batch.call_for(client, tag, request),
-                None => batch.call(tag, request),
-            });
+            self.queue(|batch| batch.call(tag, request));
         }
         reply
     }
@@ -187,7 +183,7 @@ mod tests {
     /// Makes a call of 64 KB, and says whether it was refused as overload.
     fn is_shed(calls: &mut PendingCalls) -> bool {
         let get = pb::GetRequest { table: "t".repeat(64 << 10), key: None };
-        let reply = calls.add(None, &Request::Get(get), Patience::until(Instant::now())).try_recv();
+        let reply = calls.add(&Request::Get(get), Patience::until(Instant::now())).try_recv();
         matches!(reply, Ok(Ok(Response::Failure(failure))) if failure.code() == Code::Overloaded)
     }
 
@@ -225,7 +221,7 @@ mod tests {
         let shed = Response::Failure(Code::Overloaded.because("busy"));
         for replies in [vec![wrote.clone()], vec![shed.clone()], vec![wrote, shed]] {
             let (mut calls, does_both) = (PendingCalls::default(), replies.len() == 2);
-            let _reply = calls.add(None, &Request::Write(Default::default()), patience);
+            let _reply = calls.add(&Request::Write(Default::default()), patience);
             replies.into_iter().for_each(|reply| calls.answer(u64::MAX, reply));
             calls.expire(start + second, false);
             assert_eq!(calls.is_settled(), !does_both);

@@ -23,9 +23,8 @@ const REPLAYS_A_SECOND: u32 = 100;
 const REPLAY_LAG_MAX: u64 = 200;
 
 pub async fn offer(load: &Load<'_>) -> anyhow::Result<()> {
-    let link = |frontend: &String| {
-        Link::new(frontend, load.frontends.dialer.clone(), Default::default(), PROBE_PATIENCE)
-    };
+    let link =
+        |frontend: &String| Link::new(frontend, load.frontends.dialer.clone(), PROBE_PATIENCE);
     let links = Vec::from_iter(load.frontends.table.iter().map(link));
     let probes = links.iter().map(|link| load.at_rate(PROBES_A_SECOND, move || probe(load, link)));
     join(join_all(probes), replay(load, &links)).await;

@@ -7,6 +7,6 @@ pub mod frontend;
 mod state;
 
 pub use state::{
-    Change, ColumnNames, Columns, Command, Mutation, Page, Partition, Rejection, Settings,
+    AllRows, Change, ColumnNames, Columns, Command, Mutation, Page, Partition, Rejection, Settings,
     StoredRow, Table, Written,
 };

@@ -9,7 +9,7 @@ use super::keys::{Address, PREFIX_BYTES, Space};
 use super::{StoredRow, Table};
 
 /// Every row as a `Row` message, in the order of their partitions' hashes.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AllRows;
 
 impl Listing for AllRows {

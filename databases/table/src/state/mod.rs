@@ -18,6 +18,7 @@ pub(crate) mod keys;
 mod partition;
 mod row;
 
+pub use all_rows::AllRows;
 pub use apply::Table;
 pub use command::{Change, Command, Mutation, Rejection, Written};
 pub use features::Settings;

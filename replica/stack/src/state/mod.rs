@@ -1,6 +1,6 @@
 //! What layers and databases read and write. Each sees only its own keyspace.
 
-mod filter;
+mod altered;
 mod meter;
 mod range_cache;
 mod read;

@@ -244,21 +244,16 @@ impl Txn {
         }
     }
 
-    /// A copy from before the writes since `mark`, without the keys that `keep` hides.
-    pub(crate) fn as_it_was_at(
-        &self,
-        mark: Mark,
-        keep: impl Fn(&[u8]) -> bool + Clone + Send + Sync + 'static,
-    ) -> Self {
-        let base = self.base.clone().of(self.owner).keeping(keep.clone());
-        let mut copy = Self::new(base, self.owner, std::iter::empty());
-        (copy.position, copy.now, copy.is_disk_full) = (self.position, self.now, self.is_disk_full);
-        for Write { key, value, .. } in &self.writes[..mark.writes] {
-            if let Some(key) = key.strip_prefix(&self.owner.0).filter(|key| keep(key)) {
-                copy.write(key, value.clone());
-            }
-        }
-        copy
+    /// The keyspace in use, as it was at `mark`. It is slow, and only for tests.
+    pub(crate) fn view_at(&self, mark: Mark) -> View {
+        let changes = self.writes[..mark.writes].iter().map(|it| (&it.key[..], it.value.as_ref()));
+        self.base.after(changes).of(self.owner)
+    }
+
+    /// Another at the same point of the log, on other rows.
+    pub(crate) fn copy_onto(&self, base: View) -> Self {
+        let Self { position, now, is_disk_full, owner, .. } = *self;
+        Self { position, now, is_disk_full, ..Self::new(base, owner, std::iter::empty()) }
     }
 
     pub(crate) fn has_asks(&self) -> bool {

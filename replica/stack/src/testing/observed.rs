@@ -5,7 +5,7 @@ use stratum_types::{Position, wire};
 
 use crate::database::Response;
 use crate::state::Mark;
-use crate::{Abort, Database, Fault, Outcome, Ownership, Tag, Txn};
+use crate::{Abort, Database, Fault, Outcome, Ownership, Tag, Txn, View};
 
 /// Runs on the apply thread, after each command. That includes the commands of timers and expiries,
 /// which no layer above those sees. See [`serve_observed`](crate::Stack::serve_observed).
@@ -37,7 +37,17 @@ impl<D: Database> Observed<'_, D> {
 
     /// In the order made.
     pub fn writes(&self) -> Vec<Write> {
-        writes_since(self.txn, self.began)
+        writes_since::<D>(self.txn, self.began)
+    }
+
+    /// The rows that the command found. Its position is that of the apply batch's first entry.
+    pub fn before(&self) -> View {
+        self.txn.view_at(self.began)
+    }
+
+    /// The rows that it left, with the same position.
+    pub fn after(&self) -> View {
+        self.txn.view_at(self.txn.mark())
     }
 
     /// What `database` answers and writes, given the same command and the same state but for the
@@ -45,13 +55,13 @@ impl<D: Database> Observed<'_, D> {
     pub fn retry_keeping(
         &self,
         database: &D,
-        keep: impl Fn(&[u8]) -> bool + Clone + Send + Sync + 'static,
+        keep: impl Fn(&[u8]) -> bool + Send + Sync + 'static,
     ) -> Result<(Bytes, Vec<Write>), Fault> {
-        let mut txn = self.txn.as_it_was_at(self.began, keep);
+        let mut txn = self.txn.copy_onto(self.before().keeping(keep));
         let began = txn.mark();
         let applied = database.apply(&mut txn, wire::decode(self.command)?, &mut Vec::new());
         let (response, writes) = match applied {
-            Ok(reply) => (Response::Replied(reply), writes_since(&txn, began)),
+            Ok(reply) => (Response::Replied(reply), writes_since::<D>(&txn, began)),
             Err(Abort::Rejected(why)) => (Response::Rejected(why), Vec::new()),
             Err(Abort::Fault(fault)) => return Err(fault),
         };
@@ -59,7 +69,8 @@ impl<D: Database> Observed<'_, D> {
     }
 }
 
-fn writes_since(txn: &Txn, mark: Mark) -> Vec<Write> {
-    let untagged = |key: &[u8]| Bytes::copy_from_slice(&key[size_of::<Tag>()..]);
-    txn.writes_since(mark).map(|(key, value)| (untagged(key), value.cloned())).collect()
+/// The stack's own writes for the command, such as to a change log, are left out.
+fn writes_since<D: Database>(txn: &Txn, mark: Mark) -> Vec<Write> {
+    let own = |key: &[u8]| key.strip_prefix(&Tag::of(D::NAME).bytes()).map(Bytes::copy_from_slice);
+    txn.writes_since(mark).filter_map(|(key, value)| Some((own(key)?, value.cloned()))).collect()
 }

@@ -8,7 +8,8 @@ use stratum_sim::kit::{Kit, Sim};
 
 #[test]
 fn the_key_value_store_passes() {
-    Kit::new(|| Kv, command).check(crate::seeds());
+    let prefix = |sim: &Sim| sim.pick(&["", "", "3"]).as_bytes().into();
+    Kit::new(|| Kv, command).watching(prefix).check(crate::seeds());
 }
 
 fn command(sim: &Sim, replies: &[Reply]) -> Command {

@@ -4,11 +4,14 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_layers::time::Timer;
-use stratum_serving::Query;
+use stratum_serving::{KeyRange, Listing, Query, Watchable};
 use stratum_sim::kit::{DATASET, Kit, OTHER_DATASET, Sim};
-use stratum_stack::{Abort, Addressed, Database, DatasetId, Fault, Place, Read, Txn, View};
+use stratum_stack::{
+    Abort, Addressed, Database, DatasetId, Failure, Fault, Place, Read, Txn, View,
+};
 use stratum_table_api::partition_hash;
 
 use self::Flaw::*;
@@ -33,6 +36,8 @@ enum Flaw {
     DatasetAfterHash,
     QueryAtAnotherPlace,
     QueryWithoutPlace,
+    ItemOfAnotherGroup,
+    OddCellsNotRetained,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -136,6 +141,12 @@ impl Database for Cells {
         }
     }
 
+    fn retention_of(key: &[u8]) -> Option<Duration> {
+        let is_left_out =
+            key[0] == OddCellsNotRetained as u8 && key.get(10).is_some_and(|it| it % 2 == 1);
+        (key.get(1) == Some(&CELLS) && !is_left_out).then_some(Duration::from_secs(600))
+    }
+
     fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
         let &[flaw, space, .., name] = key else { return None };
         let has = |it: Flaw| it as u8 == flaw;
@@ -148,6 +159,8 @@ impl Database for Cells {
         Some((dataset, if has(WrongOffset) { 1 } else { 2 }))
     }
 }
+
+impl Watchable for Cells {}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Get(Cell);
@@ -170,6 +183,31 @@ impl Query for Get {
     }
 }
 
+/// Every cell. Pages of one that is not `IN_ORDER` are merged from all of the shards.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct All<const IN_ORDER: bool>(Flaw);
+
+impl<const IN_ORDER: bool> Listing for All<IN_ORDER> {
+    type Database = Cells;
+    const NAME: &'static str = if IN_ORDER { "all_in_order" } else { "all" };
+    const IS_IN_HASH_ORDER: bool = IN_ORDER;
+    type Item = (Bytes, u64);
+
+    fn keys(&self, _: &View, _: DatasetId) -> Result<KeyRange, Abort<Failure>> {
+        Ok(KeyRange::with_prefix([self.0 as u8, CELLS]))
+    }
+
+    fn item(&self, view: &View, _: &[u8], value: Bytes) -> Result<Option<Self::Item>, Fault> {
+        let others = if self.0 == ItemOfAnotherGroup { view.with_prefix(&[]).count() } else { 0 };
+        Ok(Some((value, others as u64)))
+    }
+}
+
+/// That of every cell, or of a group's.
+fn prefix(sim: &Sim, flaw: Flaw) -> Vec<u8> {
+    Cell::any(sim, flaw).key_in(CELLS)[..*sim.pick(&[2, 2, 10])].into()
+}
+
 fn command(sim: &Sim, flaw: Flaw) -> Command {
     let cell = Cell::any(sim, flaw);
     let (amount, ttl_ms) = (1 + sim.below(9), sim.chance(0.3).then(|| sim.below(2000)));
@@ -178,7 +216,11 @@ fn command(sim: &Sim, flaw: Flaw) -> Command {
 
 macro_rules! kit {
     ($flaw:expr) => {
-        Kit::new(|| Cells, |sim, _| command(sim, $flaw)).reading(|sim| Get(Cell::any(sim, $flaw)))
+        Kit::new(|| Cells, |sim, _| command(sim, $flaw))
+            .reading(|sim| Get(Cell::any(sim, $flaw)))
+            .listing(|_| All::<true>($flaw))
+            .listing(|_| All::<false>($flaw))
+            .watching(|sim| prefix(sim, $flaw))
     };
 }
 
@@ -227,4 +269,10 @@ fn a_command_that_touches_two_partitions_is_caught() {
 fn a_query_with_a_wrong_place_is_caught() {
     assert_caught(kit!(QueryAtAnotherPlace), "`place` gives hash");
     assert_caught(kit!(QueryWithoutPlace), "`place` gives no place");
+    assert_caught(kit!(ItemOfAnotherGroup), "`item` of All");
+}
+
+#[test]
+fn a_watched_key_without_a_retention_is_caught() {
+    assert_caught(kit!(OddCellsNotRetained), "`retention_of`");
 }

@@ -1,36 +1,49 @@
-//! Writes of every kind to two tables, while indexes and feeds come and go, and rows expire.
+//! Writes of every kind to two tables, while indexes come and go, and rows expire.
 
-use stratum_sim::kit::{Kit, Sim};
-use stratum_stack::DatasetId;
-use stratum_table::{Change, Columns, Command, Mutation, Settings, Table, Written};
+use stratum_sim::kit::{DATASET, Kit, OTHER_DATASET, Sim};
+use stratum_table::{AllRows, Change, Columns, Command, Mutation, Settings, Table, Written};
+use stratum_table_api::partition_hash;
 use stratum_table_api::pb::{Value, value::Kind};
 
 const COLUMNS: [&str; 3] = ["a", "b", "c"];
+/// What follows the table's ID in the key of a row.
+const ROWS: u8 = 1;
 
 #[test]
 fn the_table_store_passes() {
-    Kit::new(|| Table, command).check(crate::seeds());
+    Kit::new(|| Table, command)
+        .configuring(settings)
+        .listing(|_| AllRows)
+        .watching(prefix)
+        .check(crate::seeds());
 }
 
 fn command(sim: &Sim, written: &[Written]) -> Command {
-    let table = DatasetId(1 + sim.below(2) as u32);
-    if sim.chance(0.05) {
-        return Command::Configure { table, settings: settings(sim) };
-    }
+    let table = *sim.pick(&[DATASET, DATASET, OTHER_DATASET]);
     let mutation = |_| Mutation {
         sort: sim.below(4).to_string().into(),
         if_version: sim.chance(0.2).then(|| written.last().map_or(0, |it| it.version)),
         change: sim.chance(0.9).then(|| change(sim)),
     };
     let mutations = (0..=sim.below(3)).map(mutation).collect();
-    Command::Write { table, partition: sim.below(3).to_string().into(), mutations }
+    Command::Write { table, partition: partition(sim).into(), mutations }
+}
+
+fn partition(sim: &Sim) -> String {
+    sim.below(6).to_string()
+}
+
+/// That of all the rows of a table, or of those with one partition's hash.
+fn prefix(sim: &Sim) -> Vec<u8> {
+    let hash = partition_hash(partition(sim).as_bytes()).to_be_bytes();
+    [&DATASET.0.to_be_bytes()[..], &[ROWS], if sim.chance(0.3) { &hash } else { &[] }].concat()
 }
 
 fn settings(sim: &Sim) -> Settings {
     let indexed = COLUMNS.into_iter().filter(|_| sim.chance(0.5));
     Settings {
         indexes: indexed.map(String::from).collect(),
-        feed_retention_ms: *sim.pick(&[0, 2000]),
+        feed_retention_ms: *sim.pick(&[2000, 60_000]),
     }
 }
 

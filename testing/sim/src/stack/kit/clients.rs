@@ -15,6 +15,7 @@ use stratum_types::{LogId, NodeId, wire};
 
 use super::reads::{Glance, Probe, expect_possible};
 use super::recorder::{Record, Recorder, Witnessed};
+use super::watches::Watcher;
 use super::{DATASET, DATASETS, Kit};
 use crate::ms;
 use crate::stack::calling::{Ending, PATIENCE_MAX, Session};
@@ -30,7 +31,7 @@ const REPLIES_KEPT: usize = 16;
 pub struct Clients<D: Database> {
     pub stage: Stage,
     pub record: Arc<Record>,
-    kit: Arc<Kit<D>>,
+    pub kit: Arc<Kit<D>>,
     replies: Mutex<VecDeque<D::Reply>>,
 }
 
@@ -82,7 +83,8 @@ impl<D: Database> Clients<D> {
 
 impl<D: Database<Command: Debug>> Clients<D> {
     pub fn new(kit: Arc<Kit<D>>, stage: &Stage) -> Arc<Self> {
-        let (record, replies) = Default::default();
+        let watchers = kit.watching.iter().flat_map(|it| it.draw_watchers(&stage.sim)).collect();
+        let (record, replies) = (Record { watchers, ..Record::default() }.into(), Mutex::default());
         Arc::new(Self { stage: stage.clone(), record, kit, replies })
     }
 
@@ -169,6 +171,14 @@ impl<D: Database<Command: Debug>> Clients<D> {
         }
     }
 
+    async fn keep_configuring(self: Arc<Self>) {
+        while let Some(settings) = self.kit.settings.as_ref().filter(|_| self.stage.is_under_load())
+        {
+            let _may_fail = settings.change(&self.stage, self.stage.sim.pick(&DATASETS).1).await;
+            self.stage.sim.sleep(self.stage.gap() * 4).await;
+        }
+    }
+
     /// Every replica that the node has must work.
     async fn check_replicas(&self, node: NodeId) -> Result<(), Failure> {
         let (call, has) = (self.next_call(), |shard| self.stage.replica(node, shard).is_some());
@@ -197,6 +207,7 @@ impl<D: Database<Command: Debug>> Clients<D> {
     }
 
     fn check_rows(&self) -> Result<(), String> {
+        self.record.watchers.iter().try_for_each(Watcher::check_caught_up)?;
         let (layout, nodes) = (self.layout(), self.stage.nodes.all());
         for shard in self.stage.known_shards() {
             let is_own =
@@ -229,13 +240,18 @@ impl<D: Database<Command: Debug>> Workload for Clients<D> {
 
     fn answer(&self, serving: &Serving) {
         let served = serving.of::<D>().answering::<Probe<Glance<D>>>();
-        self.kit.readers.iter().fold(served, |served, reader| reader.register(served));
+        let served = self.kit.readers.iter().fold(served, |served, reader| reader.register(served));
+        let served = self.kit.watching.iter().fold(served, |served, it| (it.register)(served));
+        self.kit.settings.iter().fold(served, |served, settings| settings.register(served));
     }
 
     /// A database that is not sharded gets them too, since only a shard with a dataset can split.
     async fn prepare(&self) {
         for (id, name) in DATASETS {
             assert_eq!(self.stage.create::<D>(name).await.id, id);
+            if let Some(settings) = &self.kit.settings {
+                settings.change(&self.stage, name).await.expect("nothing is wrong yet");
+            }
         }
     }
 
@@ -244,7 +260,10 @@ impl<D: Database<Command: Debug>> Workload for Clients<D> {
         let mut tasks =
             Vec::from_iter((0..WRITERS).map(|_| host.spawn(self.clone().keep_writing())));
         tasks.push(host.spawn(self.clone().keep_reading()));
+        tasks.push(host.spawn(self.clone().keep_configuring()));
         tasks.push(host.spawn(self.stage.clone().keep_splitting::<D>()));
+        let watchers = 0..self.record.watchers.len();
+        tasks.extend(watchers.map(|index| host.spawn(self.clone().keep_watching(index))));
         tasks
     }
 

@@ -116,6 +116,11 @@ impl Journal {
         calls.len() - 1
     }
 
+    /// Whether any client had been shown what this command did, when call `id` began.
+    pub fn had_shown(&self, id: CallId, shard: LogId, turn: Turn) -> bool {
+        self.0.lock().calls[id].floor.get(&shard).is_some_and(|&floor| turn <= floor)
+    }
+
     /// A command got this answer, to its first attempt or to a later one.
     pub fn answered(&self, id: CallId, answer: Bytes) {
         let pages = &mut *self.0.lock();

@@ -18,27 +18,36 @@
 //! - **AtMostOnce**: a retried command is applied once, and a refused one never.
 //! - **Placement**: `place_of`, `hash_in_key` and each query's `place` name the partition that is
 //!   really used. **RowsKept**: after the splits, each shard has its own rows and no others.
+//! - **ListedOnce**: a listing has each key once, in order, and all that were there throughout.
+//! - **NoGap**, **NoRepeat**: a watch is sent the keys, and then each change once and in order,
+//!   wherever it goes on. **CursorsLast**: for as long as the database says.
 //! - **Progress**: every node serves again once the faults end. A panic in `apply` fails the run.
 //!
 //! Whether the answers are the ones that you meant is for the database's own tests.
 
 mod clients;
 mod journal;
+mod listings;
 mod placement;
 mod reads;
 mod recorder;
 mod rows;
+mod settings;
+mod watches;
 
 use std::fmt::Debug;
 use std::ops::Range;
 use std::sync::Arc;
 
 pub use stratum_host::sim::Sim;
-use stratum_serving::Query;
-use stratum_stack::{Database, DatasetId, Stack};
+use stratum_serving::{Listing, Query, Watchable};
+use stratum_stack::{Configurable, Database, DatasetId, Stack};
 
 use self::clients::{ACCEPTED, Clients};
+use self::listings::Listings;
 use self::reads::{Queries, Reader};
+use self::settings::{Configurer, Generated};
+use self::watches::{RESUMED, Watching};
 use super::StackSystem;
 use super::calling::FORWARDED;
 use super::workload::Workload;
@@ -67,18 +76,43 @@ pub struct Kit<D: Database> {
     database: fn() -> D,
     generate: Generator<D>,
     readers: Vec<Box<dyn Reader<D>>>,
+    watching: Option<Watching<D>>,
+    settings: Option<Box<dyn Configurer<D>>>,
     add_layers: fn(Stack) -> Stack,
 }
 
 impl<D: Database<Command: Debug>> Kit<D> {
     pub fn new(database: fn() -> D, generate: Generator<D>) -> Self {
-        Self { database, generate, readers: Vec::new(), add_layers: |stack| stack }
+        let (readers, watching, settings) = Default::default();
+        Self { database, generate, readers, watching, settings, add_layers: |stack| stack }
     }
 
     /// Has clients also read with such queries. Call it once for each type of query.
     pub fn reading<Q: Query<Database = D> + Debug>(mut self, generate: fn(&Sim) -> Q) -> Self {
         self.readers.push(Box::new(Queries(generate)));
         self
+    }
+
+    /// Has clients also read all of a dataset with such listings. Call it once for each type.
+    pub fn listing<L: Listing<Database = D> + Debug>(mut self, generate: fn(&Sim) -> L) -> Self {
+        self.readers.push(Box::new(Listings(generate)));
+        self
+    }
+
+    /// Has clients also watch the keys with such prefixes, and go on at other nodes.
+    pub fn watching(self, generate_prefix: fn(&Sim) -> Vec<u8>) -> Self
+    where
+        D: Watchable,
+    {
+        Self { watching: Some(Watching::new(generate_prefix)), ..self }
+    }
+
+    /// Gives the datasets such settings, at the start and then again and again.
+    pub fn configuring(self, generate: fn(&Sim) -> D::Settings) -> Self
+    where
+        D: Configurable,
+    {
+        Self { settings: Some(Box::new(Generated::<D>(generate))), ..self }
     }
 
     /// Has `add_layers` put layers of your own anywhere among the standard ones, on every replica.
@@ -100,6 +134,15 @@ impl<D: Database<Command: Debug>> Kit<D> {
                 .push(("serving.followed_split", "had a call follow a split; use more partitions"));
         }
         paths.extend(self.readers.iter().flat_map(|reader| reader.rare_paths()));
+        if self.watching.is_some() {
+            paths.push((RESUMED, "had a watch go on at another node; watch keys that are written"));
+            paths.extend(
+                D::IS_SHARDED.then_some((
+                    "watch.followed_split",
+                    "split a watch; watch a whole dataset too",
+                )),
+            );
+        }
 
         let Report { failures, marks, fingerprints, .. } = self.run(seeds);
         if let Some((seed, why)) = failures.first_key_value() {

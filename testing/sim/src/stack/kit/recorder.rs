@@ -20,6 +20,7 @@ use super::DATASET;
 use super::journal::{Effect, Journal, Turn};
 use super::placement::Placement;
 use super::rows::Rows;
+use super::watches::Watcher;
 use crate::stack::history::CallId;
 
 /// The checkers of one run.
@@ -28,6 +29,7 @@ pub struct Record {
     pub journal: Journal,
     pub placement: Placement,
     pub rows: Rows,
+    pub watchers: Vec<Watcher>,
 }
 
 /// Attached to each command.
@@ -81,7 +83,8 @@ impl Shared {
     }
 
     fn observe<D: Database<Command: Debug>>(&self, database: fn() -> D, observed: &Observed<D>) {
-        let ((node, shard), Record { journal, placement, rows }) = (self.replica(), &*self.record);
+        let (node, shard) = self.replica();
+        let Record { journal, placement, rows, watchers } = &*self.record;
         let (turn, call) = (Turn(observed.position(), observed.index), self.call.lock().take());
         let (command, outcome) = (Bytes::copy_from_slice(observed.command), observed.outcome);
         let effect = Effect { call, command, outcome: outcome.clone(), writes: observed.writes() };
@@ -90,6 +93,7 @@ impl Shared {
                 placement.check(&database(), observed, call.is_some());
             }
             rows.note(shard, turn, observed);
+            watchers.iter().for_each(|watcher| watcher.note(shard, turn, observed));
         }
     }
 }

@@ -13,7 +13,7 @@ use super::placement::{place_of_key, show};
 
 /// Every key of a partition, or of a database that is not sharded, with its versions in order.
 #[derive(Default)]
-pub struct Rows(pub Mutex<BTreeMap<Bytes, Vec<Version>>>);
+pub struct Rows(Mutex<BTreeMap<Bytes, Vec<Version>>>);
 
 /// What one command left a key with.
 #[derive(Clone, Debug)]
@@ -36,6 +36,13 @@ impl Rows {
                 versions.push(Version { shard, turn, value });
             }
         }
+    }
+
+    /// Whether a key has had a value ever since some write for which `is_early` is true.
+    pub fn has_been_there(&self, key: &Bytes, is_early: impl Fn(&Version) -> bool) -> bool {
+        let rows = self.0.lock();
+        let latest_first = rows.get(key).into_iter().flatten().rev();
+        latest_first.take_while(|version| version.value.is_some()).any(is_early)
     }
 
     /// The view must have the rows of the places that the map gives its shard, and no others. For a

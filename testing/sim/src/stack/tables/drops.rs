@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use stratum_stack::{Dataset, DatasetId, Handle, Read};
 use stratum_table::{Change, Columns, Table};
 use stratum_table_api::pb::{Code, Failure, ScanTableRequest};
@@ -51,7 +52,12 @@ impl Tables {
     async fn fill(&self, table: &Dataset) -> bool {
         let writes = self.partitions.iter().map(|partition| {
             let put = mutation(table.id.0, Change::Put(Columns::default()));
-            self.frontends.write(table, partition.clone(), vec![put])
+            let (node, name) = (self.stage.any_node(), partition.clone());
+            // The serving path would soon find the table gone, and ask no replica.
+            match self.stage.sim.chance(0.5) {
+                true => self.frontends.write(node, table, name, vec![put]).boxed(),
+                false => self.frontends.write_to_replica(node, table, name, vec![put]).boxed(),
+            }
         });
         futures::future::join_all(writes).await.iter().any(Result::is_ok)
     }

@@ -1,68 +1,41 @@
-//! The part of the table's frontend that needs no sockets, on every node. Work for a node runs on a
-//! task of that node, and so is paused or killed with it.
+//! Calls on the part of the table's frontend that needs no sockets, at any node.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratum_cluster::Node;
 use stratum_host::Host;
-use stratum_serving::Directory;
-use stratum_stack::{Dataset, Handle};
+use stratum_serving::Served;
+use stratum_stack::{Answer, Dataset, Handle};
 use stratum_table::frontend::Tables;
 use stratum_table::{Command, Mutation, Table, Written};
 use stratum_table_api::partition_hash;
 use stratum_table_api::pb::{Code, Failure};
-use stratum_types::{LogId, NodeId};
+use stratum_types::NodeId;
 
 use crate::ms;
 use crate::stack::workload::Stage;
 
 pub const PATIENCE: Duration = ms(4000);
 
-pub struct Frontends {
-    stage: Stage,
-}
+pub struct Frontends(pub Stage);
 
 fn refused(why: impl ToString) -> Failure {
     Code::Refused.because(why.to_string())
 }
 
+fn written(answer: Answer<Table>) -> Written {
+    answer.expect("nothing in these writes can be rejected")
+}
+
 impl Frontends {
-    pub fn new(stage: &Stage) -> Arc<Self> {
-        Arc::new(Self { stage: stage.clone() })
-    }
-
-    fn with_replica(&self, shard: LogId) -> Result<NodeId, Failure> {
-        let mut nodes = self.stage.ids.to_vec();
-        nodes.retain(|&node| self.stage.replica(node, shard).is_some());
-        if nodes.is_empty() { Err(refused("no replica")) } else { Ok(*self.stage.sim.pick(&nodes)) }
-    }
-
-    fn at(&self, node: NodeId) -> Result<Node, Failure> {
-        self.stage.node(node).ok_or_else(|| refused("the node is down"))
-    }
-
-    pub fn any(&self) -> Result<(Node, Tables), Failure> {
-        let node = self.at(self.stage.any_node())?;
-        Ok((node.clone(), Tables::new(node.serve(node.host(), None))))
+    /// With the host of its node.
+    pub fn any(&self) -> Result<(Host, Tables), Failure> {
+        let served = self.0.served::<Table>(self.0.any_node()).map_err(refused)?;
+        Ok((served.host().clone(), Tables::new(served)))
     }
 
     /// The work goes on if the caller gives up.
-    fn run<T: Send + 'static, Work>(
-        &self,
-        host: &Host,
-        work: Work,
-    ) -> impl Future<Output = Result<T, Failure>> + use<T, Work>
-    where
-        Work: Future<Output = Result<T, Failure>> + Send + 'static,
-    {
-        let answer = self.stage.start_on(host, PATIENCE, work);
-        async move {
-            answer.await.unwrap_or_else(|| Err(Code::OutcomeUnknown.because("it gave no answer")))
-        }
-    }
-
     pub async fn call<T: Send + 'static, Work>(
         &self,
         work: impl FnOnce(Tables) -> Work,
@@ -70,41 +43,25 @@ impl Frontends {
     where
         Work: Future<Output = Result<T, Failure>> + Send + 'static,
     {
-        let running = self.any().map(|(node, tables)| self.run(node.host(), work(tables)))?;
-        running.await
+        let answer = self.any().map(|(host, it)| self.0.start_on(&host, PATIENCE, work(it)))?;
+        answer.await.unwrap_or_else(|| Err(Code::OutcomeUnknown.because("it gave no answer")))
     }
 
     pub async fn create(&self, name: &'static str) -> Result<Arc<Dataset>, Failure> {
-        let creating = self.any().map(|(node, _)| {
-            self.run(&node.host().clone(), async move {
-                Directory::<Table>::create(&node, name, 0).await.map_err(refused)?;
-                Directory::<Table>::find(&node, name).ok_or_else(|| refused("it was dropped"))
-            })
-        })?;
-        creating.await
+        let creating = async move |served: Served<Table>| {
+            served.create(name, 0).await.map(|_| served.known(name))
+        };
+        let created = self.0.call((self.0.any_node(), self.0.shards[0]), PATIENCE, creating).await;
+        created.map_err(refused)?.ok_or_else(|| refused("it was dropped"))
     }
 
-    /// As some node knows it.
+    /// With the most splits that any node has heard of.
     pub fn find(&self, name: &str) -> Result<Arc<Dataset>, Failure> {
-        self.find_at(self.stage.any_node(), name)
+        self.0.newest::<Table>(name).ok_or_else(|| refused("it is on no map"))
     }
 
-    pub fn find_at(&self, node: NodeId, name: &str) -> Result<Arc<Dataset>, Failure> {
-        Directory::<Table>::find(&self.at(node)?, name).ok_or_else(|| refused("not on its map"))
-    }
-
-    /// One attempt, by the routes in `table`, however old they are.
+    /// One attempt, through the serving path.
     pub async fn write(
-        &self,
-        table: &Dataset,
-        partition: Bytes,
-        mutations: Vec<Mutation>,
-    ) -> Result<Written, Failure> {
-        let shard = table.shard_of(partition_hash(&partition));
-        self.write_at(self.with_replica(shard)?, table, partition, mutations).await
-    }
-
-    pub async fn write_at(
         &self,
         node: NodeId,
         table: &Dataset,
@@ -113,15 +70,21 @@ impl Frontends {
     ) -> Result<Written, Failure> {
         let shard = table.shard_of(partition_hash(&partition));
         let command = Command::Write { table: table.id, partition, mutations };
-        let writing = {
-            let replica = self.stage.replica(node, shard);
-            let replica: Handle<Table> =
-                replica.and_then(|it| it.database()).ok_or_else(|| refused("it has no replica"))?;
-            self.run(&replica.host().clone(), async move {
-                let answer = replica.propose(&command).into_future().await.map_err(refused)?;
-                Ok(answer.expect("nothing in these writes can be rejected"))
-            })
-        };
-        writing.await
+        let writing = async move |served: Served<Table>| served.propose(command).await;
+        self.0.call((node, shard), PATIENCE, writing).await.map(written).map_err(refused)
+    }
+
+    /// The same, straight to the node's replica of the shard that `table` names, however old that is.
+    pub async fn write_to_replica(
+        &self,
+        node: NodeId,
+        table: &Dataset,
+        partition: Bytes,
+        mutations: Vec<Mutation>,
+    ) -> Result<Written, Failure> {
+        let shard = table.shard_of(partition_hash(&partition));
+        let command = Command::Write { table: table.id, partition, mutations };
+        let writing = |replica: Handle<Table>| replica.propose(&command).into_future();
+        self.0.call_replica((node, shard), writing).await.map(written).map_err(refused)
     }
 }

@@ -129,8 +129,8 @@ impl Tables {
     /// Takes so many responses from one node. Any that it has made beyond those are lost.
     async fn follow(&self, mirror: &Mutex<Mirror>, responses: usize) -> Result<(), Failure> {
         let ((sender, mut received), request) = (mpsc::channel(1), mirror.lock().request.clone());
-        let _watching = self.frontends.any().map(|(node, frontend)| {
-            node.host().spawn(async move {
+        let _watching = self.frontends.any().map(|(host, frontend)| {
+            host.spawn(async move {
                 let mut responses =
                     pin!(stream::iter([frontend.watch(&request).await]).try_flatten());
                 while let Some(response) = responses.next().await {

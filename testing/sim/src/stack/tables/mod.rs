@@ -2,7 +2,7 @@
 //! the frontend's own code, on any node.
 //!
 //! ```text
-//! frontends    that code on each node, and a way to call it
+//! frontends  a way to call that code
 //! writers  random writes, each of which counts itself in its partition
 //! mirror   watchers that keep a copy, and the checks of what they are sent
 //! index    an index that comes and goes, and the checks of its answers
@@ -21,7 +21,6 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use stratum_cluster::Node;
 use stratum_host::Task;
 use stratum_stack::DatasetId;
 use stratum_table_api::pb::{self, Row};
@@ -30,6 +29,7 @@ use stratum_types::{LogId, NodeId};
 
 use self::frontends::Frontends;
 use self::mirror::Mirror;
+use super::serving::Serving;
 use super::workload::{Stage, Workload};
 
 const NAME: &str = "watched";
@@ -42,7 +42,7 @@ type Rows = BTreeMap<(Bytes, Bytes), Row>;
 
 pub struct Tables {
     stage: Stage,
-    frontends: Arc<Frontends>,
+    frontends: Frontends,
     partitions: Vec<Bytes>,
     /// How many rows nobody touches. Many make an index take several entries to build.
     ballast: u64,
@@ -62,7 +62,7 @@ impl Tables {
         let sim = &stage.sim;
         Arc::new(Self {
             stage: stage.clone(),
-            frontends: Frontends::new(stage),
+            frontends: Frontends(stage.clone()),
             partitions: (0..6).map(|_| format!("p{}", sim.below(1 << 32)).into()).collect(),
             ballast: *sim.pick(&[10, 10, 10, 10, 10, 10, 10, 600]),
             retention_ms: *sim.pick(&[FOR_EVER, FOR_EVER, 1500]),
@@ -129,9 +129,8 @@ impl Workload for Tables {
         self.stage.shards[0]
     }
 
-    fn open_frontend(&self, node: &Node) -> Option<Task> {
-        stratum_table::frontend::Tables::new(node.serve(node.host(), None));
-        None
+    fn answer(&self, serving: &Serving) {
+        stratum_table::frontend::Tables::new(serving.of());
     }
 
     async fn prepare(&self) {
@@ -170,14 +169,13 @@ impl Workload for Tables {
 
     async fn check_every_part(&self, nodes: &[NodeId]) -> Result<(), String> {
         for name in &self.partitions {
-            let mut is_written = false;
             for &node in nodes {
-                let writing = self.write_if_replica(node, name);
-                is_written |= writing.await.map_err(|why| format!("{node}: {}", why.message))?;
+                self.write(node, name).await.map_err(|why| format!("{node}: {}", why.message))?;
             }
-            if !is_written {
-                return Err(format!("none of {nodes:?} has a replica of {name:?}"));
-            }
+        }
+        // A node of a child shard need not have a replica of the first, as `check_service` wants.
+        for &node in nodes {
+            self.check_service(node).await.map_err(|why| format!("{node}: {why}"))?;
         }
         Ok(())
     }

@@ -44,7 +44,8 @@ impl Tables {
             };
             let puts = (0..self.ballast / 5).map(put).collect();
             let name = self.partitions[partition].clone();
-            self.frontends.write(&table, name, puts).await.expect("nothing is wrong yet");
+            let writing = self.frontends.write(self.stage.any_node(), &table, name, puts);
+            writing.await.expect("nothing is wrong yet");
         }
     }
 
@@ -55,35 +56,30 @@ impl Tables {
 
     pub(super) async fn keep_writing(self: Arc<Self>) {
         while self.stage.is_under_load() {
-            let tables = self.clone();
-            self.stage.sim.host().spawn(async move { drop(tables.write().await) }).detach();
+            let (tables, node) = (self.clone(), self.stage.any_node());
+            let name = self.stage.sim.pick(&self.partitions).clone();
+            let writing = async move { drop(tables.write(node, &name).await) };
+            self.stage.sim.host().spawn(writing).detach();
             self.stage.sim.sleep(self.stage.gap() / 2).await;
         }
     }
 
-    async fn write(&self) -> Result<(), Failure> {
-        let (table, partition) =
-            (self.frontends.find(NAME)?, self.stage.sim.pick(&self.partitions));
-        let written =
-            self.frontends.write(&table, partition.clone(), self.random_mutations()).await?;
-        self.acknowledged.lock().push((partition.clone(), written.version));
+    pub(super) async fn write(&self, node: NodeId, name: &Bytes) -> Result<(), Failure> {
+        let (table, mutations) = (self.frontends.find(NAME)?, self.random_mutations());
+        let written = self.frontends.write(node, &table, name.clone(), mutations).await?;
+        self.acknowledged.lock().push((name.clone(), written.version));
         Ok(())
     }
 
-    /// Writes through this node's replica of the partition, and returns whether it has one.
-    pub(super) async fn write_if_replica(
-        &self,
-        node: NodeId,
-        name: &Bytes,
-    ) -> Result<bool, Failure> {
-        let table = self.frontends.find_at(node, NAME)?;
-        if self.stage.replica(node, table.shard_of(partition_hash(name))).is_none() {
-            return Ok(false);
+    /// Writes to this node's replica of the partition, if it has one.
+    pub(super) async fn write_if_replica(&self, node: NodeId, name: &Bytes) -> Result<(), Failure> {
+        let (table, mutations) = (self.frontends.find(NAME)?, self.random_mutations());
+        if self.stage.replica(node, table.shard_of(partition_hash(name))).is_some() {
+            let writing = self.frontends.write_to_replica(node, &table, name.clone(), mutations);
+            let version = writing.await?.version;
+            self.acknowledged.lock().push((name.clone(), version));
         }
-        let written =
-            self.frontends.write_at(node, &table, name.clone(), self.random_mutations()).await?;
-        self.acknowledged.lock().push((name.clone(), written.version));
-        Ok(true)
+        Ok(())
     }
 
     fn random_mutations(&self) -> Vec<Mutation> {

@@ -5,7 +5,9 @@ use serde::Serialize;
 use stratum_host::Instant;
 use stratum_types::wire;
 
-use crate::{Attachment, Attachments, ClientId, FailureKind, Layer, Outcome, Priority, Tag};
+use crate::{
+    Attachments, ClientId, Database, DatasetId, FailureKind, Layer, Outcome, Priority, Tag,
+};
 
 /// Left free in front of a body, so that wrapping it does not move it.
 const HEADROOM: usize = 64;
@@ -14,12 +16,22 @@ pub struct Proposal {
     /// The entry so far is `buffer[start..]`.
     buffer: Vec<u8>,
     start: usize,
+    subject: Option<Subject>,
     pub(crate) attachments: Attachments,
     pub(crate) priority: Priority,
     reply_to: ReplyTo,
     pub(crate) client: ClientId,
     /// When the command was first proposed.
     pub(crate) made: Instant,
+}
+
+/// What a proposal began as.
+#[derive(Clone, Copy)]
+struct Subject {
+    database: &'static str,
+    dataset: Option<DatasetId>,
+    /// The command is so many bytes at the end of the buffer, until a layer rewrites it.
+    command_bytes: Option<u32>,
 }
 
 /// Whoever waits for a proposal's outcome. They are told exactly once, even if this is dropped.
@@ -64,12 +76,28 @@ impl Proposal {
         Self::after_headroom(buffer)
     }
 
+    pub(crate) fn of_command<D: Database>(
+        command: &D::Command,
+        dataset: Option<DatasetId>,
+    ) -> Self {
+        let mut proposal = Self::of(const { Tag::of(D::NAME) }, command);
+        let command_bytes = u32::try_from(proposal.bytes().len() - size_of::<Tag>()).ok();
+        proposal.subject = Some(Subject { database: D::NAME, dataset, command_bytes });
+        proposal
+    }
+
+    /// The tag that the entry so far begins with.
+    pub(crate) fn first_tag(&self) -> Option<Tag> {
+        self.bytes().first_chunk().copied().map(Tag)
+    }
+
     fn after_headroom(buffer: Vec<u8>) -> Self {
         let (attachments, reply_to) = (Attachments::default(), ReplyTo(None));
         let (client, made) = Default::default();
         Self {
             buffer,
             start: HEADROOM,
+            subject: None,
             attachments,
             priority: Priority::Cleanup,
             reply_to,
@@ -103,9 +131,35 @@ impl Proposal {
         &self.buffer[self.start..]
     }
 
-    /// Drops the entry so far, for a layer that puts a header of its own in its place.
-    pub fn clear(&mut self) {
-        (self.buffer, self.start) = (vec![0; HEADROOM], HEADROOM);
+    /// Puts `body` in the place of the entry so far, behind `L`'s header. The layer's `apply` gets it
+    /// as [`Entry::bytes`](crate::Entry::bytes).
+    pub fn rewrite<L: Layer>(&mut self, header: &L::Header, body: &[u8]) {
+        let Self { buffer, start, .. } = Self::joining([body].into_iter());
+        (self.buffer, self.start) = (buffer, start);
+        self.subject.iter_mut().for_each(|subject| subject.command_bytes = None);
+        self.wrap::<L>(header);
+    }
+
+    /// The name of the database that it is for. A batch has none, nor has a layer's own entry.
+    pub fn database(&self) -> Option<&'static str> {
+        Some(self.subject?.database)
+    }
+
+    /// That of its [place](Database::place_of), or the one that it configures or drops.
+    pub fn dataset(&self) -> Option<DatasetId> {
+        self.subject?.dataset
+    }
+
+    /// Decodes the command, if it is for `D` and no layer above has rewritten it.
+    pub fn command<D: Database>(&self) -> Option<D::Command> {
+        let length = self.subject.filter(|it| it.database == D::NAME)?.command_bytes?;
+        wire::decode(&self.buffer[self.buffer.len() - length as usize..]).ok()
+    }
+
+    /// The name in the certificate of the client who sent it, or without TLS that client's address.
+    /// It is empty for what a node does of its own accord.
+    pub fn sender(&self) -> &str {
+        self.attachments.sender()
     }
 
     /// That of its command. Layers' own entries have the highest.
@@ -113,15 +167,15 @@ impl Proposal {
         self.priority
     }
 
-    /// Takes what the proposer [attached](crate::Proposing::with) for this layer. A proposal that
-    /// reaches the log with something still attached is refused: the layer for it is missing.
-    pub fn detach<T: Attachment>(&mut self) -> Option<T> {
-        self.attachments.take()
+    /// Takes what the proposer [attached](crate::Proposing::with) for `L`. A proposal that reaches
+    /// the log with something still attached is refused: the layer for it is missing.
+    pub fn detach<L: Layer>(&mut self) -> Option<L::Header> {
+        self.attachments.detach::<L>()
     }
 
     /// Whether a layer further down still has to see this proposal by itself.
     pub fn has_attachments(&self) -> bool {
-        !self.attachments.is_empty()
+        self.attachments.has_headers()
     }
 
     /// Puts a layer between the outcome and whoever waited for it.

@@ -9,10 +9,9 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use stratum_stack::testing::Observed;
 use stratum_stack::{
-    Attachment, Database, Entry, Fault, Layer, Outcome, Proposal, Stack, Tag, Txn, View,
+    Applied, Attachment, Database, Entry, Fault, Layer, LayerTxn, Proposal, Roles, Stack, Tag, View,
 };
 use stratum_types::{LogId, NodeId};
 
@@ -33,11 +32,14 @@ pub struct Record {
 }
 
 /// Attached to each command.
-#[derive(Clone, Serialize, Deserialize)]
 pub struct Witnessed(pub CallId);
 
 impl Attachment for Witnessed {
-    const NAME: &'static str = "kit.witnessed";
+    type Layer = Recorder;
+
+    fn into_header(self) -> CallId {
+        self.0
+    }
 }
 
 pub struct Recorder(Arc<Shared>);
@@ -104,13 +106,13 @@ impl Layer for Recorder {
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         for proposal in proposals {
-            if let Some(Witnessed(call)) = proposal.detach() {
+            if let Some(call) = proposal.detach::<Self>() {
                 proposal.wrap::<Self>(&call);
             }
         }
     }
 
-    fn apply(&self, txn: &mut Txn, call: CallId, rest: Entry) -> Result<Outcome, Fault> {
+    fn apply(&self, txn: &mut LayerTxn, call: CallId, rest: Entry) -> Applied {
         *self.0.call.lock() = Some(call);
         let outcome = rest.apply(txn);
         *self.0.call.lock() = None;
@@ -122,6 +124,13 @@ impl Layer for Recorder {
         Ok(())
     }
 
+    fn roles(roles: &mut Roles<Self>) {
+        roles.follows_apply(Self::played);
+    }
+}
+
+/// Its roles.
+impl Recorder {
     fn played(&self, view: &View) {
         let ((node, shard), journal) = (self.0.replica(), &self.0.record.journal);
         journal.reached(node, shard, view.position(), Self::digest_of(self.0.database, view));

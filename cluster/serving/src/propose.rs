@@ -30,7 +30,10 @@ impl<D: Database> Served<D> {
         Proposing { served: self, write: self.write(command, Attachments::default()) }
     }
 
-    pub(crate) fn write(&self, command: D::Command, attachments: Attachments) -> Write<D> {
+    /// The client is named here, where it came in. A node that the write is forwarded to has only
+    /// its number.
+    pub(crate) fn write(&self, command: D::Command, mut attachments: Attachments) -> Write<D> {
+        attachments.set_sender(self.account().client_name());
         Write { command, attachments }
     }
 }
@@ -38,7 +41,7 @@ impl<D: Database> Served<D> {
 impl<D: Database> Proposing<'_, D> {
     /// Adds something for a layer, such as a request's ID for the sessions layer.
     pub fn with(mut self, attachment: impl Attachment) -> Self {
-        self.write.attachments.add(&attachment);
+        self.write.attachments.attach(attachment);
         self
     }
 }

@@ -156,6 +156,7 @@ impl Failed {
         use FailureKind::*;
         let (status, code) = match self.0.kind {
             Invalid | OverBudget => (StatusCode::BAD_REQUEST, "invalid"),
+            Denied | OverQuota => (StatusCode::FORBIDDEN, "denied"),
             NoSuchDataset => (StatusCode::NOT_FOUND, "no_such_dataset"),
             Superseded => (StatusCode::CONFLICT, "fenced"),
             Expired => (StatusCode::GONE, "expired"),

@@ -74,6 +74,7 @@ fn translate(Failure { kind, message }: Failure) -> pb::Failure {
         FailureKind::Overloaded | FailureKind::Postponed => Code::Overloaded,
         FailureKind::Expired => Code::SessionExpired,
         FailureKind::Superseded => Code::Fenced,
+        FailureKind::Denied | FailureKind::OverQuota => Code::Denied,
         // A call for a table that was dropped is among these, since another may have its name.
         _ => Code::Refused,
     };

@@ -24,10 +24,10 @@ pub(super) fn prepare(
 ) -> Result<(Command, Attachments), pb::Failure> {
     let (table, mut attachments) = (dataset.id, Attachments::default());
     if let Some(id) = &write.id {
-        attachments.add(&write_id(frontend, dataset, id)?);
+        attachments.attach(write_id(frontend, dataset, id)?);
     }
     if let Some(lock) = &write.fence {
-        attachments.add(&fence(table, lock));
+        attachments.attach(fence(table, lock));
     }
     let first_key = write.mutations.first().and_then(|first| first.key.as_ref());
     let partition = first_key.map(|key| key.partition.clone()).unwrap_or_default();

@@ -120,8 +120,4 @@ impl<D: Database> Directory<D> for LaggingMap {
     fn frontend_of(&self, node: NodeId) -> Option<String> {
         self.map::<D>().frontend_of(node)
     }
-
-    fn own_frontend(&self) -> &str {
-        self.map::<D>().own_frontend()
-    }
 }

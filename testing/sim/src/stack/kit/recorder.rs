@@ -9,10 +9,9 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use stratum_stack::testing::Observed;
 use stratum_stack::{
-    Attachment, Database, Entry, Fault, Layer, Outcome, Proposal, Stack, Tag, Txn, View,
+    Applied, Attachment, Database, Entry, Fault, Layer, LayerTxn, Proposal, Roles, Stack, Tag, View,
 };
 use stratum_types::{LogId, NodeId};
 
@@ -20,6 +19,7 @@ use super::DATASET;
 use super::journal::{Effect, Journal, Turn};
 use super::placement::Placement;
 use super::rows::Rows;
+use super::watches::Watcher;
 use crate::stack::history::CallId;
 
 /// The checkers of one run.
@@ -28,14 +28,18 @@ pub struct Record {
     pub journal: Journal,
     pub placement: Placement,
     pub rows: Rows,
+    pub watchers: Vec<Watcher>,
 }
 
 /// Attached to each command.
-#[derive(Clone, Serialize, Deserialize)]
 pub struct Witnessed(pub CallId);
 
 impl Attachment for Witnessed {
-    const NAME: &'static str = "kit.witnessed";
+    type Layer = Recorder;
+
+    fn into_header(self) -> CallId {
+        self.0
+    }
 }
 
 pub struct Recorder(Arc<Shared>);
@@ -81,7 +85,8 @@ impl Shared {
     }
 
     fn observe<D: Database<Command: Debug>>(&self, database: fn() -> D, observed: &Observed<D>) {
-        let ((node, shard), Record { journal, placement, rows }) = (self.replica(), &*self.record);
+        let (node, shard) = self.replica();
+        let Record { journal, placement, rows, watchers } = &*self.record;
         let (turn, call) = (Turn(observed.position(), observed.index), self.call.lock().take());
         let (command, outcome) = (Bytes::copy_from_slice(observed.command), observed.outcome);
         let effect = Effect { call, command, outcome: outcome.clone(), writes: observed.writes() };
@@ -90,6 +95,7 @@ impl Shared {
                 placement.check(&database(), observed, call.is_some());
             }
             rows.note(shard, turn, observed);
+            watchers.iter().for_each(|watcher| watcher.note(shard, turn, observed));
         }
     }
 }
@@ -100,13 +106,13 @@ impl Layer for Recorder {
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         for proposal in proposals {
-            if let Some(Witnessed(call)) = proposal.detach() {
+            if let Some(call) = proposal.detach::<Self>() {
                 proposal.wrap::<Self>(&call);
             }
         }
     }
 
-    fn apply(&self, txn: &mut Txn, call: CallId, rest: Entry) -> Result<Outcome, Fault> {
+    fn apply(&self, txn: &mut LayerTxn, call: CallId, rest: Entry) -> Applied {
         *self.0.call.lock() = Some(call);
         let outcome = rest.apply(txn);
         *self.0.call.lock() = None;
@@ -118,6 +124,13 @@ impl Layer for Recorder {
         Ok(())
     }
 
+    fn roles(roles: &mut Roles<Self>) {
+        roles.follows_apply(Self::played);
+    }
+}
+
+/// Its roles.
+impl Recorder {
     fn played(&self, view: &View) {
         let ((node, shard), journal) = (self.0.replica(), &self.0.record.journal);
         journal.reached(node, shard, view.position(), Self::digest_of(self.0.database, view));

@@ -39,6 +39,23 @@ They were boxed values of any type, which cannot travel to another node. Every o
 So an attachment now is that header, encoded, under the layer's tag, next to the sender's name. A name and a request's ID
 fit in the proposal itself, which saves two allocations a write. A node needs no registry of types to forward one.
 
+It has a price: a proposal is larger, and is moved several times on its way down. These are instructions for one command,
+down and up through ten layers on one simulated replica, counted by callgrind just before and after the change. Timings on
+the shared machine varied by a third, and showed nothing.
+
+| | before | after |
+| --- | --- | --- |
+| 128 an entry, with a request's ID | 15,430 | 15,480 |
+| 128 an entry, with none | 12,710 | 13,220 |
+| one an entry, with an ID | 63,070 | 63,260 |
+
+The 4% is all copying. Boxing proposals while they wait won back a fifth of it for one more allocation, so we did not.
+Keeping the attachments in the free room at the front of the proposal's buffer should remove it, and is untried.
+
+## A wrong guess
+The quota's first run on real processes let every write through. We blamed forwarding, which did not carry the sender yet. It
+failed again once it did: an account was named `client "acme"`, and not `acme`. No simulated test could have shown that.
+
 ## Checking before there is a shard
 Making a layer needs a log, a store and peers, and a node has those only after it has joined. So rules are constants, and
 `Stack::over(None)` collects them without making anything.

@@ -45,7 +45,8 @@ impl Entrance {
             let permit = permit.ok_or(ErrorKind::PermissionDenied)?;
             let account = match principal {
                 Principal::Anyone => budget.open_anonymous_account(&machine),
-                named => budget.open_account(&named.to_string()),
+                Principal::Client(name) => budget.open_account(&name),
+                node => budget.open_account(&node.to_string()),
             };
             Ok((stream, permit.charging(account)))
         };

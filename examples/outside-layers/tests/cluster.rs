@@ -5,7 +5,6 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::ensure;
-use stratum::node::config::{Config, Port};
 use stratum_lab::scratch_cluster::{ScratchCluster, comes_true, eventually};
 use stratum_tls::Files;
 use stratum_types::NodeId;
@@ -29,9 +28,10 @@ fn run(cluster: &ScratchCluster, client: &str, words: &str) -> anyhow::Result<St
     let mut command = Command::new(PROGRAM);
     if words.starts_with("etcdctl") {
         let Files { ca, cert, key, .. } = Files::in_folder(&cluster.folder().join("certs"), client);
-        let address = Config::read(&cluster.folder().join("n1.toml"))?.address(Port::Etcd);
+        let addresses = cluster.file.nodes.iter().filter_map(|node| node.etcd.as_ref());
+        let endpoints = Vec::from_iter(addresses.map(|it| format!("https://{it}"))).join(",");
         command = Command::new("etcdctl");
-        command.args(["--endpoints", &format!("https://{address}"), "--command-timeout=2m"]);
+        command.args(["--endpoints", &endpoints, "--command-timeout=2m"]);
         command.arg("--cacert").arg(ca).arg("--cert").arg(cert).arg("--key").arg(key);
     }
     command.args(words.trim_start_matches("etcdctl ").split(' '));

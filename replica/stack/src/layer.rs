@@ -16,7 +16,7 @@ pub trait Layer: Send + Sync + Sized + 'static {
     type Header: Wire;
 
     /// Down: sees all that is waiting, in order, and may wrap, rewrite, merge or answer any of it.
-    /// It runs only on the node that proposes.
+    /// It runs only on the node that proposes, and may run on two threads at once there.
     fn wrap(&self, proposals: &mut Vec<Proposal>) {}
 
     /// Up: gets each entry that has this layer's header, and passes on `rest`, or does not.

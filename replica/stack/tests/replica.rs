@@ -68,6 +68,9 @@ fn readers_share_a_barrier_but_never_one_that_began_before_they_asked() {
     with_shard(async |sim, mut shard| {
         let counters = shard.database::<Counters>(2);
         counters.read().await.unwrap();
+        // Each replica asks for one barrier as it starts, which must not be counted below.
+        sim.sleep(Duration::from_millis(1)).await;
+        assert_eq!(shard.log.barriers(), 3 + 1);
         let (before, read_all) =
             (shard.log.barriers(), || join_all((0..20).map(|_| counters.read())));
         shard.log.hold_barriers(true);

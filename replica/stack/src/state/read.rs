@@ -1,11 +1,15 @@
 //! Reading, the same way inside a transaction and outside.
 
+use std::iter::{Chain, Flatten};
+use std::option;
+
 use bytes::{Buf, Bytes};
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 use stratum_store::{Direction, Rows};
 use stratum_types::wire;
 
+use super::work;
 use crate::{Fault, Tag, Work};
 
 /// A key as the store has it: its owner's tag, then the owner's key.
@@ -72,12 +76,27 @@ pub(super) fn store_key(owner: Tag, key: &[u8]) -> StoreKey {
 }
 
 /// A range in the store's terms. The end is never before the start.
-pub(super) fn store_range(owner: Tag, from: &[u8], until: Option<&[u8]>) -> (StoreKey, StoreKey) {
+fn store_range(owner: Tag, from: &[u8], until: Option<&[u8]>) -> (StoreKey, StoreKey) {
     let until = match until {
         Some(until) => store_key(owner, until.max(from)),
         None => after_prefix(&owner.0).expect("no tag begins with 0xff"),
     };
     (store_key(owner, from), until)
+}
+
+/// Charges `state` for a range, and then has `open` give its rows. If the budget is spent, the range
+/// is never opened, and that fault is its only item.
+pub(super) fn open_range<Row, Opened: Iterator<Item = Result<Row, Fault>>>(
+    state: &impl Read,
+    owner: Tag,
+    from: &[u8],
+    until: Option<&[u8]>,
+    open: impl FnOnce(StoreKey, StoreKey) -> Opened,
+) -> Chain<option::IntoIter<Result<Row, Fault>>, Flatten<option::IntoIter<Opened>>> {
+    let (from, until) = store_range(owner, from, until);
+    let refusal = state.spend(work::of_range(from.len() + until.len())).err();
+    let rows = refusal.is_none().then(|| open(from, until));
+    refusal.map(Err).into_iter().chain(rows.into_iter().flatten())
 }
 
 /// Takes the owner's tag off a row's key.

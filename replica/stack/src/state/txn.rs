@@ -14,7 +14,7 @@ use stratum_store::{Change, Direction, Snapshot, merge};
 use stratum_types::{Position, wire};
 
 pub use self::for_layers::{LayerTxn, Tally};
-use super::read::{StoreKey, store_key, store_range, untag};
+use super::read::{StoreKey, open_range, store_key, untag};
 use super::{Meter, PLAYER, RangeCache, work};
 use crate::{Fault, Ownership, Read, Tag, View, Work};
 
@@ -238,10 +238,9 @@ impl Read for Txn {
         until: Option<&[u8]>,
         direction: Direction,
     ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
-        let (from, until) = store_range(self.owner, from, until);
-        let refusal = self.spend(work::of_range(from.len() + until.len()));
-        let rows = refusal.is_ok().then(|| self.metered_rows(from, until, direction));
-        refusal.err().map(Err).into_iter().chain(rows.into_iter().flatten())
+        open_range(self, self.owner, from, until, |from, until| {
+            self.metered_rows(from, until, direction)
+        })
     }
 
     fn spend(&self, work: Work) -> Result<(), Fault> {

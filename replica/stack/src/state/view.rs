@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stratum_store::{Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
 use stratum_types::{Position, wire};
 
-use super::read::{store_key, store_range, untag};
+use super::read::{open_range, store_key, untag};
 use super::{ERA, PLAYER, ReadMeter, work};
 use crate::ownership::UNDIVIDED;
 use crate::{Fault, Ownership, Read, Tag, Work};
@@ -88,21 +88,20 @@ impl View {
         until: Option<&[u8]>,
         direction: Direction,
     ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
-        let (from, until) = store_range(self.owner, from, until);
-        let refusal = self.spend(work::of_range(from.len() + until.len())).err();
         let meter = self.meter.as_deref();
-        let rows = refusal.is_none().then(|| match meter.is_some_and(ReadMeter::is_brief) {
-            true => self.snapshot.range_at_once(&from, &until, direction),
-            false => self.snapshot.range(&from, &until, direction),
-        });
-        let rows = rows.into_iter().flatten().map(move |row| {
-            if let (Err(StoreError::Slow), Some(meter)) = (&row, meter) {
-                meter.stop();
-            }
-            let (key, value) = untag(row)?;
-            self.spend(work::of_scan(key.len() + value.len())).map(|()| (key, value))
-        });
-        refusal.map(Err).into_iter().chain(rows)
+        open_range(self, self.owner, from, until, move |from, until| {
+            let rows = match meter.is_some_and(ReadMeter::is_brief) {
+                true => self.snapshot.range_at_once(&from, &until, direction),
+                false => self.snapshot.range(&from, &until, direction),
+            };
+            rows.map(move |row| {
+                if let (Err(StoreError::Slow), Some(meter)) = (&row, meter) {
+                    meter.stop();
+                }
+                let (key, value) = untag(row)?;
+                self.spend(work::of_scan(key.len() + value.len())).map(|()| (key, value))
+            })
+        })
     }
 }
 

@@ -23,7 +23,7 @@ const FORBIDDEN_WORDS: [&str; 2] = ["rocksdb", "raft"];
 /// What a database's own code would have to name, in order to do the platform's work.
 const FORBIDDEN_NAMES: [(&str, &[&str]); 5] = [
     ("dials a peer", &["stratum_net", "Peers", "peers", "network", "Link", "Dial", "TcpStream"]),
-    ("follows a split", &["Moved", "Ownership", "ownership", "shard_of"]),
+    ("follows a split", &["Moved", "shard_of", "range_of", "has_child"]),
     ("reads or refreshes the map", &["Directory", "Hosts", "refresh"]),
     ("keeps a budget", &["Budget", "MemoryLimits", "Congestion", "Semaphore", "Turns"]),
     ("finishes another node's work", &["Notes", "notes", "is_unsettled", "annotate"]),

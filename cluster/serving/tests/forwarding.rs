@@ -1,5 +1,7 @@
 //! Calls that enter at a node without a replica. Nodes 1 to 3 have one, and are tried in that order.
 
+use std::future::poll_fn;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,10 +13,10 @@ use stratum_access::{Budget, MemoryLimits};
 use stratum_host::sim::Sim;
 use stratum_net::{Identity, Lane, Peers};
 use stratum_serving::testing::serve_among;
-use stratum_serving::{Query, Served};
+use stratum_serving::{Query, Replies, Served};
 use stratum_stack::FailureKind::{self, Invalid, OutcomeUnknown, Overloaded, Unavailable};
 use stratum_stack::testing::{Add, Counters, TestShard};
-use stratum_stack::{Fault, Read, Stack, View};
+use stratum_stack::{Answer, Failure, Fault, Read, Stack, View};
 use stratum_types::{BootId, DiskId, Incarnation, NodeId};
 
 const ONE: Add = Add { counter: 0, amount: 1 };
@@ -180,5 +182,53 @@ fn a_query_that_was_not_named_at_the_start_fails_even_beside_a_replica() {
         let served = serve_among(peers.host(), peers, replica, Vec::new(), budget);
         assert_eq!(served.read(Count(0)).await.unwrap_err().kind, Invalid);
         assert!(served.answering::<Count>().read(Count(0)).await.is_ok());
+    });
+}
+
+/// When each read of a stream was answered, or `None` if it was shed.
+struct Times(Sim, Vec<(u64, Option<Duration>)>);
+
+impl Replies for Times {
+    type Query = Count;
+
+    fn answer(&mut self, tag: u64, _: &Count, _: (u64, Bytes)) {
+        self.1.push((tag, Some(self.0.elapsed())));
+    }
+
+    fn written(&mut self, _: u64, _: Answer<Counters>) {}
+
+    fn fail(&mut self, _: u64, failure: &Failure) {
+        panic!("{failure}");
+    }
+
+    fn shed(&mut self, tag: u64) {
+        self.1.push((tag, None));
+    }
+
+    fn waiting(&self) -> (usize, usize) {
+        (0, 0)
+    }
+}
+
+/// The distance lets about 25 reads a millisecond through, and 100 are offered.
+#[test]
+fn a_stream_sheds_the_reads_that_it_cannot_forward_in_time() {
+    with_cluster(&[1, 2, 3], async |Cluster { sim, entry, .. }| {
+        sim.delay("n1", "n4", Duration::from_millis(20));
+        let (mut calls, mut times) = (entry.calls::<Count>(), Times(sim.clone(), Vec::new()));
+        let mut sent = Vec::new();
+        while sent.len() < 100_000 || !calls.is_settled() {
+            for _ in sent.len()..100_000.min(sent.len() + 100) {
+                let owed = calls.admit(sent.len() as u64, 0, false).expect("little is owed");
+                calls.read(owed, Count(0));
+                sent.push(sim.elapsed());
+            }
+            poll_fn(|context| Poll::Ready(calls.advance(context, &mut times))).await;
+            sim.sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(times.1.len(), sent.len());
+        let late = times.1.iter().filter(|(tag, _)| *tag > 60_000);
+        let waits = Vec::from_iter(late.filter_map(|&(tag, at)| Some(at? - sent[tag as usize])));
+        assert!(waits.len() > 4000 && waits.iter().all(|wait| wait.as_millis() < 200));
     });
 }

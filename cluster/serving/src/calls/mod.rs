@@ -8,6 +8,7 @@
 //! stops its own work and nobody else's.
 
 mod debts;
+mod elsewhere;
 mod ready;
 mod writes;
 
@@ -19,21 +20,17 @@ use std::task::{Context, Poll};
 use stratum_host::{FutureSet, Instant};
 use stratum_stack::{Answer, Attachments, Database, Dataset, Failure, Handle, Place, View};
 use stratum_types::LogId;
-use tokio::sync::Semaphore;
 
 pub use self::debts::Owed;
 use self::debts::{Debts, Payer, is_full};
+use self::elsewhere::{Path, ReadsElsewhere, Waiting};
 use self::ready::{Group, Read, Ready};
 use self::writes::Writes;
 use crate::forward::Detour;
-use crate::job::{Job, Target};
 use crate::limits::late;
 use crate::propose::Write;
 use crate::read::Reading;
 use crate::{Query, Served};
-
-/// Their answers come whether or not the client is reading, and have to be kept.
-const READS_ELSEWHERE_MAX: usize = 512;
 
 type Command<Q> = <<Q as Query>::Database as Database>::Command;
 
@@ -56,13 +53,14 @@ pub struct Calls<Q: Query> {
     debts: Debts,
     turn: Option<Turn<Q>>,
     waits: FutureSet<Resumed<Q>>,
-    reads_elsewhere: Option<Arc<Semaphore>>,
+    reads_elsewhere: ReadsElsewhere<Q>,
     ready: Ready<Q>,
     writes: Writes<Q::Database>,
 }
 
 /// What the calls since the last [`advance`](Calls::advance) share.
 struct Turn<Q: Query> {
+    began: Instant,
     deadline: Instant,
     calls: u64,
     last_dataset: Option<Arc<Dataset>>,
@@ -78,15 +76,6 @@ struct Local<Q: Query> {
     replica: Handle<Q::Database>,
     /// They will share a barrier.
     reads: Vec<Read<Q>>,
-}
-
-/// How a call that needs a future of its own begins.
-enum Path {
-    Forward(Arc<Detour>, LogId),
-    /// This shard has refused it as `Moved`.
-    Follow(LogId),
-    /// This node's map does not have its place.
-    Refresh,
 }
 
 /// What a wait ended with.
@@ -108,7 +97,7 @@ impl<D: Database> Served<D> {
             writes: Writes::default(),
             turn: None,
             waits: FutureSet::default(),
-            reads_elsewhere: None,
+            reads_elsewhere: ReadsElsewhere::default(),
             ready: Ready::default(),
             served: self,
         }
@@ -144,10 +133,10 @@ impl<Q: Query> Calls<Q> {
 
     pub fn read(&mut self, owed: Owed, query: Q) {
         let turn = self.turn.get_or_insert_with(|| Turn::begin(&self.served));
-        let (deadline, place, read) = (turn.deadline, query.place(), Read { owed, query });
+        let (arrived, place, read) = (turn.began, query.place(), Read { owed, query });
         match turn.route(&self.served, place) {
             Ok(local) => local.reads.push(read),
-            Err(path) => self.read_elsewhere(read, path, deadline),
+            Err(path) => self.reads_elsewhere.push(Waiting { read, path, arrived }),
         }
     }
 
@@ -169,6 +158,7 @@ impl<Q: Query> Calls<Q> {
         replies: &mut impl Replies<Query = Q>,
     ) -> bool {
         self.end_turn();
+        self.read_elsewhere(replies);
         while !is_full(replies)
             && let Poll::Ready(Some(resumed)) = self.poll_waits(context)
         {
@@ -177,10 +167,10 @@ impl<Q: Query> Calls<Q> {
         let payer = &mut Payer { debts: &mut self.debts, replies };
         self.writes.collect(self.served.host(), payer, context);
         self.ready.answer(payer, self.served.host());
-        self.debts.account();
-        if self.follow_splits() | self.warm() | self.read_aside() {
+        if self.follow_splits() | self.read_elsewhere(replies) | self.warm() | self.read_aside() {
             context.waker().wake_by_ref();
         }
+        self.debts.account();
         self.ready.is_empty() && !is_full(replies)
     }
 
@@ -229,20 +219,32 @@ impl<Q: Query> Calls<Q> {
                 self.ready.awaits_long_read = false;
                 payer.answer(read, answer);
             }
-            Resumed::Read(read, answer) => payer.answer(read, answer),
+            Resumed::Read(read, answer) => {
+                self.reads_elsewhere.end();
+                payer.answer(read, answer);
+            }
             Resumed::Written(owed, answer) => payer.written(owed, answer),
         }
     }
 
-    fn read_elsewhere(&mut self, Read { owed, query }: Read<Q>, path: Path, deadline: Instant) {
-        let new_room = || Arc::new(Semaphore::new(READS_ELSEWHERE_MAX));
-        let room = self.reads_elsewhere.get_or_insert_with(new_room).clone();
-        let (served, place, job) = (self.served.clone(), query.place(), Reading(query));
-        self.waits.push(async move {
-            let _turn = room.acquire().await;
-            let answer = path.take(&served, place, &job, deadline).await;
-            Resumed::Read(Read { owed, query: job.0 }, answer)
-        });
+    /// Begins those that there is room for, and says whether there were any.
+    fn read_elsewhere(&mut self, replies: &mut impl Replies<Query = Q>) -> bool {
+        if self.reads_elsewhere.is_empty() {
+            return false;
+        }
+        let (payer, now) =
+            (&mut Payer { debts: &mut self.debts, replies }, self.served.host().now());
+        let mut is_any = false;
+        while let Some(Waiting { read, path, arrived }) = self.reads_elsewhere.begin(payer, now) {
+            let (served, Read { owed, query }) = (self.served.clone(), read);
+            let (place, job) = (query.place(), Reading(query));
+            self.waits.push(async move {
+                let answer = path.take(&served, place, &job, arrived + served.patience).await;
+                Resumed::Read(Read { owed, query: job.0 }, answer)
+            });
+            is_any = true;
+        }
+        is_any
     }
 
     fn write_elsewhere(&mut self, owed: Owed, job: Write<Q::Database>, path: Path, by: Instant) {
@@ -256,9 +258,9 @@ impl<Q: Query> Calls<Q> {
         if self.ready.moved.is_empty() && self.writes.moved.is_empty() {
             return false;
         }
-        let deadline = self.served.host().now() + self.served.patience;
+        let arrived = self.served.host().now();
         for (shard, read) in std::mem::take(&mut self.ready.moved) {
-            self.read_elsewhere(read, Path::Follow(shard), deadline);
+            self.reads_elsewhere.push(Waiting { read, path: Path::Follow(shard), arrived });
         }
         for write in std::mem::take(&mut self.writes.moved) {
             self.write_elsewhere(write.owed, write.job, Path::Follow(write.shard), write.deadline);
@@ -291,8 +293,9 @@ impl<Q: Query> Calls<Q> {
 
 impl<Q: Query> Turn<Q> {
     fn begin(served: &Served<Q::Database>) -> Self {
-        let deadline = served.host().now() + served.patience;
-        Self { deadline, calls: 0, last_dataset: None, destinations: BTreeMap::new() }
+        let began = served.host().now();
+        let deadline = began + served.patience;
+        Self { began, deadline, calls: 0, last_dataset: None, destinations: BTreeMap::new() }
     }
 
     /// The replica here that is to do a call, or else the call's own path.
@@ -319,26 +322,5 @@ impl<Q: Query> Turn<Q> {
             self.last_dataset = served.known_by_id(dataset);
         }
         Some(self.last_dataset.as_ref()?.shard_of(hash))
-    }
-}
-
-impl Path {
-    async fn take<D: Database, J: Job<D>>(
-        self,
-        served: &Served<D>,
-        place: Option<Place>,
-        job: &J,
-        deadline: Instant,
-    ) -> Result<J::Output, Failure> {
-        let outcome = match self {
-            Self::Forward(detour, shard) => {
-                Some(served.forward(&detour, Target { shard, place }, job, deadline).await)
-            }
-            Self::Follow(shard) => {
-                Box::pin(served.perform_at_child(Target { shard, place }, job, deadline)).await
-            }
-            Self::Refresh => None,
-        };
-        served.or_reroute(outcome, place, job, deadline).await
     }
 }

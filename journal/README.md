@@ -36,6 +36,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The key-value store](the-key-value-store.md)
 
 **The platform**
+- [One serving path, and forwarding over the peer network](forwarding.md)
 - [What a new database, layer and loglet had to change below the contract](flaws-in-the-platform.md)
 - [A test kit that needs no model](test-kit.md)
 - [Fencing](fencing.md)

@@ -11,6 +11,7 @@
 //! in a [`FutureSet`], and not in a `FuturesUnordered`. `stratum-sim --replay` finds a breach.
 
 mod congestion;
+mod congestion_window;
 mod contain;
 mod control;
 mod current;
@@ -30,6 +31,7 @@ mod time;
 mod watermark;
 
 pub use congestion::{Congestion, Wait};
+pub use congestion_window::{CongestionWindow, Flight};
 pub use contain::is_panic_contained;
 pub use control::{STRICT_THREADS, assert_not_control, become_control_thread};
 pub use disk::{Disk, DiskSpace, File};

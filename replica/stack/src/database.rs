@@ -1,9 +1,11 @@
 //! The contract of a database.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use stratum_types::wire::Wire;
 
-use crate::{DatasetId, DatasetState, Fault, Place, Priority, Txn, View};
+use crate::{DatasetId, Fault, Place, Priority, Txn, View};
 
 /// A deterministic state machine, and nothing more: it knows of no log, peer, disk or crash.
 ///
@@ -11,11 +13,14 @@ use crate::{DatasetId, DatasetState, Fault, Place, Priority, Txn, View};
 pub trait Database: Send + Sync + 'static {
     /// Marks this database's entries and keys, so it never changes.
     const NAME: &'static str;
-    /// Whether it is spread over shards by hash. If so, the last four methods let those split, and
+    /// Whether it is spread over shards by hash. If so, the last three methods let those split, and
     /// be restored.
     const IS_SHARDED: bool = false;
+    /// The names of the layers and services that it [asks](Txn::ask) things of, or that it cannot do
+    /// without for another reason. A stack that lacks one does not start.
+    const NEEDS: &'static [&'static str] = &[];
 
-    type Command: Wire;
+    type Command: Wire + Sync;
     type Reply: Wire;
     /// Why a command changed nothing. Every replica rejects it alike.
     type Rejection: Wire;
@@ -51,12 +56,6 @@ pub trait Database: Send + Sync + 'static {
         None
     }
 
-    /// Whether a rejection only means that the command's dataset is no longer here. That is no
-    /// answer: it fails as [`Moved`](crate::FailureKind::Moved), and no session keeps it.
-    fn is_misdirected(_rejection: &Self::Rejection) -> bool {
-        false
-    }
-
     /// For a key that belongs to a partition: the dataset, and where in the key the hash lies,
     /// big-endian. The bytes before the hash must decide both. A split leaves all keys on both
     /// halves, and later deletes these from the half that does not own them.
@@ -64,11 +63,19 @@ pub trait Database: Send + Sync + 'static {
         None
     }
 
-    /// A restore lists a dataset as its restored shards describe it here. A database that
-    /// [annotates](crate::Directory::annotate) or [removes](crate::Directory::remove) datasets
-    /// needs this, or it may get notes and datasets from shortly before or after the moment.
-    fn dataset_state(_view: &View, _dataset: DatasetId) -> Result<DatasetState, Fault> {
-        Ok(DatasetState::default())
+    /// For a key that can be watched: how long its changes are kept, and so how long a watcher may
+    /// be away. The stack then copies each write of it to a [`ChangeLog`](crate::ChangeLog), as a
+    /// part of the command's work. Give all such keys of a dataset the same time.
+    ///
+    /// A watch asks this about its prefix, so the first bytes of a key must decide.
+    fn retention_of(_key: &[u8]) -> Option<Duration> {
+        None
+    }
+
+    /// Whether no command has changed anything of a dataset on this shard. Without this, a restore
+    /// may list an empty dataset that was created a few seconds after its moment.
+    fn is_untouched(_view: &View, _dataset: DatasetId) -> Result<bool, Fault> {
+        Ok(false)
     }
 }
 

@@ -2,10 +2,13 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::future::join_all;
 use stratum_host::sim::Sim;
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
 use stratum_stack::{
-    Abort, Condition, Database, Direction, FailureKind, Fault, Parts, Position, Read, Stack, Txn,
+    Abort, Attachment, Condition, Database, Direction, FailureKind, Fault, Layer, Parts, Position,
+    Read, Stack, Txn,
 };
 use stratum_types::NodeId;
 
@@ -61,13 +64,36 @@ fn a_write_through_one_replica_is_read_at_another() {
 }
 
 #[test]
+fn readers_share_a_barrier_but_never_one_that_began_before_they_asked() {
+    with_shard(async |sim, mut shard| {
+        let counters = shard.database::<Counters>(2);
+        counters.read().await.unwrap();
+        // Each replica asks for one barrier as it starts, which must not be counted below.
+        sim.sleep(Duration::from_millis(1)).await;
+        assert_eq!(shard.log.barriers(), 3 + 1);
+        let (before, read_all) =
+            (shard.log.barriers(), || join_all((0..20).map(|_| counters.read())));
+        shard.log.hold_barriers(true);
+        let later = async {
+            sim.sleep(Duration::from_millis(10)).await;
+            shard.log.hold_barriers(false);
+            read_all().await
+        };
+        let (early, late) = futures::join!(read_all(), later);
+        assert!(early.iter().chain(&late).all(Result::is_ok));
+        assert_eq!(shard.log.barriers() - before, 2);
+        shard.restart(2).await;
+        assert_eq!(counters.read().await.err().unwrap().kind, FailureKind::Unavailable);
+    });
+}
+
+#[test]
 fn a_rejection_takes_back_only_its_own_writes_and_events() {
     with_shard(async |_, shard| {
         let counters = shard.database::<Counters>(1);
         let feed = counters.feed();
         let adds = [ONE, Add { amount: u64::MAX, ..ONE }, ONE];
-        let answers =
-            futures::future::join_all(adds.map(|add| counters.propose(&add).into_future()));
+        let answers = join_all(adds.map(|add| counters.propose(&add).into_future()));
         assert_eq!(answers.await, [Ok(Ok(1)), Ok(Err(Overflow)), Ok(Ok(2))]);
         let runs = std::iter::from_fn(|| feed.try_next());
         assert_eq!(runs.flat_map(|run| run.events.to_vec()).collect::<Vec<_>>(), [ONE, ONE]);
@@ -163,11 +189,61 @@ fn a_small_command_overtakes_those_that_give_way() {
     });
 }
 
+struct Absent;
+
+impl Layer for Absent {
+    const NAME: &'static str = "absent";
+    type Header = ();
+}
+
+impl Attachment for Absent {
+    type Layer = Self;
+
+    fn into_header(self) {}
+}
+
 #[test]
 fn a_command_for_a_missing_layer_is_refused() {
     with_shard(async |_, shard| {
-        let refused = shard.database::<Counters>(1).propose(&ONE).with("for no layer").await;
+        let refused = shard.database::<Counters>(1).propose(&ONE).with(Absent).await;
         assert_eq!(refused.unwrap_err().kind, FailureKind::Invalid);
         assert_eq!(shard.log.tail(), Position::ZERO);
     });
+}
+
+/// Another node's write waits for all that is ahead of it in the log.
+#[test]
+fn a_flood_of_writes_keeps_little_in_flight_while_the_log_is_late() {
+    const COMMAND_BYTES: usize = 400_000;
+    let sim = Sim::new(1);
+    sim.run(async {
+        let shard = TestShard::start(&sim, 1, |parts| Stack::over(parts).serve(Sink)).await;
+        let sink = shard.database::<Sink>(1);
+        sink.propose(&Bytes::new()).await.unwrap().unwrap();
+        for _ in 0..5 {
+            shard.log.delay_appends(NodeId(1));
+            let command = Bytes::from(vec![0; COMMAND_BYTES]);
+            (0..10).for_each(|_| sink.propose(&command).then(drop));
+            sim.sleep(Duration::from_millis(200)).await;
+            let before = shard.log.tail();
+            shard.log.land_appends(NodeId(1));
+            let in_flight_bytes = (shard.log.tail() - before) as usize * COMMAND_BYTES;
+            assert!((1..2 << 20).contains(&in_flight_bytes), "{in_flight_bytes}");
+        }
+    });
+}
+
+/// Takes any bytes, and keeps none.
+struct Sink;
+
+impl Database for Sink {
+    const NAME: &'static str = "sink";
+    type Command = Bytes;
+    type Reply = ();
+    type Rejection = ();
+    type Event = ();
+
+    fn apply(&self, _: &mut Txn, _: Bytes, _: &mut Vec<()>) -> Result<(), Abort<()>> {
+        Ok(())
+    }
 }

@@ -1,7 +1,6 @@
 //! The databases that this program has, and where their clients come in.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use stratum_access::Entrance;
 use stratum_cluster::{Node, Purpose};
@@ -13,6 +12,7 @@ use stratum_table::Table;
 use stratum_table::frontend::Services;
 use tonic::service::Routes;
 
+use super::bare_logs::BareLogs;
 use super::config::{Config, Port};
 use super::needs;
 
@@ -27,15 +27,20 @@ pub(super) fn addresses(config: &Config) -> BTreeMap<String, String> {
     frontends.map(|(database, port)| (database.to_owned(), config.address(port))).into()
 }
 
-/// The table store's gRPC services, and the host that they run on.
+/// Has this node do the calls that others forward, whether or not its own ports are open.
+pub(super) fn start_serving(node: &Node) {
+    node.serve::<Namespace>(&node.host().for_clients(), None);
+    node.serve::<Kv>(&node.host().for_clients(), None);
+}
+
+/// The table store's gRPC services.
 pub(super) struct Tables(Host, Routes);
 
 /// Also gives the paths of the same frontend on the HTTP port.
 pub(super) fn open_tables(node: &Node, config: &Config) -> (Tables, axum::Router) {
     let host = node.host().for_clients();
     let secret = config.secret.0.clone().into();
-    let Services { grpc, json } =
-        stratum_table::frontend::open(host.clone(), Arc::new(node.clone()), secret);
+    let Services { grpc, json } = stratum_table::frontend::open(node.serve(&host, None), secret);
     (Tables(host, grpc), json)
 }
 
@@ -55,8 +60,7 @@ async fn serve_grpc(
     Tables(host, routes): Tables,
 ) -> anyhow::Result<()> {
     let listener = listen(node, config, Port::Table).await?;
-    let routes =
-        routes.add_service(stratum_log_service::frontend::service(node.clone(), Table::NAME));
+    let routes = routes.add_service(stratum_log_service::frontend::service(BareLogs(node.clone())));
     stratum_frontend::serve_grpc(host.clone(), listener, routes).await;
     Ok(())
 }
@@ -69,7 +73,13 @@ async fn serve_zookeeper(node: &Node, config: &Config) -> anyhow::Result<()> {
     let serve = async |replica: Replica| {
         let namespace = replica.database().expect("every stack has the namespace");
         let listener = listen(node, config, Port::ZooKeeper).await?;
-        frontend::serve(host.clone(), namespace, listener, frontend::Settings::default()).await;
+        frontend::serve(
+            node.serve(&host, None),
+            namespace,
+            listener,
+            frontend::Settings::default(),
+        )
+        .await;
         Ok(())
     };
     node.while_replica_of(Purpose::HOME, &serve).await
@@ -82,6 +92,7 @@ async fn serve_etcd(node: &Node, config: &Config) -> anyhow::Result<()> {
     let host = node.host().for_clients();
     let serve = async |replica: Replica| {
         let listener = listen(node, config, Port::Etcd).await?;
+        let served = node.serve(&host, None);
         let (node, shard, scheme) = (node.clone(), replica.shard(), config.scheme());
         let settings = Settings {
             cluster_id: xxhash_rust::xxh3::xxh3_64(config.cluster.as_bytes()),
@@ -94,7 +105,7 @@ async fn serve_etcd(node: &Node, config: &Config) -> anyhow::Result<()> {
             }),
         };
         let kv = replica.database().expect("every stack has the key-value store");
-        let (frontend, _open) = Frontend::open(host.clone(), kv, settings);
+        let (frontend, _open) = Frontend::open(served, kv, settings);
         stratum_frontend::serve_grpc(host.clone(), listener, frontend.routes()).await;
         Ok(())
     };

@@ -1,6 +1,7 @@
 //! `stratum node`: one server.
 
 mod backups;
+mod bare_logs;
 pub mod config;
 mod console;
 mod extension;
@@ -8,6 +9,7 @@ pub mod findings;
 mod frontends;
 pub mod grants;
 pub mod http;
+pub mod http_frontend;
 pub(crate) mod huge_pages;
 mod log_writer;
 pub mod members;
@@ -25,16 +27,18 @@ use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use stratum_access::Budget;
 pub use stratum_cluster::Node;
-use stratum_cluster::{Location, NodeRecord, Settings, standard_layers};
+use stratum_cluster::{LayerSettings, Location, NodeRecord, Settings, standard_layers};
 use stratum_frontend::serve_http;
 use stratum_host::real::{self, Tcp};
 use stratum_host::{Host, become_control_thread};
+use stratum_stack::{Parts, Stack, WrongStack};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use self::config::{Config, LogFormat, Port};
-pub use self::extension::{Extension, serve_http_frontend};
+pub use self::extension::Extension;
 pub use self::frontends::listen;
+pub use self::http_frontend::{serve_database, serve_http_frontend};
 use self::log_writer::LogWriter;
 use self::stores::RocksStores;
 
@@ -52,6 +56,7 @@ impl Args {
     pub fn run(self, extension: impl Extension) -> anyhow::Result<()> {
         huge_pages::forgo();
         let config = Config::read(&self.config)?;
+        check_stack(&extension)?;
         let format = config.tuning.log_format;
         let mut log = prepare_process(format)?;
         // This is the control thread. It runs every protocol, so that a round of messages is never
@@ -134,7 +139,7 @@ async fn serve(
     node.gate().set_budget(Budget::new(config.tuning.memory_limits()));
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });
-    let _browsing = tree::serve_peers(&node);
+    frontends::start_serving(&node);
     let (tables, tables_as_json) = frontends::open_tables(&node, &config);
     // An operator's call waits behind no flood at the databases' ports.
     let http = real::on_threads(&host, "http", config.tuning.threads());
@@ -196,10 +201,17 @@ fn settings(
         stores: Arc::new(RocksStores::new(host, config)?),
         spread_reads_above: config.tuning.spread_reads_above(),
         disk_reserve_bytes: config.tuning.disk_reserve_mib.map(|it| it.saturating_mul(1 << 20)),
-        stack: Arc::new(move |parts| {
-            frontends::databases(extension.stack(standard_layers(parts, layers)))
-        }),
+        stack: Arc::new(move |parts| stack(Some(parts), layers, &*extension)),
     })
+}
+
+fn stack(parts: Option<Parts>, settings: LayerSettings, extension: &impl Extension) -> Stack {
+    frontends::databases(extension.stack(standard_layers(parts, settings)))
+}
+
+/// It needs no shard, so a wrong program stops before it has touched a file or met a peer.
+pub(crate) fn check_stack(extension: &impl Extension) -> Result<(), WrongStack> {
+    stack(None, LayerSettings::default(), extension).check()
 }
 
 /// Fails as starting the node would, for want of a certificate or of its address.

@@ -67,7 +67,8 @@ fn the_whole_stack_keeps_its_promises() {
     assert_reached(&report, "operator", "sealed moved switched verified");
     assert_reached(&report, "client", "lease_read lock_taken notified");
     assert_reached(&report, "client", "session_abandoned write_refused");
-    assert_reached(&report, "namespace", "cut_off missed_change session_moved barrier_retried");
+    assert_reached(&report, "namespace", "cut_off missed_change session_moved");
+    assert_reached(&report, "serving", "barrier_retried");
     assert_reached(&report, "snapshot", "installed resumed");
     assert_reached(&report, "trim", "trimmed");
     assert_reached(&report, "lease", "waited_out");
@@ -80,22 +81,24 @@ fn splits_keep_every_promise() {
     let report = run(stratum_sim::stack::simulate_splits, 48);
     assert_reached(&report, "split", "handed_over released taken_over swept");
     assert_reached(&report, "fault", "split_driver_died power_loss_of_all");
-    assert_reached(&report, "client", "rerouted");
+    assert_reached(&report, "serving", "followed_split stale_map tried_next_replica");
+    assert_reached(&report, "client", "forwarded");
 }
 
 #[test]
 fn the_key_value_store_keeps_its_promises() {
     let report = run(stratum_sim::stack::simulate_kv, 32);
     assert_reached(&report, "operator", "sealed");
-    assert_reached(&report, "kv", "cut_off");
+    assert_reached(&report, "serving", "cut_off");
     assert_reached(&report, "client", "lease_renewed watch_progressed");
 }
 
 #[test]
 fn feeds_and_indexes_agree_with_the_rows() {
     let report = run(stratum_sim::stack::simulate_tables, 32);
-    assert_reached(&report, "table", "watch_followed_split job_relayed job_rerouted");
-    assert_reached(&report, "table", "change_finished_by_another");
+    assert_reached(&report, "watch", "followed_split resumed");
+    assert_reached(&report, "serving", "forwarded followed_split stale_map");
+    assert_reached(&report, "serving", "change_finished_by_another");
     assert_reached(&report, "client", "cursor_too_old saw_expiry index_read table_dropped");
 }
 

@@ -13,8 +13,7 @@ use stratum_table_api::pb::{self, Code, Failure};
 use stratum_table_api::shallow::{BatchGetResponse, Reply, reply::Response};
 
 use super::exchange::Exchange;
-use super::forward::Caller;
-use super::{Frontend, over_budget};
+use super::{Frontend, translate};
 
 pub(super) async fn answer(
     frontend: Arc<Frontend>,
@@ -27,7 +26,7 @@ pub(super) async fn answer(
         return Err(Code::Invalid.because(format!("ask for {PAGE_ROWS_MAX} keys or fewer at once")));
     }
     let mut charge = permit.account().hold(0);
-    let mut exchange = Exchange::new(frontend, Caller::Client, permit);
+    let mut exchange = Exchange::new(frontend, permit);
     for (tag, key) in (0..).zip(keys) {
         let get = Request::Get(pb::GetRequest { table: table.clone(), key: Some(key) });
         exchange.admit(tag, get.encoded_len(), get);
@@ -57,7 +56,7 @@ pub(super) async fn answer(
                 (wanted, bytes) = (tag, bytes - last.encoded_len());
             }
         }
-        charge.try_set(bytes).map_err(over_budget)?;
+        charge.try_set(bytes).map_err(|why| translate(stratum_serving::over_budget(why)))?;
     }
     Ok(BatchGetResponse { results: results.into_values().collect() })
 }

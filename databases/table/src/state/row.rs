@@ -42,8 +42,8 @@ impl FromIterator<String> for ColumnNames {
     }
 }
 
-#[derive(Clone, Debug)]
-pub struct StoredRow(pub(super) Bytes);
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredRow(pub(crate) Bytes);
 
 impl StoredRow {
     pub fn bytes(&self) -> usize {

@@ -18,11 +18,16 @@ const OUTAGE_CHECK: Duration = Duration::from_millis(50);
 /// ask.
 const READY_WAIT_MAX: Duration = Duration::from_secs(3);
 const READY_CHECK: Duration = Duration::from_millis(5);
+/// How soon the congestion window learns that the log has another leader.
+const LEADER_CHECK: Duration = Duration::from_millis(500);
 
 impl Replica {
     pub(super) async fn keep_proposing_urgent(self) {
         loop {
-            for (depth, proposal) in self.shared.inbox.take_urgent() {
+            for proposal in self.shared.inbox.take_urgent() {
+                // A layer's own entry passes the layers below it, and a service's passes none.
+                let own = proposal.first_tag().and_then(|tag| self.levels.find(tag).ok());
+                let depth = own.map_or(0, |(index, _)| index);
                 self.send_down(vec![proposal], depth, Class::Urgent);
             }
             self.shared.inbox.urgent_waits.notified().await;
@@ -31,7 +36,7 @@ impl Replica {
 
     pub(super) async fn keep_proposing_commands(self) {
         let (inbox, host) = (&self.shared.inbox, self.shared.peers.host());
-        let mut pace = Pace::default();
+        let (mut pace, mut leader_check_due) = (Pace::default(), host.now());
         self.hold_commands_until_ready().await;
         loop {
             self.refuse_hopeless();
@@ -50,6 +55,10 @@ impl Replica {
                 stratum_host::yield_now().await;
             }
             let now = host.now();
+            if now >= leader_check_due {
+                inbox.note_leader(self.members().leader);
+                leader_check_due = now + LEADER_CHECK;
+            }
             let look_again = match inbox.backlog() {
                 Backlog::None => None,
                 Backlog::Blocked => Some(now + OUTAGE_CHECK),
@@ -81,8 +90,8 @@ impl Replica {
                 inbox.stirred.notified().await;
                 continue;
             }
-            let mut levels = self.levels.iter().filter(|level| level.is_on());
-            let Err(why) = levels.try_for_each(|level| level.machine.check_ready()) else { return };
+            let checks = &self.levels.hooks.check_ready;
+            let Err(why) = self.levels.switched_on(checks).try_for_each(|it| it()) else { return };
             let now = host.now();
             if now - *waiting_since.get_or_insert(now) >= READY_WAIT_MAX {
                 inbox.refuse_commands(&FailureKind::Unavailable.because(why));

@@ -5,8 +5,7 @@ use stratum_types::Position;
 use tokio::sync::MutexGuard;
 
 use super::{Condition, Replica};
-use crate::state::PLAYER;
-use crate::{DatasetId, DatasetState, Failure, Fault, Tag, Txn, View, WallTime};
+use crate::{DatasetId, DatasetState, Failure, Fault, LayerTxn, Tag, View, WallTime};
 
 /// Databases' events gather until layers reload, and nobody is to hear these.
 const RELOAD_EVERY_BYTES: usize = 256 << 20;
@@ -40,7 +39,7 @@ impl Replica {
         }
     }
 
-    /// What the database of this name says of each of `datasets`, as of now.
+    /// What this shard has of each of the `datasets` of the database with this name, as of now.
     pub async fn dataset_states(
         &self,
         database: &str,
@@ -49,7 +48,14 @@ impl Replica {
         let (_, level) = self.levels.find(Tag::of(database))?;
         let (machine, view) = (level.machine.clone(), self.shared.barrier().await?.of(level.tag));
         let reading = move || -> Result<_, Fault> {
-            datasets.into_iter().map(|dataset| machine.dataset_state(&view, dataset)).collect()
+            let state = |dataset| {
+                let configuration = view.configuration(dataset)?;
+                Ok(DatasetState {
+                    configuration,
+                    is_untouched: machine.is_untouched(&view, dataset)?,
+                })
+            };
+            datasets.into_iter().map(state).collect()
         };
         Ok(self.shared.peers.host().unblock(reading).await?)
     }
@@ -63,7 +69,7 @@ impl Replica {
         until: WallTime,
     ) -> Result<Option<View>, Fault> {
         for entry in entries {
-            let mut txn = Txn::new(view, PLAYER, self.levels.iter().map(|level| level.name));
+            let mut txn = LayerTxn::new(view, self.levels.iter().map(|level| level.name));
             let _nobody_waits = self.apply_entry(&mut txn, entry)?;
             if txn.now() > until {
                 return Ok(None);

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use stratum_store::{Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
 use stratum_types::{Position, wire};
 
-use super::read::{store_key, store_range, untag};
+use super::read::{open_range, store_key, untag};
 use super::{ERA, PLAYER, ReadMeter, work};
 use crate::ownership::UNDIVIDED;
 use crate::{Fault, Ownership, Read, Tag, Work};
@@ -24,8 +24,8 @@ pub struct Era(pub(crate) u64);
 pub struct View {
     pub(super) snapshot: Arc<dyn Snapshot>,
     position: Position,
-    owner: Tag,
-    /// `None` until the shard has had a part in a split.
+    pub(super) owner: Tag,
+    /// `None` until the shard has had a part in a split, or dropped a dataset.
     pub(crate) ownership: Option<Arc<Ownership>>,
     meter: Option<Arc<ReadMeter>>,
 }
@@ -53,6 +53,11 @@ impl View {
     /// A `get` that never waits for the disk.
     pub fn get_at_once(&self, key: &[u8]) -> Result<Lookup<Bytes>, Fault> {
         Ok(self.snapshot.get_at_once(&store_key(self.owner, key))?)
+    }
+
+    /// About how much memory the rows take that a metered read has got from this so far.
+    pub fn bytes_kept(&self) -> usize {
+        self.meter.as_ref().map_or(0, |meter| meter.bytes_kept())
     }
 
     /// Every keyspace, in the store's own terms. Replicas at one position have the same.
@@ -83,27 +88,32 @@ impl View {
         until: Option<&[u8]>,
         direction: Direction,
     ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
-        let (from, until) = store_range(self.owner, from, until);
-        let refusal = self.spend(work::of_range(from.len() + until.len())).err();
         let meter = self.meter.as_deref();
-        let rows = refusal.is_none().then(|| match meter.is_some_and(ReadMeter::is_brief) {
-            true => self.snapshot.range_at_once(&from, &until, direction),
-            false => self.snapshot.range(&from, &until, direction),
-        });
-        let rows = rows.into_iter().flatten().map(move |row| {
-            if let (Err(StoreError::Slow), Some(meter)) = (&row, meter) {
-                meter.stop();
-            }
-            let (key, value) = untag(row)?;
-            self.spend(work::of_scan(key.len() + value.len())).map(|()| (key, value))
-        });
-        refusal.map(Err).into_iter().chain(rows)
+        open_range(self, self.owner, from, until, move |from, until| {
+            let rows = match meter.is_some_and(ReadMeter::is_brief) {
+                true => self.snapshot.range_at_once(&from, &until, direction),
+                false => self.snapshot.range(&from, &until, direction),
+            };
+            rows.map(move |row| {
+                if let (Err(StoreError::Slow), Some(meter)) = (&row, meter) {
+                    meter.stop();
+                }
+                let (key, value) = untag(row)?;
+                self.spend(work::of_scan(key.len() + value.len())).map(|()| (key, value))
+            })
+        })
     }
 }
 
 impl Read for View {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
-        let value = self.snapshot.get(&store_key(self.owner, key))?;
+        let value = match self.meter.as_deref().filter(|meter| meter.avoids_disk()) {
+            None => self.snapshot.get(&store_key(self.owner, key))?,
+            Some(meter) => match self.get_at_once(key)? {
+                Lookup::Known(value) => value,
+                Lookup::Cold => return Err(meter.stop_as_cold()),
+            },
+        };
         let bytes = value.as_ref().map_or(0, Bytes::len);
         self.spend(work::of_lookup(key.len() + bytes))?;
         self.keep(bytes).map(|()| value)

@@ -131,7 +131,10 @@ impl Writes {
         let refuse = |code| Ok(Err(Rejection { zxid: self.last_zxid, code, step: 0 }));
         let answer = write.outcome.take().map(|outcome| match outcome {
             Err(Failure { kind: FailureKind::OverBudget, .. }) => refuse(Code::BadArguments),
-            Err(Failure { kind: FailureKind::DiskFull, .. }) => refuse(Code::QuotaExceeded),
+            Err(Failure { kind: FailureKind::DiskFull | FailureKind::OverQuota, .. }) => {
+                refuse(Code::QuotaExceeded)
+            }
+            Err(Failure { kind: FailureKind::Denied, .. }) => refuse(Code::NoAuth),
             outcome => outcome,
         });
         Ok(answer.transpose()?.map(|answer| (write, answer)))
@@ -160,7 +163,6 @@ impl Connection<'_> {
 
     /// Decodes the write's `steps` again if they are not at hand.
     fn propose(&mut self, index: usize, steps: Option<Vec<Step>>) {
-        let client = self.client();
         let (write, sequence) =
             (&mut self.writes.in_flight[index], self.writes.first + index as u64);
         let (session, since) = (self.epoch.session.number(), self.epoch.since.0.cast_unsigned());
@@ -172,8 +174,7 @@ impl Connection<'_> {
             let steps = steps.unwrap_or_else(|| write.decode());
             Command::Write { epoch: self.epoch, credentials: write.credentials.clone(), steps }
         };
-        (self.frontend.handle.propose(&command))
-            .by(client)
+        (self.pinned.propose(&command))
             .giving_way_above(if write.is_large() { 0 } else { usize::MAX })
             .with(InOrder { session, epoch: since, sequence })
             .then(move |outcome| mailbox.answer((sequence, outcome)));

@@ -17,7 +17,8 @@ use crate::limits::{PATIENCE, late};
 use crate::lookup::Lookup;
 use crate::propose::Write;
 use crate::warming::Warming;
-use crate::{Directory, Frontends};
+use crate::watch::Doorbells;
+use crate::{Directory, Frontends, Hosts};
 
 /// One database, as one node serves it. It reaches every shard, whether or not that has a replica
 /// here. Clones are cheap, and any thread may use one.
@@ -43,6 +44,7 @@ pub(crate) struct Shared<D: Database> {
     pub lookup: Lookup,
     pub channels: Channels,
     pub warming: Warming,
+    pub doorbells: Doorbells<D>,
     pub run_queue: RunQueue,
     pub counters: Counters,
     /// Whether the task that finishes other nodes' changes of settings has been started.
@@ -68,6 +70,7 @@ impl<D: Database> Served<D> {
             lookup: Lookup::start(&host, directory.clone()),
             channels: Channels::default(),
             warming: Warming::default(),
+            doorbells: Doorbells::default(),
             run_queue: RunQueue::default(),
             counters: Counters::new(&host, D::NAME),
             is_settling: AtomicBool::new(false),
@@ -115,7 +118,10 @@ impl<D: Database> Served<D> {
 
     /// The same, for a shard that a dataset's ranges name.
     pub fn frontends_of_shard(&self, shard: LogId) -> Frontends {
-        self.shared.directory.frontends(shard)
+        let directory = &self.shared.directory;
+        let Hosts { readers, writers } = directory.hosts(shard);
+        let of = |all: Vec<_>| all.into_iter().filter_map(|it| directory.frontend_of(it)).collect();
+        Frontends { readers: of(readers), writers: of(writers) }
     }
 
     /// This node's replica of the home shard, in whatever condition. It is for a frontend whose

@@ -11,8 +11,8 @@ use stratum_types::wire::{self, Wire};
 use tokio::sync::oneshot;
 
 use crate::{
-    Database, DatasetId, Entry, Failure, FailureKind, Fault, Handle, Layer, Outcome, Proposal,
-    Read, ReplyTo, Tag, Txn, View,
+    Applied, Database, DatasetId, Entry, Failure, FailureKind, Fault, Handle, Layer, LayerTxn,
+    Proposal, Read, ReplyTo, Tag, View,
 };
 
 /// A sharded database whose datasets have settings, or can be dropped.
@@ -29,7 +29,7 @@ pub trait Configurable: Database {
     fn configure(dataset: DatasetId, settings: Self::Settings) -> Self::Command;
 
     /// The last command that a shard gets for a dataset, apart from timers. It should delete the
-    /// dataset's keys, [in steps](Txn::is_step_over) if they may be many. From then on the shard
+    /// dataset's keys, [in steps](crate::Txn::is_step_over) if they may be many. From then on the shard
     /// owns none of the dataset's places, so the stack refuses its commands and reads.
     fn discard(dataset: DatasetId) -> Self::Command;
 }
@@ -78,11 +78,11 @@ impl Layer for Configurations {
     /// `rest` is the database's command. The answer is the hashes that now have `new`, or newer.
     fn apply(
         &self,
-        txn: &mut Txn,
+        txn: &mut LayerTxn,
         Header { dataset, configuration: new }: Header,
         rest: Entry,
-    ) -> Result<Outcome, Fault> {
-        let old = Self::of(txn, dataset)?;
+    ) -> Applied {
+        let old = Self::of(&**txn, dataset)?;
         if new > old && !old.is_dropped {
             // A command that was postponed or skipped has changed nothing, so neither may this.
             if let Err(failure) = rest.apply(txn)? {
@@ -119,7 +119,7 @@ impl<D: Configurable> Handle<D> {
             false => D::configure(dataset, configuration.settings::<D>()?),
         };
         // It keeps the highest priority, since a drop or a setting may be what frees a full disk.
-        let mut proposal = Proposal::of(Tag::of(D::NAME), &command);
+        let mut proposal = Proposal::of_command::<D>(&command, Some(dataset));
         proposal.wrap::<Configurations>(&Header { dataset, configuration });
         let (outcome, told) = oneshot::channel();
         proposal.redirect(|_| ReplyTo::new(move |result| drop(outcome.send(result))));

@@ -85,7 +85,7 @@ impl Frontend {
         let (host, (pinned, pinning)) = (served.host().clone(), served.pin(handle.clone()));
         let shared = Arc::new(Shared {
             liveness: handle.layer().expect("the key-value store needs the liveness layer"),
-            hub: Hub::new(handle.clone()),
+            hub: watch::Rules::start_hub(&handle),
             calls: host.metrics().counter("kv_calls", "Calls to the etcd API"),
             host,
             handle,
@@ -95,7 +95,7 @@ impl Frontend {
         let own = frontend.clone();
         let task = frontend.host.spawn(async move {
             let _pinning = pinning;
-            join(own.hub.keep_dealing(), own.keep_compacting()).await;
+            join(own.hub.run(&own.host), own.keep_compacting()).await;
         });
         (frontend, task)
     }
@@ -146,6 +146,8 @@ fn translate(Failure { kind, message }: Failure) -> Status {
             Status::resource_exhausted("etcdserver: mvcc: database space exceeded")
         }
         FailureKind::OverBudget => TooMuchWork.into(),
+        FailureKind::Denied => Status::permission_denied(message),
+        FailureKind::OverQuota => Status::resource_exhausted(message),
         _ => Status::internal(message),
     }
 }

@@ -11,7 +11,6 @@ use stratum_access::{Keys, Right};
 use stratum_frontend::{encode_protobuf, permit_of, stream_replies};
 use stratum_layers::sessions::SessionId;
 use stratum_serving::{Frontends, Replies};
-use stratum_stack::DatasetId;
 use stratum_table_api::Batch;
 use stratum_table_api::limits::WRITE_BYTES_MAX;
 use stratum_table_api::pb::{self, Code, call};
@@ -21,7 +20,7 @@ use tonic::{Request, Response, Status, Streaming};
 
 use super::exchange::{COLUMN_BYTES, Exchange};
 use super::pipeline::Pipeline;
-use super::{Across, FIELD_TIME, Frontend, Tables, batch_get, checks, find, rights, translate};
+use super::{FIELD_TIME, Frontend, Tables, batch_get, checks, find, rights, translate};
 
 pub(super) struct Service(pub Arc<Frontend>);
 
@@ -43,14 +42,9 @@ impl TableStore for Service {
         &self,
         request: Request<pb::OpenSessionRequest>,
     ) -> Answer<pb::OpenSessionResponse> {
-        let newest = self.0.directory.list().iter().map(|(_, table)| table.id).max();
+        let newest = self.0.served.newest_dataset();
         let client = permit_of(&request).account().client_name();
-        let session = SessionId::issue_to(
-            client,
-            &self.0.host,
-            &self.0.secret,
-            newest.unwrap_or(DatasetId(0)),
-        );
+        let session = SessionId::issue_to(client, &self.0.host, &self.0.secret, newest);
         Ok(Response::new(pb::OpenSessionResponse { session: session.to_bytes().into() }))
     }
 
@@ -211,12 +205,8 @@ impl Service {
         let keys = if partition.is_empty() { Keys::All } else { Keys::One(partition) };
         rights::table(permit_of(&request), Right::Read, table, keys)?;
         // Failures go in the stream, since OUT_OF_RANGE in a header is taken for tonic's own.
-        let opened = self.across_for(&request)?.watch(request.get_ref()).await;
+        let opened = self.tables_for(&request)?.watch(request.get_ref()).await;
         Ok(futures::stream::iter([opened]).try_flatten().err_into().boxed())
-    }
-
-    fn across_for<T>(&self, request: &Request<T>) -> Result<Arc<Across>, pb::Failure> {
-        self.check_load().map(|()| self.0.across.charging(permit_of(request).account()))
     }
 
     fn tables_for<T>(&self, request: &Request<T>) -> Result<Tables, pb::Failure> {

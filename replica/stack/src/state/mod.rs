@@ -1,5 +1,6 @@
 //! What layers and databases read and write. Each sees only its own keyspace.
 
+mod altered;
 mod meter;
 mod range_cache;
 mod read;
@@ -12,7 +13,7 @@ pub(crate) use meter::{Budget, Meter, Overrun};
 pub(crate) use range_cache::RangeCache;
 pub use read::{Read, after_prefix};
 pub(crate) use read_meter::{Length, ReadMeter};
-pub use txn::{Mark, Tally, Txn};
+pub use txn::{LayerTxn, Mark, Tally, Txn};
 pub use view::{Era, View};
 pub use work::Work;
 

@@ -229,8 +229,9 @@ impl<D: Watchable> Watch<D> {
     async fn next(&mut self) -> Result<Batch, Failure> {
         loop {
             let (first, read) = self.jobs.next().await.expect("every span has a job");
-            let changes = self.advance(first, read?);
-            if !self.cursor.is_placed() {
+            let (was_placed, changes) = (self.cursor.is_placed(), self.advance(first, read?));
+            // Placing the cursor fetches nothing, so that is news only if there is nothing to fetch.
+            if !was_placed && !self.behind.is_empty() {
                 continue;
             }
             let (now, was_synced) =

@@ -72,7 +72,10 @@ impl<D: Database> Pinned<D> {
     /// Prepares a command in this client's turn. Commands enter the log in the order sent, and have
     /// no deadline.
     pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
-        self.replica().propose(command).by(self.served.client)
+        self.replica()
+            .propose(command)
+            .by(self.served.client)
+            .sent_by(self.served.account().client_name())
     }
 
     /// `None` if the replica has applied every write that anyone was told of, or saw, before this

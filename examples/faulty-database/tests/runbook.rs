@@ -70,7 +70,7 @@ fn a_panic_halts_one_shard_until_it_is_skipped_everywhere_and_in_the_backup() {
     ] {
         run(&cluster, words).unwrap();
     }
-    assert!(refusal(send(&cluster, NodeId(1), "panic")).contains("OutcomeUnknown"));
+    assert!(refusal(send(&cluster, NodeId(1), "panic")).contains("outcome_unknown"));
     let entry = until_stuck(&cluster, &NODES).skip.position;
 
     let words =
@@ -108,7 +108,7 @@ fn a_panic_halts_one_shard_until_it_is_skipped_everywhere_and_in_the_backup() {
 fn a_hang_is_named_holds_up_no_shutdown_and_can_be_skipped() {
     let mut cluster = start(&["--shards", "2"]);
     run(&cluster, "table create t --shards 2").unwrap();
-    assert!(refusal(send(&cluster, NodeId(1), "hang")).contains("OutcomeUnknown"));
+    assert!(refusal(send(&cluster, NodeId(1), "hang")).contains("outcome_unknown"));
     let entry = until_stuck(&cluster, &NODES);
     let position = entry.skip.position;
     assert_eq!(
@@ -158,4 +158,17 @@ fn a_replica_that_was_only_slow_goes_on_by_itself() {
     assert!(fs::read_to_string(cluster.log_path(NodeId(1))).unwrap().contains("hangs in"));
     assert_eq!(eventually(|| send(&cluster, NodeId(2), "add")).unwrap(), 3);
     assert!(comes_true(|| cluster.status().is_ok_and(|it| it.shards[0].status.stuck.is_empty())));
+}
+
+#[test]
+fn a_node_with_a_wrong_stack_says_why_and_ends_before_it_touches_its_disk() {
+    let mut cluster = ScratchCluster::start(PROGRAM, 1, &[]).unwrap();
+    cluster.wipe(NodeId(1)).unwrap();
+    let node = cluster.node(NodeId(1));
+    let mut command = Command::new(PROGRAM);
+    let output = command.args(&node.argv[1..]).env("MISORDERED", "1").output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(said.contains("the layer `misordered` must be above `batching`, since"), "{said}");
+    assert_eq!(fs::read_dir(&node.data).unwrap().count(), 0);
 }

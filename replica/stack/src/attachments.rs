@@ -1,74 +1,114 @@
-//! What a frontend tells the layers about one command.
+//! What a frontend tells the layers about a command.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
-use stratum_types::wire::{self, Wire};
+use stratum_types::wire;
 
-/// Something for one layer's `wrap`, such as a request's ID. It goes with its command to whichever
-/// node proposes that, and never into the log.
-pub trait Attachment: Wire {
-    /// Tells this type from every other between nodes, so it never changes: `"sessions.write_id"`.
-    const NAME: &'static str;
+use crate::{Layer, Tag};
+
+/// Something for one layer that goes along with a command, such as a request's ID. It is kept as
+/// the header that the layer will [detach](crate::Proposal::detach), so that it can travel.
+pub trait Attachment {
+    type Layer: Layer;
+
+    fn into_header(self) -> <Self::Layer as Layer>::Header;
 }
 
-/// The attachments of one command. They are kept encoded, so a node can pass on those of layers
-/// that it knows nothing about, and the usual ones need no allocation.
-///
-/// Each is the hash of its name, its length, and then its value.
+/// Who sent a command, and all that is attached to it. It can be sent to another node with the
+/// command. None of it enters the log unless a layer puts it there.
 #[derive(Clone, Debug, Default)]
-pub struct Attachments(SmallVec<[u8; 88]>);
-
-const HEAD_BYTES: usize = 8;
-
-const fn key_of<T: Attachment>() -> [u8; 4] {
-    (xxhash_rust::const_xxh3::xxh3_64(T::NAME.as_bytes()) as u32).to_le_bytes()
+pub struct Attachments {
+    /// The sender's name, and then a tag, a length and a header for each attachment. A name and a
+    /// request's ID fit without an allocation.
+    bytes: SmallVec<[u8; 56]>,
+    sender_bytes: usize,
 }
+
+const PREFIX_BYTES: usize = size_of::<Tag>() + size_of::<u32>();
 
 impl Attachments {
-    pub fn add<T: Attachment>(&mut self, attachment: &T) {
-        let size = wire::size(attachment);
-        self.0.extend_from_slice(&const { key_of::<T>() });
-        self.0.extend_from_slice(&(size as u32).to_le_bytes());
-        let start = self.0.len();
-        self.0.resize(start + size, 0);
-        wire::encode_at(attachment, &mut self.0[start..]);
+    /// `sender` is the name in the client's certificate, or without TLS its address.
+    pub fn sent_by(sender: &str) -> Self {
+        Self { bytes: SmallVec::from_slice(sender.as_bytes()), sender_bytes: sender.len() }
     }
 
-    pub(crate) fn add_all(&mut self, others: &Self) {
-        self.0.extend_from_slice(&others.0);
+    pub fn with(mut self, attachment: impl Attachment) -> Self {
+        self.attach(attachment);
+        self
     }
 
-    /// One that does not decode stays, so that its command is refused and not applied without it.
-    pub(crate) fn take<T: Attachment>(&mut self) -> Option<T> {
-        let mut start = 0;
-        loop {
-            let (key, rest) = self.0[start..].split_first_chunk::<4>()?;
-            let (size, rest) = rest.split_first_chunk::<4>()?;
-            let value = rest.get(..u32::from_le_bytes(*size) as usize)?;
-            let end = start + HEAD_BYTES + value.len();
-            if *key == const { key_of::<T>() } {
-                let attachment = wire::decode(value).ok()?;
-                self.0.copy_within(end.., start);
-                self.0.truncate(self.0.len() - (end - start));
-                return Some(attachment);
-            }
-            start = end;
+    pub fn attach<A: Attachment>(&mut self, attachment: A) {
+        let header = attachment.into_header();
+        let length = u32::try_from(wire::size(&header)).expect("a request is far smaller");
+        self.bytes.extend_from_slice(&const { Tag::of(A::Layer::NAME) }.bytes());
+        self.bytes.extend_from_slice(&length.to_le_bytes());
+        let start = self.bytes.len();
+        self.bytes.resize(start + length as usize, 0);
+        wire::encode_at(&header, &mut self.bytes[start..]);
+    }
+
+    pub fn sender(&self) -> &str {
+        std::str::from_utf8(&self.bytes[..self.sender_bytes]).expect("it was given as a string")
+    }
+
+    pub fn set_sender(&mut self, sender: &str) {
+        self.bytes.drain(..self.sender_bytes);
+        self.bytes.insert_from_slice(0, sender.as_bytes());
+        self.sender_bytes = sender.len();
+    }
+
+    /// Adds the other's attachments, and takes its sender if it has one.
+    pub(crate) fn extend(&mut self, other: &Self) {
+        if self.bytes.is_empty() {
+            *self = other.clone();
+            return;
+        }
+        self.bytes.extend_from_slice(&other.bytes[other.sender_bytes..]);
+        if other.sender_bytes > 0 {
+            self.set_sender(other.sender());
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub(crate) fn has_headers(&self) -> bool {
+        self.bytes.len() > self.sender_bytes
+    }
+
+    /// A header that this build cannot read stays attached, so that its command is refused.
+    pub(crate) fn detach<L: Layer>(&mut self) -> Option<L::Header> {
+        let found = self.find(const { Tag::of(L::NAME) })?;
+        let (header, rest) = wire::decode_prefix(&self.bytes[found.clone()]).ok()?;
+        rest.is_empty().then(|| drop(self.bytes.drain(found.start - PREFIX_BYTES..found.end)))?;
+        Some(header)
+    }
+
+    fn find(&self, wanted: Tag) -> Option<Range<usize>> {
+        let mut at = self.sender_bytes;
+        loop {
+            let (tag, rest) = self.bytes[at..].split_first_chunk()?;
+            let (length, rest) = rest.split_first_chunk()?;
+            let length = rest.get(..u32::from_le_bytes(*length) as usize)?.len();
+            at += PREFIX_BYTES + length;
+            if *tag == wanted.bytes() {
+                return Some(at - length..at);
+            }
+        }
     }
 }
 
 impl Serialize for Attachments {
-    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(&self.0)
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        (self.sender(), &self.bytes[self.sender_bytes..]).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Attachments {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        <&[u8]>::deserialize(from).map(|bytes| Self(SmallVec::from_slice(bytes)))
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (sender, headers) = <(String, Bytes)>::deserialize(deserializer)?;
+        let mut attachments = Self::sent_by(&sender);
+        attachments.bytes.extend_from_slice(&headers);
+        Ok(attachments)
     }
 }

@@ -1,7 +1,6 @@
 //! The databases that this program has, and where their clients come in.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use stratum_access::Entrance;
 use stratum_cluster::{Node, Purpose};
@@ -14,6 +13,7 @@ use stratum_table::Table;
 use stratum_table::frontend::Services;
 use tonic::service::Routes;
 
+use super::bare_logs::BareLogs;
 use super::config::{Config, Port};
 use super::needs;
 
@@ -45,8 +45,7 @@ pub(super) fn open_tables(
 ) -> (Tables, axum::Router) {
     let host = threads.host(node.host());
     let secret = config.secret.0.clone().into();
-    let Services { grpc, json } =
-        stratum_table::frontend::open(node.serve(&host, None), Arc::new(node.clone()), secret);
+    let Services { grpc, json } = stratum_table::frontend::open(node.serve(&host, None), secret);
     (Tables(host, grpc), json)
 }
 
@@ -71,8 +70,7 @@ async fn serve_grpc(
     Tables(host, routes): Tables,
 ) -> anyhow::Result<()> {
     let listener = listen(node, config, Port::Table).await?;
-    let routes =
-        routes.add_service(stratum_log_service::frontend::service(node.clone(), Table::NAME));
+    let routes = routes.add_service(stratum_log_service::frontend::service(BareLogs(node.clone())));
     stratum_frontend::serve_grpc(host.clone(), listener, routes).await;
     Ok(())
 }

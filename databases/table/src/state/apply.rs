@@ -4,8 +4,10 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
+use stratum_layers::time::Time;
 use stratum_stack::{
-    Abort, Configurable, Database, DatasetId, Fault, Place, Priority, Read, Txn, View, WallTime,
+    Abort, Configurable, Database, DatasetId, Fault, Freed, Layer, Place, Priority, Read, Txn,
+    View, WallTime,
 };
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX};
 use stratum_table_api::partition_hash;
@@ -28,6 +30,7 @@ pub struct Table;
 impl Database for Table {
     const NAME: &'static str = "table";
     const IS_SHARDED: bool = true;
+    const NEEDS: &'static [&'static str] = &[Time::NAME, Freed::SERVICE];
 
     type Command = Command;
     type Reply = Written;

@@ -13,8 +13,8 @@ const NAME_BYTES_MAX: usize = 255;
 
 impl<D: Database> Served<D> {
     /// The ID of the dataset with this name, which is created if there is none. A database that has
-    /// one fixed dataset needs no other call of this file: it can make this one for every request,
-    /// since it waits only until this node has heard of the dataset.
+    /// one fixed dataset can call this for every request: it waits for nothing once this node has
+    /// heard of the dataset.
     pub async fn dataset(&self, name: &str) -> Result<DatasetId, Failure> {
         if self.find(name).await?.is_none() {
             // The caller's own request has not begun, whatever became of the creation.
@@ -23,7 +23,7 @@ impl<D: Database> Served<D> {
                 _ => why,
             })?;
         }
-        Ok(self.known(name).ok_or_else(|| no_such_dataset::<D>(name))?.id)
+        Ok(self.find(name).await?.ok_or_else(|| no_such_dataset::<D>(name))?.id)
     }
 
     /// Spreads a new dataset over `shards` shards, or over the cluster's usual number if that is

@@ -9,12 +9,12 @@ use std::collections::BTreeSet;
 use std::future::ready;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use stratum_access::{Budget, MemoryLimits};
 use stratum_cluster::Node;
 use stratum_host::sim::Sim;
 use stratum_serving::{PAGE_BYTES_MAX, Served};
-use stratum_stack::{Failure, FailureKind};
+use stratum_stack::{Failure, FailureKind, Read};
 use stratum_types::{LogId, NodeId};
 
 use self::rig::{ITEMS, Rig};
@@ -166,6 +166,27 @@ fn a_split_that_was_planned_before_a_drop_ends_and_its_child_has_the_drop() {
             child.ok_or(FailureKind::Unavailable.because("it is not here"))?.read().await
         });
         assert!(child.await.ownership().hashes(id).is_empty());
+    });
+}
+
+/// The command is taken back and sent again as a costly one, and only then does the drop count.
+#[test]
+fn a_drop_that_is_much_work_deletes_every_key() {
+    run(6, async |rig| {
+        let id = rig.filled(NAME).await;
+        rig.call(|_, served| async move {
+            try_join_all((0..6000).map(|it| served.propose(Command::Put(id, it)).into_future()))
+                .await
+        })
+        .await;
+        rig.call(|_, served| async move { served.drop_dataset(NAME, None).await }).await;
+        let keys_left = rig.call(|node, _| async move {
+            let shelf = node.replica(LogId(1)).and_then(|it| it.database::<Shelf>());
+            let view =
+                shelf.ok_or(FailureKind::Unavailable.because("it is not here"))?.read().await?;
+            Ok(view.with_prefix(&[]).count())
+        });
+        assert_eq!(keys_left.await, 0);
     });
 }
 

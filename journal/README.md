@@ -37,6 +37,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 
 **The platform**
 - [What a new database, layer and loglet had to change below the contract](flaws-in-the-platform.md)
+- [One subscription core, and a change log for any database](one-subscription-core.md)
 - [A test kit that needs no model](test-kit.md)
 - [Fencing](fencing.md)
 - [A loglet on etcd](etcd-loglet.md)

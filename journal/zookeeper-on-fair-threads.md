@@ -1,6 +1,7 @@
 # ZooKeeper on fair threads
 
-*2027-01-01.* Code: `databases/namespace/src/frontend`, above all `hub/fan_out.rs` and `connection/exchange.rs`.
+*2027-01-01.* Code: `databases/namespace/src/frontend`, above all `connection/exchange.rs`. The fan-out has since
+[moved](one-subscription-core.md) to `cluster/serving/src/hub`.
 
 ## The problem
 

@@ -7,34 +7,41 @@ use std::task::{Context, Poll, ready};
 use stratum_host::Connection;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-/// After reading this much the connection yields, so that its calls take what has come. Hyper would
-/// otherwise read all that is waiting, at every connection, before any call had run.
-const TURN_BYTES_MAX: usize = 64 << 10;
-
 pub(crate) struct CountedIo<F> {
     stream: Box<dyn Connection>,
-    on_read: F,
-    /// Since it last had to wait, or yielded.
-    turn_bytes: usize,
+    counter: F,
 }
 
-impl<F: Fn(usize)> CountedIo<F> {
-    pub fn new(stream: Box<dyn Connection>, on_read: F) -> Self {
-        Self { stream, on_read, turn_bytes: 0 }
+pub(crate) trait ReadCounter: Unpin {
+    fn count(&self, bytes: usize);
+
+    /// Whether the connection must yield before it reads more.
+    fn is_turn_over(&self) -> bool {
+        false
     }
 }
 
-impl<F: Fn(usize) + Unpin> AsyncRead for CountedIo<F> {
+impl<F: Fn(usize) + Unpin> ReadCounter for F {
+    fn count(&self, bytes: usize) {
+        self(bytes);
+    }
+}
+
+impl<F: ReadCounter> CountedIo<F> {
+    pub fn new(stream: Box<dyn Connection>, counter: F) -> Self {
+        Self { stream, counter }
+    }
+}
+
+impl<F: ReadCounter> AsyncRead for CountedIo<F> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, to: &mut ReadBuf) -> Poll<Result<()>> {
-        let (before, turn_bytes) = (to.filled().len(), std::mem::take(&mut self.turn_bytes));
-        if turn_bytes >= TURN_BYTES_MAX {
+        if self.counter.is_turn_over() {
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
+        let before = to.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(cx, to))?;
-        let bytes = to.filled().len() - before;
-        self.turn_bytes = turn_bytes + bytes;
-        (self.on_read)(bytes);
+        self.counter.count(to.filled().len() - before);
         Poll::Ready(Ok(()))
     }
 }

@@ -94,7 +94,7 @@ async fn serve_connection(
 ) -> std::io::Result<()> {
     let (stream, permit) = admission.await?;
     let (window, open_calls) = (Window::new(permit.account()), Arc::new(()));
-    let stream = TokioIo::new(CountedIo::new(stream, |bytes| window.arrived(bytes)));
+    let stream = TokioIo::new(CountedIo::new(stream, window.clone()));
     let guarded = service_fn(|request: hyper::Request<Incoming>| {
         let need = needs(request.uri().path());
         if let Err(denied) = permit.check_need(need) {

@@ -50,7 +50,7 @@ async fn attend(host: Host, admission: Admission, needs: Needs, has_tls: bool, r
     let service = TowerToHyperService::new(router);
     // What has been read since the last answer, as far as hyper may be keeping it.
     let buffered = Mutex::new(permit.account().hold(0));
-    let stream = CountedIo::new(stream, |bytes| {
+    let stream = CountedIo::new(stream, |bytes: usize| {
         let mut buffered = buffered.lock();
         let bytes = BUFFER_BYTES_MAX.min(buffered.bytes() + bytes);
         buffered.set(bytes);

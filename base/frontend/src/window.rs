@@ -16,9 +16,14 @@ use hyper::body::{Body, Incoming};
 use parking_lot::Mutex;
 use stratum_access::{Account, Charge};
 
+use crate::counted_io::ReadCounter;
+
 /// Wide enough that flow control costs no round trip between calls.
 pub(crate) const STREAM_WINDOW: u32 = 2 << 20;
 pub(crate) const CONNECTION_WINDOW: u32 = 4 * STREAM_WINDOW;
+/// After reading this much a connection yields, so that its calls take what has come. Hyper would
+/// otherwise empty every connection's socket into its window before any call had run.
+const TURN_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Clone)]
 pub(crate) struct Window(Arc<Mutex<Tally>>);
@@ -52,10 +57,6 @@ impl Window {
         Self(Arc::new(Mutex::new(tally)))
     }
 
-    pub fn arrived(&self, bytes: usize) {
-        self.0.lock().arrived += bytes;
-    }
-
     /// Call it whenever hyper has dealt with what arrived.
     pub fn settle(&self) {
         let mut tally = self.0.lock();
@@ -68,6 +69,16 @@ impl Window {
         let (is_ready, was_woken, reader) = (true.into(), false.into(), AtomicWaker::new());
         let readiness = Arc::new(Readiness { window: self.clone(), is_ready, was_woken, reader });
         Tracked { body, readiness }
+    }
+}
+
+impl ReadCounter for Window {
+    fn count(&self, bytes: usize) {
+        self.0.lock().arrived += bytes;
+    }
+
+    fn is_turn_over(&self) -> bool {
+        self.0.lock().arrived >= TURN_BYTES_MAX
     }
 }
 

@@ -6,7 +6,7 @@ use stratum_stack::{Answer, Attachment, Attachments, ClientId, Database, Failure
 
 use crate::Served;
 use crate::job::Job;
-use crate::limits::SMALL_BYTES_MAX;
+use crate::limits::{SMALL_BYTES_MAX, unconfirmed};
 
 /// A command that has not been sent yet. Commands that are in flight together may take effect in
 /// any order, so await one before proposing another that depends on it.
@@ -55,7 +55,13 @@ impl<'a, D: Database> IntoFuture for Proposing<'a, D> {
         Box::pin(async move {
             served.admit()?;
             served.shared.counters.calls.inc();
-            served.perform(D::place_of(&write.command), &write).await
+            let place = D::place_of(&write.command);
+            let home = place.is_none().then(|| served.fit_replica(served.known_shard_of(None)?));
+            let Some(replica) = home.flatten() else { return served.perform(place, &write).await };
+            // No split can send it elsewhere, so the proposal is the only copy that need be kept.
+            let answering = write.prepare(&replica, served.client).into_future();
+            drop(write);
+            served.host().timeout(served.patience, answering).await.map_err(|_| unconfirmed())?
         })
     }
 }

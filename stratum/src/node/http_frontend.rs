@@ -18,7 +18,6 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use stratum_access::Permit;
 use stratum_cluster::Node;
-use stratum_host::real;
 use stratum_layers::sessions::{SessionId, WriteId};
 use stratum_serving::Served;
 use stratum_stack::{Answer, Database, Failure, FailureKind};
@@ -30,8 +29,7 @@ use super::listen;
 /// in [`Extension::serve`](crate::Extension::serve), and name each type of query to it. It tells
 /// the other nodes that this one's frontend is on [`Port::Extension`].
 pub fn serve_database<D: Database>(node: &Node, config: &Config) -> Served<D> {
-    let threads = real::on_threads(node.host(), "extension", config.tuning.threads);
-    node.serve(&threads, Some(config.address(Port::Extension)))
+    node.serve(&node.host().for_clients(), Some(config.address(Port::Extension)))
 }
 
 /// Serves `routes` on [`Port::Extension`], and `POST /sessions` for [`RequestId`]s. If the cluster

@@ -29,6 +29,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 **The databases**
 - [The table's keys and rows](table-keys-and-rows.md), and [its frontend](table-door.md)
 - [The table's change feed, indexes, expiry and drops](table-feed-and-indexes.md)
+- [Listings, settings and drops on every shard, for any database](on-every-shard.md)
 - [Going back, and names used twice](going-back-and-names-used-twice.md)
 - [JSON over HTTP, and the Python client](json-and-python.md)
 - [The namespace in the store](the-namespace-in-the-store.md), and its [ordering and watches](ordering-and-watches-in-the-namespace.md)

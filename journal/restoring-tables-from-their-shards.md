@@ -28,6 +28,9 @@ refused. It is outside the map's prefix, so no node is sent it.
 Shards cannot tell a table that is empty from one that was not made yet. Only for that is a clock used: the dataset's
 `created_at`. A wrong clock can add or omit an empty table within one gap, and never a row.
 
+Since then the stack keeps this state for every database, and the serving path finishes the change: see
+[on every shard](on-every-shard.md).
+
 **A sibling.** `stratum recover` could take a shard back to before an index that the map still listed, and it was never
 ready again. We thought of running the same procedure there, but it would race with changes under way, and could put the
 map behind its shards. Instead the leader of a shard that has gone back compares its settings with the map's, and has

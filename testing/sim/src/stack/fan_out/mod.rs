@@ -13,12 +13,12 @@ use futures::future::{join_all, try_join_all};
 use stratum_access::{Budget, MemoryLimits};
 use stratum_cluster::Node;
 use stratum_host::sim::Sim;
-use stratum_serving::{PAGE_BYTES_MAX, Served};
+use stratum_serving::Served;
 use stratum_stack::{Failure, FailureKind, Read};
 use stratum_types::{LogId, NodeId};
 
 use self::rig::{ITEMS, Rig};
-use self::shelf::{Command, Dials, DialsAt, Items, Shelf};
+use self::shelf::{Command, Dials, DialsAt, Items, LARGE_BYTES, Shelf};
 use crate::ms;
 
 const NAME: &str = "shelf";
@@ -218,21 +218,25 @@ fn a_listing_has_no_gap_or_repeat_while_shards_split_and_move_between_its_pages(
 }
 
 #[test]
-fn a_page_is_bounded_in_bytes_and_charged_to_its_client() {
-    const ITEM_BYTES: usize = PAGE_BYTES_MAX / 4;
+fn a_page_ends_where_it_or_any_shard_runs_out_of_room_and_is_charged_to_its_client() {
     run(5, async |rig| {
+        rig.call(|_, served| async move { served.create(NAME, 4).await }).await;
         rig.filled(NAME).await;
-        let page = |client_bytes| {
-            rig.call(move |_, served| async move {
+        let page_at = |node, every, client_bytes| {
+            rig.call_at(node, move |_, served| async move {
                 let budget = Budget::new(MemoryLimits { client_bytes, ..Default::default() });
                 let served = served.by(&budget.open_account("client"));
-                match served.read_all(NAME, Items::<false>(ITEM_BYTES), &[], 0).await {
-                    Err(why) if why.kind != FailureKind::Overloaded => Err(why),
-                    page => Ok(page.ok().map(|it| Vec::from_iter(it.items.iter().map(|it| it.0)))),
-                }
+                let items = Items::<false> { large_every: Some(every) };
+                let page = served.read_all(NAME, items, &[], 0).await?;
+                Ok(Vec::from_iter(page.items.into_iter().map(|(number, _)| number)))
             })
         };
-        assert_eq!(page(4 * PAGE_BYTES_MAX).await, Some(vec![0, 1, 2, 3]));
-        assert_eq!(page(2 * ITEM_BYTES).await, None);
+        for &node in rig.cluster.nodes.iter() {
+            assert_eq!(page_at(node, 1, 64 * LARGE_BYTES).await, Ok((0..4).collect()));
+            // The first shard has every large item, and room for two.
+            assert_eq!(page_at(node, 4, 64 * LARGE_BYTES).await, Ok((0..8).collect()));
+            let refused = page_at(node, 1, 4 * LARGE_BYTES).await;
+            assert_eq!(refused.map_err(|why| why.kind), Err(FailureKind::Overloaded));
+        }
     });
 }

@@ -168,7 +168,11 @@ impl Rig {
             between().await;
             let read = |_, served: Served<Shelf>| {
                 let cursor = cursor.clone();
-                async move { served.read_all(name, Items::<BY_HASH>(0), &cursor, limit).await }
+                async move {
+                    served
+                        .read_all(name, Items::<BY_HASH> { large_every: None }, &cursor, limit)
+                        .await
+                }
             };
             let page = self.call(read).await;
             assert!(page.items.len() <= limit);

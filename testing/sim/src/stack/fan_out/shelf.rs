@@ -11,7 +11,7 @@ use std::convert::Infallible;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_serving::{KeyRange, Listing, Query};
+use stratum_serving::{KeyRange, Listing, PAGE_BYTES_MAX, Query};
 use stratum_stack::{
     Abort, Configurable, Database, DatasetId, Failure, Fault, Place, Read, Txn, View,
 };
@@ -104,9 +104,13 @@ impl Configurable for Shelf {
     }
 }
 
-/// Every item's number, with this many bytes of padding.
+/// Every item's number. Those that are multiples of `large_every` come with [`LARGE_BYTES`] more.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Items<const BY_HASH: bool>(pub usize);
+pub struct Items<const BY_HASH: bool> {
+    pub large_every: Option<u32>,
+}
+
+pub const LARGE_BYTES: usize = PAGE_BYTES_MAX / 4;
 
 impl<const BY_HASH: bool> Listing for Items<BY_HASH> {
     type Database = Shelf;
@@ -119,7 +123,9 @@ impl<const BY_HASH: bool> Listing for Items<BY_HASH> {
     }
 
     fn item(&self, _: &View, _: &[u8], value: Bytes) -> Result<Option<Self::Item>, Fault> {
-        Ok(Some((wire::decode(&value)?, vec![0; self.0].into())))
+        let number: u32 = wire::decode(&value)?;
+        let is_large = self.large_every.is_some_and(|every| number.is_multiple_of(every));
+        Ok(Some((number, vec![0; if is_large { LARGE_BYTES } else { 0 }].into())))
     }
 }
 

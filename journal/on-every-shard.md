@@ -2,7 +2,7 @@
 
 2027-01-01
 
-**The problem.** The table had about 650 lines of its own for asking every shard, merging their pages, and finishing a
+**The problem.** The table had some 600 lines of its own for asking every shard, merging their pages, and finishing a
 change of settings whose caller had died. It also had to check for its own tombstone in every write and every batch of
 reads, and to tell a restore what it had stored. We knew that it was the platform's work because a second sharded
 database would have needed all of it again, with nothing in it about rows or columns.
@@ -48,13 +48,13 @@ Before, an index query asked all shards at once and held all their answers. Now 
 merged into one page as it comes. At 80 shards that is three round trips where there was one.
 
 ## Whether the tests would notice
-A database of 100 lines runs on seven simulated nodes. The asking node is killed at each step of a change and of a drop,
+A small database runs on seven simulated nodes. The asking node is killed at each step of a change and of a drop,
 and at eight delays. 600 seeds of random faults, splits and moves under load passed. Twelve bugs were then planted, one at
 a time: among them no finisher, a child that is skipped, foreign keys that are listed, and older settings that win.
 
 **Two were missed at first**: a merge that goes on past one shard's end, and a page that is not charged to its client. The
 test's items were spread so evenly that no shard ran out of room before the page did, and its client's budget was so small
-that a single forwarded answer was refused. It now has four shards, one of them with all the large items.
+that the call was refused anyway. It now has four shards, one of them with all the large items.
 
 ## Wrong guesses
 - **That an edit of the settings runs on the map once.** A swap in the MetaStore may report as lost what its own earlier

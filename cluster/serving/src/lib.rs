@@ -8,12 +8,15 @@
 //! lookup     finding datasets on the map, and refreshing it
 //! propose    commands
 //! read       queries; those whose rows are on the disk wait for `warming`
+//! pinned     the same for a frontend that is tied to one of this node's replicas
 //! calls      both of those for a stream of many, which wait in its `backlog`
 //! admission  refusing calls while the threads or the memory are short
 //! datasets   creating and listing them
 //! configure  a dataset's settings on every shard, and dropping it
 //! read_all   a whole dataset in pages
 //! fan_out    what those two stand on: a job for every hash of a dataset
+//! watch      a listing and then changes, from a cursor
+//! hub        the subscriptions on one replica, for those and for protocols' own watches
 //! job        what all of those are: work for a replica, which follows splits
 //! forward    having another node do a job
 //! ```
@@ -27,21 +30,27 @@ mod datasets;
 mod directory;
 mod fan_out;
 mod forward;
+pub mod hub;
 mod job;
 mod limits;
 mod lookup;
+mod pinned;
 mod propose;
 mod read;
 mod read_all;
 mod served;
+pub mod testing;
 mod warming;
+mod watch;
 
 pub use backlog::{Backlog, Taken};
 pub use calls::{Calls, Owed, Replies};
 pub use directory::{Directory, Frontends, Hosts};
 pub use fan_out::ShardQuery;
-pub use limits::PATIENCE;
+pub use limits::{PATIENCE, over_budget};
+pub use pinned::Pinned;
 pub use propose::Proposing;
 pub use read::Query;
 pub use read_all::{KeyRange, Listing, PAGE_BYTES_MAX, PAGE_ITEMS_MAX, Page};
 pub use served::Served;
+pub use watch::{Batch, Batches, Cause, Change, Scope, WatchOptions, Watchable};

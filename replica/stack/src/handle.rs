@@ -34,7 +34,8 @@ impl<D: Database> Handle<D> {
 
     /// Prepares a command. Await the result, or finish it with [`then`](Proposing::then).
     pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
-        let mut proposal = Proposal::of(Self::TAG, command);
+        let dataset = D::place_of(command).map(|place| place.dataset);
+        let mut proposal = Proposal::of_command::<D>(command, dataset);
         proposal.priority = D::priority_of(command);
         Proposing {
             shared: self.replica.shared(),
@@ -49,9 +50,7 @@ impl<D: Database> Handle<D> {
     pub async fn read(&self) -> Result<View, Failure> {
         match self.try_read() {
             Some(view) => Ok(view),
-            None => {
-                Ok(self.replica.shared().catch_up_to(self.replica.barrier()).await?.of(Self::TAG))
-            }
+            None => Ok(self.replica.fresh_view().await?.of(Self::TAG)),
         }
     }
 
@@ -116,13 +115,19 @@ pub struct Proposing<'a, D> {
 impl<D: Database> Proposing<'_, D> {
     /// Adds something for a layer, such as a request's ID for the sessions layer.
     pub fn with(mut self, attachment: impl Attachment) -> Self {
-        self.proposal.attachments.add(&attachment);
+        self.proposal.attachments.attach(attachment);
         self
     }
 
-    /// Like [`with`](Self::with), for those that were gathered earlier, perhaps on another node.
+    /// Adds all that came with a command from elsewhere, such as from another node.
     pub fn with_all(mut self, attachments: &Attachments) -> Self {
-        self.proposal.attachments.add_all(attachments);
+        self.proposal.attachments.extend(attachments);
+        self
+    }
+
+    /// Names the client to the layers, as its [`sender`](Proposal::sender).
+    pub fn sent_by(mut self, sender: &str) -> Self {
+        self.proposal.attachments.set_sender(sender);
         self
     }
 

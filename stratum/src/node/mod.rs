@@ -1,6 +1,7 @@
 //! `stratum node`: one server.
 
 mod backups;
+mod bare_logs;
 pub mod config;
 mod console;
 mod extension;
@@ -8,6 +9,7 @@ pub mod findings;
 mod frontends;
 pub mod grants;
 pub mod http;
+pub mod http_frontend;
 pub(crate) mod huge_pages;
 mod log_writer;
 pub mod members;
@@ -25,16 +27,18 @@ use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use stratum_access::Budget;
 pub use stratum_cluster::Node;
-use stratum_cluster::{Location, NodeRecord, Settings, standard_layers};
+use stratum_cluster::{LayerSettings, Location, NodeRecord, Settings, standard_layers};
 use stratum_frontend::serve_http;
 use stratum_host::Host;
 use stratum_host::real::{self, Tcp};
+use stratum_stack::{Parts, Stack, WrongStack};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use self::config::{Config, LogFormat, Port};
-pub use self::extension::{Extension, serve_http_frontend};
+pub use self::extension::Extension;
 pub use self::frontends::listen;
+pub use self::http_frontend::{serve_database, serve_http_frontend};
 use self::log_writer::LogWriter;
 use self::stores::RocksStores;
 
@@ -52,6 +56,7 @@ impl Args {
     pub fn run(self, extension: impl Extension) -> anyhow::Result<()> {
         huge_pages::forgo();
         let config = Config::read(&self.config)?;
+        check_stack(&extension)?;
         let format = config.tuning.log_format;
         let mut log = prepare_process(format)?;
         // One thread runs every protocol, so that a round of messages is never handed from core
@@ -134,8 +139,9 @@ async fn serve(
     tracing::info!("{} has started; its console is at {http}/", config.node);
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });
-    let _browsing = tree::serve_peers(&node);
-    let (tables, tables_as_json) = frontends::open_tables(&node, &config);
+    let client_threads = real::ClientThreads::new(config.tuning.threads);
+    frontends::start_serving(&node, &client_threads);
+    let (tables, tables_as_json) = frontends::open_tables(&node, &config, &client_threads);
     let http_threads = real::on_threads(&host, "http", config.tuning.threads);
     let paths = http::routes(node.clone(), &config, &http_threads).merge(tables_as_json);
     let paths = paths.layer(axum::middleware::map_response(console::confine));
@@ -144,7 +150,7 @@ async fn serve(
         stopped = leave_when_told(&node) => stopped,
         why = node.until_refused() => anyhow::bail!(why),
         never = serve_http(http_threads, operators, paths) => match never {},
-        failed = frontends::serve(&node, &config, tables) => failed,
+        failed = frontends::serve(&node, &config, &client_threads, tables) => failed,
         Err(failure) = extension.serve(&node, &config) => Err(failure),
     }
 }
@@ -169,10 +175,17 @@ fn settings(
         stores: Arc::new(RocksStores::new(host, config)?),
         spread_reads_above: config.tuning.spread_reads_above(),
         disk_reserve_bytes: config.tuning.disk_reserve_mib.map(|it| it.saturating_mul(1 << 20)),
-        stack: Arc::new(move |parts| {
-            frontends::databases(extension.stack(standard_layers(parts, layers)))
-        }),
+        stack: Arc::new(move |parts| stack(Some(parts), layers, &*extension)),
     })
+}
+
+fn stack(parts: Option<Parts>, settings: LayerSettings, extension: &impl Extension) -> Stack {
+    frontends::databases(extension.stack(standard_layers(parts, settings)))
+}
+
+/// It needs no shard, so a wrong program stops before it has touched a file or met a peer.
+pub(crate) fn check_stack(extension: &impl Extension) -> Result<(), WrongStack> {
+    stack(None, LayerSettings::default(), extension).check()
 }
 
 /// Fails as starting the node would, for want of a certificate or of its address.

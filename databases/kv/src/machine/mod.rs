@@ -15,7 +15,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use stratum_stack::{Database, Priority, Txn};
+use prost::Message;
+use stratum_layers::liveness::Liveness;
+use stratum_layers::time::Time;
+use stratum_stack::{Database, Layer, Priority, Txn};
 
 pub use self::command::{Command, Event, Proto, Reply};
 pub(crate) use self::plan::read_only;
@@ -34,6 +37,7 @@ pub struct Kv;
 
 impl Database for Kv {
     const NAME: &'static str = "kv";
+    const NEEDS: &'static [&'static str] = &[Time::NAME, Liveness::NAME];
 
     type Command = Command;
     type Reply = Reply;
@@ -70,7 +74,10 @@ impl Database for Kv {
         if edit.totals != before {
             edit.totals.save(edit.txn);
         }
-        Ok(Reply { revision: edit.totals.revision, op: Proto(pb::ResponseOp { response }) })
+        Ok(Reply {
+            revision: edit.totals.revision,
+            op: pb::ResponseOp { response }.encode_to_vec().into(),
+        })
     }
 }
 

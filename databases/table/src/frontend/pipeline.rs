@@ -17,7 +17,6 @@ use stratum_table_api::pb::{Call, Code, Failure};
 use tonic::{Status, Streaming};
 
 use super::exchange::Exchange;
-use super::forward::Caller;
 use super::{FIELD_TIME, Frontend, checks};
 
 /// The calls taken in one turn share their barriers, whichever messages they came in.
@@ -25,15 +24,14 @@ const TURN_CALLS_MAX: usize = 1024;
 const TURN_BYTES_MAX: usize = 1 << 20;
 /// Refusing a call costs next to nothing, as long as it is not decoded.
 const TURN_SHED_MAX: usize = 8 * TURN_CALLS_MAX;
-/// What a `Call` adds to its request: a tag, a client, and a field's key and length.
-const CALL_OVERHEAD_MAX: usize = 25;
+/// What a `Call` adds to its request: a tag, and a field's key and length.
+const CALL_OVERHEAD_MAX: usize = 16;
 
 pub(super) struct Pipeline {
     backlog: Backlog<Requests, Batch, Status>,
     exchange: Exchange,
     /// The last turn stopped at a limit, so other tasks go first.
     is_busy: bool,
-    caller: Caller,
     /// A write that ended the last turn, with how long it will take to decode.
     wide_write: Option<(Bytes, Duration)>,
 }
@@ -47,10 +45,10 @@ struct TagOnly {
 
 impl Pipeline {
     pub fn new(frontend: Arc<Frontend>, request: tonic::Request<Streaming<Batch>>) -> Self {
-        let (permit, caller) = (permit_of(&request), Caller::of(&request));
+        let permit = permit_of(&request);
         let backlog = Backlog::new(requests_of(&request, MESSAGE_BYTES_MAX), permit.account());
         let exchange = Exchange::new(frontend, permit.clone());
-        Self { exchange, backlog, is_busy: false, caller, wide_write: None }
+        Self { exchange, backlog, is_busy: false, wide_write: None }
     }
 
     pub fn into_replies(self) -> impl Stream<Item = Result<Batch, Status>> {
@@ -142,16 +140,7 @@ impl Pipeline {
 
     fn decode(&mut self, call: Bytes) -> Result<(), DecodeError> {
         let failure = match Call::decode(call.clone()) {
-            // RELAY
-            Ok(Call {
-                tag,
-                request: Some(stratum_table_api::pb::call::Request::Part(work)),
-                ..
-            }) if self.caller == Caller::Node => {
-                self.exchange.admit_job(tag, call.len(), work);
-                return Ok(());
-            }
-            Ok(Call { tag, request: Some(request), .. }) => {
+            Ok(Call { tag, request: Some(request) }) => {
                 self.exchange.admit(tag, call.len(), request);
                 return Ok(());
             }

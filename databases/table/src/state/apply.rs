@@ -1,10 +1,13 @@
 //! Applying a write.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
+use stratum_layers::time::Time;
 use stratum_stack::{
-    Abort, Configurable, Database, DatasetId, Fault, Place, Priority, Read, Txn, View, WallTime,
+    Abort, Configurable, Database, DatasetId, Fault, Freed, Layer, Place, Priority, Read, Txn,
+    View, WallTime,
 };
 use stratum_table_api::limits::{ROW_BYTES_MAX, WRITE_ANSWER_BYTES_MAX};
 use stratum_table_api::partition_hash;
@@ -14,8 +17,8 @@ use super::cells::{Cells, Malformed};
 use super::features::{self, Followers};
 use super::head::Head;
 use super::{
-    Change, Changed, ColumnNames, Columns, Command, Mutation, Partition, Rejection, Settings,
-    StoredRow, Written, chores, expiry,
+    Change, ColumnNames, Columns, Command, Mutation, Partition, Rejection, Settings, StoredRow,
+    Written, chores, expiry,
 };
 
 /// For decoding a mutation. One of three bytes may touch no row, and so cost nothing else.
@@ -27,20 +30,21 @@ pub struct Table;
 impl Database for Table {
     const NAME: &'static str = "table";
     const IS_SHARDED: bool = true;
+    const NEEDS: &'static [&'static str] = &[Time::NAME, Freed::SERVICE];
 
     type Command = Command;
     type Reply = Written;
     type Rejection = Rejection;
-    type Event = Changed;
+    type Event = Infallible;
 
-    fn apply(&self, txn: &mut Txn, command: Command, events: &mut Vec<Changed>) -> Step<Written> {
+    fn apply(&self, txn: &mut Txn, command: Command, _: &mut Vec<Infallible>) -> Step<Written> {
         match command {
             Command::Write { table, partition, mutations } => {
-                return write(txn, table, &partition, &mutations, events);
+                return write(txn, table, &partition, &mutations);
             }
             Command::Configure { table, settings } => features::configure(txn, table, settings)?,
             Command::Discard { table } => features::discard(txn, table)?,
-            Command::Chore { table } => chores::run(txn, table, events)?,
+            Command::Chore { table } => chores::run(txn, table)?,
         }
         Ok(Written::default())
     }
@@ -85,7 +89,6 @@ fn write(
     table: DatasetId,
     partition: &[u8],
     mutations: &[Mutation],
-    events: &mut Vec<Changed>,
 ) -> Step<Written> {
     txn.spend(mutations.len() as u64 * MUTATION_WORK)?;
     let mut head = Head::read(txn, table)?;
@@ -105,7 +108,7 @@ fn write(
         write.change(index, mutation)?;
     }
     if let Some(followers) = write.followers {
-        followers.follow(write.txn, &write.partition, write.written.version, events)?;
+        followers.follow(write.txn, &write.partition, write.written.version)?;
     }
     Ok(write.written)
 }

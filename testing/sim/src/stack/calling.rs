@@ -25,6 +25,9 @@ pub const BARRIER_READ: &str = "client.barrier_read";
 /// Marked when a node that has no replica of a shard has answered for it.
 pub const FORWARDED: &str = "client.forwarded";
 
+/// The names that calls are made under, until the faults end.
+pub const CLIENTS: [&str; 2] = ["ada", "grace"];
+
 /// Longer than any pause, since it is the late answers that are stale.
 pub const PATIENCE_MAX: Duration = ms(10_000);
 const ATTEMPTS_MAX: usize = 8;
@@ -115,6 +118,10 @@ impl Stage {
         // Sometimes the node gives up before the client does, and must say what it then knows.
         let is_hasty = self.is_under_load() && self.sim.chance(0.2);
         let served = served.within(if is_hasty { ms(250) } else { PATIENCE_MAX });
+        let served = match self.node(node).filter(|_| self.is_under_load()) {
+            Some(node) => served.by(&node.gate().budget().open_account(self.sim.pick(&CLIENTS))),
+            None => served,
+        };
         let had_replica = self.replica(node, shard).is_some();
         let answer = self.start_on(&served.host().clone(), patience, work(served));
         let answer = answer.await.unwrap_or_else(|| Err(no_answer()));

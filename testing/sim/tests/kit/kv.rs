@@ -9,7 +9,7 @@ use stratum_sim::kit::{Kit, Sim};
 #[test]
 fn the_key_value_store_passes() {
     let prefix = |sim: &Sim| sim.pick(&["", "", "3"]).as_bytes().into();
-    Kit::new(|| Kv, command).watching(prefix).check(crate::seeds());
+    Kit::new(|| Kv, command).watching(prefix).with_layers(crate::layers::add).check(crate::seeds());
 }
 
 fn command(sim: &Sim, replies: &[Reply]) -> Command {
@@ -42,7 +42,9 @@ fn op(sim: &Sim, past: i64, depth: u64) -> RequestOp {
             Request::Txn(pb::TxnRequest { compare, success: branch(), failure: branch() })
         }
         _ => {
-            let (value, lease) = (sim.random().to_string().into(), *sim.pick(&[0, 0, lease(sim)]));
+            // Some are long enough to be compressed.
+            let value = sim.random().to_string().repeat(*sim.pick(&[1, 1, 1, 40])).into();
+            let lease = *sim.pick(&[0, 0, lease(sim)]);
             Request::Put(pb::PutRequest { key, value, lease, prev_kv: true, ..Default::default() })
         }
     };

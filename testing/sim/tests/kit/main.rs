@@ -2,6 +2,7 @@
 
 mod flawed;
 mod kv;
+mod layers;
 mod namespace;
 mod sharded;
 mod table;

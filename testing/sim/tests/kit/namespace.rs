@@ -13,7 +13,7 @@ const TTL_MODES: [i32; 2] = [5, 6];
 
 #[test]
 fn the_namespace_passes() {
-    Kit::new(|| Namespace, command).check(crate::seeds());
+    Kit::new(|| Namespace, command).with_layers(crate::layers::add).check(crate::seeds());
 }
 
 fn command(sim: &Sim, replies: &[Reply]) -> Command {

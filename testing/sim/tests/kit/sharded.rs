@@ -224,13 +224,9 @@ macro_rules! kit {
     };
 }
 
-pub fn sound() -> Kit<Cells> {
-    kit!(Sound)
-}
-
 #[test]
 fn a_sound_one_passes() {
-    sound().check(crate::seeds());
+    kit!(Sound).with_layers(crate::layers::add).check(crate::seeds());
 }
 
 /// Most seeds must fail, and each with these words. One that is nearly idle may not.

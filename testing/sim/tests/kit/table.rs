@@ -15,6 +15,7 @@ fn the_table_store_passes() {
         .configuring(settings)
         .listing(|_| AllRows)
         .watching(prefix)
+        .with_layers(crate::layers::add)
         .check(crate::seeds());
 }
 

@@ -10,7 +10,9 @@ use parking_lot::Mutex;
 use stratum_host::Task;
 use stratum_layers::sessions::WriteId;
 use stratum_serving::Served;
-use stratum_stack::{Answer, Database, Dataset, Failure, Handle, HashRange, Place, Stack};
+use stratum_stack::{
+    Answer, Database, Dataset, Failure, FailureKind, Handle, HashRange, Place, Stack,
+};
 use stratum_types::{LogId, NodeId, wire};
 
 use super::reads::{Glance, Probe, expect_possible};
@@ -130,24 +132,33 @@ impl<D: Database<Command: Debug>> Clients<D> {
             once.into_iter().fold(proposing, |it, once| it.with(once)).await
         };
         let patience = *self.stage.sim.pick(&[ms(300), ms(1500), PATIENCE_MAX]);
-        self.answered(call, self.stage.call((node, call.shard), patience, proposing).await?);
-        Ok(())
+        self.answered(call, self.stage.call((node, call.shard), patience, proposing).await)
     }
 
     fn command_of(call: &Call) -> D::Command {
         wire::decode(&call.command).expect("a command must decode as it was encoded")
     }
 
-    fn answered(&self, call: &Call, answer: Answer<D>) {
+    fn answered(&self, call: &Call, answer: Result<Answer<D>, Failure>) -> Result<(), Failure> {
+        let host = self.stage.sim.host();
+        let answer = match answer {
+            Err(why) if matches!(why.kind, FailureKind::Denied | FailureKind::OverQuota) => {
+                host.mark("kit.rejected_by_layer");
+                // Afterwards the only question is whether the node serves, and it does.
+                return if self.stage.is_under_load() { Err(why) } else { Ok(()) };
+            }
+            answer => answer?,
+        };
         self.record.journal.answered(call.id, wire::encode(&answer));
         if let Ok(reply) = answer {
-            self.stage.sim.host().mark(ACCEPTED);
+            host.mark(ACCEPTED);
             let mut replies = self.replies.lock();
             replies.push_back(reply);
             if replies.len() > REPLIES_KEPT {
                 replies.pop_front();
             }
         }
+        Ok(())
     }
 
     /// Reads come in bursts, as it takes a few to make a lease worth having.
@@ -187,7 +198,7 @@ impl<D: Database<Command: Debug>> Clients<D> {
                 handle.propose(&Self::command_of(&call)).with(Witnessed(call.id)).into_future()
             };
             let answer = self.stage.call_replica((node, call.shard), proposing).await;
-            self.answered(&call, answer?);
+            self.answered(&call, answer)?;
         }
         for (_, place) in self.places().into_iter().filter(|(shard, _)| has(*shard)) {
             self.glance_here(node, place).await?;

@@ -49,6 +49,7 @@ use self::reads::{Queries, Reader};
 use self::settings::{Configurer, Generated};
 use self::watches::{RESUMED, Watching};
 use super::StackSystem;
+pub use super::calling::CLIENTS;
 use super::calling::FORWARDED;
 use super::workload::Workload;
 use crate::meta::site::{GROUP, Site};

@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use stratum_layers::batching::Batching;
 use stratum_stack::testing::Observed;
 use stratum_stack::{
     Applied, Attachment, Database, Entry, Fault, Layer, LayerTxn, Proposal, Roles, Stack, Tag, View,
@@ -62,7 +63,8 @@ impl Recorder {
     ) -> Stack {
         let (replica, call) = Default::default();
         let shared = Arc::new(Shared { record, database: Tag::of(D::NAME), replica, call });
-        let stack = stack.layer(|context| {
+        // As low as it can see each command, so that the layers above have their usual neighbours.
+        let stack = stack.layer_above(Batching::NAME, |context| {
             shared.replica.get_or_init(|| (context.me(), context.shard()));
             Self(shared.clone())
         });

@@ -119,7 +119,9 @@ impl Stage {
         let is_hasty = self.is_under_load() && self.sim.chance(0.2);
         let served = served.within(if is_hasty { ms(250) } else { PATIENCE_MAX });
         let served = match self.node(node).filter(|_| self.is_under_load()) {
-            Some(node) => served.by(&node.gate().budget().open_account(self.sim.pick(&CLIENTS))),
+            Some(node) => {
+                served.by(&node.gate().budget().open_account(self.sim.pick::<&str>(&CLIENTS)))
+            }
             None => served,
         };
         let had_replica = self.replica(node, shard).is_some();

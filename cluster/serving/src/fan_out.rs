@@ -7,9 +7,8 @@
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
+use stratum_host::FutureSet;
 use stratum_stack::{
     Database, Dataset, Failure, FailureKind, Fault, Handle, HashRange, Place, Slice, View,
 };
@@ -95,7 +94,7 @@ impl<D: Database> Served<D> {
 
     /// Has a job done for every hash of a dataset, and hands each output to `gather` as it comes.
     /// It stops at the first failure.
-    pub(crate) async fn fan_out<J: Clone + Serialize, T>(
+    pub(crate) async fn fan_out<J: Clone + Wire, T: Wire>(
         &self,
         dataset: &Dataset,
         job: &J,
@@ -110,12 +109,13 @@ impl<D: Database> Served<D> {
         for &HashRange { first_hash, last_hash, .. } in &dataset.ranges {
             waiting.push_back(Slice { dataset: dataset.id, first_hash, last_hash });
         }
-        let mut running = FuturesUnordered::new();
+        let mut running = FutureSet::default();
         loop {
             while running.len() < SHARDS_AT_ONCE
                 && let Some(slice) = waiting.pop_front()
             {
-                running.push(self.perform_on(slice, job.clone()));
+                let (served, job) = (self.clone(), job.clone());
+                running.push(async move { served.perform_on(slice, job).await });
             }
             let Some(done) = running.next().await else { return Ok(()) };
             let (output, rest) = done?;

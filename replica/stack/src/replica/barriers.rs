@@ -5,8 +5,7 @@
 
 use std::pin::pin;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use stratum_host::FutureSet;
 
 use super::Replica;
 use crate::{Failure, FailureKind, View};
@@ -24,7 +23,7 @@ impl Replica {
 
     /// A round asks for its tail while earlier ones still wait for the player.
     pub(super) async fn keep_passing_barriers(self) {
-        let (shared, mut catching_up) = (&*self.shared, FuturesUnordered::new());
+        let (shared, mut catching_up) = (&self.shared, FutureSet::default());
         loop {
             let asking = async {
                 let announce = shared.barriers.begin().await;
@@ -38,6 +37,7 @@ impl Replica {
                     asked = &mut asking => break asked,
                 }
             };
+            let shared = shared.clone();
             catching_up.push(async move {
                 let _ = announce.send(async { shared.catch_up_to(tail?).await }.await);
             });

@@ -50,6 +50,11 @@ impl<T> FutureSet<T> {
         self.ready.push_back(self.last_id);
     }
 
+    /// How many have not ended.
+    pub fn count(&self) -> usize {
+        self.futures.len()
+    }
+
     /// Waits for any one to end, or gives `None` if there are none. It is safe to cancel.
     pub async fn next(&mut self) -> Option<T> {
         std::future::poll_fn(|context| {

@@ -111,7 +111,7 @@ impl<D: Database> Served<D> {
         }
         let mut running = FutureSet::default();
         loop {
-            while running.len() < SHARDS_AT_ONCE
+            while running.count() < SHARDS_AT_ONCE
                 && let Some(slice) = waiting.pop_front()
             {
                 let (served, job) = (self.clone(), job.clone());

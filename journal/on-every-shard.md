@@ -59,5 +59,7 @@ that the call was refused anyway. It now has four shards, one of them with all t
 ## Wrong guesses
 - **That an edit of the settings runs on the map once.** A swap in the MetaStore may report as lost what its own earlier
   attempt has won. So an edit must say what the settings are to be, and not add to them. The table's always did.
+- **That `FuturesUnordered` would do for the shards' jobs.** Two of them on one replica wake in a random order, so
+  seeds did not replay. It is a `FutureSet` now.
 - **That index IDs must agree between shards.** They came from the settings' revision, which databases no longer see.
   But no cursor holds one, so each shard now counts its own.

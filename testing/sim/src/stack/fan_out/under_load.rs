@@ -26,7 +26,7 @@ struct Clients {
 
 #[test]
 fn listings_settings_and_drops_keep_their_promises_under_load_and_faults() {
-    let report = runner::run(simulate, 0..8, 4, |_, _| {});
+    let report = runner::run(|sim| runner::replay(simulate, sim), 0..8, 4, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
     for path in ["serving.change_finished_by_another", "serving.slice_was_split", "client.dropped"]
     {

@@ -53,7 +53,19 @@ looks again.
   threads, so there is one such task among them. An apply batch costs the player one wake-up.
 
 ## Whether the tests would notice
-MUTANTS
+Twelve bugs were planted by hand, one at a time, and a test failed for each.
+
+| the bug | found by |
+| --- | --- |
+| changes to keys that are not listed yet are sent | the shelf's watchers under faults |
+| a shard answers for hashes that it has given away | the same |
+| after a split, the upper half of a cursor takes the lower half's version | the same |
+| a timer's writes are not logged | the same, and two stories |
+| a cursor is never too old; the log is trimmed at once; it is never trimmed | the story of a cursor's age |
+| a split's sweep passes the change log by | the story of a split |
+| a change wakes nobody | the story of a waiting watcher |
+| one subscriber's prefix hides another's lists; a mailbox has no limit | the hub's model |
+| a gap after a snapshot is ignored | etcd's watcher that is sent a snapshot |
 
 ## Wrong guesses
 - That a range whose start is its own stem is a prefix. An empty range is too, and it got every notice under that

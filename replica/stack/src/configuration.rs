@@ -31,6 +31,9 @@ pub trait Configurable: Database {
     /// The last command that a shard gets for a dataset, apart from timers. It should delete the
     /// dataset's keys, [in steps](crate::Txn::is_step_over) if they may be many. From then on the shard
     /// owns none of the dataset's places, so the stack refuses its commands and reads.
+    ///
+    /// If those keys could be watched, the same steps should [trim](crate::ChangeLog::trim) the
+    /// dataset's change log with no retention, until it is empty.
     fn discard(dataset: DatasetId) -> Self::Command;
 }
 

@@ -67,7 +67,8 @@ pub trait Database: Send + Sync + 'static {
     /// be away. The stack then copies each write of it to a [`ChangeLog`](crate::ChangeLog), as a
     /// part of the command's work. Give all such keys of a dataset the same time.
     ///
-    /// A watch asks this about its prefix, so the first bytes of a key must decide.
+    /// A watch asks this about its prefix, so the first bytes of a key must decide. It is a part of
+    /// what `apply` does, so every build must answer alike for the keys that it can write.
     fn retention_of(_key: &[u8]) -> Option<Duration> {
         None
     }

@@ -52,6 +52,10 @@ looks again.
 - **Waking.** The plan was a waking task on each thread. In the same hour clients' tasks stopped being pinned to
   threads, so there is one such task among them. An apply batch costs the player one wake-up.
 
+One ZooKeeper change to 10,000 watchers on five local nodes, in two pairs of runs of ten changes each, took a median of
+256 and 184 ms before, and 236 and 179 ms after. The machine was at a load of over 50, so this shows only that it is not
+much slower. What the change log adds to a table's write was not measured again.
+
 ## Whether the tests would notice
 Twelve bugs were planted by hand, one at a time, and a test failed for each.
 

@@ -9,20 +9,39 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 pub(crate) struct CountedIo<F> {
     stream: Box<dyn Connection>,
-    on_read: F,
+    counter: F,
 }
 
-impl<F: Fn(usize)> CountedIo<F> {
-    pub fn new(stream: Box<dyn Connection>, on_read: F) -> Self {
-        Self { stream, on_read }
+pub(crate) trait ReadCounter: Unpin {
+    fn count(&self, bytes: usize);
+
+    /// Whether the connection must yield before it reads more.
+    fn is_turn_over(&self) -> bool {
+        false
     }
 }
 
-impl<F: Fn(usize) + Unpin> AsyncRead for CountedIo<F> {
+impl<F: Fn(usize) + Unpin> ReadCounter for F {
+    fn count(&self, bytes: usize) {
+        self(bytes);
+    }
+}
+
+impl<F: ReadCounter> CountedIo<F> {
+    pub fn new(stream: Box<dyn Connection>, counter: F) -> Self {
+        Self { stream, counter }
+    }
+}
+
+impl<F: ReadCounter> AsyncRead for CountedIo<F> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, to: &mut ReadBuf) -> Poll<Result<()>> {
+        if self.counter.is_turn_over() {
+            cx.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let before = to.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(cx, to))?;
-        (self.on_read)(to.filled().len() - before);
+        self.counter.count(to.filled().len() - before);
         Poll::Ready(Ok(()))
     }
 }

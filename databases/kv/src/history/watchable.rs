@@ -1,6 +1,7 @@
 //! Lets the store be watched through the serving path, from a node without a replica too. Its
 //! revisions are its history, so it needs no change log. Keys and values are the clients' own.
 
+use std::collections::BTreeMap;
 use std::ops::{ControlFlow, RangeInclusive};
 use std::sync::Arc;
 
@@ -31,20 +32,23 @@ impl Watchable for Kv {
         version: u64,
         mut visit: impl FnMut(u64, LoggedWrite) -> ControlFlow<()>,
     ) -> Result<(), Fault> {
-        let (mut revision, mut write) = (None, LoggedWrite::default());
+        // The state machine lets a transaction write a key twice, though etcd's frontend does not.
+        let (mut revision, mut changes) = (None, BTreeMap::new());
+        let write_of =
+            |changes| LoggedWrite { changes: Vec::from_iter(changes), ..Default::default() };
         for change in Change::since(view, Stamp::first_of(version.cast_signed() + 1)) {
             let Change { stamp, key, after, .. } = change?;
             let next = stamp.revision.cast_unsigned();
             if let Some(ended) = revision.replace(next).filter(|&last| last != next)
-                && visit(ended, std::mem::take(&mut write)).is_break()
+                && visit(ended, write_of(std::mem::take(&mut changes))).is_break()
             {
                 return Ok(());
             }
             if key.starts_with(&scope.prefix) {
-                write.changes.push((key, after.map(|it| it.value(view)).transpose()?));
+                changes.insert(key, after.map(|it| it.value(view)).transpose()?);
             }
         }
-        let _ = revision.map(|last| visit(last, write));
+        let _ = revision.map(|last| visit(last, write_of(changes)));
         Ok(())
     }
 

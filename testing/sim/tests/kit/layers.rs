@@ -80,5 +80,5 @@ fn a_layer_that_keeps_its_state_in_memory_is_caught() {
     let failures =
         counters().with_layers(|stack| stack.layer(|_| Forgetful::default())).run(0..4).failures;
     assert!(failures.len() >= 3, "{failures:#?}");
-    assert!(failures.values().all(|why| why.contains("ReplicasAgree")), "{failures:#?}");
+    assert!(failures.values().all(|why| why.contains("the layers passed on")), "{failures:#?}");
 }

@@ -15,7 +15,7 @@ use stratum_stack::{
 };
 use stratum_types::{LogId, NodeId, wire};
 
-use super::reads::{Glance, Probe, expect_possible};
+use super::reads::{Glance, Probe};
 use super::recorder::{Record, Recorder, Witnessed};
 use super::watches::Watcher;
 use super::{DATASET, DATASETS, Kit};
@@ -174,7 +174,7 @@ impl<D: Database<Command: Debug>> Clients<D> {
                         Some(reader) => reader.read(&this, node).await,
                         None => this.glance(node, place).await,
                     };
-                    read.unwrap_or_else(|failure| expect_possible(&failure));
+                    read.unwrap_or_else(|failure| this.expect_possible(&failure));
                 };
                 sim.host().spawn(reading).detach();
             }

@@ -8,18 +8,20 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use stratum_stack::testing::Write;
 use stratum_stack::{Outcome, Position};
 use stratum_types::{LogId, NodeId};
 
 use crate::stack::history::CallId;
 
+const OTHER_COMMANDS: &str = "ReplicasAgree: the layers passed on other commands";
+
 /// A command's place in its shard's order: its entry, and how many came before it in that entry.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Turn(pub Position, pub u32);
 
 /// What one command did.
@@ -62,21 +64,39 @@ impl fmt::Display for Turn {
 
 /// For replicas.
 impl Journal {
+    /// A replica has applied no command within `turns`.
+    pub fn passed(&self, node: NodeId, shard: LogId, turns: Range<Turn>) {
+        let pages = &*self.0.lock();
+        let within = (shard, turns.start)..(shard, turns.end.max(turns.start));
+        if let Some(((_, turn), (other, _))) = pages.effects.range(within).next() {
+            panic!(
+                "{OTHER_COMMANDS}: {turn} of {shard} reached the database on {other}, and not on {node}"
+            );
+        }
+    }
+
     /// Returns whether this replica is the first to get so far.
     pub fn applied(&self, node: NodeId, shard: LogId, turn: Turn, effect: Effect) -> bool {
-        let Pages { calls, effects, .. } = &mut *self.0.lock();
+        let Pages { calls, effects, states, .. } = &mut *self.0.lock();
         if let Some((other, theirs)) = effects.get(&(shard, turn)) {
             let why = match (effect.call, &effect.command) == (theirs.call, &theirs.command) {
-                true => "the database is not deterministic",
-                false => "the layers passed on other commands",
+                true => "ReplicasAgree: the database is not deterministic",
+                false => OTHER_COMMANDS,
             };
             assert!(
                 effect == *theirs,
-                "ReplicasAgree: {why}: {turn} of {shard} did {theirs:?} on {other}, then \
+                "{why}: {turn} of {shard} did {theirs:?} on {other}, then \
                  {effect:?} on {node}"
             );
             return false;
         }
+        let is_past = |(&(of, at), _): (&(LogId, Position), _)| of == shard && at > turn.0;
+        let has_gone_on = states.range((shard, turn.0)..).take(2).any(is_past)
+            || effects.range((shard, turn)..).next().is_some_and(|((of, _), _)| *of == shard);
+        assert!(
+            !has_gone_on,
+            "{OTHER_COMMANDS}: {turn} of {shard} reached the database on {node}, and not elsewhere"
+        );
         // The stack takes back a command that it fails, and it may be sent again.
         if let Some(id) = effect.call.filter(|_| effect.outcome.is_ok()) {
             let call = &mut calls[id];

@@ -11,7 +11,7 @@ use stratum_serving::{Query, Served};
 use stratum_stack::{Database, DatasetId, Failure, FailureKind, Fault, Place, Position, Tag, View};
 use stratum_types::{NodeId, wire};
 
-use super::clients::Clients;
+use super::clients::{ACCEPTED, Clients};
 use super::placement::{place_of_key, show_place};
 use super::recorder::Recorder;
 use crate::stack::history::CallId;
@@ -160,6 +160,16 @@ impl<D: Database> Clients<D> {
         Ok(())
     }
 
+    /// Passing over a call that can never succeed would leave it untested, and the test green. A few
+    /// commands come first, since a wrong `hash_in_key` is better explained by those.
+    pub fn expect_possible(&self, failure: &Failure) {
+        let is_final = matches!(failure.kind, FailureKind::Invalid | FailureKind::NoSuchDataset);
+        assert!(
+            !is_final || self.stage.sim.marked(ACCEPTED) < 4,
+            "a call failed for good: {failure}"
+        );
+    }
+
     /// Read `id`, of this place, was answered from this state.
     pub fn saw(&self, id: CallId, node: NodeId, place: Option<Place>, state: &State) {
         let (journal, (first, last)) = (&self.record.journal, state.owned);
@@ -169,10 +179,4 @@ impl<D: Database> Clients<D> {
         journal.reached(node, shard, state.position, state.digest);
         journal.saw(id, shard, state.position);
     }
-}
-
-/// Passing over a call that can never succeed would leave it untested, and the test green.
-pub fn expect_possible(failure: &Failure) {
-    use FailureKind::{Invalid, NoSuchDataset};
-    assert!(!matches!(failure.kind, Invalid | NoSuchDataset), "a call failed for good: {failure}");
 }

@@ -52,6 +52,8 @@ struct Shared {
     replica: OnceLock<(NodeId, LogId)>,
     /// Whose command is on its way up.
     call: Mutex<Option<CallId>>,
+    /// The first turn that this replica has not passed.
+    next: Mutex<Turn>,
 }
 
 impl Recorder {
@@ -61,8 +63,8 @@ impl Recorder {
         database: fn() -> D,
         record: Arc<Record>,
     ) -> Stack {
-        let (replica, call) = Default::default();
-        let shared = Arc::new(Shared { record, database: Tag::of(D::NAME), replica, call });
+        let (replica, call, next) = Default::default();
+        let shared = Arc::new(Shared { record, database: Tag::of(D::NAME), replica, call, next });
         // As low as it can see each command, so that the layers above have their usual neighbours.
         let stack = stack.layer_above(Batching::NAME, |context| {
             shared.replica.get_or_init(|| (context.me(), context.shard()));
@@ -86,12 +88,20 @@ impl Shared {
         *self.replica.get().expect("the layer was made before the replica started")
     }
 
+    /// The replica has applied nothing more before `reached`.
+    fn pass(&self, reached: Turn, next: Turn) {
+        let ((node, shard), from) =
+            (self.replica(), std::mem::replace(&mut *self.next.lock(), next));
+        self.record.journal.passed(node, shard, from..reached);
+    }
+
     fn observe<D: Database<Command: Debug>>(&self, database: fn() -> D, observed: &Observed<D>) {
         let (node, shard) = self.replica();
         let Record { journal, placement, rows, watchers } = &*self.record;
         let (turn, call) = (Turn(observed.position(), observed.index), self.call.lock().take());
         let (command, outcome) = (Bytes::copy_from_slice(observed.command), observed.outcome);
         let effect = Effect { call, command, outcome: outcome.clone(), writes: observed.writes() };
+        self.pass(turn, Turn(turn.0, turn.1 + 1));
         if journal.applied(node, shard, turn, effect) && outcome.is_ok() {
             if D::IS_SHARDED {
                 placement.check(&database(), observed, call.is_some());
@@ -122,6 +132,7 @@ impl Layer for Recorder {
     }
 
     fn load(&self, view: &View) -> Result<(), Fault> {
+        *self.0.next.lock() = Turn(view.position(), 0);
         self.played(view);
         Ok(())
     }
@@ -135,6 +146,7 @@ impl Layer for Recorder {
 impl Recorder {
     fn played(&self, view: &View) {
         let ((node, shard), journal) = (self.0.replica(), &self.0.record.journal);
+        self.0.pass(Turn(view.position(), 0), Turn(view.position(), 0));
         journal.reached(node, shard, view.position(), Self::digest_of(self.0.database, view));
         journal.begins_at(shard, *view.ownership().hashes(DATASET).start());
     }

@@ -20,7 +20,6 @@ use tokio::sync::mpsc;
 use super::clients::Clients;
 use super::journal::{Journal, Turn};
 use super::placement::{place_of_key, show};
-use super::reads::expect_possible;
 use super::rows::Version;
 use crate::ms;
 use crate::stack::history::CallId;
@@ -147,6 +146,7 @@ impl Mirror {
         let is_repeat =
             |old: &Mirrored| change.cause == Cause::Listed || change.version <= old.version;
         assert!(!old.as_ref().is_some_and(is_repeat), "NoRepeat: a watch was sent {change:?} late");
+        let had = old.as_ref().and_then(|old| old.steps.last().copied());
         let steps = if change.cause == Cause::Listed {
             self.first_steps(journal, versions, value)
         } else {
@@ -156,10 +156,14 @@ impl Mirror {
             let next = before.into_iter().flat_map(|steps| [steps, steps + 1]);
             next.filter(|&steps| value_after(versions, steps) == Some(value)).collect()
         };
-        assert!(
-            !steps.is_empty(),
-            "NoGap: a watch was sent {change:?}, which is not what came next for {key}: {versions:?}"
-        );
+        if steps.is_empty() {
+            let found = versions.iter().rposition(|version| version.value == *value);
+            let truth = found
+                .map_or("a value that it never had".into(), |at| format!("its change {}", at + 1));
+            panic!(
+                "NoGap: a watch was sent, for {key}, {truth}, when it had had {had:?} of them: {change:?}"
+            );
+        }
         self.keys.insert(change.key, Mirrored { steps, version: change.version });
     }
 
@@ -195,7 +199,7 @@ impl<D: Database> Clients<D> {
                     assert!(!is_kept || sim.marked("fault.clock_change") > 0, "CursorsLast: {why}");
                     *watcher.mirror.lock() = Mirror::default();
                 }
-                Err(why) => expect_possible(&why),
+                Err(why) => self.expect_possible(&why),
                 // The first watcher never starts over of its own accord.
                 Ok(()) if index > 0 && sim.chance(0.15) => {
                     *watcher.mirror.lock() = Mirror::default()

@@ -108,6 +108,22 @@ fn one_snapshot_is_enough_while_the_log_moves_on() {
     });
 }
 
+/// Its node would take it to be stuck, and it would refuse its clients until the next entry came.
+#[test]
+fn a_snapshot_at_the_end_of_an_idle_log_leaves_no_lag() {
+    with_five_replicas(async |sim, shard| {
+        // It is cut off while it is behind.
+        shard.machine(5).set_isolated_work_hung(true);
+        write_for(sim, &shard, 1).await;
+        shard.isolate(5);
+        shard.machine(5).set_isolated_work_hung(false);
+        write_for(sim, &shard, 20).await;
+        shard.heal();
+        sim.sleep(60 * SECOND).await;
+        assert_eq!((installs(sim), shard.replica(5).lag()), (1, Duration::ZERO));
+    });
+}
+
 #[test]
 fn a_transfer_resumes_after_a_cut() {
     with_five_replicas(async |sim, mut shard| {

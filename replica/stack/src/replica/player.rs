@@ -77,6 +77,8 @@ impl Replica {
 
     pub(super) async fn play(&self, mut view: View) -> Result<Infallible, Stop> {
         let (mut entries, mut skips) = (VecDeque::new(), Vec::new());
+        // A snapshot may have caught it up, and an idle log gives no later occasion to say so.
+        self.note_lag(view.position());
         loop {
             tokio::select! {
                 biased;

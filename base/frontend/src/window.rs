@@ -138,3 +138,26 @@ impl Drop for Readiness {
         tally.correct();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+    use crate::counted_io::CountedIo;
+
+    #[tokio::test]
+    async fn a_connection_reads_one_turns_worth_however_often_hyper_asks() {
+        let (window, (near, mut far)) =
+            (Window::new(&Account::UNLIMITED), tokio::io::duplex(1 << 20));
+        let (mut stream, mut chunk) =
+            (CountedIo::new(Box::new(near), window.clone()), [0; 16 << 10]);
+        far.write_all(&[0; 1 << 20]).await.unwrap();
+        for _ in 0..2 {
+            let reads = (0..16).filter_map(|_| stream.read(&mut chunk).now_or_never());
+            assert_eq!(reads.map(Result::unwrap).sum::<usize>(), TURN_BYTES_MAX);
+            window.settle();
+        }
+    }
+}

@@ -74,10 +74,9 @@ impl Database for Kv {
         if edit.totals != before {
             edit.totals.save(edit.txn);
         }
-        Ok(Reply {
-            revision: edit.totals.revision,
-            op: pb::ResponseOp { response }.encode_to_vec().into(),
-        })
+        let op = pb::ResponseOp { response };
+        edit.txn.check_reply_size(op.encoded_len())?;
+        Ok(Reply { revision: edit.totals.revision, op: op.encode_to_vec().into() })
     }
 }
 

@@ -106,7 +106,11 @@ impl Meter {
     }
 
     fn is_over(&self) -> bool {
+        !self.has_room_for(0)
+    }
+
+    pub fn has_room_for(&self, work: Work) -> bool {
         let limit = self.command.as_ref().and_then(|command| command.limit);
-        limit.is_some_and(|limit| self.spent_by_command() > limit)
+        limit.is_none_or(|limit| self.spent_by_command().saturating_add(work) <= limit)
     }
 }

@@ -109,6 +109,13 @@ impl Txn {
         self.meter.spent_by_command() >= work::STEP
     }
 
+    /// Stops a command whose reply of so many bytes would put it over its budget, as the stack will
+    /// once it has that reply. Call it before making one that takes long to encode.
+    pub fn check_reply_size(&self, bytes: usize) -> Result<(), Fault> {
+        let work = work::of_bytes(bytes);
+        if self.meter.has_room_for(work) { Ok(()) } else { self.spend(work) }
+    }
+
     fn write(&mut self, key: &[u8], value: Option<Bytes>) {
         // A command that is over its budget will be taken back, and cannot read any more.
         if self.spend(work::of_write(key.len() + value.as_ref().map_or(0, Bytes::len))).is_err() {

@@ -122,11 +122,16 @@ impl<D: Database> Served<D> {
     }
 }
 
-/// Waits until about `bytes` may be sent. A small message does not wait for the room that large ones
-/// keep taking. The network tells nobody when a queue empties, since it is rarely full.
-async fn until_room(peers: &Peers, (node, lane): (NodeId, Lane), bytes: usize) {
+/// Whether about `bytes` may be sent now. A small message does not wait for the room that large
+/// ones keep taking.
+fn has_room(peers: &Peers, (node, lane): (NodeId, Lane), bytes: usize) -> bool {
     let queued_max = if bytes <= SMALL_BYTES_MAX { 4 * QUEUED_BYTES_MAX } else { QUEUED_BYTES_MAX };
-    while peers.queued_bytes(node, lane) > queued_max {
+    peers.queued_bytes(node, lane) <= queued_max
+}
+
+/// The network tells nobody when a queue empties, since it is rarely full.
+async fn until_room(peers: &Peers, way: (NodeId, Lane), bytes: usize) {
+    while !has_room(peers, way, bytes) {
         peers.host().mark("serving.waited_for_network");
         peers.host().sleep(ROOM_POLL_INTERVAL).await;
     }

@@ -9,14 +9,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use parking_lot::Mutex;
 use stratum_access::Charge;
 use stratum_host::{FutureSet, yield_now};
-use stratum_net::{Handler, Peers, Responder};
+use stratum_net::{Handler, Lane, Peers, Responder};
 use stratum_stack::{ClientId, Database, Failure, FailureKind};
 use stratum_types::{NodeId, wire};
 
 use super::messages::{Batch, Jobs, Outcomes, lane};
-use super::until_room;
+use super::{has_room, until_room};
 use crate::Served;
 use crate::job::{Job, Target};
 use crate::limits::{CALL_OVERHEAD, TURN_BYTES_MAX, over_budget};
@@ -26,11 +27,32 @@ const COPIES: usize = 2;
 
 type Running<T> = FutureSet<(u32, Result<T, Failure>)>;
 
+struct WayBack {
+    peers: Peers,
+    lane: Lane,
+    /// Batches run on many threads, which must not all count on the same room.
+    posting: Mutex<()>,
+}
+
+impl WayBack {
+    async fn post(&self, to: NodeId, bytes: usize, post: impl FnOnce()) {
+        loop {
+            until_room(&self.peers, (to, self.lane), bytes).await;
+            let _alone = self.posting.lock();
+            if has_room(&self.peers, (to, self.lane), bytes) {
+                return post();
+            }
+        }
+    }
+}
+
 pub(super) fn serve<D: Database, J: Job<D>, const IS_LARGE: bool>(
     served: &Served<D>,
     peers: &Peers,
 ) -> Handler {
-    let (served, own_peers) = (served.clone(), peers.clone());
+    let served = served.clone();
+    let way_back =
+        Arc::new(WayBack { peers: peers.clone(), lane: lane(IS_LARGE), posting: Mutex::default() });
     peers.serve(move |from, Batch::<IS_LARGE>(jobs), responder| {
         let account = served.shared.budget.open_account(&format!("forwarded by {from}"));
         let bytes = COPIES * jobs.encoded.len() + CALL_OVERHEAD * jobs.count as usize;
@@ -39,12 +61,12 @@ pub(super) fn serve<D: Database, J: Job<D>, const IS_LARGE: bool>(
             Ok(charge) => charge,
             Err(why) => return responder.reply(&refuse_all::<J::Output>(&jobs, why)),
         };
-        let (host, served, peers) = (served.host(), served.by(&account), own_peers.clone());
+        let (host, served, way_back) = (served.host(), served.by(&account), way_back.clone());
         let deadline = host.now() + Duration::from_millis(jobs.patience_ms);
         // A turn has limits of its own. Under tokio's, most jobs would be polled in vain.
         let working = tokio::task::unconstrained(async move {
             let doing =
-                do_batch::<D, J, IS_LARGE>(&served, (&peers, from), jobs, charge, responder);
+                do_batch::<D, J, IS_LARGE>(&served, (&way_back, from), jobs, charge, responder);
             // The sender finds the jobs that have no outcome by then to be lost.
             tokio::select! {
                 biased;
@@ -58,7 +80,7 @@ pub(super) fn serve<D: Database, J: Job<D>, const IS_LARGE: bool>(
 
 async fn do_batch<D: Database, J: Job<D>, const IS_LARGE: bool>(
     served: &Served<D>,
-    (peers, from): (&Peers, NodeId),
+    (way_back, from): (&WayBack, NodeId),
     jobs: Jobs,
     mut charge: Charge,
     responder: Responder<Batch<IS_LARGE>>,
@@ -71,15 +93,16 @@ async fn do_batch<D: Database, J: Job<D>, const IS_LARGE: bool>(
         while let Some(outcome) = next {
             wire::encode_into(&outcome, &mut encoded);
             left -= 1;
-            let has_room = encoded.len() < TURN_BYTES_MAX;
-            next = has_room.then(|| running.next().now_or_never()).flatten().flatten();
+            let is_small = encoded.len() < TURN_BYTES_MAX;
+            next = is_small.then(|| running.next().now_or_never()).flatten().flatten();
         }
         charge.set(held + encoded.len());
-        until_room(peers, (from, lane(IS_LARGE)), encoded.len()).await;
+        let (bytes, encoded) = (encoded.len(), Bytes::from(encoded));
         if left == 0 {
-            return responder.reply(&encoded.into());
+            return way_back.post(from, bytes, || responder.reply(&encoded)).await;
         }
-        peers.send(from, &Outcomes::<IS_LARGE> { batch, encoded: encoded.into() });
+        let outcomes = Outcomes::<IS_LARGE> { batch, encoded };
+        way_back.post(from, bytes, || _ = way_back.peers.send(from, &outcomes)).await;
         yield_now().await;
     }
 }

@@ -1,7 +1,7 @@
 //! The end where calls enter: it gathers jobs into batches, and hands out their outcomes.
 //!
-//! The first job for a node starts a task, which runs once its thread has done what else was ready.
-//! All that has been queued by then, on any thread, is one batch. So a lone job waits for nothing,
+//! The first job for a node starts a task, which runs when a thread is free. All that has been
+//! queued by then, on any thread, is one batch. So a lone job waits for nothing,
 //! and batches grow with the load.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,6 +23,9 @@ use tokio::sync::{mpsc, oneshot};
 use super::messages::{Batch, Jobs, Outcomes, lane};
 use super::until_room;
 use crate::limits::{PATIENCE, TURN_BYTES_MAX, TURN_REPLIES_MAX, over_budget};
+
+/// The receiver begins all of a batch in one turn, and each of these may read many rows at once.
+const LARGE_JOBS_MAX: usize = 32;
 
 /// A node, and whether the way is for large jobs.
 type Way = (NodeId, bool);
@@ -117,7 +120,9 @@ impl<T: Wire> Sender<T> {
             return turn_away(queued.map(|it| it.caller));
         }
         let queued = self.take_batch((node, IS_LARGE));
-        let Some(deadline) = queued.iter().map(|it| it.deadline).max() else { return };
+        let Some(deadline) = queued.iter().map(|it| it.deadline).max() else {
+            return self.pass_on((node, IS_LARGE));
+        };
         let patience = deadline - self.host.now();
         let jobs = self.encode(&queued, patience);
         let mut callers = Vec::from_iter(queued.into_iter().map(|it| Some(it.caller)));
@@ -126,6 +131,7 @@ impl<T: Wire> Sender<T> {
         self.in_flight.lock().insert(batch, heard);
         self.batches.inc();
         let mut reply = pin!(self.peers.call(node, &Batch::<IS_LARGE>(jobs), patience));
+        self.pass_on((node, IS_LARGE));
         let mut lost = pin!(self.until_health(node, Health::is_down));
         loop {
             tokio::select! {
@@ -160,11 +166,12 @@ impl<T: Wire> Sender<T> {
         while !holds(self.peers.health(node)) && changes.changed().await.is_ok() {}
     }
 
-    /// Takes a turn's worth of the jobs that are still wanted, and has another task take the rest.
-    fn take_batch(self: &Arc<Self>, way: Way) -> Vec<Queued<T>> {
+    /// Takes a turn's worth of the jobs that are still wanted.
+    fn take_batch(&self, way @ (_, is_large): Way) -> Vec<Queued<T>> {
+        let jobs_max = if is_large { LARGE_JOBS_MAX } else { TURN_REPLIES_MAX };
         let (mut batch, mut bytes, mut queues) = (Vec::new(), 0, self.queues.lock());
         let queue = queues.get_mut(&way).expect("only the task of a way removes it");
-        while batch.len() < TURN_REPLIES_MAX
+        while batch.len() < jobs_max
             && bytes < TURN_BYTES_MAX
             && let Some(queued) = queue.pop_front()
         {
@@ -173,13 +180,19 @@ impl<T: Wire> Sender<T> {
                 batch.push(queued);
             }
         }
-        if queue.is_empty() {
+        batch
+    }
+
+    /// Has another task take what is left. That comes only after this one's batch is in the network's
+    /// queue, so that two do not count on the same room.
+    fn pass_on(self: &Arc<Self>, way: Way) {
+        let mut queues = self.queues.lock();
+        if queues[&way].is_empty() {
             queues.remove(&way);
         } else {
             drop(queues);
             self.start_batch(way);
         }
-        batch
     }
 
     fn encode(&self, queued: &[Queued<T>], patience: Duration) -> Jobs {

@@ -52,8 +52,24 @@ looks again.
 - **Waking.** The plan was a waking task on each thread. In the same hour clients' tasks stopped being pinned to
   threads, so there is one such task among them. An apply batch costs the player one wake-up.
 
+One ZooKeeper change to 10,000 watchers on five local nodes, in two pairs of runs of ten changes each, took a median of
+256 and 184 ms before, and 236 and 179 ms after. The machine was at a load of over 50, so this shows only that it is not
+much slower. What the change log adds to a table's write was not measured again.
+
 ## Whether the tests would notice
-MUTANTS
+Twelve bugs were planted by hand, one at a time, and a test failed for each.
+
+| the bug | found by |
+| --- | --- |
+| changes to keys that are not listed yet are sent | the shelf's watchers under faults |
+| a shard answers for hashes that it has given away | the same |
+| after a split, the upper half of a cursor takes the lower half's version | the same |
+| a timer's writes are not logged | the same, and two stories |
+| a cursor is never too old; the log is trimmed at once; it is never trimmed | the story of a cursor's age |
+| a split's sweep passes the change log by | the story of a split |
+| a change wakes nobody | the story of a waiting watcher |
+| one subscriber's prefix hides another's lists; a mailbox has no limit | the hub's model |
+| a gap after a snapshot is ignored | etcd's watcher that is sent a snapshot |
 
 ## Wrong guesses
 - That a range whose start is its own stem is a prefix. An empty range is too, and it got every notice under that

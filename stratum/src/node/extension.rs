@@ -15,8 +15,8 @@ pub trait Extension: Send + Sync + 'static {
     fn stack(&self, standard: Stack) -> Stack;
 
     /// Lets clients in, on every node: see [`serve_database`](super::serve_database). An error stops
-    /// the node.
-    fn serve(&self, node: &Node, config: &Config) -> impl Future<Output = anyhow::Result<()>> {
+    /// the node. It runs on the clients' threads, and `node.host().for_clients()` starts more there.
+    fn serve(&self, node: &Node, config: &Config) -> impl Future<Output = anyhow::Result<()>> + Send {
         async { Ok(()) }
     }
 }

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use stratum_access::Entrance;
 use stratum_cluster::{Node, Purpose};
-use stratum_host::real::ClientThreads;
 use stratum_host::{Host, Spare};
 use stratum_kv::Kv;
 use stratum_namespace::Namespace;
@@ -29,37 +28,28 @@ pub(super) fn addresses(config: &Config) -> BTreeMap<String, String> {
 }
 
 /// Has this node do the calls that others forward, whether or not its own ports are open.
-pub(super) fn start_serving(node: &Node, threads: &ClientThreads) {
-    node.serve::<Namespace>(&threads.host(node.host()), None);
-    node.serve::<Kv>(&threads.host(node.host()), None);
+pub(super) fn start_serving(node: &Node) {
+    node.serve::<Namespace>(&node.host().for_clients(), None);
+    node.serve::<Kv>(&node.host().for_clients(), None);
 }
 
 /// The table store's gRPC services.
 pub(super) struct Tables(Host, Routes);
 
 /// Also gives the paths of the same frontend on the HTTP port.
-pub(super) fn open_tables(
-    node: &Node,
-    config: &Config,
-    threads: &ClientThreads,
-) -> (Tables, axum::Router) {
-    let host = threads.host(node.host());
+pub(super) fn open_tables(node: &Node, config: &Config) -> (Tables, axum::Router) {
+    let host = node.host().for_clients();
     let secret = config.secret.0.clone().into();
     let Services { grpc, json } = stratum_table::frontend::open(node.serve(&host, None), secret);
     (Tables(host, grpc), json)
 }
 
 /// Returns only if a frontend cannot be opened.
-pub(super) async fn serve(
-    node: &Node,
-    config: &Config,
-    threads: &ClientThreads,
-    tables: Tables,
-) -> anyhow::Result<()> {
+pub(super) async fn serve(node: &Node, config: &Config, tables: Tables) -> anyhow::Result<()> {
     futures::try_join!(
         serve_grpc(node, config, tables),
-        serve_zookeeper(node, config, threads.host(node.host())),
-        serve_etcd(node, config, threads.host(node.host()))
+        serve_zookeeper(node, config),
+        serve_etcd(node, config)
     )
     .map(drop)
 }
@@ -76,9 +66,10 @@ async fn serve_grpc(
 }
 
 /// The port is open only where the namespace has a replica, so that clients pass other nodes by.
-async fn serve_zookeeper(node: &Node, config: &Config, host: Host) -> anyhow::Result<()> {
+async fn serve_zookeeper(node: &Node, config: &Config) -> anyhow::Result<()> {
     use stratum_namespace::frontend;
 
+    let host = node.host().for_clients();
     let serve = async |replica: Replica| {
         let namespace = replica.database().expect("every stack has the namespace");
         let listener = listen(node, config, Port::ZooKeeper).await?;
@@ -95,9 +86,10 @@ async fn serve_zookeeper(node: &Node, config: &Config, host: Host) -> anyhow::Re
 }
 
 /// This port too is open only where there is a replica.
-async fn serve_etcd(node: &Node, config: &Config, host: Host) -> anyhow::Result<()> {
+async fn serve_etcd(node: &Node, config: &Config) -> anyhow::Result<()> {
     use stratum_kv::frontend::{Frontend, Settings};
 
+    let host = node.host().for_clients();
     let serve = async |replica: Replica| {
         let listener = listen(node, config, Port::Etcd).await?;
         let served = node.serve(&host, None);

@@ -11,16 +11,15 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
-use std::thread::ThreadId;
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use parking_lot::{Mutex, MutexGuard};
-use stratum_host::Host;
+use stratum_host::{Host, assert_not_control};
 
 use super::Account;
 
@@ -37,10 +36,9 @@ const ENDED: u8 = 3;
 
 thread_local! {
     static IS_IN_TURN: Cell<bool> = const { Cell::new(false) };
-    static THREAD: ThreadId = std::thread::current().id();
 }
 
-/// The ready tasks of one client on one thread.
+/// The ready tasks of one client in one executor.
 #[derive(Default)]
 pub(super) struct RunQueue(Mutex<State>);
 
@@ -67,14 +65,13 @@ struct Entry {
 struct Member {
     entry: Arc<Entry>,
     waker: Waker,
-    thread: ThreadId,
 }
 
 pin_project_lite::pin_project! {
     struct Scheduled<F> {
         host: Host,
         account: Account,
-        // From the first poll on, which tells the thread. It is replaced if the task moves.
+        // From the first poll on.
         member: Option<Member>,
         // Dropped in its last turn, since that may be much of its work.
         #[pin]
@@ -102,16 +99,16 @@ impl<F: Future> Future for Scheduled<F> {
     type Output = F::Output;
 
     fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<F::Output> {
+        assert_not_control("serve a client");
         let mut this = self.project();
         let mut poll_work = |context: &mut Context| {
             let polled = this.work.as_mut().as_pin_mut().expect("it has not ended").poll(context);
             polled.map(|output| (this.work.set(None), output).1)
         };
-        let is_here = |member: &Member| member.thread == THREAD.with(|id| *id);
-        if !this.member.as_ref().is_some_and(is_here) && !IS_IN_TURN.get() {
-            *this.member = this.account.run_queue().map(Member::join);
+        if this.member.is_none() && !IS_IN_TURN.get() {
+            *this.member = this.account.run_queue(this.host).map(Member::join);
         }
-        let Some(Member { entry, waker, .. }) = this.member else { return poll_work(context) };
+        let Some(Member { entry, waker }) = this.member else { return poll_work(context) };
         entry.task.register(context.waker());
         // A `watch` channel wakes in a random order, which must not become the queue's. So in a
         // simulation the executor is woken, and the task joins the queue when that polls it.
@@ -124,7 +121,7 @@ impl<F: Future> Future for Scheduled<F> {
         let Some(_turn) = entry.begin_turn() else { return Poll::Pending };
         let began = this.host.now();
         let polled = poll_work(&mut Context::from_waker(waker));
-        entry.queue.spend(this.host.now() - began);
+        entry.queue.spend(this.host, this.host.now() - began);
         if polled.is_ready() {
             *this.member = None;
         }
@@ -145,7 +142,7 @@ impl Member {
         let (state, task) = (IDLE.into(), AtomicWaker::new());
         let entry = Arc::new(Entry { queue, connection, state, task });
         entry.wake_by_ref();
-        Self { waker: entry.clone().into(), entry, thread: THREAD.with(|id| *id) }
+        Self { waker: entry.clone().into(), entry }
     }
 }
 
@@ -223,14 +220,12 @@ impl State {
 }
 
 impl RunQueue {
-    fn spend(self: &Arc<Self>, time: Duration) {
+    fn spend(self: &Arc<Self>, host: &Host, time: Duration) {
         let mut state = self.0.lock();
         state.spent += time;
         if state.spent >= SLICE {
             drop(state);
-            // Unlike ours, tokio's yield wakes only once the thread has polled its sockets.
-            let end_of_pause = Waker::from(self.clone());
-            let _ = pin!(tokio::task::yield_now()).poll(&mut Context::from_waker(&end_of_pause));
+            host.wake_after_poll(self.clone().into());
         }
     }
 }
@@ -289,7 +284,7 @@ mod tests {
             // Whether queued or released, they leave their places to the next round's.
             flooding.iter().for_each(JoinHandle::abort);
             futures::future::join_all(flooding).await;
-            let (queue, _) = greedy[0].run_queue().unwrap();
+            let (queue, _) = greedy[0].run_queue(&host).unwrap();
             assert_eq!(queue.0.lock().released, 0);
         }
     }
@@ -302,7 +297,7 @@ mod tests {
         let waiting = async move {
             let mut turns_alone = 0;
             for _ in 0..20 {
-                greedy.run_queue().unwrap().0.spend(SLICE);
+                greedy.run_queue(&host).unwrap().0.spend(&host, SLICE);
                 let before = polls.load(Relaxed);
                 yield_now().await;
                 turns_alone += usize::from(polls.load(Relaxed) == before);

@@ -1,11 +1,13 @@
 //! The host of a real process: tokio, TCP and a folder.
 
-mod client_threads;
 mod disk;
 mod event_loop;
+mod idle;
+mod isolated;
 mod network;
 mod threads;
 mod watermark;
+mod workers;
 
 use std::io;
 use std::net::IpAddr;
@@ -17,7 +19,6 @@ use futures::future::BoxFuture;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 
-pub use self::client_threads::ClientThreads;
 pub use self::event_loop::event_loop;
 pub use self::network::{Tcp, unused_address};
 pub use self::threads::on_threads;
@@ -73,7 +74,7 @@ impl Machine for RealMachine {
     }
 
     fn spawn_isolated(&self, work: Box<dyn FnOnce() + Send>) {
-        threads::ISOLATED.spawn_blocking(work);
+        isolated::spawn(self.runtime.clone(), work);
     }
 
     fn note_busy(&self) {

@@ -67,8 +67,9 @@ pub(crate) struct Inbox {
     /// Drawn at random for each start of a replica.
     proposer: [u8; 8],
     queues: Mutex<Queues>,
-    /// There may be something to take.
+    /// There may be commands to take.
     pub(super) stirred: Notify,
+    pub(super) urgent_waits: Notify,
 }
 
 #[derive(Default)]
@@ -125,7 +126,8 @@ impl Queues {
 impl Inbox {
     pub(super) fn new(host: Host) -> Self {
         let proposer = host.random().to_le_bytes();
-        Self { host, proposer, queues: Mutex::default(), stirred: Notify::new() }
+        let (queues, stirred, urgent_waits) = Default::default();
+        Self { host, proposer, queues, stirred, urgent_waits }
     }
 
     pub fn push(&self, mut proposal: Proposal, is_bulky: bool, now: Instant) {
@@ -167,7 +169,7 @@ impl Inbox {
             proposal.into_reply_to().send(Err(stopped()));
         } else {
             queues.urgent.push(proposal);
-            self.stirred.notify_one();
+            self.urgent_waits.notify_one();
         }
         async { told.await.expect("a proposer is always told") }
     }

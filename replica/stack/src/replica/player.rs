@@ -1,6 +1,7 @@
 //! The way up: from the log, through each layer's `apply`, to the store.
 //!
-//! Clients choose how much work an entry is, so it is never applied on the node's protocol thread.
+//! Clients choose how much work an entry is. So the control thread only waits for entries, and an
+//! apply thread applies them, stores and shows the result, and answers their proposers.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -9,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use stratum_host::Instant;
+use stratum_host::{Instant, assert_not_control};
 use stratum_types::{Position, wire};
 
 use super::Replica;
@@ -53,7 +54,7 @@ struct ApplyBatch {
 
 impl Replica {
     /// The store as it is, at its cursor.
-    pub(super) fn stored(&self) -> Result<View, Fault> {
+    fn stored(&self) -> Result<View, Fault> {
         let snapshot = self.shared.store.snapshot();
         let unplaced = View::new(snapshot.clone(), Position::ZERO, PLAYER);
         super::format::check(&unplaced)?;
@@ -63,8 +64,14 @@ impl Replica {
         Ok(view)
     }
 
+    pub(super) async fn stored_position(&self) -> Result<Position, Fault> {
+        let replica = self.clone();
+        self.shared.peers.host().unblock(move || Ok(replica.stored()?.position())).await
+    }
+
     /// Reads the store's cursor, and has every layer reload.
     pub(super) fn reload(&self) -> Result<View, Fault> {
+        assert_not_control("load a replica");
         let view = self.stored()?;
         *self.shared.range_cache.lock() = RangeCache::default();
         skip::check_obeyed(&view, &self.shared.log.skips())?;
@@ -77,6 +84,8 @@ impl Replica {
 
     pub(super) async fn play(&self, mut view: View) -> Result<Infallible, Stop> {
         let (mut entries, mut skips) = (VecDeque::new(), Vec::new());
+        // A snapshot may have caught it up, and an idle log gives no later occasion to say so.
+        self.note_lag(view.position());
         loop {
             tokio::select! {
                 biased;
@@ -89,29 +98,29 @@ impl Replica {
                 skip::check_obeyed(&view, &known)?;
                 skips = known;
             }
-            let batch;
-            (batch, entries) = self.apply_and_store(view, entries, &skips).await?;
-            view = self.show(batch)?;
+            (view, entries) = self.play_batch(view, entries, &skips).await?;
             self.note_lag(view.position());
         }
     }
 
-    /// Does so on an apply thread, in one visit unless the replica has been stuck. Returns the
-    /// entries that are left.
-    async fn apply_and_store(
+    /// Takes one visit to an apply thread, unless the replica has been stuck. Returns the new view,
+    /// and the entries that are left.
+    async fn play_batch(
         &self,
         base: View,
         mut entries: VecDeque<Bytes>,
         skips: &[Skip],
-    ) -> Result<(ApplyBatch, VecDeque<Bytes>), Stop> {
+    ) -> Result<(View, VecDeque<Bytes>), Stop> {
         let (view, own_skips) = (base.clone(), skips.to_vec());
         let applying = self.isolate(move |replica| {
             let batch = replica.apply(view, &mut entries, &own_skips)?;
-            let may_store = replica.may_store(batch.txn.position());
-            Ok((if may_store { Ok(replica.store(batch)?) } else { Err(batch) }, entries))
+            if !replica.may_store(batch.txn.position()) {
+                return Ok((Err(batch), entries));
+            }
+            Ok((Ok(replica.show(replica.store(batch)?)?), entries))
         });
         let (unconfirmed, entries) = match self.watch(&base, applying).await {
-            Ok((Ok(batch), entries)) => return Ok((batch, entries)),
+            Ok((Ok(view), entries)) => return Ok((view, entries)),
             Ok((Err(unconfirmed), entries)) => (unconfirmed, entries),
             Err(Failed::Fault(fault)) => return Err(fault.into()),
             Err(Failed::Panic(point, panic)) => {
@@ -130,7 +139,7 @@ impl Replica {
             self.shared.stuck.lock().clear();
             self.shared.resume(base);
         }
-        Ok((batch, entries))
+        Ok((self.isolate(|replica| replica.show(batch)).await.map_err(Fault::from)?, entries))
     }
 
     /// Waits until `entries` begins with the one at `position`, and no layer holds it back.
@@ -211,6 +220,7 @@ impl Replica {
         txn: &mut LayerTxn,
         bytes: &[u8],
     ) -> Result<(Ticket, Outcome), Fault> {
+        assert_not_control("apply an entry");
         let (progress, (skips, bytes)) = (&self.levels.progress, skip::unfold(txn, bytes)?);
         let mut entry = Entry::new(bytes, &self.levels, &skips);
         let ticket: Ticket = entry.take()?;
@@ -246,6 +256,7 @@ impl Replica {
     }
 
     fn show(&self, ApplyBatch { view, outcomes, switched }: ApplyBatch) -> Result<View, Fault> {
+        assert_not_control("answer proposers");
         if switched {
             self.follow_switches(&view)?;
         }

@@ -1,9 +1,12 @@
 //! The way down: from the inbox, through each layer's `wrap`, to the log.
+//!
+//! Commands go down on the clients' threads, since clients choose their size. A layer's own entries
+//! go down on the control thread, so that a lease's renewal waits for no client.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_host::Pace;
+use stratum_host::{Pace, assert_not_control};
 
 use super::Replica;
 use super::inbox::{Backlog, Class};
@@ -19,12 +22,24 @@ const READY_CHECK: Duration = Duration::from_millis(5);
 const LEADER_CHECK: Duration = Duration::from_millis(500);
 
 impl Replica {
-    pub(super) async fn keep_proposing(self) {
+    pub(super) async fn keep_proposing_urgent(self) {
+        loop {
+            for proposal in self.shared.inbox.take_urgent() {
+                // A layer's own entry passes the layers below it, and a service's passes none.
+                let own = proposal.first_tag().and_then(|tag| self.levels.find(tag).ok());
+                let depth = own.map_or(0, |(index, _)| index);
+                self.send_down(vec![proposal], depth, Class::Urgent);
+            }
+            self.shared.inbox.urgent_waits.notified().await;
+        }
+    }
+
+    pub(super) async fn keep_proposing_commands(self) {
         let (inbox, host) = (&self.shared.inbox, self.shared.peers.host());
         let (mut pace, mut leader_check_due) = (Pace::default(), host.now());
         self.hold_commands_until_ready().await;
         loop {
-            self.send_urgent_and_refuse_hopeless();
+            self.refuse_hopeless();
             if let Some(batch) = inbox.take_bulky_batch(host.now()) {
                 self.send_down(batch, self.levels.len(), Class::Bulky);
                 // There may be room for another, after other tasks and the common commands.
@@ -69,7 +84,7 @@ impl Replica {
         let (inbox, host) = (&self.shared.inbox, self.shared.peers.host());
         let mut waiting_since = None;
         loop {
-            self.send_urgent_and_refuse_hopeless();
+            self.refuse_hopeless();
             if let Backlog::None = inbox.backlog() {
                 waiting_since = None;
                 inbox.stirred.notified().await;
@@ -86,13 +101,7 @@ impl Replica {
         }
     }
 
-    fn send_urgent_and_refuse_hopeless(&self) {
-        for proposal in self.shared.inbox.take_urgent() {
-            // A layer's own entry passes the layers below it, and a service's passes none.
-            let own = proposal.first_tag().and_then(|tag| self.levels.find(tag).ok());
-            let depth = own.map_or(0, |(index, _)| index);
-            self.send_down(vec![proposal], depth, Class::Urgent);
-        }
+    fn refuse_hopeless(&self) {
         if let Err(why) = self.check_writable() {
             self.shared.inbox.refuse_commands(&why);
         }
@@ -102,6 +111,7 @@ impl Replica {
     fn send_down(&self, mut proposals: Vec<Proposal>, depth: usize, class: Class) {
         let urgency = if class == Class::Urgent { Urgency::Urgent } else { Urgency::Normal };
         if class != Class::Urgent {
+            assert_not_control("wrap commands");
             proposals.iter_mut().for_each(|proposal| self.resend_if_postponed(proposal));
         }
         for level in self.levels[..depth].iter().rev().filter(|level| level.is_on()) {
@@ -113,6 +123,13 @@ impl Replica {
                 continue;
             }
             let (ticket, entry) = self.shared.inbox.launch(proposal, class);
+            // Another thread may have just stopped the replica, and abandoned all that was in flight
+            // but this, which would then never be answered.
+            let is_playing = self.shared.condition.borrow().check();
+            if let Err(why) = is_playing {
+                self.shared.inbox.finish(ticket, Err(why));
+                continue;
+            }
             let shared = Arc::downgrade(&self.shared);
             let failed = move |failure| {
                 if let Some(shared) = shared.upgrade() {

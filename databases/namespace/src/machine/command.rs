@@ -101,7 +101,7 @@ pub struct Notice {
     pub change: Change,
     pub path: String,
     /// The node's, since only those who may read a node may hear of it.
-    pub acl: Acl,
+    pub acl: Arc<Acl>,
 }
 
 impl Event {

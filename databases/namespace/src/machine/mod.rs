@@ -9,9 +9,10 @@ mod roots;
 mod sessions;
 mod steps;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 pub use command::{Command, Connect, Create, Effect, Event, Notice, Rejection, Reply, Step};
+use foldhash::HashSet;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::time::Time;
@@ -50,7 +51,8 @@ impl Database for Namespace {
     ) -> Result<Reply, Abort<Rejection>> {
         let totals = Totals::load(txn)?;
         let zxid = Zxid(totals.zxid.0 + 1);
-        let mut edit = Edit { txn, events, zxid, totals, effects: Vec::new() };
+        let mut edit =
+            Edit { txn, events, zxid, totals, effects: Vec::new(), acls: HashSet::default() };
         match edit.run(command) {
             Ok(()) => {
                 if edit.events.last().map(Event::zxid) != Some(zxid) {
@@ -69,6 +71,8 @@ impl Database for Namespace {
     }
 }
 
+static OPEN: LazyLock<Arc<Acl>> = LazyLock::new(|| Arc::new(Acl::Open));
+
 /// One command under way.
 struct Edit<'a> {
     txn: &'a mut Txn,
@@ -76,6 +80,9 @@ struct Edit<'a> {
     zxid: Zxid,
     totals: Totals,
     effects: Vec<Effect>,
+    /// Those of its notices. A multi that kept a long ACL for each step would take tens of
+    /// megabytes.
+    acls: HashSet<Arc<Acl>>,
 }
 
 impl Edit<'_> {
@@ -104,6 +111,14 @@ impl Edit<'_> {
     }
 
     fn announce(&mut self, change: Change, path: &str, acl: Acl) {
+        let acl = match acl {
+            Acl::Open => OPEN.clone(),
+            listed => self.acls.get(&listed).cloned().unwrap_or_else(|| {
+                let first = Arc::new(listed);
+                self.acls.insert(first.clone());
+                first
+            }),
+        };
         let notice = Notice { zxid: self.zxid, change, path: path.into(), acl };
         self.events.push(Event::Node(Arc::new(notice)));
     }

@@ -29,14 +29,14 @@ pub mod permission {
 }
 
 /// One entry of an ACL.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Grant {
     pub permissions: i32,
     pub scheme: String,
     pub id: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Acl {
     /// Anyone may do anything. Most nodes are so, and then the ACL takes one byte and no parsing.
     Open,

@@ -22,6 +22,10 @@ pub fn become_control_thread() {
     IS_CONTROL.set(true);
 }
 
+pub(crate) fn is_control_thread() -> bool {
+    IS_CONTROL.get()
+}
+
 /// Call this before `work` that control must not wait for, such as "read a row".
 ///
 /// A breach makes a node slow, but never wrong, and every replica would meet the same one. So

@@ -96,8 +96,9 @@ impl Peers {
                 self.set_address(from.node, from.address);
                 self.note_caller(from.node);
                 let link = self.link(from.node);
-                let reader =
-                    self.host().spawn(self.clone().read(stream, from.node, cluster, strand));
+                let reader = strand
+                    .host(self.host())
+                    .spawn(self.clone().read(stream, from.node, cluster, strand));
                 let _replaced = link.readers.lock()[strand.index()].replace(reader);
                 // It may have just come back, and somebody may be waiting for that.
                 link.ping();

@@ -64,7 +64,7 @@ impl Link {
             callee: Mutex::default(),
         });
         for strand in Strand::all() {
-            peers.host().spawn(link.clone().carry(peers.clone(), strand)).detach();
+            strand.host(peers.host()).spawn(link.clone().carry(peers.clone(), strand)).detach();
         }
         link
     }

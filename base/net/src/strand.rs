@@ -1,6 +1,7 @@
 //! Which of the connections to a node a frame takes.
 
 use serde::{Deserialize, Serialize};
+use stratum_host::Host;
 
 use crate::Lane;
 use crate::calls::CallId;
@@ -31,6 +32,11 @@ impl Strand {
             Lane::Bulk => Self(lane as u8 + (call.0 % u64::from(BULK_STRANDS)) as u8),
             _ => Self::first_of(lane),
         }
+    }
+
+    /// Where its connections are served.
+    pub fn host(self, node: &Host) -> Host {
+        if self.index() <= Lane::Data as usize { node.clone() } else { node.for_clients() }
     }
 
     /// Always in range, whatever a peer has sent.

@@ -78,6 +78,10 @@ impl stratum::Extension for Faulty {
     }
 
     async fn serve(&self, node: &Node, config: &Config) -> anyhow::Result<()> {
+        if std::env::var_os("READS_ON_CONTROL").is_some() {
+            let disk = node.host().disk();
+            node.host().run(async move { disk.space() }).await?;
+        }
         let counter = node::serve_database::<Self>(node, config);
         let routes = Router::new().route("/count", get(read).post(write));
         node::serve_http_frontend(node, config, counter, routes).await

@@ -173,8 +173,8 @@ impl<S: Service> Context<S> {
             let view =
                 condition.wait_for(is_past).await.ok().and_then(|it| it.view().ok().cloned());
             let view = view.expect("it was just seen playing");
-            let (until, skips) = (view.position(), skip::stored(&view));
-            drop(view);
+            let until = view.position();
+            let skips = self.host().unblock(move || skip::stored(&view)).await;
             let Ok(skips) = skips.map_err(|fault| self.report(fault)) else { continue };
             let entries = (from.0..until.0).zip(self.shared.log.read(from, bytes_max).await?);
             return Ok(entries

@@ -16,7 +16,11 @@ pub trait Extension: Send + Sync + 'static {
 
     /// Lets clients in, on every node: see [`serve_database`](super::serve_database). An error stops
     /// the node. It runs on the clients' threads, and `node.host().for_clients()` starts more there.
-    fn serve(&self, node: &Node, config: &Config) -> impl Future<Output = anyhow::Result<()>> + Send {
+    fn serve(
+        &self,
+        node: &Node,
+        config: &Config,
+    ) -> impl Future<Output = anyhow::Result<()>> + Send {
         async { Ok(()) }
     }
 }

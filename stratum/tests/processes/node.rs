@@ -71,9 +71,11 @@ fn a_second_process_and_a_mistyped_key_are_refused() {
     assert!(complaint(&cluster, &["node", "--config", &path]).contains("another process is using"));
 
     let mistyped = format!("{path}.mistyped");
-    fs::write(&mistyped, fs::read_to_string(&path).unwrap().replace("lease_term", "least_term")).unwrap();
+    fs::write(&mistyped, fs::read_to_string(&path).unwrap().replace("lease_term", "least_term"))
+        .unwrap();
     assert!(
-        complaint(&cluster, &["node", "--config", &mistyped]).contains("unknown field `least_term`")
+        complaint(&cluster, &["node", "--config", &mistyped])
+            .contains("unknown field `least_term`")
     );
 
     let dir = cluster.folder().to_str().unwrap();

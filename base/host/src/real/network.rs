@@ -11,6 +11,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 
+use crate::control::is_control_thread;
 use crate::{Connection, Handshake, Listener, Network, Spare, without_handshake};
 
 /// Room for a reconnect storm. The kernel lowers it to `net.core.somaxconn`.
@@ -88,22 +89,33 @@ impl From<TcpListener> for Box<dyn Listener> {
     }
 }
 
-/// It joins the event loop of the thread that first uses it, not of the one that accepted it.
+/// It joins the event loop of the thread that first uses it, not of the one that accepted it. The
+/// control thread may greet a peer, and then hand it on.
 enum Accepted {
     Unclaimed(Option<std::net::TcpStream>),
+    OnControl(TcpStream),
     Claimed(TcpStream),
 }
 
 impl Accepted {
     fn claim(&mut self) -> io::Result<Pin<&mut TcpStream>> {
         match self {
-            Self::Claimed(stream) => Ok(Pin::new(stream)),
-            Self::Unclaimed(stream) => {
-                let stream = stream.take().ok_or(io::ErrorKind::NotConnected)?;
-                *self = Self::Claimed(TcpStream::from_std(stream)?);
-                self.claim()
-            }
+            Self::Claimed(_) => {}
+            Self::OnControl(_) if is_control_thread() => {}
+            _ => *self = std::mem::replace(self, Self::Unclaimed(None)).move_here()?,
         }
+        match self {
+            Self::Claimed(stream) | Self::OnControl(stream) => Ok(Pin::new(stream)),
+            Self::Unclaimed(_) => unreachable!("it has just been claimed"),
+        }
+    }
+
+    fn move_here(self) -> io::Result<Self> {
+        let stream = TcpStream::from_std(match self {
+            Self::Unclaimed(stream) => stream.ok_or(io::ErrorKind::NotConnected)?,
+            Self::Claimed(stream) | Self::OnControl(stream) => stream.into_std()?,
+        })?;
+        Ok(if is_control_thread() { Self::OnControl(stream) } else { Self::Claimed(stream) })
     }
 }
 

@@ -3,6 +3,7 @@
 mod disk;
 mod network;
 mod tasks;
+mod workers;
 
 use std::time::Duration;
 

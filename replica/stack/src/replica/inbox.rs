@@ -90,6 +90,8 @@ struct Queues {
     in_flight_counts: [usize; 4],
     in_flight_bytes: [usize; 4],
     tickets_issued: u64,
+    /// Some commands have been taken, and are not in flight yet.
+    is_wrapping: bool,
     /// Only layers may still propose.
     closing: bool,
     closed: bool,
@@ -198,6 +200,7 @@ impl Inbox {
     pub(super) fn take_batch(&self, now: Instant) -> Vec<Proposal> {
         let mut queues = self.queues.lock();
         queues.others_about_until = now + OTHERS_ARE_ABOUT_FOR;
+        queues.is_wrapping = true;
         let weight_max = queues.batch_weight_max();
         queues.common.take_batch(weight_max, now)
     }
@@ -209,6 +212,7 @@ impl Inbox {
         let most = if is_shared { BULKY_IN_FLIGHT_AMONG_OTHERS_MAX } else { ENTRIES_IN_FLIGHT_MAX };
         let may_go = !queues.bulky.is_empty() && queues.has_room_in_flight(Class::Bulky, most);
         let weight_max = batch_size::WEIGHT_MAX.min(queues.window.bytes() / 2);
+        queues.is_wrapping = may_go;
         may_go.then(|| queues.bulky.take_batch(weight_max, now))
     }
 
@@ -221,11 +225,17 @@ impl Inbox {
 
     /// Refuses the commands whose clients have probably given up, and returns the next of the rest.
     pub(super) fn take_costly_batch(&self, now: Instant) -> Vec<Proposal> {
+        self.queues.lock().is_wrapping = true;
         let batch = self.queues.lock().costly.take_batch(now);
         let (stale, fresh): (Vec<_>, _) =
             batch.into_iter().partition(|proposal| now - proposal.made > POSTPONED_FOR_MAX);
         stale.into_iter().for_each(|proposal| proposal.into_reply_to().send(Err(overloaded())));
         fresh
+    }
+
+    /// Every command of the batch last taken is now in flight, or answered.
+    pub(super) fn note_wrapped(&self) {
+        self.queues.lock().is_wrapping = false;
     }
 
     pub(super) fn with_costly(&self, change: impl FnOnce(&mut Costly)) {
@@ -307,7 +317,8 @@ impl Inbox {
     /// Whether any command has yet to be answered.
     pub(super) fn has_commands(&self) -> bool {
         let queues = self.queues.lock();
-        queues.in_flight.len() > queues.in_flight(Class::Urgent) || queues.has_waiting()
+        let is_any_in_flight = queues.in_flight.len() > queues.in_flight(Class::Urgent);
+        is_any_in_flight || queues.is_wrapping || queues.has_waiting()
     }
 
     pub(super) fn close(&self) {

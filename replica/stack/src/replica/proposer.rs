@@ -138,6 +138,9 @@ impl Replica {
             };
             self.shared.log.append(entry, urgency, Box::new(failed));
         }
+        if class != Class::Urgent {
+            self.shared.inbox.note_wrapped();
+        }
     }
 
     fn resend_if_postponed(&self, proposal: &mut Proposal) {

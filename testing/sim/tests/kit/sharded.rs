@@ -239,7 +239,7 @@ fn assert_caught(kit: Kit<Cells>, words: &str) {
 
 #[test]
 fn a_wrong_place_of_is_caught() {
-    assert_caught(kit!(PlaceOfTheCell), "`place_of` gives hash");
+    assert_caught(kit!(PlaceOfTheCell), "Placement: `place_of` gives hash");
     assert_caught(kit!(NoPlace), "`place_of` gives no place for Clear");
     assert_caught(kit!(PlaceInAnotherDataset), "name different datasets");
     assert_caught(kit!(TimerAtAnotherPlace), "for Expire");

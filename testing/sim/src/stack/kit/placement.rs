@@ -162,8 +162,8 @@ fn explain_mismatch<D: Database<Command: Debug>>(
         )
     } else {
         format!(
-            "`place_of` gives {claimed} for {command:?}, but it wrote {shown}, which has {actual}. \
-             It must give the place of the keys that the command writes"
+            "`place_of` gives {claimed} for {command:?}, but it wrote {shown}, where `hash_in_key` \
+             finds {actual}. Both must come from the same hash of the partition's name"
         )
     }
 }

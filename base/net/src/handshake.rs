@@ -17,7 +17,7 @@ use crate::strand::Strand;
 const MAGIC: &[u8; 7] = b"stratum";
 /// The peer protocols that this build can live with. Two builds talk if their ranges meet, so a
 /// cluster can be upgraded node by node: one release raises the end, and a later one the start.
-const PROTOCOLS: RangeInclusive<u8> = 4..=4;
+const PROTOCOLS: RangeInclusive<u8> = 5..=5;
 /// The caller's last word. A node that was paused finds many hellos whose callers have given up.
 const STILL_HERE: u8 = 1;
 const HANDSHAKE_BYTES_MAX: usize = 4096;
@@ -53,7 +53,7 @@ pub(crate) async fn greet(stream: &mut Box<dyn Connection>, hello: &Hello) -> io
     frame::write(&mut buffer, hello);
     stream.write_all(&buffer).await?;
     let frame = Reader::default().next(stream, HANDSHAKE_BYTES_MAX).await?;
-    wire::decode::<HandshakeResult>(&frame).map_err(garbage)?.map_err(garbage)?;
+    wire::decode_message::<HandshakeResult>(&frame).map_err(garbage)?.map_err(garbage)?;
     stream.write_u8(STILL_HERE).await
 }
 
@@ -83,7 +83,8 @@ async fn hear(stream: &mut Box<dyn Connection>) -> io::Result<Hello> {
         ));
     }
     check_protocols(oldest..=newest).map_err(garbage)?;
-    wire::decode(&Reader::default().next(stream, HANDSHAKE_BYTES_MAX).await?).map_err(garbage)
+    wire::decode_message(&Reader::default().next(stream, HANDSHAKE_BYTES_MAX).await?)
+        .map_err(garbage)
 }
 
 fn check_protocols(theirs: RangeInclusive<u8>) -> Result<(), String> {

@@ -146,7 +146,7 @@ impl Peers {
         strand: Strand,
         mut frame: BytesMut,
     ) -> Result<(), Malformed> {
-        let (envelope, body) = wire::decode_prefix(&frame)?;
+        let (envelope, body) = wire::decode_message_prefix(&frame)?;
         let is_outsider = cluster.is_some() && *cluster != self.owner().cluster();
         match envelope {
             Envelope::Joined(joined) => *cluster = Some(joined),
@@ -159,7 +159,7 @@ impl Peers {
                     &(self.identity().incarnation, self.host().has_bad_disk(), in_doubt),
                 );
             }
-            Envelope::Pong => self.hear_pong(from, wire::decode(body)?),
+            Envelope::Pong => self.hear_pong(from, wire::decode_message(body)?),
             Envelope::Message(route) => {
                 if let Some(handle) = self.handlers().find(route, is_outsider) {
                     handle(from, None, body)?;

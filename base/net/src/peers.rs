@@ -171,7 +171,7 @@ impl Peers {
             let answer = answer.map_err(|_| CallError::TimedOut(to))?;
             let reply = answer.map_err(|_| CallError::Unreachable(to))??;
             drop(call);
-            wire::decode(&reply).map_err(|error| {
+            wire::decode_message(&reply).map_err(|error| {
                 tracing::warn!("{to} sent a bad reply: {error}");
                 CallError::Unanswered(to)
             })
@@ -182,7 +182,9 @@ impl Peers {
     pub fn on<M: Message>(&self, handle: impl Fn(NodeId, M) + Send + Sync + 'static) -> Handler {
         self.handlers().add::<M>(
             self.topic,
-            Arc::new(move |from, _, body| wire::decode(body).map(|message| handle(from, message))),
+            Arc::new(move |from, _, body| {
+                wire::decode_message(body).map(|message| handle(from, message))
+            }),
         )
     }
 
@@ -196,7 +198,11 @@ impl Peers {
             self.topic,
             Arc::new(move |from, id, body| {
                 if let Some(id) = id {
-                    handle(from, wire::decode(body)?, Responder::new(peers.clone(), from, id));
+                    handle(
+                        from,
+                        wire::decode_message(body)?,
+                        Responder::new(peers.clone(), from, id),
+                    );
                 }
                 Ok(())
             }),

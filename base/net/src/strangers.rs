@@ -6,7 +6,7 @@
 
 use std::io;
 
-use ring::hmac;
+use aws_lc_rs::hmac;
 use stratum_types::{ClusterId, DataOwner, NodeId, wire};
 
 use crate::{Identity, Peers};
@@ -27,11 +27,15 @@ impl Affiliation {
     }
 
     /// Shows that the caller has the secret, as a check of configs: it is TLS that keeps attackers
-    /// out. The boot's random ID salts it, and a guess costs more to test against this than against
-    /// any client's session.
+    /// out. The boot's random ID salts it.
     pub(crate) fn sign(&self, caller: &Identity) -> Vec<u8> {
-        hmac::sign(&self.key, &wire::encode(caller)).as_ref().into()
+        hmac::sign(&self.key, &signed(caller)).as_ref().into()
     }
+}
+
+/// The label keeps this use of the secret apart from the others.
+fn signed(caller: &Identity) -> Vec<u8> {
+    [b"stratum peer\0", &wire::encode(caller)[..]].concat()
 }
 
 impl Peers {
@@ -52,7 +56,7 @@ impl Peers {
     }
 
     pub(crate) fn check_secret(&self, caller: &Identity, signature: &[u8]) -> Result<(), String> {
-        hmac::verify(&self.affiliation().key, &wire::encode(caller), signature).map_err(|_| {
+        hmac::verify(&self.affiliation().key, &signed(caller), signature).map_err(|_| {
             let (caller, me) = (caller.node, self.me());
             format!("the configs of {caller} and {me} differ in their `secret`; {ADVICE}")
         })

@@ -5,6 +5,7 @@ mod ids;
 mod owner;
 mod position;
 mod principal;
+pub mod shape;
 pub mod wire;
 
 pub use ids::{BootId, DiskId, Incarnation, LogId, NodeId, ParseIdError};

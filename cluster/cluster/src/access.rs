@@ -7,7 +7,7 @@ use stratum_access::Grant;
 use stratum_log::{MetaStore, Swap, Version, Versioned};
 
 use crate::admin::unavailable;
-use crate::map::to_json;
+use crate::map::{from_json, to_json};
 use crate::{AdminError, Node};
 
 const GRANTS: &str = "access/";
@@ -30,7 +30,10 @@ impl Node {
         let key = format!("{GRANTS}{client}");
         let mut register = self.meta().read(&key).await.map_err(unavailable)?;
         loop {
-            let mut grants = decode(&register);
+            let stored = (register.version > Version::ZERO).then(|| from_json(&register.value));
+            let unreadable = |why| unavailable(format!("{key}: {why}; upgrade this node"));
+            let mut grants: Vec<Grant> =
+                stored.transpose().map_err(unreadable)?.unwrap_or_default();
             change(&mut grants);
             grants.sort();
             grants.dedup();
@@ -70,5 +73,5 @@ impl Node {
 
 /// What cannot be read grants nothing.
 fn decode(register: &Versioned) -> Vec<Grant> {
-    serde_json::from_slice(&register.value).unwrap_or_default()
+    from_json(&register.value).unwrap_or_default()
 }

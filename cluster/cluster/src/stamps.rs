@@ -1,5 +1,5 @@
 //! The stamps of the data folder and of its stores. The log's files and the MetaStore's hold their
-//! own. Each is one line: the cluster, the node, and a checksum.
+//! own. Each is one line: the cluster, the node, the format, and a checksum.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -13,6 +13,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Node, Settings, Stores};
 
 const FOLDER_STAMP: &str = "stamp";
+/// Of all that is stamped. It is raised only for a change that values cannot show by themselves, such
+/// as a new encoding. Stamps of the first format do not name it.
+const FORMAT: u32 = 2;
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
 /// What one stamp is on, and where it is kept.
@@ -42,7 +45,16 @@ impl Stamped {
     fn check(&self, disk: &dyn Disk, owner: &DataOwner) -> io::Result<Found> {
         let Some(bytes) = disk.read_whole(&self.path)? else { return Ok(Found::Missing) };
         let (line, path) = (String::from_utf8_lossy(&bytes), self.path.display().to_string());
-        let Some((subject, stamp)) = parse(&line) else { return Ok(Found::Damaged) };
+        let Some(words) = verify(&line) else { return Ok(Found::Damaged) };
+        let format = words.split_once(" format ").and_then(|(_, rest)| rest.split(' ').next());
+        let format = format.unwrap_or("1");
+        if format != FORMAT.to_string() {
+            return Err(io::Error::other(format!(
+                "`{path}` in the data folder says that it is in format {format}, and this program \
+                 reads format {FORMAT}; run the release that wrote it, or see docs/formats.md"
+            )));
+        }
+        let Some((subject, stamp)) = parse(words) else { return Ok(Found::Damaged) };
         owner.check(&path, stamp)?;
         if subject != self.subject {
             return Err(misplaced(&self.path, &format!("is that of {subject}")));
@@ -57,8 +69,14 @@ impl Stamped {
 }
 
 fn line(subject: &str, DataStamp { cluster, node }: DataStamp) -> String {
-    let words = format!("{subject} of {node} in cluster {cluster}");
+    let words = format!("{subject} of {node} in cluster {cluster} format {FORMAT}");
     format!("{words} checksum {:016x}\n", xxh3_64(words.as_bytes()))
+}
+
+/// What a line says, if its checksum is right. Every format must keep this much.
+fn verify(line: &str) -> Option<&str> {
+    let (words, checksum) = line.rsplit_once(" checksum ")?;
+    (checksum == format!("{:016x}\n", xxh3_64(words.as_bytes()))).then_some(words)
 }
 
 fn parse(text: &str) -> Option<(&str, DataStamp)> {
@@ -66,8 +84,7 @@ fn parse(text: &str) -> Option<(&str, DataStamp)> {
         return None;
     };
     let cluster = ClusterId(u64::from_str_radix(cluster, 16).ok()?);
-    let stamp = DataStamp { cluster, node: node.parse().ok()? };
-    (line(subject, stamp) == text).then_some((subject, stamp))
+    Some((subject, DataStamp { cluster, node: node.parse().ok()? }))
 }
 
 fn misplaced(stamp: &Path, flaw: &str) -> io::Error {
@@ -78,7 +95,8 @@ fn misplaced(stamp: &Path, flaw: &str) -> io::Error {
     ))
 }
 
-/// Learns from the stamps which cluster this node is in, and refuses any that is not its own.
+/// Learns from the stamps which cluster this node is in, and refuses any that is not its own. It
+/// also refuses another build's formats, and comes first, since opening the log writes to it.
 pub(crate) async fn check_all(host: &Host, settings: &Settings) -> io::Result<DataOwner> {
     let (disk, stores, owner) =
         (host.disk(), settings.stores.clone(), DataOwner::blank(settings.id));
@@ -87,6 +105,7 @@ pub(crate) async fn check_all(host: &Host, settings: &Settings) -> io::Result<Da
         for shard in stores.list().map_err(io::Error::other)? {
             Stamped::store(&*stores, shard).check(&*disk, &owner)?;
         }
+        stratum_meta::check_format(&*disk)?;
         Ok(owner)
     };
     host.unblock(checking).await

@@ -36,3 +36,4 @@ pub use recovery_survey::RecoverySurvey;
 pub use registers::REGISTER_BYTES_MAX;
 pub use settings::{MEMBERS_MAX, Settings};
 pub use status::Status;
+pub use storage::check_format;

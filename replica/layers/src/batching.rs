@@ -43,7 +43,7 @@ impl Layer for Batching {
 /// Gives each proposer its own outcome, or the failure of the whole.
 fn share_out(outcome: Outcome, proposers: Vec<ReplyTo>) {
     let outcomes: Vec<Outcome> = match outcome {
-        Ok(outcomes) => wire::decode(&outcomes).expect("`apply` has just encoded them"),
+        Ok(outcomes) => wire::decode_message(&outcomes).expect("`apply` has just encoded them"),
         Err(failure) => vec![Err(failure); proposers.len()],
     };
     proposers.into_iter().zip(outcomes).for_each(|(proposer, outcome)| proposer.send(outcome));

@@ -80,9 +80,13 @@ impl From<StoreError> for Fault {
     }
 }
 
-/// A value in the store does not decode.
+/// A value in the store does not decode. One that a newer build wrote is no reason to rebuild, which
+/// would throw a good store away, and then meet the same value again.
 impl From<Malformed> for Fault {
     fn from(error: Malformed) -> Self {
+        if error.is_newer() {
+            return Self::Fatal(format!("a newer build wrote a row ({error}); upgrade this node"));
+        }
         Self::Damaged(error.to_string())
     }
 }

@@ -140,6 +140,10 @@ impl<D: Database> Proposing<'_, D> {
             Ok(Response::Rejected(rejection)) => Ok(Err(rejection)),
             Ok(Response::OverBudget) => Err(FailureKind::OverBudget
                 .because("the write reads, changes or returns too much; split it into several")),
+            Err(error) if error.is_newer() => Err(FailureKind::OutcomeUnknown.because(format!(
+                "the answer that was kept is a newer build's, or another request's ({error}); \
+                 upgrade this node, and use no request ID twice"
+            ))),
             Err(error) => {
                 Err(FailureKind::Invalid
                     .because(format!("the answer is another request's: {error}")))

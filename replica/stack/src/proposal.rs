@@ -109,7 +109,7 @@ impl Proposal {
             self.start += size + HEADROOM;
         }
         self.start -= size;
-        wire::encode_at(header, &mut self.buffer[self.start..]);
+        wire::encode_at(header, &mut self.buffer[self.start..][..size]);
     }
 
     pub fn bytes(&self) -> &[u8] {

@@ -130,7 +130,7 @@ impl MapCopy {
     /// In JSON, as in the MetaStore, so that records can gain fields.
     async fn read(vault: &Vault, number: u64) -> Result<Self, BackupError> {
         let name = Vault::name(FOLDER, &[number]);
-        serde_json::from_str(&vault.get::<String>(&name).await?).map_err(|why| {
+        crate::map::from_json(vault.get::<String>(&name).await?.as_bytes()).map_err(|why| {
             BackupError::Refused(format!("cannot read {name} ({why}); use a newer release"))
         })
     }

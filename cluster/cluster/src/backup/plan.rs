@@ -13,7 +13,7 @@ use stratum_types::LogId;
 use super::Backups;
 use super::map_copies::MapCopy;
 use crate::admin::unavailable;
-use crate::map::to_json;
+use crate::map::{from_json, to_json};
 use crate::{AdminError, Purpose};
 
 pub(super) const PLAN: &str = "backup/plan";
@@ -57,8 +57,7 @@ pub struct BackupStatus {
 
 impl PlanRecord {
     pub fn decode(register: &Versioned) -> Result<Option<Self>, AdminError> {
-        let record =
-            (register.version > Version::ZERO).then(|| serde_json::from_slice(&register.value));
+        let record = (register.version > Version::ZERO).then(|| from_json(&register.value));
         record.transpose().map_err(|why| unavailable(format!("{PLAN}: {why}; upgrade this node")))
     }
 }

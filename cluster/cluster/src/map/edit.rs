@@ -1,6 +1,5 @@
 //! Reading the map afresh, and changing it. Any node may, and any change may be tried again.
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -10,15 +9,11 @@ use stratum_net::Health;
 use stratum_stack::{Dataset, DatasetId, WallTime};
 use stratum_types::LogId;
 
-use super::{Dropped, DroppedDataset, Key, Purpose, RECORDS, ShardRecord};
+use super::{Dropped, DroppedDataset, Key, Purpose, RECORDS, ShardRecord, from_json, to_json};
 use crate::Node;
 use crate::shard::Hosted;
 
 const CHAINS_AT_ONCE: usize = 64;
-
-pub(crate) fn to_json(record: &impl Serialize) -> Bytes {
-    serde_json::to_vec(record).expect("records have only string keys").into()
-}
 
 impl Node {
     /// Brings this node's records up to date with everything written before the call.
@@ -38,8 +33,7 @@ impl Node {
         let mut register = self.meta().read(&key).await?;
         let mut is_written = false;
         while !is_written {
-            let record =
-                (register.version > Version::ZERO).then(|| serde_json::from_slice(&register.value));
+            let record = (register.version > Version::ZERO).then(|| from_json(&register.value));
             let record = record.transpose().map_err(|why| MetaError(format!("{key}: {why}")))?;
             // One that was removed is `null`.
             let Some(changed) = change(record.flatten()) else { break };

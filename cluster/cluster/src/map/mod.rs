@@ -4,6 +4,7 @@
 mod dropped;
 mod edit;
 mod history;
+mod json;
 mod lineage;
 mod placing;
 mod records;
@@ -16,9 +17,9 @@ use stratum_stack::{Dataset, WallTime};
 use stratum_types::{LogId, NodeId};
 
 pub(crate) use self::dropped::{Dropped, DroppedDataset};
-pub(crate) use self::edit::to_json;
 pub use self::history::Event;
 use self::history::History;
+pub(crate) use self::json::{from_json, to_json};
 pub(crate) use self::lineage::{Lineage, SplitPlan};
 pub(crate) use self::placing::Roll;
 pub use self::placing::{Move, Reason};
@@ -57,14 +58,14 @@ impl Map {
 
     fn decode(&mut self, key: &str, value: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
         match Key::parse(key) {
-            Some(Key::Cluster) => self.cluster = Some(serde_json::from_slice(value)?),
+            Some(Key::Cluster) => self.cluster = Some(from_json(value)?),
             Some(Key::Roll) => {
-                let before = std::mem::replace(&mut self.roll, serde_json::from_slice(value)?);
+                let before = std::mem::replace(&mut self.roll, from_json(value)?);
                 self.history.note_roll(&before, &self.roll);
             }
-            Some(Key::Node(id)) => _ = self.nodes.insert(id, serde_json::from_slice(value)?),
+            Some(Key::Node(id)) => _ = self.nodes.insert(id, from_json(value)?),
             Some(Key::Shard(id)) => {
-                if let Some(before) = self.shards.insert(id, serde_json::from_slice(value)?) {
+                if let Some(before) = self.shards.insert(id, from_json(value)?) {
                     self.history.note_shard(id, &before, &self.shards[&id]);
                 }
             }
@@ -73,16 +74,16 @@ impl Map {
                     self.history.note_chain(id, &before, &self.chains[&id]);
                 }
             }
-            Some(Key::Hot(id)) if serde_json::from_slice(value)? => _ = self.hot.insert(id),
+            Some(Key::Hot(id)) if from_json(value)? => _ = self.hot.insert(id),
             Some(Key::Hot(id)) => _ = self.hot.remove(&id),
             Some(Key::Dataset { database, name }) => {
                 let datasets = self.datasets.entry(database.into()).or_default();
-                match serde_json::from_slice(value)? {
+                match from_json(value)? {
                     Some(dataset) => datasets.insert(name.into(), Arc::new(dataset)),
                     None => datasets.remove(name),
                 };
             }
-            Some(Key::LogicalTime) => self.logical_time = serde_json::from_slice(value)?,
+            Some(Key::LogicalTime) => self.logical_time = from_json(value)?,
             Some(Key::LastDatasetId | Key::Dropped) | None => {}
         }
         Ok(())

@@ -62,6 +62,13 @@ impl<M: prost::Message> Serialize for Proto<M> {
 
 impl<'de, M: prost::Message + Default> Deserialize<'de> for Proto<M> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        M::decode(<&[u8]>::deserialize(from)?).map(Self).map_err(de::Error::custom)
+        let bytes = <&[u8]>::deserialize(from)?;
+        let message = M::decode(bytes).map_err(de::Error::custom)?;
+        // Protobuf skips a field that it does not know. A replica that did so would apply something
+        // else than a newer build does.
+        if message.encoded_len() != bytes.len() {
+            return Err(de::Error::unknown_field("", &[]));
+        }
+        Ok(Self(message))
     }
 }

@@ -1,4 +1,4 @@
-//! What goes into the log, and what comes back. These types are stored: only add variants.
+//! What goes into the log, and what comes back. These types are stored: see `docs/formats.md`.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -2,11 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use stratum_stack::{DatasetId, Failure, FailureKind, Fault, Read, Txn};
-use stratum_types::wire;
 
 use super::keys::Space;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Head {
     /// It outlives every row, so a deleted row's version is never given out again.
     pub last_version: u64,
@@ -25,10 +24,7 @@ pub enum Mode {
 
 impl Head {
     pub fn read(state: &impl Read, table: DatasetId) -> Result<Self, Fault> {
-        let Some(stored) = state.get(&Space::Head.of(table))? else { return Ok(Self::default()) };
-        let (last_version, rest) = wire::decode_prefix(&stored)?;
-        let mode = if rest.is_empty() { Mode::Plain } else { wire::decode(rest)? };
-        Ok(Self { last_version, mode })
+        Ok(state.get_value(&Space::Head.of(table))?.unwrap_or_default())
     }
 
     /// What a call for a dropped table gets, until its node hears that the name is free.
@@ -37,7 +33,7 @@ impl Head {
     }
 
     pub(super) fn write(&self, txn: &mut Txn, table: DatasetId) {
-        txn.put_value(&Space::Head.of(table), &(self.last_version, self.mode));
+        txn.put_value(&Space::Head.of(table), self);
     }
 
     pub(super) fn next_version(&mut self, txn: &mut Txn, table: DatasetId) -> u64 {

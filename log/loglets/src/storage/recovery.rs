@@ -109,7 +109,7 @@ impl Recovery {
         let shown = Salt::at_start_of(&contents).filter(|salt| salt.0 != 0);
         // By the file's own salt, for under the manifest's another's file would pass for damage.
         if let Some(first) = shown.and_then(|it| format::scan(number, it, contents.clone()).next())
-            && let Some(stamp) = first.directory.stamp
+            && let Some(stamp) = first?.directory.stamp
         {
             self.owner.check(&number.path().to_string_lossy(), stamp)?;
         }
@@ -119,6 +119,7 @@ impl Recovery {
         self.files.insert(number, Scanned { file, accepted_bytes: 0 });
 
         for commit in format::scan(number, listed.salt, contents) {
+            let commit = commit?;
             let vouched = commit.directory.previous_end;
             if let Some(Scanned { file, .. }) = self.files.get_mut(&vouched.file) {
                 file.listed.end = file.listed.end.max(vouched.byte);

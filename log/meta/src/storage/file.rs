@@ -18,16 +18,17 @@ use std::sync::Arc;
 use bytes::{Buf, BufMut};
 use serde::Serialize;
 use stratum_host::{Disk, File, Watermark};
-use stratum_types::wire;
+use stratum_types::wire::{self, Malformed};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Change, Contents};
+use crate::registers::Registers;
 
 const FOLDER: &str = "meta";
 const PATH: &str = "meta/log";
 /// Where a corrupt file is kept, for people to look at.
 const CORRUPT_PATH: &str = "meta/log.corrupt";
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const HEAD_BYTES: usize = 24;
 
 pub enum Loaded {
@@ -55,18 +56,34 @@ pub fn load(disk: &dyn Disk) -> io::Result<Loaded> {
     Ok(loaded)
 }
 
+/// Refuses a file that this build cannot read, and changes nothing. Other trouble is left to [`load`].
+pub fn check_format(disk: &dyn Disk) -> io::Result<()> {
+    if let Ok(Some(bytes)) = disk.read_whole(Path::new(PATH))
+        && let Loaded::Found { contents, .. } = parse(&bytes, None)?
+        && let Some(snapshot) = contents.snapshot
+    {
+        wire::decode::<Registers>(&snapshot.registers).map_err(foreign)?;
+    }
+    Ok(())
+}
+
+fn foreign(why: Malformed) -> io::Error {
+    why.in_file(Path::new(PATH))
+}
+
 fn parse(bytes: &[u8], watermark: Option<u64>) -> io::Result<Loaded> {
     let Some((first, mut rest)) = split_frame(bytes, 0) else { return Ok(Loaded::Corrupt) };
-    let (version, first) = wire::decode_prefix::<u8>(first).map_err(io::Error::other)?;
+    let (version, first) = wire::decode_prefix::<u8>(first).map_err(foreign)?;
     if version != VERSION {
         return Err(io::Error::other(format!(
-            "{PATH} has format {version}, and this program reads {VERSION}; run a newer program"
+            "{PATH} has format {version}, and this program reads {VERSION}; run the release \
+             that wrote it"
         )));
     }
     let (salt, replaced, mut contents): (u64, Option<u64>, Box<Contents>) =
-        wire::decode(first).map_err(io::Error::other)?;
+        wire::decode(first).map_err(foreign)?;
     while let Some((body, after)) = split_frame(rest, salt) {
-        let changes: Vec<Change> = wire::decode(body).map_err(io::Error::other)?;
+        let changes: Vec<Change> = wire::decode(body).map_err(foreign)?;
         changes.into_iter().for_each(|change| contents.apply(change));
         rest = after;
     }

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 pub use contents::{Change, Contents, Founding, Snapshot, Tokens};
-pub use file::{Loaded, load};
+pub use file::{Loaded, check_format, load};
 use parking_lot::Mutex;
 use stratum_host::Host;
 use tokio::sync::{Notify, oneshot};

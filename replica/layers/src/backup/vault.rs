@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::Archive;
 
 const MAGIC: &[u8] = b"stratum backup\n";
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const IDENTITY: &str = "identity";
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -152,7 +152,9 @@ impl Vault {
         let parts = sound.and_then(|(_, checked)| checked.split_first_chunk());
         let (format, contents) = parts.ok_or_else(damaged)?;
         match u32::from_le_bytes(*format) {
-            FORMAT => wire::decode(contents).map_err(|_| damaged()),
+            FORMAT => wire::decode(contents).map_err(|why| {
+                BackupError::Refused(format!("cannot read {name} ({why}); use a newer release"))
+            }),
             other => Err(BackupError::Refused(format!(
                 "{name} is in format {other}, and this program reads {FORMAT}; use {} release",
                 if other > FORMAT { "a newer" } else { "an older" }
@@ -193,6 +195,8 @@ mod tests {
         }
         let checked = (FORMAT + 1).to_le_bytes();
         let newer = [MAGIC, &vault(1).checksum("a", &checked), &checked].concat();
-        assert!(read(1, "a", &newer).unwrap_err().to_string().contains("newer release"));
+        for newer in [&newer[..], &vault(1).seal("a", &("contents", "and a new field"))] {
+            assert!(read(1, "a", newer).unwrap_err().to_string().contains("newer release"));
+        }
     }
 }

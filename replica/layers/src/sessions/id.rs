@@ -1,17 +1,21 @@
 //! A session's name, which any node can issue and any node can check, and a request's.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use siphasher::sip128::SipHasher24;
 use stratum_host::{Host, WallTime};
 use stratum_stack::{Dataset, DatasetId, Failure, FailureKind};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::signature::{self, Signature};
+
+/// Bounds the hashing that a made-up ID can cause.
+const SIGNED_BYTES_MAX: usize = 240;
 
 /// Issuing one writes nothing, and it is good on every shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SessionId {
     pub(super) name: Name,
     newest_dataset: DatasetId,
-    signature: [u8; 16],
+    signature: Signature,
 }
 
 /// Stands for the client that opened a session. Clients are hashed onto a fixed number of these, so
@@ -50,7 +54,8 @@ impl SessionId {
         let owner = Owner::of(xxh3_64(client.as_bytes()));
         let random = host.random() / Owner::COUNT * Owner::COUNT + u64::from(owner.0);
         let name = Name { issued: host.logical_time(), random };
-        Self::signed(name, newest_dataset, secret)
+        let signature = signature::sign(secret, &fields(name, newest_dataset));
+        Self { name, newest_dataset, signature }
     }
 
     /// Refuses a session that may have written to an earlier dataset of the same name. The answers
@@ -64,30 +69,30 @@ impl SessionId {
         Ok(())
     }
 
+    /// Its fields, and then their signature. A later format may put more fields before that.
     pub fn to_bytes(&self) -> Vec<u8> {
-        [&self.name.to_bytes()[..], &self.signature, &self.newest_dataset.0.to_be_bytes()].concat()
+        [&fields(self.name, self.newest_dataset)[..], &self.signature].concat()
     }
 
     /// Refuses whatever was not issued with this `secret`.
     pub fn parse(bytes: &[u8], secret: &[u8]) -> Result<Self, Failure> {
-        if let ([name, signature], &[a, b, c, d]) = bytes.as_chunks() {
-            let newest_dataset = DatasetId(u32::from_be_bytes([a, b, c, d]));
-            let id = Self::signed(Name::from_bytes(*name), newest_dataset, secret);
-            // As numbers, so that the time taken does not tell how much of a guess was right.
-            if u128::from_ne_bytes(id.signature) == u128::from_ne_bytes(*signature) {
-                return Ok(id);
-            }
-        }
-        Err(FailureKind::Invalid.because("this cluster did not issue that session; open a new one"))
+        let Some((signed, &signature)) = bytes.split_last_chunk().filter(|(signed, signature)| {
+            signed.len() <= SIGNED_BYTES_MAX && signature::verify(secret, signed, signature)
+        }) else {
+            let why = "this cluster did not issue that session; open a new one";
+            return Err(FailureKind::Invalid.because(why));
+        };
+        let (&[name], &[a, b, c, d]) = signed.as_chunks() else {
+            let why = "a newer build issued that session; call another node, or upgrade this one";
+            return Err(FailureKind::Unavailable.because(why));
+        };
+        let newest_dataset = DatasetId(u32::from_be_bytes([a, b, c, d]));
+        Ok(Self { name: Name::from_bytes(name), newest_dataset, signature })
     }
+}
 
-    fn signed(name: Name, newest_dataset: DatasetId, secret: &[u8]) -> Self {
-        let (key, mut signed) = (xxh3_128(secret).to_le_bytes(), [0; 20]);
-        signed[..16].copy_from_slice(&name.to_bytes());
-        signed[16..].copy_from_slice(&newest_dataset.0.to_be_bytes());
-        let signature = SipHasher24::new_with_key(&key).hash(&signed).as_bytes();
-        Self { name, newest_dataset, signature }
-    }
+fn fields(name: Name, newest_dataset: DatasetId) -> Vec<u8> {
+    [&name.to_bytes()[..], &newest_dataset.0.to_be_bytes()].concat()
 }
 
 impl Name {

@@ -7,6 +7,7 @@
 mod eviction_order;
 mod id;
 mod session_table;
+mod signature;
 mod window;
 
 use std::time::Duration;

@@ -45,6 +45,7 @@ pub trait Read {
 
     /// A value that was written by [`Txn::put_value`](crate::Txn::put_value).
     fn get_value<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>, Fault> {
+        wire::declare_stored::<T>();
         Ok(self.get(key)?.map(|bytes| wire::decode(&bytes)).transpose()?)
     }
 

@@ -14,7 +14,7 @@ use stratum_stack::testing::TestShard;
 use stratum_stack::{Tag, Urgency};
 use stratum_table::Table;
 use stratum_types::NodeId;
-use stratum_types::decoders::{self, Decoder, Decoders};
+use stratum_types::decoders::{self, Decoder, Decoders, Use};
 
 use crate::Target;
 
@@ -39,7 +39,7 @@ pub(super) const WIRE: Target = Target {
     run: |input| {
         static ALL: LazyLock<Vec<&Decoder>> = LazyLock::new(|| DECODERS.values().collect());
         if let Some((index, bytes)) = input.split_first_chunk() {
-            (ALL[usize::from(u16::from_le_bytes(*index)) % ALL.len()].accepts)(bytes);
+            (ALL[usize::from(u16::from_le_bytes(*index)) % ALL.len()].length)(bytes);
         }
     },
     rounds: 1_000_000,
@@ -48,7 +48,7 @@ pub(super) const WIRE: Target = Target {
 /// A replica that meets a senseless entry may halt. It may not take its node's other shards along.
 pub(super) const ENTRIES: Target = Target {
     name: "entries",
-    samples: || DECODERS[type_name::<Tag>()].samples.iter().cloned().collect(),
+    samples: || DECODERS[&(Use::Stored, type_name::<Tag>())].samples.iter().cloned().collect(),
     run: |entry| {
         let sim = Sim::new(0);
         sim.run(async {

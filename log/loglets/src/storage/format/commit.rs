@@ -7,6 +7,8 @@
 //! The body is chunks of records. The directory says what they are, so damage to the body never
 //! hides what was lost. The checksum covers the lengths, the directory and the commit's address.
 
+use std::io;
+
 use bytes::{Buf, BufMut, Bytes};
 use serde::{Deserialize, Serialize};
 use stratum_log::{LogletId, Offset, Record};
@@ -109,7 +111,7 @@ pub struct Found {
 
 impl Found {
     /// The commit at `address`, given its file's contents from there on.
-    fn parse(salt: Salt, address: Address, contents: Bytes) -> Option<Self> {
+    fn parse(salt: Salt, address: Address, contents: Bytes) -> Option<io::Result<Self>> {
         let (mut header, rest) = contents.split_at_checked(HEADER_BYTES)?;
         header.advance(size_of::<Salt>());
         let body_bytes = usize::try_from(header.get_u64_le()).ok()?;
@@ -119,7 +121,11 @@ impl Found {
             return None;
         }
         let stored = contents.slice(..HEADER_BYTES + body_bytes + directory_bytes);
-        Some(Self { address, directory: wire::decode(encoded).ok()?, stored })
+        Some(match wire::decode(encoded) {
+            Ok(directory) => Ok(Self { address, directory, stored }),
+            // It was written whole, so to take it for torn would lose what was acknowledged.
+            Err(why) => Err(why.in_file(&address.file.path())),
+        })
     }
 
     pub fn end(&self) -> Address {
@@ -132,7 +138,11 @@ impl Found {
 }
 
 /// Every commit in a file, in order, also those that come after a stretch of damage.
-pub fn scan(file: FileNumber, salt: Salt, contents: Bytes) -> impl Iterator<Item = Found> {
+pub fn scan(
+    file: FileNumber,
+    salt: Salt,
+    contents: Bytes,
+) -> impl Iterator<Item = io::Result<Found>> {
     let salt_finder = memchr::memmem::Finder::new(&salt.0.to_le_bytes()).into_owned();
     let mut next = 0;
     std::iter::from_fn(move || {
@@ -140,7 +150,7 @@ pub fn scan(file: FileNumber, salt: Salt, contents: Bytes) -> impl Iterator<Item
             next += salt_finder.find(&contents[next..])?;
             let address = Address { file, byte: next as u64 };
             let found = Found::parse(salt, address, contents.slice(next..));
-            next += found.as_ref().map_or(1, |commit| commit.stored.len());
+            next += found.iter().flatten().next().map_or(1, |commit| commit.stored.len());
             if found.is_some() {
                 return found;
             }

@@ -61,14 +61,12 @@ impl Manifest {
         let stored = disk.read_whole(&path())?.unwrap_or_default();
         match verify(&stored) {
             None => Ok(None),
-            Some((VERSION, contents)) => wire::decode(contents).map(Some).map_err(io::Error::other),
-            Some((1, _)) => Err(io::Error::other(
-                "the log files are from before they were stamped with their cluster; restore a \
-                 backup onto empty data folders, or run the release that wrote them",
-            )),
+            Some((VERSION, contents)) => {
+                wire::decode(contents).map(Some).map_err(|why| why.in_file(&path()))
+            }
             Some((version, _)) => Err(io::Error::other(format!(
                 "the log files are in format {version} and this program reads format {VERSION}; \
-                 run the release that wrote them, or a newer one"
+                 run the release that wrote them"
             ))),
         }
     }

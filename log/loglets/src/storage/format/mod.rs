@@ -14,7 +14,7 @@ pub use commit::{CommitBuilder, Directory, Found, scan};
 pub use manifest::{Listed, Manifest};
 
 /// Covers the manifest and the commits alike.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 
 pub fn folder() -> &'static Path {
     Path::new("log")

@@ -1,12 +1,20 @@
 //! What a replica does for a rolling upgrade: it leaves tidily, and stops at what it cannot read.
 
 use bytes::Bytes;
+use serde::Serialize;
 use stratum_host::sim::Sim;
 use stratum_stack::testing::{Add, Counters, TestShard};
 use stratum_stack::{Condition, Database, FailureKind, Stack, Tag, Urgency};
 use stratum_types::{NodeId, wire};
 
 const ONE: Add = Add { counter: 7, amount: 1 };
+
+#[derive(Clone, Copy, Serialize)]
+struct Ticket([u8; 8], u64);
+
+/// An [`Add`] that has gained a field.
+#[derive(Serialize)]
+struct NewerAdd(u64, u64, u64);
 
 async fn start(sim: &Sim) -> TestShard {
     TestShard::start(sim, 1, |parts| Stack::over(parts).serve(Counters)).await
@@ -22,10 +30,11 @@ async fn why_halted(shard: &TestShard) -> String {
 
 #[test]
 fn an_entry_of_a_newer_build_stops_the_replica_and_is_not_skipped() {
-    let (ticket, known) = (([0u8; 8], 1u64), Tag::of(Counters::NAME));
+    let (ticket, known) = (Ticket([0; 8], 1), Tag::of(Counters::NAME));
     let new_database = wire::encode(&(ticket, Tag::of("graph"), ONE));
-    let new_field = wire::encode(&(ticket, known, ONE, 5u8));
-    for entry in [new_database, new_field] {
+    let new_field = wire::encode(&(ticket, known, NewerAdd(7, 1, 5)));
+    let appended = wire::encode(&(ticket, known, ONE, 5u8));
+    for entry in [new_database, new_field, appended] {
         let sim = Sim::new(1);
         sim.run(async {
             let shard = start(&sim).await;
@@ -38,6 +47,33 @@ fn an_entry_of_a_newer_build_stops_the_replica_and_is_not_skipped() {
             assert_eq!(stored.range(&[], &[0xff], stratum_stack::Direction::Forward).count(), 0);
         });
     }
+}
+
+#[test]
+fn an_entry_of_a_newer_build_is_applied_while_its_new_field_is_zero() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let shard = start(&sim).await;
+        let entry = wire::encode(&(Ticket([0; 8], 1), Tag::of(Counters::NAME), NewerAdd(7, 1, 0)));
+        shard.log.at(NodeId(1)).append(entry, Urgency::Normal, Box::new(drop));
+        assert_eq!(shard.database::<Counters>(1).propose(&ONE).await, Ok(Ok(2)));
+    });
+}
+
+#[test]
+fn a_row_of_a_newer_build_stops_the_replica_and_is_not_taken_for_damage() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let mut shard = start(&sim).await;
+        let key = [&Tag::of(Counters::NAME).bytes()[..], &ONE.counter.to_be_bytes()].concat();
+        let row = wire::encode(&(3u64, wire::Appended(true)));
+        shard.store(1).write(&mut [(&key[..], Some(&row))].into_iter()).unwrap();
+        shard.store(1).flush().unwrap();
+        shard.restart(1).await;
+        shard.database::<Counters>(1).propose(&ONE).then(drop);
+        assert!(why_halted(&shard).await.contains("a newer build wrote a row"));
+        assert_eq!(shard.store(1).snapshot().get(&key).unwrap(), Some(row));
+    });
 }
 
 #[test]

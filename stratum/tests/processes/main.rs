@@ -8,6 +8,7 @@ mod disk_room;
 mod documents;
 mod fencing;
 mod fuzz;
+mod golden;
 mod hot_key;
 mod identity;
 mod import;

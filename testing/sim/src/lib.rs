@@ -10,6 +10,7 @@
 
 mod cluster;
 pub mod faults;
+pub mod golden;
 pub mod log;
 pub mod meta;
 mod processes;

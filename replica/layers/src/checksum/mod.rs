@@ -133,7 +133,7 @@ impl Checksum {
             host.sleep(DIGEST_CHECK).await;
         }
         let outcome = host.timeout(PROPOSAL_WAIT_MAX, context.propose(&Header::Audit(after)));
-        wire::decode(&outcome.await.ok()?.ok()?).ok()
+        wire::decode_message(&outcome.await.ok()?.ok()?).ok()
     }
 
     fn apply_audit(&self, txn: &mut Txn, after: Position) -> Result<Position, Fault> {

@@ -20,8 +20,8 @@ use stratum_types::decoders::{self, Decoder, Use};
 /// With this variable set, what is new is added to the file. Nothing is ever taken out.
 const ADD: &str = "ADD_GOLDEN";
 /// More seeds than the first few are run only while some type of the file has not been met.
-const SEEDS_MIN: u64 = 8;
-const SEEDS_MAX: u64 = 64;
+const SEEDS_MIN: u64 = 15;
+const SEEDS_MAX: u64 = 200;
 const SAMPLES_MAX: usize = 6;
 const SAMPLE_BYTES_MAX: usize = 160;
 const JSON_BYTES_MAX: usize = 1024;

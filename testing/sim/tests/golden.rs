@@ -4,14 +4,19 @@ use bytes::Bytes;
 use stratum_host::sim::Sim;
 use stratum_layers::backup::{BackupId, Reach};
 use stratum_log::{Offset, Record};
+use stratum_sim::stack::{
+    simulate, simulate_kv, simulate_splits, simulate_tables, simulate_upkeep,
+};
 use stratum_types::wire::declare_stored;
 
 #[test]
 fn every_stored_type_reads_what_it_once_wrote() {
     let file = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden.txt");
     stratum_sim::golden::check(file, "", |seed| {
-        drop(stratum_sim::stack::simulate(&Sim::new(seed)));
-        // That simulation has neither backups nor an etcd to keep a log in.
+        let simulations =
+            [simulate, simulate_kv, simulate_tables, simulate_splits, simulate_upkeep];
+        drop(simulations[seed as usize % simulations.len()](&Sim::new(seed)));
+        // No simulation has backups, nor an etcd to keep a log in.
         declare_stored::<BackupId>();
         declare_stored::<Reach>();
         declare_stored::<Vec<Bytes>>();

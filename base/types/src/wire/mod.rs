@@ -66,8 +66,8 @@ impl Malformed {
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    let mut buffer = Vec::with_capacity(size(value));
-    encode_into(value, &mut buffer);
+    let mut buffer = vec![0; size(value)];
+    encode_at(value, &mut buffer);
     buffer.into()
 }
 
@@ -87,7 +87,8 @@ pub fn size<T: Serialize + ?Sized>(value: &T) -> usize {
 
 /// Decodes a value that is all of `bytes`. It counts as a stored type, and so needs golden bytes.
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
-    decode_prefix(bytes).and_then(whole)
+    decoders::note::<T>(Use::Stored, bytes, length::<T>);
+    read_whole(bytes)
 }
 
 /// Decodes the stored value that `bytes` begins with, and returns what follows it.
@@ -98,7 +99,8 @@ pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Ma
 
 /// Like [`decode`], for a value that is only ever on its way between running nodes.
 pub fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
-    decode_message_prefix(bytes).and_then(whole)
+    decoders::note::<T>(Use::Sent, bytes, length::<T>);
+    read_whole(bytes)
 }
 
 pub fn decode_message_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
@@ -121,8 +123,10 @@ fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Malformed> {
 
 /// Bytes that are left over are something that a newer build has [appended](Appended).
 #[inline]
-fn whole<T>((value, rest): (T, &[u8])) -> Result<T, Malformed> {
-    if rest.is_empty() { Ok(value) } else { Err(malformed::<T>(Flaw::UnknownField)) }
+fn read_whole<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Malformed> {
+    let mut reader = Reader::new(bytes);
+    let value = T::deserialize(&mut reader).map_err(malformed::<T>)?;
+    if reader.rest().is_empty() { Ok(value) } else { Err(malformed::<T>(Flaw::UnknownField)) }
 }
 
 fn length<T: DeserializeOwned>(bytes: &[u8]) -> Option<usize> {

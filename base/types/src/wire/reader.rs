@@ -8,7 +8,10 @@ use super::{APPENDED, ZEROS};
 /// A type that contains itself may have no zero, and to look for one must come to an end.
 const ZERO_DEPTH_MAX: u8 = 32;
 
+/// It is a word wide, since a `Result` with a one-byte error is copied in pieces that straddle its
+/// value's fields. That took 20 ns of each decode.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[repr(usize)]
 pub(super) enum Flaw {
     #[error("it ends too soon")]
     Truncated,
@@ -256,15 +259,11 @@ impl<'de> de::SeqAccess<'de> for Fields<'_, 'de> {
     where
         T: DeserializeSeed<'de>,
     {
-        let mut zeros;
-        let reader = if self.written > 0 {
-            self.written -= 1;
-            &mut *self.reader
-        } else {
-            zeros = self.reader.zeros()?;
-            &mut zeros
+        let Some(written) = self.written.checked_sub(1) else {
+            return seed.deserialize(&mut self.reader.zeros()?).map(Some);
         };
-        seed.deserialize(reader).map(Some)
+        self.written = written;
+        seed.deserialize(&mut *self.reader).map(Some)
     }
 }
 

@@ -13,8 +13,8 @@ use crate::{Era, FailureKind, Fault, Outcome, Read, Txn, View};
 
 /// In the player's keyspace.
 const SKIPPED: &[u8] = b"skipped";
-/// Begins an entry that has skips folded in. No ticket begins so, since none has the number zero.
-const PREFIX: &[u8] = &[0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0];
+/// Begins an entry that has skips folded in. A ticket begins with the count of its few fields.
+const PREFIX: &[u8] = &[0xff];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Skip {
@@ -32,6 +32,7 @@ pub(crate) fn fold(skips: &[Skip], position: Position, entry: Bytes) -> Bytes {
 
 /// Undoes [`fold`], and adds the skips to the store's list.
 pub(crate) fn unfold<'a>(txn: &mut Txn, entry: &'a [u8]) -> Result<(Vec<Skip>, &'a [u8]), Fault> {
+    wire::declare_stored::<Vec<Skip>>();
     let Some(folded) = entry.strip_prefix(PREFIX) else { return Ok((Vec::new(), entry)) };
     let (skips, entry): (Vec<Skip>, _) =
         wire::decode_prefix(folded).map_err(crate::entry::unreadable)?;

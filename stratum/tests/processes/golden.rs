@@ -98,7 +98,7 @@ fn check_refused(cluster: &mut ScratchCluster, words: &str) {
 }
 
 #[test]
-fn a_folder_and_a_backup_in_the_first_format_are_refused_and_left_alone() {
+fn a_folder_and_a_backup_from_before_formats_could_grow_are_refused_and_left_alone() {
     for archive in archives("refused-") {
         let mut cluster = unpack(&archive);
         let refusal = restore(&cluster).err().expect("the backup was restored").to_string();
@@ -109,10 +109,13 @@ fn a_folder_and_a_backup_in_the_first_format_are_refused_and_left_alone() {
             ("stamp", "`stamp` in the data folder says that it is in format 1"),
             ("stores/s1/stamp", "`stores/s1/stamp` in the data folder says that it is in format 1"),
             ("meta/log", "meta/log has format 1"),
-            ("log/manifest", "the log files are in format 2"),
+            ("log/manifest", "the log files are in format"),
         ] {
-            check_refused(&mut cluster, words);
-            fs::remove_file(data.join(part)).unwrap();
+            // The oldest folder has no stamps.
+            if data.join(part).exists() {
+                check_refused(&mut cluster, words);
+                fs::remove_file(data.join(part)).unwrap();
+            }
         }
     }
 }

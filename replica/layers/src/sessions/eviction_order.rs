@@ -117,6 +117,8 @@ impl<K: Key, V: Wire + Default> EvictionOrder<K, V> {
     }
 
     pub fn read_rows(view: &View, prefix: u8) -> Result<Self, Fault> {
+        wire::declare_stored::<K>();
+        wire::declare_stored::<(WallTime, V)>();
         let mut roster = Self::default();
         for row in view.with_prefix(&[prefix]) {
             let (key, value) = row?;

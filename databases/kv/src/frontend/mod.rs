@@ -113,6 +113,7 @@ impl Frontend {
             .handle
             .propose(&command)
             .by(self.account.client())
+            .sent_by(self.account.client_name())
             .giving_way_above(SMALL_BYTES_MAX);
         Ok(self.patiently(proposing.into_future()).await??)
     }
@@ -164,6 +165,8 @@ fn translate(Failure { kind, message }: Failure) -> Status {
             Status::resource_exhausted("etcdserver: mvcc: database space exceeded")
         }
         FailureKind::OverBudget => TooMuchWork.into(),
+        FailureKind::Denied => Status::permission_denied(message),
+        FailureKind::OverQuota => Status::resource_exhausted(message),
         _ => Status::internal(message),
     }
 }

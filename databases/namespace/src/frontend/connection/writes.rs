@@ -131,7 +131,10 @@ impl Writes {
         let refuse = |code| Ok(Err(Rejection { zxid: self.last_zxid, code, step: 0 }));
         let answer = write.outcome.take().map(|outcome| match outcome {
             Err(Failure { kind: FailureKind::OverBudget, .. }) => refuse(Code::BadArguments),
-            Err(Failure { kind: FailureKind::DiskFull, .. }) => refuse(Code::QuotaExceeded),
+            Err(Failure { kind: FailureKind::DiskFull | FailureKind::OverQuota, .. }) => {
+                refuse(Code::QuotaExceeded)
+            }
+            Err(Failure { kind: FailureKind::Denied, .. }) => refuse(Code::NoAuth),
             outcome => outcome,
         });
         Ok(answer.transpose()?.map(|answer| (write, answer)))
@@ -174,6 +177,7 @@ impl Connection<'_> {
         };
         (self.frontend.handle.propose(&command))
             .by(client)
+            .sent_by(self.socket.account().client_name())
             .giving_way_above(if write.is_large() { 0 } else { usize::MAX })
             .with(InOrder { session, epoch: since, sequence })
             .then(move |outcome| mailbox.answer((sequence, outcome)));

@@ -12,6 +12,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Restarting beside the dead](restarting-beside-the-dead.md)
 - [Sealing out a node whose disk is bad](sealing-out-bad-disks.md)
 - [The peer network](peer-network.md)
+- [Formats that can grow](formats-that-can-grow.md), and [signing sessions](signing-sessions.md)
 - [Whose disk is this, and has anything been lost?](identity-of-disks-and-nodes.md)
 
 **The stack**

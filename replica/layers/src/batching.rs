@@ -1,6 +1,7 @@
 //! Puts all the commands that are waiting into one entry, so that they share the cost of the log
 //! and of every layer below. It never waits for more.
 
+use serde::{Deserialize, Serialize};
 use stratum_stack::{
     Applied, Context, Entry, Layer, LayerTxn, Outcome, Proposal, ReplyTo, Roles, Rule,
 };
@@ -21,11 +22,16 @@ impl Batching {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+pub struct Header {
+    /// Of each command that follows.
+    lengths: Vec<usize>,
+}
+
 impl Layer for Batching {
     const NAME: &'static str = "batching";
 
-    /// The length of each command that follows.
-    type Header = Vec<usize>;
+    type Header = Header;
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
         if proposals.len() < 2 || proposals.iter().any(Proposal::has_attachments) {
@@ -33,15 +39,15 @@ impl Layer for Batching {
         }
         let lengths = proposals.iter().map(|proposal| proposal.bytes().len()).collect();
         let mut batch = Proposal::joining(proposals.iter().map(Proposal::bytes));
-        batch.wrap::<Self>(&lengths);
+        batch.wrap::<Self>(&Header { lengths });
         let proposers = proposals.drain(..).map(Proposal::into_reply_to).collect();
         batch.redirect(|_| ReplyTo::new(|outcome| share_out(outcome, proposers)));
         proposals.push(batch);
     }
 
-    fn apply(&self, txn: &mut LayerTxn, lengths: Vec<usize>, mut rest: Entry) -> Applied {
-        let mut outcomes = Vec::with_capacity(lengths.len());
-        for length in lengths {
+    fn apply(&self, txn: &mut LayerTxn, header: Header, mut rest: Entry) -> Applied {
+        let mut outcomes = Vec::with_capacity(header.lengths.len());
+        for length in header.lengths {
             outcomes.push(rest.split_to(length)?.apply(txn)?);
         }
         Ok(Ok(wire::encode(&outcomes)))

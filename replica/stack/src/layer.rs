@@ -13,6 +13,7 @@ pub trait Layer: Send + Sync + Sized + 'static {
     /// What it needs of the stack around it. A stack that breaks one of these does not start.
     const RULES: &'static [Rule] = &[];
 
+    /// It is kept in the log. Make it a struct or an enum, which can grow (`docs/formats.md`).
     type Header: Wire;
 
     /// Down: sees all that is waiting, in order, and may wrap, rewrite, merge or answer any of it.

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use stratum_host::sim::Sim;
-use stratum_layers::backup::{BackupId, Reach};
 use stratum_log::{Offset, Record};
+use stratum_services::backup::{BackupId, Reach};
 use stratum_sim::stack::{
     simulate, simulate_kv, simulate_splits, simulate_tables, simulate_upkeep,
 };

@@ -89,7 +89,8 @@ fn begin<D: Database, J: Job<D>>(
     let (mut running, mut replicas, mut rest) =
         (Running::default(), BTreeMap::new(), &*jobs.encoded);
     for index in 0..jobs.count {
-        let Ok(((client, target, job), after)) = wire::decode_prefix::<(u64, Target, J)>(rest)
+        let Ok(((client, target, job), after)) =
+            wire::decode_message_prefix::<(u64, Target, J)>(rest)
         else {
             let why = "two nodes do not understand each other; finish upgrading them";
             for index in index..jobs.count {

@@ -197,7 +197,7 @@ impl<T: Wire> Sender<T> {
     /// A caller whose outcome does not decode is dropped with its batch, and finds it `Lost`.
     fn hand_out(&self, mut encoded: &[u8], callers: &mut [Option<Caller<T>>]) {
         while !encoded.is_empty()
-            && let Ok(((index, outcome), rest)) = wire::decode_prefix::<(u32, _)>(encoded)
+            && let Ok(((index, outcome), rest)) = wire::decode_message_prefix::<(u32, _)>(encoded)
         {
             let bytes = encoded.len() - rest.len();
             encoded = rest;

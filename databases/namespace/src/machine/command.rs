@@ -1,5 +1,5 @@
 //! What goes into the state machine, and what comes out. Commands are kept in the log, so these
-//! types may gain variants at the end and nothing else.
+//! types may change only as `docs/formats.md` says.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -152,6 +152,7 @@ impl<L: Layer> Machine for L {
         Layer::apply(self, txn, entry.take()?, entry)
     }
     fn load(&self, view: &View) -> Result<(), Fault> {
+        wire::declare_stored::<L::Header>();
         Layer::load(self, view)
     }
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
@@ -258,6 +259,8 @@ impl<D: Database> Machine for Served<D> {
     }
 
     fn load(&self, view: &View) -> Result<(), Fault> {
+        wire::declare_stored::<D::Command>();
+        wire::declare_stored::<ResponseOf<D>>();
         self.events.lock().clear();
         self.feeds.publish(view, Arc::new([]), true);
         Ok(())

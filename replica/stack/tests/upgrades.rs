@@ -1,10 +1,13 @@
 //! What a replica does for a rolling upgrade: it leaves tidily, and stops at what it cannot read.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use bytes::Bytes;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use stratum_host::sim::Sim;
-use stratum_stack::testing::{Add, Counters, TestShard};
-use stratum_stack::{Condition, Database, FailureKind, Stack, Tag, Urgency};
+use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
+use stratum_stack::{Abort, Condition, Database, FailureKind, Parts, Stack, Tag, Txn, Urgency};
 use stratum_types::{NodeId, wire};
 
 const ONE: Add = Add { counter: 7, amount: 1 };
@@ -12,9 +15,28 @@ const ONE: Add = Add { counter: 7, amount: 1 };
 #[derive(Clone, Copy, Serialize)]
 struct Ticket([u8; 8], u64);
 
-/// An [`Add`] that has gained a field.
-#[derive(Serialize)]
+/// An [`Add`] that has gained a field: a bonus.
+#[derive(Serialize, Deserialize)]
 struct NewerAdd(u64, u64, u64);
+
+struct NewerCounters;
+
+impl Database for NewerCounters {
+    const NAME: &'static str = Counters::NAME;
+    type Command = NewerAdd;
+    type Reply = u64;
+    type Rejection = Overflow;
+    type Event = Add;
+
+    fn apply(
+        &self,
+        txn: &mut Txn,
+        NewerAdd(counter, amount, bonus): NewerAdd,
+        events: &mut Vec<Add>,
+    ) -> Result<u64, Abort<Overflow>> {
+        Counters.apply(txn, Add { counter, amount: amount + bonus }, events)
+    }
+}
 
 async fn start(sim: &Sim) -> TestShard {
     TestShard::start(sim, 1, |parts| Stack::over(parts).serve(Counters)).await
@@ -50,13 +72,27 @@ fn an_entry_of_a_newer_build_stops_the_replica_and_is_not_skipped() {
 }
 
 #[test]
-fn an_entry_of_a_newer_build_is_applied_while_its_new_field_is_zero() {
-    let sim = Sim::new(1);
+fn a_field_comes_in_node_by_node_and_an_old_replica_stops_at_its_first_use() {
+    let (sim, is_upgraded) = (Sim::new(1), Arc::new(AtomicBool::new(false)));
+    let first_is_upgraded = is_upgraded.clone();
+    let build = move |parts: Parts| match parts.peers.me().0 > 1 || first_is_upgraded.load(Relaxed)
+    {
+        true => Stack::over(parts).serve(NewerCounters),
+        false => Stack::over(parts).serve(Counters),
+    };
     sim.run(async {
-        let shard = start(&sim).await;
-        let entry = wire::encode(&(Ticket([0; 8], 1), Tag::of(Counters::NAME), NewerAdd(7, 1, 0)));
-        shard.log.at(NodeId(1)).append(entry, Urgency::Normal, Box::new(drop));
-        assert_eq!(shard.database::<Counters>(1).propose(&ONE).await, Ok(Ok(2)));
+        let mut shard = TestShard::start(&sim, 3, build).await;
+        let newer = shard.database::<NewerCounters>(2);
+        assert_eq!(shard.database::<Counters>(1).propose(&ONE).await, Ok(Ok(1)));
+        assert_eq!(newer.propose(&NewerAdd(7, 1, 0)).await, Ok(Ok(2)));
+        assert_eq!(shard.contents(1).await, shard.contents(2).await);
+
+        assert_eq!(newer.propose(&NewerAdd(7, 1, 10)).await, Ok(Ok(13)));
+        assert!(why_halted(&shard).await.contains("a field that this build lacks"));
+
+        is_upgraded.store(true, Relaxed);
+        shard.restart(1).await;
+        assert_eq!(shard.contents(1).await, shard.contents(2).await);
     });
 }
 

@@ -26,6 +26,7 @@ mod recover;
 mod security;
 mod switch;
 mod table;
+mod tiers;
 mod unread_pages;
 mod watched_table;
 

@@ -72,3 +72,21 @@ impl<'de, M: prost::Message + Default> Deserialize<'de> for Proto<M> {
         Ok(Self(message))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stratum_types::wire;
+
+    use super::*;
+
+    #[test]
+    fn a_request_with_a_field_of_a_newer_etcd_is_refused_as_newer() {
+        let read = |put: &[u8]| {
+            let request = [&[2 << 3 | 2, put.len() as u8], put].concat();
+            wire::decode::<Proto<pb::RequestOp>>(&wire::encode(&request))
+        };
+        let (key, field_15) = ([1 << 3 | 2, 1, b'k'], [15 << 3, 1]);
+        assert!(read(&key).is_ok());
+        assert!(read(&[&key[..], &field_15].concat()).unwrap_err().is_newer());
+    }
+}

@@ -157,3 +157,22 @@ pub fn scan(
         }
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_commit_of_a_newer_build_is_refused_and_not_taken_for_torn() {
+        let (salt, start) = (Salt(7), Address::default());
+        let (mut stored, _) = CommitBuilder::new(None, start, start, 1).finish(salt);
+        let read = |stored: &[u8]| scan(start.file, salt, stored.to_vec().into()).next();
+        assert!(read(&stored).unwrap().is_ok());
+        // The directory begins with the count of its fields.
+        stored[HEADER_BYTES] = 99;
+        assert!(read(&stored).is_none());
+        let sum = checksum(salt, start, 0, &stored[HEADER_BYTES..]);
+        stored[HEADER_BYTES - 8..HEADER_BYTES].copy_from_slice(&sum.to_le_bytes());
+        assert!(read(&stored).unwrap().err().unwrap().to_string().contains("a newer build"));
+    }
+}

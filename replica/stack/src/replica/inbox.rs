@@ -78,17 +78,12 @@ struct Queues {
     costly: Costly,
     others_about_until: Instant,
     batch_size: BatchSize,
-<<<<<<< HEAD
-    /// Layers' and services' own entries.
-    urgent: Vec<Proposal>,
-=======
     /// For each class by itself, so that a large command leaves room for small ones.
     window: CongestionWindow,
     /// Where the window was measured to.
     leader: Option<NodeId>,
-    /// Layers' own entries, each with the number of layers that it has to pass.
-    urgent: Vec<(usize, Proposal)>,
->>>>>>> main
+    /// Layers' and services' own entries.
+    urgent: Vec<Proposal>,
     in_flight: BTreeMap<u64, InFlight>,
     /// By class.
     in_flight_counts: [usize; 4],

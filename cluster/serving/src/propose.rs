@@ -27,8 +27,14 @@ impl<D: Database> Served<D> {
     /// Prepares a command for the shard that owns [its place](Database::place_of), or for the home
     /// shard if it names none. Await the result.
     pub fn propose(&self, command: D::Command) -> Proposing<'_, D> {
-        let attachments = Attachments::sent_by(self.account().client_name());
-        Proposing { served: self, write: Write { command, attachments } }
+        Proposing { served: self, write: self.write(command, Attachments::default()) }
+    }
+
+    /// The client is named here, where it came in. A node that the write is forwarded to has only
+    /// its number.
+    pub(crate) fn write(&self, command: D::Command, mut attachments: Attachments) -> Write<D> {
+        attachments.set_sender(self.account().client_name());
+        Write { command, attachments }
     }
 }
 
@@ -46,7 +52,11 @@ impl<'a, D: Database> IntoFuture for Proposing<'a, D> {
 
     fn into_future(self) -> Self::IntoFuture {
         let Self { served, write } = self;
-        Box::pin(async move { served.perform(D::place_of(&write.command), &write).await })
+        Box::pin(async move {
+            served.admit()?;
+            served.shared.counters.calls.inc();
+            served.perform(D::place_of(&write.command), &write).await
+        })
     }
 }
 

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use stratum_host::Host;
 use stratum_net::Peers;
 use stratum_store::{Incoming, Store};
-use stratum_types::{NodeId, Position};
+use stratum_types::{LogId, NodeId, Position};
 use tokio::sync::watch;
 
 use crate::replica::Shared;
@@ -78,6 +78,10 @@ impl<T> Context<T> {
 
     pub fn me(&self) -> NodeId {
         self.shared.peers.me()
+    }
+
+    pub fn shard(&self) -> LogId {
+        self.shared.shard
     }
 
     /// The host's metrics, labelled with this shard.

@@ -18,7 +18,7 @@ pub struct Proposal {
     start: usize,
     subject: Option<Subject>,
     pub(crate) attachments: Attachments,
-    priority: Priority,
+    pub(crate) priority: Priority,
     reply_to: ReplyTo,
     pub(crate) client: ClientId,
     /// When the command was first proposed.
@@ -76,12 +76,13 @@ impl Proposal {
         Self::after_headroom(buffer)
     }
 
-    pub(crate) fn of_command<D: Database>(command: &D::Command) -> Self {
+    pub(crate) fn of_command<D: Database>(
+        command: &D::Command,
+        dataset: Option<DatasetId>,
+    ) -> Self {
         let mut proposal = Self::of(const { Tag::of(D::NAME) }, command);
         let command_bytes = u32::try_from(proposal.bytes().len() - size_of::<Tag>()).ok();
-        let dataset = D::place_of(command).map(|place| place.dataset);
         proposal.subject = Some(Subject { database: D::NAME, dataset, command_bytes });
-        proposal.priority = D::priority_of(command);
         proposal
     }
 
@@ -144,7 +145,7 @@ impl Proposal {
         Some(self.subject?.database)
     }
 
-    /// That of its [place](Database::place_of), if it has one.
+    /// That of its [place](Database::place_of), or the one that it configures or drops.
     pub fn dataset(&self) -> Option<DatasetId> {
         self.subject?.dataset
     }

@@ -7,8 +7,10 @@ use stratum_net::Peers;
 use stratum_store::Store;
 use stratum_types::LogId;
 
+use crate::configuration::Configurations;
 use crate::replica::{AsService, Levels, Machine, Served, Shared, Switches};
 use crate::rules::{self, Declared, Kind};
+use crate::testing::Observer;
 use crate::{Context, Database, DiskQuota, Layer, Log, Replica, Rule, Service, WrongStack};
 
 /// What one replica stands on.
@@ -41,7 +43,9 @@ impl Stack {
             parts.quota.budget().track(&parts.store);
             Arc::new(Shared::new(parts))
         });
-        Self { shared, members: Vec::new(), problems: Vec::new() }.layer(|_| Switches)
+        Self { shared, members: Vec::new(), problems: Vec::new() }
+            .layer(|_| Switches)
+            .layer(|_| Configurations)
     }
 
     /// Adds a layer above all that were added so far.
@@ -72,10 +76,19 @@ impl Stack {
     }
 
     /// Adds a database, above all layers. A stack's databases share its log and its layers.
-    pub fn serve<D: Database>(mut self, database: D) -> Self {
+    pub fn serve<D: Database>(self, database: D) -> Self {
+        self.add_database(Served::new(database, None))
+    }
+
+    /// As [`serve`](Self::serve), for a test that wants to see each command and what it did.
+    pub fn serve_observed<D: Database>(self, database: D, observer: Observer<D>) -> Self {
+        self.add_database(Served::new(database, Some(observer)))
+    }
+
+    fn add_database<D: Database>(mut self, served: Served<D>) -> Self {
         let rules = D::NEEDS.iter().map(|name| Rule::Needs(name, "it lists that in `NEEDS`"));
         let declared = Declared { name: D::NAME, kind: Kind::Database, rules: rules.collect() };
-        self.members.push((declared, Some(Arc::new(Served::new(database)))));
+        self.members.push((declared, Some(Arc::new(served))));
         self
     }
 

@@ -25,7 +25,7 @@ use crate::limits::{SMALL_BYTES_MAX, late, unconfirmed};
 use crate::{Hosts, Served};
 
 /// With this much queued for a node, a batch or its outcomes wait here, where they are charged to
-/// somebody. It is well below the size at which the network drops messages.
+/// somebody. The network drops messages at eight times this.
 const QUEUED_BYTES_MAX: usize = 2 << 20;
 const ROOM_POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -52,7 +52,9 @@ impl<D: Database> Served<D> {
         let mut channels = self.shared.channels.0.write();
         let channel = channels.entry(J::NAME).or_insert_with(|| {
             let peers = self.shared.peers.about_name(&format!("{}/{}", D::NAME, J::NAME));
-            let sender = Arc::new(Sender::<J::Output>::new(self.host(), &peers, J::IS_WRITE));
+            let batches = self.shared.counters.forwarded_batches.clone();
+            let sender =
+                Arc::new(Sender::<J::Output>::new(self.host(), &peers, batches, J::IS_WRITE));
             let handlers = [
                 sender.hear_outcomes::<false>(),
                 sender.hear_outcomes::<true>(),
@@ -96,8 +98,12 @@ impl<D: Database> Served<D> {
         let encoded = wire::encode(&(self.client.0, target, job));
         let is_large = job.is_large() || encoded.len() > SMALL_BYTES_MAX;
         let mut refusal = None;
-        sender.forwarded.inc();
+        self.shared.counters.forwarded.inc();
+        self.host().mark("serving.forwarded");
         for &node in if J::IS_WRITE { &detour.writers } else { &detour.readers } {
+            if self.host().now() >= deadline {
+                return Err(late());
+            }
             let sending = sender.send((node, is_large), encoded.clone(), &self.account, deadline);
             refusal = Some(match self.until(deadline, sending).await {
                 Some(Delivery::Answered(Err(why), _)) if why.kind == FailureKind::Unavailable => {
@@ -105,7 +111,7 @@ impl<D: Database> Served<D> {
                 }
                 Some(Delivery::Answered(outcome, _)) => return outcome,
                 Some(Delivery::Lost) | None if J::IS_WRITE => return Err(unconfirmed()),
-                Some(Delivery::Lost | Delivery::NotSent) => FailureKind::Unavailable
+                Some(Delivery::Lost | Delivery::NotTaken) => FailureKind::Unavailable
                     .because(format!("cannot reach a replica of {}; retry shortly", target.shard)),
                 None => return Err(late()),
             });
@@ -116,9 +122,11 @@ impl<D: Database> Served<D> {
     }
 }
 
-/// The network tells nobody when a queue empties, since it is rarely full.
-async fn until_room(peers: &Peers, node: NodeId, lane: Lane) {
-    while peers.queued_bytes(node, lane) > QUEUED_BYTES_MAX {
+/// Waits until about `bytes` may be sent. A small message does not wait for the room that large ones
+/// keep taking. The network tells nobody when a queue empties, since it is rarely full.
+async fn until_room(peers: &Peers, (node, lane): (NodeId, Lane), bytes: usize) {
+    let queued_max = if bytes <= SMALL_BYTES_MAX { 4 * QUEUED_BYTES_MAX } else { QUEUED_BYTES_MAX };
+    while peers.queued_bytes(node, lane) > queued_max {
         peers.host().mark("serving.waited_for_network");
         peers.host().sleep(ROOM_POLL_INTERVAL).await;
     }

@@ -1,7 +1,7 @@
 //! The one record that every write reads. It says whether any other need be read.
 
 use serde::{Deserialize, Serialize};
-use stratum_stack::{DatasetId, Failure, FailureKind, Fault, Read, Txn};
+use stratum_stack::{DatasetId, Fault, Read, Txn};
 
 use super::keys::Space;
 
@@ -18,18 +18,11 @@ pub enum Mode {
     Plain,
     /// It has an index or a feed.
     Followed,
-    /// For good. This is what stops a node that has not heard of the drop.
-    Dropped,
 }
 
 impl Head {
     pub fn read(state: &impl Read, table: DatasetId) -> Result<Self, Fault> {
         Ok(state.get_value(&Space::Head.of(table))?.unwrap_or_default())
-    }
-
-    /// What a call for a dropped table gets, until its node hears that the name is free.
-    pub fn dropped() -> Failure {
-        FailureKind::Moved.because(super::Rejection::Dropped.to_string())
     }
 
     pub(super) fn write(&self, txn: &mut Txn, table: DatasetId) {

@@ -39,6 +39,8 @@ pub struct Txn {
     pub(crate) meter: Meter,
     pub(crate) range_cache: RefCell<RangeCache>,
     asks: Vec<(Tag, Box<dyn Any + Send>)>,
+    /// Those that the current command has put in a change log.
+    pub(crate) logged_keys: Vec<Bytes>,
     position: Position,
     now: WallTime,
     is_disk_full: bool,
@@ -132,10 +134,26 @@ impl Txn {
             meter: Meter::default(),
             range_cache: RefCell::default(),
             asks: Vec::new(),
+            logged_keys: Vec::new(),
             now: WallTime::default(),
             is_disk_full: false,
             batch_ends: false,
         }
+    }
+
+    pub(crate) fn as_owner<T>(&mut self, owner: Tag, work: impl FnOnce(&mut Self) -> T) -> T {
+        let below = std::mem::replace(&mut self.owner, owner);
+        let result = work(self);
+        self.owner = below;
+        result
+    }
+
+    pub(crate) fn mark(&self) -> Mark {
+        Mark { writes: self.writes.len(), asks: self.asks.len() }
+    }
+
+    pub(crate) fn writes_since(&self, mark: Mark) -> impl Iterator<Item = Change<'_>> {
+        self.writes[mark.writes..].iter().map(|write| (&write.key[..], write.value.as_ref()))
     }
 
     pub(crate) fn roll_back(&mut self, mark: Mark) {
@@ -146,6 +164,18 @@ impl Txn {
                 None => self.latest.remove(&key),
             };
         }
+    }
+
+    /// The keyspace in use, as it was at `mark`. It is slow, and only for tests.
+    pub(crate) fn view_at(&self, mark: Mark) -> View {
+        let changes = self.writes[..mark.writes].iter().map(|it| (&it.key[..], it.value.as_ref()));
+        self.base.after(changes).of(self.owner)
+    }
+
+    /// Another at the same point of the log, on other rows.
+    pub(crate) fn copy_onto(&self, base: View) -> Self {
+        let Self { position, now, is_disk_full, owner, .. } = *self;
+        Self { position, now, is_disk_full, owner, ..Self::new(base) }
     }
 
     pub(crate) fn has_asks(&self) -> bool {

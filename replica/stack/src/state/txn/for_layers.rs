@@ -81,12 +81,12 @@ impl LayerTxn {
     }
 
     pub fn mark(&self) -> Mark {
-        Mark { writes: self.txn.writes.len(), asks: self.txn.asks.len() }
+        self.txn.mark()
     }
 
     /// The writes to every keyspace since `mark`, in the order made.
     pub fn writes_since(&self, mark: Mark) -> impl Iterator<Item = Change<'_>> {
-        self.txn.writes[mark.writes..].iter().map(|write| (&write.key[..], write.value.as_ref()))
+        self.txn.writes_since(mark)
     }
 
     /// Makes this entry the apply batch's last, so that every replica gets a view of just this

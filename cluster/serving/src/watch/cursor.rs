@@ -1,4 +1,4 @@
-//! How far a watch has come. Clients keep these, across upgrades too: only add variants.
+//! How far a watch has come. Clients keep these, across upgrades too: see `docs/formats.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

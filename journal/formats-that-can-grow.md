@@ -30,7 +30,7 @@ busy machine, with copies of the real types. A table's get decodes only the head
 - *The count* costs a byte a struct, and wins most of that back. No type had to change, and there is no attribute to forget. That a
   missing field reads as zeros is Cap'n Proto's idea.
 
-**The price** is some 750 lines of encoder and decoder of our own, in place of a library. A test holds them against postcard for plain values,
+**The price** is some 950 lines of encoder and decoder of our own, in place of a library. A test holds them against postcard for plain values,
 and the fuzzer feeds them every type. Tuples and plain values still cannot grow in place, because serde gives arrays as tuples, and keys are made of those.
 
 **What it cannot prevent.** A new build that fills a new field of a row while applying an old command differs from an old build. Only the checksum layer

@@ -44,7 +44,8 @@ pub fn check(path: impl AsRef<Path>, part_of_name: &str, work: impl Fn(u64)) {
         }
         gather(&mut stored, || work(seed));
     }
-    stored.retain(|name, _| name.contains(part_of_name));
+    // The simulator's own records end with the run.
+    stored.retain(|name, _| name.contains(part_of_name) && !name.contains("stratum_sim::"));
     let mut complaints = breaks(&golden, &stored);
     let grown = grow(&mut golden, &stored);
     if std::env::var_os(ADD).is_none() {
@@ -63,8 +64,7 @@ pub fn check(path: impl AsRef<Path>, part_of_name: &str, work: impl Fn(u64)) {
 
 fn gather(stored: &mut Stored, work: impl FnOnce()) {
     for ((used, name), decoder) in decoders::used_by(work) {
-        // The simulator's own records end with the run.
-        if used != Use::Sent && !name.contains("stratum_sim::") {
+        if used != Use::Sent {
             let kind = if used == Use::StoredAsJson { JSON } else { "" };
             let samples = decoder.samples.clone();
             let heading = format!("{kind}{}", without_library_paths(name));

@@ -176,13 +176,13 @@ fn an_empty_folder_has_a_new_identity() {
 fn a_later_format_is_refused_and_left_alone() {
     with_seeds(&[], async |rig| {
         rig.settle().await;
-        let version = 3_u32.to_le_bytes();
+        let version = 99_u32.to_le_bytes();
         let manifest = [&xxh3_64(&version).to_le_bytes()[..], &version].concat();
         rig.host.disk().replace_whole(MANIFEST.as_ref(), &manifest).unwrap();
         let files = rig.machine.files();
         let opened =
             stratum_loglets::storage::Storage::open(rig.machine.boot(), Default::default());
-        assert!(opened.await.err().unwrap().to_string().contains("in format 3"));
+        assert!(opened.await.err().unwrap().to_string().contains("in format 99"));
         assert_eq!(rig.machine.files(), files);
     });
 }

@@ -221,7 +221,8 @@ impl Layer for Time {
         let mut timers = BTreeSet::new();
         for row in view.with_prefix(TIMER) {
             let (row, value) = row?;
-            timers.insert((wire::decode(&value)?, row));
+            let (at, _): (WallTime, Addressed) = wire::decode(&value)?;
+            timers.insert((at, row));
         }
         let now = view.get_value(NOW)?.unwrap_or_default();
         let mut state = self.state.lock();

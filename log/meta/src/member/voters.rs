@@ -174,6 +174,7 @@ impl Member {
         let mut unknown = target.clone();
         unknown.retain(|id, _| membership.get_node(id).is_none());
         if !unknown.is_empty() {
+            self.host().mark("meta.learners_added");
             return Some(Step::AddNodes(unknown));
         }
         let learners = membership.membership().non_write_voter_ids();

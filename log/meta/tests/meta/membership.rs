@@ -61,15 +61,24 @@ fn a_dead_member_is_replaced_and_a_dead_newcomer_is_waited_for() {
 #[test]
 fn a_newcomer_whose_joining_was_never_committed_learns_that_it_is_not_a_member() {
     let left_behind = Cell::new(0);
-    for_seeds(0..80, 7, async |cluster| {
+    for_seeds(0..120, 7, async |cluster| {
         let (sim, leader) = (&cluster.sim, cluster.found(5).await);
         let [a, b, c, d] = cluster.others(&[leader]);
         sim.sleep(millis(100)).await;
         let roster = [leader, a, b, c, 6];
-        let _ = sim
-            .host()
-            .timeout(sim.between(millis(1)..millis(5)), set_members(&cluster, &roster))
-            .await;
+        // The cut comes just as the newcomer is added, or made a voter, or at any early moment.
+        let until_cut = async {
+            match sim.seed() {
+                80..100 => drop(sim.next_mark("meta.learners_added").await),
+                100.. => drop(sim.next_mark("meta.voters_changed").await),
+                _ => sim.sleep(sim.between(millis(1)..millis(5))).await,
+            }
+        };
+        tokio::select! {
+            biased;
+            () = until_cut => {}
+            _ = set_members(&cluster, &roster) => {}
+        }
         [a, b, c, d].iter().for_each(|&node| sim.cut(&name(leader), &name(node)));
         sim.sleep(millis(100)).await;
         [leader, 7].iter().for_each(|&node| cluster.machine(node).lose_power());

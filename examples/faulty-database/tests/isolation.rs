@@ -9,6 +9,7 @@ use stratum::admin_client::AdminClient;
 use stratum::node::config::{Config, Port};
 use stratum_client::{Client, Settings, Table};
 use stratum_lab::scratch_cluster::{ScratchCluster, comes_true, eventually};
+use stratum_table_api::partition_hash;
 use stratum_types::NodeId;
 use tokio::task::{JoinSet, spawn_blocking};
 
@@ -29,11 +30,13 @@ async fn load_until(table: &Table, stop: impl Future) -> Timings {
     let mut calls = JoinSet::new();
     let sending = async {
         let mut clock = tokio::time::interval(CALL_INTERVAL);
-        for number in 0i64.. {
+        // The upper half of the hashes is on the second shard.
+        let keys = (0..200).map(|number| number.to_string());
+        let keys = keys.filter(|key| partition_hash(key.as_bytes()) > u64::MAX / 2);
+        for (number, key) in (0i64..).zip(keys.cycle()) {
             clock.tick().await;
             let (table, began) = (table.clone(), Instant::now());
             calls.spawn(async move {
-                let key = (number % 100).to_string();
                 table.put((&key[..], ""), [("number", number)]).await.unwrap();
                 let written = Instant::now();
                 table.get((&key[..], "")).await.unwrap().expect("it was just written");
@@ -69,17 +72,12 @@ fn leaders(cluster: &ScratchCluster) -> String {
     format!("{:?} {:?}", status.meta_store.leader, Vec::from_iter(shards))
 }
 
-async fn table_apart_from_home(cluster: &ScratchCluster) -> Table {
+async fn table_on_both_shards(cluster: &ScratchCluster) -> Table {
     let frontends = cluster.ids().into_iter().map(|node| cluster.node(node).table.clone());
     let settings = Settings { deadline: Duration::from_secs(60), ..Settings::default() };
     let client = Client::with_dialer(frontends, settings, cluster.dialer()).unwrap();
-    for name in (0..20).map(|number| format!("t{number}")) {
-        client.create_table(&name, Some(1)).await.unwrap();
-        if eventually(|| cluster.status()).unwrap().shards[1].tables.contains(&name) {
-            return client.table(&name);
-        }
-    }
-    panic!("every table was put on the home shard");
+    client.create_table("t", Some(2)).await.unwrap();
+    client.table("t")
 }
 
 #[tokio::test]
@@ -87,7 +85,7 @@ async fn while_one_shard_is_stalled_on_every_replica_the_other_goes_on_and_nothi
     // One thread for clients is enough, since apply takes none of theirs.
     let options = ["--shards", "2", "--tune", "threads=1"];
     let cluster = ScratchCluster::start(PROGRAM, 3, &options).unwrap();
-    let table = table_apart_from_home(&cluster).await;
+    let table = table_on_both_shards(&cluster).await;
     let config = Config::read(&cluster.folder().join("n1.toml")).unwrap();
     let counter = AdminClient::new(vec![config.address(Port::Extension)], &cluster.dialer());
     eventually(|| counter.get::<u64>("/count")).unwrap();

@@ -6,6 +6,9 @@
 //! [`SLICE`], the client pauses until the thread has looked at its sockets and run what else is
 //! ready.
 //!
+//! A connection's tasks never run at once, though any thread may run any of them. So what one of
+//! them finds room for is still there to charge, until it next waits.
+//!
 //! There is no timer, so the thread is never idle while a task waits. A simulated poll takes no
 //! time, so a simulation has the queues and no pauses. `journal/fair-threads.md` has the reasons.
 
@@ -52,6 +55,9 @@ struct State {
     spent: Duration,
     /// Released tasks that the executor reached during the pause.
     put_off: Vec<Arc<Entry>>,
+    /// The connections that have a task running, each with the released tasks that the executor
+    /// reached meanwhile.
+    running: Vec<(u64, Vec<Arc<Entry>>)>,
 }
 
 /// A task's place in a queue, and the waker that its future is given.
@@ -118,9 +124,10 @@ impl<F: Future> Future for Scheduled<F> {
             return Poll::Pending;
         }
         let waker = if is_replayed { context.waker() } else { &*waker };
-        let Some(_turn) = entry.begin_turn() else { return Poll::Pending };
+        let Some(turn) = entry.begin_turn() else { return Poll::Pending };
         let began = this.host.now();
         let polled = poll_work(&mut Context::from_waker(waker));
+        drop(turn);
         entry.queue.spend(this.host, this.host.now() - began);
         if polled.is_ready() {
             *this.member = None;
@@ -129,11 +136,16 @@ impl<F: Future> Future for Scheduled<F> {
     }
 }
 
-struct Turn;
+struct Turn<'a>(&'a Entry);
 
-impl Drop for Turn {
+impl Drop for Turn<'_> {
     fn drop(&mut self) {
         IS_IN_TURN.set(false);
+        let mut state = self.0.queue.0.lock();
+        let own = state.running.iter().position(|(of, _)| *of == self.0.connection);
+        let (_, next) = state.running.swap_remove(own.expect("its turn began"));
+        drop(state);
+        next.iter().for_each(|entry| entry.task.wake());
     }
 }
 
@@ -156,7 +168,7 @@ impl Drop for Member {
 }
 
 impl Entry {
-    fn begin_turn(self: &Arc<Self>) -> Option<Turn> {
+    fn begin_turn(self: &Arc<Self>) -> Option<Turn<'_>> {
         let mut state = self.queue.0.lock();
         if self.state.load(Relaxed) != RELEASED {
             return None;
@@ -165,10 +177,15 @@ impl Entry {
             state.put_off.push(self.clone());
             return None;
         }
+        if let Some((_, next)) = state.running.iter_mut().find(|(of, _)| *of == self.connection) {
+            next.push(self.clone());
+            return None;
+        }
+        state.running.push((self.connection, Vec::new()));
         self.state.store(IDLE, Relaxed);
         release_another(state);
         IS_IN_TURN.set(true);
-        Some(Turn)
+        Some(Turn(self))
     }
 }
 
@@ -308,6 +325,25 @@ mod tests {
             assert!(turns_alone >= 10);
         };
         tokio::spawn(waiting).await.unwrap();
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+    async fn a_connections_tasks_never_run_at_once() {
+        let (host, account) =
+            (stratum_host::sim::Sim::new(0).host(), Budget::default().open_account("client"));
+        let alone = Arc::new(Mutex::new(()));
+        let take_turns = |alone: Arc<Mutex<()>>| {
+            tokio::spawn(account.schedule(&host, async move {
+                for _ in 0..10 {
+                    let held = alone.try_lock().map(|_held| std::thread::sleep(SLICE / 2));
+                    assert!(held.is_some(), "another task of the connection is running");
+                    yield_now().await;
+                }
+            }))
+        };
+        futures::future::try_join_all(std::iter::repeat_n(alone, 12).map(take_turns))
+            .await
+            .unwrap();
     }
 
     #[tokio::test]

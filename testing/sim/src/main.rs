@@ -107,8 +107,8 @@ fn main() -> ExitCode {
     for (path, seeds) in report.marks.iter().filter(|_| marks) {
         println!("{seeds:>8} {path}");
     }
-    if report.leaks > 0 {
-        println!("{} seeds left their world in memory", report.leaks);
+    if !report.leaks.is_empty() {
+        println!("these seeds left their world in memory: {:?}", report.leaks);
     }
     println!(
         "{} of {count} seeds passed: {:.0?} of virtual time in {:.1?}, fingerprint {:016x}",

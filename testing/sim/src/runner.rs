@@ -1,6 +1,6 @@
 //! Runs a simulation for many seeds, on several threads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -18,7 +18,7 @@ pub struct Report {
     /// How many seeds reached each marked path.
     pub marks: BTreeMap<&'static str, u64>,
     /// Seeds that left a cycle of references, and so their whole world, in memory.
-    pub leaks: u64,
+    pub leaks: BTreeSet<u64>,
     pub virtual_time: Duration,
 }
 
@@ -60,7 +60,7 @@ impl Report {
         self.failures.extend(outcome.err().map(|why| (sim.seed(), why)));
         self.fingerprints.insert(sim.seed(), sim.fingerprint());
         sim.marks().into_keys().for_each(|path| *self.marks.entry(path).or_default() += 1);
-        self.leaks += u64::from(sim.other_handles() > 0);
+        self.leaks.extend((sim.other_handles() > 0).then(|| sim.seed()));
         self.virtual_time += sim.elapsed();
     }
 }

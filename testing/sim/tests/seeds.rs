@@ -17,7 +17,7 @@ fn run(simulation: Simulation, seeds: u64) -> Report {
     };
     let report = runner::run(simulation, 0..seeds, 4, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
-    assert_eq!(report.leaks, 0);
+    assert!(report.leaks.is_empty(), "these seeds leaked: {:?}", report.leaks);
     report
 }
 

@@ -165,7 +165,7 @@ pub fn simulate_tables(sim: &Sim) -> Result<(), String> {
 }
 
 fn run(sim: &Sim, draw: impl Fn(&Sim) -> StackSystem) -> Result<(), String> {
-    namesake::disks();
+    namesake::disks()?;
     sim.try_run(async {
         let system = Arc::new(draw(sim));
         let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
@@ -211,7 +211,7 @@ impl System for StackSystem {
     }
 
     fn foreign_disk(&self, node: NodeId) -> Option<DiskCopy> {
-        namesake::disks().get(&node).cloned()
+        namesake::disks().ok()?.get(&node).cloned()
     }
 
     fn groups(&self) -> Vec<Vec<NodeId>> {

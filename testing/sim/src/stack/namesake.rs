@@ -13,13 +13,15 @@ use crate::{Cluster, ms};
 /// Enough to put its logs ahead of those of most runs.
 const SEALS: usize = 20;
 
-/// They are the same for every seed. The first call must be made outside any simulation.
-pub fn disks() -> &'static BTreeMap<NodeId, DiskCopy> {
-    static DISKS: OnceLock<BTreeMap<NodeId, DiskCopy>> = OnceLock::new();
-    DISKS.get_or_init(|| {
+/// They are the same for every seed. The first call must be made outside any simulation. Making them
+/// is a run like any other, so a bug can fail it.
+pub fn disks() -> Result<&'static BTreeMap<NodeId, DiskCopy>, String> {
+    static DISKS: OnceLock<Result<BTreeMap<NodeId, DiskCopy>, String>> = OnceLock::new();
+    let made = DISKS.get_or_init(|| {
         let sim = Sim::new(u64::MAX);
-        sim.run(run_under_load(&sim))
-    })
+        sim.try_run(run_under_load(&sim))
+    });
+    made.as_ref().map_err(|why| format!("{why}, in the run that makes another cluster's disks"))
 }
 
 async fn run_under_load(sim: &Sim) -> BTreeMap<NodeId, DiskCopy> {

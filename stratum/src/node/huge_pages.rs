@@ -21,7 +21,7 @@ pub(super) async fn take_up_once_grown() {
     let _ = disable_transparent_huge_pages(false);
 }
 
-fn private_bytes() -> Option<usize> {
+pub(super) fn private_bytes() -> Option<usize> {
     let pages = std::fs::read_to_string("/proc/self/statm").ok()?;
     let mut pages = pages.split(' ').skip(1).map(str::parse::<usize>);
     let (resident, shared) = (pages.next()?.ok()?, pages.next()?.ok()?);

@@ -6,6 +6,7 @@ pub mod config;
 mod console;
 mod extension;
 pub mod findings;
+mod free_memory;
 mod frontends;
 pub mod grants;
 pub mod http;
@@ -137,6 +138,7 @@ async fn serve(
     become_control_thread();
     let (node, _running) = Node::start(host.clone(), settings).await?;
     node.gate().set_budget(Budget::new(config.tuning.memory_limits()));
+    let _purging = host.spawn(free_memory::keep_purging(host.clone(), node.gate().budget()));
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });
     frontends::start_serving(&node);

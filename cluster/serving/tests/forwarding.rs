@@ -47,10 +47,14 @@ struct Cluster {
 
 /// Only the nodes in `serving` do forwarded calls.
 fn with_cluster(serving: &[u32], test: impl AsyncFnOnce(Cluster)) {
+    with_limits(MemoryLimits { node_bytes: 64 * MB, client_bytes: 64 * MB }, serving, test);
+}
+
+fn with_limits(limits: MemoryLimits, serving: &[u32], test: impl AsyncFnOnce(Cluster)) {
     let sim = Sim::new(0);
     sim.clone().run(async move {
         let shard = TestShard::start(&sim, 3, |parts| Stack::over(parts).serve(Counters)).await;
-        let budget = Budget::new(MemoryLimits { node_bytes: 64 * MB, client_bytes: 64 * MB });
+        let budget = Budget::new(limits);
         let serve = |peers: &Peers, replica| {
             let hosts = Vec::from_iter((1..=3).map(NodeId));
             serve_among(peers.host(), peers, replica, hosts, budget.clone()).answering::<Count>()
@@ -172,6 +176,47 @@ fn each_end_refuses_what_it_has_no_memory_for() {
         let budget = Budget::new(MemoryLimits { node_bytes: 64 * MB, client_bytes: 4 * MB });
         cluster.entry = cluster.entry.by(&budget.open_account("client"));
         assert_eq!(cluster.count(8 * MB).await, Err(Overloaded));
+    });
+}
+
+#[test]
+fn a_flood_through_a_node_gets_none_of_its_other_clients_refused() {
+    let limits = MemoryLimits { node_bytes: 64 * MB, client_bytes: 4 * MB };
+    with_limits(limits, &[1, 2, 3], async |Cluster { sim, shard, entry, .. }| {
+        let at_entry = Budget::default();
+        let refusals = async |client, reads| {
+            let served = entry.by(&at_entry.open_account(client));
+            let answers = join_all((0..reads).map(|_| served.read(Count(0)))).await;
+            answers.iter().filter(|answer| answer.is_err()).count()
+        };
+        shard.log.hold_barriers(true);
+        let later = async {
+            sim.sleep(Duration::from_millis(200)).await;
+            refusals("bystander", 500).await
+        };
+        let releasing = async {
+            sim.sleep(Duration::from_millis(400)).await;
+            shard.log.hold_barriers(false);
+        };
+        let (flood, beside, later, ()) = futures::join!(
+            refusals("greedy", 40_000),
+            refusals("bystander", 500),
+            later,
+            releasing
+        );
+        assert!(flood > 0);
+        assert_eq!((beside, later), (0, 0));
+    });
+}
+
+#[test]
+fn a_call_does_not_wait_for_all_that_another_client_has_queued() {
+    with_cluster(&[1, 2, 3], async |Cluster { entry, .. }| {
+        let at_entry = Budget::default();
+        let [greedy, other] = ["greedy", "other"].map(|it| entry.by(&at_entry.open_account(it)));
+        let clients = std::iter::repeat_n(&greedy, 10_000).chain([&other]);
+        let counts = join_all(clients.map(|client| client.propose(ONE).into_future())).await;
+        assert!(matches!(counts.last(), Some(Ok(Ok(..2000)))), "{:?}", counts.last());
     });
 }
 

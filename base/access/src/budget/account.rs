@@ -75,6 +75,12 @@ impl Account {
         self.0.as_ref().map_or(ClientId::default(), |connection| connection.client_id)
     }
 
+    /// It is the same for all accounts with one [`client_name`](Self::client_name), which share
+    /// their memory and their threads.
+    pub fn payer(&self) -> ClientId {
+        self.0.as_ref().map_or(ClientId::default(), |connection| connection.client.id)
+    }
+
     /// The client's name, or without TLS its address.
     pub fn client_name(&self) -> &str {
         self.0.as_ref().map_or("", |connection| &connection.client.name)

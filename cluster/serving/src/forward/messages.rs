@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_net::{Lane, Message, Request};
 
-/// Jobs of one type. Its reply has the outcomes that no [`Outcomes`] has carried.
+/// One client's jobs of one type. Its reply has the outcomes that no [`Outcomes`] has carried.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Batch<const IS_LARGE: bool>(pub Jobs);
 
@@ -15,6 +15,8 @@ pub(super) struct Jobs {
     pub batch: u64,
     /// How long the most patient of their callers will wait.
     pub patience_ms: u64,
+    /// The name of the client that pays for them. It is empty for a node's own jobs.
+    pub payer: String,
     pub count: u32,
     /// For each, its client's ID, its `Target`, and the job.
     pub encoded: Bytes,

@@ -1,7 +1,7 @@
 //! Having a node with a replica do a job.
 //!
-//! A job goes straight to a replica of its shard, which never passes it on. Jobs of one type that
-//! are bound for one node travel in batches: `sender` makes those, and `receiver` does them. They
+//! A job goes straight to a replica of its shard, which never passes it on. A client's jobs of one
+//! type for one node travel in batches: `sender` makes those, and `receiver` does them. They
 //! have lanes of their own on the network, so the log's messages never wait behind them.
 
 mod messages;

@@ -1,7 +1,7 @@
 //! The end with the replicas: one task does a batch's jobs, and sends their outcomes as they come.
 //!
-//! The node that sent the batch counts as one client for memory and for threads. Each job keeps its
-//! own client for the turns at a replica. Outcomes are made only as fast as the network takes them.
+//! A batch counts against its client's memory and threads here, as one more connection of that
+//! client would. Outcomes are made only as fast as the network takes them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -54,7 +54,10 @@ pub(super) fn serve<D: Database, J: Job<D>, const IS_LARGE: bool>(
     let way_back =
         Arc::new(WayBack { peers: peers.clone(), lane: lane(IS_LARGE), posting: Mutex::default() });
     peers.serve(move |from, Batch::<IS_LARGE>(jobs), responder| {
-        let account = served.shared.budget.open_account(&format!("forwarded by {from}"));
+        let account = match jobs.payer.as_str() {
+            "" => served.shared.budget.open_account(&format!("forwarded by {from}")),
+            client => served.shared.budget.open_account(client),
+        };
         let bytes = COPIES * jobs.encoded.len() + CALL_OVERHEAD * jobs.count as usize;
         let charge = served.admit().and_then(|()| account.try_hold(bytes).map_err(over_budget));
         let charge = match charge {

@@ -1,10 +1,12 @@
 //! The end where calls enter: it gathers jobs into batches, and hands out their outcomes.
 //!
-//! The first job for a node starts a task, which runs when a thread is free. All that has been
-//! queued by then, on any thread, is one batch. So a lone job waits for nothing,
-//! and batches grow with the load.
+//! The first job for a node starts a task, which runs when a thread is free. All that a client has
+//! queued by then, on any thread, is one batch. So a lone job waits for nothing, and batches grow
+//! with the load. Clients take turns, and share no batch, since it is refused or evicted whole.
 
+use std::collections::btree_map::{Entry, OccupiedEntry};
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -15,7 +17,7 @@ use parking_lot::Mutex;
 use stratum_access::{Account, Charge};
 use stratum_host::{Counter, Host, Instant};
 use stratum_net::{CallError, Handler, Health, Peers};
-use stratum_stack::Failure;
+use stratum_stack::{ClientId, Failure};
 use stratum_types::NodeId;
 use stratum_types::wire::{self, Wire};
 use tokio::sync::{mpsc, oneshot};
@@ -37,11 +39,18 @@ pub(crate) struct Sender<T> {
     is_for_writes: bool,
     /// A way is here exactly while a task is about to make its next batch. Callers' accounts pay
     /// for what is queued, and their deadlines end it.
-    queues: Mutex<BTreeMap<Way, VecDeque<Queued<T>>>>,
+    queues: Mutex<BTreeMap<Way, Line<T>>>,
     /// Where the outcomes of each batch in flight go.
     in_flight: Mutex<BTreeMap<u64, mpsc::UnboundedSender<Bytes>>>,
     last_batch: AtomicU64,
     batches: Counter,
+}
+
+/// The jobs that wait for one way.
+struct Line<T> {
+    /// None is empty.
+    by_payer: BTreeMap<ClientId, VecDeque<Queued<T>>>,
+    last_served: ClientId,
 }
 
 struct Queued<T> {
@@ -98,40 +107,66 @@ impl<T: Wire> Sender<T> {
         let caller = Caller { account: account.clone(), told };
         let mut queues = self.queues.lock();
         let is_first = !queues.contains_key(&way);
-        queues.entry(way).or_default().push_back(Queued { encoded, deadline, caller });
+        let new_line = || Line { by_payer: BTreeMap::new(), last_served: ClientId::default() };
+        let queue = queues.entry(way).or_insert_with(new_line).by_payer.entry(account.payer());
+        queue.or_default().push_back(Queued { encoded, deadline, caller });
         drop(queues);
         if is_first {
-            self.start_batch(way);
+            self.start_turn(way);
         }
         async move { delivery.await.unwrap_or(Delivery::Lost) }
     }
 
-    fn start_batch(self: &Arc<Self>, way: Way) {
+    fn start_turn(self: &Arc<Self>, way: Way) {
         match way {
-            (node, false) => self.host.spawn(self.clone().carry_batch::<false>(node)).detach(),
-            (node, true) => self.host.spawn(self.clone().carry_batch::<true>(node)).detach(),
+            (node, false) => self.host.spawn(self.clone().take_turn::<false>(node)).detach(),
+            (node, true) => self.host.spawn(self.clone().take_turn::<true>(node)).detach(),
         }
     }
 
-    async fn carry_batch<const IS_LARGE: bool>(self: Arc<Self>, node: NodeId) {
+    async fn take_turn<const IS_LARGE: bool>(self: Arc<Self>, node: NodeId) {
         let is_open = self.host.timeout(PATIENCE, self.is_open((node, IS_LARGE))).await == Ok(true);
         if !is_open {
-            let queued = self.queues.lock().remove(&(node, IS_LARGE)).into_iter().flatten();
+            let line = self.queues.lock().remove(&(node, IS_LARGE));
+            let queued = line.into_iter().flat_map(|line| line.by_payer.into_values()).flatten();
             return turn_away(queued.map(|it| it.caller));
         }
-        let queued = self.take_batch((node, IS_LARGE));
-        let Some(deadline) = queued.iter().map(|it| it.deadline).max() else {
-            return self.pass_on((node, IS_LARGE));
-        };
+        let mut batches = self.take_batches((node, IS_LARGE));
+        let last = batches.pop().map(|batch| self.post::<IS_LARGE>(node, batch));
+        for batch in batches {
+            self.host.spawn(self.post::<IS_LARGE>(node, batch)).detach();
+        }
+        self.pass_on((node, IS_LARGE));
+        if let Some(last) = last {
+            last.await;
+        }
+    }
+
+    /// Sends a batch now. The result hands out its outcomes.
+    fn post<const IS_LARGE: bool>(
+        self: &Arc<Self>,
+        node: NodeId,
+        queued: Vec<Queued<T>>,
+    ) -> impl Future<Output = ()> + use<T, IS_LARGE> {
+        let deadline = queued.iter().map(|it| it.deadline).max().expect("no batch is empty");
         let patience = deadline - self.host.now();
         let jobs = self.encode(&queued, patience);
-        let mut callers = Vec::from_iter(queued.into_iter().map(|it| Some(it.caller)));
-
-        let (batch, (heard, mut outcomes)) = (jobs.batch, mpsc::unbounded_channel());
+        let callers = Vec::from_iter(queued.into_iter().map(|it| Some(it.caller)));
+        let (batch, (heard, outcomes)) = (jobs.batch, mpsc::unbounded_channel());
         self.in_flight.lock().insert(batch, heard);
         self.batches.inc();
-        let mut reply = pin!(self.peers.call(node, &Batch::<IS_LARGE>(jobs), patience));
-        self.pass_on((node, IS_LARGE));
+        let reply = self.peers.call(node, &Batch::<IS_LARGE>(jobs), patience);
+        self.clone().collect((node, batch), callers, outcomes, reply)
+    }
+
+    async fn collect(
+        self: Arc<Self>,
+        (node, batch): (NodeId, u64),
+        mut callers: Vec<Option<Caller<T>>>,
+        mut outcomes: mpsc::UnboundedReceiver<Bytes>,
+        reply: impl Future<Output = Result<Bytes, CallError>>,
+    ) {
+        let mut reply = pin!(reply);
         let mut lost = pin!(self.until_health(node, Health::is_down));
         loop {
             tokio::select! {
@@ -166,32 +201,41 @@ impl<T: Wire> Sender<T> {
         while !holds(self.peers.health(node)) && changes.changed().await.is_ok() {}
     }
 
-    /// Takes a turn's worth of the jobs that are still wanted.
-    fn take_batch(&self, way @ (_, is_large): Way) -> Vec<Queued<T>> {
+    /// Takes a turn's worth of the jobs that are still wanted, as a batch for each client.
+    fn take_batches(&self, way @ (_, is_large): Way) -> Vec<Vec<Queued<T>>> {
         let jobs_max = if is_large { LARGE_JOBS_MAX } else { TURN_REPLIES_MAX };
-        let (mut batch, mut bytes, mut queues) = (Vec::new(), 0, self.queues.lock());
-        let queue = queues.get_mut(&way).expect("only the task of a way removes it");
-        while batch.len() < jobs_max
-            && bytes < TURN_BYTES_MAX
-            && let Some(queued) = queue.pop_front()
+        let has_room = |jobs, bytes| jobs < jobs_max && bytes < TURN_BYTES_MAX;
+        let (mut batches, mut jobs, mut bytes, mut queues) = (Vec::new(), 0, 0, self.queues.lock());
+        let line = queues.get_mut(&way).expect("only the task of a way removes it");
+        while has_room(jobs, bytes)
+            && let Some(mut queue) = line.next_queue()
         {
-            if !queued.caller.told.is_closed() {
-                bytes += queued.encoded.len();
-                batch.push(queued);
+            let mut batch = Vec::new();
+            while has_room(jobs, bytes)
+                && let Some(queued) = queue.get_mut().pop_front()
+            {
+                if !queued.caller.told.is_closed() {
+                    (jobs, bytes) = (jobs + 1, bytes + queued.encoded.len());
+                    batch.push(queued);
+                }
             }
+            if queue.get().is_empty() {
+                queue.remove();
+            }
+            batches.extend(Some(batch).filter(|batch| !batch.is_empty()));
         }
-        batch
+        batches
     }
 
-    /// Has another task take what is left. That comes only after this one's batch is in the network's
+    /// Has another task take what is left. That comes only after this one's batches are in the network's
     /// queue, so that two do not count on the same room.
     fn pass_on(self: &Arc<Self>, way: Way) {
         let mut queues = self.queues.lock();
-        if queues[&way].is_empty() {
+        if queues[&way].by_payer.is_empty() {
             queues.remove(&way);
         } else {
             drop(queues);
-            self.start_batch(way);
+            self.start_turn(way);
         }
     }
 
@@ -204,6 +248,7 @@ impl<T: Wire> Sender<T> {
         Jobs {
             batch,
             patience_ms: patience.as_millis() as u64,
+            payer: queued[0].caller.account.client_name().into(),
             count: queued.len() as u32,
             encoded,
         }
@@ -225,6 +270,17 @@ impl<T: Wire> Sender<T> {
                 Ok(charge) => Delivery::Answered(outcome, Some(charge)),
                 Err(why) => Delivery::Answered(Err(over_budget(why)), None),
             });
+        }
+    }
+}
+
+impl<T> Line<T> {
+    fn next_queue(&mut self) -> Option<OccupiedEntry<'_, ClientId, VecDeque<Queued<T>>>> {
+        let later = self.by_payer.range((Excluded(self.last_served), Unbounded)).next();
+        self.last_served = *later.or(self.by_payer.first_key_value())?.0;
+        match self.by_payer.entry(self.last_served) {
+            Entry::Occupied(queue) => Some(queue),
+            Entry::Vacant(_) => unreachable!("it was just found"),
         }
     }
 }

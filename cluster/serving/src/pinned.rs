@@ -135,7 +135,7 @@ impl<D: Database> Pinned<D> {
     /// that was [cold](Slow::Cold), and must be done on its own thread, as under a lock.
     pub async fn warm(&self, view: View, read: impl Fn(&View) + Send + Sync + 'static) {
         let read = Arc::new(read);
-        let warming = move || _ = view.briefly(&*read);
+        let warming = move || BriefReader::new(view).warm(&*read);
         while self.served.warm(1, warming.clone()).await.is_none() {}
     }
 

@@ -91,7 +91,7 @@ impl<D: Database> Served<D> {
             let read = Arc::new(read);
             if slow == Slow::Cold {
                 let (view, read) = (view.clone(), read.clone());
-                let warming = self.warm(1, move || drop(view.briefly(&*read)));
+                let warming = self.warm(1, move || BriefReader::new(view).warm(&*read));
                 warming.await.ok_or_else(overloaded)?;
             }
             self.read_long(replica, view, move |view| read(view)).await

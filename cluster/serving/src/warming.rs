@@ -4,8 +4,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_stack::Database;
-use tokio::sync::{Semaphore, oneshot};
+use stratum_stack::{Database, Turns};
+use tokio::sync::oneshot;
 
 use crate::Served;
 
@@ -13,17 +13,19 @@ use crate::Served;
 const THREADS_MAX: usize = 32;
 const WAIT_MAX: Duration = Duration::from_millis(250);
 
-pub(crate) struct Warming(Arc<Semaphore>);
+/// A client may use every thread. The rest of its reads wait apart, where they are ahead of nobody.
+pub(crate) struct Warming(Arc<Turns>);
 
 impl Default for Warming {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(THREADS_MAX)))
+        Self(Arc::new(Turns::new(THREADS_MAX, THREADS_MAX)))
     }
 }
 
 impl<D: Database> Served<D> {
-    /// Runs `read`, which does so many `reads`, where it may wait for the disk, or gives `None` if the disk is overloaded. It has
-    /// a task of its own, or a client that stopped taking replies would keep its turn for ever.
+    /// Runs `read`, which does so many `reads`, where it may wait for the disk, or gives `None` if
+    /// the disk is overloaded. It has a task of its own, or a client that stopped taking replies
+    /// would keep its turn for ever.
     pub(crate) fn warm<R: FnOnce() + Send + 'static>(
         &self,
         reads: usize,
@@ -32,8 +34,9 @@ impl<D: Database> Served<D> {
         self.shared.counters.cold_gets.inc_by(reads as u64);
         let (done, warmed) = oneshot::channel();
         let (threads, host) = (self.shared.warming.0.clone(), self.host().clone());
+        let client = self.client;
         let task = self.host().spawn(async move {
-            if let Ok(turn) = host.timeout(WAIT_MAX, threads.acquire_owned()).await {
+            if let Ok(turn) = host.timeout(WAIT_MAX, threads.take(client)).await {
                 let reading = host.unblock(move || {
                     read();
                     drop((turn, done.send(())));

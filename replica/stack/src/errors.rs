@@ -84,7 +84,7 @@ impl From<StoreError> for Fault {
     fn from(error: StoreError) -> Self {
         match error {
             StoreError::Damaged(_) => Self::Damaged(error.to_string()),
-            StoreError::Slow => Self::OverBudget,
+            StoreError::Slow | StoreError::Cold => Self::OverBudget,
             StoreError::Disk(_) => Self::Disk(format!(
                 "{error}; it resumes by itself once the disk has room, and works"
             )),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 
-use crate::state::{Length, ReadMeter};
+use crate::state::{DiskUse, Length, ReadMeter};
 use crate::{ClientId, Database, Failure, FailureKind, Handle, View};
 
 /// Runs one brief read after another on the caller's thread, with no allocation for each.
@@ -19,7 +19,7 @@ pub struct BriefReader {
 /// Why a read must leave a thread that others need.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Slow {
-    /// It gets a row that is not in memory.
+    /// It needs a row that is not in memory.
     Cold,
     /// It is more than a few rows.
     Long,
@@ -33,7 +33,7 @@ impl BriefReader {
 
     /// Like [`View::briefly`], but it also gives up at a get that would wait for the disk.
     pub fn read_at_once<T>(&mut self, read: impl FnOnce(&View) -> T) -> Result<T, Slow> {
-        self.meter.restart(true);
+        self.meter.restart(DiskUse::Nothing);
         let found = read(&self.view);
         match (self.meter.is_cold(), self.meter.is_stopped()) {
             (true, _) => Err(Slow::Cold),
@@ -44,8 +44,14 @@ impl BriefReader {
 
     /// The same as [`View::briefly`].
     pub fn read<T>(&mut self, read: impl FnOnce(&View) -> T) -> Option<T> {
-        self.meter.restart(false);
+        self.meter.restart(DiskUse::Gets);
         Some(read(&self.view)).filter(|_| !self.meter.is_stopped())
+    }
+
+    /// Brings what a brief `read` needs into memory. It is for a thread that may wait for the disk.
+    pub fn warm<T>(&mut self, read: impl FnOnce(&View) -> T) {
+        self.meter.restart(DiskUse::Anything);
+        read(&self.view);
     }
 
     /// About how much memory the rows of the last read take.
@@ -55,7 +61,8 @@ impl BriefReader {
 }
 
 impl View {
-    /// Runs `read` on this thread, unless it proves to be more than a few rows.
+    /// Runs `read` on this thread, unless it proves to be more than a few rows, or a range of it
+    /// would wait for the disk.
     pub fn briefly<T>(&self, read: impl FnOnce(&View) -> T) -> Option<T> {
         self.read_within(Arc::new(ReadMeter::new(Length::Brief)), read)
     }

@@ -13,8 +13,8 @@ use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, Weighter};
 
 use crate::{
-    Change, Checkpoint, Direction, Footprint, Incoming, Key, Lookup, Rows, Snapshot, Store,
-    StoreError,
+    Change, Checkpoint, ColdRows, Direction, Footprint, Incoming, Key, Lookup, Rows, Snapshot,
+    Store, StoreError,
 };
 
 /// What a row costs besides its key and value.
@@ -206,7 +206,13 @@ impl Snapshot for CachedSnapshot {
         self.below.range(from, until, direction)
     }
 
-    fn range_at_once(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
-        self.below.range_at_once(from, until, direction)
+    fn range_briefly(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        direction: Direction,
+        cold: ColdRows,
+    ) -> Rows<'_> {
+        self.below.range_briefly(from, until, direction, cold)
     }
 }

@@ -14,9 +14,11 @@ pub enum StoreError {
     /// The disk is full or failing. What was flushed before is still good.
     #[error("the local store cannot use its disk: {0}")]
     Disk(String),
-    /// Only from [`Snapshot::range_at_once`].
+    /// Only from [`Snapshot::range_briefly`], as is the next.
     #[error("a range has met too many deleted rows")]
     Slow,
+    #[error("a range has met rows that are only on the disk")]
+    Cold,
 }
 
 impl From<std::io::Error> for StoreError {
@@ -116,6 +118,15 @@ pub enum Lookup<T> {
     Cold,
 }
 
+/// What a brief range does when it comes to rows that are only on the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColdRows {
+    /// It gives up as [`StoreError::Cold`].
+    GiveUp,
+    /// It waits for them, and leaves them in memory.
+    Fetch,
+}
+
 /// The store at one instant.
 pub trait Snapshot: Send + Sync {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError>;
@@ -130,7 +141,13 @@ pub trait Snapshot: Send + Sync {
 
     /// A `range` for a thread that others wait for. It gives up as [`StoreError::Slow`] where more
     /// than about a hundred deleted rows lie between two live ones.
-    fn range_at_once(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
+    fn range_briefly(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        direction: Direction,
+        _: ColdRows,
+    ) -> Rows<'_> {
         self.range(from, until, direction)
     }
 }

@@ -22,8 +22,8 @@ mod rocks;
 pub use buffered::Buffered;
 pub use cached::{Cached, RowCache};
 pub use contract::{
-    COMPACTION_BYTES_MAX, Change, Checkpoint, CheckpointFile, Direction, END_OF_KEYS, Footprint,
-    Incoming, Lookup, Rows, Snapshot, Store, StoreError,
+    COMPACTION_BYTES_MAX, Change, Checkpoint, CheckpointFile, ColdRows, Direction, END_OF_KEYS,
+    Footprint, Incoming, Lookup, Rows, Snapshot, Store, StoreError,
 };
 pub use memory::MemoryStore;
 pub use merge::merge;

@@ -13,8 +13,8 @@ use stratum_types::wire;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Change, Checkpoint, CheckpointFile, Direction, Footprint, Incoming, Lookup, Rows, Snapshot,
-    Store, StoreError,
+    Change, Checkpoint, CheckpointFile, ColdRows, Direction, Footprint, Incoming, Lookup, Rows,
+    Snapshot, Store, StoreError,
 };
 
 type Map = OrdMap<Bytes, Bytes>;
@@ -136,6 +136,19 @@ impl Snapshot for Frozen {
             Direction::Forward => Box::new(rows),
             Direction::Backward => Box::new(rows.rev()),
         }
+    }
+
+    fn range_briefly(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        direction: Direction,
+        cold: ColdRows,
+    ) -> Rows<'_> {
+        if self.is_cold && cold == ColdRows::GiveUp {
+            return Box::new(std::iter::once(Err(StoreError::Cold)));
+        }
+        self.range(from, until, direction)
     }
 }
 

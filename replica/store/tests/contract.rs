@@ -10,8 +10,8 @@ use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use stratum_store::{
-    Buffered, Cached, Direction, MemoryStore, RocksEngine, RocksStore, RowCache, Snapshot, Store,
-    StoreError,
+    Buffered, Cached, ColdRows, Direction, MemoryStore, RocksEngine, RocksStore, RowCache,
+    Snapshot, Store, StoreError,
 };
 
 /// Runs `test` with a way to open a store by name, once for each kind of store.
@@ -275,6 +275,29 @@ fn a_fork_has_its_origin_as_it_was_and_then_each_goes_its_own_way() {
 }
 
 #[test]
+fn a_range_that_must_not_wait_gives_up_at_cold_rows_and_passes_over_none() {
+    let folder = tempfile::tempdir().unwrap();
+    let engine = RocksEngine::new(64 << 20);
+    for (name, direction) in [("a", Direction::Forward), ("b", Direction::Backward)] {
+        let store = RocksStore::open(&engine, &folder.path().join(name)).unwrap();
+        let keys = Vec::from_iter((1000..2000).map(|n| format!("k{n}")));
+        let value: &str = "v".repeat(200).leak();
+        write(&store, &Vec::from_iter(keys.iter().map(|key| (&**key, Some(value)))));
+        store.flush().unwrap();
+        write(&store, &[("k1500", Some("in memory"))]);
+        let snapshot = store.snapshot();
+        let rows = |cold| snapshot.range_briefly(b"k", b"l", direction, cold);
+        let all_at_once = || rows(ColdRows::GiveUp).collect::<Result<Vec<_>, _>>();
+        assert_eq!(all_at_once(), Err(StoreError::Cold));
+        assert_eq!(rows(ColdRows::Fetch).take(100).flatten().count(), 100);
+        assert!(rows(ColdRows::GiveUp).take(100).eq(rows(ColdRows::Fetch).take(100)));
+        assert_eq!(all_at_once(), Err(StoreError::Cold));
+        assert_eq!(rows(ColdRows::Fetch).flatten().count(), 1000);
+        assert_eq!(all_at_once().unwrap().len(), 1000);
+    }
+}
+
+#[test]
 fn a_range_that_must_not_wait_gives_up_at_many_tombstones() {
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     let _entered = runtime.enter();
@@ -289,11 +312,17 @@ fn a_range_that_must_not_wait_gives_up_at_many_tombstones() {
     for _buffered_and_then_flushed in 0..2 {
         let snapshot = store.snapshot();
         for direction in [Direction::Forward, Direction::Backward] {
-            let mut rows = snapshot.range_at_once(b"k", b"l", direction);
+            let mut rows = snapshot.range_briefly(b"k", b"l", direction, ColdRows::Fetch);
             assert!(rows.next().unwrap().is_ok());
             assert_eq!(rows.next(), Some(Err(StoreError::Slow)));
         }
-        assert_eq!(snapshot.range_at_once(b"k", b"k1050", Direction::Forward).flatten().count(), 1);
+        assert_eq!(
+            snapshot
+                .range_briefly(b"k", b"k1050", Direction::Forward, ColdRows::Fetch)
+                .flatten()
+                .count(),
+            1
+        );
         assert_eq!(all(&store), "k1000k1999");
         store.flush().unwrap();
     }

@@ -48,6 +48,8 @@ pub(super) struct Ready<Q: Query> {
 pub(super) struct Group<Q: Query> {
     replica: Handle<Q::Database>,
     position: Position,
+    /// Whether their rows have been brought into memory.
+    is_warmed: bool,
     pub reads: VecDeque<Read<Q>>,
 }
 
@@ -73,7 +75,8 @@ impl<Q: Query> Ready<Q> {
     /// `view` was taken after all of the reads arrived.
     pub fn add(&mut self, replica: Handle<Q::Database>, view: &View, reads: Vec<Read<Q>>) {
         replica.count_reads(reads.len());
-        self.small.push_back(Group { replica, position: view.position(), reads: reads.into() });
+        let (position, reads) = (view.position(), reads.into());
+        self.small.push_back(Group { replica, position, is_warmed: false, reads });
     }
 
     /// Takes back cold reads. They are answered as large ones are, so none is set aside twice.
@@ -87,7 +90,7 @@ impl<Q: Query> Ready<Q> {
         self.cold_waiting -= group.reads.len();
         if is_warm {
             self.large_waiting += group.reads.len();
-            self.large.push_back((group, now));
+            self.large.push_back((Group { is_warmed: true, ..group }, now));
         } else {
             group.reads.into_iter().for_each(|read| payer.shed(read.owed));
         }
@@ -106,16 +109,13 @@ impl<Q: Query> Ready<Q> {
         while !payer.is_full()
             && let Some(group) = self.small.front_mut()
         {
-            let (large, mut cold) = group.answer_small(payer, &mut self.moved);
+            let (large, cold) = group.answer_small(payer, &mut self.moved);
             if !large.is_empty() {
                 self.large_waiting += large.len();
                 self.large.push_back((group.with(large), host.now()));
             }
             self.cold_waiting += cold.len();
-            while !cold.is_empty() {
-                let some = cold.drain(..cold.len().min(COLD_READS_A_THREAD));
-                self.cold.push(group.with(some.collect()));
-            }
+            self.cold.extend(group.divide_cold(cold));
             self.small.pop_front_if(|group| group.reads.is_empty());
         }
         if !self.large.is_empty() {
@@ -132,19 +132,29 @@ impl<Q: Query> Ready<Q> {
             if self.congestion.must_shed(Wait { arrived: *arrived, now }, LARGE_WAIT_TOLERATED) {
                 group.reads.drain(..).for_each(|read| payer.shed(read.owed));
             } else if let Some(view) = group.view(payer, &mut self.moved) {
-                let mut reader = BriefReader::new(view.clone());
+                let (mut reader, mut cold) = (BriefReader::new(view.clone()), VecDeque::new());
                 while left > 0
                     && payer.replies.waiting().1 < bytes_max
                     && let Some(read) = group.reads.pop_front()
                 {
                     left -= 1;
-                    let Some(answer) = reader.read(|view| read.query.read(view)) else {
-                        self.long_read = Some((group.replica.clone(), view, read));
-                        self.awaits_long_read = true;
-                        break;
+                    let run = |view: &View| read.query.read(view);
+                    let attempt = match group.is_warmed {
+                        true => reader.read(run).ok_or(Slow::Long),
+                        false => reader.read_at_once(run),
                     };
-                    payer.answer(read, answer.map_err(|fault| group.replica.report(fault)));
+                    match attempt {
+                        Ok(answer) => payer.answer(read, answer.map_err(|fault| group.replica.report(fault))),
+                        Err(Slow::Cold) => cold.push_back(read),
+                        Err(Slow::Long) => {
+                            self.long_read = Some((group.replica.clone(), view, read));
+                            self.awaits_long_read = true;
+                            break;
+                        }
+                    }
                 }
+                self.cold_waiting += cold.len();
+                self.cold.extend(group.divide_cold(cold));
             }
             self.large_waiting += group.reads.len();
             if self.large.pop_front_if(|(group, _)| group.reads.is_empty()).is_none() {
@@ -156,7 +166,15 @@ impl<Q: Query> Ready<Q> {
 
 impl<Q: Query> Group<Q> {
     fn with(&self, reads: VecDeque<Read<Q>>) -> Self {
-        Self { replica: self.replica.clone(), position: self.position, reads }
+        Self { replica: self.replica.clone(), position: self.position, is_warmed: false, reads }
+    }
+
+    /// Gives a group for each thread that is to warm these reads.
+    fn divide_cold(&self, mut reads: VecDeque<Read<Q>>) -> impl Iterator<Item = Self> {
+        std::iter::from_fn(move || {
+            let count = reads.len().min(COLD_READS_A_THREAD);
+            (count > 0).then(|| self.with(reads.drain(..count).collect()))
+        })
     }
 
     /// What brings the rows of these reads into memory. Whatever goes wrong there is met again
@@ -166,7 +184,7 @@ impl<Q: Query> Group<Q> {
         let (replica, position) = (self.replica.clone(), self.position);
         move || {
             if let Ok(mut reader) = replica.read_again(position).map(BriefReader::new) {
-                queries.iter().for_each(|query| drop(reader.read(|view| query.read(view))));
+                queries.iter().for_each(|query| reader.warm(|view| query.read(view)));
             }
         }
     }

@@ -12,7 +12,7 @@ pub(crate) mod work;
 pub(crate) use meter::{Budget, Meter, Overrun};
 pub(crate) use range_cache::RangeCache;
 pub use read::{Read, after_prefix};
-pub(crate) use read_meter::{Length, ReadMeter};
+pub(crate) use read_meter::{DiskUse, Length, ReadMeter};
 pub use txn::{LayerTxn, Mark, Tally, Txn};
 pub use view::{Era, View};
 pub use work::Work;

@@ -2,6 +2,8 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use stratum_store::ColdRows;
+
 use super::work::Work;
 use crate::Fault;
 
@@ -18,34 +20,51 @@ pub(crate) enum Length {
     Long,
 }
 
+/// What a brief read may wait for the disk for. At anything else that is cold, it stops.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DiskUse {
+    Nothing,
+    /// For a read that has been warmed. Only a range can tell cheaply that its rows are cached.
+    Gets,
+    Anything,
+}
+
 pub(crate) struct ReadMeter {
     length: Length,
     work: AtomicU64,
     memory: AtomicU64,
     is_stopped: AtomicBool,
-    /// Whether a get stops the read, if it would have to wait for the disk.
-    avoids_disk: AtomicBool,
-    /// Whether that is why it stopped.
+    /// These two are its [`DiskUse`].
+    gets_avoid_disk: AtomicBool,
+    ranges_use_disk: AtomicBool,
+    /// Whether it stopped at a row that is only on the disk.
     is_cold: AtomicBool,
 }
 
 impl ReadMeter {
+    /// A brief one begins with [`DiskUse::Gets`].
     pub fn new(length: Length) -> Self {
-        let (work, memory, is_stopped, avoids_disk, is_cold) = Default::default();
-        Self { length, work, memory, is_stopped, avoids_disk, is_cold }
+        let (work, memory, is_stopped, gets_avoid_disk, ranges_use_disk, is_cold) =
+            Default::default();
+        Self { length, work, memory, is_stopped, gets_avoid_disk, ranges_use_disk, is_cold }
     }
 
     /// Begins to count another read.
-    pub fn restart(&self, avoids_disk: bool) {
+    pub fn restart(&self, disk: DiskUse) {
         self.work.store(0, Relaxed);
         self.memory.store(0, Relaxed);
         self.is_stopped.store(false, Relaxed);
         self.is_cold.store(false, Relaxed);
-        self.avoids_disk.store(avoids_disk, Relaxed);
+        self.gets_avoid_disk.store(disk == DiskUse::Nothing, Relaxed);
+        self.ranges_use_disk.store(disk == DiskUse::Anything, Relaxed);
     }
 
-    pub fn avoids_disk(&self) -> bool {
-        self.avoids_disk.load(Relaxed)
+    pub fn gets_avoid_disk(&self) -> bool {
+        self.gets_avoid_disk.load(Relaxed)
+    }
+
+    pub fn cold_rows(&self) -> ColdRows {
+        if self.ranges_use_disk.load(Relaxed) { ColdRows::Fetch } else { ColdRows::GiveUp }
     }
 
     pub fn stop_as_cold(&self) -> Fault {

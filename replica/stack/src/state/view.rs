@@ -90,13 +90,17 @@ impl View {
     ) -> impl Iterator<Item = Result<(Bytes, Bytes), Fault>> + use<'_> {
         let meter = self.meter.as_deref();
         open_range(self, self.owner, from, until, move |from, until| {
-            let rows = match meter.is_some_and(ReadMeter::is_brief) {
-                true => self.snapshot.range_at_once(&from, &until, direction),
-                false => self.snapshot.range(&from, &until, direction),
+            let rows = match meter.filter(|meter| meter.is_brief()) {
+                Some(meter) => {
+                    self.snapshot.range_briefly(&from, &until, direction, meter.cold_rows())
+                }
+                None => self.snapshot.range(&from, &until, direction),
             };
             rows.map(move |row| {
-                if let (Err(StoreError::Slow), Some(meter)) = (&row, meter) {
-                    meter.stop();
+                match (&row, meter) {
+                    (Err(StoreError::Slow), Some(meter)) => meter.stop(),
+                    (Err(StoreError::Cold), Some(meter)) => return Err(meter.stop_as_cold()),
+                    _ => {}
                 }
                 let (key, value) = untag(row)?;
                 self.spend(work::of_scan(key.len() + value.len())).map(|()| (key, value))
@@ -107,7 +111,7 @@ impl View {
 
 impl Read for View {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, Fault> {
-        let value = match self.meter.as_deref().filter(|meter| meter.avoids_disk()) {
+        let value = match self.meter.as_deref().filter(|meter| meter.gets_avoid_disk()) {
             None => self.snapshot.get(&store_key(self.owner, key))?,
             Some(meter) => match self.get_at_once(key)? {
                 Lookup::Known(value) => value,

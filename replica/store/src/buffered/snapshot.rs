@@ -11,7 +11,7 @@ use super::below::DroppedAside;
 use super::buffer::{Buffer, Serial};
 use crate::contract::PASSED_AT_ONCE_MAX;
 use crate::merge::merge_passing;
-use crate::{Direction, Lookup, Rows, Snapshot, StoreError};
+use crate::{ColdRows, Direction, Lookup, Rows, Snapshot, StoreError};
 
 /// How many changes a range copies each time it takes a buffer's lock, at first and at most.
 const STRIDE_MIN: usize = 32;
@@ -118,8 +118,14 @@ impl Snapshot for Strata {
         self.over(self.below.range(from, until, direction), usize::MAX, (from, until), direction)
     }
 
-    fn range_at_once(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
-        let below = self.below.range_at_once(from, until, direction);
+    fn range_briefly(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        direction: Direction,
+        cold: ColdRows,
+    ) -> Rows<'_> {
+        let below = self.below.range_briefly(from, until, direction, cold);
         self.over(below, PASSED_AT_ONCE_MAX, (from, until), direction)
     }
 }

@@ -8,10 +8,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions};
+use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions, ReadTier};
 
 use crate::contract::PASSED_AT_ONCE_MAX;
-use crate::{Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
+use crate::{ColdRows, Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
 use stratum_host::assert_not_control;
 
 /// A store that was just dropped is closed on another thread, so opening it again waits for that.
@@ -112,9 +112,18 @@ impl Snapshot for Frozen {
         self.range_with(ReadOptions::default(), from, until, direction)
     }
 
-    fn range_at_once(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {
+    fn range_briefly(
+        &self,
+        from: &[u8],
+        until: &[u8],
+        direction: Direction,
+        cold: ColdRows,
+    ) -> Rows<'_> {
         let mut options = ReadOptions::default();
         options.set_max_skippable_internal_keys(PASSED_AT_ONCE_MAX as u64);
+        if cold == ColdRows::GiveUp {
+            options.set_read_tier(ReadTier::BlockCache);
+        }
         self.range_with(options, from, until, direction)
     }
 }
@@ -147,6 +156,7 @@ impl From<rocksdb::Error> for StoreError {
         match error.kind() {
             ErrorKind::IOError if !is_missing => Self::Disk(error.into_string()),
             ErrorKind::Incomplete if error.as_ref().contains("skipped") => Self::Slow,
+            ErrorKind::Incomplete if error.as_ref().contains("no blocking io") => Self::Cold,
             _ => Self::Damaged(error.into_string()),
         }
     }

@@ -36,7 +36,8 @@ struct Message<M> {
 }
 
 pub enum Taken<Call> {
-    ToServe(Call),
+    /// With when its message came.
+    ToServe(Call, Instant),
     /// Refuse it as overloaded, and decode no more of it than that takes.
     ToShed(Call),
 }
@@ -68,14 +69,19 @@ where
         self.ended.is_some()
     }
 
-    /// The oldest call.
-    pub fn take(&mut self, now: Instant) -> Option<Taken<M::Item>> {
+    /// The oldest call. While the node [`must_shed`](crate::Served::must_shed), no message is begun.
+    /// One that has been begun is served whole.
+    pub fn take(&mut self, now: Instant, must_shed: bool) -> Option<Taken<M::Item>> {
         while let Some(Message { calls, bytes, arrived, is_shed }) = self.messages.front_mut() {
             let wait = Wait { arrived: *arrived, now };
-            let judge = || self.congestion.must_shed(wait, WAIT_TOLERATED);
+            let judge = || self.congestion.must_shed(wait, WAIT_TOLERATED) || must_shed;
             let is_shed = *is_shed.get_or_insert_with(judge);
             if let Some(call) = calls.next() {
-                return Some(if is_shed { Taken::ToShed(call) } else { Taken::ToServe(call) });
+                return Some(if is_shed {
+                    Taken::ToShed(call)
+                } else {
+                    Taken::ToServe(call, *arrived)
+                });
             }
             self.bytes -= *bytes;
             self.messages.pop_front();
@@ -97,5 +103,39 @@ where
     /// How the input ended, once all of its calls are taken.
     pub fn ended(&self) -> Option<&Result<(), E>> {
         self.ended.as_ref().filter(|_| self.messages.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+
+    struct Calls(std::ops::Range<usize>);
+
+    impl From<Bytes> for Calls {
+        fn from(message: Bytes) -> Self {
+            Self(0..message.len())
+        }
+    }
+
+    impl Iterator for Calls {
+        type Item = usize;
+
+        fn next(&mut self) -> Option<usize> {
+            self.0.next()
+        }
+    }
+
+    #[test]
+    fn an_overloaded_node_finishes_the_message_that_it_has_begun_and_sheds_the_next() {
+        let messages = futures::stream::iter(["ab", "cd"].map(|it| Ok(Bytes::from(it))));
+        let mut backlog = Backlog::<_, Calls, ()>::new(messages, &Account::UNLIMITED);
+        let now = Instant::default();
+        backlog.fill(now, &mut Context::from_waker(Waker::noop()));
+        let is_served =
+            |must_shed| matches!(backlog.take(now, must_shed), Some(Taken::ToServe(..)));
+        assert_eq!([false, true, true, false].map(is_served), [true, true, false, false]);
     }
 }

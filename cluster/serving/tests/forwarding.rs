@@ -277,3 +277,23 @@ fn a_stream_sheds_the_reads_that_it_cannot_forward_in_time() {
         assert!(waits.len() > 4000 && waits.iter().all(|wait| wait.as_millis() < 200));
     });
 }
+
+/// It comes as one message, which is begun a part at a time, faster than its reads can go.
+#[test]
+fn a_stream_sheds_no_read_of_one_burst() {
+    with_cluster(&[1, 2, 3], async |Cluster { sim, entry, .. }| {
+        sim.delay("n1", "n4", Duration::from_millis(20));
+        let arrived = entry.host().now();
+        let (mut calls, mut times) = (entry.calls::<Count>(), Times(sim.clone(), Vec::new()));
+        let mut tags = 0..30_000;
+        while !tags.is_empty() || !calls.is_settled() {
+            for tag in tags.by_ref().take(100) {
+                let owed = calls.admit(tag, 0, false).expect("little is owed");
+                calls.read(owed.arrived_at(arrived), Count(0));
+            }
+            poll_fn(|context| Poll::Ready(calls.advance(context, &mut times))).await;
+            sim.sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(times.1.iter().filter(|(_, answered)| answered.is_some()).count(), 30_000);
+    });
+}

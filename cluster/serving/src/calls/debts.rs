@@ -1,6 +1,9 @@
 //! The replies that one stream is owed. They are bounded, and charged to its client.
 
+use std::time::Duration;
+
 use stratum_access::{Account, Charge, SMALL_BYTES_MAX};
+use stratum_host::{Congestion, Instant, Wait};
 use stratum_stack::{Answer, Failure, FailureKind};
 
 use super::Replies;
@@ -17,6 +20,27 @@ pub struct Owed {
     tag: u64,
     bytes: usize,
     is_write: bool,
+    arrived: Option<Instant>,
+}
+
+impl Owed {
+    /// Says when the call's message came, if one message may take many turns to begin. Its calls
+    /// are then known for one burst, which is served however long that takes.
+    pub fn arrived_at(self, arrived: Instant) -> Self {
+        Self { arrived: Some(arrived), ..self }
+    }
+
+    /// Whether to shed this call, which is at the head of a queue and has been in it for `wait`.
+    pub(super) fn must_be_shed(
+        &self,
+        queue: &mut Congestion,
+        wait: Wait,
+        tolerated: Duration,
+    ) -> bool {
+        let arrived = self.arrived.map_or(wait.arrived, |arrived| arrived.min(wait.arrived));
+        // What it spent before it reached this queue does not make it late here.
+        queue.must_shed(Wait { arrived, ..wait }, tolerated + (wait.arrived - arrived))
+    }
 }
 
 /// The size of the calls that were let in and are not answered.
@@ -41,10 +65,10 @@ impl Debts {
             return None;
         }
         *self.of(is_write) = debt;
-        Some(Owed { tag, bytes, is_write })
+        Some(Owed { tag, bytes, is_write, arrived: None })
     }
 
-    pub fn settle(&mut self, Owed { tag, bytes, is_write }: Owed) -> u64 {
+    pub fn settle(&mut self, Owed { tag, bytes, is_write, .. }: Owed) -> u64 {
         *self.of(is_write) -= bytes;
         tag
     }

@@ -63,7 +63,8 @@ impl<Q: Query> ReadsElsewhere<Q> {
         now: Instant,
     ) -> Option<Waiting<Q>> {
         let mut is_late = |it: &mut Waiting<Q>| {
-            self.congestion.must_shed(Wait { arrived: it.arrived, now }, WAIT_TOLERATED)
+            let wait = Wait { arrived: it.arrived, now };
+            it.read.owed.must_be_shed(&mut self.congestion, wait, WAIT_TOLERATED)
         };
         while let Some(late) = self.waiting.pop_front_if(&mut is_late) {
             payer.shed(late.read.owed);

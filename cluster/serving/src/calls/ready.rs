@@ -129,7 +129,11 @@ impl<Q: Query> Ready<Q> {
         while let Some((group, arrived)) = self.large.front_mut().filter(|_| !self.awaits_long_read)
         {
             self.large_waiting -= group.reads.len();
-            if self.congestion.must_shed(Wait { arrived: *arrived, now }, LARGE_WAIT_TOLERATED) {
+            let wait = Wait { arrived: *arrived, now };
+            let is_late = |read: &Read<Q>| {
+                read.owed.must_be_shed(&mut self.congestion, wait, LARGE_WAIT_TOLERATED)
+            };
+            if group.reads.front().is_some_and(is_late) {
                 group.reads.drain(..).for_each(|read| payer.shed(read.owed));
             } else if let Some(view) = group.view(payer, &mut self.moved) {
                 let (mut reader, mut cold) = (BriefReader::new(view.clone()), VecDeque::new());
@@ -144,7 +148,9 @@ impl<Q: Query> Ready<Q> {
                         false => reader.read_at_once(run),
                     };
                     match attempt {
-                        Ok(answer) => payer.answer(read, answer.map_err(|fault| group.replica.report(fault))),
+                        Ok(answer) => {
+                            payer.answer(read, answer.map_err(|fault| group.replica.report(fault)))
+                        }
                         Err(Slow::Cold) => cold.push_back(read),
                         Err(Slow::Long) => {
                             self.long_read = Some((group.replica.clone(), view, read));

@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use stratum_access::Permit;
+use stratum_host::Instant;
 use stratum_serving::{Calls, Owed, Replies, Served};
 use stratum_stack::Dataset;
 use stratum_table_api::pb::Failure;
@@ -29,6 +30,8 @@ pub(super) struct Exchange {
     /// Calls for tables that this node had not heard of.
     strangers: FuturesUnordered<BoxFuture<'static, Stranger>>,
     pub outbox: Outbox,
+    /// When the message came whose calls are being admitted.
+    pub arrived: Instant,
 }
 
 type Stranger = (Owed, Request, Result<Arc<Dataset>, Failure>);
@@ -38,6 +41,7 @@ impl Exchange {
         Self {
             calls: frontend.served.by(permit.account()).calls(),
             outbox: Outbox::new(frontend.clone()),
+            arrived: frontend.served.host().now(),
             last_table: None,
             strangers: FuturesUnordered::new(),
             frontend,
@@ -68,7 +72,7 @@ impl Exchange {
         let Some(owed) = self.calls.admit(tag, bytes, request.is_write()) else {
             return self.outbox.shed(tag);
         };
-        let name = request.table();
+        let (owed, name) = (owed.arrived_at(self.arrived), request.table());
         let last = self.last_table.take().filter(|(last, _)| last == name);
         let Some((name, table)) = last.or_else(|| Some((name.into(), self.served().known(name)?)))
         else {

@@ -102,8 +102,9 @@ impl Pipeline {
         let is_frontend_overloaded = self.exchange.served().must_shed();
         let (mut served, mut bytes, mut shed) = (0, 0, 0);
         while served < TURN_CALLS_MAX && bytes < TURN_BYTES_MAX && shed < TURN_SHED_MAX {
-            match self.backlog.take(now) {
-                Some(Taken::ToServe(call)) if !is_frontend_overloaded => {
+            match self.backlog.take(now, is_frontend_overloaded) {
+                Some(Taken::ToServe(call, arrived)) => {
+                    self.exchange.arrived = arrived;
                     let call = call?;
                     (served, bytes) = (served + 1, bytes + call.len());
                     self.admit(call)?;
@@ -111,7 +112,7 @@ impl Pipeline {
                         break;
                     }
                 }
-                Some(Taken::ToServe(call) | Taken::ToShed(call)) => {
+                Some(Taken::ToShed(call)) => {
                     shed += 1;
                     self.exchange.outbox.shed(TagOnly::decode(&call?[..])?.tag);
                 }

@@ -118,19 +118,6 @@ impl Host {
         self.machine.sleep_until(deadline)
     }
 
-    /// Gives up on `work` after `limit`. No timer is set for work that is ready at once.
-    pub async fn timeout<T>(
-        &self,
-        limit: Duration,
-        work: impl Future<Output = T>,
-    ) -> Result<T, TimedOut> {
-        tokio::select! {
-            biased;
-            result = work => Ok(result),
-            () = async { self.sleep(limit).await } => Err(TimedOut),
-        }
-    }
-
     /// 64 random bits, fit for secrets on a real host.
     pub fn random(&self) -> u64 {
         self.machine.random()

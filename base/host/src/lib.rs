@@ -28,6 +28,7 @@ mod rounds;
 pub mod sim;
 mod task;
 mod time;
+mod timeout;
 mod watermark;
 
 pub use congestion::{Congestion, Wait};

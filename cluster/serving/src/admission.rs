@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use stratum_host::{Congestion, Host, Instant, Wait};
-use stratum_stack::{Database, Failure};
+use stratum_stack::{ClientId, Database, Failure, Turns};
 
 use crate::Served;
 use crate::limits::{over_budget, overloaded};
@@ -51,6 +51,33 @@ impl<D: Database> Served<D> {
             let _charge = self.account.hold(bytes);
             self.account.pace(self.host(), work).await;
         }
+    }
+}
+
+/// Limits how many calls a client has under way, of those whose cost lies on other nodes or cannot
+/// be known before. The rest wait, and take no more memory than any call.
+pub(crate) struct CostlyCalls {
+    /// Each has about two pages on their way to it.
+    pub listings: Turns,
+    /// Each makes the MetaStore write, and every node read the map again.
+    pub changes_to_map: Turns,
+}
+
+impl Default for CostlyCalls {
+    fn default() -> Self {
+        Self { listings: Turns::for_each_client(8), changes_to_map: Turns::for_each_client(4) }
+    }
+}
+
+impl<D: Database> Served<D> {
+    /// The turn lasts until the result is dropped. A node's own calls need none.
+    pub(crate) async fn take_turn(&self, turns: &Turns) -> Result<impl Send + use<D>, Failure> {
+        let payer = self.account.payer();
+        if payer == ClientId::default() {
+            return Ok(None);
+        }
+        let turn = self.host().timeout(self.patience, turns.take(payer)).await;
+        turn.map(Some).map_err(|_| overloaded())
     }
 }
 

@@ -94,6 +94,7 @@ impl<D: Configurable> Served<D> {
         edit: &impl Fn(&mut Configuration) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
         self.channel::<OnSlice<Configuration>>()?;
+        let _turn = self.take_turn(&self.shared.costly_calls.changes_to_map).await?;
         // After a swap that seemed lost, an earlier attempt at it may have won.
         let mut has_swapped = false;
         let changing = async {
@@ -114,6 +115,7 @@ impl<D: Configurable> Served<D> {
                     self.host().mark("serving.change_noted");
                     return self.settle(name, &dataset, new).await.map(|()| said);
                 }
+                self.host().mark("serving.change_overtaken");
             }
         };
         let outcome = changing.await;

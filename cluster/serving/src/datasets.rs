@@ -39,6 +39,8 @@ impl<D: Database> Served<D> {
                 "give the name as 1 to {NAME_BYTES_MAX} bytes, without control characters"
             )));
         }
+        let patient = self.within(CREATE_WAIT_MAX);
+        let _turn = patient.take_turn(&self.shared.costly_calls.changes_to_map).await?;
         let creating = self.shared.directory.create(name, shards);
         let late = |_| FailureKind::OutcomeUnknown.because("it is not confirmed yet; ask again");
         self.host().timeout(CREATE_WAIT_MAX, creating).await.map_err(late)?

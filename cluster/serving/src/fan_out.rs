@@ -82,6 +82,7 @@ impl<D: Database> Served<D> {
         query: Q,
     ) -> Result<Vec<Q::Answer>, Failure> {
         self.channel::<OnSlice<Asking<Q>>>()?;
+        let _turn = self.take_turn(&self.shared.costly_calls.listings).await?;
         let (mut answers, mut charge) = (Vec::new(), self.account.hold(0));
         let gather = |answer: Q::Answer| {
             charge.try_set(charge.bytes() + wire::size(&answer)).map_err(over_budget)?;

@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_stack::{Condition, Database, Failure, FailureKind, Handle, Place};
@@ -170,15 +171,11 @@ impl<D: Database> Served<D> {
     }
 
     /// Gives up on `work` at the deadline. No timer is set for work that is ready at once.
-    pub(crate) async fn until<T>(
+    pub(crate) fn until<F: Future>(
         &self,
         deadline: Instant,
-        work: impl Future<Output = T>,
-    ) -> Option<T> {
-        tokio::select! {
-            biased;
-            result = work => Some(result),
-            () = async { self.host().sleep_until(deadline).await } => None,
-        }
+        work: F,
+    ) -> impl Future<Output = Option<F::Output>> {
+        self.host().timeout_at(deadline, work).map(Result::ok)
     }
 }

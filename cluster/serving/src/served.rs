@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use futures::FutureExt;
 use stratum_access::{Account, Budget};
 use stratum_host::Host;
 use stratum_net::Peers;
 use stratum_stack::{ClientId, Database, Failure, Handle, Place};
 use stratum_types::LogId;
 
-use crate::admission::RunQueue;
+use crate::admission::{CostlyCalls, RunQueue};
 use crate::counters::Counters;
 use crate::forward::Channels;
 use crate::limits::{PATIENCE, late};
@@ -46,6 +47,7 @@ pub(crate) struct Shared<D: Database> {
     pub warming: Warming,
     pub doorbells: Doorbells<D>,
     pub run_queue: RunQueue,
+    pub costly_calls: CostlyCalls,
     pub counters: Counters,
     /// Whether the task that finishes other nodes' changes of settings has been started.
     pub is_settling: AtomicBool,
@@ -72,6 +74,7 @@ impl<D: Database> Served<D> {
             warming: Warming::default(),
             doorbells: Doorbells::default(),
             run_queue: RunQueue::default(),
+            costly_calls: CostlyCalls::default(),
             counters: Counters::new(&host, D::NAME),
             is_settling: AtomicBool::new(false),
             peers: peers.clone(),
@@ -131,10 +134,10 @@ impl<D: Database> Served<D> {
     }
 
     /// Gives up on work that changes nothing, or may be done twice.
-    pub(crate) async fn patiently<T>(
+    pub(crate) fn patiently<T>(
         &self,
         work: impl Future<Output = Result<T, Failure>>,
-    ) -> Result<T, Failure> {
-        self.host().timeout(self.patience, work).await.map_err(|_| late())?
+    ) -> impl Future<Output = Result<T, Failure>> {
+        self.host().timeout(self.patience, work).map(|outcome| outcome.map_err(|_| late())?)
     }
 }

@@ -160,6 +160,29 @@ fn large_answers_wait_for_the_network_and_small_ones_overtake_them() {
 }
 
 #[test]
+fn a_clients_many_batches_do_not_each_make_an_answer_that_the_network_has_no_room_for() {
+    with_cluster(&[1], async |Cluster { sim, shard, budget, entry }| {
+        sim.delay("n1", "n4", Duration::from_millis(5));
+        shard.log.hold_barriers(true);
+        let served = entry.by(&Budget::default().open_account("client"));
+        let read = async |turn| {
+            sim.sleep(Duration::from_millis(turn)).await;
+            served.read(Count(MB)).await.map(drop)
+        };
+        let watching = async {
+            sim.sleep(Duration::from_millis(200)).await;
+            shard.log.hold_barriers(false);
+            for _ in 0..500 {
+                assert!(budget.bytes() < 8 * MB, "{} bytes", budget.bytes());
+                sim.sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let (reads, ()) = futures::join!(join_all((0..50).map(read)), watching);
+        assert_eq!(reads, vec![Ok(()); 50]);
+    });
+}
+
+#[test]
 fn each_end_refuses_what_it_has_no_memory_for() {
     with_cluster(&[1, 2, 3], async |mut cluster| {
         let hoard = |budget: &Budget| {

@@ -148,6 +148,11 @@ impl Turns {
         Self { all: Arc::new(Semaphore::new(all_max)), each_max, by_client: Mutex::default() }
     }
 
+    /// With no limit for all clients together.
+    pub fn for_each_client(each_max: usize) -> Self {
+        Self::new(Semaphore::MAX_PERMITS, each_max)
+    }
+
     /// The turn lasts until the result is dropped.
     pub async fn take(&self, client: ClientId) -> [OwnedSemaphorePermit; 2] {
         let never_closed = "the semaphore is never closed";

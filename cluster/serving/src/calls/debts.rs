@@ -47,20 +47,21 @@ impl Owed {
 pub(super) struct Debts {
     reads: usize,
     writes: usize,
+    /// Of the futures of those that wait, as of the last turn.
+    waits: usize,
     charge: Charge,
 }
 
 impl Debts {
     pub fn charging(account: &Account) -> Self {
-        Self { reads: 0, writes: 0, charge: account.hold(0) }
+        Self { reads: 0, writes: 0, waits: 0, charge: account.hold(0) }
     }
 
     pub fn owe(&mut self, tag: u64, bytes: usize, is_write: bool) -> Option<Owed> {
         let bytes = bytes + CALL_OVERHEAD;
         let debt = *self.of(is_write) + bytes;
         // The other kind's debt must not make a small one large.
-        let is_affordable =
-            debt <= SMALL_BYTES_MAX || self.charge.allows(self.reads + self.writes + bytes);
+        let is_affordable = debt <= SMALL_BYTES_MAX || self.has_room_for(bytes);
         if debt > OWED_BYTES_MAX.max(bytes) || !is_affordable {
             return None;
         }
@@ -73,9 +74,14 @@ impl Debts {
         tag
     }
 
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        self.charge.allows(self.reads + self.writes + self.waits + bytes)
+    }
+
     /// Brings the charge up to date. Once a turn is enough.
-    pub fn account(&mut self) {
-        self.charge.set(self.reads + self.writes);
+    pub fn account(&mut self, waits_bytes: usize) {
+        self.waits = waits_bytes;
+        self.charge.set(self.reads + self.writes + self.waits);
     }
 
     pub fn is_empty(&self) -> bool {

@@ -17,6 +17,10 @@ use crate::{Query, Served};
 
 /// Their answers come whether or not the client is reading, and have to be kept.
 const READS_IN_FLIGHT_MAX: usize = 512;
+/// So many may be in flight even if their client has no memory to spare.
+const READS_IN_FLIGHT_MIN: usize = 16;
+/// About what one takes. It is charged exactly at the end of the turn that began it.
+const READ_BYTES: usize = 2 << 10;
 const WAIT_TOLERATED: Duration = Duration::from_millis(50);
 
 /// How a call that needs a future of its own begins.
@@ -69,7 +73,12 @@ impl<Q: Query> ReadsElsewhere<Q> {
         while let Some(late) = self.waiting.pop_front_if(&mut is_late) {
             payer.shed(late.read.owed);
         }
-        let next = self.waiting.pop_front_if(|_| self.in_flight < READS_IN_FLIGHT_MAX)?;
+        let has_room = |in_flight: usize| match in_flight {
+            ..READS_IN_FLIGHT_MIN => true,
+            READS_IN_FLIGHT_MAX.. => false,
+            _ => payer.debts.has_room_for(READS_IN_FLIGHT_MAX * READ_BYTES),
+        };
+        let next = self.waiting.pop_front_if(|_| has_room(self.in_flight))?;
         self.in_flight += 1;
         Some(next)
     }

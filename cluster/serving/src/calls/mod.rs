@@ -170,7 +170,7 @@ impl<Q: Query> Calls<Q> {
         if self.follow_splits() | self.read_elsewhere(replies) | self.warm() | self.read_aside() {
             context.waker().wake_by_ref();
         }
-        self.debts.account();
+        self.debts.account(self.waits.bytes());
         self.ready.is_empty() && !is_full(replies)
     }
 

@@ -1,29 +1,37 @@
 //! The end with the replicas: one task does a batch's jobs, and sends their outcomes as they come.
 //!
 //! A batch counts against its client's memory and threads here, as one more connection of that
-//! client would. Outcomes are made only as fast as the network takes them.
+//! client would. Outcomes are made only as fast as the network takes them: however many batches a
+//! client has, just a few of them can be making outcomes, or holding some for which there is no room.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{pending, poll};
 use parking_lot::Mutex;
 use stratum_access::Charge;
 use stratum_host::{FutureSet, yield_now};
 use stratum_net::{Handler, Lane, Peers, Responder};
-use stratum_stack::{ClientId, Database, Failure, FailureKind};
+use stratum_stack::{ClientId, Database, Failure, FailureKind, Turns};
 use stratum_types::{NodeId, wire};
 
 use super::messages::{Batch, Jobs, Outcomes, lane};
 use super::{has_room, until_room};
 use crate::Served;
 use crate::job::{Job, Target};
-use crate::limits::{CALL_OVERHEAD, TURN_BYTES_MAX, over_budget};
+use crate::limits::{TURN_BYTES_MAX, over_budget};
 
 /// A job is held as it was decoded, and again as a proposal or as a copy for another thread.
 const COPIES: usize = 2;
+
+/// What a batch takes besides its jobs: its task, its account and its timer.
+const BATCH_BYTES: usize = 4 << 10;
+/// For each client, type of job and lane.
+const MAKERS_MAX: usize = 4;
 
 type Running<T> = FutureSet<(u32, Result<T, Failure>)>;
 
@@ -32,6 +40,7 @@ struct WayBack {
     lane: Lane,
     /// Batches run on many threads, which must not all count on the same room.
     posting: Mutex<()>,
+    makers: Turns,
 }
 
 impl WayBack {
@@ -51,18 +60,19 @@ pub(super) fn serve<D: Database, J: Job<D>, const IS_LARGE: bool>(
     peers: &Peers,
 ) -> Handler {
     let served = served.clone();
+    let (posting, makers) = (Mutex::default(), Turns::for_each_client(MAKERS_MAX));
     let way_back =
-        Arc::new(WayBack { peers: peers.clone(), lane: lane(IS_LARGE), posting: Mutex::default() });
+        Arc::new(WayBack { peers: peers.clone(), lane: lane(IS_LARGE), posting, makers });
     peers.serve(move |from, Batch::<IS_LARGE>(jobs), responder| {
         let account = match jobs.payer.as_str() {
             "" => served.shared.budget.open_account(&format!("forwarded by {from}")),
             client => served.shared.budget.open_account(client),
         };
-        let bytes = COPIES * jobs.encoded.len() + CALL_OVERHEAD * jobs.count as usize;
+        let bytes = BATCH_BYTES + COPIES * jobs.encoded.len();
         let charge = served.admit().and_then(|()| account.try_hold(bytes).map_err(over_budget));
         let charge = match charge {
             Ok(charge) => charge,
-            Err(why) => return responder.reply(&refuse_all::<J::Output>(&jobs, why)),
+            Err(why) => return responder.reply(&refuse_all::<J::Output>(jobs.count, why)),
         };
         let (host, served, way_back) = (served.host(), served.by(&account), way_back.clone());
         let deadline = host.now() + Duration::from_millis(jobs.patience_ms);
@@ -89,23 +99,34 @@ async fn do_batch<D: Database, J: Job<D>, const IS_LARGE: bool>(
     responder: Responder<Batch<IS_LARGE>>,
 ) {
     let (batch, mut left, held) = (jobs.batch, jobs.count, charge.bytes());
-    served.shared.counters.calls.inc_by(left.into());
     let mut running = begin::<D, J>(served, from, jobs);
+    if let Err(why) = charge.try_set(held + running.bytes()) {
+        return responder.reply(&refuse_all::<J::Output>(left, over_budget(why)));
+    }
+    served.shared.counters.calls.inc_by(left.into());
     loop {
-        let (mut encoded, mut next) = (Vec::new(), running.next().await);
-        while let Some(outcome) = next {
+        let (turn, mut encoded) = (way_back.makers.take(served.account.payer()).await, Vec::new());
+        while encoded.len() < TURN_BYTES_MAX
+            && let Poll::Ready(Some(outcome)) = poll!(pin!(running.next()))
+        {
             wire::encode_into(&outcome, &mut encoded);
             left -= 1;
-            let is_small = encoded.len() < TURN_BYTES_MAX;
-            next = is_small.then(|| running.next().now_or_never()).flatten().flatten();
         }
-        charge.set(held + encoded.len());
+        if encoded.is_empty() && left > 0 {
+            drop(turn);
+            // Each job has been polled, so one of them will wake this task.
+            pending!();
+            continue;
+        }
+        charge.set(held + running.bytes() + encoded.len());
         let (bytes, encoded) = (encoded.len(), Bytes::from(encoded));
         if left == 0 {
             return way_back.post(from, bytes, || responder.reply(&encoded)).await;
         }
         let outcomes = Outcomes::<IS_LARGE> { batch, encoded };
         way_back.post(from, bytes, || _ = way_back.peers.send(from, &outcomes)).await;
+        drop((turn, outcomes));
+        charge.set(held + running.bytes());
         yield_now().await;
     }
 }
@@ -149,8 +170,8 @@ fn client_from(node: NodeId, client: u64) -> ClientId {
     ClientId((u64::from(node.0) + 1).reverse_bits() ^ client)
 }
 
-fn refuse_all<T: wire::Wire>(jobs: &Jobs, why: Failure) -> Bytes {
+fn refuse_all<T: wire::Wire>(count: u32, why: Failure) -> Bytes {
     let (mut encoded, refusal) = (Vec::new(), Err::<T, _>(why));
-    (0..jobs.count).for_each(|index| wire::encode_into(&(index, &refusal), &mut encoded));
+    (0..count).for_each(|index| wire::encode_into(&(index, &refusal), &mut encoded));
     encoded.into()
 }

@@ -92,6 +92,7 @@ impl<D: Database> Served<D> {
         limit: usize,
     ) -> Result<Page<L::Item>, Failure> {
         self.channel::<OnSlice<ShareJob<L>>>()?;
+        let _turn = self.take_turn(&self.shared.costly_calls.listings).await?;
         let items = if limit == 0 { PAGE_ITEMS_MAX } else { limit.min(PAGE_ITEMS_MAX) };
         let (from, room) = (Bytes::copy_from_slice(cursor), Room { items, bytes: PAGE_BYTES_MAX });
         let query = &ShareQuery { listing, from, room };

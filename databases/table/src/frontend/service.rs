@@ -34,7 +34,8 @@ impl TableStore for Service {
     ) -> Answer<pb::CreateTableResponse> {
         rights::table(permit_of(&request), Right::Admin, &request.get_ref().table, Keys::All)?;
         let pb::CreateTableRequest { table, shards } = request.get_ref();
-        let created = self.0.tables.create_table(table, *shards).await?;
+        let tables = self.0.tables.by(permit_of(&request).account());
+        let created = tables.create_table(table, *shards).await?;
         Ok(Response::new(pb::CreateTableResponse { created }))
     }
 

@@ -241,3 +241,47 @@ fn a_page_ends_where_it_or_any_shard_runs_out_of_room_and_is_charged_to_its_clie
         }
     });
 }
+
+#[test]
+fn a_clients_flood_of_changes_is_not_tried_all_at_once() {
+    run(20, async |rig| {
+        rig.filled(NAME).await;
+        let flood = async |served: Served<Shelf>| {
+            let served = served.by(&Budget::default().open_account("client"));
+            Ok(join_all((0..60).map(|dial| turn_up(served.clone(), dial, 1))).await)
+        };
+        let outcomes = rig.call(|_, served| flood(served)).await;
+        assert!(
+            outcomes
+                .iter()
+                .flat_map(|it| it.as_ref().err())
+                .all(|why| why.kind == FailureKind::Overloaded)
+        );
+        let (made, overtaken) =
+            (outcomes.iter().flatten().count(), rig.sim.marked("serving.change_overtaken"));
+        assert!(
+            made >= 10 && overtaken < 8 * made as u64,
+            "{overtaken} swaps were lost for {made}"
+        );
+    });
+}
+
+#[test]
+fn a_clients_flood_of_listings_holds_up_no_other_clients() {
+    run(21, async |rig| {
+        rig.filled(NAME).await;
+        let race = async |served: Served<Shelf>| {
+            let (budget, order) = (Budget::default(), parking_lot::Mutex::new(Vec::new()));
+            let list = async |client| {
+                let served = served.by(&budget.open_account(client));
+                let page = served.read_all(NAME, Items::<false>, &[], 0).await;
+                order.lock().push(client);
+                page
+            };
+            try_join_all(std::iter::repeat_n("greedy", 100).chain(["other"]).map(list)).await?;
+            Ok(order.into_inner().iter().position(|&client| client == "other"))
+        };
+        let place = rig.call(|_, served| race(served)).await;
+        assert!(place < Some(30), "{place:?}");
+    });
+}

@@ -29,7 +29,7 @@ use crate::Served;
 use crate::limits::over_budget;
 
 /// About what a job takes while it waits for a change, besides its keys.
-const JOB_BYTES: usize = 2 << 10;
+const JOB_BYTES: usize = 7 << 10;
 const BATCH_WRITES_MAX: usize = 1000;
 /// A batch ends with the row or the write that takes it to its size. That is between these two,
 /// and smaller for a watch of many shards, since each may have a batch waiting.

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use axum::response::Response;
+use stratum_frontend::Requests;
 use stratum_serving::Served;
 use stratum_table_api::DESCRIPTORS;
 use stratum_table_api::limits::MESSAGE_BYTES_MAX;
 use stratum_table_api::shallow::table_store_server::TableStoreServer;
-use tonic::Status;
 use tonic::service::Routes;
+use tonic::service::interceptor::InterceptedService;
+use tonic::{Request, Status};
 use tonic_health::pb::health_server::HealthServer;
 
 use super::Frontend;
@@ -16,6 +18,11 @@ use super::health::Health;
 use super::pipeline::explain_too_large;
 use super::service::Service;
 use crate::Table;
+
+/// For reflection, whose answers quote their questions.
+const QUESTION_BYTES_MAX: usize = 4 << 10;
+/// What the library may hold for one stream of reflection: a task, and a few of the largest answers.
+const REFLECTION_BYTES: usize = 512 << 10;
 
 /// More may be added to either.
 pub struct Services {
@@ -38,11 +45,23 @@ pub fn open(served: Served<Table>, secret: Vec<u8>) -> Services {
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
     let compiled_in = "the descriptors were checked at build time";
+    let v1 =
+        reflection().build_v1().expect(compiled_in).max_decoding_message_size(QUESTION_BYTES_MAX);
+    let v1alpha = reflection()
+        .build_v1alpha()
+        .expect(compiled_in)
+        .max_decoding_message_size(QUESTION_BYTES_MAX);
     let grpc = Routes::from(tables)
         .add_service(HealthServer::new(Health(frontend.clone())))
-        .add_service(reflection().build_v1().expect(compiled_in))
-        .add_service(reflection().build_v1alpha().expect(compiled_in));
+        .add_service(InterceptedService::new(v1, charge_for_reflection))
+        .add_service(InterceptedService::new(v1alpha, charge_for_reflection));
     Services { grpc, json: super::json::router(frontend) }
+}
+
+fn charge_for_reflection(request: Request<()>) -> Result<Request<()>, Status> {
+    let requests: &Requests =
+        request.extensions().get().expect("`serve_grpc` gives every call one");
+    requests.charge_decoded(0, REFLECTION_BYTES).map(|()| request)
 }
 
 async fn finish(response: Response) -> Response {

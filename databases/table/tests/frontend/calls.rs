@@ -165,3 +165,19 @@ async fn health_and_reflection_are_on() {
     use reflection::server_reflection_response::MessageResponse::FileDescriptorResponse;
     assert!(matches!(answer, FileDescriptorResponse(_)), "{answer:?}");
 }
+
+#[tokio::test]
+async fn streams_of_reflection_count_against_their_clients_memory() {
+    let cluster = Cluster::start().await;
+    let mut client =
+        reflection::server_reflection_client::ServerReflectionClient::new(cluster.channel(1).await);
+    let mut open = Vec::new();
+    let refusal = loop {
+        assert!(open.len() < 500, "none was refused");
+        match client.server_reflection_info(futures::stream::pending()).await {
+            Ok(answers) => open.push(answers),
+            Err(refusal) => break refusal,
+        }
+    };
+    assert_eq!((refusal.code(), open.len() > 100), (tonic::Code::ResourceExhausted, true));
+}

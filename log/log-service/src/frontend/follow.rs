@@ -58,8 +58,8 @@ impl Follower {
             let follower = self.clone();
             let reading = async move {
                 let _turn = follower.unreserved_reads.acquire().await;
-                let read = follower.log.read(first, SMALL_BYTES_MAX).await;
-                let bytes = read.iter().flatten().map(Bytes::len).sum::<usize>();
+                let read = follower.log.read(first, SMALL_BYTES_MAX).await.map(small_step);
+                let bytes = read.iter().flatten().map(weight).sum::<usize>();
                 // Twice, as above, unless that would let a small step be refused.
                 let bytes = if bytes > SMALL_BYTES_MAX { 2 * bytes } else { bytes };
                 follower.account.try_hold(bytes).map(|charge| (read, charge)).or(Err(bytes))
@@ -74,5 +74,39 @@ impl Follower {
                 self.host.sleep(ROOM_PAUSE).await;
             }
         }
+    }
+}
+
+/// As many of the first entries as a small charge pays for, and one at least. They are copied, since
+/// a tiny entry would keep all of the chunk that it was loaded in.
+fn small_step(entries: Vec<Bytes>) -> Vec<Bytes> {
+    let (mut step, mut bytes) = (Vec::new(), 0);
+    for entry in &entries {
+        bytes += weight(entry);
+        if bytes > SMALL_BYTES_MAX && !step.is_empty() {
+            break;
+        }
+        step.push(Bytes::copy_from_slice(entry));
+    }
+    step.shrink_to_fit();
+    step
+}
+
+/// About what an entry takes in memory.
+fn weight(entry: &Bytes) -> usize {
+    2 * size_of::<Bytes>() + entry.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_step_keeps_no_more_than_it_is_charged_for() {
+        let chunk = Bytes::from(vec![7; 1 << 20]);
+        let step = small_step(Vec::from_iter((0..50_000).map(|at| chunk.slice(at..=at))));
+        assert!(!step.is_empty() && step.capacity() * size_of::<Bytes>() <= SMALL_BYTES_MAX);
+        assert!(chunk.is_unique());
+        assert_eq!(small_step(vec![chunk.clone(), chunk.clone()]), [chunk]);
     }
 }

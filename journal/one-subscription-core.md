@@ -76,6 +76,8 @@ Twelve bugs were planted by hand, one at a time, and a test failed for each.
   stem. The hub's model test found it in its first seed.
 - That a watch's first batch has the listing. It was empty, and only placed the cursor, as the table's always had. Two
   new tests made that guess, so a new user would too, and the empty batch is gone.
+- That a revision of the key-value store changes a key once. Its state machine lets a transaction write one twice, and
+  `served.watch` sent both. The test kit found it.
 
 ## What is left
 - A database that is not sharded has one log, so each of its watchers reads past every change, not only its own.

@@ -47,7 +47,7 @@ pub struct LoggedWrite {
     pub time: WallTime,
     /// A timer or an expiry made it, and no client.
     pub is_by_timer: bool,
-    /// Each key with its new value, or with none if it was deleted.
+    /// Each key once, with the value that it was left with, or with none if it was deleted.
     pub changes: Vec<(Bytes, Option<Bytes>)>,
 }
 

@@ -12,6 +12,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Restarting beside the dead](restarting-beside-the-dead.md)
 - [Sealing out a node whose disk is bad](sealing-out-bad-disks.md)
 - [The peer network](peer-network.md)
+- [Formats that can grow](formats-that-can-grow.md), and [signing sessions](signing-sessions.md)
 - [Whose disk is this, and has anything been lost?](identity-of-disks-and-nodes.md)
 
 **The stack**
@@ -71,6 +72,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Handshakes and the HTTP port](handshakes.md)
 - [Fair threads: a run queue for each client](fair-threads.md), and [ZooKeeper on them](zookeeper-on-fair-threads.md)
 - [What isolation cost](what-isolation-cost.md)
+- [ZooKeeper and etcd on the serving path](zookeeper-and-etcd-on-the-serving-path.md)
 - [Catching up on separate machines](catching-up-on-separate-machines.md)
 - [Relaying a flood](relaying-a-flood.md)
 

@@ -1,12 +1,42 @@
 //! What a replica does for a rolling upgrade: it leaves tidily, and stops at what it cannot read.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use stratum_host::sim::Sim;
-use stratum_stack::testing::{Add, Counters, TestShard};
-use stratum_stack::{Condition, Database, FailureKind, Stack, Tag, Urgency};
+use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
+use stratum_stack::{Abort, Condition, Database, FailureKind, Parts, Stack, Tag, Txn, Urgency};
 use stratum_types::{NodeId, wire};
 
 const ONE: Add = Add { counter: 7, amount: 1 };
+
+#[derive(Clone, Copy, Serialize)]
+struct Ticket([u8; 8], u64);
+
+/// An [`Add`] that has gained a field: a bonus.
+#[derive(Serialize, Deserialize)]
+struct NewerAdd(u64, u64, u64);
+
+struct NewerCounters;
+
+impl Database for NewerCounters {
+    const NAME: &'static str = Counters::NAME;
+    type Command = NewerAdd;
+    type Reply = u64;
+    type Rejection = Overflow;
+    type Event = Add;
+
+    fn apply(
+        &self,
+        txn: &mut Txn,
+        NewerAdd(counter, amount, bonus): NewerAdd,
+        events: &mut Vec<Add>,
+    ) -> Result<u64, Abort<Overflow>> {
+        Counters.apply(txn, Add { counter, amount: amount + bonus }, events)
+    }
+}
 
 async fn start(sim: &Sim) -> TestShard {
     TestShard::start(sim, 1, |parts| Stack::over(parts).serve(Counters)).await
@@ -22,10 +52,11 @@ async fn why_halted(shard: &TestShard) -> String {
 
 #[test]
 fn an_entry_of_a_newer_build_stops_the_replica_and_is_not_skipped() {
-    let (ticket, known) = (([0u8; 8], 1u64), Tag::of(Counters::NAME));
+    let (ticket, known) = (Ticket([0; 8], 1), Tag::of(Counters::NAME));
     let new_database = wire::encode(&(ticket, Tag::of("graph"), ONE));
-    let new_field = wire::encode(&(ticket, known, ONE, 5u8));
-    for entry in [new_database, new_field] {
+    let new_field = wire::encode(&(ticket, known, NewerAdd(7, 1, 5)));
+    let appended = wire::encode(&(ticket, known, ONE, 5u8));
+    for entry in [new_database, new_field, appended] {
         let sim = Sim::new(1);
         sim.run(async {
             let shard = start(&sim).await;
@@ -38,6 +69,47 @@ fn an_entry_of_a_newer_build_stops_the_replica_and_is_not_skipped() {
             assert_eq!(stored.range(&[], &[0xff], stratum_stack::Direction::Forward).count(), 0);
         });
     }
+}
+
+#[test]
+fn a_field_comes_in_node_by_node_and_an_old_replica_stops_at_its_first_use() {
+    let (sim, is_upgraded) = (Sim::new(1), Arc::new(AtomicBool::new(false)));
+    let first_is_upgraded = is_upgraded.clone();
+    let build = move |parts: Parts| match parts.peers.me().0 > 1 || first_is_upgraded.load(Relaxed)
+    {
+        true => Stack::over(parts).serve(NewerCounters),
+        false => Stack::over(parts).serve(Counters),
+    };
+    sim.run(async {
+        let mut shard = TestShard::start(&sim, 3, build).await;
+        let newer = shard.database::<NewerCounters>(2);
+        assert_eq!(shard.database::<Counters>(1).propose(&ONE).await, Ok(Ok(1)));
+        assert_eq!(newer.propose(&NewerAdd(7, 1, 0)).await, Ok(Ok(2)));
+        assert_eq!(shard.contents(1).await, shard.contents(2).await);
+
+        assert_eq!(newer.propose(&NewerAdd(7, 1, 10)).await, Ok(Ok(13)));
+        assert!(why_halted(&shard).await.contains("a field that this build lacks"));
+
+        is_upgraded.store(true, Relaxed);
+        shard.restart(1).await;
+        assert_eq!(shard.contents(1).await, shard.contents(2).await);
+    });
+}
+
+#[test]
+fn a_row_of_a_newer_build_stops_the_replica_and_is_not_taken_for_damage() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let mut shard = start(&sim).await;
+        let key = [&Tag::of(Counters::NAME).bytes()[..], &ONE.counter.to_be_bytes()].concat();
+        let row = wire::encode(&(3u64, wire::Appended(true)));
+        shard.store(1).write(&mut [(&key[..], Some(&row))].into_iter()).unwrap();
+        shard.store(1).flush().unwrap();
+        shard.restart(1).await;
+        shard.database::<Counters>(1).propose(&ONE).then(drop);
+        assert!(why_halted(&shard).await.contains("a newer build wrote a row"));
+        assert_eq!(shard.store(1).snapshot().get(&key).unwrap(), Some(row));
+    });
 }
 
 #[test]

@@ -63,6 +63,31 @@ impl<M: prost::Message> Serialize for Proto<M> {
 
 impl<'de, M: prost::Message + Default> Deserialize<'de> for Proto<M> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        M::decode(<&[u8]>::deserialize(from)?).map(Self).map_err(de::Error::custom)
+        let bytes = <&[u8]>::deserialize(from)?;
+        let message = M::decode(bytes).map_err(de::Error::custom)?;
+        // Protobuf skips a field that it does not know. A replica that did so would apply something
+        // else than a newer build does.
+        if message.encoded_len() != bytes.len() {
+            return Err(de::Error::unknown_field("", &[]));
+        }
+        Ok(Self(message))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_types::wire;
+
+    use super::*;
+
+    #[test]
+    fn a_request_with_a_field_of_a_newer_etcd_is_refused_as_newer() {
+        let read = |put: &[u8]| {
+            let request = [&[2 << 3 | 2, put.len() as u8], put].concat();
+            wire::decode::<Proto<pb::RequestOp>>(&wire::encode(&request))
+        };
+        let (key, field_15) = ([1 << 3 | 2, 1, b'k'], [15 << 3, 1]);
+        assert!(read(&key).is_ok());
+        assert!(read(&[&key[..], &field_15].concat()).unwrap_err().is_newer());
     }
 }

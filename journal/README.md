@@ -39,6 +39,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 
 **The platform**
 - [One serving path, and forwarding over the peer network](forwarding.md)
+- [What a newcomer had to know: keyspaces, a prelude and cursors over HTTP](keyspaces-and-the-prelude.md)
 - [What a new database, layer and loglet had to change below the contract](flaws-in-the-platform.md)
 - [One subscription core, and a change log for any database](one-subscription-core.md)
 - [A test kit that needs no model](test-kit.md)

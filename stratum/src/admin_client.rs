@@ -1,5 +1,6 @@
 //! Calls the nodes' HTTP endpoints. Every call blocks.
 
+use std::io::{BufRead, BufReader};
 use std::time::Duration;
 
 use anyhow::{anyhow, bail};
@@ -15,6 +16,8 @@ use crate::cluster_file::Target;
 const CONNECT_WAIT: Duration = Duration::from_secs(1);
 /// Reads answer within a second, so a node that takes longer is paused or cut off.
 const GET_WAIT: Duration = Duration::from_secs(2);
+/// A stream of lines ends after this long, so that none can hang its reader for good.
+const STREAM_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// Uses the first of its nodes that answers.
 #[derive(Clone)]
@@ -54,6 +57,22 @@ impl AdminClient {
         })
     }
 
+    /// The lines of JSON of a response that goes on, such as a watch's, as they come. The last is an
+    /// error if the connection breaks, or once a minute has passed.
+    pub fn get_lines<T: DeserializeOwned>(
+        &self,
+        path: &str,
+    ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<T>> + use<T>> {
+        let body = self.open(path, |url| {
+            self.agent.get(url).config().timeout_global(Some(STREAM_TIME_MAX)).build().call()
+        })?;
+        let lines = BufReader::new(body.into_reader()).lines();
+        Ok(lines.scan(false, |has_failed, line| {
+            let is_past_end = std::mem::replace(has_failed, line.is_err());
+            (!is_past_end).then(|| Ok(serde_json::from_str(&line?)?))
+        }))
+    }
+
     /// Waits for as long as the node works on it.
     pub fn post<T: DeserializeOwned>(
         &self,
@@ -68,17 +87,19 @@ impl AdminClient {
         path: &str,
         request: impl Fn(String) -> Result<Response<Body>, ureq::Error>,
     ) -> anyhow::Result<String> {
+        read_text(self.open(path, request)?)
+    }
+
+    fn open(
+        &self,
+        path: &str,
+        request: impl Fn(String) -> Result<Response<Body>, ureq::Error>,
+    ) -> anyhow::Result<Body> {
         let mut failure = anyhow!("no node was named");
         for address in &self.addresses {
             match request(format!("{}://{address}{path}", self.scheme)) {
-                Ok(mut response) => {
-                    let text =
-                        response.body_mut().with_config().limit(u64::MAX).read_to_string()?;
-                    if !response.status().is_success() {
-                        bail!("{}", text.trim());
-                    }
-                    return Ok(text);
-                }
+                Ok(response) if response.status().is_success() => return Ok(response.into_body()),
+                Ok(response) => bail!("{}", read_text(response.into_body())?.trim()),
                 Err(error) => {
                     failure = anyhow!("no node answers; is the cluster up? ({address}: {error})")
                 }
@@ -86,6 +107,10 @@ impl AdminClient {
         }
         Err(failure)
     }
+}
+
+fn read_text(mut body: Body) -> anyhow::Result<String> {
+    Ok(body.with_config().limit(u64::MAX).read_to_string()?)
 }
 
 fn tls_config(pems: &Pems) -> TlsConfig {

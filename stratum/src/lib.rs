@@ -3,6 +3,7 @@
 //! ```text
 //! node       one server: its config, its frontends and its HTTP endpoints
 //! commands   one module for each other command
+//! prelude    what a database of your own imports
 //! ```
 
 pub mod admin_client;
@@ -10,6 +11,7 @@ mod archive;
 pub mod cluster_file;
 pub mod commands;
 pub mod node;
+pub mod prelude;
 
 use std::io::Write;
 use std::process::ExitCode;

@@ -1,15 +1,16 @@
-//! A work queue. A worker claims a job for a while, and if it does not finish, another gets it.
+//! Work queues. A worker claims a job for a while, and if it does not finish, another gets it.
 
-use std::convert::Infallible;
-use std::time::Duration;
+use stratum::prelude::*;
 
-use serde::{Deserialize, Serialize};
-use stratum_layers::time::Timer;
-use stratum_stack::{Abort, Addressed, Database, Fault, Read, Txn};
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Command {
+    pub queue: Partition,
+    pub action: Action,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Command {
+pub enum Action {
     Push { work: String },
     Claim { seconds: u16 },
     Finish { id: u64, attempt: u64 },
@@ -31,19 +32,16 @@ pub enum Rejection {
     NotYourClaim,
 }
 
-const LAST_ID: &[u8] = b"last id";
-const WAITING: &[u8] = b"waiting/";
-const CLAIMED: &[u8] = b"claimed/";
+const LAST_ID: Keyspace<(), u64> = Keyspace::new(0);
+pub const WAITING: Keyspace<u64, Job> = Keyspace::new(1);
+const CLAIMED: Keyspace<u64, Job> = Keyspace::new(2);
 
-/// Big-endian, so that the oldest job sorts first.
-fn key(list: &[u8], id: u64) -> Vec<u8> {
-    [list, &id.to_be_bytes()].concat()
-}
+pub struct Queues;
+type Applied = Result<Job, Abort<Rejection>>;
 
-pub struct Queue;
-
-impl Database for Queue {
+impl Database for Queues {
     const NAME: &'static str = "work-queue";
+    const IS_SHARDED: bool = true;
     const NEEDS: &'static [&'static str] = &["time"];
     type Command = Command;
     type Reply = Job;
@@ -51,46 +49,90 @@ impl Database for Queue {
     type Event = Infallible;
 
     fn apply(&self, txn: &mut Txn, command: Command, _: &mut Vec<Infallible>) -> Applied {
-        match command {
-            Command::Push { work } => {
-                let id = txn.get_value::<u64>(LAST_ID)?.unwrap_or(0) + 1;
-                txn.put_value(LAST_ID, &id);
-                Ok(put(txn, WAITING, Job { id, attempt: 0, work }))
+        let queue = &command.queue;
+        let job = match command.action {
+            Action::Push { work } => {
+                let id = LAST_ID.get(txn, queue, &())?.unwrap_or(0) + 1;
+                LAST_ID.put(txn, queue, &(), &id);
+                Job { id, attempt: 0, work }
             }
-            Command::Claim { seconds } => claim(txn, Duration::from_secs(seconds.into())),
-            Command::Finish { id, attempt } => end_claim(txn, id, attempt),
-            Command::Release { id, attempt } => {
-                end_claim(txn, id, attempt).map(|job| put(txn, WAITING, job))
-            }
-        }
+            Action::Claim { seconds } => return claim(txn, queue, seconds),
+            Action::Finish { id, attempt } => return end_claim(txn, queue, id, attempt),
+            Action::Release { id, attempt } => end_claim(txn, queue, id, attempt)?,
+        };
+        WAITING.put(txn, queue, &job.id, &job);
+        Ok(job)
+    }
+
+    fn place_of(command: &Command) -> Option<Place> {
+        Some(command.queue.place())
+    }
+
+    fn hash_in_key(key: &[u8]) -> Option<(DatasetId, usize)> {
+        Partition::hash_in_key(key)
+    }
+
+    fn retention_of(key: &[u8]) -> Option<Duration> {
+        WAITING.contains(key).then_some(Duration::from_secs(600))
     }
 }
 
-type Applied = Result<Job, Abort<Rejection>>;
+impl Watchable for Queues {}
 
-fn put(txn: &mut Txn, list: &[u8], job: Job) -> Job {
-    txn.put_value(&key(list, job.id), &job);
-    job
+fn claim(txn: &mut Txn, queue: &Partition, seconds: u16) -> Applied {
+    let oldest = WAITING.rows(txn, queue).next().transpose()?;
+    let (id, mut job) = oldest.ok_or(Abort::Rejected(Rejection::NothingWaiting))?;
+    job.attempt += 1;
+    WAITING.delete(txn, queue, &id);
+    CLAIMED.put(txn, queue, &id, &job);
+    let action = Action::Release { id, attempt: job.attempt };
+    let command = Addressed::to::<Queues>(&Command { queue: queue.clone(), action });
+    let at = txn.now() + Duration::from_secs(seconds.into());
+    txn.ask(Timer::Set { key: CLAIMED.key(queue, &id).into(), at, command });
+    Ok(job)
 }
 
-fn claim(txn: &mut Txn, time: Duration) -> Applied {
-    let job = next_job(txn)?.ok_or(Abort::Rejected(Rejection::NothingWaiting))?;
-    let (id, attempt) = (job.id, job.attempt + 1);
-    txn.delete(&key(WAITING, id));
-    let command = Addressed::to::<Queue>(&Command::Release { id, attempt });
-    txn.ask(Timer::Set { key: key(CLAIMED, id).into(), at: txn.now() + time, command });
-    Ok(put(txn, CLAIMED, Job { attempt, ..job }))
-}
-
-fn end_claim(txn: &mut Txn, id: u64, attempt: u64) -> Applied {
-    let claimed = txn.get_value::<Job>(&key(CLAIMED, id))?.filter(|job| job.attempt == attempt);
-    txn.delete(&key(CLAIMED, id));
-    txn.ask(Timer::Cancel { key: key(CLAIMED, id).into() });
+fn end_claim(txn: &mut Txn, queue: &Partition, id: u64, attempt: u64) -> Applied {
+    let claimed = CLAIMED.get(txn, queue, &id)?.filter(|job| job.attempt == attempt);
+    CLAIMED.delete(txn, queue, &id);
+    txn.ask(Timer::Cancel { key: CLAIMED.key(queue, &id).into() });
     claimed.ok_or(Abort::Rejected(Rejection::NotYourClaim))
 }
 
-/// The job that a claim would get. It reads a transaction and a view alike.
-pub fn next_job(state: &impl Read) -> Result<Option<Job>, Fault> {
-    let Some(oldest) = state.with_prefix(WAITING).next() else { return Ok(None) };
-    state.get_value(&oldest?.0)
+/// The job that a claim on this queue would get.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NextJob(pub Partition);
+
+impl Query for NextJob {
+    type Database = Queues;
+    const NAME: &'static str = "next job";
+    type Answer = Option<Job>;
+
+    fn place(&self) -> Option<Place> {
+        Some(self.0.place())
+    }
+
+    fn read(&self, view: &View) -> Result<Option<Job>, Fault> {
+        Ok(WAITING.rows(view, &self.0).next().transpose()?.map(|(_id, job)| job))
+    }
+}
+
+/// Every waiting job, with the name of its queue.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AllWaiting;
+
+impl Listing for AllWaiting {
+    type Database = Queues;
+    const NAME: &'static str = "all waiting";
+    const IS_IN_HASH_ORDER: bool = true;
+    type Item = (String, Job);
+
+    fn keys(&self, _: &View, dataset: DatasetId) -> Result<KeyRange, Abort<Failure>> {
+        Ok(KeyRange::with_prefix(WAITING.dataset_prefix(dataset)))
+    }
+
+    fn item(&self, _: &View, key: &[u8], value: Bytes) -> Result<Option<Self::Item>, Fault> {
+        let (queue, _id) = WAITING.decode_key(key)?;
+        Ok(Some((queue.name, WAITING.decode_value(&value)?)))
+    }
 }

@@ -1,54 +1,61 @@
-//! `stratum`, with the queue in every node and an HTTP frontend to it.
+//! `stratum`, with the queues in every node and an HTTP frontend to them.
 
-use std::process::ExitCode;
+use stratum::prelude::*;
+use work_queue::{Action, AllWaiting, Command, Job, NextJob, Queues, WAITING};
 
-use axum::{Json, Router, routing::get};
-use serde::{Deserialize, Serialize};
-use stratum::node::http_frontend::{Caller, Reply, RequestId};
-use stratum::node::{self, Node, config::Config};
-use stratum_serving::Query;
-use stratum_stack::{Answer, Fault, Stack, View};
-use work_queue::{Command, Job, Queue, next_job};
+const DATASET: &str = "queues";
 
 fn main() -> ExitCode {
-    stratum::main(WithQueue)
+    stratum::main(WithQueues)
 }
 
-struct WithQueue;
+struct WithQueues;
 
-impl stratum::Extension for WithQueue {
+impl Extension for WithQueues {
     fn stack(&self, standard: Stack) -> Stack {
-        standard.serve(Queue)
+        standard.serve(Queues)
     }
 
     async fn serve(&self, node: &Node, config: &Config) -> anyhow::Result<()> {
-        let queue = node::serve_database(node, config).answering::<NextJob>();
-        let routes = Router::new().route("/queue", get(read).post(write));
-        node::serve_http_frontend(node, config, queue, routes).await
+        let queues = serve_database(node, config);
+        let queues = queues.answering::<NextJob>().listing::<AllWaiting>().answering_watches();
+        let routes = Router::new()
+            .route("/queues/{name}", get(read).post(write))
+            .route("/waiting", get(list))
+            .route("/watch", get(watch))
+            .route("/watch/{name}", get(watch));
+        serve_http_frontend(node, config, queues, routes).await
     }
 }
 
 async fn write(
-    queue: Caller<Queue>,
+    caller: Caller<Queues>,
     id: RequestId,
-    Json(command): Json<Command>,
-) -> Reply<Answer<Queue>> {
-    Ok(Json(queue.propose_once(id, command).await?))
+    Path(name): Path<String>,
+    Json(action): Json<Action>,
+) -> Reply<Answer<Queues>> {
+    let queue = Partition::new(caller.dataset(DATASET).await?, name);
+    Ok(Json(caller.propose_once(id, Command { queue, action }).await?))
 }
 
-async fn read(queue: Caller<Queue>) -> Reply<Option<Job>> {
-    Ok(Json(queue.read(NextJob).await?))
+async fn read(caller: Caller<Queues>, Path(name): Path<String>) -> Reply<Option<Job>> {
+    let queue = Partition::new(caller.dataset(DATASET).await?, name);
+    Ok(Json(caller.read(NextJob(queue)).await?))
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-struct NextJob;
+async fn list(caller: Caller<Queues>, cursor: Cursor) -> Reply<JsonPage<(String, Job)>> {
+    Ok(Json(caller.page(DATASET, AllWaiting, cursor).await?))
+}
 
-impl Query for NextJob {
-    type Database = Queue;
-    const NAME: &'static str = "next job";
-    type Answer = Option<Job>;
-
-    fn read(&self, view: &View) -> Result<Option<Job>, Fault> {
-        next_job(view)
-    }
+async fn watch(
+    caller: Caller<Queues>,
+    name: Option<Path<String>>,
+    cursor: Cursor,
+) -> Result<Response, Failed> {
+    let dataset = caller.dataset(DATASET).await?;
+    let prefix = match name {
+        Some(Path(name)) => WAITING.partition_prefix(&Partition::new(dataset, name)),
+        None => WAITING.dataset_prefix(dataset),
+    };
+    caller.watch_rows(WAITING, prefix, cursor, |change| change).await
 }

@@ -9,6 +9,7 @@ pub mod findings;
 mod frontends;
 pub mod grants;
 pub mod http;
+pub mod http_cursors;
 pub mod http_frontend;
 pub(crate) mod huge_pages;
 mod log_writer;

@@ -82,7 +82,9 @@ fn the_tutorials_database_is_under_two_hundred_lines() {
 fn the_tutorials_quote_code_that_is_built_and_tested() {
     let squeezed = |text: &str| Vec::from_iter(text.split_whitespace()).join(" ");
     for tutorial in ["docs/write-a-database.md", "docs/write-a-layer.md"].map(read) {
-        for block in tutorial.split("```rust\n// ").skip(1) {
+        for block in
+            ["```rust\n// ", "```toml\n# "].iter().flat_map(|it| tutorial.split(it).skip(1))
+        {
             let (path, code) = block.split_once("```").unwrap().0.split_once('\n').unwrap();
             assert!(
                 squeezed(&read(path)).contains(&squeezed(code)),

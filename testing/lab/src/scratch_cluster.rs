@@ -13,12 +13,12 @@ use anyhow::{Context, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use stratum_host::STRICT_THREADS;
 use stratum_tls::Dialer;
-use stratum_types::NodeId;
+use stratum_types::{LogId, NodeId};
 use tempfile::TempDir;
 
 use stratum::admin_client::AdminClient;
 use stratum::cluster_file::{ClusterFile, NodeEntry};
-use stratum::node::config::PORTS_PER_NODE;
+use stratum::node::config::{Config, PORTS_PER_NODE, Port};
 use stratum::node::http::{Status, Verified};
 
 /// Only something broken takes this long, even on a small and busy machine.
@@ -101,6 +101,32 @@ impl ScratchCluster {
 
     pub fn status(&self) -> anyhow::Result<Status> {
         self.admin().get("/v1/status")
+    }
+
+    /// Where a node serves the frontend of a database of your own.
+    pub fn frontend_address(&self, id: NodeId) -> String {
+        let config = Config::read(&self.folder().join(format!("{id}.toml")));
+        config.expect("`stratum up` has written each node's config").address(Port::Extension)
+    }
+
+    /// A client of that frontend. It still works after the node has been restarted.
+    pub fn frontend(&self, id: NodeId) -> AdminClient {
+        AdminClient::new(vec![self.frontend_address(id)], &self.dialer())
+    }
+
+    /// Splits each shard that has a part of this database's datasets, and returns once all of the
+    /// new shards serve.
+    pub fn split_shards_of(&self, database: &str) -> anyhow::Result<()> {
+        let shards = eventually(|| {
+            let mut shards = self.status()?.shards;
+            shards.retain(|shard| shard.status.datasets.contains_key(database));
+            ensure!(!shards.is_empty(), "no shard has {database:?}; write to it first");
+            Ok(shards)
+        })?;
+        shards.iter().try_for_each(|shard| {
+            let path = format!("/v1/shards/{}/split", shard.status.id);
+            eventually(|| self.admin().post::<LogId>(&path, &())).map(drop)
+        })
     }
 
     pub fn pause(&self, id: NodeId) {

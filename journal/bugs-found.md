@@ -217,3 +217,10 @@ Found on the way:
 - 42 of 1,500 `tables` seeds did not replay: the jobs of a watch woke in a random order.
 - In the simulator's own checks: it did not wait for delayed attempts to connect, `upkeep` raced with a split, and a frozen clock
   met a lease that had been left on.
+
+## Once the simulator ran the serving path
+- A replica that a snapshot brought to the end of an idle log kept the lag that it had before. Its node took it to be stuck, and it
+  refused clients until the next entry came. `kv` seed 14 found it.
+- Seeds [stopped replaying](test-kit.md#splits-watches-and-layers-2027-01-01), for two reasons.
+- The key-value store gave `Served::watch` a key twice in one write, if a transaction wrote it twice. etcd's frontend refuses those.
+- If the run that makes another cluster's disks failed, `stratum-sim` ended without a word, so trap 14-dedup-by-highest could not be seen caught.

@@ -54,6 +54,13 @@ shown to catch the trap.
 | 24-write-overtakes-lost-one | a test | named in the patch |
 | 25-never-expires | `stack`, seed 2 | AbandonedSessionsExpire |
 | 26-lock-goes-with-another-session | `stack`, seed 81 | OneHolder |
+| 28-lost-forward-called-refused | `stack`, seed 1 | RefusedNeverAppears |
+| 28-lost-forward-sent-twice | `stack`, seed 1 | AtMostOnce |
+| 28-overdue-write-called-refused | `stack`, seed 28 | RefusedNeverAppears |
+| 29-listing-forgets-child | `tables`, seed 0 | ScanOnce |
+| 29-query-reads-ceded-rows | `splits`, seed 1 | Linearizable |
+| 30-watch-repeats-at-split | `tables`, seed 1 | FeedInOrder |
+| 30-watch-skips-at-split | the test kit, seed 0 | NoGap |
 
 ## What we learned
 - Trap 15 as others had it, an acknowledgement before apply, cannot be written here: the stack hears

@@ -22,7 +22,7 @@ use tokio::runtime::{Builder, Runtime};
 const RETRY_TIME_MAX: Duration = Duration::from_secs(20);
 const RETRIES_MAX: usize = 5;
 
-/// Keeps TLS and signing off the protocols' thread. It starts with the first use.
+/// Keeps TLS and signing off the control thread. It starts with the first use.
 static THREADS: LazyLock<Runtime> = LazyLock::new(|| {
     let mut threads = Builder::new_multi_thread();
     threads.worker_threads(2).thread_name("archive").enable_all().build().expect("two threads")

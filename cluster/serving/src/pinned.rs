@@ -46,7 +46,8 @@ impl<D: Database> Served<D> {
         let (cutting_off, cut_off) = watch::channel(());
         let shared = Arc::new(Shared { replica, barriers: Rounds::default(), cut_off });
         let pinned = Pinned { served: self.clone(), shared: shared.clone() };
-        let task = self.host().spawn(async move {
+        // It runs beside the replica's own tasks, so a barrier wakes a client's thread only once.
+        let task = pinned.replica().host().spawn(async move {
             join(shared.keep_passing_barriers(), shared.keep_checking_isolation(cutting_off)).await;
         });
         (pinned, task)

@@ -83,7 +83,7 @@ impl Logs for Frontend {
         let requests = stream::iter([Ok(first)]).chain(later).boxed();
         let gone = || Status::unavailable("the log has just left this node; locate it again");
         let (id, admit_to_disk) = (log.id(), self.node.disk_admission(log.id()).ok_or_else(gone)?);
-        let window = self.windows.of(self.node.host(), &log);
+        let window = self.windows.of(&self.node.host().for_clients(), &log);
         let outcomes = append::outcomes(log, admit_to_disk, window, requests, permit.account());
         Ok(self.while_hosted(id, outcomes))
     }
@@ -96,7 +96,7 @@ impl Logs for Frontend {
         let pb::FollowRequest { log, from, until } = request.into_inner();
         let log = self.open(&log).await?;
         let until = until.map_or(Position::MAX, Position);
-        let (id, host) = (log.id(), self.node.host().clone());
+        let (id, host) = (log.id(), self.node.host().for_clients());
         let follower =
             Follower { host, log, account, unreserved_reads: self.unreserved_reads.clone() };
         Ok(self.while_hosted(id, follower.entries(Position(from), until)))
@@ -178,7 +178,7 @@ impl Frontend {
             }
             answers.poll_next_unpin(context)
         });
-        stream_replies(self.node.host(), guarded.boxed(), encode_protobuf)
+        stream_replies(&self.node.host().for_clients(), guarded.boxed(), encode_protobuf)
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::{Instant, Rounds, Task};
-use stratum_net::{Lane, Message, Peers, Request};
+use stratum_net::{Message, Peers, Request};
 use stratum_stack::Position;
 use stratum_types::NodeId;
 
@@ -15,8 +15,6 @@ pub(super) struct HowFar;
 
 impl Message for HowFar {
     const NAME: &'static str = "lease.how_far";
-    /// It goes from one node's client threads to the other's, and waits for neither control thread.
-    const LANE: Lane = Lane::Forward;
 }
 
 impl Request for HowFar {
@@ -39,10 +37,7 @@ struct Shared {
 impl Asker {
     pub fn start(peers: Peers) -> Self {
         let shared = Arc::<Shared>::default();
-        Self {
-            _asking: peers.host().for_clients().spawn(shared.clone().keep_asking(peers.clone())),
-            shared,
-        }
+        Self { _asking: peers.host().spawn(shared.clone().keep_asking(peers.clone())), shared }
     }
 
     pub async fn ask(&self, holder: NodeId, until: Instant) -> Option<Position> {

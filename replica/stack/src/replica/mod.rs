@@ -64,7 +64,7 @@ impl Replica {
             host.spawn(replica.clone().keep_playing(loaded)),
             host.spawn(replica.clone().keep_proposing_urgent()),
             host.for_clients().spawn(replica.clone().keep_proposing_commands()),
-            host.for_clients().spawn(replica.clone().keep_passing_barriers()),
+            host.spawn(replica.clone().keep_passing_barriers()),
             host.spawn(replica.clone().note_tail_at_start()),
         ];
         tasks.extend((0..replica.levels.hooks.run.len()).map(|index| {

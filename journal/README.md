@@ -73,6 +73,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Handshakes and the HTTP port](handshakes.md)
 - [Fair threads: a run queue for each client](fair-threads.md), and [ZooKeeper on them](zookeeper-on-fair-threads.md)
 - [What isolation cost](what-isolation-cost.md)
+- [Control apart from clients, and clients on few threads](packed-threads.md)
 - [ZooKeeper and etcd on the serving path](zookeeper-and-etcd-on-the-serving-path.md)
 - [Catching up on separate machines](catching-up-on-separate-machines.md)
 - [Relaying a flood](relaying-a-flood.md)

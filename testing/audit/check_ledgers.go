@@ -213,12 +213,6 @@ func checkFencing(history History, report Report) {
 	}
 }
 
-func checkDrops(history History, report Report) {
-	for _, op := range history.done(Exhume).where(func(op *Op) bool { return op.Applied }) {
-		report("a row was read after its table was dropped", op)
-	}
-}
-
 func isRestored(op *Op) bool { return op.Moment != 0 }
 
 // checkRestores wants all that was seen before the moment, and nothing that was sent after it.

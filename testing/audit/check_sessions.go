@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"maps"
+	"path"
 	"slices"
 	"time"
 )
@@ -10,9 +12,6 @@ import (
 // connections, and of each connection's writes a prefix.
 func checkSessionOrder(history History, report Report) {
 	shortages := history.done(Shortage)
-	isShortOfRoom := func(op *Op) bool {
-		return slices.ContainsFunc(shortages, func(it *Op) bool { return op.Return > it.Call && op.Call < it.Return })
-	}
 	for _, listing := range history.done(ListQueue) {
 		placeOf := map[int]int{}
 		for _, name := range listing.Names {
@@ -30,7 +29,7 @@ func checkSessionOrder(history History, report Report) {
 			case op.Outcome == Refused && isApplied:
 				report("a refused create was applied", op)
 			case op.Outcome == Refused:
-			case !isApplied && op.Outcome == Unknown && (op.Size == tooManySteps || isShortOfRoom(op)): // its refusal may have been lost
+			case !isApplied && op.Outcome == Unknown && (op.Size == tooManySteps || slices.ContainsFunc(shortages, op.overlaps)): // its refusal may have been lost
 			case !isApplied && op.Outcome == Done:
 				report("an acknowledged create was lost", op)
 			case !isApplied:
@@ -64,6 +63,38 @@ func checkWatches(history History, report Report) {
 			setBy[own] = op
 		} else if op.Kind == Notified {
 			delete(setBy, own)
+		}
+	}
+}
+
+// checkListeners wants a persistent watch's event before any reply that shows the change: one for
+// each change while its client is connected, and at least one for a node that changed while it moved.
+func checkListeners(history History, report Report) {
+	ops := history.done(Listen, Heard, Observe, ListOwners)
+	for session, listen := range bySession(ops.done(Listen)) {
+		shownBy, heard := map[string]*Op{}, map[string]int64{}
+		own := ops.where(func(op *Op) bool { return op.Session == session })
+		for _, op := range own[slices.Index(own, listen)+1:] {
+			before := shownBy[op.Key]
+			hasMoved := before != nil && before.Connection != op.Connection
+			switch {
+			case op.Kind == Heard:
+				heard[op.Key]++
+				continue
+			case before == nil:
+			case op.Kind == Observe:
+				if changes := op.Counts[0].N - before.Counts[0].N; heard[op.Key] < min(changes, 1) || !hasMoved && heard[op.Key] != changes {
+					report(fmt.Sprint(heard[op.Key], " events came between these replies"), before, op)
+				}
+			case heard[owners] == 0 || listen.Size == recursive && !hasMoved: // or else it was told to list again
+				for _, name := range slices.Concat(before.Names, op.Names) {
+					if slices.Contains(before.Names, name) != slices.Contains(op.Names, name) && heard[owners+"/"+name] == 0 {
+						report("no event for "+name+" came between these replies", before, op)
+					}
+				}
+			}
+			shownBy[op.Key] = op
+			maps.DeleteFunc(heard, func(key string, _ int64) bool { return key == op.Key || path.Dir(key) == op.Key })
 		}
 	}
 }

@@ -73,9 +73,11 @@ func checkSameAnswer(history History, report Report) {
 
 func (op *Op) isWithin(span *Op) bool { return op.Call > span.Call && op.Return < span.Return }
 
+func (op *Op) overlaps(span *Op) bool { return op.Return > span.Call && op.Call < span.Return }
+
 // checkMajority also wants a long outage to be met with refusals, if any node is up to give them.
 func checkMajority(history History, report Report) {
-	writes := slices.Concat(history.writes(Increment), history.writes(WriteRows), history.writes(Post), history.done(Enqueue, Healthy))
+	writes := slices.Concat(history.writes(Increment), history.writes(WriteRows), history.writes(Post), history.done(Enqueue, Healthy, Deposit))
 	for _, outage := range history.done(Outage) {
 		outcomes := map[Outcome]int{}
 		for _, op := range writes.where(func(op *Op) bool { return op.isWithin(outage) }) {

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -25,6 +26,8 @@ type Node struct {
 
 	process *os.Process // nil while the auditor has it killed
 	tls     *tls.Config // root's, or nil
+
+	isShunned atomic.Bool // few clients choose it
 }
 
 type Cluster struct {
@@ -76,6 +79,7 @@ func (c *Cluster) launch(logName string, argv ...string) *exec.Cmd {
 	defer log.Close()
 	command := exec.Command(argv[0], argv[1:]...)
 	command.Stdout, command.Stderr = log, log
+	command.Env = append(os.Environ(), "STRATUM_STRICT_THREADS=1") // client work on the control thread is then a panic
 	must(command.Start())
 	return command
 }
@@ -139,6 +143,16 @@ func (c *Cluster) stop() {
 	c.removeFirewall()
 	for _, node := range c.mounted {
 		run("", "umount", "--lazy", node.disk())
+	}
+}
+
+// notePanics finds also those that a node outlived.
+func (c *Cluster) notePanics() {
+	for _, node := range c.all {
+		text, _ := os.ReadFile(filepath.Join(c.dir, node.ID+".log"))
+		if at := bytes.Index(text, []byte("panicked")); at >= 0 {
+			c.note(Anomaly, fmt.Sprintf("%s %s", node.ID, text[at:min(at+300, len(text))]))
+		}
 	}
 }
 

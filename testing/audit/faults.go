@@ -88,9 +88,9 @@ func (c *Cluster) mend() {
 }
 
 // endure leaves the faults as they are for a while, which is an Outage or is Bearable.
-func (c *Cluster) endure(kind Kind, milliseconds int) {
+func (c *Cluster) endure(kind Kind, milliseconds int, serving ...*Node) {
 	sleep(50) // signals take a moment to land
-	op := &Op{Kind: kind, Call: c.now()}
+	op := &Op{Kind: kind, Call: c.now(), Names: ids(serving)}
 	sleep(milliseconds - 1000)
 	for _, node := range c.Nodes {
 		go func() {
@@ -166,12 +166,19 @@ func (c *Cluster) flipBits(node *Node) {
 func (c *Cluster) firewall() string { return fmt.Sprint("stratum_audit_", c.port) }
 
 // drop loses matching packets from each of `from` to each of `to`. Clients still reach everyone.
-func (c *Cluster) drop(from, to []*Node, match string) {
-	c.note(Fault, fmt.Sprint("drop ", ids(from), " to ", ids(to), " ", match))
+func (c *Cluster) drop(from, to []*Node, match string) { c.filter(from, to, match+" drop") }
+
+// reset breaks the connections that carry anything, so that their senders know at once.
+func (c *Cluster) reset(from, to []*Node) {
+	c.filter(from, to, "meta l4proto tcp tcp flags & rst == 0 reject with tcp reset")
+}
+
+func (c *Cluster) filter(from, to []*Node, rule string) {
+	c.note(Fault, fmt.Sprint("from ", ids(from), " to ", ids(to), " ", rule))
 	rules := ""
 	for _, one := range from {
 		for _, other := range to {
-			rules += fmt.Sprintf("ip saddr %s ip daddr %s %s drop\n", one.Host, other.Host, match)
+			rules += fmt.Sprintf("ip saddr %s ip daddr %s %s\n", one.Host, other.Host, rule)
 		}
 	}
 	const table = "table ip %s {\nchain cuts {\ntype filter hook input priority 0\n%s}\n}\n"

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -99,7 +100,6 @@ func forgeFenced(h History, change func(*Op)) {
 func lowerToken(h History)   { forgeFenced(h, func(op *Op) { op.Token = 1 }) }
 func fenceHighest(h History) { forgeFenced(h, func(op *Op) { op.Token, op.Applied = 1<<60, false }) }
 
-func exhume(h History)        { h.forge(h.last(Exhume)).Applied = true }
 func loseLeasedKey(h History) { h.forge(h.last(ListLeased)).Names = nil }
 func refuseRenewal(h History) { h.forge(h.last(Renew)).Applied = false }
 func holdTogether(h History)  { h.forge(h.last(Hold)).Call = 0 }
@@ -158,5 +158,77 @@ func keepCrowd(h History) { h.forge(h.last(Headcount)).Counts = []Count{{h.last(
 func thinCrowd(h History) {
 	for _, op := range h.done(Headcount).where(func(op *Op) bool { return len(op.Counts) > 0 }) {
 		h.forge(op).Counts[0].N--
+	}
+}
+
+func refuseDeposit(h History) { h.forge(h.last(Deposit)).Outcome = Refused }
+func depositTwice(h History)  { h.forge(h.last(Statement)).Counts[0].N++ }
+func loseDeposit(h History)   { h.forge(h.done(Deposit)[0]).Key = "absent" }
+
+func silenceForwarder(h History) { h.forge(h.last(Bearable)).Names[0] = "absent" }
+
+func isAbsent(op *Op) bool { return !op.Applied }
+
+func exhume(h History) { h.forge(h.last(Exhume, isAbsent)).Applied = true }
+
+func denyTable(h History) {
+	life := h.last(Life)
+	read := h.forge(h.last(Exhume, isApplied, func(op *Op) bool { return op.Return < life.Call }))
+	read.Session, read.Applied, read.Note = life.Session, false, "no such table"
+}
+
+// No name is used again, and yet reads after a drop find an empty table.
+func sweepBeforeDrop(h History) {
+	for _, create := range h.where(func(op *Op) bool { return op.Kind == Create }) {
+		h.forge(create).Key = "another"
+	}
+}
+
+// forgeChange falsifies the last life whose index was asked for, answered and used.
+func forgeChange(h History, kind Kind, change func(*Op)) {
+	answered := bySession(h.done(Configure))
+	use := h.last(Use, isApplied, func(op *Op) bool {
+		return op.Note == "index" && answered[op.Session] != nil && answered[op.Session].Return < op.Call
+	})
+	change(h.forge(h.last(kind, func(op *Op) bool { return op.Session == use.Session })))
+}
+
+func refuseChange(h History) { forgeChange(h, Configure, func(op *Op) { op.Outcome = Refused }) }
+func forgetChange(h History) { forgeChange(h, Use, func(op *Op) { op.Applied = false }) }
+func skipShard(h History)    { forgeChange(h, Use, func(op *Op) { op.Size-- }) }
+
+func refuseForRoom(kind Kind, areDisksFull bool) func(History) {
+	return func(h History) {
+		op := h.forge(h.last(kind))
+		op.Outcome, op.Note = Refused, fmt.Sprint("error ", errQuotaExceeded)
+		if spell := h.forge(h.last(Fault)); areDisksFull {
+			spell.Kind, spell.Call = Shortage, 0
+		}
+	}
+}
+
+// deafen loses events below a node: those that a client is told when it has moved, or the others.
+func deafen(below string, isCatchingUp bool) func(History) {
+	return func(h History) {
+		answeredOn := map[int64]int{}
+		for i, op := range h {
+			hasMoved := op.Connection != answeredOn[op.Session]
+			if op.Kind == Heard && strings.HasPrefix(op.Key, below+"/") && hasMoved == isCatchingUp {
+				h[i] = &Op{}
+			} else if op.Kind != Heard && op.Outcome == Done {
+				answeredOn[op.Session] = op.Connection
+			}
+		}
+	}
+}
+
+// Events come just after the replies that show their changes.
+func hearLate(h History) {
+	lastAt := map[int64]int{}
+	for i, op := range h {
+		if before := h[lastAt[op.Session]]; op.Kind == Observe && before.Kind == Heard && before.Key == op.Key {
+			h[lastAt[op.Session]], h[i] = op, before
+		}
+		lastAt[op.Session] = i
 	}
 }

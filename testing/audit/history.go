@@ -18,6 +18,9 @@ const (
 	Observe   Kind = "observe"   // Counts: the values that it saw, all from one instant
 	Notified  Kind = "notified"  // Counts: the value that the watch was set on
 
+	Listen Kind = "listen" // a persistent watch was added, in the mode Size
+	Heard  Kind = "heard"  // an event of one, of the type Size
+
 	WriteRows Kind = "write-rows"
 	ReadRows  Kind = "read-rows"
 
@@ -52,13 +55,24 @@ const (
 	Inherit   Kind = "inherit"   // another session made one of them its own
 	Headcount Kind = "headcount" // Counts: how many each session has; Names: those that may be inherited
 
-	Exhume   Kind = "exhume"   // a read of a dropped table's row; Applied: it was found
+	Deposit   Kind = "deposit"   // a write without an ID, sent once, to a row of its own
+	Statement Kind = "statement" // Counts: how often each took effect
+
+	// Tables that come and go. Key is the name, and Session the life.
+	Create    Kind = "create"
+	Life      Kind = "life"      // from Call to Return it had its rows, and nobody had asked to drop it
+	Configure Kind = "configure" // an index or a feed was asked for, once
+	Describe  Kind = "describe"  // Applied: that is listed
+	Use       Kind = "use"       // Applied: it gave Size rows. Otherwise there was none
+	Drop      Kind = "drop"
+	Exhume    Kind = "exhume" // a read of a row; Applied: it was found. With a Note: there was no such table
+
 	Trespass Kind = "trespass" // a call without the right to it; Done: it was served. Applied: it had the right
 
 	Fault    Kind = "fault"
 	Outage   Kind = "outage"   // from Call to Return the log had no majority
-	Bearable Kind = "bearable" // from Call to Return there were faults that a shard should ride out
-	Shortage Kind = "shortage" // from Call to Return most disks were full, or had just been
+	Bearable Kind = "bearable" // from Call to Return there were faults that a shard should ride out, as should the nodes in Names
+	Shortage Kind = "shortage" // from Call to Return a shard had no majority with room, or had just had none
 	Healthy  Kind = "healthy"  // /healthz answered 200
 	Verify   Kind = "verify"
 	Anomaly  Kind = "anomaly" // a crash, a reply that breaks the protocol, or no recovery
@@ -137,6 +151,7 @@ type Mutation struct {
 func (op *Op) String() string {
 	brief := *op
 	brief.Names = brief.Names[:min(len(brief.Names), 8)]
+	brief.Counts = brief.Counts[:min(len(brief.Counts), 8)]
 	brief.Changes = brief.Changes[:min(len(brief.Changes), 8)]
 	text, _ := json.Marshal(brief)
 	return string(text)

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -99,6 +101,9 @@ func (l *Load) query(column string, mark func(*Op)) bool {
 	request = request.number(pageField+1, pick([]uint64{0, 7, 25}))
 	for page, failures := (Message{}), 0; page != nil; {
 		response, err := l.invoke(anyUp(l.frontends), method, request[:len(request):len(request)].bytes(pageField, page))
+		if code := status.Code(err); code == codes.NotFound || code == codes.InvalidArgument && column != "shade" {
+			l.note(Anomaly, fmt.Sprint("a sound query was turned away: ", err))
+		}
 		if err != nil {
 			if failures++; failures > 5 {
 				return false
@@ -125,29 +130,6 @@ func (l *Load) rebuildIndex() {
 		for _, method := range []string{"DropIndex", "CreateIndex"} {
 			sleep(rand.IntN(1500))
 			l.invoke(anyUp(l.frontends), method, Message{}.text(1, ledger).text(2, "shade"))
-		}
-	}
-}
-
-// dropTables looks for a dropped table's row on every node, before and after its name is used again.
-func (l *Load) dropTables() {
-	name := Message{}.text(1, "brief")
-	name = name[:len(name):len(name)]
-	for ; l.isRunning(); sleep(300) {
-		row := key(fmt.Sprint(l.serial.Add(1)), 0)
-		l.invoke(anyUp(l.frontends), "CreateTable", name)
-		if _, err := l.invoke(anyUp(l.frontends), "Write", name.bytes(3, Message{}.bytes(1, row).bytes(3, nil))); err != nil {
-			continue
-		}
-		if _, err := l.invoke(anyUp(l.frontends), "DropTable", name); err != nil {
-			continue
-		}
-		for range 2 {
-			for _, frontend := range l.frontends {
-				go l.try(frontend, Call{&Op{Kind: Exhume}, "BatchGet", name.bytes(2, row),
-					func(op *Op, response Message) { op.Applied = response.at(1, 1) != nil }, nil})
-			}
-			l.invoke(anyUp(l.frontends), "CreateTable", name)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,11 +11,11 @@ import (
 // Load is all of the clients of one cluster.
 type Load struct {
 	*Recorder
-	ctx    context.Context
-	nodes  []*Node
-	frontends  []*Frontend
-	etcd   []*Frontend
-	serial atomic.Int64 // numbers values, watches and leases
+	ctx       context.Context
+	nodes     []*Node
+	frontends []*Frontend
+	etcd      []*Frontend
+	serial    atomic.Int64 // numbers values, watches and leases
 
 	watchers     sync.WaitGroup
 	bulkWatchers []*Watcher
@@ -58,14 +59,17 @@ func startLoad(ctx context.Context, c *Cluster, scenario Scenario) *Load {
 	}
 	l.clients.Go(l.liveAndDie)
 	l.clients.Go(l.listOwners)
+	l.clients.Go(func() { l.listen(persistent, slices.Concat(counterPaths, []string{owners})) })
+	l.clients.Go(func() { l.listen(recursive, []string{counters, owners}) })
 	l.startEtcd()
 	if scenario.isBulky {
 		l.startBulk()
 	}
 	l.startLedger()
+	l.startReceipts()
 	if !scenario.isBackedUp { // moments around a change of tables cannot be restored
 		l.clients.Go(l.rebuildIndex)
-		l.clients.Go(l.dropTables)
+		l.liveBriefly()
 	}
 	if scenario.hasTLS {
 		l.startIntruders(c)
@@ -82,5 +86,6 @@ func (l *Load) readBack(c *Cluster) {
 	c.awaitFullStrength()
 	l.readEtcdBack(c.homeReplicas())
 	l.readLedgerBack()
+	l.readReceiptsBack()
 	l.readTreeBack()
 }

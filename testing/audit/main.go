@@ -124,6 +124,7 @@ func record(ctx context.Context, c *Cluster, scenario Scenario) (err error) {
 	defer func() {
 		cancel()
 		c.stop()
+		c.notePanics()
 		sleep(500) // for the calls in flight to be recorded as unknown
 		if problem := recover(); problem != nil {
 			troubled, isTrouble := problem.(trouble)
@@ -174,10 +175,13 @@ func checkCoverage(history History, scenario Scenario) error {
 		return fmt.Errorf("too few intruders called, or their calls fail even with the right to them")
 	}
 	for _, kind := range []Kind{Increment, Observe, Notified, WriteRows, ReadRows, Enqueue, Own, ListOwners,
-		Post, Query, Watched, Lease, Renew, ListLeased, Hold} {
+		Post, Query, Watched, Lease, Renew, ListLeased, Hold, Deposit, Heard} {
 		if count := len(history.done(kind)); count < 10 {
 			return fmt.Errorf("only %d ops of kind %s succeeded", count, kind)
 		}
+	}
+	if !scenario.isBackedUp && len(history.done(Use).where(isApplied)) == 0 {
+		return fmt.Errorf("no table that came and went had an index or a feed")
 	}
 	if scenario.isBulky {
 		return checkBulkCoverage(history)
@@ -195,7 +199,7 @@ func checkBulkCoverage(history History) error {
 		"large deletions": history.done(Sweep).where(func(op *Op) bool { return op.Size > 2000 }),
 		"revoked leases":  history.done(Evict),
 		"crowds":          history.done(Gather),
-		"children":           history.done(Inherit),
+		"children":        history.done(Inherit),
 		"costly writes":   costly.done(Increment).where(isTable),
 		"costly Txns":     costly.done(Increment).where(isEtcd),
 		"costly multis":   costly.done(Enqueue),

@@ -61,6 +61,9 @@ var scenarios = []Scenario{
 	{name: "hang-fill", nodes: 5, shards: 1, tune: trimming, round: hangAndFill, rounds: 7, isBulky: true},
 	{name: "foreign", nodes: 5, shards: 1, tune: plain, round: startOnForeignFolder, rounds: 6},
 	{name: "bulk", nodes: 5, shards: 1, tune: trimming, round: disturbBulk, rounds: 10, isBulky: true},
+	{name: "forwarders", nodes: 9, shards: 1, tune: plain, round: strikeForwarding, rounds: 8},
+	{name: "stale-maps", nodes: 9, shards: 1, tune: trimming, round: forwardPastSplits, rounds: 4},
+	{name: "askers", nodes: 8, shards: 3, tune: trimming, round: killAsker, rounds: 8},
 }
 
 // Each outage but the last outlasts the sessions' timeout.

@@ -152,6 +152,7 @@ func hangAndFill(c *Cluster, number int) {
 		c.crowdOut(n, 60<<20, func() { sleep(6000) })
 	case 6: // one starts on a full disk, while the only other witnesses die
 		c.cut(n[:3], n[3:])
+		defer c.finish(&Op{Kind: Shortage, Call: c.now()}, Done) // every majority needs the full disk
 		c.crowdOut(n[:1], 0, func() {
 			sleep(3000)
 			c.kill(n[:3]...)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -118,6 +120,10 @@ func (d *Frontend) isUp() bool {
 // anyUp picks a frontend that is connected, if there is one. Its node may well be paused or cut off.
 func anyUp(frontends []*Frontend) *Frontend {
 	frontends = shuffled(frontends)
+	isChosen := func(it *Frontend) bool { return it.isUp() && (!it.node.isShunned.Load() || rand.IntN(5) == 0) }
+	if at := slices.IndexFunc(frontends, isChosen); at >= 0 {
+		return frontends[at]
+	}
 	return frontends[max(0, slices.IndexFunc(frontends, (*Frontend).isUp))]
 }
 
@@ -158,13 +164,20 @@ func (d *Frontend) end(call Call, outcome Outcome, response Message) {
 // unary waits for the answer. Only a few errors prove that nothing changed.
 func (d *Frontend) unary(ctx context.Context, call Call) {
 	var response Message
+	var trailer metadata.MD // it is empty unless the status is the server's own
 	call.op.Node, call.op.Call = d.node.ID, d.now()
-	err := d.conn.Invoke(ctx, pathOf(call.method), call.request, &response)
+	err := d.conn.Invoke(ctx, pathOf(call.method), call.request, &response, grpc.Trailer(&trailer))
+	code, isTables := status.Code(err), call.method[0] != '/' && len(trailer) > 0
 	switch call.op.Note = status.Convert(err).Message(); {
-	case err == nil || call.op.Token != 0 && status.Code(err) == codes.Aborted:
+	case err == nil || call.op.Token != 0 && code == codes.Aborted || call.op.Kind == Exhume && code == codes.NotFound:
 		d.end(call, Done, response)
 	case call.op.Note == "etcdserver: no leader" || call.op.Note == "etcdserver: too many requests",
 		call.op.Note == "etcdserver: mvcc: database space exceeded", call.op.Costly && isTooMuch(call.op.Note):
+		d.end(call, Refused, nil)
+	case isTables && (code == codes.Unavailable || code == codes.ResourceExhausted):
+		d.end(call, Refused, nil)
+	case isTables && code == codes.NotFound && call.op.Kind != Configure && call.op.Kind != Describe: // those may come after a drop
+		d.note(Anomaly, d.node.ID+" does not know a table that is there: "+call.op.Note)
 		d.end(call, Refused, nil)
 	default:
 		d.end(call, Unknown, nil)
@@ -234,7 +247,8 @@ func (d *Frontend) take(call Call, reply Message) {
 	failure := reply.at(5)
 	call.op.Note = string(failure.at(2))
 	switch {
-	case failure == nil || call.op.Token != 0 && failure.at(1).uint() == 15: // to be FENCED is an answer
+	case failure == nil || call.op.Token != 0 && failure.at(1).uint() == 15, // to be FENCED is an answer
+		call.op.Kind == Exhume && failure.at(1).uint() == 2: // and so is NO_SUCH_TABLE
 		d.end(call, Done, reply.at(pipelineField[call.method]))
 	case failure.at(1).uint() == 0:
 		d.end(call, Unknown, nil)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -102,7 +103,7 @@ func (w *Watcher) followTable(ctx context.Context, base Op) {
 			return
 		}
 	}
-	if code := status.Code(err); code == codes.OutOfRange || code == codes.InvalidArgument || code == codes.FailedPrecondition {
+	if code := status.Code(err); slices.Contains([]codes.Code{codes.OutOfRange, codes.InvalidArgument, codes.FailedPrecondition, codes.NotFound}, code) {
 		w.note(Anomaly, fmt.Sprint(frontend.node.ID, " turned away watch ", base.Session, ", whose cursor is young: ", err))
 		w.isDone = true
 	}

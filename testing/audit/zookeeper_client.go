@@ -29,7 +29,8 @@ func (p *Packet) takeText() string { return string(p.take(max(0, p.takeInt()))) 
 
 const (
 	opCreate, opGetData, opSetData, opChildren, opPing, opClose, opSetWatches = 1, 4, 5, 8, 11, -11, 101
-	opDelete, opMulti                                                         = 2, 14
+	opDelete, opMulti, opSetWatches2, opAddWatch                              = 2, 14, 105, 106
+	persistent, recursive                                                     = 0, 1
 	xidEvent, xidPing, xidSetWatches                                          = -1, -2, -8
 	errNodeExists, errSessionExpired, errQuotaExceeded                        = -110, -112, -125
 )
@@ -54,6 +55,7 @@ type Session struct {
 	expired          bool
 	isRestoring      bool             // it has sent its watches, and has no answer yet
 	watches          map[string]int64 // the version that each was set on
+	lasting          [2][]string      // its persistent and recursive watches. It has those or the others
 
 	node   *Node
 	conn   net.Conn
@@ -105,19 +107,28 @@ func (s *Session) connect() bool {
 		return false
 	}
 	s.timeout, s.id, s.password = timeout, welcome.takeLong(), welcome.takeText()
-	if s.isRestoring = len(s.watches) > 0; s.isRestoring {
-		restore := Packet{}.int(xidSetWatches).int(opSetWatches).long(s.lastZxid).int(len(s.watches))
-		for path := range s.watches {
-			restore = restore.text(path)
+	if s.isRestoring = len(s.watches) > 0 || s.isListening(); s.isRestoring {
+		opcode, lists := opSetWatches, [][]string{sortedKeys(s.watches), nil, nil}
+		if s.isListening() {
+			opcode, lists = opSetWatches2, append(lists, s.lasting[:]...)
+		}
+		restore := Packet{}.int(xidSetWatches).int(opcode).long(s.lastZxid)
+		for _, paths := range lists {
+			restore = restore.int(len(paths))
+			for _, path := range paths {
+				restore = restore.text(path)
+			}
 		}
 		conn.SetDeadline(time.Now().Add(s.patience)) // the wait for the welcome may have used it up
-		if _, err := conn.Write(Packet{}.text(string(restore.int(0).int(0)))); err != nil {
+		if _, err := conn.Write(Packet{}.text(string(restore))); err != nil {
 			s.hangUp()
 			return false
 		}
 	}
 	return true
 }
+
+func (s *Session) isListening() bool { return len(s.lasting[persistent])+len(s.lasting[recursive]) > 0 }
 
 func (s *Session) expire() {
 	s.expired = true
@@ -194,8 +205,11 @@ func (s *Session) collect(requests []Request) bool {
 }
 
 func (s *Session) takeEvent(event Packet) {
-	event.takeLong() // its type and the client's state
-	path := event.takeText()
+	kind, _, path := event.takeInt(), event.takeInt(), event.takeText()
+	if s.isListening() {
+		s.finish(&Op{Kind: Heard, Node: s.node.ID, Key: path, Session: s.id, Connection: s.connection, Size: kind}, Done)
+		return
+	}
 	version, isWatched := s.watches[path]
 	if !isWatched {
 		s.note(Anomaly, s.node.ID+" sent an event for a watch that is not set: "+path)

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	owners                = "/owners"
+	owners, counters      = "/owners", "/counters"
 	ephemeral, sequential = 1, 2
 	steadyTimeout         = 6 * time.Second
 	mortalTimeout         = 4 * time.Second
@@ -15,7 +15,7 @@ const (
 
 var (
 	// The last ones change seldom, so that watches on them last through faults.
-	counterPaths = []string{"/hot0", "/hot1", "/hot2", "/cold0", "/cold1"}
+	counterPaths = []string{"/counters/hot0", "/counters/hot1", "/counters/hot2", "/counters/cold0", "/counters/cold1"}
 	hotPaths     = counterPaths[:3]
 	queues       = []string{"/queue0", "/queue1", "/queue2"}
 )
@@ -73,6 +73,29 @@ func (l *Load) countAndWatch() {
 		}
 		s.burst(shuffled(requests)...)
 		sleep(10)
+	})
+}
+
+// listen reads the nodes that its persistent or recursive watches cover.
+func (l *Load) listen(mode int, paths []string) {
+	s := l.roaming(steadyTimeout)
+	s.own()
+	for _, path := range paths {
+		s.lasting[mode] = append(s.lasting[mode], path)
+		s.insist(func() Request {
+			return Request{op: &Op{Kind: Listen, Key: path, Size: mode}, opcode: opAddWatch, body: Packet{}.text(path).int(mode)}
+		})
+	}
+	s.stayAlive(func() {
+		requests := []Request{children(ListOwners, owners)}
+		for _, path := range counterPaths {
+			requests = append(requests, getData(path, false))
+		}
+		s.burst(shuffled(requests)[:1+rand.IntN(len(requests))]...)
+		if sleep(20); rand.IntN(50) == 0 {
+			s.hangUp()
+			sleep(rand.IntN(300))
+		}
 	})
 }
 
@@ -178,7 +201,7 @@ func (l *Load) listOwners() {
 func (l *Load) makeTree() {
 	s := l.roaming(steadyTimeout)
 	defer s.hangUp()
-	for _, paths := range [][]string{{owners, crowds}, counterPaths, queues} {
+	for _, paths := range [][]string{{owners, crowds, counters}, counterPaths, queues} {
 		for _, path := range paths {
 			s.insist(func() Request { return create("", path, path, 0) })
 		}

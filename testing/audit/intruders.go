@@ -119,9 +119,10 @@ const entitled = "entitled"
 func (i Intruder) tryPeerPort() {
 	text := func(it string) string { return string(rune(len(it))) + it }
 	to, _ := strconv.Atoi(i.node.ID[1:])
-	identity, signer := text(i.cluster)+"\x63\x01\x01"+text("127.0.0.1:1"), hmac.New(sha256.New, []byte(i.secret))
-	signer.Write([]byte(identity))
-	hello := []byte(identity + "\x00" + text(string(signer.Sum(nil))) + string(rune(to)) + "\x00")
+	// Each struct begins with the number of its fields.
+	identity, signer := "\x04"+text(i.cluster)+"\x63\x02\x01\x01"+text("127.0.0.1:1"), hmac.New(sha256.New, []byte(i.secret))
+	signer.Write([]byte("stratum peer\x00" + identity))
+	hello := []byte("\x04" + identity + "\x00" + text(string(signer.Sum(nil))) + string(rune(to)))
 	words := binary.LittleEndian.AppendUint32([]byte("stratum\x03\xff"), uint32(len(hello)))
 	words = append(binary.LittleEndian.AppendUint32(words, uint32(xxh3.Hash(hello))), hello...)
 	answer, err := i.say(fmt.Sprint(i.node.Host, ":", i.peerPort), words)

@@ -74,8 +74,13 @@ func (b *Brief) begin(shards uint64) (writes []Message) {
 	b.insist(b.create(shards))
 	writer := &Writer{}
 	for len(writes) < briefRows && b.ctx.Err() == nil {
-		if writer.session == nil {
-			writer.session = b.insistOn("OpenSession", Message{}).at(1)
+		if writer.session == nil { // a session is only as new as its node's map
+			frontend := anyUp(b.frontends)
+			if _, err := b.invoke(frontend, "DescribeTable", b.request()); err == nil {
+				opened, _ := b.invoke(frontend, "OpenSession", Message{})
+				writer.session = opened.at(1)
+			}
+			continue
 		}
 		put := Message{}.bytes(1, Message{}.text(1, b.column()).bytes(2, integer(1)))
 		mutation := Message{}.bytes(1, key(b.row(len(writes)), 0)).bytes(3, put)
@@ -91,21 +96,16 @@ func (b *Brief) begin(shards uint64) (writes []Message) {
 	return writes
 }
 
-// insistOn makes a call that is not recorded, until it is answered.
-func (l *Load) insistOn(method string, request Message) Message {
-	for {
-		if response, err := l.invoke(anyUp(l.frontends), method, request); err == nil || l.ctx.Err() != nil {
-			return response
-		}
-	}
-}
-
 // end switches an index or a feed on, and then drops the table. Each is asked for once, and must
 // then come about on every shard or on none.
 func (b *Brief) end() {
 	life := b.op(Life)
 	life.Call = b.now()
-	id := b.insistOn("DescribeTable", b.request()).at(1).uint()
+	var id uint64
+	for id == 0 && b.ctx.Err() == nil {
+		described, _ := b.invoke(anyUp(b.frontends), "DescribeTable", b.request())
+		id = described.at(1).uint()
+	}
 	isFeed := rand.IntN(2) == 0
 	if isFeed {
 		b.ask(Call{b.op(Configure), "ConfigureFeed", b.request().number(2, b.retention()), ignoreResponse, nil})

@@ -39,6 +39,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 
 **The platform**
 - [One serving path, and forwarding over the peer network](forwarding.md)
+- [What a newcomer had to know: keyspaces, a prelude and cursors over HTTP](keyspaces-and-the-prelude.md)
 - [What a new database, layer and loglet had to change below the contract](flaws-in-the-platform.md)
 - [One subscription core, and a change log for any database](one-subscription-core.md)
 - [A test kit that needs no model](test-kit.md)
@@ -72,6 +73,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Handshakes and the HTTP port](handshakes.md)
 - [Fair threads: a run queue for each client](fair-threads.md), and [ZooKeeper on them](zookeeper-on-fair-threads.md)
 - [What isolation cost](what-isolation-cost.md)
+- [ZooKeeper and etcd on the serving path](zookeeper-and-etcd-on-the-serving-path.md)
 - [Catching up on separate machines](catching-up-on-separate-machines.md)
 - [Relaying a flood](relaying-a-flood.md)
 

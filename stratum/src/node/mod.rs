@@ -10,6 +10,7 @@ mod free_memory;
 mod frontends;
 pub mod grants;
 pub mod http;
+pub mod http_cursors;
 pub mod http_frontend;
 pub(crate) mod huge_pages;
 mod log_writer;

@@ -203,6 +203,9 @@ impl Connection {
         if before != after {
             self.client.pools().iter().for_each(|pool| pool.count(before, after));
         }
+        if after.bytes > before.bytes.max(SMALL_BYTES_MAX) {
+            self.client.node.large_charge.notify_one();
+        }
         after.live > before.live
     }
 }

@@ -22,6 +22,7 @@ use std::sync::{Arc, Weak};
 use parking_lot::Mutex;
 use stratum_host::{ExecutorId, Instant};
 use stratum_types::ClientId;
+use tokio::sync::Notify;
 
 pub use self::account::{Account, Charge, OverBudget, SMALL_BYTES_MAX};
 use self::pool::Pool;
@@ -48,6 +49,7 @@ struct Node {
     pool: Pool,
     client_bytes: usize,
     ids_issued: AtomicU64,
+    large_charge: Notify,
     /// Those that have a connection, or something still held for one.
     clients: Mutex<BTreeMap<String, Weak<Client>>>,
 }
@@ -74,6 +76,7 @@ impl Budget {
             pool: Pool::new(node_bytes),
             client_bytes,
             ids_issued: AtomicU64::new(0),
+            large_charge: Notify::new(),
             clients: Mutex::default(),
         }))
     }
@@ -113,6 +116,12 @@ impl Budget {
     /// What all clients hold now.
     pub fn bytes(&self) -> usize {
         self.0.pool.bytes()
+    }
+
+    /// Waits until a connection has grown past a small charge, since this last returned. It is for
+    /// one waiter.
+    pub async fn until_large_charge(&self) {
+        self.0.large_charge.notified().await;
     }
 }
 

@@ -4,18 +4,14 @@
 //! TENANT_QUOTAS="acme=100000 globex=5000000" outside-layers up --tls
 //! ```
 
-mod compression;
-mod tenant_quota;
-
 use std::collections::BTreeMap;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use outside_layers::compression::Compression;
+use outside_layers::tenant_quota::TenantQuota;
 use stratum_layers::batching::Batching;
 use stratum_stack::{Layer, Stack};
-
-use crate::compression::Compression;
-use crate::tenant_quota::TenantQuota;
 
 fn main() -> anyhow::Result<ExitCode> {
     let parse = |quota: &str| {

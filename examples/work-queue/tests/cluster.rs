@@ -190,6 +190,8 @@ fn a_watch_and_a_listing_miss_nothing_though_shards_split_and_nodes_die() {
     let one = producer.watch("/watch/queue-1", &mut cursor);
     let jobs = listed.iter().filter(|(queue, _)| queue == "queue-1").map(|(_, job)| job);
     assert!(one.iter().map(|change| &change["value"]).eq(jobs), "{one:?}");
+    let mixed_up = producer.next_node().get::<Value>(&format!("/waiting?cursor={cursor}"));
+    assert!(format!("{:#}", mixed_up.unwrap_err()).contains("not from this listing"));
     let refusal = producer.next_node().get_lines::<Value>(&format!("/watch?cursor={cursor}")).err();
     assert!(refusal.unwrap().to_string().contains("not from a watch of these keys"));
 }

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use stratum_serving::{Batch, Cause, Change, Listing, Page, Watchable};
 use stratum_stack::{Database, Failure, FailureKind, Fault, Keyspace, RowKey};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::http_frontend::{Caller, Failed, json_lines};
 
@@ -71,10 +72,14 @@ impl<D: Database> Caller<D> {
         listing: L,
         cursor: Cursor,
     ) -> Result<JsonPage<L::Item>, Failure> {
-        self.dataset(dataset).await?;
+        let id = self.dataset(dataset).await?;
+        // Any bytes would do as a place to go on from, so a mixed-up cursor would skip rows unseen.
+        let stamp = (xxh3_64_with_seed(L::NAME.as_bytes(), id.0.into()) as u32).to_be_bytes();
+        let from = cursor.bytes.strip_prefix(&stamp).or(cursor.bytes.is_empty().then_some(&[]));
+        let foreign = || FailureKind::Invalid.because("the cursor is not from this listing");
         let Page { items, next } =
-            self.read_all(dataset, listing, &cursor.bytes, cursor.limit).await?;
-        Ok(JsonPage { items, next: next.map(hex::encode) })
+            self.read_all(dataset, listing, from.ok_or_else(foreign)?, cursor.limit).await?;
+        Ok(JsonPage { items, next: next.map(|next| hex::encode([&stamp, &next[..]].concat())) })
     }
 
     /// A [watch](stratum_serving::Served::watch) of the rows of `keyspace` that have this prefix,

@@ -1,6 +1,5 @@
 //! Work that takes many entries, and what is left in the store after it.
 
-use std::ops::ControlFlow;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -8,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use stratum_host::sim::Sim;
 use stratum_stack::testing::TestShard;
-use stratum_stack::{ChangeLog, FailureKind, Handle, Read};
+use stratum_stack::{FailureKind, Handle, Read, Tag};
 use stratum_table::frontend::Tables;
 use stratum_table::{Change, Columns, Command, Mutation, Rejection, Table};
 use stratum_table_api::pb::{self, Code, Value, value::Kind};
@@ -61,14 +60,9 @@ impl Rig {
 
     async fn keys_after_a_while(&self) -> usize {
         self.sim.sleep(LONG).await;
-        let (view, mut writes) = (self.replica.read().await.unwrap(), 0);
-        // The feed has a keyspace of its own. Each write that is left there counts as a key.
-        let count = |_, _| {
-            writes += 1;
-            ControlFlow::Continue(())
-        };
-        ChangeLog::of::<Table>(TABLES[0]).read(&view, &(0..=u64::MAX), 0, count).unwrap();
-        view.with_prefix(&[]).count() + writes
+        let (view, feeds) = (self.replica.read().await.unwrap(), Tag::of("change logs").bytes());
+        let in_feeds = view.everything().filter(|row| row.as_ref().unwrap().0.starts_with(&feeds));
+        view.with_prefix(&[]).count() + in_feeds.count()
     }
 
     async fn query(&self) -> Result<Vec<pb::Row>, Code> {
@@ -139,7 +133,7 @@ fn rows_that_expire_and_a_feed_that_ages_leave_nothing() {
         rig.put(0..ROWS, 0, 1000).await;
         rig.put(0..ROWS / 2, 1, 2000).await;
         assert!(!rig.watch(cursor.clone()).await.unwrap().changes.is_empty());
-        assert_eq!(rig.keys_after_a_while().await, RECORDS);
+        assert_eq!(rig.keys_after_a_while().await, RECORDS + 1, "the feed keeps only its head");
         assert_eq!(rig.watch(cursor).await, Err(Code::CursorTooOld));
     });
 }

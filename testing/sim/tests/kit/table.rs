@@ -19,6 +19,14 @@ fn the_table_store_passes() {
         .check(crate::seeds());
 }
 
+/// A watch would end whenever the feed goes off, so this has none.
+#[test]
+fn the_table_store_passes_while_its_feeds_come_and_go() {
+    let settings =
+        |sim: &Sim| Settings { feed_retention_ms: *sim.pick(&[0, 2000]), ..settings(sim) };
+    Kit::new(|| Table, command).configuring(settings).check(0..8);
+}
+
 fn command(sim: &Sim, written: &[Written]) -> Command {
     let table = *sim.pick(&[DATASET, DATASET, OTHER_DATASET]);
     let mutation = |_| Mutation {

@@ -15,9 +15,9 @@ pub(crate) struct CountedIo<F> {
 pub(crate) trait ReadCounter: Unpin {
     fn count(&self, bytes: usize);
 
-    /// Whether the connection must yield before it reads more.
-    fn is_turn_over(&self) -> bool {
-        false
+    /// Waits until the connection may read more.
+    fn poll_turn(&mut self, _: &mut Context) -> Poll<()> {
+        Poll::Ready(())
     }
 }
 
@@ -35,10 +35,7 @@ impl<F: ReadCounter> CountedIo<F> {
 
 impl<F: ReadCounter> AsyncRead for CountedIo<F> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, to: &mut ReadBuf) -> Poll<Result<()>> {
-        if self.counter.is_turn_over() {
-            cx.waker().wake_by_ref();
-            return Poll::Pending;
-        }
+        ready!(self.counter.poll_turn(cx));
         let before = to.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(cx, to))?;
         self.counter.count(to.filled().len() - before);

@@ -20,6 +20,7 @@ use tokio::sync::oneshot;
 use tonic::Status;
 use tonic::service::Routes;
 
+use crate::backpressure::{Backpressure, Unanswered};
 use crate::counted_io::CountedIo;
 use crate::replies::{charged_until_sent, with_streamed_replies};
 use crate::requests::Requests;
@@ -94,7 +95,9 @@ async fn serve_connection(
 ) -> std::io::Result<()> {
     let (stream, permit) = admission.await?;
     let (window, open_calls) = (Window::new(permit.account()), Arc::new(()));
-    let stream = TokioIo::new(CountedIo::new(stream, window.clone()));
+    let unanswered = Arc::<Unanswered>::default();
+    let backpressure = Backpressure::new(&host, permit.account(), &window, &unanswered);
+    let stream = TokioIo::new(CountedIo::new(stream, backpressure));
     let guarded = service_fn(|request: hyper::Request<Incoming>| {
         let need = needs(request.uri().path());
         if let Err(denied) = permit.check_need(need) {
@@ -103,7 +106,8 @@ async fn serve_connection(
         let (mut head, body) = request.into_parts();
         let fixed_bytes = if Arc::strong_count(&open_calls) > CALLS_FREE { CALL_BYTES } else { 0 };
         let overhead = permit.account().hold(fixed_bytes + head_bytes(&head));
-        let requests = Requests::new(&host, window.track(body), &permit, need);
+        let requests =
+            Requests::new(&host, window.track(body), &permit, need, unanswered.begin_call());
         let (account, overhead) =
             (permit.account().clone(), Arc::new((overhead, open_calls.clone())));
         head.extensions.insert(permit.clone());
@@ -111,6 +115,7 @@ async fn serve_connection(
         let answering =
             service.call(hyper::Request::from_parts(head, requests.clone().into_body()));
         Either::Left(answering.map_ok(move |response| {
+            requests.note_answer_begun();
             with_streamed_replies(response).map(|body| {
                 tonic::body::Body::new(charged_until_sent(body, account, overhead, Some(requests)))
             })

@@ -2,6 +2,7 @@
 //! and memory budget before they buffer anything for it, and charge it for all that they hold.
 
 mod aside;
+mod backpressure;
 mod counted_io;
 mod fields;
 mod framed;

@@ -14,6 +14,7 @@ use stratum_access::{Charge, Need, OverBudget, Permit, SMALL_BYTES_MAX};
 use stratum_host::Host;
 use tonic::Status;
 
+use crate::backpressure::UnansweredCall;
 use crate::grpc::over_budget;
 use crate::window::Tracked;
 use crate::{COPIES, FIELD_BYTES, count_fields, refuse};
@@ -55,6 +56,8 @@ struct Reader {
     pause: Option<BoxFuture<'static, ()>>,
     pauses_left: u32,
     in_a_row: u32,
+    /// There is none once the answer has begun.
+    unanswered: Option<UnansweredCall>,
 }
 
 /// Takes a call's messages past tonic, which would keep a buffer the size of the largest for as
@@ -71,7 +74,13 @@ pub fn requests_of<T>(request: &tonic::Request<T>, bytes_max: usize) -> Requests
 }
 
 impl Requests {
-    pub(crate) fn new(host: &Host, body: Tracked, permit: &Permit, need: Option<Need>) -> Self {
+    pub(crate) fn new(
+        host: &Host,
+        body: Tracked,
+        permit: &Permit,
+        need: Option<Need>,
+        unanswered: UnansweredCall,
+    ) -> Self {
         Self(Arc::new(Mutex::new(Reader {
             host: host.clone(),
             permit: permit.clone(),
@@ -87,7 +96,12 @@ impl Requests {
             pause: None,
             pauses_left: 0,
             in_a_row: 0,
+            unanswered: Some(unanswered),
         })))
+    }
+
+    pub(crate) fn note_answer_begun(&self) {
+        self.0.lock().unanswered = None;
     }
 
     /// The messages with their prefixes, for tonic.
@@ -201,6 +215,7 @@ impl Reader {
     fn take_message(&mut self) -> Result<Bytes, Status> {
         let message = Bytes::from(std::mem::take(&mut self.message));
         (self.length, self.pauses_left) = (None, ROOM_PAUSES_MAX);
+        self.unanswered.iter_mut().for_each(|call| call.add(message.len()));
         if self.is_for_tonic {
             let fields = count_fields(&message[PREFIX_BYTES..], &[], UNARY_FIELDS_MAX);
             if fields > UNARY_FIELDS_MAX {

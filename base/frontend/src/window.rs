@@ -64,6 +64,11 @@ impl Window {
         tally.correct();
     }
 
+    /// Whether anything has been read since it last settled.
+    pub fn is_in_turn(&self) -> bool {
+        self.0.lock().arrived > 0
+    }
+
     pub fn track(&self, body: Incoming) -> Tracked {
         self.0.lock().ready_bodies += 1;
         let (is_ready, was_woken, reader) = (true.into(), false.into(), AtomicWaker::new());
@@ -77,8 +82,12 @@ impl ReadCounter for Window {
         self.0.lock().arrived += bytes;
     }
 
-    fn is_turn_over(&self) -> bool {
-        self.0.lock().arrived >= TURN_BYTES_MAX
+    fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
+        if self.0.lock().arrived < TURN_BYTES_MAX {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
     }
 }
 

@@ -68,6 +68,11 @@ impl Server {
         fn requests(request: Request) -> Requests {
             requests_of(&tonic::Request::from_http(request), 8 * MB)
         }
+        async fn slow(request: Request) {
+            let mut messages = requests(request);
+            let _first = messages.next().await;
+            pending().await
+        }
         Self::start(|host, entrance| {
             let echoing = host.clone();
             let echo = move |request| {
@@ -78,6 +83,7 @@ impl Server {
             let routes = Router::new()
                 .route("/echo", post(echo))
                 .route("/deaf", post(|_: Request| pending::<()>()))
+                .route("/slow", post(slow))
                 .route("/large", post(|| ready(send_reply(vec![0u8; MB]))));
             serve_grpc(host, entrance, routes.into())
         })
@@ -253,4 +259,21 @@ async fn an_http_body_is_refused_by_its_length_for_want_of_rights_or_of_room() {
     let mut modest = begin("modest", MB).await;
     modest.write_all(&vec![0; MB]).await.unwrap();
     assert_eq!(status(modest).await, "200");
+}
+
+#[tokio::test]
+async fn a_client_that_holds_much_has_its_small_requests_left_in_the_socket_but_not_for_ever() {
+    let (server, length) = (Server::grpc(), 30 << 10);
+    let (mut client, mut calls) = (server.connect("greedy").await, Vec::new());
+    while server.budget.bytes() <= CLIENT_BYTES / 4 {
+        let before = server.budget.bytes();
+        calls.push(client.call("/slow", length, length).await.unwrap());
+        server.until_holding(|bytes| bytes > before + length).await;
+    }
+    let (before, began) = (server.budget.bytes(), std::time::Instant::now());
+    for _ in 0..20 {
+        calls.push(client.call("/slow", length, length).await.unwrap());
+    }
+    server.until_holding(|bytes| bytes >= before + 20 * 2 * length).await;
+    assert!(began.elapsed() >= Duration::from_millis(300), "they were read with no pause");
 }

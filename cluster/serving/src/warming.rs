@@ -37,7 +37,8 @@ impl<D: Database> Served<D> {
         let client = self.client;
         let task = self.host().spawn(async move {
             if let Ok(turn) = host.timeout(WAIT_MAX, threads.take(client)).await {
-                let reading = host.unblock(move || {
+                // `unblock` would start a thread whenever none had yet gone idle, up to hundreds.
+                let reading = host.isolate(move || {
                     read();
                     drop((turn, done.send(())));
                 });

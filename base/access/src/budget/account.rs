@@ -128,6 +128,11 @@ impl Account {
         Some((if *usual == executor { queue.clone() } else { look_up() }, connection.numbers[0]))
     }
 
+    /// Whether all of the client's connections together hold more than a quarter of its budget.
+    pub fn client_holds_much(&self) -> bool {
+        self.0.as_ref().is_some_and(|it| it.client.pool.bytes() > it.client.node.client_bytes / 4)
+    }
+
     pub fn is_evicted(&self) -> bool {
         self.0.as_ref().is_some_and(|connection| connection.balance.lock().is_evicted)
     }

@@ -1,0 +1,99 @@
+//! Leaves requests in a connection's socket while its client holds much, and it has many unanswered.
+//!
+//! A small request is never refused, so hundreds of connections could otherwise bring in more than
+//! their client's budget. Only whole messages count, whose answers need nothing more to be read. One
+//! may still wait for a later request, as a lock waits for its unlock, so no pause is long.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::task::AtomicWaker;
+use stratum_access::{Account, SMALL_BYTES_MAX};
+use stratum_host::Host;
+
+use crate::counted_io::ReadCounter;
+use crate::window::Window;
+
+/// A connection that is held back still reads one turn's worth this often.
+const PAUSE_MAX: Duration = Duration::from_millis(100);
+
+/// The whole messages of a connection's calls that have not begun to be answered.
+#[derive(Default)]
+pub(crate) struct Unanswered {
+    bytes: AtomicUsize,
+    reader: AtomicWaker,
+}
+
+/// One call's part of those, until it is dropped.
+pub(crate) struct UnansweredCall {
+    all: Arc<Unanswered>,
+    bytes: usize,
+}
+
+pub(crate) struct Backpressure {
+    host: Host,
+    account: Account,
+    window: Window,
+    unanswered: Arc<Unanswered>,
+    pause: Option<BoxFuture<'static, ()>>,
+}
+
+impl Unanswered {
+    pub fn begin_call(self: &Arc<Self>) -> UnansweredCall {
+        UnansweredCall { all: self.clone(), bytes: 0 }
+    }
+
+    fn are_many(&self) -> bool {
+        self.bytes.load(SeqCst) > SMALL_BYTES_MAX
+    }
+}
+
+impl UnansweredCall {
+    pub fn add(&mut self, bytes: usize) {
+        self.bytes += bytes;
+        self.all.bytes.fetch_add(bytes, SeqCst);
+    }
+}
+
+impl Drop for UnansweredCall {
+    fn drop(&mut self) {
+        if self.all.bytes.fetch_sub(self.bytes, SeqCst) > SMALL_BYTES_MAX && !self.all.are_many() {
+            self.all.reader.wake();
+        }
+    }
+}
+
+impl Backpressure {
+    pub fn new(
+        host: &Host,
+        account: &Account,
+        window: &Window,
+        unanswered: &Arc<Unanswered>,
+    ) -> Self {
+        let (host, account) = (host.clone(), account.clone());
+        Self { host, account, window: window.clone(), unanswered: unanswered.clone(), pause: None }
+    }
+}
+
+impl ReadCounter for Backpressure {
+    fn count(&self, bytes: usize) {
+        self.window.count(bytes);
+    }
+
+    fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
+        let is_pressed = self.unanswered.are_many() && self.account.client_holds_much();
+        if is_pressed && !self.window.is_in_turn() {
+            self.unanswered.reader.register(context.waker());
+            let pause = self.pause.get_or_insert_with(|| self.host.sleep(PAUSE_MAX));
+            if self.unanswered.are_many() && pause.poll_unpin(context).is_pending() {
+                return Poll::Pending;
+            }
+        }
+        self.pause = None;
+        self.window.poll_turn(context)
+    }
+}

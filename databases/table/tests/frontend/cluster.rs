@@ -50,6 +50,7 @@ pub struct Node {
     /// Behind the relay.
     pub address: String,
     pub budget: Budget,
+    pub json: axum::Router,
     /// Stands in front of its port for other nodes.
     pub peer_relay: Relay,
     peers: Peers,
@@ -184,12 +185,13 @@ impl Cluster {
         let entrance = Entrance::from(Box::<dyn stratum_host::Listener>::from(listener));
         let budget = entrance.budget.clone();
         let served = Served::start(host.clone(), &peers, directory.clone(), budget.clone());
-        let routes = frontend::open(served, b"secret".into()).grpc;
+        let frontend::Services { grpc: routes, json } = frontend::open(served, b"secret".into());
         let serving = host.spawn(stratum_frontend::serve_grpc(host.clone(), entrance, routes));
         Node {
             relay,
             address,
             budget,
+            json,
             peer_relay,
             peers,
             directory,

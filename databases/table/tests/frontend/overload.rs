@@ -179,3 +179,20 @@ async fn clients_of_a_node_that_forwards_take_turns_at_the_replica() {
     }
     assert!(Some(modest) < last, "it waited for the whole flood");
 }
+
+#[tokio::test]
+async fn an_answer_in_json_is_charged_before_its_connection_has_taken_it() {
+    use tonic::codegen::Service;
+
+    let cluster = Cluster::start().await;
+    cluster.stub(1).await.write(write([put("p", "s", blob(1_000_000))])).await.unwrap();
+    let node = cluster.node(1);
+    until(|| node.budget.bytes() < 1 << 18).await;
+    let permit = stratum_access::Permit::UNLIMITED.charging(node.budget.open_account("client"));
+    let request = axum::http::Request::get(format!("/v1/tables/{TABLE}/rows/p/s"));
+    let request = request.extension(permit).body(axum::body::Body::empty()).unwrap();
+    let mut answering = Box::pin(node.json.clone().call(request));
+    assert!(futures::poll!(&mut answering).is_pending());
+    until(|| node.budget.bytes() > 900_000).await;
+    assert!(answering.await.unwrap().status().is_success());
+}

@@ -11,21 +11,25 @@ mod writes;
 
 use std::sync::Arc;
 
+use axum::body::HttpBody;
 use axum::extract::{Request, State};
+use axum::http::Method;
 use axum::response::{IntoResponse, Response};
 use axum::routing::any;
 use axum::{Extension, Router};
 use percent_encoding::percent_decode_str;
 use serde::Serialize;
 use stratum_access::Permit;
+use stratum_serving::over_budget;
 use stratum_table_api::limits::WRITE_BYTES_MAX;
 use stratum_table_api::pb::Key;
 use tokio::sync::oneshot;
+use tonic::Status;
 
 use self::call::Call;
 use self::failure::{Failed, invalid};
-use super::Frontend;
 use super::service::Service;
+use super::{Frontend, translate};
 
 /// Room for the largest write, in hexadecimal.
 const BODY_BYTES_MAX: usize = 3 * WRITE_BYTES_MAX;
@@ -49,9 +53,18 @@ async fn serve(
     let (answering, answer) = oneshot::channel();
     let (host, account) = (frontend.host.clone(), permit.account().clone());
     let _working = host.spawn(account.schedule(&host, async move {
-        let _ = answering.send(dispatch(Service(frontend), permit, request).await.into_response());
+        let (is_read, account) = (request.method() == Method::GET, permit.account().clone());
+        let mut response = dispatch(Service(frontend), permit, request).await.into_response();
+        // It is charged from now, since every other connection may have a turn before the port's.
+        let (bytes, mut charge) = (response.body().size_hint().lower() as usize, account.hold(0));
+        if !is_read {
+            charge.set(bytes);
+        } else if let Err(why) = charge.try_set(bytes) {
+            response = Failed::from(Status::from(translate(over_budget(why)))).into_response();
+        }
+        let _ = answering.send((response, charge));
     }));
-    answer.await.unwrap_or_else(|_| Failed::stopping().into_response())
+    answer.await.map_or_else(|_| Failed::stopping().into_response(), |(response, _charge)| response)
 }
 
 async fn dispatch(service: Service, permit: Permit, request: Request) -> Answer {

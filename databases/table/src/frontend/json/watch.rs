@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use axum::body::Body;
 use axum::response::IntoResponse;
 use futures::{StreamExt, stream};
+use prost::Message;
 use serde::Serialize;
 use serde_json::json;
 use stratum_table_api::pb;
@@ -33,7 +34,10 @@ pub(super) async fn watch(mut call: Call) -> Answer {
     let mut responses = call.service.changes(call.request(watch)?).await?;
     // A watch that cannot begin gets a status. One that fails later gets a last line.
     let first = responses.next().await.ok_or_else(Failed::stopping)??;
-    let mut responses = stream::iter([Ok(first)]).chain(responses);
+    // Every other connection may have a turn before the task below takes it.
+    let charge = call.permit.account().hold(first.encoded_len());
+    let first = stream::iter([(first, charge)]).map(|(first, _charge)| Ok(first));
+    let mut responses = first.chain(responses);
     let (sender, mut receiver) = mpsc::channel(1);
     let (host, account) = (call.service.0.host.clone(), call.permit.account().clone());
     let reading = host.spawn(account.schedule(&host, async move {

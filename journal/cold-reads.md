@@ -31,7 +31,7 @@ the machines were too noisy to say whether the design is why. RocksDB's own cach
 only there, or in the page cache, pays for a hand-off that it does not need. We have not measured that cost.
 
 Scans, the other databases, and the reads that a write makes as it is applied still wait for the disk where they run.
-The simulation's store is never cold, so only real processes test this.
+The simulation's store is never cold, so only real processes test this. ([Scans were mended later](costs-on-the-serving-path.md).)
 
 ## What else the separate machines showed
 - **Reads are spread by their number, and that is the wrong measure.** Two-core leaseholders had almost no idle time at 28,000

@@ -23,7 +23,7 @@ Only the last option was built. The others were rejected by reasoning.
 | **a call for each batch, with early outcomes as messages** | `net` notices a loss, one timer serves the batch, and no job waits for another. |
 
 The messages take the same connection as the reply, so whatever has no outcome when the call ends was lost.
-There is no timer for batching: a batch is what was queued when its task got a thread. That was 20 calls at 30,000 a second.
+There is no timer for batching: a batch is what [one client](costs-on-the-serving-path.md) had queued when its task got a thread. That was 20 calls at 30,000 a second.
 
 A write that is sent to a dead node has an unknown outcome. So a batch first waits until `net` knows the node's health, which costs
 one round trip after 15 s without calls. `net` also had to tell "no handler" from "the handler dropped it", or every write to a node

@@ -50,6 +50,7 @@ The first was never about being unread: those answers were refused. With a load 
 The last two are not within their limits yet. The multis' waits are longest in the first second, when every session's first multi also spends an
 ordinary entry's slack. Of the connections' memory, about 150 MB is the data written, which every node gains. The node grew by 225 to 240 MB
 on pinned threads, and by 290 to 385 on the shared workers. Having the allocator give pages back after 10 ms made that 250, so much of it is free memory.
+[That was followed up](costs-on-the-serving-path.md).
 
 ## What went wrong
 

@@ -162,6 +162,8 @@ fn large_answers_wait_for_the_network_and_small_ones_overtake_them() {
 #[test]
 fn a_clients_many_batches_do_not_each_make_an_answer_that_the_network_has_no_room_for() {
     with_cluster(&[1], async |Cluster { sim, shard, budget, entry }| {
+        // Calls that wait for the first connection would go as one batch.
+        entry.read(Count(0)).await.unwrap();
         sim.delay("n1", "n4", Duration::from_millis(5));
         shard.log.hold_barriers(true);
         let served = entry.by(&Budget::default().open_account("client"));

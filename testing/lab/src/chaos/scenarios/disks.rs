@@ -72,10 +72,11 @@ fn damage_at_rest(stage: &mut Stage, random: &mut SmallRng) -> anyhow::Result<()
         [("log", ".log"), ("log", ""), ("stores", ".sst"), ("stores", ""), ("meta", ""), ("", "")]
     {
         let victim = stage.sequencer()?;
-        // A store has no table file until its first flush.
+        // A store has no table file until its first flush, which begins with an empty one.
         eventually(|| {
             let files = files_in(&stage.data(victim).join(folder));
-            let has_one = files.iter().any(|(path, _)| path.to_string_lossy().ends_with(ending));
+            let mut with_data = files.iter().filter(|(_, bytes)| *bytes > 0);
+            let has_one = with_data.any(|(path, _)| path.to_string_lossy().ends_with(ending));
             ensure!(has_one, "{victim} has no `{folder}/*{ending}` to damage");
             Ok(())
         })?;

@@ -224,3 +224,12 @@ Found on the way:
 - Seeds [stopped replaying](test-kit.md#splits-watches-and-layers-2027-01-01), for two reasons.
 - The key-value store gave `Served::watch` a key twice in one write, if a transaction wrote it twice. etcd's frontend refuses those.
 - If the run that makes another cluster's disks failed, `stratum-sim` ended without a word, so trap 14-dedup-by-highest could not be seen caught.
+
+## By reading the serving path
+Two reviewers who wrote none of it found these. None was seen to happen.
+- `stratum recover` could give a lost table's ID to a new one, which would then have shown its rows. Restore already left a gap.
+- The end of an etcd lease could be reported while its batch was being applied, so a read after that still had its keys. Moving apply
+  to another thread had opened this, and the simulator, in which a batch is one step, cannot see it.
+- A ZooKeeper read counted the write ahead of it as its barrier, even if an outside layer had refused that before the log.
+- A skipped change of settings was sent again, and would have halted the shard each time. A skipped chore ended a table's chores for good.
+- Trimming a change log whose head a split's sweep had just deleted broke an assertion, on every replica.

@@ -87,9 +87,11 @@ impl Layer for Configurations {
     ) -> Applied {
         let old = Self::of(&**txn, dataset)?;
         if new > old && !old.is_dropped {
-            // A command that was postponed or skipped has changed nothing, so neither may this.
-            if let Err(failure) = rest.apply(txn)? {
-                return Ok(Err(failure));
+            // A command that failed is sent again, so this must change nothing either. But one
+            // that an operator skipped counts as done, or it would come back and halt the shard.
+            let outcome = rest.apply(txn)?;
+            if outcome.is_err() && outcome != crate::skip::refusal() {
+                return Ok(outcome);
             }
             txn.put_value(&dataset.0.to_be_bytes(), &new);
             if new.is_dropped {

@@ -24,6 +24,7 @@ use stratum_types::{LogId, NodeId, Position};
 
 use super::orders::{Done, Order, Task};
 use super::{AdminError, Overview, ShardStatus, unavailable};
+use crate::map::{DATASET_IDS_SKIPPED, from_json, to_json};
 use crate::map::{Key, Roll, SplitPlan};
 use crate::split::SplitStep;
 use crate::{Node, Purpose};
@@ -133,6 +134,9 @@ impl Node {
                 register.value = doubted(register, gap)?.encode();
             }
         }
+        let last_id = registers.entry(Key::LastDatasetId.to_string()).or_default();
+        let known = if last_id.value.is_empty() { Ok(0) } else { from_json::<u32>(&last_id.value) };
+        last_id.value = to_json(&(known.map_err(unavailable)? + DATASET_IDS_SKIPPED));
         recovery_survey.rebuild(registers).await.map_err(unavailable)?;
         self.retry_for(START_WAIT, || self.refresh_map()).await.map_err(unavailable)
     }

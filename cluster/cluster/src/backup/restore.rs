@@ -17,14 +17,12 @@ use super::map_copies::SavedShard;
 use super::{Backups, Contents, Destination};
 use crate::AdminError;
 use crate::admin::unavailable;
-use crate::map::{Key, ShardRecord, to_json};
+use crate::map::{DATASET_IDS_SKIPPED, Key, ShardRecord, to_json};
 
 /// Tells this founding from any other, so that only a repeat of it is let through.
 const RESTORED: &str = "backup/restored-from";
 /// Room for the entries that a backup which still runs may add between two attempts.
 const POSITIONS_SKIPPED: u64 = 1_000_000;
-/// Room for the datasets that were made too late for the backup, whose IDs clients may still hold.
-const DATASET_IDS_SKIPPED: u32 = 100_000;
 /// A node that dies is given up on much sooner.
 const REBUILD_WAIT: Duration = Duration::from_secs(24 * 3600);
 const OPEN_WAIT: Duration = Duration::from_secs(60);

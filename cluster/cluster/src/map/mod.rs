@@ -26,6 +26,10 @@ pub use self::placing::{Move, Reason};
 pub(crate) use self::records::{CHAINS, ClusterRecord, Key, RECORDS, ShardRecord};
 pub use self::records::{NodeRecord, Purpose};
 
+/// After a restore or a recovery, the next dataset's ID is this much further on. Datasets that the
+/// map has lost may still have rows in shards, and clients may still hold their IDs.
+pub(crate) const DATASET_IDS_SKIPPED: u32 = 100_000;
+
 #[derive(Default)]
 pub(crate) struct Map {
     pub cluster: Option<ClusterRecord>,

@@ -18,6 +18,8 @@ use super::{Command, Table, expiry, feed, index};
 /// so changing them needs a new command.
 pub(super) const SHARE_ROWS_MAX: usize = 500;
 const SHARE_BYTES_MAX: usize = 1 << 20;
+/// A timer that is so late may never fire, as when an operator has skipped its chore.
+const TIMER_LOST_AFTER: Duration = Duration::from_secs(5);
 
 /// Each kind of work goes on from where it was, since looking at deleted keys again is slow.
 #[derive(Default, Serialize, Deserialize)]
@@ -75,8 +77,9 @@ impl Chores {
     /// Saves these, and has them run at `at` if not before.
     pub fn run_by(mut self, txn: &mut Txn, table: DatasetId, at: WallTime) {
         // A timer for this very time would fire in this entry, and again, and again.
-        let at = at.max(txn.now() + Duration::from_millis(1));
-        if self.due.is_none_or(|due| at < due) {
+        let soonest = txn.now() + Duration::from_millis(1);
+        let at = if self.is_timer_lost(txn) { soonest } else { at.max(soonest) };
+        if self.needs_timer(txn, at) {
             self.due = Some(at);
             let key = Bytes::copy_from_slice(&Space::Chores.of(table));
             txn.ask(Timer::Set {
@@ -86,6 +89,14 @@ impl Chores {
             });
         }
         txn.put_value(&Space::Chores.of(table), &self);
+    }
+
+    fn is_timer_lost(&self, txn: &Txn) -> bool {
+        self.due.is_some_and(|due| due + TIMER_LOST_AFTER < txn.now())
+    }
+
+    fn needs_timer(&self, txn: &Txn, at: WallTime) -> bool {
+        self.due.is_none_or(|due| at < due) || self.is_timer_lost(txn)
     }
 
     /// Says whether it is all gone. It goes before the rest, whose end reports what was freed.
@@ -113,7 +124,7 @@ impl Chores {
 /// Makes sure that the chores run at `at`, or before.
 pub(super) fn wake_by(txn: &mut Txn, table: DatasetId, at: WallTime) -> Result<(), Fault> {
     let chores = Chores::read(txn, table)?;
-    if chores.due.is_none_or(|due| at < due) {
+    if chores.needs_timer(txn, at) {
         chores.run_by(txn, table, at);
     }
     Ok(())

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use stratum_host::sim::Sim;
 use stratum_stack::testing::TestShard;
-use stratum_stack::{FailureKind, Handle, Read, Tag};
+use stratum_stack::{Era, FailureKind, Handle, Read, Skip, Tag};
 use stratum_table::frontend::Tables;
 use stratum_table::{Change, Columns, Command, Mutation, Rejection, Table};
 use stratum_table_api::pb::{self, Code, Value, value::Kind};
@@ -135,6 +135,39 @@ fn rows_that_expire_and_a_feed_that_ages_leave_nothing() {
         assert!(!rig.watch(cursor.clone()).await.unwrap().changes.is_empty());
         assert_eq!(rig.keys_after_a_while().await, RECORDS + 1, "the feed keeps only its head");
         assert_eq!(rig.watch(cursor).await, Err(Code::CursorTooOld));
+    });
+}
+
+/// As an operator would, if the next entry's command halted the replicas.
+fn skip_next_command(shard: &TestShard) {
+    let skip = Skip { era: Era::default(), position: shard.log.tail(), command: Some(0) };
+    assert!(shard.log.skip(skip));
+}
+
+#[test]
+fn chores_go_on_with_the_next_write_after_one_was_skipped() {
+    let sim = Sim::new(7);
+    sim.run(async {
+        let shard = start(&sim).await;
+        let rig = Rig::on(&sim, &shard);
+        rig.put(0..10, 0, 1000).await;
+        skip_next_command(&shard);
+        let stuck = rig.keys_after_a_while().await;
+        assert!(stuck > 10 + RECORDS, "{stuck}");
+        rig.put(10..11, 0, 1000).await;
+        assert_eq!(rig.keys_after_a_while().await, RECORDS);
+    });
+}
+
+#[test]
+fn a_drop_whose_command_was_skipped_is_not_sent_again() {
+    let sim = Sim::new(7);
+    sim.run(async {
+        let shard = start(&sim).await;
+        let rig = Rig::on(&sim, &shard);
+        skip_next_command(&shard);
+        assert_eq!(rig.tables.drop_table(&rig.table, None).await, Ok(true));
+        assert_eq!(rig.query().await, Err(Code::NoSuchTable));
     });
 }
 

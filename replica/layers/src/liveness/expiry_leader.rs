@@ -109,9 +109,8 @@ impl Liveness {
             let mut pause = CHECK_INTERVAL;
             if let Some(position) = position {
                 for (responder, asked) in waiting {
-                    let left = |key| Some(self.state.lock().deadline(key, alert_since)? - now);
-                    let left = asked.into_iter().map(left).collect();
-                    responder.reply(&Receipt { position, left });
+                    let receipt = self.state.lock().receipt(position, asked, alert_since, now);
+                    responder.reply(&receipt);
                 }
                 let mut keys = self.state.lock().overdue(alert_since, now);
                 if !keys.is_empty() {
@@ -139,6 +138,18 @@ impl Liveness {
 }
 
 impl State {
+    fn receipt(
+        &self,
+        barrier: Position,
+        asked: Vec<Key>,
+        alert_since: Instant,
+        now: Instant,
+    ) -> Receipt {
+        let position = if asked.is_empty() { barrier } else { barrier.max(self.changed_until) };
+        let left = asked.into_iter().map(|key| Some(self.deadline(key, alert_since)? - now));
+        Receipt { position, left: left.collect() }
+    }
+
     fn deadline(&self, key: Key, alert_since: Instant) -> Option<Instant> {
         self.watched.get(&key).map(|watched| watched.renewed.max(alert_since) + watched.timeout)
     }
@@ -162,5 +173,21 @@ impl State {
             });
         }
         overdue
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_stack::Tag;
+
+    use super::*;
+
+    /// Otherwise a client could hear that its lease has ended, and then still read its keys.
+    #[test]
+    fn an_end_that_no_view_shows_yet_is_told_with_its_position() {
+        let (state, now) =
+            (State { changed_until: Position(8), ..State::default() }, Instant::default());
+        let receipt = state.receipt(Position(7), vec![(Tag::of("kv"), 1)], now, now);
+        assert_eq!((receipt.position, receipt.left), (Position(8), vec![None]));
     }
 }

@@ -81,6 +81,9 @@ struct State {
     watched: BTreeMap<Key, Watched>,
     /// When to look at each watch next. Renewals do not move it, so they cost no reordering.
     checks: BTreeSet<(Instant, Key)>,
+    /// Past the last entry that changed `watched`. That runs ahead of the views while a batch is
+    /// applied, so nobody may be told of it before their replica shows this position.
+    changed_until: Position,
 }
 
 struct Watched {
@@ -144,7 +147,9 @@ impl Liveness {
 
     fn stop(&self, txn: &mut LayerTxn, key: Key) {
         txn.delete(&row_key(key));
-        self.state.lock().stop(key);
+        let mut state = self.state.lock();
+        state.stop(key);
+        state.changed_until = txn.position() + 1;
     }
 }
 
@@ -180,7 +185,8 @@ impl Layer for Liveness {
 
     fn load(&self, view: &View) -> Result<(), Fault> {
         let (term, now) = (view.get_value(TERM)?.unwrap_or_default(), self.context.host().now());
-        let mut state = State { term, term_began: now, ..State::default() };
+        let mut state =
+            State { term, term_began: now, changed_until: view.position(), ..State::default() };
         for row in view.with_prefix(&[WATCH]) {
             let (key, row) = row?;
             state.start(wire::decode(&key[1..])?, wire::decode::<Row>(&row)?.0, now);
@@ -204,7 +210,9 @@ impl Liveness {
                 KeepAlive::Start { id, timeout, on_expiry } => {
                     let row: Row = (timeout, txn.position(), on_expiry);
                     txn.put_value(&row_key((asker, id)), &row);
-                    self.state.lock().start((asker, id), timeout, self.context.host().now());
+                    let mut state = self.state.lock();
+                    state.start((asker, id), timeout, self.context.host().now());
+                    state.changed_until = txn.position() + 1;
                     self.needed.notify_one();
                 }
             }

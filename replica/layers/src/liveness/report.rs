@@ -128,18 +128,17 @@ impl Liveness {
     }
 
     async fn deliver(&self, report: &Report) -> Option<Receipt> {
-        if self.state.lock().watched.is_empty() {
+        let receipt = if self.state.lock().watched.is_empty() {
             // There is no expiry leader then. But this replica may merely be behind.
-            let position = self.context.barrier().await.ok()?.position();
-            return self
-                .state
-                .lock()
-                .watched
-                .is_empty()
-                .then_some(Receipt { position, left: vec![None; report.asked.len()] });
-        }
-        let expiry_leader = self.state.lock().term.expiry_leader?;
-        let receipt = self.context.peers().call(expiry_leader, report, GAP_MAX).await.ok()?;
+            let barrier = self.context.barrier().await.ok()?.position();
+            let state = self.state.lock();
+            let (position, left) =
+                (barrier.max(state.changed_until), vec![None; report.asked.len()]);
+            state.watched.is_empty().then_some(Receipt { position, left })?
+        } else {
+            let expiry_leader = self.state.lock().term.expiry_leader?;
+            self.context.peers().call(expiry_leader, report, GAP_MAX).await.ok()?
+        };
         // A renewal may have come too late, and then the frontend must know of the expiry.
         let has_applied =
             |now: &Condition| now.view().is_ok_and(|v| v.position() >= receipt.position);

@@ -156,10 +156,11 @@ impl ChangeLog {
         mut writes_max: usize,
     ) -> Result<Trimming, Fault> {
         let mut bytes_freed = 0;
-        loop {
+        // A split's sweep may have taken the head, and not yet the slots.
+        while head.trimmed < head.last {
             let key = self.key(ORDER, &[head.trimmed + 1]);
             head.trimmed = match txn.get_value(&key)? {
-                None => return Ok(Trimming { bytes_freed, oldest: None }),
+                None => break,
                 Some(Slot::Skipped { last }) => last,
                 Some(Slot::Write { time, .. })
                     if writes_max == 0 || time + retention > txn.now() =>
@@ -175,6 +176,7 @@ impl ChangeLog {
             txn.delete(&key);
             head.floor = head.floor.max(head.trimmed);
         }
+        Ok(Trimming { bytes_freed, oldest: None })
     }
 
     fn dataset(self) -> DatasetId {

@@ -192,11 +192,12 @@ impl Shared {
 
     /// Shows a newer view, unless a fault was reported meanwhile. To readers its events come at
     /// the same instant: whoever sees the view finds them, and whoever sees them gets the view.
-    pub(super) fn publish(&self, view: View, announce_events: impl FnOnce()) {
+    pub(super) fn publish(&self, mut view: View, announce_events: impl FnOnce()) {
+        // The old view is dropped afterwards. That may free much, and control work takes this lock.
         self.condition.send_modify(|condition| {
             if let Condition::Playing(shown) = condition {
                 announce_events();
-                *shown = view;
+                std::mem::swap(shown, &mut view);
             }
         });
     }

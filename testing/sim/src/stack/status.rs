@@ -93,6 +93,9 @@ pub fn recover_revives_an_idle_shard_that_lost_its_majority(sim: &Sim) -> Result
         assert!(recovered.meta_store && recovered.shards.contains_key(&SHARD), "{recovered:?}");
         assert!(scene.write().await);
         scene.expect_return().await;
+        // The lost disks may have given out further IDs, whose rows are still in the shards.
+        Directory::<Table>::create(&node, "new", 1).await.expect("all is well again");
+        assert!(Directory::<Table>::find(&node, "new").expect("it was made").id.0 > 100_000);
     })
 }
 

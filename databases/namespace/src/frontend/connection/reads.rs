@@ -44,14 +44,20 @@ impl Connection<'_> {
     /// are applied, and so is all that anyone had been told of when the request arrived.
     pub(super) async fn until_fresh(&mut self) -> Result<(), Hangup> {
         let number = self.answered + self.writes.len() + 1;
-        if number > self.fresh_until.max(self.writes.will_freshen()) {
-            let arrived = self.received;
-            // Reads sit out a failover. If it is more than that, `isolation_check` ends the wait.
-            self.barrier = self.pinned.barrier().map(FutureExt::boxed);
-            self.until(|this| this.barrier.is_none()).await?;
-            self.fresh_until = arrived;
+        loop {
+            if number > self.fresh_until.max(self.writes.will_freshen()) {
+                let arrived = self.received;
+                // Reads sit out a failover. If it is more, `isolation_check` ends the wait.
+                self.barrier = self.pinned.barrier().map(FutureExt::boxed);
+                self.until(|this| this.barrier.is_none()).await?;
+                self.fresh_until = arrived;
+            }
+            self.until(|this| this.writes.is_empty()).await?;
+            // Otherwise the write that was to be its barrier has been refused.
+            if number <= self.fresh_until {
+                return Ok(());
+            }
         }
-        self.until(|this| this.writes.is_empty()).await
     }
 
     pub(super) async fn read(&mut self, xid: i32, query: Query, watch: bool) -> Result<(), Hangup> {

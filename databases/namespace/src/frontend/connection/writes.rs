@@ -128,6 +128,10 @@ impl Writes {
         let Some(mut write) = self.in_flight.pop_front_if(is_settled) else { return Ok(None) };
         self.first += 1;
         self.bytes -= write.bytes();
+        if matches!(write.outcome, Some(Err(_))) {
+            // A layer may have refused it before it reached the log.
+            write.freshens = 0;
+        }
         let refuse = |code| Ok(Err(Rejection { zxid: self.last_zxid, code, step: 0 }));
         let answer = write.outcome.take().map(|outcome| match outcome {
             Err(Failure { kind: FailureKind::OverBudget, .. }) => refuse(Code::BadArguments),

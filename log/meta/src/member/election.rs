@@ -36,8 +36,9 @@ request!(PreVote, "meta.pre_vote", Support);
 #[derive(Serialize, Deserialize)]
 pub struct Support {
     stamp: Stamp,
-    /// It may fail to write its vote, and the bid would then have to run out.
-    has_bad_disk: bool,
+    /// It may fail to write its vote, and the bid would then have to run out. A slow disk counts,
+    /// since a disk that hangs looks only slow for its first seconds.
+    has_doubtful_disk: bool,
 }
 
 /// This member's latest bid for leadership. Raft's network takes each voter's stamp from here.
@@ -96,8 +97,10 @@ impl Member {
             }
             let ((voter, support), _, rest) = select_all(asking).await;
             match support {
-                Some(Support { stamp, has_bad_disk: false }) => _ = stamps.insert(voter, stamp),
-                Some(Support { stamp, has_bad_disk: true }) => last_resort.push((voter, stamp)),
+                Some(Support { stamp, has_doubtful_disk: false }) => {
+                    _ = stamps.insert(voter, stamp)
+                }
+                Some(Support { stamp, .. }) => last_resort.push((voter, stamp)),
                 None => {}
             }
             asking = rest;
@@ -122,7 +125,9 @@ impl Member {
             self.host().mark("meta.leader_defended");
             return None;
         }
-        Some(Support { stamp: self.gate.stamp().await, has_bad_disk: self.host().has_bad_disk() })
+        let has_doubtful_disk =
+            self.host().has_bad_disk() || self.host().disk_pace() != DiskPace::Prompt;
+        Some(Support { stamp: self.gate.stamp().await, has_doubtful_disk })
     }
 
     /// The report of whoever this member voted for with `ballot`, if that one leads or may yet.

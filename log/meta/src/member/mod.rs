@@ -36,7 +36,7 @@ use openraft::metrics::RaftServerMetrics;
 use parking_lot::Mutex;
 pub use slot::MemberSlot;
 pub use slot_messages::{AskCluster, Enquire, Found, Occupancy, ReplaceState};
-use stratum_host::Host;
+use stratum_host::{Host, Instant};
 use stratum_net::{Handler, Peers, Request};
 use stratum_types::{BootId, NodeId};
 use tokio::sync::{Notify, RwLock, Semaphore, watch};
@@ -108,6 +108,8 @@ pub struct Member {
     candidacy: Arc<Candidacy>,
     /// The ballot of a leader that has asked this member to take over.
     invitation: Mutex<Option<Ballot>>,
+    /// Since when so many voters have seemed lost from here that one should be sealed out.
+    short_since: Mutex<Option<Instant>>,
     /// Writes hold this to read, and a hand-over to write.
     writes: RwLock<()>,
     check_leader: Notify,
@@ -131,6 +133,7 @@ impl Member {
             gate,
             candidacy,
             invitation: Mutex::default(),
+            short_since: Mutex::default(),
             writes: RwLock::default(),
             check_leader: Notify::new(),
             check_roster: Notify::new(),

@@ -43,6 +43,7 @@ impl Member {
         let mut followers = BTreeSet::new();
         loop {
             let now = self.circumstances();
+            self.time_shortage();
             // Nothing else tells a follower that it was removed, or that its leader stepped aside.
             let led =
                 if now.is_leader { now.members.keys().copied().collect() } else { BTreeSet::new() };

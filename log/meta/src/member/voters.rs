@@ -67,6 +67,15 @@ impl Member {
         self.peers().health(node).is_down() || self.peers().has_bad_disk(node)
     }
 
+    /// Every member times the wait for sealing out, so that a new leader does not begin it anew.
+    /// Time in which this member saw no majority does not count: it may be the one that was cut off.
+    pub(super) fn time_shortage(&self) {
+        let is_present = |id: &MemberId| !self.is_lost(id.node);
+        let is_short = !self.dispensable(&self.server().membership_config, is_present).is_empty();
+        let mut since = self.short_since.lock();
+        *since = is_short.then(|| since.unwrap_or(self.host().now()));
+    }
+
     async fn reconcile(&self) {
         let (mut tries, mut short_since) = (0, None);
         loop {
@@ -95,17 +104,19 @@ impl Member {
 
         let now = self.host().now();
         let is_steady = whole.is_some() && membership.voter_ids().eq(target.keys().copied());
-        let dispensable = self.dispensable(&enlisted, &membership).filter(|_| is_steady);
+        let silent = self.dispensable(&membership, |id| enlisted.get(&id.node) == Some(id));
+        let dispensable =
+            silent.into_iter().rfind(|id| is_steady && !enlisted.contains_key(&id.node));
         if dispensable.is_some()
             && self.host().has_bad_disk()
             && let Some(successor) =
                 membership.voter_ids().find(|id| enlisted.get(&id.node) == Some(id))
         {
-            // It could not write the change, and its successor would begin the wait anew.
+            // It could not write the change.
             self.hand_over(successor.node).await;
             return Progress::Awaited;
         }
-        *short_since = dispensable.and(short_since.or(Some(now)));
+        *short_since = dispensable.and(short_since.or(*self.short_since.lock()).or(Some(now)));
         if short_since.is_some_and(|since| now - since >= self.node.settings.seal_out_after) {
             self.host().mark("meta.sealing_out");
             target.retain(|id, _| Some(*id) != dispensable);
@@ -135,16 +146,20 @@ impl Member {
         if is_done { Progress::Made } else { Progress::Awaited }
     }
 
-    /// A silent voter, if those that answer are too few for a restart, and would be enough without
-    /// it.
-    fn dispensable(&self, enlisted: &Enlisted, membership: &Membership) -> Option<MemberId> {
-        let voters = membership.get_joint_config().first()?;
-        let answering = voters.iter().filter(|id| enlisted.get(&id.node) == Some(id)).count();
+    /// The silent voters, if those that answer are too few for a restart, and would be enough
+    /// without one of them.
+    fn dispensable(
+        &self,
+        membership: &Membership,
+        answers: impl Fn(&MemberId) -> bool,
+    ) -> Vec<MemberId> {
+        let Some(voters) = membership.get_joint_config().first() else { return Vec::new() };
+        let answering = voters.iter().filter(|id| answers(id)).count();
         let needed = |voters| large_quorum(voters, self.node.settings.rollbacks_tolerated);
         let helps = voters.len() % 2 == 1
             && answering < needed(voters.len())
             && answering >= needed(voters.len() - 1);
-        voters.iter().copied().rfind(|id| helps && !enlisted.contains_key(&id.node))
+        voters.iter().copied().filter(|id| helps && !answers(id)).collect()
     }
 
     /// Which member each node on the roster is now, if it answers.

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use stratum_host::sim::SimMachine;
 use stratum_log::{MetaStore, Version};
 use stratum_meta::Meta;
+use stratum_types::NodeId;
 
-use crate::cluster::{Cluster, for_seeds, ids, millis};
+use crate::cluster::{Cluster, for_seeds, ids, millis, name};
 
 /// Founds the store on `size` nodes, writes to it, and kills a minority. Returns the dead and the
 /// rest.
@@ -146,6 +147,55 @@ fn a_member_that_lost_power_does_not_wait_for_disks_long_bad_and_they_vote_again
             assert_eq!(cluster.read(bad[0], "k").await.unwrap().value, "after");
         });
     }
+}
+
+#[test]
+fn a_change_of_leader_does_not_put_off_sealing_out() {
+    for size in [3, 5] {
+        for_seeds(0..10, size, async |cluster| {
+            let (_, left) = lose_a_minority(&cluster, size).await;
+            for &successor in &left[..2] {
+                cluster.sim.sleep(millis(4000)).await;
+                let to = NodeId(successor);
+                let handing_over = async move |meta: Arc<Meta>| meta.hand_over_leadership(to).await;
+                cluster.on(successor, handing_over).await.unwrap();
+            }
+            assert_eq!(cluster.sim.marked("meta.sealing_out"), 0);
+            cluster.sim.sleep(millis(4000)).await;
+            cluster.machine(left[0]).lose_power();
+            cluster.boot(left[0]).await;
+            cluster.until_caught_up(left.clone()).await;
+        });
+    }
+}
+
+#[test]
+fn the_first_majority_to_meet_after_a_long_partition_seals_nobody_out_at_once() {
+    for_seeds(0..10, 5, async |cluster| {
+        cluster.found(5).await;
+        (1..=5).for_each(|node| cluster.sim.isolate(&name(node)));
+        cluster.sim.sleep(millis(15_000)).await;
+        cluster.sim.heal_all();
+        [4, 5].iter().for_each(|&node| cluster.sim.isolate(&name(node)));
+        cluster.until_caught_up(1..=3).await;
+        cluster.sim.sleep(millis(3000)).await;
+        assert_eq!(cluster.sim.marked("meta.sealing_out"), 0);
+    });
+}
+
+/// A bid that counts on such a disk takes seconds to run out, and nobody is sealed out meanwhile.
+#[test]
+fn an_election_does_not_count_on_a_disk_that_has_only_begun_to_hang() {
+    for_seeds(0..20, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [hung, successor, ..]: [u32; 4] = cluster.others(&[leader]);
+        cluster.sim.sleep(millis(1000)).await;
+        cluster.machine(hung).set_disk_hung(true);
+        cluster.sim.sleep(millis(2500)).await;
+        let (to, term) = (NodeId(successor), cluster.status(successor).term);
+        cluster.on(successor, async move |meta| meta.hand_over_leadership(to).await).await.unwrap();
+        assert_eq!(cluster.status(successor).term, term + 1, "the first bid wins");
+    });
 }
 
 #[test]

@@ -26,7 +26,7 @@ three to call it hung, and one to the next ping.
 
 **What I got wrong.** I had thought that elections were unaffected. But a candidate asks only the first majority that answers
 its pre-vote, and a bad disk answers that as fast as any. Each bid that counted on one stalled for 3 to 5 s. Such members are
-now the last resort. A leader whose own disk is bad hands over before the wait begins, since its successor would begin it anew.
+now the last resort. A leader whose own disk is bad hands over at once, since it could not write the change.
 
 ## A proof outlasts a fence that fails
 A member that was only killed gave up its proof as soon as a large quorum answered its survey. If one of those then died, it
@@ -36,3 +36,19 @@ Always using the proof would mend both. But the fence also catches a machine tha
 cannot. So the member still fences, and remembers that the survey confirmed its proof. From then on it is what the model calls
 a follower, which may take part at any time. Its fence only raises ballots and changes tokens, and its floor only holds it back.
 For the same reason it no longer voids the tokens that it gave to others.
+
+## The wait ran long when the leader changed
+Seed 8 of `stalls` found three good disks of five waiting for ever. The leader's disk had filled and a follower's had hung, and
+with a patience of 1.5 s, nobody had been sealed out 7.5 s later, when two others lost power. From then on promise 6 forces the
+wait. But we promise to seal out within the patience and 5 s, and two things broke that.
+
+- **The election counted on the hung disk.** It had hung for just under 3 s, so it was not yet called bad, and the bid took 2 s to
+  run out. A disk that is only *slow* is now the last resort too. A hung one is slow within 2 s, so a bid that still counts on it
+  has run out by the time that the hang is known. Ending a bid on news of a bad disk would do as well, with more code.
+- **Each new leader began the wait anew.** So leaders that changed every few seconds would never have sealed anybody out. Now every
+  member times the shortage, from the pongs that it has anyway. It counts only while it sees a majority, or else the first three
+  to meet after a long partition would seal out a member that is about to connect. Sending the time with a hand-over would not
+  cover a leader that is deposed.
+
+Either change alone makes that seed pass, so each has its own test in `log/meta/tests/meta/bare_majority.rs`. Both are matters of
+timing only: the models let any majority elect, and a leader seal out at any moment.

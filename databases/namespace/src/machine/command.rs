@@ -1,5 +1,5 @@
 //! What goes into the state machine, and what comes out. Commands are kept in the log, so these
-//! types may gain variants at the end and nothing else.
+//! types may change only as `docs/formats.md` says.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -101,7 +101,7 @@ pub struct Notice {
     pub change: Change,
     pub path: String,
     /// The node's, since only those who may read a node may hear of it.
-    pub acl: Acl,
+    pub acl: Arc<Acl>,
 }
 
 impl Event {

@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use aws_lc_rs::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use ring::digest::{SHA256, SHA256_OUTPUT_LEN, digest};
 use serde::{Deserialize, Serialize};
 use stratum_stack::{
     Addressed, Applied, Context, Entry, Fault, Layer, LayerTxn, Proposal, Read, Roles, Rule, Tag,
@@ -221,7 +221,8 @@ impl Layer for Time {
         let mut timers = BTreeSet::new();
         for row in view.with_prefix(TIMER) {
             let (row, value) = row?;
-            timers.insert((wire::decode(&value)?, row));
+            let (at, _): (WallTime, Addressed) = wire::decode(&value)?;
+            timers.insert((at, row));
         }
         let now = view.get_value(NOW)?.unwrap_or_default();
         let mut state = self.state.lock();

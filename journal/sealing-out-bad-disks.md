@@ -52,3 +52,9 @@ wait. But we promise to seal out within the patience and 5 s, and two things bro
 
 Either change alone makes that seed pass, so each has its own test in `log/meta/tests/meta/bare_majority.rs`. Both are matters of
 timing only: the models let any majority elect, and a leader seal out at any moment.
+
+## Disks that hang together are not found out together
+In seed 387 of `stalls` every disk hung at once. One was called hung a moment before the rest, so for that moment a majority seemed
+good, and a node began a seal that could not end. Now a server with a write that is a second overdue does not count towards that
+majority. Counting out every *slow* disk would be simpler, but a disk stays slow for 5 s after each slow write, so one slow disk
+would keep two hung ones from ever being sealed out.

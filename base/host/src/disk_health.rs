@@ -91,6 +91,12 @@ impl Host {
         }
     }
 
+    /// Whether a write is overdue right now, so that the disk may soon be found to hang.
+    pub fn is_write_overdue(&self) -> bool {
+        let oldest = self.disk_health.writes.borrow().unfinished.first().copied();
+        oldest.is_some_and(|began| self.now() - began >= SLOW_AFTER)
+    }
+
     /// Whether the disk hangs or refuses writes, so that no quorum should count on this node.
     pub fn has_bad_disk(&self) -> bool {
         let Writes { has_probe_failed, has_log_failed, .. } = *self.disk_health.writes.borrow();

@@ -126,6 +126,8 @@ pub(super) struct Survey(pub Vec<NodeId>);
 pub(super) struct Outlook {
     /// It would rather not be a sequencer just now.
     pub is_busy: bool,
+    /// Its disk may be about to count as bad.
+    pub is_write_overdue: bool,
     pub witness: Witness,
     /// Those that it does not know to be down, with their incarnations if it knows them.
     pub reaches: Vec<(NodeId, Option<Incarnation>)>,

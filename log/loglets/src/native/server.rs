@@ -146,7 +146,9 @@ impl Service {
                 reached.clone().filter(|node| self.peers().has_bad_disk(*node)).collect();
             let reaches = reached.map(|node| (node, self.peers().incarnation(node))).collect();
             let is_busy = self.is_busy.get().is_some_and(|is_busy| is_busy());
-            responder.reply(&Outlook { is_busy, witness: self.witness(), reaches, bad_disks });
+            let (witness, is_write_overdue) =
+                (self.witness(), self.peers().host().is_write_overdue());
+            responder.reply(&Outlook { is_busy, is_write_overdue, witness, reaches, bad_disks });
         }
     }
 

@@ -69,8 +69,10 @@ impl Outlooks {
 
     /// Whether a new segment on `servers` nodes should go without this one: it has a bad disk, and
     /// a majority has not. Disks that are all as bad are kept, since no segment could do better.
+    /// Disks that hang together are not found out together, so an overdue one is not counted on.
     pub fn should_spare(&self, node: NodeId, servers: usize) -> bool {
-        let able = self.0.keys().filter(|node| !self.has_bad_disk(**node));
+        let able =
+            self.0.iter().filter(|(node, it)| !self.has_bad_disk(**node) && !it.is_write_overdue);
         self.has_bad_disk(node) && able.count() >= majority(servers)
     }
 

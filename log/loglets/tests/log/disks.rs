@@ -163,6 +163,40 @@ fn a_server_that_lost_power_does_not_wait_for_disks_long_bad_and_they_are_taken_
 }
 
 #[test]
+fn when_every_disk_hangs_the_first_to_be_found_out_is_not_sealed_out() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        let seals = cluster.sim.marked("log.failover");
+        cluster.machine(5).set_disk_hung(true);
+        cluster.append(1, 1).await;
+        cluster.sim.sleep(ms(900)).await;
+        FIVE.into_iter().for_each(|node| cluster.machine(node).set_disk_hung(true));
+        let mending = async {
+            cluster.sim.sleep(ms(6000)).await;
+            assert_eq!(cluster.sim.marked("log.failover"), seals);
+            FIVE.into_iter().for_each(|node| cluster.machine(node).set_disk_hung(false));
+        };
+        futures::join!(cluster.append(1, 1), mending);
+        cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn slow_disks_do_not_keep_hung_ones_from_being_sealed_out() {
+    simulate(&["native.sealing_out"], async |cluster| {
+        cluster.found_five().await;
+        [4, 5].into_iter().for_each(|node| cluster.machine(node).set_disk_hung(true));
+        cluster.machine(3).set_disk_latency(ms(1000)..ms(1200));
+        cluster.sim.sleep(ms(25_000)).await;
+        cluster.machine(3).set_disk_latency(ms(1)..ms(2));
+        cluster.machine(2).lose_power();
+        cluster.start(&[2]).await;
+        cluster.settle(&[1, 2, 3]).await;
+        cluster.append(2, 5).await;
+    });
+}
+
+#[test]
 fn a_server_that_forgot_a_seal_does_not_help_a_deposed_sequencer() {
     simulate(&["native.store_for_another_life"], async |cluster| {
         let config = cluster.plan("native", &FIVE).await;

@@ -23,16 +23,16 @@ list: time by the clock on the frontends, and counts at the store in apply, wher
 
 ## What is left
 
-At 0721f79, 32 of the testers' 35 scripts pass, in one run each, beside a compiler. These do not, and the last was found while mending another:
+A third tester searched again after the frontends moved to the serving path. [Most of those findings were mended](costs-on-the-serving-path.md),
+and [a congestion window](bytes-in-flight.md) cured the floods of 60 KB writes and of a bare log's largest entries. These are left, with 32
+threads, on a machine whose load average was 55 to 170. The time limit could not be judged for the other scripts at that load.
 
 | the client | cost | why |
 | --- | --- | --- |
-| appends entries of 8 MB to a bare log, through every node | 426 ms | each crosses a link whole |
-| keeps 200 connections to one node busy | 322 MB | probably each one's fixed memory, which is in no budget |
-| leaves etcd transactions' answers of 28 MB unread | 276 ms | not known |
-| writes 60 KB at a time, through every node | 600 to 900 ms | a proposal batch is sized by the time to apply it, and not to replicate it |
-
-A flood of ZooKeeper multis that are over the budget passed this time, and took 332 ms in an earlier run.
-
-The first and last want the same cure, a bound on each client's bytes in the links between nodes. The search has not been repeated with
-fresh eyes, and the first one suggests that it would find more.
+| floods ZooKeeper multis that are over the budget | 185 to 530 ms | each of 40 entries in flight spends its slack before a costly one; the apply thread also waited for a core |
+| keeps 200 connections to one node busy | 200 to 286 MB | 130 is the data written, and most of the rest is free memory that each thread keeps |
+| leaves 800 answers of a megabyte in JSON unread | 530 to 770 MB | not known; 100 is RocksDB's, in the threads that read cold rows |
+| follows a bare log of tiny entries 5,000 times | 323 MB | not known; it was 978 |
+| grants 160,000 etcd leases, or revokes one of 150,000 keys 1,000 times at once | 335 to 510 MB, 0.7 to 2 s | leases are stored data, each revocation reads every key, and followers fall behind the leader's steps |
+| lets 300,000 rows with 16 indexes expire at once | 2 s | probably the same pace of steps |
+| lists 4,000 times a cluster's very many tables | 376 MB | not looked into |

@@ -5,11 +5,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// The README's counts are rounded, and may be this far out before they must be brought up to date.
-const DRIFT_MAX: f64 = 0.25;
-const WIRE_PARTS: [&str; 4] = ["frontend", "protocol", "api", "main.rs"];
-/// What a database would need in order to reach another replica, the log, or the store's files.
-const DISTRIBUTED_WORDS: [&str; 5] =
-    ["stratum_net", "stratum_log", "stratum_store", ".peers()", ".log()"];
+const DRIFT_MAX: f64 = 0.1;
+const FRONTEND_PARTS: [&str; 4] = ["frontend", "protocol", "api", "main.rs"];
 
 pub fn repository() -> &'static Path {
     Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/.."))
@@ -38,18 +35,16 @@ fn sources(folder: PathBuf) -> Vec<PathBuf> {
     sources
 }
 
-/// Of state machine, of wire protocol, and of replication or recovery. Comments, blank lines and
-/// tests do not count.
-fn count_lines(database: &str) -> [usize; 3] {
-    let mut counts = [0; 3];
+/// Of the state machine, and of the frontend. Every line of Rust in the folder is in one of them,
+/// but for comments, blank lines and tests.
+fn count_lines(database: &str) -> [usize; 2] {
+    let mut counts = [0; 2];
     for path in sources(database.into()) {
-        let is_wire = path.iter().any(|part| WIRE_PARTS.iter().any(|wire| part == *wire));
+        let is_frontend = path.iter().any(|part| FRONTEND_PARTS.iter().any(|it| part == *it));
         let text = read(path);
         let lines = text.lines().map(str::trim).take_while(|line| *line != "mod tests {");
-        for line in lines.filter(|line| !line.is_empty() && !line.starts_with("//")) {
-            let is_distributed = DISTRIBUTED_WORDS.iter().any(|word| line.contains(word));
-            counts[if is_distributed { 2 } else { usize::from(is_wire) }] += 1;
-        }
+        counts[usize::from(is_frontend)] +=
+            lines.filter(|line| !line.is_empty() && !line.starts_with("//")).count();
     }
     counts
 }
@@ -57,8 +52,7 @@ fn count_lines(database: &str) -> [usize; 3] {
 #[test]
 fn the_readmes_counts_of_lines_are_about_right() {
     let readme = read("README.md");
-    for database in
-        ["databases/table", "databases/namespace", "databases/kv", "examples/work-queue"]
+    for database in ["databases/table", "databases/namespace", "databases/kv", "examples/registry"]
     {
         let row = readme.lines().find(|line| line.starts_with("| [") && line.contains(database));
         let figures =
@@ -67,14 +61,22 @@ fn the_readmes_counts_of_lines_are_about_right() {
         println!("{database} has {counted:?}");
         let is_near =
             |at: usize| (claimed[at] - counted[at] as f64).abs() <= claimed[at] * DRIFT_MAX;
-        assert!((0..3).all(is_near), "the README should say {counted:?} of {database}");
+        assert!((0..2).all(is_near), "the README should say {counted:?} of {database}");
     }
 }
 
 #[test]
-fn the_tutorials_database_is_under_two_hundred_lines() {
-    let files = sources("examples/work-queue".into()).into_iter().map(read);
-    assert!(files.map(|text| text.lines().count()).sum::<usize>() < 200);
+fn the_examples_are_as_short_as_the_documents_say() {
+    for (example, lines_max) in [
+        ("work-queue", 200),
+        ("registry", 300),
+        ("outside-layers/src/compression.rs", 100),
+        ("outside-layers/src/tenant_quota.rs", 100),
+    ] {
+        let files = sources(Path::new("examples").join(example)).into_iter().map(read);
+        let lines = files.map(|text| text.lines().count()).sum::<usize>();
+        assert!((1..lines_max).contains(&lines), "{example} has {lines} lines");
+    }
 }
 
 /// Each block of code begins with a comment that names its file.

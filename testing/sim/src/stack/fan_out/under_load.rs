@@ -26,15 +26,24 @@ struct Clients {
 
 #[test]
 fn listings_settings_and_drops_keep_their_promises_under_load_and_faults() {
+    check(simulate::<false>, &["serving.change_finished_by_another", "client.dropped"]);
+}
+
+/// By chance alone, a listing seldom comes between a fork and the map's change.
+#[test]
+fn they_keep_them_when_listings_are_aimed_at_splits() {
+    check(simulate::<true>, &["serving.slice_was_split"]);
+}
+
+fn check(simulate: fn(&Sim) -> Result<(), String>, paths: &[&str]) {
     let report = runner::run(|sim| runner::replay(simulate, sim), 0..8, 4, |_, _| {});
     assert!(report.failures.is_empty(), "{:#?}", report.failures);
-    for path in ["serving.change_finished_by_another", "serving.slice_was_split", "client.dropped"]
-    {
-        assert!(report.marks.contains_key(path), "no seed reached {path}");
+    for path in paths {
+        assert!(report.marks.contains_key(*path), "no seed reached {path}");
     }
 }
 
-fn simulate(sim: &Sim) -> Result<(), String> {
+fn simulate<const AIMS_AT_SPLITS: bool>(sim: &Sim) -> Result<(), String> {
     sim.try_run(async {
         let rig = Rig::start(sim).await;
         let (id, acknowledged) = (rig.filled(NAME).await, Mutex::new((0..ITEMS).collect()));
@@ -44,7 +53,7 @@ fn simulate(sim: &Sim) -> Result<(), String> {
         let timed = steps
             .map(|step| sim.host().spawn(nemesis.clone().crash_at(step, "fault.died_at_step")));
         let faults = Fault::without_amnesia();
-        let load = [
+        let mut load = vec![
             clients.keep_writing().boxed_local(),
             clients.keep_listing().boxed_local(),
             clients.keep_configuring(0).boxed_local(),
@@ -52,6 +61,9 @@ fn simulate(sim: &Sim) -> Result<(), String> {
             clients.keep_dropping().boxed_local(),
             clients.keep_reshaping().boxed_local(),
         ];
+        if AIMS_AT_SPLITS {
+            load.push(clients.keep_listing_at_forks().boxed_local());
+        }
         tokio::select! {
             biased;
             () = nemesis.run_beside(timed.collect(), &faults, ms(20_000)) => {}
@@ -86,6 +98,13 @@ impl Clients {
         loop {
             self.check_listing().await;
             self.pause(500).await;
+        }
+    }
+
+    async fn keep_listing_at_forks(&self) {
+        loop {
+            self.rig.sim.next_mark("split.forked").await;
+            join_all((0..4).map(|_| self.check_listing())).await;
         }
     }
 

@@ -146,6 +146,12 @@ impl<D: Database> Pinned<D> {
         self.served.account.pace(self.served.host(), BYTE_TIME * bytes as u32).await;
     }
 
+    /// Comes before making a large copy that a [read](Self::read_large) needs. A client has one
+    /// turn, however many connections it has, and that lasts until the result is dropped.
+    pub async fn take_turn(&self) -> impl Send + use<D> {
+        self.served.shared.turns.large_copies.take(self.served.client).await
+    }
+
     /// Runs a read of any size, with no deadline. Its answer is charged to the client until the
     /// caller gets it, and it fails as `Overloaded` if there is no room for that.
     pub async fn read_large<T: Send + 'static>(

@@ -8,12 +8,16 @@ use std::sync::Arc;
 
 use super::index::{Holder, Match};
 use super::mailbox::{NoticeList, Numbered};
-use super::{Mailbox, Protocol, Subscriptions, Topic};
+use super::{Mailbox, Overflow, Protocol, Subscriptions, Topic};
 
 /// All subscribers wait during a fan-out. This many steps are some 20 ms.
-const STEPS_MAX: usize = 1 << 19;
+pub(super) const STEPS_MAX: usize = 1 << 19;
 /// Adding a notice to a list mostly misses the cache.
 const LISTING_STEPS: usize = 6;
+/// Making a list, and sorting it among the others.
+const NEW_LIST_STEPS: usize = 20;
+/// Posting a list to one of its topic's subscribers.
+const POSTING_STEPS: usize = 4;
 
 pub struct FanOut<'a, P: Protocol> {
     subscriptions: &'a mut Subscriptions<P>,
@@ -41,25 +45,26 @@ impl<'a, P: Protocol> FanOut<'a, P> {
         self.lapse_of_all.is_none() && !self.subscriptions.index.is_empty()
     }
 
-    /// Whether what is left should be left to the history, by [`interrupt_all`](Self::interrupt_all).
-    /// There each subscriber finds its own part, in its own client's share of the node.
-    pub fn is_too_costly(&self) -> bool {
-        P::HAS_HISTORY && self.steps > STEPS_MAX && self.has_audience()
-    }
-
     /// Sends one notice to those who subscribe to any of these keys.
+    ///
+    /// If there is [a history](Protocol::HAS_HISTORY) and the fan-out has grown too costly, everybody
+    /// lapses instead. Each then finds its own part there, in its own client's share of the node.
     pub fn publish(&mut self, keys: &[&[u8]], notice: &P::Notice) {
         if !self.has_audience() {
             return;
         }
         let Subscriptions { index, notices_published, lists_made, .. } = &mut *self.subscriptions;
         *notices_published += 1;
-        let (fired, mut listed) = (&mut self.fired, 0);
+        let steps_max = if P::HAS_HISTORY { STEPS_MAX } else { usize::MAX };
+        let fired = &mut self.fired;
         let first_list = *lists_made + 1 - fired.len() as u64;
         for key in keys {
-            self.steps += index.fire(key, |Match { list, describe }| {
+            let steps_left = steps_max.saturating_sub(self.steps);
+            self.steps += index.fire(key, steps_left, |Match { list, describe }| {
+                let mut steps = LISTING_STEPS;
                 if *list < first_list {
                     let (topic, holders) = describe();
+                    steps += NEW_LIST_STEPS + holders.len() * POSTING_STEPS;
                     fired.push(Fired { topic, holders, notices: Vec::new() });
                     *lists_made += 1;
                     *list = *lists_made;
@@ -68,10 +73,14 @@ impl<'a, P: Protocol> FanOut<'a, P> {
                 if notices.last().is_none_or(|(last, _)| last != notices_published) {
                     notices.push((*notices_published, notice.clone()));
                 }
-                listed += 1;
+                steps
             });
         }
-        self.steps += listed * LISTING_STEPS;
+        if self.steps > steps_max {
+            // Some lists lack this notice, so the lapse comes before it, and nobody is shown it.
+            *notices_published -= 1;
+            self.interrupt_all(P::overflow(notice, Overflow::TooSlow));
+        }
     }
 
     /// Makes one subscriber lapse, after the notices that have been published so far.
@@ -86,8 +95,9 @@ impl<'a, P: Protocol> FanOut<'a, P> {
         self.lapse_of_all.get_or_insert(lapse);
     }
 
-    pub(super) fn finish(self) {
-        let Self { subscriptions, mut fired, lapses, lapse_of_all, .. } = self;
+    /// Returns about how many steps the whole fan-out took.
+    pub(super) fn finish(self) -> usize {
+        let Self { subscriptions, mut fired, lapses, lapse_of_all, mut steps } = self;
         // A prefix then comes straight before all that it includes.
         fired.sort_by(|a, b| (a.topic.first_key(), &a.topic).cmp(&(b.topic.first_key(), &b.topic)));
         release_used_up(subscriptions, &fired);
@@ -109,9 +119,11 @@ impl<'a, P: Protocol> FanOut<'a, P> {
             subscriptions.wake(&mailbox);
         }
         if let Some(lapse) = lapse_of_all {
+            steps += subscriptions.subscribers.len() * POSTING_STEPS;
             let all = subscriptions.subscribers.values().map(|it| it.mailbox.clone());
             Vec::from_iter(all).iter().for_each(|it| subscriptions.interrupt(it, lapse));
         }
+        steps
     }
 }
 

@@ -22,10 +22,15 @@ pub(super) struct Index {
     keys: HashMap<Bytes, Shared>,
     keys_once: HashMap<Bytes, Shared>,
     /// By stem.
-    ranges: HashMap<Bytes, BTreeMap<(Holder, Arc<KeyRange>), Serial>>,
-    /// How many prefixes and stems there are, by length and then by last byte. Only the starts of
-    /// a key that are like one of these are hashed: for paths, those that end in a separator.
-    stems: BTreeMap<usize, BTreeMap<Option<u8>, usize>>,
+    ranges: HashMap<Bytes, BTreeMap<Arc<KeyRange>, Shared>>,
+    stems: Stems,
+}
+
+/// Counts the prefixes and the ranges' stems. Only the starts of a key that are like one of these
+/// are hashed: for paths, those that end in a separator.
+struct Stems {
+    by_length_and_ending: BTreeMap<(usize, Option<u8>), usize>,
+    by_ending: [usize; 256],
 }
 
 /// Names the list that a topic's notices last went to. A fan-out sets it, and no list has zero.
@@ -45,21 +50,22 @@ pub(super) struct Match<'a> {
 
 impl Index {
     pub fn is_empty(&self) -> bool {
-        self.stems.is_empty() && self.keys.is_empty() && self.keys_once.is_empty()
+        self.stems.longest().is_none() && self.keys.is_empty() && self.keys_once.is_empty()
     }
 
     /// For a subscription that is not here. The topic then shares its key with any that is equal.
     pub fn add(&mut self, holder: Holder, topic: &mut Topic) {
         if let Some(stem) = stem_of(topic) {
-            *self.stems.entry(stem.len()).or_default().entry(stem.last().copied()).or_default() +=
-                1;
+            self.stems.add(&stem);
         }
         let (table, key) = match topic {
             Topic::Prefix(key) => (&mut self.prefixes, key),
             Topic::Key(key) => (&mut self.keys, key),
             Topic::KeyOnce(key) => (&mut self.keys_once, key),
             Topic::Range(range) => {
-                self.ranges.entry(range.stem()).or_default().insert((holder, range.clone()), 0);
+                let entry = self.ranges.entry(range.stem()).or_default().entry(range.clone());
+                *range = entry.key().clone();
+                entry.or_default().holders.insert(holder);
                 return;
             }
         };
@@ -71,7 +77,7 @@ impl Index {
     /// For a subscription that is here, unless it was for one notice and has had it.
     pub fn remove(&mut self, holder: Holder, topic: &Topic) {
         if let Some(stem) = stem_of(topic) {
-            self.uncount(&stem);
+            self.stems.remove(&stem);
         }
         let (table, key) = match topic {
             Topic::Prefix(key) => (&mut self.prefixes, key),
@@ -80,54 +86,51 @@ impl Index {
             Topic::Range(range) => {
                 let stem = range.stem();
                 let ranges = self.ranges.get_mut(&stem).expect("a held range is in the index");
-                if ranges.remove(&(holder, range.clone())).is_some() && ranges.is_empty() {
+                if ranges.get_mut(range).is_some_and(|it| it.remove_holder(holder)) {
+                    ranges.remove(range);
+                }
+                if ranges.is_empty() {
                     self.ranges.remove(&stem);
                 }
                 return;
             }
         };
-        if table.get_mut(key).is_some_and(|it| it.holders.remove(&holder) && it.holders.is_empty())
-        {
+        if table.get_mut(key).is_some_and(|it| it.remove_holder(holder)) {
             table.remove(key);
         }
     }
 
-    fn uncount(&mut self, stem: &[u8]) {
-        let counted = "a held prefix or stem is counted";
-        let (endings, ending) =
-            (self.stems.get_mut(&stem.len()).expect(counted), stem.last().copied());
-        let count = endings.get_mut(&ending).expect(counted);
-        *count -= 1;
-        if *count == 0 && endings.remove(&ending).is_some() && endings.is_empty() {
-            self.stems.remove(&stem.len());
-        }
-    }
-
     /// Shows `found` each topic that has this key, and removes those that are for one notice. It
-    /// returns about how many steps that took.
-    pub fn fire(&mut self, key: &[u8], mut found: impl FnMut(Match)) -> usize {
+    /// returns about how many steps that took, with those that `found` says it took. Once those are
+    /// over `steps_max`, it may pass over prefixes and ranges.
+    pub fn fire(
+        &mut self,
+        key: &[u8],
+        steps_max: usize,
+        mut found: impl FnMut(Match) -> usize,
+    ) -> usize {
         let mut steps = 1 + key.len() / STEP_BYTES;
         if let Some((key, mut shared)) = self.keys_once.remove_entry(key) {
-            shared.show(&|| Topic::KeyOnce(key.clone()), &mut found);
+            steps += shared.show(&|| Topic::KeyOnce(key.clone()), &mut found);
         }
         if let Some(shared) = self.keys.get_mut(key) {
-            shared.show(&|| Topic::Key(Bytes::copy_from_slice(key)), &mut found);
+            steps += shared.show(&|| Topic::Key(Bytes::copy_from_slice(key)), &mut found);
         }
-        for (&length, endings) in self.stems.range(..=key.len()) {
-            let stem = &key[..length];
+        for stem in self.stems.candidates(key) {
             steps += 1;
-            if !endings.contains_key(&stem.last().copied()) {
+            if steps > steps_max || !self.stems.has_one_like(stem) {
                 continue;
             }
-            steps += length / STEP_BYTES;
+            steps += stem.len() / STEP_BYTES;
             if let Some(shared) = self.prefixes.get_mut(stem) {
-                shared.show(&|| Topic::Prefix(Bytes::copy_from_slice(stem)), &mut found);
+                steps += shared.show(&|| Topic::Prefix(Bytes::copy_from_slice(stem)), &mut found);
             }
-            for ((holder, range), list) in self.ranges.get_mut(stem).into_iter().flatten() {
+            for (range, shared) in self.ranges.get_mut(stem).into_iter().flatten() {
                 steps += 1 + range.from.len().min(key.len()) / STEP_BYTES;
-                if range.contains(key) {
-                    let describe = &|| (Topic::Range(range.clone()), vec![*holder]);
-                    found(Match { list, describe });
+                if steps > steps_max {
+                    break;
+                } else if range.contains(key) {
+                    steps += shared.show(&|| Topic::Range(range.clone()), &mut found);
                 }
             }
         }
@@ -135,11 +138,58 @@ impl Index {
     }
 }
 
-impl Shared {
-    fn show(&mut self, topic: &dyn Fn() -> Topic, found: &mut impl FnMut(Match)) {
-        let describe = &|| (topic(), self.holders.iter().copied().collect());
-        found(Match { list: &mut self.list, describe });
+impl Default for Stems {
+    fn default() -> Self {
+        Self { by_length_and_ending: BTreeMap::new(), by_ending: [0; 256] }
     }
+}
+
+impl Stems {
+    fn add(&mut self, stem: &[u8]) {
+        *self.by_length_and_ending.entry(shape(stem)).or_default() += 1;
+        stem.last().into_iter().for_each(|&last| self.by_ending[usize::from(last)] += 1);
+    }
+
+    fn remove(&mut self, stem: &[u8]) {
+        let count = self.by_length_and_ending.get_mut(&shape(stem)).expect("a held one is counted");
+        *count -= 1;
+        if *count == 0 {
+            self.by_length_and_ending.remove(&shape(stem));
+        }
+        stem.last().into_iter().for_each(|&last| self.by_ending[usize::from(last)] -= 1);
+    }
+
+    fn longest(&self) -> Option<usize> {
+        self.by_length_and_ending.last_key_value().map(|(&(length, _), _)| length)
+    }
+
+    /// The empty start of `key`, and those that end as some stem does. The work depends on the key,
+    /// and not on how many stems there are.
+    fn candidates<'k>(&self, key: &'k [u8]) -> impl Iterator<Item = &'k [u8]> {
+        let lengths = 0..self.longest().map_or(0, |longest| longest.min(key.len()) + 1);
+        let may_end = |last: &u8| self.by_ending[usize::from(*last)] > 0;
+        lengths.map(|length| &key[..length]).filter(move |start| start.last().is_none_or(may_end))
+    }
+
+    fn has_one_like(&self, start: &[u8]) -> bool {
+        self.by_length_and_ending.contains_key(&shape(start))
+    }
+}
+
+impl Shared {
+    fn show(&mut self, topic: &dyn Fn() -> Topic, found: &mut impl FnMut(Match) -> usize) -> usize {
+        let describe = &|| (topic(), self.holders.iter().copied().collect());
+        found(Match { list: &mut self.list, describe })
+    }
+
+    /// Removes a holder, and says whether it was the last.
+    fn remove_holder(&mut self, holder: Holder) -> bool {
+        self.holders.remove(&holder) && self.holders.is_empty()
+    }
+}
+
+fn shape(stem: &[u8]) -> (usize, Option<u8>) {
+    (stem.len(), stem.last().copied())
 }
 
 fn stem_of(topic: &Topic) -> Option<Bytes> {
@@ -147,5 +197,21 @@ fn stem_of(topic: &Topic) -> Option<Bytes> {
         Topic::Prefix(prefix) => Some(prefix.clone()),
         Topic::Range(range) => Some(range.stem()),
         Topic::Key(_) | Topic::KeyOnce(_) => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn prefixes_of_many_lengths_cost_nothing_to_a_path_that_has_few_separators() {
+        let (mut index, path) = (Index::default(), |length| format!("/{}/", "x".repeat(length)));
+        for length in 1..=2000 {
+            index.add((0, 0), &mut Topic::Prefix(path(length).into()));
+        }
+        let mut matches = 0;
+        let steps = index.fire(path(2000).as_bytes(), usize::MAX, |_| (matches += 1, 0).1);
+        assert!(matches == 1 && steps < 50, "{matches} matches in {steps} steps");
     }
 }

@@ -19,7 +19,7 @@ const CHARGE_STEP_BYTES: usize = 1 << 10;
 /// Why a mailbox took no more.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Overflow {
-    /// It holds as much as it was opened for.
+    /// It holds as much as it was opened for, or the hub has left the rest to the history.
     TooSlow,
     /// Its client holds too much of the node's memory.
     OverBudget,

@@ -14,13 +14,17 @@ mod mailbox;
 mod subscriptions;
 mod topic;
 
+use std::time::Duration;
+
+use futures::FutureExt;
 use parking_lot::Mutex;
 use stratum_access::Budget;
-use stratum_host::Host;
+use stratum_host::{Host, Instant};
 use stratum_stack::{Database, Failure, Feed, Handle, Played, Position, View};
 use tokio::sync::Notify;
 
 pub use self::fan_out::FanOut;
+use self::fan_out::STEPS_MAX;
 pub use self::mailbox::{Mail, Mailbox, Overflow};
 pub use self::subscriptions::{Label, Subscriptions};
 pub use self::topic::Topic;
@@ -29,6 +33,10 @@ pub use self::topic::Topic;
 /// ahead of all other work. With much shorter turns, those who were told first ask again before the
 /// last are told.
 const WAKES_PER_TURN: usize = 1024;
+/// A fan-out of more steps than this, which are about a millisecond, is followed by a rest.
+const UNRESTED_STEPS_MAX: usize = STEPS_MAX / 16;
+/// Twice what a step takes, so that the lock is free for most of the time.
+const REST_PER_STEP: Duration = Duration::from_nanos(80);
 
 /// One wire protocol's rules for watches. All of it runs under the hub's lock, so it must be brief.
 pub trait Protocol: Send + Sized + 'static {
@@ -40,7 +48,8 @@ pub trait Protocol: Send + Sized + 'static {
 
     /// Whether a subscriber that lapses can read what it missed from a history, and go on. If so,
     /// it is made to whenever that spares the node: it pays in full for the notices that it shares
-    /// with others, and [costly fan-outs](FanOut::is_too_costly) are cut short.
+    /// with others, and [costly fan-outs](FanOut::publish) are cut short. The hub also
+    /// [rests](Hub::until_rested) after those.
     const HAS_HISTORY: bool;
 
     /// Publishes what one apply batch did.
@@ -72,18 +81,31 @@ struct State<P: Protocol> {
     subscriptions: Subscriptions<P>,
     /// How far the feed has been followed.
     position: Position,
+    /// The feed is not followed before then.
+    rests_until: Option<Instant>,
 }
 
 impl<P: Protocol> Hub<P> {
     /// `protocol` is made once the feed is open, so no event after a view that it takes is missed.
     pub fn new(handle: Handle<P::Database>, protocol: impl FnOnce() -> P) -> Self {
         let (feed, subscriptions) = (handle.feed(), Subscriptions::new());
-        let state = State { protocol: protocol(), subscriptions, position: Position::ZERO };
+        let (position, rests_until) = (Position::ZERO, None);
+        let state = State { protocol: protocol(), subscriptions, position, rests_until };
         Self { handle, feed, state: Mutex::new(state), has_chores: Notify::new() }
     }
 
     pub fn handle(&self) -> &Handle<P::Database> {
         &self.handle
+    }
+
+    /// A hub with [a history](Protocol::HAS_HISTORY) rests after a long fan-out, since threads wait
+    /// for its lock. Meanwhile [`with`](Self::with) and [`at_view`](Self::at_view) post nothing, and
+    /// the notices come later. Once this has returned, `with` has posted all that came before it.
+    pub async fn until_rested(&self) {
+        let rests_until = self.state.lock().rests_until;
+        if let Some(end) = rests_until {
+            self.handle.host().sleep_until(end).await;
+        }
     }
 
     /// Runs brief `work`, after posting the notices of all that this replica has shown to anyone.
@@ -121,7 +143,7 @@ impl<P: Protocol> Hub<P> {
             loop {
                 tokio::select! {
                     biased;
-                    () = self.feed.ready() => {}
+                    () = self.until_rested().then(|()| self.feed.ready()) => {}
                     () = self.has_chores.notified() => {}
                 }
                 let woken = self.with(|_, subscriptions| subscriptions.take_turn(WAKES_PER_TURN));
@@ -144,7 +166,13 @@ impl<P: Protocol> Hub<P> {
         result
     }
 
-    fn follow_feed(&self, State { protocol, subscriptions, position }: &mut State<P>) {
+    fn follow_feed(&self, state: &mut State<P>) {
+        let (State { protocol, subscriptions, position, rests_until }, host) =
+            (state, self.handle.host());
+        rests_until.take_if(|end| *end <= host.now());
+        if rests_until.is_some() {
+            return;
+        }
         // Taken first, so that a player which keeps ahead cannot keep the lock held.
         let batches = Vec::from_iter(std::iter::from_fn(|| self.feed.try_next()));
         let Some(last) = batches.last() else { return };
@@ -155,7 +183,11 @@ impl<P: Protocol> Hub<P> {
             }
             protocol.hear(played, &mut fan_out);
         }
-        fan_out.finish();
+        let steps = fan_out.finish();
+        if P::HAS_HISTORY && steps > UNRESTED_STEPS_MAX {
+            host.mark("serving.hub_rested");
+            *rests_until = Some(host.now() + REST_PER_STEP * steps.min(2 * STEPS_MAX) as u32);
+        }
         *position = last.view.position();
     }
 }

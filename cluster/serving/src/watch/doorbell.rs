@@ -96,9 +96,6 @@ impl<D: Database> Protocol for Ringing<D> {
     fn hear(&mut self, played: &Played<D::Event>, fan_out: &mut FanOut<Self>) {
         let logged = played.logged_keys.iter().map(|key| &key[..]);
         for key in logged.chain(played.events.iter().filter_map(self.changed_key)) {
-            if fan_out.is_too_costly() {
-                fan_out.interrupt_all(());
-            }
             fan_out.publish(&[key], &());
         }
     }

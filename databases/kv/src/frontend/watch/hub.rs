@@ -38,13 +38,15 @@ impl Protocol for Rules {
     fn hear(&mut self, played: &Played<Arc<Event>>, fan_out: &mut FanOut<Self>) {
         for event in played.events.iter() {
             self.revision = event.change.stamp.revision;
-            if fan_out.is_too_costly() {
-                self.handle.host().mark("kv.dealing_cut_short");
-            }
-            if fan_out.is_too_costly() || event.is_large_deletion() {
+            if event.is_large_deletion() {
                 fan_out.interrupt_all(self.revision - 1);
             }
-            fan_out.publish(&[&event.change.key], event);
+            if fan_out.has_audience() {
+                fan_out.publish(&[&event.change.key], event);
+                if !fan_out.has_audience() {
+                    self.handle.host().mark("kv.dealing_cut_short");
+                }
+            }
         }
     }
 

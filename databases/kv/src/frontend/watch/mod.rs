@@ -174,6 +174,9 @@ impl Stream {
             self.serve(request?).await?;
         }
 
+        if self.owes_progress {
+            self.frontend.hub.until_rested().await;
+        }
         // From now on the mailbox gets the events after this revision.
         let (mut mail, revision) =
             self.frontend.hub.with(|rules, _| (self.mailbox.take_all(), rules.revision));

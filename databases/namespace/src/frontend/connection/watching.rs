@@ -107,13 +107,25 @@ impl Connection<'_> {
         since: Zxid,
     ) -> Result<(), Hangup> {
         let (frontend, who) = (self.frontend, self.credentials.clone());
-        let (Moment { view, zxid }, absence) = frontend.hub.at_moment(|_, clients| {
-            add_lasting(clients, self.epoch, &path, mode)?;
-            let deletions =
-                clients.deletions.after(since, &path, matches!(mode, AddMode::Recursive));
-            let has_all_deletions = clients.deletions.has_all_after(since);
-            Ok(Absence { path, mode, since, who, deletions, has_all_deletions })
-        })?;
+        let (is_recursive, mut turn) = (matches!(mode, AddMode::Recursive), None);
+        let (Moment { view, zxid }, deletions, has_all_deletions) = loop {
+            let (moment, found) = frontend.hub.at_moment(|_, clients| {
+                let all = clients.deletions;
+                if turn.is_none() && all.are_many(since, &path, is_recursive) {
+                    return Ok(None);
+                }
+                add_lasting(clients, self.epoch, &path, mode)?;
+                Ok(Some((all.after(since, &path, is_recursive), all.has_all_after(since))))
+            })?;
+            if let Some((deletions, has_all)) = found {
+                break (moment, deletions, has_all);
+            }
+            // Or else each of a client's sessions would hold a copy while it waits to compare.
+            frontend.host().mark("namespace.waited_to_copy_deletions");
+            let pinned = self.pinned.clone();
+            turn = Some(self.meanwhile(pinned.take_turn()).await?);
+        };
+        let absence = Absence { path, mode, since, who, deletions, has_all_deletions };
         // If there is too much to compare, it is told no more than that something has changed.
         let in_short = vec![(Change::Children, absence.path.clone())];
         let bytes_of = |missed: &Result<Vec<(Change, String)>, _>| {

@@ -14,6 +14,7 @@ use crate::model::{Zxid, path};
 const BYTES_MAX: usize = 16 << 20;
 /// Roughly what one takes, besides its notice and another copy of its path.
 const DELETION_BYTES: usize = 168;
+const FEW: usize = 256;
 
 #[derive(Default)]
 pub(in crate::frontend) struct Deletions {
@@ -27,13 +28,22 @@ pub(in crate::frontend) struct Deletions {
 impl Deletions {
     /// The last deletion of each node at `top`, or below it, that came after `since`.
     pub fn after(&self, since: Zxid, top: &str, and_below: bool) -> Vec<Arc<Notice>> {
+        self.near(since, top, and_below).filter(|notice| notice.zxid > since).cloned().collect()
+    }
+
+    /// Whether [`after`](Self::after) would be more than a moment's work.
+    pub fn are_many(&self, since: Zxid, top: &str, and_below: bool) -> bool {
+        self.near(since, top, and_below).nth(FEW).is_some()
+    }
+
+    /// Those that `after` must look at.
+    fn near(&self, since: Zxid, top: &str, and_below: bool) -> impl Iterator<Item = &Arc<Notice>> {
         let prefix = path::join(top, "");
         let has_news = self.oldest_first.back().is_some_and(|newest| newest.zxid > since);
         let below = (self.last_by_path)
             .range::<str, _>((Bound::Excluded(prefix.as_str()), Bound::Unbounded))
-            .take_while(|(path, _)| and_below && has_news && path.starts_with(&prefix));
-        let all = self.last_by_path.get(top).into_iter().chain(below.map(|(_, notice)| notice));
-        all.filter(|notice| notice.zxid > since).cloned().collect()
+            .take_while(move |(path, _)| and_below && has_news && path.starts_with(&prefix));
+        self.last_by_path.get(top).into_iter().chain(below.map(|(_, notice)| notice))
     }
 
     pub fn has_all_after(&self, since: Zxid) -> bool {

@@ -47,10 +47,14 @@ struct Cluster {
 
 /// Only the nodes in `serving` do forwarded calls.
 fn with_cluster(serving: &[u32], test: impl AsyncFnOnce(Cluster)) {
+    with_limits(MemoryLimits { node_bytes: 64 * MB, client_bytes: 64 * MB }, serving, test);
+}
+
+fn with_limits(limits: MemoryLimits, serving: &[u32], test: impl AsyncFnOnce(Cluster)) {
     let sim = Sim::new(0);
     sim.clone().run(async move {
         let shard = TestShard::start(&sim, 3, |parts| Stack::over(parts).serve(Counters)).await;
-        let budget = Budget::new(MemoryLimits { node_bytes: 64 * MB, client_bytes: 64 * MB });
+        let budget = Budget::new(limits);
         let serve = |peers: &Peers, replica| {
             let hosts = Vec::from_iter((1..=3).map(NodeId));
             serve_among(peers.host(), peers, replica, hosts, budget.clone()).answering::<Count>()
@@ -156,6 +160,29 @@ fn large_answers_wait_for_the_network_and_small_ones_overtake_them() {
 }
 
 #[test]
+fn a_clients_many_batches_do_not_each_make_an_answer_that_the_network_has_no_room_for() {
+    with_cluster(&[1], async |Cluster { sim, shard, budget, entry }| {
+        sim.delay("n1", "n4", Duration::from_millis(5));
+        shard.log.hold_barriers(true);
+        let served = entry.by(&Budget::default().open_account("client"));
+        let read = async |turn| {
+            sim.sleep(Duration::from_millis(turn)).await;
+            served.read(Count(MB)).await.map(drop)
+        };
+        let watching = async {
+            sim.sleep(Duration::from_millis(200)).await;
+            shard.log.hold_barriers(false);
+            for _ in 0..500 {
+                assert!(budget.bytes() < 8 * MB, "{} bytes", budget.bytes());
+                sim.sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let (reads, ()) = futures::join!(join_all((0..50).map(read)), watching);
+        assert_eq!(reads, vec![Ok(()); 50]);
+    });
+}
+
+#[test]
 fn each_end_refuses_what_it_has_no_memory_for() {
     with_cluster(&[1, 2, 3], async |mut cluster| {
         let hoard = |budget: &Budget| {
@@ -172,6 +199,47 @@ fn each_end_refuses_what_it_has_no_memory_for() {
         let budget = Budget::new(MemoryLimits { node_bytes: 64 * MB, client_bytes: 4 * MB });
         cluster.entry = cluster.entry.by(&budget.open_account("client"));
         assert_eq!(cluster.count(8 * MB).await, Err(Overloaded));
+    });
+}
+
+#[test]
+fn a_flood_through_a_node_gets_none_of_its_other_clients_refused() {
+    let limits = MemoryLimits { node_bytes: 64 * MB, client_bytes: 4 * MB };
+    with_limits(limits, &[1, 2, 3], async |Cluster { sim, shard, entry, .. }| {
+        let at_entry = Budget::default();
+        let refusals = async |client, reads| {
+            let served = entry.by(&at_entry.open_account(client));
+            let answers = join_all((0..reads).map(|_| served.read(Count(0)))).await;
+            answers.iter().filter(|answer| answer.is_err()).count()
+        };
+        shard.log.hold_barriers(true);
+        let later = async {
+            sim.sleep(Duration::from_millis(200)).await;
+            refusals("bystander", 500).await
+        };
+        let releasing = async {
+            sim.sleep(Duration::from_millis(400)).await;
+            shard.log.hold_barriers(false);
+        };
+        let (flood, beside, later, ()) = futures::join!(
+            refusals("greedy", 40_000),
+            refusals("bystander", 500),
+            later,
+            releasing
+        );
+        assert!(flood > 0);
+        assert_eq!((beside, later), (0, 0));
+    });
+}
+
+#[test]
+fn a_call_does_not_wait_for_all_that_another_client_has_queued() {
+    with_cluster(&[1, 2, 3], async |Cluster { entry, .. }| {
+        let at_entry = Budget::default();
+        let [greedy, other] = ["greedy", "other"].map(|it| entry.by(&at_entry.open_account(it)));
+        let clients = std::iter::repeat_n(&greedy, 10_000).chain([&other]);
+        let counts = join_all(clients.map(|client| client.propose(ONE).into_future())).await;
+        assert!(matches!(counts.last(), Some(Ok(Ok(..2000)))), "{:?}", counts.last());
     });
 }
 
@@ -230,5 +298,25 @@ fn a_stream_sheds_the_reads_that_it_cannot_forward_in_time() {
         let late = times.1.iter().filter(|(tag, _)| *tag > 60_000);
         let waits = Vec::from_iter(late.filter_map(|&(tag, at)| Some(at? - sent[tag as usize])));
         assert!(waits.len() > 4000 && waits.iter().all(|wait| wait.as_millis() < 200));
+    });
+}
+
+/// It comes as one message, which is begun a part at a time, faster than its reads can go.
+#[test]
+fn a_stream_sheds_no_read_of_one_burst() {
+    with_cluster(&[1, 2, 3], async |Cluster { sim, entry, .. }| {
+        sim.delay("n1", "n4", Duration::from_millis(20));
+        let arrived = entry.host().now();
+        let (mut calls, mut times) = (entry.calls::<Count>(), Times(sim.clone(), Vec::new()));
+        let mut tags = 0..30_000;
+        while !tags.is_empty() || !calls.is_settled() {
+            for tag in tags.by_ref().take(100) {
+                let owed = calls.admit(tag, 0, false).expect("little is owed");
+                calls.read(owed.arrived_at(arrived), Count(0));
+            }
+            poll_fn(|context| Poll::Ready(calls.advance(context, &mut times))).await;
+            sim.sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(times.1.iter().filter(|(_, answered)| answered.is_some()).count(), 30_000);
     });
 }

@@ -1,6 +1,9 @@
 //! The replies that one stream is owed. They are bounded, and charged to its client.
 
+use std::time::Duration;
+
 use stratum_access::{Account, Charge, SMALL_BYTES_MAX};
+use stratum_host::{Congestion, Instant, Wait};
 use stratum_stack::{Answer, Failure, FailureKind};
 
 use super::Replies;
@@ -17,41 +20,68 @@ pub struct Owed {
     tag: u64,
     bytes: usize,
     is_write: bool,
+    arrived: Option<Instant>,
+}
+
+impl Owed {
+    /// Says when the call's message came, if one message may take many turns to begin. Its calls
+    /// are then known for one burst, which is served however long that takes.
+    pub fn arrived_at(self, arrived: Instant) -> Self {
+        Self { arrived: Some(arrived), ..self }
+    }
+
+    /// Whether to shed this call, which is at the head of a queue and has been in it for `wait`.
+    pub(super) fn must_be_shed(
+        &self,
+        queue: &mut Congestion,
+        wait: Wait,
+        tolerated: Duration,
+    ) -> bool {
+        let arrived = self.arrived.map_or(wait.arrived, |arrived| arrived.min(wait.arrived));
+        // What it spent before it reached this queue does not make it late here.
+        queue.must_shed(Wait { arrived, ..wait }, tolerated + (wait.arrived - arrived))
+    }
 }
 
 /// The size of the calls that were let in and are not answered.
 pub(super) struct Debts {
     reads: usize,
     writes: usize,
+    /// Of the futures of those that wait, as of the last turn.
+    waits: usize,
     charge: Charge,
 }
 
 impl Debts {
     pub fn charging(account: &Account) -> Self {
-        Self { reads: 0, writes: 0, charge: account.hold(0) }
+        Self { reads: 0, writes: 0, waits: 0, charge: account.hold(0) }
     }
 
     pub fn owe(&mut self, tag: u64, bytes: usize, is_write: bool) -> Option<Owed> {
         let bytes = bytes + CALL_OVERHEAD;
         let debt = *self.of(is_write) + bytes;
         // The other kind's debt must not make a small one large.
-        let is_affordable =
-            debt <= SMALL_BYTES_MAX || self.charge.allows(self.reads + self.writes + bytes);
+        let is_affordable = debt <= SMALL_BYTES_MAX || self.has_room_for(bytes);
         if debt > OWED_BYTES_MAX.max(bytes) || !is_affordable {
             return None;
         }
         *self.of(is_write) = debt;
-        Some(Owed { tag, bytes, is_write })
+        Some(Owed { tag, bytes, is_write, arrived: None })
     }
 
-    pub fn settle(&mut self, Owed { tag, bytes, is_write }: Owed) -> u64 {
+    pub fn settle(&mut self, Owed { tag, bytes, is_write, .. }: Owed) -> u64 {
         *self.of(is_write) -= bytes;
         tag
     }
 
+    pub fn has_room_for(&self, bytes: usize) -> bool {
+        self.charge.allows(self.reads + self.writes + self.waits + bytes)
+    }
+
     /// Brings the charge up to date. Once a turn is enough.
-    pub fn account(&mut self) {
-        self.charge.set(self.reads + self.writes);
+    pub fn account(&mut self, waits_bytes: usize) {
+        self.waits = waits_bytes;
+        self.charge.set(self.reads + self.writes + self.waits);
     }
 
     pub fn is_empty(&self) -> bool {

@@ -29,6 +29,7 @@ pub mod sim;
 mod task;
 mod time;
 mod timeout;
+mod turns;
 mod watermark;
 
 pub use congestion::{Congestion, Wait};
@@ -45,4 +46,5 @@ pub use pace::Pace;
 pub use rounds::Rounds;
 pub use task::{Task, yield_now};
 pub use time::{Instant, WallTime};
+pub use turns::Turns;
 pub use watermark::Watermark;

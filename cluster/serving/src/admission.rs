@@ -61,11 +61,13 @@ pub(crate) struct CostlyCalls {
     pub listings: Turns,
     /// Each makes the MetaStore write, and every node read the map again.
     pub changes_to_map: Turns,
+    /// For [`Pinned::take_turn`](crate::Pinned::take_turn).
+    pub large_copies: Turns,
 }
 
 impl Default for CostlyCalls {
     fn default() -> Self {
-        Self { listings: Turns::for_each_client(8), changes_to_map: Turns::for_each_client(4) }
+        Self { listings: Turns::for_each_client(8), changes_to_map: Turns::for_each_client(4), large_copies: Turns::for_each_client(1) }
     }
 }
 

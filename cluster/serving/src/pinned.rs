@@ -149,7 +149,7 @@ impl<D: Database> Pinned<D> {
     /// Comes before making a large copy that a [read](Self::read_large) needs. A client has one
     /// turn, however many connections it has, and that lasts until the result is dropped.
     pub async fn take_turn(&self) -> impl Send + use<D> {
-        self.served.shared.turns.large_copies.take(self.served.client).await
+        self.served.shared.costly_calls.large_copies.take(self.served.account.payer()).await
     }
 
     /// Runs a read of any size, with no deadline. Its answer is charged to the client until the

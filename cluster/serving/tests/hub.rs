@@ -156,3 +156,51 @@ fn a_subscriber_without_room_is_told_where_it_lapsed_and_holds_nobody_up() {
         }
     });
 }
+
+/// A subscriber to so many ranges, of which `different` are, and which all have counter 3.
+fn many_ranges(hub: &Hub<Digits>, count: Label, different: Label) -> Arc<Mailbox<Digits>> {
+    hub.with(|_, all| {
+        let mailbox = all.open(&Account::UNLIMITED, usize::MAX);
+        for label in 0..count {
+            let from = Bytes::copy_from_slice(&(1 + label % different).to_be_bytes());
+            all.subscribe(&mailbox, label, Topic::range(from, None)).unwrap();
+        }
+        mailbox
+    })
+}
+
+#[test]
+fn a_notice_for_too_many_topics_is_left_to_the_history_and_then_the_hub_rests() {
+    run(0, async |sim, hub| {
+        let bystander = subscriber(&hub, &Account::UNLIMITED, usize::MAX);
+        let greedy = many_ranges(&hub, 30_000, 30_000);
+        let (cheap, costly) = (add(&hub, 0, 1).await, add(&hub, 3, 2).await);
+        let lapse = Some(Some((costly, Overflow::TooSlow)));
+        let mail = hub.with(|_, _| bystander.take_all());
+        assert_eq!((mail.lapse(), Vec::from_iter(mail)), (lapse, vec![(0, cheap)]));
+        let mail = greedy.take_all();
+        assert_eq!((mail.lapse(), mail.count()), (lapse, 0));
+
+        let later = add(&hub, 0, 3).await;
+        assert_eq!(hub.with(|_, _| bystander.take_all()).count(), 0, "it did not rest");
+        // Nobody need ask for what came meanwhile.
+        sim.sleep(Duration::from_millis(100)).await;
+        assert_eq!(Vec::from_iter(bystander.take_all()), [(0, later)]);
+
+        add(&hub, 3, 4).await;
+        hub.with(|_, _| bystander.take_all());
+        let last = add(&hub, 0, 5).await;
+        hub.until_rested().await;
+        assert_eq!(Vec::from_iter(hub.with(|_, _| bystander.take_all())), [(0, last)]);
+    });
+}
+
+#[test]
+fn a_crowd_with_one_range_shares_the_work_of_finding_it() {
+    run(0, async |_, hub| {
+        let crowd = many_ranges(&hub, 30_000, 1);
+        add(&hub, 3, 1).await;
+        let mail = hub.with(|_, _| crowd.take_all());
+        assert_eq!((mail.lapse(), mail.count()), (None, 30_000));
+    });
+}

@@ -150,9 +150,11 @@ fn watchers_that_make_dealing_too_costly_read_the_history_and_nobody_misses_an_e
     simulate(async |rig| {
         let mut bystander = watch(&rig, false).await;
         // Each must be compared with every key, and has none of them.
-        let (key, range_end) = (vec![b'a'; 32 << 10].into(), "c".into());
-        let create = pb::WatchCreate { key, range_end, ..Default::default() };
-        let requests = creating(std::iter::repeat_n(create, WATCHERS));
+        let create = |number| {
+            let (key, range_end) = (vec![b'a'; 32 << 10].into(), format!("c{number}").into());
+            pb::WatchCreate { key, range_end, ..Default::default() }
+        };
+        let requests = creating((0..WATCHERS).map(create));
         let mut greedy = rig.frontend.clone().watch(requests, false);
         for _ in 0..WATCHERS {
             assert!(next(&mut greedy).await.created);

@@ -13,6 +13,7 @@ use futures::{Stream, StreamExt, TryStreamExt};
 use prost::Message;
 use stratum_access::{Keys, Need, Permit, Resource, Right};
 use stratum_frontend::{encode_protobuf, permit_of, refuse, requests_of, stream_replies};
+use stratum_host::Turns;
 use stratum_log::VirtualLog;
 use stratum_types::{LogId, Position};
 use tokio::sync::Semaphore;
@@ -26,11 +27,14 @@ use crate::{AppendRequest, HOSTS_KEY, MESSAGE_BYTES_MAX, pb};
 
 /// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// How many creations and trims one client may have under way. Each is a few operations of the
+/// MetaStore, which the whole cluster shares, and those for one log make each other start over.
+const CHANGES_MAX: usize = 4;
 
 pub fn service(node: impl LogNode) -> LogsServer<impl Logs> {
     let unreserved_reads = Arc::new(Semaphore::new(UNRESERVED_READS_MAX));
-    let windows = SharedWindows::default();
-    LogsServer::new(Frontend { node: Arc::new(node), unreserved_reads, windows })
+    let (windows, changes) = (SharedWindows::default(), Turns::for_each_client(CHANGES_MAX));
+    LogsServer::new(Frontend { node: Arc::new(node), unreserved_reads, windows, changes })
 }
 
 /// What grants call bare logs.
@@ -51,6 +55,7 @@ struct Frontend {
     node: Arc<dyn LogNode>,
     unreserved_reads: Arc<Semaphore>,
     windows: SharedWindows,
+    changes: Turns,
 }
 
 type Answer<T> = Result<Response<T>, Status>;
@@ -60,6 +65,7 @@ type Answers<T> = BoxStream<'static, Result<T, Status>>;
 impl Logs for Frontend {
     async fn create(&self, request: Request<pb::Name>) -> Answer<pb::Location> {
         check(permit_of(&request), Right::Admin, &request.get_ref().log)?;
+        let _turn = self.turn_to_change(permit_of(&request)).await?;
         let creating = self.node.create(&request.get_ref().log);
         Ok(Response::new(self.location(self.patiently(creating).await??)))
     }
@@ -111,6 +117,7 @@ impl Logs for Frontend {
 
     async fn trim(&self, request: Request<pb::TrimRequest>) -> Answer<pb::Bounds> {
         check(permit_of(&request), Right::Admin, &request.get_ref().log)?;
+        let _turn = self.turn_to_change(permit_of(&request)).await?;
         let log = self.open(&request.get_ref().log).await?;
         let (before, tail) = (Position(request.get_ref().before), self.tail(&log).await?);
         if before > tail {
@@ -123,6 +130,12 @@ impl Logs for Frontend {
 }
 
 impl Frontend {
+    async fn turn_to_change(&self, permit: &Permit) -> Result<impl Send + use<>, Status> {
+        let turn = self.node.host().timeout(PATIENCE, self.changes.take(permit.account().payer()));
+        let why = "overloaded: this client has too many creations and trims under way; back off";
+        turn.await.map_err(|_| Status::resource_exhausted(why))
+    }
+
     async fn find(&self, name: &str) -> Result<LogId, Status> {
         self.patiently(self.node.find(name)).await?
     }

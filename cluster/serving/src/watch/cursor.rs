@@ -4,16 +4,22 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::de::{Error, MapAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize};
 use stratum_stack::{Database, Dataset, Era, Failure, FailureKind};
 use stratum_types::wire;
 
 use super::Scope;
 
+/// Far more than a dataset has shards. A span takes fifty times as much memory as a made-up one
+/// takes of a request.
+const SPANS_MAX: usize = 1 << 14;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Cursor {
     pub scope: Scope,
     /// By first hash. They cover the scope's hashes, each once.
+    #[serde(deserialize_with = "few_spans")]
     pub spans: BTreeMap<u64, Span>,
 }
 
@@ -108,6 +114,49 @@ impl Span {
     }
 }
 
+fn few_spans<'de, D: Deserializer<'de>>(from: D) -> Result<BTreeMap<u64, Span>, D::Error> {
+    struct FewSpans;
+
+    impl<'de> Visitor<'de> for FewSpans {
+        type Value = BTreeMap<u64, Span>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            write!(formatter, "{SPANS_MAX} spans at most")
+        }
+
+        fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<Self::Value, M::Error> {
+            let mut spans = BTreeMap::new();
+            for _ in 0..=SPANS_MAX {
+                let Some((first, span)) = map.next_entry()? else { return Ok(spans) };
+                spans.insert(first, span);
+            }
+            Err(Error::invalid_length(SPANS_MAX + 1, &self))
+        }
+    }
+
+    from.deserialize_map(FewSpans)
+}
+
 fn foreign() -> Failure {
     FailureKind::Invalid.because("the cursor is not from a watch of these keys; check it")
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_stack::DatasetId;
+
+    use super::*;
+
+    #[test]
+    fn a_cursor_with_too_many_spans_is_not_decoded() {
+        let parses = |count: usize| {
+            let (dataset, hashes) = (DatasetId(1), 1..=count as u64);
+            let progress = Progress { after: Some((Era::default(), 0)), list_from: None };
+            let span = |hash| (hash, Span { last_hash: hash, progress: progress.clone() });
+            let spans = hashes.clone().map(span).collect();
+            let scope = Scope { dataset, hashes, prefix: Bytes::new(), hash_offset: None };
+            Cursor::parse(&Cursor { scope, spans }.to_bytes()).is_ok()
+        };
+        assert!(parses(SPANS_MAX) && !parses(SPANS_MAX + 1));
+    }
 }

@@ -1,5 +1,8 @@
 //! Persistent and recursive watches are told what they missed between two connections.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use stratum_namespace::model::Change::{self, Children, Created, Data, Deleted};
 use stratum_namespace::model::acl::{Grant, permission};
 use stratum_namespace::protocol::opcode::*;
@@ -131,5 +134,33 @@ fn a_recursive_watch_is_not_told_the_names_that_its_client_may_not_list() {
         let _writer = change(cluster, changes).await;
         let mut client = resume(cluster, 3, &old, [&[], &["/a", "/a/shut", "/a/was-shut"]]).await;
         assert_told(&mut client, &[(Created, "/a/shut-not")]).await;
+    });
+}
+
+/// Each comparison holds a copy of the deletions that it needs.
+#[test]
+fn a_clients_sessions_are_compared_with_many_deletions_one_at_a_time_and_miss_none_meanwhile() {
+    simulate(async |cluster| {
+        let paths = Vec::from_iter((0..3000).map(|number| format!("/a/{number}")));
+        let creations = paths.iter().map(|path| create(path, PERSISTENT));
+        let creations = [create("/a", PERSISTENT), multi(MULTI, creations)];
+        let mut writer = change(cluster, creations).await;
+        let mut crowd = join_all((0..4).map(|_| cluster.client(2))).await;
+        let since = writer.session.last_seen;
+        writer.ok(multi(MULTI, paths[1..].iter().map(|path| delete(path)))).await;
+        crowd[0].ok(exists("/a")).await;
+
+        let (slow, before) = (Duration::from_millis(100), cluster.sim.marked("namespace.long_read"));
+        cluster.shard.machine(2).set_disk_latency(slow..slow * 2);
+        for client in &mut crowd {
+            client.send([set_lasting_watches(since, &[], &["/a"])]).await;
+        }
+        cluster.sim.sleep(slow / 2).await;
+        assert_eq!(cluster.sim.marked("namespace.long_read") - before, 1);
+        writer.ok(delete(&paths[0])).await;
+        for client in &mut crowd {
+            client.reply().await.unwrap().unwrap();
+            assert_eq!(client.take_events().await.len(), paths.len());
+        }
     });
 }

@@ -32,9 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 const CHANGES_MAX: usize = 4;
 
 pub fn service(node: impl LogNode) -> LogsServer<impl Logs> {
-    let unreserved_reads = Arc::new(Semaphore::new(UNRESERVED_READS_MAX));
-    let (windows, changes) = (SharedWindows::default(), Turns::for_each_client(CHANGES_MAX));
-    LogsServer::new(Frontend { node: Arc::new(node), unreserved_reads, windows, changes })
+    LogsServer::new(Frontend::new(node))
 }
 
 /// What grants call bare logs.
@@ -130,10 +128,14 @@ impl Logs for Frontend {
 }
 
 impl Frontend {
+    fn new(node: impl LogNode) -> Self {
+    let unreserved_reads = Arc::new(Semaphore::new(UNRESERVED_READS_MAX));
+    let (windows, changes) = (SharedWindows::default(), Turns::for_each_client(CHANGES_MAX));
+    Self { node: Arc::new(node), unreserved_reads, windows, changes }
+}
+
     async fn turn_to_change(&self, permit: &Permit) -> Result<impl Send + use<>, Status> {
-        let turn = self.node.host().timeout(PATIENCE, self.changes.take(permit.account().payer()));
-        let why = "overloaded: this client has too many creations and trims under way; back off";
-        turn.await.map_err(|_| Status::resource_exhausted(why))
+        self.patiently(self.changes.take(permit.account().payer())).await
     }
 
     async fn find(&self, name: &str) -> Result<LogId, Status> {
@@ -198,4 +200,73 @@ impl Frontend {
 fn bounds(log: &VirtualLog, tail: Position) -> Response<pb::Bounds> {
     let first_kept = log.trimmed();
     Response::new(pb::Bounds { first_kept: first_kept.0, tail: tail.max(first_kept).0 })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+
+    use futures::future::join_all;
+    use stratum_access::Budget;
+    use stratum_host::Host;
+    use stratum_host::sim::Sim;
+    use stratum_types::NodeId;
+
+    use super::*;
+
+    /// Its MetaStore never answers.
+    struct Stalled(Host);
+
+    #[tonic::async_trait]
+    impl LogNode for Stalled {
+        fn id(&self) -> NodeId {
+            NodeId(1)
+        }
+
+        fn host(&self) -> &Host {
+            &self.0
+        }
+
+        async fn create(&self, name: &str) -> Result<LogId, Status> {
+            self.find(name).await
+        }
+
+        async fn find(&self, _: &str) -> Result<LogId, Status> {
+            self.0.mark("test.asked");
+            pending().await
+        }
+
+        fn open(&self, _: LogId) -> Option<VirtualLog> {
+            None
+        }
+
+        fn disk_admission(&self, _: LogId) -> Option<AdmitToDisk> {
+            None
+        }
+
+        fn hosts_of(&self, _: LogId) -> Vec<(NodeId, String)> {
+            Vec::new()
+        }
+
+        async fn until_not_hosting(&self, _: LogId) {}
+    }
+
+    fn by<T: Default>(budget: &Budget, client: &str) -> Request<T> {
+        let mut request = Request::new(T::default());
+        request.extensions_mut().insert(Permit::UNLIMITED.charging(budget.open_account(client)));
+        request
+    }
+
+    #[test]
+    fn each_client_has_only_a_few_creations_and_trims_under_way() {
+        let (sim, budget) = (Sim::new(0), Budget::default());
+        sim.run(async {
+            let frontend = Frontend::new(Stalled(sim.host()));
+            let creations = join_all((0..20).map(|_| frontend.create(by(&budget, "one"))));
+            let trims = join_all((0..20).map(|_| frontend.trim(by(&budget, "another"))));
+            let all = futures::future::join(creations, trims);
+            assert!(sim.host().timeout(PATIENCE / 2, all).await.is_err());
+            assert_eq!(sim.marked("test.asked"), 2 * CHANGES_MAX as u64);
+        });
+    }
 }

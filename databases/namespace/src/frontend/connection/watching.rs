@@ -121,7 +121,6 @@ impl Connection<'_> {
                 break (moment, deletions, has_all);
             }
             // Or else each of a client's sessions would hold a copy while it waits to compare.
-            frontend.host().mark("namespace.waited_to_copy_deletions");
             let pinned = self.pinned.clone();
             turn = Some(self.meanwhile(pinned.take_turn()).await?);
         };

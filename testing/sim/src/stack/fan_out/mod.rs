@@ -274,7 +274,7 @@ fn a_clients_flood_of_listings_holds_up_no_other_clients() {
             let (budget, order) = (Budget::default(), parking_lot::Mutex::new(Vec::new()));
             let list = async |client| {
                 let served = served.by(&budget.open_account(client));
-                let page = served.read_all(NAME, Items::<false>, &[], 0).await;
+                let page = served.read_all(NAME, Items::<false> { large_every: None }, &[], 0).await;
                 order.lock().push(client);
                 page
             };

@@ -63,11 +63,13 @@ pub(crate) struct CostlyCalls {
     pub changes_to_map: Turns,
     /// For [`Pinned::take_turn`](crate::Pinned::take_turn).
     pub large_copies: Turns,
+    /// Each is a batch of a watch, from before it is read until it has been sent.
+    pub large_batches: Turns,
 }
 
 impl Default for CostlyCalls {
     fn default() -> Self {
-        Self { listings: Turns::for_each_client(8), changes_to_map: Turns::for_each_client(4), large_copies: Turns::for_each_client(1) }
+        Self { listings: Turns::for_each_client(8), changes_to_map: Turns::for_each_client(4), large_copies: Turns::for_each_client(1), large_batches: Turns::for_each_client(16) }
     }
 }
 

@@ -2,11 +2,13 @@
 //!
 //! A watch is only its `cursor`. For each span of hashes in that, it has one job at a time read the
 //! next `stretch` of a replica's `history`. A job that finds nothing new waits for the `doorbell`.
-//! So no replica keeps anything for a watcher, and one that is not read asks for no more.
+//! So no replica keeps anything for a watcher, and one that is not read asks for no more. A `large`
+//! stretch waits for its client's turn.
 
 mod cursor;
 mod doorbell;
 mod history;
+mod large;
 mod stretch;
 
 use std::collections::BTreeSet;
@@ -18,12 +20,13 @@ use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use stratum_access::Charge;
 use stratum_frontend::run_aside;
-use stratum_host::{FutureSet, Instant};
+use stratum_host::{FutureSet, Instant, Task};
 use stratum_stack::{Failure, FailureKind, Place, WallTime};
 
 use self::cursor::{Cursor, Span};
 pub(crate) use self::doorbell::Doorbells;
 pub use self::history::{Scope, Watchable};
+use self::large::SMALL_STRETCH_BYTES;
 use self::stretch::{ReadStretch, Room, Stretch, WAIT_MAX};
 use crate::Served;
 use crate::limits::over_budget;
@@ -100,6 +103,7 @@ impl<D: Watchable> Served<D> {
     /// Sends the keys that begin with `prefix`, and then their changes, with no gap and no repeat.
     /// Give it no `cursor` to begin, or that of the last batch that was used to go on. There is a
     /// batch at once, and then one every few seconds at least, so that cursors stay young.
+    /// Only a few of a client's large batches are on their way at once, and the rest wait.
     ///
     /// In a sharded database, a prefix that ends just before the hash in a key is for a whole
     /// dataset, and one that includes the hash is for one partition, or for a part of one.
@@ -152,12 +156,19 @@ impl<D: Watchable> Served<D> {
     }
 }
 
+/// A large stretch comes with the task that holds its turn.
+type Fetched = (Stretch, Option<Task>);
+
 struct Watch<D: Watchable> {
     served: Served<D>,
     cursor: Cursor,
     batch_size: usize,
     /// Each gives its span's first hash too.
-    jobs: FutureSet<(u64, Result<Stretch, Failure>)>,
+    jobs: FutureSet<(u64, Result<Fetched, Failure>)>,
+    /// The spans whose last stretch was large, or would have been. Their next may be too.
+    busy: BTreeSet<u64>,
+    /// The turn of the last batch, which has been sent once the next is asked for.
+    sending: Option<Task>,
     /// The spans that have not yet been read to their end by this watch.
     behind: BTreeSet<u64>,
     /// When the last batch was made, and whether it was synced.
@@ -195,6 +206,8 @@ impl<D: Watchable> Watch<D> {
             behind: cursor.spans.keys().copied().collect(),
             batch_size: options.batch_size.clamp(1, BATCH_WRITES_MAX),
             jobs: FutureSet::default(),
+            busy: BTreeSet::new(),
+            sending: None,
             last_batch: None,
             served,
             cursor,
@@ -209,18 +222,27 @@ impl<D: Watchable> Watch<D> {
 
     fn ask(&mut self, first: u64) {
         let Span { last_hash, progress } = self.cursor.spans[&first].clone();
+        let is_large = self.busy.contains(&first);
+        let share = (2 * BATCH_BYTES_MAX / self.cursor.spans.len().max(2)).max(BATCH_BYTES_MIN);
         let room = Room {
             // Until the whole cursor is placed nothing can be sent, so nothing is fetched.
             writes: if progress.after.is_some() { self.batch_size } else { 0 },
-            bytes: (2 * BATCH_BYTES_MAX / self.cursor.spans.len().max(2)).max(BATCH_BYTES_MIN),
+            bytes: if is_large { share } else { SMALL_STRETCH_BYTES },
+            may_overflow: is_large,
         };
         let scope = Scope { hashes: first..=last_hash, ..self.cursor.scope.clone() };
-        let job = ReadStretch { scope, progress, room, waits: !self.behind.contains(&first) };
+        let waits = !is_large && !self.behind.contains(&first);
+        let job = ReadStretch { scope, progress, room, waits };
         let (served, is_under_way) = (self.served.clone(), self.last_batch.is_some());
         self.jobs.push(async move {
             let (host, account) = (served.host().clone(), served.account.clone());
-            let reading = async move { served.read_stretch(job, is_under_way).await };
-            let bytes_of = |read: &Result<Stretch, _>| read.as_ref().map_or(0, Stretch::bytes);
+            let reading = async move {
+                match is_large {
+                    true => Box::pin(served.read_large_stretch(job, is_under_way)).await,
+                    false => Ok((served.read_stretch(job, is_under_way).await?, None)),
+                }
+            };
+            let bytes_of = |read: &Result<Fetched, _>| read.as_ref().map_or(0, |it| it.0.bytes());
             let read = run_aside(&host, &account, reading, bytes_of).await;
             (first, read.map_err(over_budget).and_then(|(read, _charge)| read))
         });
@@ -228,10 +250,14 @@ impl<D: Watchable> Watch<D> {
 
     async fn next(&mut self) -> Result<Batch, Failure> {
         loop {
+            self.sending = None;
             let (first, read) = self.jobs.next().await.expect("every span has a job");
-            let (was_placed, changes) = (self.cursor.is_placed(), self.advance(first, read?));
+            let (stretch, turn) = read?;
+            self.sending = turn;
+            let is_put_off = stretch.is_full && stretch.changes.is_empty();
+            let (was_placed, changes) = (self.cursor.is_placed(), self.advance(first, stretch));
             // Placing the cursor fetches nothing, so that is news only if there is nothing to fetch.
-            if !was_placed && !self.behind.is_empty() {
+            if !was_placed && !self.behind.is_empty() || is_put_off && self.last_batch.is_none() {
                 continue;
             }
             let (now, was_synced) =
@@ -247,7 +273,11 @@ impl<D: Watchable> Watch<D> {
 
     /// Moves a span on, and asks for more. What a split has taken from it becomes a span of its own.
     fn advance(&mut self, first: u64, stretch: Stretch) -> Vec<Change> {
-        let Stretch { changes, last_hash, progress, is_all } = stretch;
+        match stretch.is_full || stretch.bytes() > SMALL_STRETCH_BYTES {
+            true => self.busy.insert(first),
+            false => self.busy.remove(&first),
+        };
+        let Stretch { changes, last_hash, progress, is_all, .. } = stretch;
         let was_placed = self.cursor.is_placed();
         let before = self.cursor.spans.insert(first, Span { last_hash, progress });
         if is_all {

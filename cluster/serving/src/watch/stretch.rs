@@ -32,6 +32,8 @@ pub(super) struct ReadStretch {
 pub(super) struct Room {
     pub writes: usize,
     pub bytes: usize,
+    /// Whether the last key or the only write may take it past its bytes.
+    pub may_overflow: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,6 +44,8 @@ pub(super) struct Stretch {
     pub progress: Progress,
     /// There was nothing more to read.
     pub is_all: bool,
+    /// There was, and it had no room for the bytes.
+    pub is_full: bool,
 }
 
 impl<D: Watchable> Job<D> for ReadStretch {
@@ -55,12 +59,13 @@ impl<D: Watchable> Job<D> for ReadStretch {
     async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<Stretch, Failure> {
         let read_from = async |view| {
             let job = self.clone();
-            let reading = served.run_read(replica, view, move |view| match job.read::<D>(view) {
+            let read = move |view: &View| match job.read::<D>(view) {
                 Ok(stretch) => Ok(Ok(stretch)),
                 Err(Abort::Rejected(why)) => Ok(Err(why)),
                 Err(Abort::Fault(fault)) => Err(fault),
-            });
-            reading.await?
+            };
+            let bytes_of = |read: &Result<_, _>, _: &View| read.as_ref().map_or(0, Stretch::bytes);
+            served.run_read_of(replica, view, read, bytes_of).await?
         };
         // Before the view is taken, so that no change falls between the two.
         let waiter = self.waits.then(|| served.wait_for_change(replica, &self.scope.prefix));
@@ -99,11 +104,12 @@ impl ReadStretch {
         if let Some(from) = list_from.take_if(|_| stopped.is_none() && room.is_left()) {
             let (first, until) = scope.bounds();
             D::list(view, (&first[..]).max(&from), until.as_deref(), |key, value| {
-                if !room.is_left() {
+                let bytes = weight(&key, Some(&value));
+                if !room.is_left() || (!room.may_overflow && bytes > room.bytes) {
                     list_from = Some(key);
                     return ControlFlow::Break(());
                 }
-                room.take(weight(&key, Some(&value)));
+                room.take(bytes);
                 let (value, time) = (Some(value), WallTime::default());
                 changes.push(Change { key, value, cause: Cause::Listed, version, time });
                 ControlFlow::Continue(())
@@ -111,7 +117,8 @@ impl ReadStretch {
         }
         let is_all = stopped.is_none() && list_from.is_none();
         let progress = Progress { after: Some((era, version)), list_from };
-        Ok(Stretch { changes, last_hash: *scope.hashes.end(), progress, is_all })
+        let is_full = !is_all && room.writes > 0;
+        Ok(Stretch { changes, last_hash: *scope.hashes.end(), progress, is_all, is_full })
     }
 
     /// A shard keeps the keys that it has given away for a while, and they grow stale.
@@ -147,7 +154,8 @@ impl ReadStretch {
             |version, LoggedWrite { time, is_by_timer, changes }| {
                 let bytes = changes.iter().map(|(key, value)| weight(key, value.as_deref())).sum();
                 // A large write goes alone, so that no batch is larger than one write may be.
-                is_full = !room.is_left() || (!out.is_empty() && bytes > room.bytes);
+                let may_go_alone = room.may_overflow && out.is_empty();
+                is_full = !room.is_left() || (bytes > room.bytes && !may_go_alone);
                 if is_full {
                     return ControlFlow::Break(());
                 }

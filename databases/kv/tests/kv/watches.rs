@@ -207,3 +207,28 @@ fn the_serving_path_watches_the_store_by_its_own_revisions() {
         assert_eq!(refusal.kind, FailureKind::Expired);
     });
 }
+
+#[test]
+fn a_large_write_reaches_a_clients_crowd_of_watches_a_few_at_a_time() {
+    const MB: usize = 1 << 20;
+    simulate(async |rig| {
+        let (kv, limits) = (rig.shard.database::<Kv>(1), MemoryLimits::default());
+        let served = serve_alone(kv.host(), rig.shard.peers(1), kv.clone()).answering_watches();
+        let budget = Budget::new(MemoryLimits { client_bytes: 32 * MB, ..limits });
+        let mut crowd = Vec::new();
+        for _ in 0..60 {
+            let mut watch = served.by(&budget.open_account("client")).watch("a", &[]);
+            assert!(watch.next().await.unwrap().unwrap().is_synced);
+            crowd.push(watch);
+        }
+        rig.frontend.put(put("a", vec![0; MB])).await.unwrap();
+        // None of them asks for another batch, as if its socket were full.
+        let began = rig.sim.elapsed();
+        let waits = crowd.iter_mut().map(async |watch| {
+            while watch.next().await.unwrap().unwrap().changes.is_empty() {}
+            rig.sim.elapsed() - began
+        });
+        let waits = futures::future::join_all(waits).await;
+        assert_eq!(waits.iter().filter(|wait| wait.as_millis() < 200).count(), 16);
+    });
+}

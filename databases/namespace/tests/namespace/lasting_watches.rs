@@ -150,14 +150,15 @@ fn a_clients_sessions_are_compared_with_many_deletions_one_at_a_time_and_miss_no
         writer.ok(multi(MULTI, paths[1..].iter().map(|path| delete(path)))).await;
         crowd[0].ok(exists("/a")).await;
 
-        let (slow, before) = (Duration::from_millis(100), cluster.sim.marked("namespace.long_read"));
-        cluster.shard.machine(2).set_disk_latency(slow..slow * 2);
+        let before = cluster.sim.marked("namespace.long_read");
+        cluster.shard.machine(2).set_isolated_work_hung(true);
         for client in &mut crowd {
             client.send([set_lasting_watches(since, &[], &["/a"])]).await;
         }
-        cluster.sim.sleep(slow / 2).await;
+        cluster.sim.sleep(Duration::from_millis(100)).await;
         assert_eq!(cluster.sim.marked("namespace.long_read") - before, 1);
         writer.ok(delete(&paths[0])).await;
+        cluster.shard.machine(2).set_isolated_work_hung(false);
         for client in &mut crowd {
             client.reply().await.unwrap().unwrap();
             assert_eq!(client.take_events().await.len(), paths.len());

@@ -69,7 +69,12 @@ pub(crate) struct CostlyCalls {
 
 impl Default for CostlyCalls {
     fn default() -> Self {
-        Self { listings: Turns::for_each_client(8), changes_to_map: Turns::for_each_client(4), large_copies: Turns::for_each_client(1), large_batches: Turns::for_each_client(16) }
+        Self {
+            listings: Turns::for_each_client(8),
+            changes_to_map: Turns::for_each_client(4),
+            large_copies: Turns::for_each_client(1),
+            large_batches: Turns::for_each_client(16),
+        }
     }
 }
 

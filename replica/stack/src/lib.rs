@@ -51,7 +51,6 @@ pub use log::{Log, Members, Trimmed, Urgency};
 pub use ownership::{Ownership, Place, Slice};
 pub use proposal::{Proposal, ReplyTo};
 pub use query::{BriefReader, Slow};
-pub use stratum_host::Turns;
 pub use replica::{Condition, Load, Rebuild, Replica, StuckEntry, Sweep};
 pub use review::Effect;
 pub use roles::Roles;
@@ -63,6 +62,7 @@ pub use space::{
 };
 pub use stack::{Parts, Stack};
 pub use state::{Era, LayerTxn, Mark, Read, Tally, Txn, View, Work, after_prefix};
+pub use stratum_host::Turns;
 pub use stratum_host::WallTime;
 pub use stratum_store::{Direction, Lookup};
 pub use stratum_types::{ClientId, Position};

@@ -285,7 +285,8 @@ impl<Q: Query> Calls<Q> {
         let Some((replica, view, read)) = self.ready.long_read.take() else { return false };
         let (served, query) = (self.served.clone(), read.query.clone());
         self.waits.push(async move {
-            let reading = served.read_long(&replica, view, move |view| query.read(view), all_that_was_read);
+            let reading =
+                served.read_long(&replica, view, move |view| query.read(view), all_that_was_read);
             Resumed::LongRead(read, served.patiently(reading).await)
         });
         true

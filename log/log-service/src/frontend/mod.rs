@@ -129,10 +129,10 @@ impl Logs for Frontend {
 
 impl Frontend {
     fn new(node: impl LogNode) -> Self {
-    let unreserved_reads = Arc::new(Semaphore::new(UNRESERVED_READS_MAX));
-    let (windows, changes) = (SharedWindows::default(), Turns::for_each_client(CHANGES_MAX));
-    Self { node: Arc::new(node), unreserved_reads, windows, changes }
-}
+        let unreserved_reads = Arc::new(Semaphore::new(UNRESERVED_READS_MAX));
+        let (windows, changes) = (SharedWindows::default(), Turns::for_each_client(CHANGES_MAX));
+        Self { node: Arc::new(node), unreserved_reads, windows, changes }
+    }
 
     async fn turn_to_change(&self, permit: &Permit) -> Result<impl Send + use<>, Status> {
         self.patiently(self.changes.take(permit.account().payer())).await

@@ -76,22 +76,11 @@ impl<D: Database> Served<D> {
     }
 
     /// The same, with no deadline of its own.
-    pub(crate) fn run_read<T: Send + 'static>(
+    pub(crate) async fn run_read<T: Send + 'static>(
         &self,
         replica: &Handle<D>,
         view: View,
         read: impl Fn(&View) -> Result<T, Fault> + Send + Sync + 'static,
-    ) -> impl Future<Output = Result<T, Failure>> {
-        self.run_read_of(replica, view, read, all_that_was_read)
-    }
-
-    /// The same, for a read whose result may take far less memory than the rows that it read.
-    pub(crate) async fn run_read_of<T: Send + 'static>(
-        &self,
-        replica: &Handle<D>,
-        view: View,
-        read: impl Fn(&View) -> Result<T, Fault> + Send + Sync + 'static,
-        bytes_of: fn(&T, &View) -> usize,
     ) -> Result<T, Failure> {
         let slow = match BriefReader::new(view.clone()).read_at_once(&read) {
             Ok(found) => return found.map_err(|fault| replica.report(fault)),
@@ -105,7 +94,7 @@ impl<D: Database> Served<D> {
                 let warming = self.warm(1, move || BriefReader::new(view).warm(&*read));
                 warming.await.ok_or_else(overloaded)?;
             }
-            self.read_long(replica, view, move |view| read(view), bytes_of).await
+            self.read_long(replica, view, move |view| read(view)).await
         });
         aside.await
     }
@@ -117,12 +106,11 @@ impl<D: Database> Served<D> {
         replica: &Handle<D>,
         view: View,
         read: impl Fn(&View) -> Result<T, Fault> + Send + Sync + 'static,
-        bytes_of: fn(&T, &View) -> usize,
     ) -> Result<T, Failure> {
         let account = self.account.clone();
         let charged = move |view: &View| {
             read(view)
-                .map(|found| account.try_hold(bytes_of(&found, view)).map(|charge| (found, charge)))
+                .map(|found| account.try_hold(view.bytes_kept()).map(|charge| (found, charge)))
         };
         let found = replica.query(self.client, view, charged).await?;
         Ok(found.map_err(|fault| replica.report(fault))?.map_err(over_budget)?.0)
@@ -159,10 +147,6 @@ impl<Q: Query> Job<Q::Database> for Reading<Q> {
         let query = self.0.clone();
         served.run_read(replica, view, move |view| query.read(view)).await
     }
-}
-
-pub(crate) fn all_that_was_read<T>(_: &T, view: &View) -> usize {
-    view.bytes_kept()
 }
 
 /// A shard keeps the rows that it has given away for a while, and they grow stale.

@@ -1,5 +1,6 @@
 //! The hub against a plain list of subscriptions. Each counter's digits are one key.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +11,11 @@ use stratum_host::sim::Sim;
 use stratum_serving::hub::{FanOut, Hub, Label, Mailbox, Overflow, Protocol, Topic};
 use stratum_stack::testing::{Add, Counters, TestShard};
 use stratum_stack::{Played, Stack, View};
+
+thread_local! {
+    /// Runs when a mailbox overflows, which is in the middle of a fan-out.
+    static AT_OVERFLOW: RefCell<Box<dyn Fn()>> = RefCell::new(Box::new(|| ()));
+}
 
 /// Each notice is an event, whose amount is its weight.
 struct Digits;
@@ -30,6 +36,7 @@ impl Protocol for Digits {
     }
 
     fn overflow(first_missed: &Add, why: Overflow) -> Self::Lapse {
+        AT_OVERFLOW.with_borrow(|meanwhile| meanwhile());
         Some((*first_missed, why))
     }
 
@@ -202,5 +209,18 @@ fn a_crowd_with_one_range_shares_the_work_of_finding_it() {
         add(&hub, 3, 1).await;
         let mail = hub.with(|_, _| crowd.take_all());
         assert_eq!((mail.lapse(), mail.count()), (None, 30_000));
+    });
+}
+
+/// A subscriber may be at work on another thread while the hub is still posting to the others.
+#[test]
+fn no_notice_from_after_a_lapse_can_be_taken_before_the_fan_out_has_ended() {
+    run(0, async |_, hub| {
+        let [quick, _full] = [usize::MAX, 0].map(|it| subscriber(&hub, &Account::UNLIMITED, it));
+        let _greedy = many_ranges(&hub, 30_000, 30_000);
+        AT_OVERFLOW.set(Box::new(move || assert_eq!(quick.take_one(|_| true, |_| true), Ok(None))));
+        add(&hub, 3, 1).await;
+        hub.with(|_, _| ());
+        AT_OVERFLOW.set(Box::new(|| ()));
     });
 }

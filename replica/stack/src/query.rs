@@ -85,6 +85,16 @@ impl<D: Database> Handle<D> {
         if let Some(found) = view.briefly(&read) {
             return Ok(found);
         }
+        self.query_at_length(client, view, read).await
+    }
+
+    /// Like [`query`](Self::query), for a read that is known to be long. None of it runs here.
+    pub async fn query_at_length<T: Send + 'static>(
+        &self,
+        client: ClientId,
+        view: View,
+        read: impl Fn(&View) -> T + Send + Sync + 'static,
+    ) -> Result<T, Failure> {
         // In a task, so that a caller which is not being polled keeps no turn.
         let (handle, (answer, answered)) = (self.clone(), oneshot::channel());
         let reading =

@@ -30,7 +30,6 @@ use crate::forward::Detour;
 use crate::limits::late;
 use crate::propose::Write;
 use crate::read::Reading;
-use crate::read::all_that_was_read;
 use crate::{Query, Served};
 
 type Command<Q> = <<Q as Query>::Database as Database>::Command;
@@ -285,8 +284,7 @@ impl<Q: Query> Calls<Q> {
         let Some((replica, view, read)) = self.ready.long_read.take() else { return false };
         let (served, query) = (self.served.clone(), read.query.clone());
         self.waits.push(async move {
-            let reading =
-                served.read_long(&replica, view, move |view| query.read(view), all_that_was_read);
+            let reading = served.read_long(&replica, view, move |view| query.read(view));
             Resumed::LongRead(read, served.patiently(reading).await)
         });
         true

@@ -4,6 +4,7 @@
 //! the hub's lock grows with the notices plus the subscriptions, and not with their product. A
 //! subscriber reads its lists later, in its own client's time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::index::{Holder, Match};
@@ -23,8 +24,8 @@ pub struct FanOut<'a, P: Protocol> {
     subscriptions: &'a mut Subscriptions<P>,
     fired: Vec<Fired<P>>,
     steps: usize,
-    /// Each with the number of the last notice before it.
-    lapses: Vec<(Arc<Mailbox<P>>, P::Lapse, u64)>,
+    /// By mailbox, each with the number of the last notice before it.
+    lapses: BTreeMap<u64, (P::Lapse, u64)>,
     /// Once everybody has lapsed, nothing more need be published.
     lapse_of_all: Option<P::Lapse>,
 }
@@ -37,7 +38,13 @@ struct Fired<P: Protocol> {
 
 impl<'a, P: Protocol> FanOut<'a, P> {
     pub(super) fn new(subscriptions: &'a mut Subscriptions<P>) -> Self {
-        Self { subscriptions, fired: Vec::new(), steps: 0, lapses: Vec::new(), lapse_of_all: None }
+        Self {
+            subscriptions,
+            fired: Vec::new(),
+            steps: 0,
+            lapses: BTreeMap::new(),
+            lapse_of_all: None,
+        }
     }
 
     /// Whether anybody could hear of a notice. If not, there is no need to make one.
@@ -86,7 +93,8 @@ impl<'a, P: Protocol> FanOut<'a, P> {
     /// Makes one subscriber lapse, after the notices that have been published so far.
     pub fn interrupt(&mut self, mailbox: &Arc<Mailbox<P>>, lapse: P::Lapse) {
         if self.lapse_of_all.is_none() {
-            self.lapses.push((mailbox.clone(), lapse, self.subscriptions.notices_published));
+            let last_notice = self.subscriptions.notices_published;
+            self.lapses.entry(mailbox.number).or_insert((lapse, last_notice));
         }
     }
 
@@ -111,10 +119,14 @@ impl<'a, P: Protocol> FanOut<'a, P> {
             let ((number, _), _) = own[0];
             let Some(subscriber) = subscriptions.subscribers.get(&number) else { continue };
             let mailbox = subscriber.mailbox.clone();
-            mailbox.post(own.iter().map(|&((_, label), place)| (label, &lists[place])));
+            let of_all = lapse_of_all.map(|lapse| (lapse, subscriptions.notices_published));
+            let lapse = lapses.get(&number).copied().or(of_all);
+            mailbox.post(own.iter().map(|&((_, label), place)| (label, &lists[place])), lapse);
             subscriptions.wake(&mailbox);
         }
-        for (mailbox, lapse, last_notice) in lapses {
+        for (number, (lapse, last_notice)) in lapses {
+            let Some(subscriber) = subscriptions.subscribers.get(&number) else { continue };
+            let mailbox = subscriber.mailbox.clone();
             mailbox.interrupt(lapse, last_notice);
             subscriptions.wake(&mailbox);
         }

@@ -157,10 +157,12 @@ impl<P: Protocol> Mailbox<P> {
         Self { number, weight_max, mail, is_in_line, has_news, subscriber }
     }
 
-    /// It takes all of the lists, or else none and lapses.
+    /// It takes all of the lists, or else none and lapses. A `lapse` that falls among their notices
+    /// comes in the same step, since the subscriber may be taking them on another thread.
     pub(super) fn post<'a>(
         &self,
         lists: impl Iterator<Item = (Label, &'a Arc<NoticeList<P>>)> + Clone,
+        lapse: Option<(P::Lapse, u64)>,
     ) {
         let mail = &mut *self.mail.lock();
         let firsts = lists.clone().map(|(_, list)| &list.notices[0]);
@@ -181,6 +183,7 @@ impl<P: Protocol> Mailbox<P> {
                 index: 0,
                 list: list.clone(),
             }));
+            mail.lapse = lapse;
         }
     }
 

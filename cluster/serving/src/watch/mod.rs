@@ -228,7 +228,7 @@ impl<D: Watchable> Watch<D> {
             // Until the whole cursor is placed nothing can be sent, so nothing is fetched.
             writes: if progress.after.is_some() { self.batch_size } else { 0 },
             bytes: if is_large { share } else { SMALL_STRETCH_BYTES },
-            may_overflow: is_large,
+            is_large,
         };
         let scope = Scope { hashes: first..=last_hash, ..self.cursor.scope.clone() };
         let waits = !is_large && !self.behind.contains(&first);

@@ -8,12 +8,15 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Abort, Failure, FailureKind, Fault, Handle, LoggedWrite, View, WallTime};
+use stratum_stack::{
+    Abort, BriefReader, Failure, FailureKind, Fault, Handle, LoggedWrite, View, WallTime,
+};
 
 use super::cursor::Progress;
 use super::{Cause, Change, Scope, Watchable};
 use crate::Served;
 use crate::job::Job;
+use crate::limits::over_budget;
 
 /// How long a job waits for a change.
 pub(super) const WAIT_MAX: Duration = Duration::from_secs(2);
@@ -32,8 +35,8 @@ pub(super) struct ReadStretch {
 pub(super) struct Room {
     pub writes: usize,
     pub bytes: usize,
-    /// Whether the last key or the only write may take it past its bytes.
-    pub may_overflow: bool,
+    /// If so, the last key or the only write may take it past its bytes, and the job never waits.
+    pub is_large: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,16 +60,10 @@ impl<D: Watchable> Job<D> for ReadStretch {
     }
 
     async fn run(&self, served: &Served<D>, replica: &Handle<D>) -> Result<Stretch, Failure> {
-        let read_from = async |view| {
-            let job = self.clone();
-            let read = move |view: &View| match job.read::<D>(view) {
-                Ok(stretch) => Ok(Ok(stretch)),
-                Err(Abort::Rejected(why)) => Ok(Err(why)),
-                Err(Abort::Fault(fault)) => Err(fault),
-            };
-            let bytes_of = |read: &Result<_, _>, _: &View| read.as_ref().map_or(0, Stretch::bytes);
-            served.run_read_of(replica, view, read, bytes_of).await?
-        };
+        if self.room.is_large {
+            return Box::pin(self.read_large(served, replica)).await;
+        }
+        let read_from = |view| self.read_small(served, replica, view);
         // Before the view is taken, so that no change falls between the two.
         let waiter = self.waits.then(|| served.wait_for_change(replica, &self.scope.prefix));
         let (waiter, view) = (waiter.transpose()?, replica.read().await?);
@@ -88,6 +85,46 @@ impl<D: Watchable> Job<D> for ReadStretch {
 }
 
 impl ReadStretch {
+    /// Thousands of these may run at once, so they read only what is at hand. If that will not do,
+    /// this finds out no more than whether there is anything to read.
+    async fn read_small<D: Watchable>(
+        &self,
+        served: &Served<D>,
+        replica: &Handle<D>,
+        view: View,
+    ) -> Result<Stretch, Failure> {
+        let attempt = BriefReader::new(view.clone()).read_at_once(|view| self.answer::<D>(view));
+        if let Ok(answer) = attempt {
+            return answer.map_err(|fault| replica.report(fault))?;
+        }
+        let job = Self { room: Room { bytes: 0, ..self.room }, ..self.clone() };
+        Box::pin(served.run_read(replica, view, move |view| job.answer::<D>(view))).await?
+    }
+
+    /// Only a few of a client's run at once, each on another thread from the start.
+    async fn read_large<D: Watchable>(
+        &self,
+        served: &Served<D>,
+        replica: &Handle<D>,
+    ) -> Result<Stretch, Failure> {
+        let (job, account) = (self.clone(), served.account.clone());
+        let charged = move |view: &View| {
+            let answer = job.answer::<D>(view);
+            let bytes = answer.iter().flatten().map(Stretch::bytes).sum();
+            account.try_hold(bytes).map(|charge| (answer, charge))
+        };
+        let found = replica.query_at_length(served.client, replica.read().await?, charged).await?;
+        found.map_err(over_budget)?.0.map_err(|fault| replica.report(fault))?
+    }
+
+    fn answer<D: Watchable>(&self, view: &View) -> Result<Result<Stretch, Failure>, Fault> {
+        match self.read::<D>(view) {
+            Ok(stretch) => Ok(Ok(stretch)),
+            Err(Abort::Rejected(why)) => Ok(Err(why)),
+            Err(Abort::Fault(fault)) => Err(fault),
+        }
+    }
+
     fn read<D: Watchable>(&self, view: &View) -> Result<Stretch, Abort<Failure>> {
         let scope = self.owned_part::<D>(view).map_err(Abort::Rejected)?;
         let (era, versions) = (view.era()?, D::versions(view, &scope)?);
@@ -98,14 +135,19 @@ impl ReadStretch {
             return Err(Abort::Rejected(FailureKind::Expired.because(why)));
         }
         let (mut room, mut changes) = (self.room, Vec::new());
-        let stopped = self.add_writes::<D>(view, &scope, after, &mut room, &mut changes)?;
+        let stopped = match after < *versions.end() {
+            true if room.is_left() => {
+                self.add_writes::<D>(view, &scope, after, &mut room, &mut changes)?
+            }
+            is_behind => is_behind.then_some(after),
+        };
         let (version, mut list_from) =
             (stopped.unwrap_or(*versions.end()), self.progress.list_from.clone());
         if let Some(from) = list_from.take_if(|_| stopped.is_none() && room.is_left()) {
             let (first, until) = scope.bounds();
             D::list(view, (&first[..]).max(&from), until.as_deref(), |key, value| {
                 let bytes = weight(&key, Some(&value));
-                if !room.is_left() || (!room.may_overflow && bytes > room.bytes) {
+                if !room.is_left() || (!room.is_large && bytes > room.bytes) {
                     list_from = Some(key);
                     return ControlFlow::Break(());
                 }
@@ -154,7 +196,7 @@ impl ReadStretch {
             |version, LoggedWrite { time, is_by_timer, changes }| {
                 let bytes = changes.iter().map(|(key, value)| weight(key, value.as_deref())).sum();
                 // A large write goes alone, so that no batch is larger than one write may be.
-                let may_go_alone = room.may_overflow && out.is_empty();
+                let may_go_alone = room.is_large && out.is_empty();
                 is_full = !room.is_left() || (bytes > room.bytes && !may_go_alone);
                 if is_full {
                     return ControlFlow::Break(());

@@ -5,6 +5,7 @@ use std::ops::{ControlFlow, RangeInclusive};
 use stratum_types::wire;
 
 use super::{CHANGE_LOGS, CHANGES, ChangeLog, LoggedWrite, ORDER, Slot};
+use crate::state::work;
 use crate::{Direction, Fault, Read, View};
 
 impl ChangeLog {
@@ -30,15 +31,20 @@ impl ChangeLog {
             None => (self.key(ORDER, &[next]), self.key(ORDER + 1, &[])),
         };
         let lost = || Fault::Damaged("the store has lost a part of a change log".into());
+        // A brief read that has come upon a large write stops here.
+        let decode = |stored: &[u8]| -> Result<LoggedWrite, Fault> {
+            view.spend(work::of_bytes(stored.len()))?;
+            Ok(wire::decode(stored)?)
+        };
         for record in view.range(&from, Some(&until), Direction::Forward) {
             let (key, value) = record?;
             let version = u64::from_be_bytes(*key.last_chunk().ok_or_else(lost)?);
             let write = if only_hash.is_some() {
-                wire::decode(&value)?
+                decode(&value)?
             } else if let Slot::Write { hash, .. } = wire::decode(&value)?
                 && hashes.contains(&hash)
             {
-                view.get_value(&self.key(CHANGES, &[hash, version]))?.ok_or_else(lost)?
+                decode(&view.get(&self.key(CHANGES, &[hash, version]))?.ok_or_else(lost)?)?
             } else {
                 LoggedWrite::default()
             };

@@ -73,7 +73,7 @@ impl Default for CostlyCalls {
             listings: Turns::for_each_client(8),
             changes_to_map: Turns::for_each_client(4),
             large_copies: Turns::for_each_client(1),
-            large_batches: Turns::for_each_client(16),
+            large_batches: Turns::for_each_client(8),
         }
     }
 }

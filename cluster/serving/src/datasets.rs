@@ -49,7 +49,10 @@ impl<D: Database> Served<D> {
     /// Every dataset, in the order of their names, as of some moment of this call.
     pub async fn list(&self) -> Result<Vec<(String, Arc<Dataset>)>, Failure> {
         self.refresh().await?;
-        Ok(self.shared.directory.list())
+        let all = self.shared.directory.list();
+        // The names are copied into a reply, and that into a message.
+        self.check_room_for(all.iter().map(|it| 3 * (size_of_val(it) + it.0.len())).sum())?;
+        Ok(all)
     }
 
     /// Like [`find`](Self::find), but what it finds is also no older than this call.

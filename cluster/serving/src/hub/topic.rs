@@ -47,8 +47,11 @@ impl Topic {
 
     /// Roughly what a subscription takes in memory, if no other has its topic.
     pub(super) fn bytes(&self) -> usize {
-        let until = if let Self::Range(range) = self { range.until.as_ref() } else { None };
-        448 + self.first_key().len() + until.map_or(0, Bytes::len)
+        let besides = match self {
+            Self::Range(range) => 256 + range.until.as_ref().map_or(0, Bytes::len),
+            _ => 0,
+        };
+        448 + self.first_key().len() + besides
     }
 }
 

@@ -93,6 +93,8 @@ impl<D: Database> Served<D> {
     ) -> Result<Page<L::Item>, Failure> {
         self.channel::<OnSlice<ShareJob<L>>>()?;
         let _turn = self.take_turn(&self.shared.costly_calls.listings).await?;
+        // As a part of the query, of its job, and of the first key that a shard looks for.
+        let _charge = self.account.try_hold(3 * cursor.len()).map_err(over_budget)?;
         let items = if limit == 0 { PAGE_ITEMS_MAX } else { limit.min(PAGE_ITEMS_MAX) };
         let (from, room) = (Bytes::copy_from_slice(cursor), Room { items, bytes: PAGE_BYTES_MAX });
         let query = &ShareQuery { listing, from, room };

@@ -188,6 +188,9 @@ impl<D: Watchable> Watch<D> {
             FailureKind::Invalid.because("call `Served::answering_watches` as the node starts")
         })?;
         let (scope, given) = (Scope::of::<D>(prefix)?, given?);
+        // A made-up cursor may be large, and is held while the map is refreshed.
+        let mut charge = served.account.hold(0);
+        charge.try_set(given.as_ref().map_or(0, bytes_of_jobs)).map_err(over_budget)?;
         let known = || Cursor::new::<D>(&scope, served.known_by_id(scope.dataset), options.lists);
         let fits = |new: &Cursor| given.as_ref().is_none_or(|given| given.check(new).is_ok());
         let mut cursor = match known().filter(fits) {
@@ -200,9 +203,9 @@ impl<D: Watchable> Watch<D> {
             served.host().mark("watch.resumed");
             cursor = given;
         }
-        let bytes = cursor.spans.values().map(|it| JOB_BYTES + 3 * it.bytes(&cursor.scope)).sum();
+        charge.try_set(bytes_of_jobs(&cursor)).map_err(over_budget)?;
         let mut watch = Self {
-            _charge: served.account.try_hold(bytes).map_err(over_budget)?,
+            _charge: charge,
             behind: cursor.spans.keys().copied().collect(),
             batch_size: options.batch_size.clamp(1, BATCH_WRITES_MAX),
             jobs: FutureSet::default(),
@@ -296,6 +299,10 @@ impl<D: Watchable> Watch<D> {
         }
         changes
     }
+}
+
+fn bytes_of_jobs(cursor: &Cursor) -> usize {
+    cursor.spans.values().map(|it| JOB_BYTES + 3 * it.bytes(&cursor.scope)).sum()
 }
 
 fn dropped() -> Failure {

@@ -229,6 +229,6 @@ fn a_large_write_reaches_a_clients_crowd_of_watches_a_few_at_a_time() {
             rig.sim.elapsed() - began
         });
         let waits = futures::future::join_all(waits).await;
-        assert_eq!(waits.iter().filter(|wait| wait.as_millis() < 200).count(), 16);
+        assert_eq!(waits.iter().filter(|wait| wait.as_millis() < 200).count(), 8);
     });
 }

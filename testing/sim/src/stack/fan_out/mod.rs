@@ -286,3 +286,22 @@ fn a_clients_flood_of_listings_holds_up_no_other_clients() {
         assert!(place < Some(30), "{place:?}");
     });
 }
+
+#[test]
+fn a_long_list_of_datasets_and_a_long_cursor_need_room_in_their_clients_memory() {
+    run(22, async |rig| {
+        rig.filled(NAME).await;
+        for number in 0..80 {
+            rig.call(|_, served| async move { served.create(&format!("{number:250}"), 0).await })
+                .await;
+        }
+        let refusals = rig.call(|_, served| async move {
+            let budget = Budget::new(MemoryLimits { client_bytes: 64 << 10, ..Default::default() });
+            let served = served.by(&budget.open_account("client"));
+            let items = Items::<true> { large_every: None };
+            let page = served.read_all(NAME, items, &[0; 100_000], 0).await;
+            Ok([served.list().await.err(), page.err()].map(|why| why.map(|why| why.kind)))
+        });
+        assert_eq!(refusals.await, [Some(FailureKind::Overloaded); 2]);
+    });
+}

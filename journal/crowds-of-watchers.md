@@ -11,11 +11,14 @@ node grow by 793 MB, or by 1,461 MB if they were forwarded. Nearly all of them w
 | --- | --- |
 | share one read between watchers with the same job | not built: a client can make each job differ, so it bounds nothing |
 | read a small stretch as any read is run, and take a turn only for a large one | 554 and 1,255 MB |
-| **the same, but the small read uses only what is in memory, and stops before it decodes a large write** | LAST |
+| **the same, but the small read uses only what is in memory, and stops before it decodes a large write** | 388 and 469 MB, and no watcher is ended |
 
 A turn lasts until the watcher asks for its next batch, so reading keeps pace with the sockets. It lasts for 250 ms at
 most, or one stream that nobody reads would stop all of its client's others. The price is a second request to the
 replica for a watcher that is woken by more than 4 KB.
+
+That is still over the limit of 256 MB. The writes alone take about 130 MB on every replica. With the allocator set to
+give pages back at once, the second figure is 327 MB.
 
 We guessed that the memory was in batches that waited to be sent. Most of it was in the heaps of 64 threads, each of
 which had loaded a large write only to learn that it did not fit.

@@ -4,23 +4,28 @@
 //! the hub's lock grows with the notices plus the subscriptions, and not with their product. A
 //! subscriber reads its lists later, in its own client's time.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::index::{Holder, Match};
 use super::mailbox::{NoticeList, Numbered};
-use super::{Mailbox, Protocol, Subscriptions, Topic};
+use super::{Mailbox, Overflow, Protocol, Subscriptions, Topic};
 
 /// All subscribers wait during a fan-out. This many steps are some 20 ms.
-const STEPS_MAX: usize = 1 << 19;
+pub(super) const STEPS_MAX: usize = 1 << 19;
 /// Adding a notice to a list mostly misses the cache.
 const LISTING_STEPS: usize = 6;
+/// Making a list, and sorting it among the others.
+const NEW_LIST_STEPS: usize = 20;
+/// Posting a list to one of its topic's subscribers.
+const POSTING_STEPS: usize = 4;
 
 pub struct FanOut<'a, P: Protocol> {
     subscriptions: &'a mut Subscriptions<P>,
     fired: Vec<Fired<P>>,
     steps: usize,
-    /// Each with the number of the last notice before it.
-    lapses: Vec<(Arc<Mailbox<P>>, P::Lapse, u64)>,
+    /// By mailbox, each with the number of the last notice before it.
+    lapses: BTreeMap<u64, (P::Lapse, u64)>,
     /// Once everybody has lapsed, nothing more need be published.
     lapse_of_all: Option<P::Lapse>,
 }
@@ -33,7 +38,13 @@ struct Fired<P: Protocol> {
 
 impl<'a, P: Protocol> FanOut<'a, P> {
     pub(super) fn new(subscriptions: &'a mut Subscriptions<P>) -> Self {
-        Self { subscriptions, fired: Vec::new(), steps: 0, lapses: Vec::new(), lapse_of_all: None }
+        Self {
+            subscriptions,
+            fired: Vec::new(),
+            steps: 0,
+            lapses: BTreeMap::new(),
+            lapse_of_all: None,
+        }
     }
 
     /// Whether anybody could hear of a notice. If not, there is no need to make one.
@@ -41,25 +52,26 @@ impl<'a, P: Protocol> FanOut<'a, P> {
         self.lapse_of_all.is_none() && !self.subscriptions.index.is_empty()
     }
 
-    /// Whether what is left should be left to the history, by [`interrupt_all`](Self::interrupt_all).
-    /// There each subscriber finds its own part, in its own client's share of the node.
-    pub fn is_too_costly(&self) -> bool {
-        P::HAS_HISTORY && self.steps > STEPS_MAX && self.has_audience()
-    }
-
     /// Sends one notice to those who subscribe to any of these keys.
+    ///
+    /// If there is [a history](Protocol::HAS_HISTORY) and the fan-out has grown too costly, everybody
+    /// lapses instead. Each then finds its own part there, in its own client's share of the node.
     pub fn publish(&mut self, keys: &[&[u8]], notice: &P::Notice) {
         if !self.has_audience() {
             return;
         }
         let Subscriptions { index, notices_published, lists_made, .. } = &mut *self.subscriptions;
         *notices_published += 1;
-        let (fired, mut listed) = (&mut self.fired, 0);
+        let steps_max = if P::HAS_HISTORY { STEPS_MAX } else { usize::MAX };
+        let fired = &mut self.fired;
         let first_list = *lists_made + 1 - fired.len() as u64;
         for key in keys {
-            self.steps += index.fire(key, |Match { list, describe }| {
+            let steps_left = steps_max.saturating_sub(self.steps);
+            self.steps += index.fire(key, steps_left, |Match { list, describe }| {
+                let mut steps = LISTING_STEPS;
                 if *list < first_list {
                     let (topic, holders) = describe();
+                    steps += NEW_LIST_STEPS + holders.len() * POSTING_STEPS;
                     fired.push(Fired { topic, holders, notices: Vec::new() });
                     *lists_made += 1;
                     *list = *lists_made;
@@ -68,16 +80,21 @@ impl<'a, P: Protocol> FanOut<'a, P> {
                 if notices.last().is_none_or(|(last, _)| last != notices_published) {
                     notices.push((*notices_published, notice.clone()));
                 }
-                listed += 1;
+                steps
             });
         }
-        self.steps += listed * LISTING_STEPS;
+        if self.steps > steps_max {
+            // Some lists lack this notice, so the lapse comes before it, and nobody is shown it.
+            *notices_published -= 1;
+            self.interrupt_all(P::overflow(notice, Overflow::TooSlow));
+        }
     }
 
     /// Makes one subscriber lapse, after the notices that have been published so far.
     pub fn interrupt(&mut self, mailbox: &Arc<Mailbox<P>>, lapse: P::Lapse) {
         if self.lapse_of_all.is_none() {
-            self.lapses.push((mailbox.clone(), lapse, self.subscriptions.notices_published));
+            let last_notice = self.subscriptions.notices_published;
+            self.lapses.entry(mailbox.number).or_insert((lapse, last_notice));
         }
     }
 
@@ -86,8 +103,9 @@ impl<'a, P: Protocol> FanOut<'a, P> {
         self.lapse_of_all.get_or_insert(lapse);
     }
 
-    pub(super) fn finish(self) {
-        let Self { subscriptions, mut fired, lapses, lapse_of_all, .. } = self;
+    /// Returns about how many steps the whole fan-out took.
+    pub(super) fn finish(self) -> usize {
+        let Self { subscriptions, mut fired, lapses, lapse_of_all, mut steps } = self;
         // A prefix then comes straight before all that it includes.
         fired.sort_by(|a, b| (a.topic.first_key(), &a.topic).cmp(&(b.topic.first_key(), &b.topic)));
         release_used_up(subscriptions, &fired);
@@ -101,17 +119,23 @@ impl<'a, P: Protocol> FanOut<'a, P> {
             let ((number, _), _) = own[0];
             let Some(subscriber) = subscriptions.subscribers.get(&number) else { continue };
             let mailbox = subscriber.mailbox.clone();
-            mailbox.post(own.iter().map(|&((_, label), place)| (label, &lists[place])));
+            let of_all = lapse_of_all.map(|lapse| (lapse, subscriptions.notices_published));
+            let lapse = lapses.get(&number).copied().or(of_all);
+            mailbox.post(own.iter().map(|&((_, label), place)| (label, &lists[place])), lapse);
             subscriptions.wake(&mailbox);
         }
-        for (mailbox, lapse, last_notice) in lapses {
+        for (number, (lapse, last_notice)) in lapses {
+            let Some(subscriber) = subscriptions.subscribers.get(&number) else { continue };
+            let mailbox = subscriber.mailbox.clone();
             mailbox.interrupt(lapse, last_notice);
             subscriptions.wake(&mailbox);
         }
         if let Some(lapse) = lapse_of_all {
+            steps += subscriptions.subscribers.len() * POSTING_STEPS;
             let all = subscriptions.subscribers.values().map(|it| it.mailbox.clone());
             Vec::from_iter(all).iter().for_each(|it| subscriptions.interrupt(it, lapse));
         }
+        steps
     }
 }
 

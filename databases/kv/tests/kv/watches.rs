@@ -150,9 +150,11 @@ fn watchers_that_make_dealing_too_costly_read_the_history_and_nobody_misses_an_e
     simulate(async |rig| {
         let mut bystander = watch(&rig, false).await;
         // Each must be compared with every key, and has none of them.
-        let (key, range_end) = (vec![b'a'; 32 << 10].into(), "c".into());
-        let create = pb::WatchCreate { key, range_end, ..Default::default() };
-        let requests = creating(std::iter::repeat_n(create, WATCHERS));
+        let create = |number| {
+            let (key, range_end) = (vec![b'a'; 32 << 10].into(), format!("c{number}").into());
+            pb::WatchCreate { key, range_end, ..Default::default() }
+        };
+        let requests = creating((0..WATCHERS).map(create));
         let mut greedy = rig.frontend.clone().watch(requests, false);
         for _ in 0..WATCHERS {
             assert!(next(&mut greedy).await.created);
@@ -203,5 +205,30 @@ fn the_serving_path_watches_the_store_by_its_own_revisions() {
         rig.frontend.compact(pb::CompactRequest { revision: 5 }).await.unwrap();
         let refusal = served.watch("a/", &listing.cursor).next().await.unwrap().unwrap_err();
         assert_eq!(refusal.kind, FailureKind::Expired);
+    });
+}
+
+#[test]
+fn a_large_write_reaches_a_clients_crowd_of_watches_a_few_at_a_time() {
+    const MB: usize = 1 << 20;
+    simulate(async |rig| {
+        let (kv, limits) = (rig.shard.database::<Kv>(1), MemoryLimits::default());
+        let served = serve_alone(kv.host(), rig.shard.peers(1), kv.clone()).answering_watches();
+        let budget = Budget::new(MemoryLimits { client_bytes: 32 * MB, ..limits });
+        let mut crowd = Vec::new();
+        for _ in 0..60 {
+            let mut watch = served.by(&budget.open_account("client")).watch("a", &[]);
+            assert!(watch.next().await.unwrap().unwrap().is_synced);
+            crowd.push(watch);
+        }
+        rig.frontend.put(put("a", vec![0; MB])).await.unwrap();
+        // None of them asks for another batch, as if its socket were full.
+        let began = rig.sim.elapsed();
+        let waits = crowd.iter_mut().map(async |watch| {
+            while watch.next().await.unwrap().unwrap().changes.is_empty() {}
+            rig.sim.elapsed() - began
+        });
+        let waits = futures::future::join_all(waits).await;
+        assert_eq!(waits.iter().filter(|wait| wait.as_millis() < 200).count(), 8);
     });
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -146,11 +147,20 @@ func (b *Brief) get(i int) Call {
 
 func (b *Brief) exhume() Call {
 	call := b.get(rand.IntN(briefRows))
-	switch rand.IntN(3) {
+	switch rand.IntN(5) {
 	case 0:
 		call.method, call.request = "Scan", b.request().text(2, b.row(rand.IntN(briefRows)))
 	case 1:
 		call.method, call.decode = "BatchGet", func(op *Op, response Message) { op.Applied = response.at(1, 1) != nil }
+	case 2: // no other life has this index
+		call.method, call.request = "QueryIndex", b.request().text(2, b.column())
+	case 3:
+		call.method, call.request, call.decode = "ScanTable", b.request(), func(op *Op, response Message) {
+			op.Applied = strings.HasPrefix(string(response.at(1, 1, 1)), fmt.Sprint(b.number, "-"))
+			if len(response.all(1)) == 0 && response.at(2) != nil {
+				op.Kind = "" // an empty first page says nothing
+			}
+		}
 	}
 	return call
 }

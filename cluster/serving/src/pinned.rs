@@ -30,7 +30,8 @@ pub struct Pinned<D: Database> {
 
 struct Shared<D: Database> {
     replica: Handle<D>,
-    barriers: Rounds<()>,
+    /// Barriers that are tried again until they pass.
+    retries: Rounds<()>,
     cut_off: watch::Receiver<()>,
 }
 
@@ -44,11 +45,10 @@ impl<D: Database> Served<D> {
     /// Ties calls to `replica`. The result works for as long as the task is kept.
     pub fn pin(&self, replica: Handle<D>) -> (Pinned<D>, Task) {
         let (cutting_off, cut_off) = watch::channel(());
-        let shared = Arc::new(Shared { replica, barriers: Rounds::default(), cut_off });
+        let shared = Arc::new(Shared { replica, retries: Rounds::default(), cut_off });
         let pinned = Pinned { served: self.clone(), shared: shared.clone() };
-        // It runs beside the replica's own tasks, so a barrier wakes a client's thread only once.
         let task = pinned.replica().host().spawn(async move {
-            join(shared.keep_passing_barriers(), shared.keep_checking_isolation(cutting_off)).await;
+            join(shared.keep_retrying(), shared.keep_checking_isolation(cutting_off)).await;
         });
         (pinned, task)
     }
@@ -82,9 +82,10 @@ impl<D: Database> Pinned<D> {
     /// call. Otherwise the future ends once it has, and sits out any outage. All who wait share one
     /// barrier, and one retry of it.
     pub fn barrier(&self) -> Option<impl Future<Output = ()> + Send + use<D>> {
-        let round = self.replica().try_read().is_none().then(|| self.shared.barriers.join())?;
-        Some(async {
-            if round.await.is_none() {
+        let shared = self.replica().try_read().is_none().then(|| self.shared.clone())?;
+        Some(async move {
+            // The replica's rounds overlap, and a retry would first wait for the last one to end.
+            if shared.replica.read().await.is_err() && shared.retries.join().await.is_none() {
                 std::future::pending().await
             }
         })
@@ -180,10 +181,10 @@ impl<D: Database> Pinned<D> {
 }
 
 impl<D: Database> Shared<D> {
-    async fn keep_passing_barriers(&self) {
+    async fn keep_retrying(&self) {
         let host = self.replica.host();
         loop {
-            let announce = self.barriers.begin().await;
+            let announce = self.retries.begin().await;
             while !announce.is_closed() && self.replica.read().await.is_err() {
                 host.mark("serving.barrier_retried");
                 host.sleep(host.jitter(RETRY_PAUSE)).await;
@@ -198,7 +199,7 @@ impl<D: Database> Shared<D> {
             host.sleep(ISOLATION_CHECK_INTERVAL).await;
             // One receiver is only for making others.
             if cut_off.receiver_count() > 1
-                && host.timeout(STALE_FOR_MAX, self.barriers.join()).await.is_err()
+                && host.timeout(STALE_FOR_MAX, self.retries.join()).await.is_err()
             {
                 host.mark("serving.cut_off");
                 cut_off.send_replace(());

@@ -3,12 +3,59 @@
 //! The replica's own task finds the tail and waits for the player to reach it. So a reader sets no
 //! timer, and is woken once, together with all who asked in the same round.
 
+use std::collections::VecDeque;
 use std::pin::pin;
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use stratum_host::FutureSet;
+use stratum_types::Position;
+use tokio::sync::oneshot;
 
-use super::Replica;
+use super::{Replica, Shared};
 use crate::{Failure, FailureKind, View};
+
+type Announce = oneshot::Sender<Result<View, Failure>>;
+
+/// The rounds that know their tails and wait for the player, oldest first. The apply thread answers
+/// them, since a busy control thread would hear of the new view only at its next poll.
+#[derive(Default)]
+pub(super) struct Behind(Mutex<VecDeque<Weak<Round>>>);
+
+struct Round {
+    tail: Position,
+    announce: Mutex<Option<Announce>>,
+}
+
+impl Round {
+    /// Only the first answer counts.
+    fn answer(&self, answer: Result<View, Failure>) {
+        let announce = self.announce.lock().take();
+        let _ = announce.map(|announce| announce.send(answer));
+    }
+}
+
+impl Shared {
+    /// Answers the rounds whose tails the view that is shown has reached.
+    pub(super) fn pass_barriers(&self) {
+        let Ok(view) = self.view() else { return };
+        let waiting = Vec::from_iter(self.behind.0.lock().iter().filter_map(Weak::upgrade));
+        for round in waiting.iter().filter(|round| round.tail <= view.position()) {
+            round.answer(Ok(view.clone()));
+        }
+    }
+
+    /// It answers in time whatever the player does, unless the player has answered first.
+    async fn answer_at(self: Arc<Self>, tail: Position, announce: Announce) {
+        let round = Arc::new(Round { tail, announce: Mutex::new(Some(announce)) });
+        {
+            let mut behind = self.behind.0.lock();
+            while behind.pop_front_if(|round| round.strong_count() == 0).is_some() {}
+            behind.push_back(Arc::downgrade(&round));
+        }
+        round.answer(self.catch_up_to(tail).await);
+    }
+}
 
 impl Replica {
     /// A view with every write that anyone was told of, or saw, before this call.
@@ -37,10 +84,10 @@ impl Replica {
                     asked = &mut asking => break asked,
                 }
             };
-            let shared = shared.clone();
-            catching_up.push(async move {
-                let _ = announce.send(async { shared.catch_up_to(tail?).await }.await);
-            });
+            match tail {
+                Ok(tail) => catching_up.push(shared.clone().answer_at(tail, announce)),
+                Err(failure) => _ = announce.send(Err(failure)),
+            }
         }
     }
 }

@@ -269,6 +269,7 @@ impl Replica {
         for (index, played) in &self.levels.hooks.played {
             played(theirs.owned_by(self.levels[*index].tag));
         }
+        self.shared.pass_barriers();
         for (ticket, outcome) in outcomes {
             self.shared.inbox.finish(ticket, outcome);
         }

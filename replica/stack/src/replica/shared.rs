@@ -12,6 +12,7 @@ use stratum_types::{LogId, Position};
 use tokio::sync::{Notify, watch};
 
 use super::Levels;
+use super::barriers::Behind;
 use super::inbox::Inbox;
 use super::lag::Lag;
 use super::load::Counts;
@@ -63,6 +64,7 @@ pub(crate) struct Shared {
     pub levels: OnceLock<Weak<Levels>>,
     pub condition: watch::Sender<Condition>,
     pub barriers: Rounds<Result<View, Failure>>,
+    pub(super) behind: Behind,
     pub nudged: Notify,
     pub lag: Mutex<Lag>,
     pub counts: Counts,
@@ -102,6 +104,7 @@ impl Shared {
             peers: peers.about(shard),
             condition: watch::Sender::new(Condition::Loading),
             barriers: Rounds::default(),
+            behind: Behind::default(),
             nudged: Notify::new(),
             lag: Mutex::default(),
             stuck: Mutex::default(),

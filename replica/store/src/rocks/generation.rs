@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions, ReadTier};
 
+use super::fetch_times::FetchTimes;
 use crate::contract::PASSED_AT_ONCE_MAX;
 use crate::{ColdRows, Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
 use stratum_host::assert_not_control;
@@ -23,6 +24,7 @@ pub(super) struct Generation {
     /// Taken only to be closed.
     db: Option<DB>,
     retired: AtomicBool,
+    fetch_times: Arc<FetchTimes>,
 }
 
 impl Generation {
@@ -44,7 +46,8 @@ impl Generation {
                 opened => break opened?,
             }
         };
-        Ok(Arc::new(Self { number, db: Some(db), retired: AtomicBool::new(false) }))
+        let (retired, fetch_times) = Default::default();
+        Ok(Arc::new(Self { number, db: Some(db), retired, fetch_times }))
     }
 
     pub fn db(&self) -> &DB {
@@ -121,10 +124,14 @@ impl Snapshot for Frozen {
     ) -> Rows<'_> {
         let mut options = ReadOptions::default();
         options.set_max_skippable_internal_keys(PASSED_AT_ONCE_MAX as u64);
-        if cold == ColdRows::GiveUp {
+        let times = &self.borrow_owner().fetch_times;
+        let fetch = if cold == ColdRows::Fetch { Some(times.begin()) } else { times.risk() };
+        let Some(mut fetch) = fetch else {
             options.set_read_tier(ReadTier::BlockCache);
-        }
-        self.range_with(options, from, until, direction)
+            return self.range_with(options, from, until, direction);
+        };
+        let mut rows = fetch.time(|| self.range_with(options, from, until, direction));
+        Box::new(std::iter::from_fn(move || fetch.time(|| rows.next())))
     }
 }
 

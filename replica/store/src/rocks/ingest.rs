@@ -1,24 +1,19 @@
 //! Adds a batch of changes to a database as one sorted file.
 
-use std::fs::{self, File};
-use std::num::NonZero;
+use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
 use rocksdb::properties::{BACKGROUND_ERRORS, num_files_at_level};
 use rocksdb::{DB, IngestExternalFileOptions, Options, SstFileWriter};
-use rustix::fs::{Advice, fadvise};
 use stratum_host::DiskSpace;
 
+use super::draft::{Draft, STEP_BYTES};
 use super::engine::{RocksEngine, UNMERGED_FILES};
 use crate::{Change, StoreError};
 
 /// A read may have to look in each of these files, so beyond this many writes wait for compaction.
 const UNMERGED_FILES_MAX: u64 = 24;
-/// The most that the kernel reads ahead on one request, as it is usually set.
-const READ_AHEAD_BYTES: usize = 128 << 10;
-/// A smaller file, such as of deletions, is written for as long as the disk takes it.
-const ROOM_CHECK_BYTES: usize = 1 << 20;
 const COMPACTION_CHECK: Duration = Duration::from_millis(20);
 
 pub(super) fn write(
@@ -48,16 +43,18 @@ fn write_file<'a>(
     path: &Path,
     changes: impl Iterator<Item = Change<'a>>,
 ) -> Result<(), StoreError> {
-    let mut file = SstFileWriter::create(options);
-    file.open(path)?;
+    let (mut draft, mut file) = (Draft::create(path)?, SstFileWriter::create(options));
+    file.open(draft.inlet())?;
     let mut unchecked_bytes = 0;
     for (key, value) in changes {
         unchecked_bytes += key.len() + value.map_or(0, |value| value.len());
-        if unchecked_bytes >= ROOM_CHECK_BYTES {
+        // A smaller file, such as of deletions, is written for as long as the disk takes it.
+        if unchecked_bytes >= STEP_BYTES {
             if DiskSpace::at(path).is_ok_and(|space| space.room_to_grow() < unchecked_bytes as u64)
             {
                 return Err(DiskSpace::exhausted().into());
             }
+            draft.move_to_disk()?;
             unchecked_bytes = 0;
         }
         match value {
@@ -66,12 +63,7 @@ fn write_file<'a>(
         }
     }
     file.finish()?;
-    // The writer drops the file from the page cache, and a range would then wait for the disk.
-    let (written, step) = (File::open(path)?, NonZero::new(READ_AHEAD_BYTES as u64));
-    for offset in (0..written.metadata()?.len()).step_by(READ_AHEAD_BYTES) {
-        let _only_advice = fadvise(&written, offset, step, Advice::WillNeed);
-    }
-    Ok(())
+    Ok(draft.move_to_disk()?)
 }
 
 fn wait_for_compaction(engine: &RocksEngine, db: &DB) -> Result<(), StoreError> {

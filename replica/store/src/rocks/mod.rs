@@ -4,7 +4,9 @@
 //! A store's folder holds `current`, which names the generation in use, and that generation's
 //! folder. Anything else there is left over from a transfer.
 
+mod draft;
 mod engine;
+mod fetch_times;
 mod generation;
 mod ingest;
 mod paced_deleter;

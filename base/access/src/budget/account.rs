@@ -14,6 +14,8 @@ use super::run_queue::RunQueue;
 
 /// A charge up to this size is never refused.
 pub const SMALL_BYTES_MAX: usize = 64 << 10;
+/// A busy stream of small calls holds less than this.
+const ORDINARY_BYTES_MAX: usize = 512 << 10;
 /// The pools count whole steps, so that most changes touch nothing that threads share.
 const STEP_BYTES: usize = 4 << 10;
 /// How far a client's paced work may run ahead of the clock.
@@ -130,7 +132,7 @@ impl Account {
 
     /// Whether all of the client's connections together hold more than a quarter of its budget.
     pub fn client_holds_much(&self) -> bool {
-        self.0.as_ref().is_some_and(|it| it.client.pool.bytes() > it.client.node.client_bytes / 4)
+        self.0.as_ref().is_some_and(|it| it.client.holds_much())
     }
 
     pub fn is_evicted(&self) -> bool {
@@ -208,7 +210,8 @@ impl Connection {
         if before != after {
             self.client.pools().iter().for_each(|pool| pool.count(before, after));
         }
-        if after.bytes > before.bytes.max(SMALL_BYTES_MAX) {
+        let ordinary = if self.client.holds_much() { SMALL_BYTES_MAX } else { ORDINARY_BYTES_MAX };
+        if after.bytes > before.bytes.max(ordinary) {
             self.client.node.large_charge.notify_one();
         }
         after.live > before.live

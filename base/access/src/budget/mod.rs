@@ -118,14 +118,18 @@ impl Budget {
         self.0.pool.bytes()
     }
 
-    /// Waits until a connection has grown past a small charge, since this last returned. It is for
-    /// one waiter.
+    /// Waits until a connection has grown past what ordinary calls take, since this last returned. It
+    /// is for one waiter.
     pub async fn until_large_charge(&self) {
         self.0.large_charge.notified().await;
     }
 }
 
 impl Client {
+    fn holds_much(&self) -> bool {
+        self.pool.bytes() > self.node.client_bytes / 4
+    }
+
     fn pools(&self) -> [&Pool; 2] {
         [&self.pool, &self.node.pool]
     }

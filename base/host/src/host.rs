@@ -35,6 +35,10 @@ pub trait Machine: Send + Sync + 'static {
         // Unlike ours, tokio's yield wakes only once its thread has polled its sockets.
         let _ = pin!(tokio::task::yield_now()).poll(&mut Context::from_waker(&waker));
     }
+    /// See [`Host::wake_next`].
+    fn wake_next(&self, waker: Waker) {
+        waker.wake();
+    }
     /// Whether [`Host::contain_panic`] may stop this panic.
     fn may_contain(&self, _panic: &(dyn Any + Send)) -> bool {
         true
@@ -99,6 +103,12 @@ impl Host {
     /// For a task of this host: wakes `waker` once the tasks whose sockets are ready have been.
     pub fn wake_after_poll(&self, waker: Waker) {
         self.machine.wake_after_poll(waker);
+    }
+
+    /// For a task that is about to give up its thread: wakes another, to run there next if the
+    /// machine can. The caller must bound how many do so in a row.
+    pub fn wake_next(&self, waker: Waker) {
+        self.machine.wake_next(waker);
     }
 
     /// The steady clock.

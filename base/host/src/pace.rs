@@ -8,7 +8,7 @@ use crate::Instant;
 const GAP: Duration = Duration::from_millis(1);
 /// After a round of this many, the next also waits for it to end, but for no longer than that.
 const BUSY_THRESHOLD: usize = 8;
-const BUSY_GAP_MAX: Duration = Duration::from_millis(3);
+const BUSY_GAP_MAX: Duration = Duration::from_millis(2);
 
 /// Spaces a loop's rounds apart, but only while there are several senders to gather from. A lone
 /// sender, who waits for each answer, is never delayed.

@@ -26,8 +26,13 @@ use stratum_host::{Host, assert_not_control};
 
 use super::Account;
 
-/// How many of a client's tasks can be ahead of another's in the executor.
+/// How many of a client's tasks can be ahead of another's in the executor. While its polls are
+/// short it may have more, up to a slice of them, since to wait here costs as much as such a poll.
 const RELEASED_MAX: usize = 8;
+const SHORT_RELEASED_MAX: usize = 64;
+/// A task that its connection wakes follows at once, while their data is in the core's cache. Two
+/// are enough to go from the socket to a stream, and back.
+const FOLLOWERS_MAX: u8 = 2;
 /// A pause costs one system call.
 const SLICE: Duration = Duration::from_millis(1);
 
@@ -51,13 +56,26 @@ struct State {
     queued: BTreeMap<u64, VecDeque<Arc<Entry>>>,
     last_connection: u64,
     released: usize,
+    /// How many beyond `RELEASED_MAX` the last slice has earned.
+    released_extra: usize,
+    /// Since the last pause.
+    polls: usize,
     /// Since the last pause. The client is in one while this is a slice or more.
     spent: Duration,
     /// Released tasks that the executor reached during the pause.
     put_off: Vec<Arc<Entry>>,
-    /// The connections that have a task running, each with the released tasks that the executor
-    /// reached meanwhile.
-    running: Vec<(u64, Vec<Arc<Entry>>)>,
+    running: Vec<Running>,
+}
+
+/// A connection that has a task running.
+struct Running {
+    connection: u64,
+    /// That task's address.
+    entry: usize,
+    /// How many of the connection's tasks have just run, each following the one that woke it.
+    followers: u8,
+    /// They run next: one that was woken meanwhile, and any that the executor has reached.
+    next: Vec<Arc<Entry>>,
 }
 
 /// A task's place in a queue, and the waker that its future is given.
@@ -65,6 +83,8 @@ struct Entry {
     queue: Arc<RunQueue>,
     connection: u64,
     state: AtomicU8,
+    /// What [`Running::followers`] will be in its next turn.
+    followers: AtomicU8,
     task: AtomicWaker,
 }
 
@@ -124,7 +144,7 @@ impl<F: Future> Future for Scheduled<F> {
             return Poll::Pending;
         }
         let waker = if is_replayed { context.waker() } else { &*waker };
-        let Some(turn) = entry.begin_turn() else { return Poll::Pending };
+        let Some(turn) = entry.begin_turn(this.host) else { return Poll::Pending };
         let began = this.host.now();
         let polled = poll_work(&mut Context::from_waker(waker));
         drop(turn);
@@ -136,23 +156,23 @@ impl<F: Future> Future for Scheduled<F> {
     }
 }
 
-struct Turn<'a>(&'a Entry);
+struct Turn<'a>(&'a Entry, &'a Host);
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
         IS_IN_TURN.set(false);
         let mut state = self.0.queue.0.lock();
-        let own = state.running.iter().position(|(of, _)| *of == self.0.connection);
-        let (_, next) = state.running.swap_remove(own.expect("its turn began"));
+        let own = state.running.iter().position(|it| it.connection == self.0.connection);
+        let Running { next, .. } = state.running.swap_remove(own.expect("its turn began"));
         drop(state);
-        next.iter().for_each(|entry| entry.task.wake());
+        next.iter().filter_map(|entry| entry.task.take()).for_each(|task| self.1.wake_next(task));
     }
 }
 
 impl Member {
     fn join((queue, connection): (Arc<RunQueue>, u64)) -> Self {
-        let (state, task) = (IDLE.into(), AtomicWaker::new());
-        let entry = Arc::new(Entry { queue, connection, state, task });
+        let (state, followers, task) = (IDLE.into(), 0.into(), AtomicWaker::new());
+        let entry = Arc::new(Entry { queue, connection, state, followers, task });
         entry.wake_by_ref();
         Self { waker: entry.clone().into(), entry }
     }
@@ -168,7 +188,7 @@ impl Drop for Member {
 }
 
 impl Entry {
-    fn begin_turn(self: &Arc<Self>) -> Option<Turn<'_>> {
+    fn begin_turn<'a>(self: &'a Arc<Self>, host: &'a Host) -> Option<Turn<'a>> {
         let mut state = self.queue.0.lock();
         if self.state.load(Relaxed) != RELEASED {
             return None;
@@ -177,15 +197,20 @@ impl Entry {
             state.put_off.push(self.clone());
             return None;
         }
-        if let Some((_, next)) = state.running.iter_mut().find(|(of, _)| *of == self.connection) {
-            next.push(self.clone());
+        if let Some(running) = state.running_for(self.connection) {
+            running.next.push(self.clone());
             return None;
         }
-        state.running.push((self.connection, Vec::new()));
+        state.running.push(Running {
+            connection: self.connection,
+            entry: Arc::as_ptr(self).addr(),
+            followers: self.followers.swap(0, Relaxed),
+            next: Vec::new(),
+        });
         self.state.store(IDLE, Relaxed);
         release_another(state);
         IS_IN_TURN.set(true);
-        Some(Turn(self))
+        Some(Turn(self, host))
     }
 }
 
@@ -199,7 +224,16 @@ impl Wake for Entry {
         if self.state.load(Relaxed) != IDLE {
             return;
         }
-        if state.released < RELEASED_MAX {
+        if let Some(running) = state.running_for(self.connection)
+            && running.next.is_empty()
+            && running.followers < FOLLOWERS_MAX
+            && running.entry != Arc::as_ptr(self).addr()
+        {
+            self.followers.store(running.followers + 1, Relaxed);
+            running.next.push(self.clone());
+            state.released += 1;
+            self.state.store(RELEASED, Relaxed);
+        } else if state.released < state.released_max() && state.queued.is_empty() {
             state.released += 1;
             self.state.store(RELEASED, Relaxed);
             drop(state);
@@ -213,7 +247,9 @@ impl Wake for Entry {
 
 /// In place of a released task that has begun its turn, or ended.
 fn release_another(mut state: MutexGuard<State>) {
-    while let Some(next) = state.pop() {
+    while state.released <= state.released_max()
+        && let Some(next) = state.pop()
+    {
         if next.state.load(Relaxed) == QUEUED {
             next.state.store(RELEASED, Relaxed);
             drop(state);
@@ -224,6 +260,14 @@ fn release_another(mut state: MutexGuard<State>) {
 }
 
 impl State {
+    fn released_max(&self) -> usize {
+        RELEASED_MAX + self.released_extra
+    }
+
+    fn running_for(&mut self, connection: u64) -> Option<&mut Running> {
+        self.running.iter_mut().find(|it| it.connection == connection)
+    }
+
     fn pop(&mut self) -> Option<Arc<Entry>> {
         let later = self.queued.range(self.last_connection + 1..).next();
         self.last_connection = *later.or(self.queued.first_key_value())?.0;
@@ -240,6 +284,7 @@ impl RunQueue {
     fn spend(self: &Arc<Self>, host: &Host, time: Duration) {
         let mut state = self.0.lock();
         state.spent += time;
+        state.polls += 1;
         if state.spent >= SLICE {
             drop(state);
             host.wake_after_poll(self.clone().into());
@@ -252,7 +297,10 @@ impl Wake for RunQueue {
     fn wake(self: Arc<Self>) {
         let put_off = {
             let mut state = self.0.lock();
-            state.spent = Duration::ZERO;
+            if std::mem::take(&mut state.spent) >= SLICE {
+                let polls = std::mem::take(&mut state.polls);
+                state.released_extra = polls.clamp(RELEASED_MAX, SHORT_RELEASED_MAX) - RELEASED_MAX;
+            }
             std::mem::take(&mut state.put_off)
         };
         put_off.iter().for_each(|entry| entry.task.wake());

@@ -28,6 +28,10 @@ impl Machine for Threads {
         self.workers.wake_after_poll(waker);
     }
 
+    fn wake_next(&self, waker: Waker) {
+        Workers::wake_next(waker);
+    }
+
     fn now(&self) -> Instant {
         self.base.now()
     }

@@ -6,6 +6,7 @@
 //! long. A worker that finds too little to do leaves it to the others. `journal/packed-threads.md`
 //! has the alternatives.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::task::Waker;
 use std::time::{Duration, Instant};
@@ -20,14 +21,20 @@ use super::event_loop::{POLL_INTERVAL, is_busy};
 use super::idle::IdleThreads;
 use crate::Task;
 
-/// A backlog that has lasted this long gets another worker.
-const BACKLOG_TIME_MAX: Duration = POLL_INTERVAL;
+/// A backlog that has lasted this long gets another worker. A shorter one is usually just the readers
+/// whom one barrier has let go, and one worker serves those for less than two.
+const BACKLOG_TIME_MAX: Duration = Duration::from_millis(1);
 /// If nobody has looked at the sockets for this long, then every worker is held by some task.
-const BLIND_TIME_MAX: Duration = Duration::from_millis(1);
+const BLIND_TIME_MAX: Duration = Duration::from_millis(2);
 /// With less to do than this in a poll interval, a worker is not worth its wake-ups.
 const WORTHY_WORK: Duration = POLL_INTERVAL.checked_div(2).unwrap();
 
 static ALL: Mutex<Vec<&Workers>> = Mutex::new(Vec::new());
+
+thread_local! {
+    /// The task that this thread is waking goes to the front of the queue.
+    static WAKES_NEXT: Cell<bool> = const { Cell::new(false) };
+}
 
 pub(super) struct Workers {
     name: &'static str,
@@ -41,7 +48,7 @@ pub(super) struct Workers {
 
 struct State {
     ready: VecDeque<Runnable>,
-    /// To be woken once the sockets have been looked at.
+    /// To be woken once the sockets have been looked at, or under load have lately been.
     deferred: Vec<Waker>,
     /// When the queue was last empty, or last got another worker.
     backlog_since: Option<Instant>,
@@ -106,6 +113,12 @@ impl Workers {
         waker.wake();
     }
 
+    pub fn wake_next(waker: Waker) {
+        WAKES_NEXT.set(true);
+        waker.wake();
+        WAKES_NEXT.set(false);
+    }
+
     /// Finds workers that are held by their tasks, which they cannot notice themselves.
     pub fn relieve_all() {
         for workers in ALL.lock().iter() {
@@ -115,7 +128,10 @@ impl Workers {
 
     fn schedule(&'static self, task: Runnable) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        state.ready.push_back(task);
+        match WAKES_NEXT.take() {
+            true => state.ready.push_front(task),
+            false => state.ready.push_back(task),
+        }
         state.backlog_since.get_or_insert(now);
         if state.reactor == Reactor::Waiting {
             state.reactor = Reactor::Polling;
@@ -218,7 +234,12 @@ impl Workers {
     /// Wakes the tasks whose sockets or timers are ready, unless another worker is doing so.
     fn poll(&self, state: &mut Locked, how: Reactor) {
         let deferred = std::mem::take(&mut state.deferred);
-        if state.reactor == Reactor::Free {
+        // A busy client pauses several times in an interval, and each poll would make batches smaller.
+        let is_fresh = how == Reactor::Polling
+            && !deferred.is_empty()
+            && state.last_poll.elapsed() < POLL_INTERVAL
+            && is_busy();
+        if state.reactor == Reactor::Free && !is_fresh {
             (state.reactor, state.last_poll) = (how, Instant::now());
             MutexGuard::unlocked(state, || match how {
                 Reactor::Waiting => self.reactor.block_on(self.interrupt.notified()),

@@ -1,8 +1,8 @@
 //! Every replica's part: taking its frontends' renewals to the expiry leader.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_net::{Message, Request};
@@ -41,7 +41,7 @@ impl Request for Report {
 
 #[derive(Default)]
 pub(super) struct Renewals {
-    unconfirmed: BTreeMap<Key, Instant>,
+    unconfirmed: HashMap<Key, Instant>,
     /// There is none while nothing is watched and nothing waits.
     confirmed: Option<Instant>,
 }
@@ -110,7 +110,7 @@ impl Liveness {
         let host = self.context.host();
         loop {
             let (sent, is_idle) = (host.now(), self.state.lock().watched.is_empty());
-            let renewed = {
+            let mut renewed: Vec<_> = {
                 let mut renewals = self.renewals.lock();
                 if is_idle && renewals.unconfirmed.is_empty() {
                     return renewals.confirmed = None;
@@ -118,6 +118,8 @@ impl Liveness {
                 renewals.confirmed.get_or_insert(sent);
                 renewals.unconfirmed.iter().map(|(&key, &at)| (key, sent - at)).collect()
             };
+            // A simulation must replay exactly.
+            renewed.sort_unstable();
             if self.deliver(&Report { renewed, asked: Vec::new() }).await.is_some() {
                 let mut renewals = self.renewals.lock();
                 renewals.confirmed = Some(sent);

@@ -64,7 +64,7 @@ async fn verify(shard: &TestShard, node: u32) -> DigestComparison {
 
 fn rot(shard: &TestShard, node: u32) {
     let stray = Bytes::from("nobody wrote this");
-    shard.store(node).write(&mut [(&b"stray"[..], Some(&stray))].into_iter()).unwrap();
+    shard.store(node).write(&mut [(&b"stray"[..], Some(&stray[..]))].into_iter()).unwrap();
 }
 
 fn rebuilds(sim: &Sim) -> u64 {
@@ -226,7 +226,7 @@ fn a_large_state_is_digested_in_parts_that_leave_out_no_row() {
                 let value = Bytes::from(vec![u8::from((node, row) == (3, odd_row)); 1 << 20]);
                 shard
                     .store(node)
-                    .write(&mut [(&[b'x', row][..], Some(&value))].into_iter())
+                    .write(&mut [(&[b'x', row][..], Some(&value[..]))].into_iter())
                     .unwrap();
             }
             let verdict = shard.replica(1).layer::<Checksum>().unwrap().verify().await;

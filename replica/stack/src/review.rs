@@ -5,8 +5,6 @@
 //! between like any other failure, and a command that a split has moved is never rejected here: the
 //! other shard may have applied it, or may yet.
 
-use bytes::Bytes;
-
 use crate::{Failure, LayerTxn, Mark, Tag};
 
 /// What a command did, before it is final.
@@ -19,7 +17,7 @@ pub struct Effect<'a> {
 
 impl Effect<'_> {
     /// The database's own keys in the order written, each with its value or `None` for a deletion.
-    pub fn writes(&self) -> impl Iterator<Item = (&[u8], Option<&Bytes>)> {
+    pub fn writes(&self) -> impl Iterator<Item = (&[u8], Option<&[u8]>)> {
         // The stack writes in another keyspace too, for watches.
         let all = self.txn.writes_since(self.since);
         all.filter_map(|(key, value)| Some((key.strip_prefix(&self.tag.bytes())?, value)))

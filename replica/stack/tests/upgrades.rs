@@ -103,7 +103,7 @@ fn a_row_of_a_newer_build_stops_the_replica_and_is_not_taken_for_damage() {
         let mut shard = start(&sim).await;
         let key = [&Tag::of(Counters::NAME).bytes()[..], &ONE.counter.to_be_bytes()].concat();
         let row = wire::encode(&(3u64, wire::Appended(true)));
-        shard.store(1).write(&mut [(&key[..], Some(&row))].into_iter()).unwrap();
+        shard.store(1).write(&mut [(&key[..], Some(&row[..]))].into_iter()).unwrap();
         shard.store(1).flush().unwrap();
         shard.restart(1).await;
         shard.database::<Counters>(1).propose(&ONE).then(drop);
@@ -119,7 +119,7 @@ fn a_store_in_a_newer_format_is_refused_and_left_alone() {
         let mut shard = start(&sim).await;
         let key = [&Tag::of("player").bytes()[..], b"format"].concat();
         let format: Bytes = wire::encode(&99u32);
-        shard.store(1).write(&mut [(&key[..], Some(&format))].into_iter()).unwrap();
+        shard.store(1).write(&mut [(&key[..], Some(&format[..]))].into_iter()).unwrap();
         shard.store(1).flush().unwrap();
         shard.restart(1).await;
         assert!(why_halted(&shard).await.contains("format 99"));

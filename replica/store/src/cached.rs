@@ -58,7 +58,14 @@ impl Equivalent<Name> for Wanted<'_> {
 #[derive(Clone)]
 struct Row {
     since: u64,
-    value: Option<Bytes>,
+    /// Unlike `Bytes`, it has its count of owners in the same cache line as its start.
+    value: Option<Arc<[u8]>>,
+}
+
+impl Row {
+    fn into_value(self) -> Option<Bytes> {
+        self.value.map(Bytes::from_owner)
+    }
 }
 
 #[derive(Clone)]
@@ -66,7 +73,7 @@ struct ByBytes;
 
 impl Weighter<Name, Row> for ByBytes {
     fn weight(&self, Name(_, key): &Name, row: &Row) -> u64 {
-        (ROW_OVERHEAD + key.len() + row.value.as_ref().map_or(0, Bytes::len)) as u64
+        (ROW_OVERHEAD + key.len() + row.value.as_ref().map_or(0, |value| value.len())) as u64
     }
 }
 
@@ -111,7 +118,7 @@ impl CachedSnapshot {
     }
 
     /// Keeps what was read below, if this is still the newest snapshot.
-    fn remember(&self, key: &[u8], value: Option<&Bytes>) {
+    fn remember(&self, key: &[u8], value: Option<&[u8]>) {
         let begun = self.contents.writes.read();
         if *begun == self.writes {
             self.contents.keep((key, value), self.writes);
@@ -128,7 +135,7 @@ impl CachedSnapshot {
 impl Contents {
     fn keep(&self, (key, value): Change, since: u64) {
         let name = Name(self.number, Key::from_slice(key));
-        self.cache.rows.insert(name, Row { since, value: value.cloned() });
+        self.cache.rows.insert(name, Row { since, value: value.map(Arc::from) });
     }
 }
 
@@ -186,18 +193,18 @@ impl Store for Cached {
 impl Snapshot for CachedSnapshot {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
         if let Some(row) = self.cached(key) {
-            return Ok(row.value);
+            return Ok(row.into_value());
         }
-        self.below.get(key).inspect(|value| self.remember(key, value.as_ref()))
+        self.below.get(key).inspect(|value| self.remember(key, value.as_deref()))
     }
 
     fn get_at_once(&self, key: &[u8]) -> Result<Lookup<Bytes>, StoreError> {
         if let Some(row) = self.cached(key) {
-            return Ok(Lookup::Known(row.value));
+            return Ok(Lookup::Known(row.into_value()));
         }
         let found = self.below.get_at_once(key)?;
         if let Lookup::Known(value) = &found {
-            self.remember(key, value.as_ref());
+            self.remember(key, value.as_deref());
         }
         Ok(found)
     }

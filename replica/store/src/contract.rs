@@ -28,7 +28,7 @@ impl From<std::io::Error> for StoreError {
 }
 
 /// A key and its new value, or `None` to delete it.
-pub type Change<'a> = (&'a [u8], Option<&'a Bytes>);
+pub type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// Keys and their values, in order. It ends after an error.
 pub type Rows<'a> = Box<dyn Iterator<Item = Result<(Bytes, Bytes), StoreError>> + 'a>;
@@ -121,7 +121,7 @@ pub enum Lookup<T> {
 /// What a brief range does when it comes to rows that are only on the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ColdRows {
-    /// It gives up as [`StoreError::Cold`].
+    /// It gives up as [`StoreError::Cold`], unless such rows have lately come at once.
     GiveUp,
     /// It waits for them, and leaves them in memory.
     Fetch,

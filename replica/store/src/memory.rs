@@ -77,7 +77,9 @@ impl Store for MemoryStore {
         let mut rows = self.rows.lock();
         for (key, value) in changes {
             match value {
-                Some(value) => rows.insert(Bytes::copy_from_slice(key), value.clone()),
+                Some(value) => {
+                    rows.insert(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))
+                }
                 None => rows.remove(key),
             };
         }

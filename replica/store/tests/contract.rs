@@ -36,7 +36,9 @@ fn with_each_store(test: impl Fn(&dyn Fn(&str) -> Box<dyn Store>)) {
 fn write(store: &dyn Store, changes: &[(&str, Option<&'static str>)]) {
     let changes: Vec<_> =
         changes.iter().map(|(key, value)| (key, value.map(Bytes::from))).collect();
-    store.write(&mut changes.iter().map(|(key, value)| (key.as_bytes(), value.as_ref()))).unwrap();
+    store
+        .write(&mut changes.iter().map(|(key, value)| (key.as_bytes(), value.as_deref())))
+        .unwrap();
 }
 
 fn list(snapshot: &dyn Snapshot, from: &str, until: &str, direction: Direction) -> String {
@@ -127,7 +129,7 @@ fn snapshots_of_every_age_match_a_plain_map() {
             };
             let changes: BTreeMap<_, _> = (0..step % 20).map(&mut change).collect();
             store
-                .write(&mut changes.iter().map(|(key, value)| (&key[..], value.as_ref())))
+                .write(&mut changes.iter().map(|(key, value)| (&key[..], value.as_deref())))
                 .unwrap();
             model.extend(changes);
             if random.random_bool(0.03) {
@@ -178,7 +180,7 @@ fn readers_and_flushes_on_other_threads_never_see_half_a_write() {
             scope.spawn(read);
             for count in 0..100_u32 {
                 let (keys, value) = (Vec::from_iter(0..100), Bytes::from(vec![count as u8; 500]));
-                store.write(&mut keys.chunks(1).map(|key| (key, Some(&value)))).unwrap();
+                store.write(&mut keys.chunks(1).map(|key| (key, Some(&value[..])))).unwrap();
                 if count % 10 == 0 {
                     scope.spawn(|| store.flush().unwrap());
                 }
@@ -244,7 +246,7 @@ fn snapshots_and_checkpoints_on_other_threads_have_every_earlier_write_and_no_la
             for count in (1..).take_while(|_| others.iter().all(|other| !other.is_finished())) {
                 let (key, value) = ([(count % RING) as u8], ring_value(count));
                 let cursor = Bytes::copy_from_slice(&count.to_le_bytes());
-                let changes = [(&key[..], value.as_ref()), (&CURSOR[..], Some(&cursor))];
+                let changes = [(&key[..], value.as_deref()), (&CURSOR[..], Some(&cursor[..]))];
                 store.write(&mut changes.into_iter()).unwrap();
                 written.store(count, SeqCst);
             }
@@ -262,7 +264,7 @@ fn a_fork_has_its_origin_as_it_was_and_then_each_goes_its_own_way() {
         origin.flush().unwrap();
         write(&*origin, &[("b", None), ("d", Some("4"))]);
         let changed = Bytes::from("5");
-        child.fork_from(&*origin, &mut [(&b"c"[..], Some(&changed))].into_iter()).unwrap();
+        child.fork_from(&*origin, &mut [(&b"c"[..], Some(&changed[..]))].into_iter()).unwrap();
         write(&*origin, &[("a", None), ("d", Some("6"))]);
         assert_eq!([all(&*origin), all(&*child)], ["c3d6", "a1c5d4"]);
 

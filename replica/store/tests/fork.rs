@@ -1,6 +1,5 @@
 //! What a loss of power leaves of a fork that was made without waiting for the disk.
 
-use bytes::Bytes;
 use stratum_host::Host;
 use stratum_host::sim::Sim;
 use stratum_store::{Buffered, MemoryStore, Store};
@@ -10,7 +9,7 @@ fn open(host: &Host, name: &str) -> Buffered {
 }
 
 fn put(store: &dyn Store, value: &'static str) {
-    store.write(&mut [(&b"key"[..], Some(&Bytes::from(value)))].into_iter()).unwrap();
+    store.write(&mut [(&b"key"[..], Some(value.as_bytes()))].into_iter()).unwrap();
 }
 
 #[test]

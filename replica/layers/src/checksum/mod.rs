@@ -164,7 +164,7 @@ impl Checksum {
         let before = state.history.back().map_or(0, |&(_, digest)| digest);
         let digest = txn.writes_since(mark).fold(before, |digest, (key, value)| {
             // A seed makes hashing a long value dear, so only the key gets one.
-            xxh3_64_with_seed(key, digest.wrapping_add(value.map_or(0, |value| xxh3_64(value))))
+            xxh3_64_with_seed(key, digest.wrapping_add(value.map_or(0, xxh3_64)))
         });
         if state.history.len() == HISTORY_MAX {
             state.history.pop_front();

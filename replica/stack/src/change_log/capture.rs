@@ -29,7 +29,7 @@ pub(crate) fn capture<D: Database>(
         {
             let partition = by_place.entry((place.dataset, place.hash));
             let (_, changes) = partition.or_insert((retention, Changes::new()));
-            changes.insert(Bytes::copy_from_slice(key), value.cloned());
+            changes.insert(Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
         }
     }
     for ((dataset, hash), (retention, changes)) in by_place {

@@ -95,7 +95,7 @@ impl Rebuild<'_> {
     /// Takes rows as [`View::everything`] gave them. They all come before any entry.
     pub async fn put_rows(&mut self, rows: Vec<(Bytes, Bytes)>) -> Result<(), Fault> {
         self.unblock(move |replica| {
-            let mut changes = rows.iter().map(|(key, value)| (&key[..], Some(value)));
+            let mut changes = rows.iter().map(|(key, value)| (&key[..], Some(&value[..])));
             Ok(replica.shared.store.write(&mut changes)?)
         })
         .await

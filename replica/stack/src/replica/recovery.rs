@@ -3,7 +3,6 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use stratum_store::Store;
 use stratum_types::Position;
 
@@ -88,8 +87,10 @@ impl Replica {
 
 /// A store too damaged to take the mark will show its damage again by itself.
 fn condemn(store: &dyn Store, why: String) {
-    let (key, why) = ([&PLAYER.bytes(), CONDEMNED].concat(), Bytes::from(why));
-    let _ = store.write(&mut [(&key[..], Some(&why))].into_iter()).and_then(|()| store.flush());
+    let key = [&PLAYER.bytes(), CONDEMNED].concat();
+    let _ = store
+        .write(&mut [(&key[..], Some(why.as_bytes()))].into_iter())
+        .and_then(|()| store.flush());
 }
 
 pub(super) fn check_not_condemned(player: &View) -> Result<(), Fault> {

@@ -43,7 +43,7 @@ impl Replica {
         let (store, era) = (&self.shared.store, Era(self.shared.peers.host().random()));
         let rows = [(CURSOR, wire::encode(&position)), (ERA, wire::encode(&era))];
         let rows = rows.map(|(key, value)| ([&PLAYER.bytes(), key].concat(), value));
-        store.write(&mut rows.iter().map(|(key, value)| (&key[..], Some(value))))?;
+        store.write(&mut rows.iter().map(|(key, value)| (&key[..], Some(&value[..]))))?;
         store.flush()
     }
 }

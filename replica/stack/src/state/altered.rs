@@ -18,7 +18,8 @@ impl View {
 
     /// The same view after these changes, which may be to any keyspace.
     pub(crate) fn after<'a>(&self, changes: impl Iterator<Item = Change<'a>>) -> Self {
-        let changes = changes.map(|(key, value)| (Bytes::copy_from_slice(key), value.cloned()));
+        let changes = changes
+            .map(|(key, value)| (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice)));
         self.altered(changes.collect(), |_| true)
     }
 

@@ -52,7 +52,9 @@ impl RangeCache {
             match (self.span_end(key), value) {
                 (None, _) => {}
                 (Some(_), None) => drop(self.rows.remove(key)),
-                (Some(_), Some(value)) => self.add_row(Bytes::copy_from_slice(key), value.clone()),
+                (Some(_), Some(value)) => {
+                    self.add_row(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value))
+                }
             }
         }
         self.idle_batches += 1;
@@ -226,7 +228,7 @@ mod tests {
                 let changes: BTreeMap<_, _> = (0..8)
                     .map(|_| (key(below(90)), (below(2) == 0).then(|| Bytes::from(vec![batch]))))
                     .collect();
-                cache.borrow_mut().follow(changes.iter().map(|(k, v)| (&k[..], v.as_ref())));
+                cache.borrow_mut().follow(changes.iter().map(|(k, v)| (&k[..], v.as_deref())));
                 store.0.extend(changes.into_iter().map(|(k, v)| (k.to_vec().into(), v)));
 
                 // Two at once, each perhaps given up before its end.

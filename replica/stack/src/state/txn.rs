@@ -160,7 +160,7 @@ impl Txn {
     }
 
     pub(crate) fn writes_since(&self, mark: Mark) -> impl Iterator<Item = Change<'_>> {
-        self.writes[mark.writes..].iter().map(|write| (&write.key[..], write.value.as_ref()))
+        self.writes[mark.writes..].iter().map(|write| (&write.key[..], write.value.as_deref()))
     }
 
     pub(crate) fn roll_back(&mut self, mark: Mark) {
@@ -175,7 +175,8 @@ impl Txn {
 
     /// The keyspace in use, as it was at `mark`. It is slow, and only for tests.
     pub(crate) fn view_at(&self, mark: Mark) -> View {
-        let changes = self.writes[..mark.writes].iter().map(|it| (&it.key[..], it.value.as_ref()));
+        let changes =
+            self.writes[..mark.writes].iter().map(|it| (&it.key[..], it.value.as_deref()));
         self.base.after(changes).of(self.owner)
     }
 
@@ -224,7 +225,7 @@ impl Txn {
 
     /// The last write to each key, in key order.
     pub(crate) fn changes(&self) -> impl Iterator<Item = Change<'_>> {
-        self.latest.iter().map(|(key, &index)| (&key[..], self.writes[index].value.as_ref()))
+        self.latest.iter().map(|(key, &index)| (&key[..], self.writes[index].value.as_deref()))
     }
 }
 

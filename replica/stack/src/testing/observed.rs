@@ -72,5 +72,7 @@ impl<D: Database> Observed<'_, D> {
 /// The stack's own writes for the command, such as to a change log, are left out.
 fn writes_since<D: Database>(txn: &Txn, mark: Mark) -> Vec<Write> {
     let own = |key: &[u8]| key.strip_prefix(&Tag::of(D::NAME).bytes()).map(Bytes::copy_from_slice);
-    txn.writes_since(mark).filter_map(|(key, value)| Some((own(key)?, value.cloned()))).collect()
+    txn.writes_since(mark)
+        .filter_map(|(key, value)| Some((own(key)?, value.map(Bytes::copy_from_slice))))
+        .collect()
 }

@@ -1,116 +1,208 @@
 //! Recent changes, in memory: each key's latest value, and the older ones that a reader still
 //! needs.
+//!
+//! One thread writes while any read. The keys are in stripes with a lock each, so a get never waits
+//! for more than one change.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::ops::Bound;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use foldhash::fast::RandomState;
-use hashbrown::HashTable;
-use smallvec::SmallVec;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
+use super::chunks::SpareChunks;
+use super::stripe::{Serial, Stripe, Version};
 use crate::{Change, Direction, Key};
 
-/// What a key costs besides its bytes and its value's: its row, and its place in both indexes.
-const ROW_OVERHEAD: usize = 256;
+/// What a key costs besides its bytes and its versions: its places in both indexes.
+const KEY_OVERHEAD: usize = 128;
+const STRIPES: usize = 32;
+/// A range waits for no more new keys than this to be put in order.
+const ORDERED_AT_ONCE_MAX: usize = 64;
+/// So that their cache misses overlap.
+const LOOKED_UP_TOGETHER: usize = 64;
 
 static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
 
-/// Counts writes to the store. A snapshot sees those up to its own.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Serial(pub u64);
-
 #[derive(Default)]
 pub(super) struct Buffer {
-    rows: Vec<Row>,
-    /// Places in `rows`, for lookups, with their keys' hashes so that growing reads no row.
-    by_hash: HashTable<(u64, usize)>,
-    /// The same places, for ranges.
-    by_order: BTreeMap<Key, usize>,
-    /// The places of rows with an older value, each with the write that replaced it, oldest first.
-    replaced: VecDeque<(Serial, usize)>,
-    bytes: usize,
+    stripes: [Locked; STRIPES],
+    /// For ranges. Its lock is taken before any stripe's.
+    by_order: RwLock<BTreeSet<Key>>,
+    /// The older versions, each with the write that replaced it and its stripe, oldest first.
+    replaced: Mutex<VecDeque<(Serial, usize, Version)>>,
+    spares: SpareChunks,
+    len: AtomicUsize,
+    bytes: AtomicUsize,
 }
 
-struct Row {
-    key: Key,
-    /// Oldest first, and never empty. `None` is a deletion.
-    values: SmallVec<[(Serial, Option<Bytes>); 2]>,
-}
+#[derive(Default)]
+#[repr(align(64))]
+struct Locked(RwLock<Stripe>);
 
-impl Row {
-    fn at(&self, serial: Serial) -> Option<&Option<Bytes>> {
-        let visible = self.values.partition_point(|(written, _)| *written <= serial);
-        Some(&self.values[visible.checked_sub(1)?].1)
-    }
+/// A key's stripe, and its hash there.
+fn locate(key: &[u8]) -> (usize, u32) {
+    let hash = HASHER.hash_one(key);
+    ((hash >> 32) as usize % STRIPES, hash as u32)
 }
 
 impl Buffer {
-    pub fn with_room_for(rows: usize) -> Self {
-        let by_hash = HashTable::with_capacity(rows);
-        Self { rows: Vec::with_capacity(rows), by_hash, ..Self::default() }
+    /// An empty one to follow this.
+    pub fn successor(&self) -> Self {
+        let (keys, spares) = (self.len() * 5 / 4 / STRIPES, self.spares.clone());
+        let stripe = |_| Locked(Stripe::with_room_for(keys, spares.clone()).into());
+        Self { stripes: std::array::from_fn(stripe), spares, ..Self::default() }
+    }
+
+    pub fn has_spares(&self) -> bool {
+        !self.spares.is_empty()
+    }
+
+    /// Frees it, and leaves its chunks to its successors.
+    pub fn retire(self) {
+        let chunks = self.stripes.into_iter().flat_map(|it| it.0.into_inner().into_chunks());
+        self.spares.replace_with(chunks);
     }
 
     pub fn len(&self) -> usize {
-        self.rows.len()
+        self.len.load(Relaxed)
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes
+        self.bytes.load(Relaxed)
     }
 
-    pub fn put(&mut self, serial: Serial, (key, value): Change) {
-        self.bytes += value.map_or(0, Bytes::len);
-        let (hash, version) = (HASHER.hash_one(key), (serial, value.cloned()));
-        if let Some(place) = self.find(hash, key) {
-            self.rows[place].values.push(version);
-            return self.replaced.push_back((serial, place));
+    /// Nobody may read at `serial` until this has returned.
+    pub fn write<'a>(&self, serial: Serial, changes: impl Iterator<Item = Change<'a>>) {
+        // All are looked up first, with no lock taken in between, so that their cache misses overlap.
+        let (mut replaced, stripes) = (self.replaced.lock(), self.read_all());
+        let found = Vec::from_iter(changes.map(|(key, value)| {
+            let (stripe, hash) = locate(key);
+            (stripe, (hash, key, stripes[stripe].newest(hash, key)), value)
+        }));
+        drop(stripes);
+        assert!(found.is_sorted_by(|a, b| a.1.1 < b.1.1), "keys must come in order, each once");
+
+        let (mut added, mut bytes) = (Vec::new(), 0);
+        for (stripe, found @ (_, key, newest), value) in found {
+            bytes += self.stripes[stripe].0.write().put(found, serial, value);
+            match newest {
+                Some(version) => replaced.push_back((serial, stripe, version)),
+                None => {
+                    bytes += KEY_OVERHEAD + key.len();
+                    added.push(key);
+                }
+            }
         }
-        self.bytes += ROW_OVERHEAD + 2 * key.len();
-        self.by_hash.insert_unique(hash, (hash, self.rows.len()), |&(hash, _)| hash);
-        self.by_order.insert(Key::from_slice(key), self.rows.len());
-        self.rows.push(Row { key: Key::from_slice(key), values: [version].into_iter().collect() });
+        for some in added.chunks(ORDERED_AT_ONCE_MAX) {
+            self.by_order.write().extend(some.iter().copied().map(Key::from_slice));
+        }
+        self.len.fetch_add(added.len(), Relaxed);
+        self.bytes.fetch_add(bytes, Relaxed);
     }
 
     /// Frees the values that were replaced by `oldest`, the earliest write that anyone still reads
     /// at.
-    pub fn forget_before(&mut self, oldest: Serial) {
-        while let Some((_, place)) = self.replaced.pop_front_if(|(serial, _)| *serial <= oldest) {
-            let values = &mut self.rows[place].values;
-            let needed = values.partition_point(|(written, _)| *written <= oldest) - 1;
-            for (_, value) in values.drain(..needed) {
-                self.bytes -= value.map_or(0, |value| value.len());
-            }
+    pub fn forget_before(&self, oldest: Serial) {
+        let (mut replaced, mut freed) = (self.replaced.lock(), 0);
+        while let Some((_, stripe, version)) = replaced.pop_front_if(|(by, ..)| *by <= oldest) {
+            freed += self.stripes[stripe].0.write().forget(&version);
         }
+        self.bytes.fetch_sub(freed, Relaxed);
     }
 
     /// `None` if the key had not been changed by then, and `Some(None)` if it had been deleted.
     pub fn get(&self, serial: Serial, key: &[u8]) -> Option<Option<Bytes>> {
-        self.rows[self.find(HASHER.hash_one(key), key)?].at(serial).cloned()
+        let (stripe, hash) = locate(key);
+        let stripe = self.stripes[stripe].0.read();
+        Some(stripe.owned_value(&stripe.visible(hash, key, serial)?))
     }
 
-    /// The changes made by `serial` to keys within `bounds`.
-    pub fn range<'a>(
-        &'a self,
+    /// The first `count` changes made by `serial` to keys within `bounds`.
+    pub fn range(
+        &self,
         serial: Serial,
         bounds: (Bound<&[u8]>, Bound<&[u8]>),
         direction: Direction,
-    ) -> impl Iterator<Item = Change<'a>> + use<'a> {
-        let mut places = self.by_order.range::<[u8], _>(bounds);
-        let ordered = std::iter::from_fn(move || match direction {
-            Direction::Forward => places.next(),
-            Direction::Backward => places.next_back(),
+        count: usize,
+    ) -> Vec<(Bytes, Option<Bytes>)> {
+        let by_order = self.by_order.read();
+        let mut keys = by_order.range::<[u8], _>(bounds);
+        let keys = std::iter::from_fn(move || match direction {
+            Direction::Forward => keys.next(),
+            Direction::Backward => keys.next_back(),
         });
-        ordered.filter_map(move |(key, &place)| {
-            Some((&key[..], self.rows[place].at(serial)?.as_ref()))
-        })
+        let change = |key: &Key| self.get(serial, key).map(|it| (Bytes::copy_from_slice(key), it));
+        keys.filter_map(change).take(count).collect()
     }
 
-    fn find(&self, hash: u64, key: &[u8]) -> Option<usize> {
-        let is_it =
-            |&(other, place): &(u64, usize)| other == hash && self.rows[place].key[..] == *key;
-        self.by_hash.find(hash, is_it).map(|&(_, place)| place)
+    /// Lends every change made by `serial`, in order. It is for a buffer that is written no more.
+    pub fn with_changes<T>(
+        &self,
+        serial: Serial,
+        take: impl FnOnce(&mut dyn Iterator<Item = Change>) -> T,
+    ) -> T {
+        let (by_order, stripes) = (self.by_order.read(), self.read_all());
+        let mut changes = by_order.iter().filter_map(|key| {
+            let (stripe, hash) = locate(key);
+            let version = stripes[stripe].visible(hash, key, serial)?;
+            Some((&key[..], stripes[stripe].value(&version)))
+        });
+        let some = || Some(Vec::from_iter(changes.by_ref().take(LOOKED_UP_TOGETHER)));
+        take(&mut std::iter::from_fn(some).take_while(|some| !some.is_empty()).flatten())
+    }
+
+    fn read_all(&self) -> [RwLockReadGuard<'_, Stripe>; STRIPES] {
+        self.stripes.each_ref().map(|stripe| stripe.0.read())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn readers_of_any_age_see_their_own_versions_while_rooms_are_used_again() {
+        let (buffer, mut random) = (Buffer::default(), StdRng::seed_from_u64(0));
+        let (mut now, mut readers) = (BTreeMap::new(), VecDeque::new());
+        for serial in (1..5000).map(Serial) {
+            if random.random_ratio(1, 300) {
+                readers.drain(..random.random_range(0..=readers.len()));
+            }
+            buffer.forget_before(readers.front().map_or(Serial(serial.0 - 1), |(at, _)| *at));
+            let changes = BTreeMap::from_iter((0..3).map(|_| {
+                let number = random.random_range(0..40u8).min(random.random_range(0..40));
+                let key = vec![number; if number == 7 { 70_000 } else { 3 }];
+                let words = [0, 1, 2, 40, 41, 1000][random.random_range(0..6)];
+                let value = Bytes::from(serial.0.to_le_bytes().repeat(words));
+                (Bytes::from(key), Some(value).filter(|_| random.random_ratio(9, 10)))
+            }));
+            buffer.write(serial, changes.iter().map(|(key, value)| (&key[..], value.as_deref())));
+            now.extend(changes);
+            readers.push_back((serial, Vec::from_iter(now.clone())));
+
+            let (at, expected) = &readers[random.random_range(0..readers.len())];
+            let all = (Bound::Unbounded, Bound::Unbounded);
+            assert!(buffer.range(*at, all, Direction::Forward, usize::MAX) == *expected);
+        }
+    }
+
+    #[test]
+    fn a_key_that_is_written_again_and_again_takes_little_room() {
+        let buffer = Buffer::default();
+        for serial in 1..1000 {
+            buffer.forget_before(Serial(serial - 1));
+            let changes = [(&b"long"[..], Some(&[0; 9000][..])), (b"short", Some(&[0; 600]))];
+            buffer.write(Serial(serial), changes.into_iter());
+        }
+        assert!(buffer.bytes() < 3 * 9600, "{}", buffer.bytes());
     }
 }

@@ -41,9 +41,7 @@ impl Buffered {
         let (cut, changes) = (origin.strata(), owned(changes));
         let mut state = State::over(&self.0.host, cut.clone());
         state.now.serial.0 += 1;
-        let mut buffer = state.now.filling.buffer.write();
-        borrowed(&changes).for_each(|change| buffer.put(state.now.serial, change));
-        drop(buffer);
+        state.now.filling.buffer.write(state.now.serial, borrowed(&changes));
 
         let work =
             Work { origin: origin.0.below.clone(), child: self.0.below.clone(), cut, changes };
@@ -81,8 +79,7 @@ impl Work {
         for shared in self.cut.buffers().rev() {
             // Copied, since the origin's writer needs the lock.
             let all = (Unbounded, Unbounded);
-            let recent =
-                owned(shared.buffer.read().range(self.cut.serial, all, Direction::Forward));
+            let recent = shared.buffer.range(self.cut.serial, all, Direction::Forward, usize::MAX);
             self.child.write(&mut borrowed(&recent))?;
         }
         self.child.write(&mut borrowed(&self.changes))?;
@@ -91,9 +88,11 @@ impl Work {
 }
 
 fn owned<'a>(changes: impl Iterator<Item = Change<'a>>) -> Changes {
-    changes.map(|(key, value)| (Bytes::copy_from_slice(key), value.cloned())).collect()
+    changes
+        .map(|(key, value)| (Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice)))
+        .collect()
 }
 
 fn borrowed(changes: &Changes) -> impl Iterator<Item = Change<'_>> {
-    changes.iter().map(|(key, value)| (&key[..], value.as_ref()))
+    changes.iter().map(|(key, value)| (&key[..], value.as_deref()))
 }

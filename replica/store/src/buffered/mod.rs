@@ -5,12 +5,13 @@
 
 mod below;
 mod buffer;
+mod chunks;
 mod handover;
 mod snapshot;
+mod stripe;
 
 use std::any::Any;
 use std::collections::VecDeque;
-use std::ops::Bound::Unbounded;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
@@ -18,10 +19,11 @@ use parking_lot::Mutex;
 use stratum_host::Host;
 
 use self::below::{DroppedAside, KnownSize};
-use self::buffer::{Buffer, Serial};
+use self::buffer::Buffer;
 use self::handover::Handover;
 use self::snapshot::{SharedBuffer, Strata};
-use crate::{Change, Checkpoint, Direction, Footprint, Incoming, Snapshot, Store, StoreError};
+use self::stripe::Serial;
+use crate::{Change, Checkpoint, Footprint, Incoming, Snapshot, Store, StoreError};
 
 /// It holds two buffers at most: one that fills, and one that drains.
 #[derive(Clone)]
@@ -64,12 +66,12 @@ impl Buffered {
     }
 
     fn is_full(&self, state: &State) -> bool {
-        state.now.filling.buffer.read().bytes() >= self.0.buffer_bytes_max
+        state.now.filling.buffer.bytes() >= self.0.buffer_bytes_max
     }
 
     fn buffered_bytes(&self) -> u64 {
         let now = self.0.state.lock().now.clone();
-        now.buffers().map(|shared| shared.buffer.read().bytes() as u64).sum()
+        now.buffers().map(|shared| shared.buffer.bytes() as u64).sum()
     }
 
     fn is_congested(&self) -> bool {
@@ -85,12 +87,7 @@ impl Buffered {
             return Ok(());
         };
         self.finish_handover()?;
-        let buffer = draining.buffer.read();
-        self.0.below.write(&mut buffer.range(
-            serial,
-            (Unbounded, Unbounded),
-            Direction::Forward,
-        ))?;
+        draining.buffer.with_changes(serial, |changes| self.0.below.write(changes))?;
         let below = Arc::new(DroppedAside::new(&self.0.host, self.0.below.snapshot()));
         self.measure_below();
         let now = &mut self.0.state.lock().now;
@@ -147,11 +144,10 @@ impl State {
 
     /// Makes the filling buffer the draining one, unless it is empty or there is one already.
     fn turn_over(&mut self, host: &Host) -> bool {
-        let rows = self.now.filling.buffer.read().len();
-        if rows == 0 || self.now.draining.is_some() {
+        if self.now.filling.buffer.len() == 0 || self.now.draining.is_some() {
             return false;
         }
-        let empty = SharedBuffer::new(host, Buffer::with_room_for(rows + rows / 4));
+        let empty = SharedBuffer::new(host, self.now.filling.buffer.successor());
         self.now.draining = Some(std::mem::replace(&mut self.now.filling, empty));
         self.readers.clear();
         true
@@ -176,13 +172,10 @@ impl Store for Buffered {
         }
         let oldest = state.oldest_read();
         state.now.serial.0 += 1;
-        let mut buffer = state.now.filling.buffer.write();
+        let (buffer, mut deletions) = (&state.now.filling.buffer, 0);
         buffer.forget_before(oldest);
-        let mut deletions = 0;
-        for change in changes {
-            deletions += u64::from(change.1.is_none());
-            buffer.put(state.now.serial, change);
-        }
+        buffer
+            .write(state.now.serial, changes.inspect(|it| deletions += u64::from(it.1.is_none())));
         self.0.deletions.fetch_add(deletions, Relaxed);
         Ok(())
     }

@@ -4,11 +4,11 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use parking_lot::RwLock;
 use stratum_host::{Host, assert_not_control};
 
 use super::below::DroppedAside;
-use super::buffer::{Buffer, Serial};
+use super::buffer::Buffer;
+use super::stripe::Serial;
 use crate::contract::PASSED_AT_ONCE_MAX;
 use crate::merge::merge_passing;
 use crate::{ColdRows, Direction, Lookup, Rows, Snapshot, StoreError};
@@ -21,13 +21,13 @@ const QUICK_TO_FREE: usize = 1024;
 
 /// A buffer that readers may hold on to.
 pub(super) struct SharedBuffer {
-    pub buffer: RwLock<Buffer>,
+    pub buffer: Buffer,
     host: Host,
 }
 
 impl SharedBuffer {
     pub fn new(host: &Host, buffer: Buffer) -> Arc<Self> {
-        Arc::new(Self { buffer: RwLock::new(buffer), host: host.clone() })
+        Arc::new(Self { buffer, host: host.clone() })
     }
 
     /// Holds the lock only briefly at a time, so that a long range never holds up the writer.
@@ -37,10 +37,8 @@ impl SharedBuffer {
         (from, until): (&[u8], &[u8]),
         direction: Direction,
     ) -> impl Iterator<Item = (Bytes, Option<Bytes>)> + use<'_> {
-        let take = move |bounds: (Bound<&[u8]>, Bound<&[u8]>), count| -> Vec<_> {
-            let buffer = self.buffer.read();
-            let changes = buffer.range(serial, bounds, direction).take(count);
-            changes.map(|(key, value)| (Bytes::copy_from_slice(key), value.cloned())).collect()
+        let take = move |bounds: (Bound<&[u8]>, Bound<&[u8]>), count| {
+            self.buffer.range(serial, bounds, direction, count)
         };
         let first = take((Bound::Included(from), Bound::Excluded(until)), STRIDE_MIN);
         let ends = (first.len() == STRIDE_MIN).then(|| (from.to_vec(), until.to_vec()));
@@ -58,9 +56,10 @@ impl SharedBuffer {
 
 impl Drop for SharedBuffer {
     fn drop(&mut self) {
-        let buffer = std::mem::take(self.buffer.get_mut());
-        if buffer.len() > QUICK_TO_FREE {
-            drop(self.host.unblock(|| drop(buffer)));
+        let buffer = std::mem::take(&mut self.buffer);
+        match buffer.len() > QUICK_TO_FREE || buffer.has_spares() {
+            true => drop(self.host.unblock(|| buffer.retire())),
+            false => drop(buffer),
         }
     }
 }
@@ -78,7 +77,7 @@ pub(super) struct Strata {
 impl Strata {
     fn changed(&self, key: &[u8]) -> Option<Option<Bytes>> {
         assert_not_control("read rows");
-        self.buffers().find_map(|shared| shared.buffer.read().get(self.serial, key))
+        self.buffers().find_map(|shared| shared.buffer.get(self.serial, key))
     }
 
     /// Lays the buffers' changes over the rows from `below`.

@@ -94,7 +94,7 @@ fn store(sim: &Sim, file: &str) -> MemoryStore {
 fn checkpoint(sim: &Sim) -> (String, Bytes) {
     let (store, values) = (store(sim, "donor"), ROWS.map(|(_, value)| Bytes::from(value)));
     store
-        .write(&mut ROWS.iter().zip(&values).map(|((key, _), value)| (*key, Some(value))))
+        .write(&mut ROWS.iter().zip(&values).map(|((key, _), value)| (*key, Some(&value[..]))))
         .unwrap();
     let checkpoint = store.checkpoint().unwrap();
     let file = checkpoint.files().remove(0);

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use stratum_host::Instant;
 use stratum_stack::{Context, Fault, Layer, Position, Roles, Tag, View};
@@ -29,7 +28,7 @@ pub struct Inspector {
 impl Inspector {
     /// Makes this replica differ from the others, as a bug or bad memory might.
     pub fn plant_stray_row(&self) {
-        let row = (&STRAY[..], Some(&Bytes::new()));
+        let row = (&STRAY[..], Some(&[][..]));
         self.context.store().write(&mut [row].into_iter()).expect("it is only memory");
         self.context.host().mark("fault.divergence");
     }

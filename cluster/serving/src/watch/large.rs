@@ -33,7 +33,8 @@ impl<D: Watchable> Served<D> {
         let host = self.host();
         let turn = self.shared.costly_calls.large_batches.take(self.account.payer()).await;
         host.mark("watch.large_stretch");
-        let mut may_retry = true;
+        // A new watch is refused at once, since its client has lost nothing yet.
+        let mut may_retry = is_under_way;
         let stretch = loop {
             match self.read_stretch(job.clone(), is_under_way).await {
                 Err(why) if why.kind == FailureKind::Overloaded && may_retry => may_retry = false,

@@ -75,9 +75,9 @@ struct Inner {
 }
 
 /// Each `Served` holds the node, so neither would ever be freed.
-struct StopServing<'a>(&'a Node);
+struct StopServing(Node);
 
-impl Drop for StopServing<'_> {
+impl Drop for StopServing {
     fn drop(&mut self) {
         let _unlocked_first = std::mem::take(&mut *self.0.served().lock());
     }
@@ -122,11 +122,13 @@ impl Node {
             map_changes: watch::Sender::new(()),
             hosted: watch::Sender::default(),
         }));
-        Ok((node.clone(), host.spawn(node.run())))
+        // Made here, since the task may be stopped before it has ever run.
+        let stop_serving = StopServing(node.clone());
+        Ok((node.clone(), host.spawn(node.run(stop_serving))))
     }
 
-    async fn run(self) {
-        let _serving = (self.serve_peers(), StopServing(&self));
+    async fn run(self, _stop_serving: StopServing) {
+        let _serving = self.serve_peers();
         futures::join!(
             self.follow_map(),
             self.follow_grants(),

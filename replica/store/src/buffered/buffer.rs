@@ -11,7 +11,7 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use foldhash::fast::RandomState;
+use foldhash::fast::{FixedState, RandomState};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use super::chunks::SpareChunks;
@@ -44,10 +44,10 @@ pub(super) struct Buffer {
 #[repr(align(64))]
 struct Locked(RwLock<Stripe>);
 
-/// A key's stripe, and its hash there.
+/// A key's stripe, and its hash there. The stripe decides when a buffer is full, which a simulation
+/// must replay. The hash is secret, so that no client can make keys collide.
 fn locate(key: &[u8]) -> (usize, u32) {
-    let hash = HASHER.hash_one(key);
-    ((hash >> 32) as usize % STRIPES, hash as u32)
+    (FixedState::default().hash_one(key) as usize % STRIPES, HASHER.hash_one(key) as u32)
 }
 
 impl Buffer {

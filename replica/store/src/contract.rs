@@ -121,8 +121,10 @@ pub enum Lookup<T> {
 /// What a brief range does when it comes to rows that are only on the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ColdRows {
-    /// It gives up as [`StoreError::Cold`], unless such rows have lately come at once.
+    /// It gives up as [`StoreError::Cold`].
     GiveUp,
+    /// The same, unless such rows have lately come at once, and few others are waiting for theirs.
+    FetchIfQuick,
     /// It waits for them, and leaves them in memory.
     Fetch,
 }

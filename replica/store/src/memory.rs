@@ -147,7 +147,7 @@ impl Snapshot for Frozen {
         direction: Direction,
         cold: ColdRows,
     ) -> Rows<'_> {
-        if self.is_cold && cold == ColdRows::GiveUp {
+        if self.is_cold && cold != ColdRows::Fetch {
             return Box::new(std::iter::once(Err(StoreError::Cold)));
         }
         self.range(from, until, direction)

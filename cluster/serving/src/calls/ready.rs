@@ -145,7 +145,7 @@ impl<Q: Query> Ready<Q> {
                     let run = |view: &View| read.query.read(view);
                     let attempt = match group.is_warmed {
                         true => reader.read(run).ok_or(Slow::Long),
-                        false => reader.read_at_once(run),
+                        false => reader.read_if_quick(run),
                     };
                     match attempt {
                         Ok(answer) => {

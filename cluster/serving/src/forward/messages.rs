@@ -15,11 +15,11 @@ pub(super) struct Jobs {
     pub batch: u64,
     /// How long the most patient of their callers will wait.
     pub patience_ms: u64,
-    /// The name of the client that pays for them. It is empty for a node's own jobs.
-    pub payer: String,
     pub count: u32,
     /// For each, its client's ID, its `Target`, and the job.
     pub encoded: Bytes,
+    /// The name of the client that pays for them. It is empty for a node's own jobs.
+    pub payer: String,
 }
 
 /// Some of a batch's outcomes, which need not wait for the rest. It takes the same connection as

@@ -104,8 +104,10 @@ async fn do_batch<D: Database, J: Job<D>, const IS_LARGE: bool>(
         return responder.reply(&refuse_all::<J::Output>(left, over_budget(why)));
     }
     served.shared.counters.calls.inc_by(left.into());
+    // A turn lasts while the way back has no room, which must not hold up calls from other nodes.
+    let maker = client_from(from, served.account.payer().0);
     loop {
-        let (turn, mut encoded) = (way_back.makers.take(served.account.payer()).await, Vec::new());
+        let (turn, mut encoded) = (way_back.makers.take(maker).await, Vec::new());
         while encoded.len() < TURN_BYTES_MAX
             && let Poll::Ready(Some(outcome)) = poll!(pin!(running.next()))
         {

@@ -16,7 +16,7 @@ use crate::Served;
 pub(super) const SMALL_STRETCH_BYTES: usize = 4 << 10;
 /// Smaller stretches give their turn back as soon as they are read.
 const HELD_BYTES_MIN: usize = 128 << 10;
-/// A watch that nobody reads holds its client's others up for no longer than this.
+/// A watch that nobody reads, or whose shard is away, holds its client's others up for no longer.
 const HOLD_MAX: Duration = Duration::from_millis(250);
 /// A large write, as it is read and as it is sent.
 const ROOM_BYTES: usize = 8 * BATCH_BYTES_MAX;
@@ -32,6 +32,8 @@ impl<D: Watchable> Served<D> {
     ) -> Result<(Stretch, Option<Task>), Failure> {
         let host = self.host();
         let turn = self.shared.costly_calls.large_batches.take(self.account.payer()).await;
+        let pause = host.sleep(HOLD_MAX);
+        let holding = host.spawn(async move { (pause.await, drop(turn)).0 });
         host.mark("watch.large_stretch");
         // A new watch is refused at once, since its client has lost nothing yet.
         let mut may_retry = is_under_way;
@@ -43,11 +45,7 @@ impl<D: Watchable> Served<D> {
             // Earlier batches may fill the client's memory, and be about to leave.
             let _ = host.timeout(self.patience, self.until_room()).await;
         };
-        let hold = || {
-            let pause = host.sleep(HOLD_MAX);
-            host.spawn(async move { (pause.await, drop(turn)).0 })
-        };
-        let holding = (stretch.bytes() >= HELD_BYTES_MIN).then(hold);
+        let holding = (stretch.bytes() >= HELD_BYTES_MIN).then_some(holding);
         Ok((stretch, holding))
     }
 

@@ -1,6 +1,6 @@
 //! Counts the work and the memory of one read. Replicas need not agree on where it stops.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering::Relaxed};
 
 use stratum_store::ColdRows;
 
@@ -22,8 +22,11 @@ pub(crate) enum Length {
 
 /// What a brief read may wait for the disk for. At anything else that is cold, it stops.
 #[derive(Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
 pub(crate) enum DiskUse {
     Nothing,
+    /// Only for ranges, and only while those have been quick.
+    QuickRanges,
     /// For a read that has been warmed. Only a range can tell cheaply that its rows are cached.
     Gets,
     Anything,
@@ -34,9 +37,8 @@ pub(crate) struct ReadMeter {
     work: AtomicU64,
     memory: AtomicU64,
     is_stopped: AtomicBool,
-    /// These two are its [`DiskUse`].
-    gets_avoid_disk: AtomicBool,
-    ranges_use_disk: AtomicBool,
+    /// A [`DiskUse`].
+    disk: AtomicU8,
     /// Whether it stopped at a row that is only on the disk.
     is_cold: AtomicBool,
 }
@@ -44,9 +46,8 @@ pub(crate) struct ReadMeter {
 impl ReadMeter {
     /// A brief one begins with [`DiskUse::Gets`].
     pub fn new(length: Length) -> Self {
-        let (work, memory, is_stopped, gets_avoid_disk, ranges_use_disk, is_cold) =
-            Default::default();
-        Self { length, work, memory, is_stopped, gets_avoid_disk, ranges_use_disk, is_cold }
+        let (work, memory, is_stopped, is_cold) = Default::default();
+        Self { length, work, memory, is_stopped, disk: (DiskUse::Gets as u8).into(), is_cold }
     }
 
     /// Begins to count another read.
@@ -55,16 +56,25 @@ impl ReadMeter {
         self.memory.store(0, Relaxed);
         self.is_stopped.store(false, Relaxed);
         self.is_cold.store(false, Relaxed);
-        self.gets_avoid_disk.store(disk == DiskUse::Nothing, Relaxed);
-        self.ranges_use_disk.store(disk == DiskUse::Anything, Relaxed);
+        self.disk.store(disk as u8, Relaxed);
+    }
+
+    fn uses(&self, disk: DiskUse) -> bool {
+        self.disk.load(Relaxed) == disk as u8
     }
 
     pub fn gets_avoid_disk(&self) -> bool {
-        self.gets_avoid_disk.load(Relaxed)
+        self.uses(DiskUse::Nothing) || self.uses(DiskUse::QuickRanges)
     }
 
     pub fn cold_rows(&self) -> ColdRows {
-        if self.ranges_use_disk.load(Relaxed) { ColdRows::Fetch } else { ColdRows::GiveUp }
+        if self.uses(DiskUse::Anything) {
+            ColdRows::Fetch
+        } else if self.uses(DiskUse::QuickRanges) {
+            ColdRows::FetchIfQuick
+        } else {
+            ColdRows::GiveUp
+        }
     }
 
     pub fn stop_as_cold(&self) -> Fault {

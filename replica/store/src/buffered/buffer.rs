@@ -53,7 +53,7 @@ fn locate(key: &[u8]) -> (usize, u32) {
 impl Buffer {
     /// An empty one to follow this.
     pub fn successor(&self) -> Self {
-        let (keys, spares) = (self.len() * 5 / 4 / STRIPES, self.spares.clone());
+        let (keys, spares) = (self.len() * 5 / 4 / STRIPES, self.spares.handed_on());
         let stripe = |_| Locked(Stripe::with_room_for(keys, spares.clone()).into());
         Self { stripes: std::array::from_fn(stripe), spares, ..Self::default() }
     }
@@ -203,6 +203,6 @@ mod tests {
             let changes = [(&b"long"[..], Some(&[0; 9000][..])), (b"short", Some(&[0; 600]))];
             buffer.write(Serial(serial), changes.into_iter());
         }
-        assert!(buffer.bytes() < 3 * 9600, "{}", buffer.bytes());
+        assert!(buffer.bytes() < 3 * 9600 + 1000 * size_of::<Bytes>(), "{}", buffer.bytes());
     }
 }

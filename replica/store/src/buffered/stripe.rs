@@ -181,7 +181,8 @@ impl Stripe {
             }
             Some(long) => {
                 self.apart.push(Bytes::copy_from_slice(long));
-                (Value::Apart { index: narrow(self.apart.len() - 1) }, &[][..], long.len())
+                let index = narrow(self.apart.len() - 1);
+                (Value::Apart { index }, &[][..], size_of::<Bytes>() + long.len())
             }
         };
         let previous = newest.map_or(NOWHERE, |it| it.place);

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions, ReadTier};
 
-use super::fetch_times::FetchTimes;
+use super::fetch_times::{FetchTimes, RISKS};
 use crate::contract::PASSED_AT_ONCE_MAX;
 use crate::{ColdRows, Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
 use stratum_host::assert_not_control;
@@ -24,7 +24,7 @@ pub(super) struct Generation {
     /// Taken only to be closed.
     db: Option<DB>,
     retired: AtomicBool,
-    fetch_times: Arc<FetchTimes>,
+    fetch_times: FetchTimes,
 }
 
 impl Generation {
@@ -125,7 +125,11 @@ impl Snapshot for Frozen {
         let mut options = ReadOptions::default();
         options.set_max_skippable_internal_keys(PASSED_AT_ONCE_MAX as u64);
         let times = &self.borrow_owner().fetch_times;
-        let fetch = if cold == ColdRows::Fetch { Some(times.begin()) } else { times.risk() };
+        let fetch = match cold {
+            ColdRows::GiveUp => None,
+            ColdRows::FetchIfQuick => times.risk(&RISKS),
+            ColdRows::Fetch => Some(times.begin()),
+        };
         let Some(mut fetch) = fetch else {
             options.set_read_tier(ReadTier::BlockCache);
             return self.range_with(options, from, until, direction);

@@ -37,7 +37,6 @@ pub(crate) struct Hooks {
     pub on_fork: List<Write>,
     pub played: List<dyn Fn(&View) + Send + Sync>,
     pub hold: List<dyn Fn(Position) -> Option<Instant> + Send + Sync>,
-    pub hold_results: List<dyn Fn(Position) -> Option<Instant> + Send + Sync>,
     pub is_current: List<dyn Fn() -> bool + Send + Sync>,
     pub barrier: List<Start<Option<Position>>>,
     pub check_ready: List<dyn Fn() -> Result<(), String> + Send + Sync>,
@@ -58,14 +57,6 @@ impl<T: Send + Sync + 'static> Roles<'_, T> {
     pub fn holds_apply(&mut self, hold: fn(&T, Position) -> Option<Instant>) -> &mut Self {
         let owner = self.owner.clone();
         self.hooks.hold.push((self.level, Box::new(move |position| hold(&owner, position))));
-        self
-    }
-
-    /// Like [`holds_apply`](Self::holds_apply), but clients' commands may be applied meanwhile, with
-    /// nothing stored or shown. If it lets go of a position, it must of the commands just before.
-    pub fn holds_results(&mut self, hold: fn(&T, Position) -> Option<Instant>) -> &mut Self {
-        let owner = self.owner.clone();
-        self.hooks.hold_results.push((self.level, Box::new(move |at| hold(&owner, at))));
         self
     }
 

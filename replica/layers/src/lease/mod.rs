@@ -251,7 +251,7 @@ impl Layer for Lease {
 
     fn roles(roles: &mut Roles<Self>) {
         roles.switchable().runs(Self::run).on_fork(Self::on_fork);
-        roles.holds_results(Self::hold).follows_apply(Self::played);
+        roles.holds_apply(Self::hold).follows_apply(Self::played);
         roles.vouches_for_reads(Self::is_current, Self::barrier);
     }
 }

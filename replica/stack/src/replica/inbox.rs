@@ -42,15 +42,9 @@ pub(super) struct Ticket {
     proposer: [u8; 8],
     number: u64,
     pub costly_turn: Option<Turn>,
-    /// It holds ordinary commands, and no layer's own business.
-    is_of_commands: bool,
 }
 
 impl Ticket {
-    pub fn marks_as_commands(entry: &[u8]) -> bool {
-        wire::decode_prefix::<Self>(entry).is_ok_and(|(ticket, _)| ticket.is_of_commands)
-    }
-
     pub fn marks_as_costly(entry: &[u8]) -> bool {
         wire::decode_prefix::<Self>(entry).is_ok_and(|(ticket, _)| ticket.costly_turn.is_some())
     }
@@ -273,8 +267,7 @@ impl Inbox {
         let mut queues = self.queues.lock();
         queues.tickets_issued += 1;
         let costly_turn = (class == Class::Costly).then_some(queues.costly.next_turn);
-        let (number, is_of_commands) = (queues.tickets_issued, class == Class::Common);
-        let ticket = Ticket { proposer: self.proposer, number, costly_turn, is_of_commands };
+        let ticket = Ticket { proposer: self.proposer, number: queues.tickets_issued, costly_turn };
         proposal.prepend(&ticket);
         let (entry, reply_to) = proposal.into_entry();
         queues.in_flight_bytes[class as usize] += entry.len();

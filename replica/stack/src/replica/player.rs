@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -42,10 +41,8 @@ impl From<Fault> for Stop {
 struct Unstored {
     txn: LayerTxn,
     outcomes: Vec<(Ticket, Outcome)>,
-    took: Duration,
+    began: Instant,
     batch_bytes: usize,
-    /// Its last entry, if a layer was holding the results of that back.
-    held: Option<Position>,
 }
 
 /// An apply batch that is in the store and has not been shown yet.
@@ -117,8 +114,7 @@ impl Replica {
         let (view, own_skips) = (base.clone(), skips.to_vec());
         let applying = self.isolate(move |replica| {
             let batch = replica.apply(view, &mut entries, &own_skips)?;
-            let is_held = batch.held.and_then(|last| replica.results_held_until(last)).is_some();
-            if is_held || !replica.may_store(batch.txn.position()) {
+            if !replica.may_store(batch.txn.position()) {
                 return Ok((Err(batch), entries));
             }
             Ok((Ok(replica.show(replica.store(batch)?)?), entries))
@@ -132,14 +128,6 @@ impl Replica {
                 return Err(Stop::AwaitsSkip(skips.to_vec()));
             }
         };
-        if let Some(last) = unconfirmed.held {
-            self.shared.peers.host().mark("stack.applied_ahead");
-            self.sit_out(|| self.results_held_until(last)).await;
-        }
-        if self.may_store(unconfirmed.txn.position()) {
-            let showing = self.isolate(|replica| replica.show(replica.store(unconfirmed)?));
-            return Ok((showing.await.map_err(Fault::from)?, entries));
-        }
         if !self.confirm(unconfirmed.txn.position(), skips).await? {
             return Err(Stop::AwaitsSkip(skips.to_vec()));
         }
@@ -164,25 +152,12 @@ impl Replica {
             let read = self.shared.log.read(position, BATCH_BYTES_MAX).await;
             *entries = read.map_err(|Trimmed| Stop::Trimmed)?.into();
         }
-        let is_of_commands = entries.front().is_some_and(|it| Ticket::marks_as_commands(it));
-        let held_until = || match is_of_commands {
-            true => self.held_until(position),
-            false => self.held_until(position).max(self.results_held_until(position)),
-        };
-        self.sit_out(held_until).await;
-        Ok(())
-    }
-
-    async fn sit_out(&self, held_until: impl Fn() -> Option<Instant>) {
         let host = self.shared.peers.host();
-        while let Some(until) = held_until() {
+        while let Some(until) = self.held_until(position) {
             *self.shared.lag.lock() = Lag::default();
             let _ = host.timeout(until - host.now(), self.shared.nudged.notified()).await;
         }
-    }
-
-    fn results_held_until(&self, position: Position) -> Option<Instant> {
-        self.levels.hooks.hold_results.iter().filter_map(|(_, hold)| hold(position)).max()
+        Ok(())
     }
 
     fn note_lag(&self, applied: Position) {
@@ -205,20 +180,12 @@ impl Replica {
         txn.range_cache = std::mem::take(&mut *self.shared.range_cache.lock()).into();
         let host = self.shared.peers.host();
         let (began, mut batch_bytes, mut outcomes) = (host.now(), 0, Vec::new());
-        let mut held = None;
         while !txn.batch_ends() && !entries.is_empty() && self.held_until(txn.position()).is_none()
         {
             // Whoever waits for the entries before a costly one need not wait for that too.
             if batch_bytes > 0 && Ticket::marks_as_costly(&entries[0]) {
                 break;
             }
-            let is_held = self.results_held_until(txn.position()).is_some();
-            if is_held
-                && (held.is_none() && batch_bytes > 0 || !Ticket::marks_as_commands(&entries[0]))
-            {
-                break;
-            }
-            held = is_held.then_some(txn.position());
             let bytes = skip::fold(skips, txn.position(), entries.pop_front().unwrap_or_default());
             batch_bytes += bytes.len();
             let (ticket, outcome) = self.apply_entry(&mut txn, &bytes)?;
@@ -227,22 +194,21 @@ impl Replica {
                 outcomes.push((ticket, outcome));
             }
         }
-        Ok(Unstored { txn, outcomes, took: host.now() - began, batch_bytes, held })
+        Ok(Unstored { txn, outcomes, began, batch_bytes })
     }
 
     fn store(
         &self,
-        Unstored { mut txn, outcomes, took, batch_bytes, .. }: Unstored,
+        Unstored { mut txn, outcomes, began, batch_bytes }: Unstored,
     ) -> Result<ApplyBatch, Fault> {
-        let host = self.shared.peers.host();
-        let (began, view) = (host.now(), self.store_batch(&mut txn)?);
+        let (host, view) = (self.shared.peers.host(), self.store_batch(&mut txn)?);
         let tallies = self.levels.iter().zip(txn.tallies());
         let commands = tallies.filter(|(level, _)| level.machine.is_database());
         let commands = commands.map(|(_, it)| it.applied).sum();
         self.shared.counts.writes.fetch_add(commands, Relaxed);
         self.shared.counts.bytes_played.fetch_add(batch_bytes as u64, Relaxed);
         host.note_batch(commands as usize);
-        self.shared.inbox.note_applied(commands as usize, batch_bytes, took + (host.now() - began));
+        self.shared.inbox.note_applied(commands as usize, batch_bytes, host.now() - began);
         self.shared.work.inc_by(txn.meter.spent_by_batch());
         let switched = txn.tallies()[0].applied > 0;
         *self.shared.range_cache.lock() = txn.into_txn().into_range_cache();

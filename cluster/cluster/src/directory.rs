@@ -1,5 +1,6 @@
 //! The map, as the serving path sees it.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -10,7 +11,7 @@ use stratum_serving::{Directory, Hosts, Served};
 use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Handle, Layer, Notes};
 use stratum_types::{LogId, NodeId};
 
-use crate::map::Key;
+use crate::map::{Key, Map};
 use crate::{Node, Purpose};
 
 /// Each shard costs every one of its replicas a store, so a slip of the finger must not make many.
@@ -19,7 +20,7 @@ const SHARDS_PER_NODE_MAX: usize = 16;
 #[async_trait]
 impl<D: Database> Directory<D> for Node {
     async fn create(&self, name: &str, shards: u32) -> Result<bool, Failure> {
-        self.refresh_map().await.map_err(unavailable)?;
+        Directory::<D>::refresh(self).await?;
         if Directory::<D>::find(self, name).is_some() {
             return Ok(false);
         }
@@ -29,11 +30,12 @@ impl<D: Database> Directory<D> for Node {
     }
 
     fn find(&self, name: &str) -> Option<Arc<Dataset>> {
-        self.map().datasets.get(D::NAME)?.get(name).cloned()
+        self.own_map()?.datasets.get(D::NAME)?.get(name).cloned()
     }
 
     fn list(&self) -> Vec<(String, Arc<Dataset>)> {
-        self.map().datasets.get(D::NAME).cloned().into_iter().flatten().collect()
+        let datasets = self.own_map().and_then(|map| map.datasets.get(D::NAME).cloned());
+        datasets.into_iter().flatten().collect()
     }
 
     async fn annotate(
@@ -55,7 +57,8 @@ impl<D: Database> Directory<D> for Node {
     }
 
     async fn refresh(&self) -> Result<(), Failure> {
-        self.refresh_map().await.map_err(unavailable)
+        self.refresh_map().await.map_err(unavailable)?;
+        self.check_seeds(&self.map()).map_err(|why| FailureKind::Unavailable.because(why))
     }
 
     async fn check_health(&self) -> Result<(), Failure> {
@@ -113,6 +116,11 @@ impl Node {
         let mut all = self.served().lock();
         let served = all.entry(D::NAME).or_insert_with(start).downcast_ref::<Served<D>>();
         served.expect("no two databases have one name").clone()
+    }
+
+    /// The map, unless it may be that of another cluster whose folder this node was started on.
+    fn own_map(&self) -> Option<impl Deref<Target = Map>> {
+        Some(self.map()).filter(|map| self.check_seeds(map).is_ok())
     }
 
     fn shards_for_dataset(&self, asked: u32) -> Result<u32, Failure> {

@@ -43,8 +43,9 @@ impl Node {
         }
     }
 
-    /// The folder of a one-node cluster needs no peer's consent to serve. So no shard is opened
-    /// unless the map has most of the seeds that the config says the cluster was founded on.
+    /// The folder of a one-node cluster needs no peer's consent to serve. So no shard is opened,
+    /// and no client is told of datasets, unless the map has most of the seeds that the config says
+    /// the cluster was founded on.
     pub(crate) fn check_seeds(&self, map: &Map) -> Result<(), String> {
         let unknown = Vec::from_iter(self.first_seeds().filter(|it| !map.nodes.contains_key(it)));
         if unknown.len() * 2 < self.first_seeds().count().max(1) {

@@ -71,6 +71,10 @@ fn a_node_does_not_run_on_files_that_are_not_its_own() {
     let health = |it: &ScratchCluster| format!("{:?}", it.admin_at(N1).get_text("/healthz"));
     assert!(comes_true(|| health(&ours).contains("another cluster's")), "{}", health(&ours));
     assert!(ours.admin_at(N1).get_text("/v1/tables/t/rows/p/s").is_err());
+    for path in ["/v1/tables", "/v1/tables/t", "/v1/tables/absent"] {
+        let answer = format!("{:?}", ours.admin_at(N1).get_text(path));
+        assert!(answer.contains("another cluster's"), "{path}: {answer}");
+    }
     [N2, N3].into_iter().for_each(|node| ours.restart(node).unwrap());
     await_in_log(&ours, N1, "most seeds turn this node away");
 

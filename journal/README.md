@@ -88,5 +88,6 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The independent audit](independent-audit.md)
 - [The second review, and the audit repeated](second-review.md)
 - [The third audit](third-audit.md), and [the search for costly inputs](costly-inputs.md)
+- [The fourth audit](fourth-audit.md)
 - [What one client cost on the serving path](costs-on-the-serving-path.md)
 - [Bytes in flight](bytes-in-flight.md)

@@ -1,0 +1,38 @@
+# The fourth audit
+
+2027-01-01, at 0656bc1, by someone who wrote none of the system. Each was run once, on one machine. No check was changed.
+
+| what | result |
+| --- | --- |
+| the audit: 32 scenarios, 36.6 million operations | **`foreign` broke a promise**, and `seals` missed a forgery (66 of 67 were caught). The other 30 held |
+| the defects' reproductions | 29 of 29 |
+| the referee: failover, lease-pause, lost-disks, majority-loss, seal-storm, kestrel-small | all met. The failover stalled for 154 ms |
+| the referee: Kestrel's mix at 300,000 ops/s for 90 s, with two kills, three pauses, a wipe and an old disk | the promises held over 26.6 million operations. The longest stall was 1.3 s, but the generator ran 1 s late in that phase, and dropped 359,000 |
+| the outside suites; the last two with the sequencer killed | kazoo 297 of 297, Patroni over ZooKeeper 5 of 5, kube-apiserver 14 of 15 (a page of 150 MB is refused, as before) |
+
+No row, node or key was lost or read stale.
+
+## What it found
+
+1. **A node on the folder of a one-node cluster answers from that cluster's map**, for the three seconds until it exits. It said
+   "there is no table" 14 times, acknowledged a `CreateTable`, and described that table, which lacked the index of the true one.
+   `settings` caught only the last. Staged by hand, it listed the other cluster's tables, and **a table that it had acknowledged was
+   gone**: promises 1 and 2. It leads that folder's MetaStore alone, and `check_seeds` guards shards and `/healthz` but not the map
+   (`refresh_map` and `update` in `cluster/cluster/src/map/edit.rs`). Not mended at this commit.
+2. **The forgery `swapRequests` forged nothing.** It wants a session's read and write to be neighbours among all clients' answers.
+   Of 2,517 such pipelined pairs none were. With the first swapped by hand, `one-order` caught it. The forgery is wrong, and the check is sound.
+
+## What judges the promises
+
+The audit's checks hold promises 1 to 6, and 7 for disks and costly commands, [as before](third-audit.md). New since then are forwarding
+(`receipts`, `forwards`), drops, settings, persistent watches (`listeners`) and refusals for room. The defects' reproductions hold
+one case each of a client's memory, a bystander's wait, a calendar ahead, loss of power, `recover`, imports and the alarm for lost entries.
+
+Promised, and checked by none of these runs:
+
+- That an acknowledged `CreateTable` lasts, and that "there is no table" is fresh, outside the span of a brief table's life.
+- That no overload outlasts its cause, shedding, relayed logs, and anything in a large cluster: zones, throttled repair, a tenth dying.
+- Steady clocks that drift or freeze, and that a replica which has diverged notices and rebuilds.
+- Skipped entries, newer formats, bare logs, S3, damaged backups, and that a dropped table's space comes back.
+- Retries over HTTP and from Python, ZooKeeper's containers and TTL nodes, and databases and layers of your own.
+- The write buffer's flushes were under heavy load only for tables and the namespace on one shard: not with etcd, splits or loss of power.

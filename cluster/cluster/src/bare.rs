@@ -28,7 +28,7 @@ impl Node {
         check_name(name)?;
         let purpose = Purpose::Bare(name.into());
         if self.find_shard(&purpose).is_none() {
-            self.refresh_map().await.map_err(unavailable)?;
+            self.refresh_own_map().await?;
         }
         self.find_shard(&purpose).ok_or_else(|| {
             AdminError::NotFound(format!("there is no log {name:?}; check the name, or create it"))

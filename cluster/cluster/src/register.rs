@@ -6,6 +6,7 @@ use std::time::Duration;
 use stratum_meta::MEMBERS_MAX;
 use stratum_types::NodeId;
 
+use crate::admin::{AdminError, unavailable};
 use crate::map::{Key, Map};
 use crate::{Node, NodeRecord};
 
@@ -55,6 +56,12 @@ impl Node {
             "its seeds {unknown:?} have not joined the cluster of its data folder; if this lasts, \
              either `seeds` or the folder is another cluster's"
         ))
+    }
+
+    /// For a client's or an operator's call, which must not act on another cluster's map.
+    pub(crate) async fn refresh_own_map(&self) -> Result<(), AdminError> {
+        self.refresh_map().await.map_err(unavailable)?;
+        self.check_seeds(&self.map()).map_err(AdminError::Unavailable)
     }
 
     /// Why a seed has turned this node away, if any has.

@@ -77,7 +77,7 @@ impl Node {
 
     /// Puts a node on the map, under an ID that no running node has.
     pub async fn admit(&self, applicant: Applicant) -> Result<Admission, AdminError> {
-        self.refresh_map().await.map_err(unavailable)?;
+        self.refresh_own_map().await?;
         let node = loop {
             let (node, known) = name_applicant(&self.map(), &applicant)?;
             if let Some(NodeRecord { peer_address: there, .. }) = &known {
@@ -157,7 +157,7 @@ impl Node {
         node: NodeId,
         amend: impl Fn(&Map, Roll) -> Result<Roll, AdminError>,
     ) -> Result<(), AdminError> {
-        self.refresh_map().await.map_err(unavailable)?;
+        self.refresh_own_map().await?;
         if !self.map().nodes.contains_key(&node) {
             return Err(AdminError::NotFound(format!(
                 "there is no {node}; see `stratum node list`"

@@ -77,7 +77,7 @@ impl Node {
         shard: LogId,
         amend: impl Fn(&Map, ShardRecord) -> Result<ShardRecord, AdminError>,
     ) -> Result<(), AdminError> {
-        self.refresh_map().await.map_err(unavailable)?;
+        self.refresh_own_map().await?;
         self.replicas_of(shard).await?;
         let gone = || AdminError::NotFound(format!("there is no shard {shard}"));
         self.amend(Key::Shard(shard), |map, record| amend(map, record.ok_or_else(gone)?)).await

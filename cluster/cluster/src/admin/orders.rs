@@ -100,7 +100,7 @@ impl Node {
 
     pub(crate) async fn replicas_of(&self, shard: LogId) -> Result<Vec<NodeId>, AdminError> {
         if !self.map().shards.contains_key(&shard) {
-            self.refresh_map().await.map_err(unavailable)?;
+            self.refresh_own_map().await?;
         }
         let replicas = self.map().shards.get(&shard).map(|record| record.replicas.clone());
         replicas.ok_or_else(|| {

@@ -35,7 +35,7 @@ impl Node {
         shard: LogId,
         SkipRequest { position, without }: SkipRequest,
     ) -> Result<Vec<NodeId>, AdminError> {
-        self.refresh_map().await.map_err(unavailable)?;
+        self.refresh_own_map().await?;
         let replicas = self.replicas_of(shard).await?;
         let ask =
             |&node| self.host().timeout(ANSWER_WAIT, self.order(node, Order(shard, Task::Stuck)));

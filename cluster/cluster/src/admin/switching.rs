@@ -42,7 +42,7 @@ impl Node {
     }
 
     async fn settled_placement(&self, shard: LogId) -> Result<Placement, AdminError> {
-        self.refresh_map().await.map_err(unavailable)?;
+        self.refresh_own_map().await?;
         self.replicas_of(shard).await?;
         let record = self.map().shards[&shard].clone();
         if record.moving.is_some() || record.lineage.split.is_some() {

@@ -15,14 +15,14 @@ const GENERATION: u64 = 10_000_000_000_000;
 
 impl Node {
     pub(super) async fn plan_split(&self, shard: LogId) -> Result<SplitPlan, AdminError> {
-        self.refresh_map().await.map_err(unavailable)?;
+        self.refresh_own_map().await?;
         let chain = self.chain(shard).await?;
         let record = self.map().shards[&shard].clone();
         if let Some(plan) = record.lineage.split {
             return Ok(plan);
         }
         // The ranges must be no older than the record, which may have just come by itself.
-        self.refresh_map().await.map_err(unavailable)?;
+        self.refresh_own_map().await?;
         let slices = upper_halves(&self.map(), shard);
         check(shard, &record, &slices)?;
         self.survey_rooms().await.check_split(shard, &record.replicas)?;

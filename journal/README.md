@@ -74,6 +74,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Fair threads: a run queue for each client](fair-threads.md), and [ZooKeeper on them](zookeeper-on-fair-threads.md)
 - [What isolation cost](what-isolation-cost.md)
 - [Control apart from clients, and clients on few threads](packed-threads.md)
+- [The tail at half a million operations a second](the-tail-at-half-a-million.md), and [a packed write buffer](a-packed-write-buffer.md)
 - [ZooKeeper and etcd on the serving path](zookeeper-and-etcd-on-the-serving-path.md)
 - [Catching up on separate machines](catching-up-on-separate-machines.md)
 - [Relaying a flood](relaying-a-flood.md)

@@ -233,3 +233,10 @@ Two reviewers who wrote none of it found these. None was seen to happen.
 - A ZooKeeper read counted the write ahead of it as its barrier, even if an outside layer had refused that before the log.
 - A skipped change of settings was sent again, and would have halted the shard each time. A skipped chore ended a table's chores for good.
 - Trimming a change log whose head a split's sweep had just deleted broke an assertion, on every replica.
+
+## When the branches met
+- **By the audit:** a node on the folder of a one-node cluster created tables there, and denied ours, for the 3 s until it was turned away.
+- **By a test that crawled:** a client with no room waited 3 s for each new watch to be refused.
+- **By a seed that leaked:** a node that was stopped before its task had run was never freed. We found the cycle in a dump of the heap.
+- **By a reviewer:** watches of an absent shard, and forwarded calls from a slow peer, held turns that healthy ones needed. And a range could wait
+  for the disk under ZooKeeper's hub's lock. None of the three has a test.

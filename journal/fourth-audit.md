@@ -18,7 +18,7 @@ No row, node or key was lost or read stale.
    "there is no table" 14 times, acknowledged a `CreateTable`, and described that table, which lacked the index of the true one.
    `settings` caught only the last. Staged by hand, it listed the other cluster's tables, and **a table that it had acknowledged was
    gone**: promises 1 and 2. It leads that folder's MetaStore alone, and `check_seeds` guards shards and `/healthz` but not the map
-   (`refresh_map` and `update` in `cluster/cluster/src/map/edit.rs`). Not mended at this commit.
+   (`refresh_map` and `update` in `cluster/cluster/src/map/edit.rs`). Mended since: clients' and operators' calls now pass that check too.
 2. **The forgery `swapRequests` forged nothing.** It wants a session's read and write to be neighbours among all clients' answers.
    Of 2,517 such pipelined pairs none were. With the first swapped by hand, `one-order` caught it. The forgery is wrong, and the check is sound.
 

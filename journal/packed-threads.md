@@ -64,3 +64,5 @@ probably that day's disk. We did not time that build again, which would have pro
 Each hop between two polling threads costs either wake-ups or waiting, and a follower now has three threads where it had one. What would
 remove hops: reads with no round trip at followers, and the log's traffic on the workers, so that control can sleep. A task that holds
 the only worker of a quiet node is noticed only when control next wakes, which may take a second.
+
+[The next step](the-tail-at-half-a-million.md) doubled the rate, and has workers join later.

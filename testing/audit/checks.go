@@ -139,13 +139,14 @@ func keepEphemeral(h History) {
 
 // A pipelined read shows a write to its node that the session sent just after it.
 func swapRequests(h History) {
-	ops := h.done(Increment, Observe)
-	for i, write := range ops[1:] {
-		if read := ops[i]; write.Kind == Increment && write.Session != 0 && read.Kind == Observe &&
-			read.Session == write.Session && read.Key == write.Key {
-			h.forge(read).Sent, h.forge(write).Sent = write.Sent, read.Sent
+	previous := map[int64]*Op{} // by session
+	for _, op := range h.done(Increment, Observe) {
+		if read := previous[op.Session]; read != nil && op.Session != 0 &&
+			read.Kind == Observe && op.Kind == Increment && read.Key == op.Key {
+			h.forge(read).Sent, h.forge(op).Sent = op.Sent, read.Sent
 			return
 		}
+		previous[op.Session] = op
 	}
 }
 

@@ -36,3 +36,23 @@ Promised, and checked by none of these runs:
 - Skipped entries, newer formats, bare logs, S3, damaged backups, and that a dropped table's space comes back.
 - Retries over HTTP and from Python, ZooKeeper's containers and TTL nodes, and databases and layers of your own.
 - The write buffer's flushes were under heavy load only for tables and the namespace on one shard: not with etcd, splits or loss of power.
+
+## The repeat, after the fix
+
+The same day, at 406b9b9, each run once. `swapRequests` now remembers each session's previous operation. No check was changed.
+
+- The audit: every promise held in all 32 scenarios, over 37.1 million operations, and all 67 forgeries were caught.
+- The defects' reproductions: 29 of 29. kazoo: 297 of 297.
+- The referee: no promise broke in the six workloads. Five met their limits, and the failover stalled for 179 ms.
+  **kestrel-small missed its limit**, with a write p99 of 25.0 ms against 20. Three other clusters shared its disk, which is the
+  likely cause, but that is not proven.
+- The first finding's staging now gets a refusal for each call on tables.
+
+Two ways remain for a node on a one-node cluster's folder to answer wrongly. Both were staged by hand, and no scenario has them.
+
+1. **In a cluster that grew from one node, the first node's only seed is itself**, so `check_seeds` passes on any one-node folder.
+   It served the other cluster's rows, and acknowledged writes that its own cluster never had: promises 1 and 2.
+   After 20 s it still ran, and its `/healthz` was good.
+2. **Grants and backups do not pass the check.** In the three seconds before it exits, a node with five seeds acknowledged
+   `access remove` and `backup start`. The client kept its right, and backups stayed off. It also listed the other cluster's
+   grants and nodes, and answered `log create` with that cluster's log of the same name.

@@ -56,3 +56,5 @@ Two ways remain for a node on a one-node cluster's folder to answer wrongly. Bot
 2. **Grants and backups do not pass the check.** In the three seconds before it exits, a node with five seeds acknowledged
    `access remove` and `backup start`. The client kept its right, and backups stayed off. It also listed the other cluster's
    grants and nodes, and answered `log create` with that cluster's log of the same name.
+
+Grants, backups and bare logs have since been put behind the check, with no further audit. The first case is open.

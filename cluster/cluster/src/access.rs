@@ -16,6 +16,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 impl Node {
     /// Every client that has grants.
     pub async fn grants(&self) -> Result<BTreeMap<String, Vec<Grant>>, AdminError> {
+        self.refresh_own_map().await?;
         let registers = self.meta().list(GRANTS).await.map_err(unavailable)?;
         let clients = registers.iter().map(|(key, it)| (key[GRANTS.len()..].into(), decode(it)));
         Ok(clients.filter(|(_, grants)| !grants.is_empty()).collect())
@@ -27,6 +28,7 @@ impl Node {
         client: &str,
         change: impl Fn(&mut Vec<Grant>),
     ) -> Result<Vec<Grant>, AdminError> {
+        self.refresh_own_map().await?;
         let key = format!("{GRANTS}{client}");
         let mut register = self.meta().read(&key).await.map_err(unavailable)?;
         loop {

@@ -27,7 +27,7 @@ impl Node {
     pub async fn find_bare_log(&self, name: &str) -> Result<LogId, AdminError> {
         check_name(name)?;
         let purpose = Purpose::Bare(name.into());
-        if self.find_shard(&purpose).is_none() {
+        if self.find_shard(&purpose).is_none() || self.check_seeds(&self.map()).is_err() {
             self.refresh_own_map().await?;
         }
         self.find_shard(&purpose).ok_or_else(|| {

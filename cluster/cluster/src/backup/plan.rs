@@ -119,6 +119,7 @@ impl Backups {
         &self,
         change: impl Fn(&mut Option<Plan>),
     ) -> Result<BackupId, AdminError> {
+        self.node.refresh_own_map().await?;
         let meta = self.node.meta();
         let mut register = meta.read(PLAN).await.map_err(unavailable)?;
         loop {

@@ -126,8 +126,12 @@ impl FramedSocket {
         &mut self.output.bytes
     }
 
+    pub fn unsent_bytes(&self) -> usize {
+        self.output.unused().len()
+    }
+
     pub fn is_congested(&self) -> bool {
-        self.output.unused().len() >= CONGESTED_BYTES
+        self.unsent_bytes() >= CONGESTED_BYTES
     }
 
     pub fn poll_flush(&mut self, context: &mut Context) -> Poll<Result<(), Closed>> {

@@ -124,6 +124,11 @@ impl<P: Protocol> Mailbox<P> {
         self.has_news.store(true, SeqCst);
     }
 
+    /// Why it takes no more notices, if so.
+    pub fn lapse(&self) -> Option<P::Lapse> {
+        self.mail.lock().lapse()
+    }
+
     /// The next notice, if it `is_due`. After a lapse that comes instead, unless it is one that
     /// `lets_finish` the notices before it.
     pub fn take_one(

@@ -50,10 +50,17 @@ impl Mailbox {
         std::mem::take(&mut self.outcomes.lock())
     }
 
-    /// The next notice up to `zxid`. After a dismissal some may be missing, so that comes instead.
-    /// But a client that has closed its session hears of what came before.
-    pub fn take_notice(&self, zxid: Zxid, is_closing: bool) -> Result<Option<Arc<Notice>>, Hangup> {
-        let lets_finish = |why| is_closing && why == Hangup::SessionEnded;
-        self.notices.take_one(|notice| notice.zxid <= zxid, lets_finish)
+    pub fn check_not_dismissed(&self, is_closing: bool) -> Result<(), Hangup> {
+        self.notices.lapse().filter(|&why| !lets_finish(why, is_closing)).map_or(Ok(()), Err)
     }
+
+    /// The next notice up to `zxid`. After a dismissal some may be missing, so that comes instead.
+    pub fn take_notice(&self, zxid: Zxid, is_closing: bool) -> Result<Option<Arc<Notice>>, Hangup> {
+        self.notices.take_one(|notice| notice.zxid <= zxid, |why| lets_finish(why, is_closing))
+    }
+}
+
+/// A client that has closed its session hears of what came before, and gets its answer.
+fn lets_finish(why: Hangup, is_closing: bool) -> bool {
+    is_closing && why == Hangup::SessionEnded
 }

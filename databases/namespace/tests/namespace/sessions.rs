@@ -104,6 +104,53 @@ fn a_cut_off_node_drops_its_clients_in_time_to_move() {
 }
 
 #[test]
+fn a_cut_off_node_drops_a_client_that_waits_for_a_long_read() {
+    simulate(async |cluster| {
+        let mut holder = lock_holder(cluster, 2).await;
+        holder.ok(multi(MULTI, (0..3000).map(|n| create(&format!("/{n}"), PERSISTENT)))).await;
+        cluster.shard.machine(2).set_isolated_work_hung(true);
+        holder.send([set_lasting_watches(holder.session.last_seen, &[], &["/"])]).await;
+        assert!(stay(cluster, &mut holder, SHORTEST).await);
+        cluster.assert_ran("namespace.long_read");
+        cluster.shard.isolate(2);
+        assert!(!stay(cluster, &mut holder, SHORTEST * 2 / 3).await);
+        cluster.assert_ran("namespace.cut_off");
+    });
+}
+
+#[test]
+fn a_client_that_is_being_answered_keeps_its_session_while_its_pings_lie_unread() {
+    simulate(async |cluster| {
+        let (mut holder, log) = (lock_holder(cluster, 2).await, &cluster.shard.log);
+        log.delay_appends(NodeId(2));
+        holder.send((0..1000).flat_map(|_| [set("/", ""), exists("/")])).await;
+        for _ in 0..24 {
+            cluster.sim.sleep(SHORTEST / 8).await;
+            log.land_appends(NodeId(2));
+            log.delay_appends(NodeId(2));
+            holder.send([call(PING, ())]).await;
+            for _ in 0..2 {
+                holder.reply().await.expect("the session goes on").unwrap();
+            }
+        }
+        cluster.client(3).await.ok(exists("/lock")).await;
+    });
+}
+
+#[test]
+fn a_client_that_is_only_sent_events_loses_its_session() {
+    simulate(async |cluster| {
+        let (mut holder, mut writer) = (lock_holder(cluster, 2).await, cluster.client(3).await);
+        holder.ok(watch_recursively("/")).await;
+        for _ in 0..16 {
+            writer.ok(set("/", "")).await;
+            cluster.sim.sleep(SHORTEST / 8).await;
+        }
+        assert_eq!(writer.ask(exists("/lock")).await, refused(Code::NoNode));
+    });
+}
+
+#[test]
 fn a_failover_within_a_second_drops_nobody() {
     simulate(async |cluster| {
         let mut holder = lock_holder(cluster, 3).await;

@@ -72,12 +72,19 @@ impl Connection<'_> {
 
     /// Ready when anything has happened that the connection may be waiting for.
     fn poll_progress(&mut self, context: &mut Context) -> Poll<Result<(), Hangup>> {
-        let was_congested = self.socket.is_congested();
+        let (was_congested, unsent) = (self.socket.is_congested(), self.socket.unsent_bytes());
         let _ = self.socket.poll_flush(context)?;
+        // Whatever it waits for: a pong would tell the client that its session is safe here.
+        self.mailbox.check_not_dismissed(self.is_closing)?;
         let is_relieved = was_congested && !self.socket.is_congested();
-        let has_input = self.has_room() && self.socket.poll_receive(context)?.is_ready();
-        if has_input || is_relieved {
+        let is_listening = self.has_room();
+        let has_input = is_listening && self.socket.poll_receive(context)?.is_ready();
+        // A client that hears from us stays here, and it is not its fault if its pings lie unread.
+        let is_served_unheard = !is_listening && self.socket.unsent_bytes() < unsent;
+        if has_input || is_relieved || is_served_unheard {
             self.frontend.keep_alive(self.epoch.session);
+        }
+        if has_input || is_relieved {
             self.take_requests()?;
         }
         self.retry_writes_when_due(context);

@@ -21,8 +21,12 @@ pub struct Running {
 
 impl Running {
     pub fn start(cluster: &ScratchCluster, arguments: &[&[&str]]) -> Self {
+        Self::reading(Stdio::piped(), cluster, arguments)
+    }
+
+    fn reading(input: Stdio, cluster: &ScratchCluster, arguments: &[&[&str]]) -> Self {
         let mut command = stratum(cluster, &arguments.concat());
-        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        let mut child = command.stdin(input).stdout(Stdio::piped()).spawn().unwrap();
         Self { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child }
     }
 
@@ -93,6 +97,7 @@ fn nodes_are_set_read_listed_and_removed() {
         (&["rm", "/app"], "add --recursive"),
         (&["rm", "-r", "/"], "the root cannot be deleted"),
         (&["lock", "/lock", "--", "no-such-program"], "cannot run no-such-program"),
+        (&["lock", "/lock", "--session-timeout", "120", "--", "true"], "40 s at most"),
     ] {
         assert!(complaint(&cluster, &[&["ns"], arguments].concat()).contains(words), "{words}");
     }
@@ -167,6 +172,37 @@ fn a_holder_kills_its_command_when_it_cannot_be_sure_of_its_lock() {
     assert_eq!(robbed.exit_code(), Some(1));
     cluster.pause(NodeId(1));
     assert_eq!(unanswered.exit_code(), Some(1));
+}
+
+/// Runs a script whose one step prints a line, and another if it is still running after a minute.
+fn hold_with_a_step(cluster: &ScratchCluster, input: Stdio, path: &str, prefix: &str) -> Running {
+    let script = format!("{prefix} sh -c 'echo begun; sleep 60; echo went on'; true");
+    let lock = ["ns", "lock", path, "--", "sh", "-c", &script];
+    let mut holder = Running::reading(input, cluster, &[&lock]);
+    assert_eq!(holder.line(), "begun");
+    holder
+}
+
+fn terminal() -> Stdio {
+    std::fs::File::open("/dev/ptmx").unwrap().into()
+}
+
+#[test]
+fn a_lost_lock_kills_all_that_its_command_started() {
+    let cluster = start(1, &[]);
+    for (input, path, prefix) in [(terminal(), "/a", ""), (Stdio::null(), "/b", "setsid")] {
+        let mut holder = hold_with_a_step(&cluster, input, path, prefix);
+        printed(&cluster, &["ns", "rm", "-r", path]);
+        assert_eq!(holder.exit_code(), Some(1));
+    }
+}
+
+#[test]
+fn a_holder_on_a_terminal_passes_a_signal_to_all_that_its_command_started() {
+    let cluster = start(1, &[]);
+    let mut holder = hold_with_a_step(&cluster, terminal(), "/lock", "");
+    holder.signal(Signal::TERM);
+    assert_eq!(holder.exit_code(), Some(128 + Signal::TERM.as_raw()));
 }
 
 #[test]

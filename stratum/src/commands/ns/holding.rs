@@ -3,18 +3,16 @@
 //! If this process is itself paused or killed, nothing stops the command. That is what the fencing
 //! token is for: it grows from each holder to the next, so a resource can refuse an old one.
 
-use std::io::{IsTerminal, stdin};
-use std::os::unix::process::ExitStatusExt;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
-use rustix::process::{Pid, Signal, kill_process, kill_process_group};
-use tokio::process::{Child, Command};
+use rustix::process::Signal;
 use tokio::signal::unix::{self, SignalKind};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use zookeeper_client::Error;
 
+use super::job::Job;
 use super::queue::Queue;
 use super::{at, retrying};
 
@@ -47,15 +45,14 @@ impl Claim<'_> {
         let mut losing = std::pin::pin!(self.until_in_doubt(&node, certain_until));
         loop {
             tokio::select! {
-                status = job.child.wait() => {
+                status = job.wait() => {
                     let status = status?;
-                    let signalled = SIGNALLED + status.signal().unwrap_or(0);
-                    return Ok(exit_code(status.code().unwrap_or(signalled)));
+                    let signalled = SIGNALLED + status.terminating_signal().unwrap_or(0);
+                    return Ok(exit_code(status.exit_status().unwrap_or(signalled)));
                 }
                 signal = interrupts.next() => job.signal(signal),
                 why = &mut losing => {
-                    job.signal(Signal::KILL);
-                    job.child.wait().await?;
+                    job.kill().await.with_context(|| format!("{path} may have passed to another"))?;
                     bail!("the command was killed, since {path} may have passed to another: {why}");
                 }
             }
@@ -89,32 +86,6 @@ impl Claim<'_> {
 
 fn exit_code(status: i32) -> ExitCode {
     ExitCode::from(status as u8)
-}
-
-struct Job {
-    child: Child,
-    /// A group lets a signal reach the command's own children, but it could not read a terminal.
-    has_group: bool,
-}
-
-impl Job {
-    fn start(words: &[String], token: i64) -> anyhow::Result<Self> {
-        let (program, arguments) = words.split_first().context("name a command after `--`")?;
-        let (mut command, has_group) = (Command::new(program), !stdin().is_terminal());
-        command.args(arguments).env("STRATUM_FENCING_TOKEN", token.to_string());
-        if has_group {
-            command.process_group(0);
-        }
-        let child = command.spawn().with_context(|| format!("cannot run {program}"))?;
-        Ok(Self { child, has_group })
-    }
-
-    fn signal(&self, signal: Signal) {
-        if let Some(pid) = self.child.id().and_then(|id| Pid::from_raw(id as i32)) {
-            let send = if self.has_group { kill_process_group } else { kill_process };
-            let _ = send(pid, signal);
-        }
-    }
 }
 
 /// The signals that ask a program to end. They go to the command, which keeps the lock meanwhile.

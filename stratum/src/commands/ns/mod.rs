@@ -3,6 +3,7 @@
 mod elect;
 mod get;
 mod holding;
+mod job;
 mod lock;
 mod ls;
 mod queue;
@@ -26,7 +27,7 @@ const CLOSE_WAIT: Duration = Duration::from_secs(2);
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// How long a lock outlives a holder that has gone silent
+    /// How long a lock outlives a holder that has gone silent; nodes allow 40 at most
     #[arg(long, global = true, value_name = "SECONDS", default_value_t = 10)]
     #[arg(value_parser = clap::value_parser!(u64).range(holding::SESSION_SECONDS_MIN..=3600))]
     session_timeout: u64,
@@ -56,7 +57,12 @@ impl Args {
     #[tokio::main(flavor = "current_thread")]
     pub async fn run(self) -> anyhow::Result<ExitCode> {
         let client = self.connect().await?;
-        let result = self.command.run(&client).await;
+        let granted = client.session_timeout().as_secs();
+        let result = if granted < self.session_timeout {
+            Err(anyhow!("a silent session lasts {granted} s at most here; lower --session-timeout"))
+        } else {
+            self.command.run(&client).await
+        };
         close(client).await;
         result
     }

@@ -1,0 +1,25 @@
+# B1: a command of `stratum ns lock` ran beside the next holder's
+
+## How it showed
+- `ns_lock_leaves_children`: on a terminal, a lost lock killed a script's shell, and not the step that it was running.
+- `ns_lock_timeout_ignored`: `--session-timeout 120` became 40 in silence.
+- Found while mending: with no terminal, a step that left the process group (`setsid`) survived too. And on a terminal SIGTERM reached
+  only the shell, so the lock was given up while its step ran on.
+
+## Cause
+Signals went to the command's process group, and on a terminal it has none of its own. The timeout that the node granted was never
+compared with the flag.
+
+## Fix
+The program adopts its command's orphans (`PR_SET_CHILD_SUBREAPER`). When the lock is in doubt it kills every descendant, and looks again
+until none runs. If one is another user's, it says so, and does not claim to have killed the command. On a terminal it passes SIGTERM and
+SIGHUP to every descendant. A timeout that the node cuts short is refused before anything runs.
+
+What a command leaves running in the background when it ends by itself is still its own business.
+
+## Tests
+`a_lost_lock_kills_all_that_its_command_started`, `a_holder_on_a_terminal_passes_a_signal_to_all_that_its_command_started`, and a new case in
+`nodes_are_set_read_listed_and_removed`. All three were seen to fail with the program of e51ed8b.
+
+## Cost
+`--session-timeout` above 40 is now an error. `ns lock` and `ns elect` need `/proc`.

@@ -9,7 +9,7 @@ use tonic::Status;
 
 use super::{Frontend, PATIENCE, Streaming, no_leader, timed_out, translate};
 use crate::Refusal::TtlTooLarge;
-use crate::history::{Lease, Totals};
+use crate::history::{Change, Lease, LeaseId, Revision, Totals, Version};
 use crate::machine::Command;
 use crate::{Kv, pb};
 
@@ -32,13 +32,16 @@ impl Frontend {
         Ok(pb::LeaseResponse { header: self.header(reply.revision), id, ttl })
     }
 
-    pub async fn revoke(&self, request: pb::LeaseId) -> Result<pb::Done, Status> {
-        let begun = self.propose(Command::Revoke(request.id)).await?.revision;
+    pub async fn revoke(&self, pb::LeaseId { id }: pb::LeaseId) -> Result<pb::Done, Status> {
+        let begun = self.propose(Command::Revoke(id)).await?.revision;
         // A lease of very many keys loses them in steps, and the answer says that all are gone.
         let ending = self.pinned.read_until(move |view| {
             // A view is older than the answer if this replica lags, or has been rebuilt since.
             let revision = Totals::load(view)?.revision;
-            Ok((revision >= begun && !Lease::is_ending(view, request.id)?).then_some(revision))
+            if revision < begun || Lease::is_ending(view, id)? {
+                return Ok(None);
+            }
+            if revision == begun { Ok(Some(begun)) } else { emptied_at(view, id, begun).map(Some) }
         });
         // It has taken effect, so no failure from here on may pass for a refusal.
         Ok(pb::Done { header: self.header(ending.await.map_err(|_| timed_out())?) })
@@ -114,4 +117,17 @@ impl Frontend {
         let (header, found) = self.read(request).await?;
         Ok(pb::LeasesResponse { header, ..found })
     }
+}
+
+/// The revision that took the last key from a lease which was revoked at `begun`. Later revisions
+/// are other clients' writes, and a later version with this ID is a new lease's.
+fn emptied_at(view: &View, id: LeaseId, begun: Revision) -> Result<Revision, Fault> {
+    let was_attached = |it: Version| it.lease == id && it.modified.revision <= begun;
+    for change in Change::back_to(view, begun + 1) {
+        let Change { stamp, before, .. } = change?;
+        if before.is_some_and(was_attached) {
+            return Ok(stamp.revision);
+        }
+    }
+    Ok(begun)
 }

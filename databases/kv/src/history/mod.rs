@@ -151,6 +151,16 @@ impl Change {
         rows.map(|row| Ok(wire::decode(&row?.1)?))
     }
 
+    /// From the newest to those of `revision`.
+    pub fn back_to(
+        state: &impl Read,
+        revision: Revision,
+    ) -> impl Iterator<Item = Result<Self, Fault>> {
+        let first = Stamp::first_of(revision).after(&[CHANGE]);
+        let rows = state.range(&first, Some(&[CHANGE + 1]), Direction::Backward);
+        rows.map(|row| Ok(wire::decode(&row?.1)?))
+    }
+
     /// The key as of the revision before this one, even if this revision changed it twice.
     pub fn previous(&self, state: &impl Read) -> Result<Option<Version>, Fault> {
         match self.before.filter(|it| it.modified.revision == self.stamp.revision) {

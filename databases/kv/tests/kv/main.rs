@@ -4,6 +4,7 @@
 mod compaction;
 mod crowds;
 mod large_deletions;
+mod leases;
 mod limits;
 mod locks;
 mod watches;

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use stratum_stack::{Fault, View};
 
-use crate::machine::Notice;
+use crate::machine::{Notice, planted_children};
 use crate::model::acl::{Credentials, permission::READ};
 use crate::model::{Change, Zxid, path};
 use crate::protocol::AddMode;
@@ -26,6 +26,7 @@ const COMPARED_MAX: usize = 100_000;
 const COMPARED_BYTES_MAX: usize = 16 << 20;
 
 pub(super) struct Absence {
+    /// It must be valid, or the ACLs on the way down from it would not be found.
     pub path: String,
     pub mode: AddMode,
     pub since: Zxid,
@@ -43,9 +44,8 @@ impl Absence {
             Some(node) => {
                 missed.extend(self.written(&self.path, &node));
                 missed.extend(self.new_children(&node));
-                missed.extend(self.perhaps_lost_children(&self.path, &node));
                 if self.is_recursive() && self.may_read(&node) {
-                    self.compare_below(view, &mut missed)?;
+                    self.compare_below(view, &node, &mut missed)?;
                 }
             }
             None if self.deletions.iter().any(|deletion| deletion.path == self.path) => {}
@@ -55,7 +55,18 @@ impl Absence {
         Ok(missed.into_iter().map(|(_, change, path)| (change, path)).collect())
     }
 
-    fn compare_below(&self, view: &View, missed: &mut Vec<Missed>) -> Result<(), Fault> {
+    fn compare_below(
+        &self,
+        view: &View,
+        top: &Node,
+        missed: &mut Vec<Missed>,
+    ) -> Result<(), Fault> {
+        // A recursive watch is told of children only if it cannot be told which were deleted.
+        let mut in_doubt = BTreeSet::new();
+        if self.may_have_lost_children(&self.path, top, true) {
+            missed.push((top.children_changed, Change::Children, self.path.clone()));
+            in_doubt.insert(self.path.clone());
+        }
         let (mut unlistable, mut count, mut bytes) = (BTreeSet::new(), 0, 0);
         // A parent comes before its children.
         for row in Node::all_below(view, &self.path) {
@@ -66,12 +77,15 @@ impl Absence {
                 missed.push((Zxid(i64::MAX), Change::Children, self.path.clone()));
                 break;
             }
-            let is_hidden = path::lineage(&path).nth(1).is_some_and(|it| unlistable.contains(it));
-            if is_hidden || !self.may_read(&node) {
+            let parent = path::lineage(&path).nth(1).unwrap_or(path::ROOT);
+            if unlistable.contains(parent) || !self.may_read(&node) {
                 unlistable.insert(path);
-            } else {
-                missed.extend(self.written(&path, &node));
-                missed.extend(self.perhaps_lost_children(&path, &node));
+                continue;
+            }
+            missed.extend(self.written(&path, &node));
+            if self.may_have_lost_children(&path, &node, in_doubt.contains(parent)) {
+                missed.push((node.children_changed, Change::Children, path.clone()));
+                in_doubt.insert(path);
             }
         }
         Ok(())
@@ -108,12 +122,13 @@ impl Absence {
         self.may_read(node).then(|| (zxid, change, path.into()))
     }
 
-    /// A recursive watch is told of children only if it cannot be told which were deleted.
-    fn perhaps_lost_children(&self, path: &str, node: &Node) -> Option<Missed> {
-        let has_lost_some = node.children_made.cast_unsigned() != node.child_count();
-        let is_in_doubt = self.is_recursive() && !self.has_all_deletions && has_lost_some;
-        (is_in_doubt && node.children_changed > self.since && self.may_read(node))
-            .then(|| (node.children_changed, Change::Children, path.into()))
+    /// Whether the deletion of a child may have been forgotten. A new node whose parent is in that
+    /// doubt may have had an earlier life, of whose children the tree knows nothing.
+    fn may_have_lost_children(&self, path: &str, node: &Node, is_parent_in_doubt: bool) -> bool {
+        let ever_had = node.children_made.cast_unsigned().wrapping_add(planted_children(path));
+        let has_lost_some = ever_had != node.child_count() && node.children_changed > self.since;
+        let may_be_remade = is_parent_in_doubt && node.created.0 > self.since;
+        !self.has_all_deletions && (has_lost_some || may_be_remade)
     }
 
     fn new_children(&self, node: &Node) -> Option<Missed> {

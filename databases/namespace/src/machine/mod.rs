@@ -13,6 +13,7 @@ use std::sync::{Arc, LazyLock};
 
 pub use command::{Command, Connect, Create, Effect, Event, Notice, Rejection, Reply, Step};
 use foldhash::HashSet;
+pub(crate) use roots::planted_children;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::time::Time;

@@ -15,6 +15,15 @@ pub(super) fn is_root(path: &str) -> bool {
     [ROOT, SYSTEM, CONFIG, QUOTA].contains(&path)
 }
 
+/// How many children a node is born with. As in ZooKeeper, they do not count as made.
+pub(crate) fn planted_children(path: &str) -> u32 {
+    match path {
+        ROOT => 1,
+        SYSTEM => 2,
+        _ => 0,
+    }
+}
+
 impl Edit<'_> {
     /// Runs with the first command. Nobody can read before that, since a reader needs a session.
     pub(super) fn plant_roots(&mut self) {

@@ -113,6 +113,55 @@ fn a_frontend_remembers_only_so_many_deletions() {
 }
 
 #[test]
+fn a_forgotten_deletion_is_told_of_below_the_root_and_below_a_node_that_was_made_again() {
+    simulate(async |cluster| {
+        let paths = ["/app", "/zookeeper/z", "/x", "/x/a", "/x/a/b", "/x/a/b/c", "/churn"];
+        let old = having_made(cluster, &paths).await;
+        let deletions = ["/app", "/zookeeper/z", "/x/a/b/c", "/x/a/b", "/x/a"].map(delete);
+        let again = ["/x/a", "/x/a/b"].map(|path| create(path, PERSISTENT));
+        let long = format!("/churn/{}", "x".repeat(32_000));
+        let churn = vec![multi(MULTI, [create(&long, PERSISTENT), delete(&long)]); 320];
+        change(cluster, [&deletions[..], &again, &churn].concat()).await;
+
+        for (top, parents) in [("/", ["/", "/zookeeper"]), ("/x/a", ["/x/a", "/x/a/b"])] {
+            let told = resume(cluster, 2, &old, [&[], &[top]]).await.take_events().await;
+            for parent in parents {
+                assert!(told.contains(&event(Children, parent)), "{parent} was not told of");
+            }
+        }
+    });
+}
+
+/// Makes `/shut`, which nobody may list, and makes and deletes a child of it.
+fn a_hidden_deletion() -> Vec<Call> {
+    let unlistable = vec![Grant::to_anyone(permission::ALL & !permission::READ)];
+    let shut = call(CREATE, ("/shut", "", unlistable, PERSISTENT));
+    vec![shut, create("/shut/secret", PERSISTENT), delete("/shut/secret")]
+}
+
+#[test]
+fn a_watch_on_a_path_that_no_node_can_have_is_told_of_no_deletion() {
+    simulate(async |cluster| {
+        let old = having_made(cluster, &["/a"]).await;
+        change(cluster, a_hidden_deletion()).await;
+        for top in ["/shut/", "//", &"/".repeat(100), ""] {
+            assert_told(&mut resume(cluster, 3, &old, [&[], &[top]]).await, &[]).await;
+        }
+    });
+}
+
+#[test]
+fn to_make_and_delete_a_node_again_does_not_reveal_the_children_of_its_earlier_life() {
+    simulate(async |cluster| {
+        let old = having_made(cluster, &["/a"]).await;
+        let again = vec![delete("/shut"), create("/shut", PERSISTENT), delete("/shut")];
+        change(cluster, [a_hidden_deletion(), again].concat()).await;
+        let mut client = resume(cluster, 3, &old, [&[], &["/shut"]]).await;
+        assert_told(&mut client, &[(Deleted, "/shut")]).await;
+    });
+}
+
+#[test]
 fn a_recursive_watch_is_not_told_the_names_that_its_client_may_not_list() {
     simulate(async |cluster| {
         let old = having_made(cluster, &["/a"]).await;

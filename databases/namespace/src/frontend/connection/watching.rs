@@ -61,7 +61,13 @@ impl Connection<'_> {
         for (mode, paths) in [(AddMode::Persistent, persistent), (AddMode::Recursive, recursive)] {
             for path in paths.into_iter().filter(|path| !path::is_too_deep(path)) {
                 self.yield_if_turn_is_over().await?;
-                self.restore_lasting(path, mode, last_seen).await?;
+                if path::validate(&path).is_ok() {
+                    self.restore_lasting(path, mode, last_seen).await?;
+                } else {
+                    // No node has such a path, so nothing was missed. ZooKeeper keeps the watch.
+                    let (hub, epoch) = (&self.frontend.hub, self.epoch);
+                    hub.at_moment(|_, clients| add_lasting(clients, epoch, &path, mode))?;
+                }
             }
         }
         // More of its watches may follow, so the client must not move its `last_seen` on yet.

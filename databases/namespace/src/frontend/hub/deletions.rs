@@ -9,6 +9,7 @@ use stratum_serving::hub::Protocol;
 
 use super::Rules;
 use crate::machine::Notice;
+use crate::model::acl::Acl;
 use crate::model::{Zxid, path};
 
 const BYTES_MAX: usize = 16 << 20;
@@ -57,9 +58,16 @@ impl Deletions {
 
     pub(super) fn add(&mut self, deletion: &Arc<Notice>) {
         self.bytes += weight(deletion);
-        self.last_by_path.insert(deletion.path.clone(), deletion.clone());
+        let replaced = self.last_by_path.insert(deletion.path.clone(), deletion.clone());
         self.oldest_first.push_back(deletion.clone());
-        while let Some(oldest) = self.oldest_first.pop_front_if(|_| self.bytes > BYTES_MAX) {
+        // The names from a node's earlier life must not outlast the ACL that hid them.
+        let unguarded = replaced
+            .filter(|old| *old.acl != Acl::Open && old.acl != deletion.acl)
+            .filter(|old| self.near(Zxid::default(), &old.path, true).nth(1).is_some());
+        let is_unguarded = |it: &Notice| unguarded.as_ref().is_some_and(|old| it.zxid <= old.zxid);
+        while let Some(oldest) =
+            self.oldest_first.pop_front_if(|it| self.bytes > BYTES_MAX || is_unguarded(it))
+        {
             self.bytes -= weight(&oldest);
             self.horizon = Some(oldest.zxid);
             if self.last_by_path.get(&oldest.path).is_some_and(|last| Arc::ptr_eq(last, &oldest)) {

@@ -217,7 +217,8 @@ impl Reader {
         (self.length, self.pauses_left) = (None, ROOM_PAUSES_MAX);
         self.unanswered.iter_mut().for_each(|call| call.add(message.len()));
         if self.is_for_tonic {
-            let fields = count_fields(&message[PREFIX_BYTES..], &[], UNARY_FIELDS_MAX);
+            let fields = count_fields(&message[PREFIX_BYTES..], &[], UNARY_FIELDS_MAX)
+                .map_err(|why| Status::internal(why.to_string()))?;
             if fields > UNARY_FIELDS_MAX {
                 return Err(Status::invalid_argument("the message has too many items; split it"));
             }

@@ -155,7 +155,7 @@ impl Call<'_> {
         let message = self.requests.try_next().await.map_err(as_etcd)?;
         let message = message.ok_or_else(|| Status::internal("the call has no request"))?;
         self.requests.close();
-        let fields = count_fields(&message, nested, FIELDS_MAX);
+        let fields = count_fields(&message, nested, FIELDS_MAX).map_err(malformed)?;
         if fields > FIELDS_MAX {
             return Err(TooManyOps.into());
         }
@@ -177,8 +177,12 @@ impl Call<'_> {
 }
 
 fn decode<In: Payload>(permit: &Permit, message: Bytes) -> Result<In, Status> {
-    let request = In::decode(message).map_err(|why| Status::internal(why.to_string()))?;
+    let request = In::decode(message).map_err(malformed)?;
     request.check(permit).map(|()| request)
+}
+
+fn malformed(why: prost::DecodeError) -> Status {
+    Status::internal(why.to_string())
 }
 
 /// Gives a refusal of admission etcd's code or words, since its clients go by those.

@@ -47,11 +47,13 @@ pub(super) fn encoded_write(message: &[u8], nested: &[&[u32]]) -> Result<usize, 
         return Ok(0);
     }
     let to_mutations = [&nested[..nested.len() - IN_WRITE.len()], &[&[]]].concat();
+    let count =
+        |nested, max| count_fields(message, nested, max).map_err(|it| Failure::malformed(&it));
     require!(
-        count_fields(message, &to_mutations, WRITE_FIELDS_MAX) <= WRITE_FIELDS_MAX,
+        count(&to_mutations, WRITE_FIELDS_MAX)? <= WRITE_FIELDS_MAX,
         "a write may have {MUTATIONS_MAX} mutations; split it"
     );
-    let fields = count_fields(message, nested, NESTED_FIELDS_MAX);
+    let fields = count(nested, NESTED_FIELDS_MAX)?;
     if fields > NESTED_FIELDS_MAX { Err(too_many_columns()) } else { Ok(fields) }
 }
 

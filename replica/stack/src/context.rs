@@ -13,8 +13,8 @@ use tokio::sync::watch;
 
 use crate::replica::Shared;
 use crate::{
-    Condition, DiskQuota, Failure, Fault, Layer, Log, Outcome, Proposal, Service, Tag, Trimmed,
-    View, skip,
+    Condition, DiskQuota, Failure, Fault, Format, Layer, Log, Outcome, Proposal, Service, Tag,
+    Trimmed, View, skip,
 };
 
 /// Given to a layer or a service when it is made.
@@ -45,6 +45,11 @@ impl<T> Context<T> {
     /// The layer's keyspace with everything that was committed before this call.
     pub async fn barrier(&self) -> Result<View, Failure> {
         Ok(self.shared.barrier().await?.of(self.tag))
+    }
+
+    /// An entry that is proposed after this call is applied in this format, or a later one.
+    pub fn format(&self) -> Format {
+        self.shared.format()
     }
 
     /// Changes with every apply batch that is played, and when the replica stops or resumes.

@@ -11,7 +11,7 @@ use crate::configuration::Configurations;
 use crate::replica::{AsService, Levels, Machine, Served, Shared, Switches};
 use crate::rules::{self, Declared, Kind};
 use crate::testing::Observer;
-use crate::{Context, Database, DiskQuota, Layer, Log, Replica, Rule, Service, WrongStack};
+use crate::{Context, Database, DiskQuota, Format, Layer, Log, Replica, Rule, Service, WrongStack};
 
 /// What one replica stands on.
 pub struct Parts {
@@ -97,6 +97,12 @@ impl Stack {
         let declared = Declared { name: S::NAME, kind: Kind::Service, rules: S::RULES.into() };
         let service = self.context(S::NAME).map(|context| AsService(Arc::new(make(context))));
         self.members.push((declared, service.map(|it| Arc::new(it) as _)));
+        self
+    }
+
+    /// For tests: the replica acts as a build that has no later format.
+    pub fn newest_format(self, format: Format) -> Self {
+        self.shared.iter().for_each(|shared| shared.formats.lock().newest = format);
         self
     }
 

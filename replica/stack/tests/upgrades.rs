@@ -1,13 +1,18 @@
 //! What a replica does for a rolling upgrade: it leaves tidily, and stops at what it cannot read.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::sim::Sim;
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
-use stratum_stack::{Abort, Condition, Database, FailureKind, Parts, Stack, Tag, Txn, Urgency};
+use stratum_stack::{
+    Abort, Condition, Database, FailureKind, Format, Parts, Stack, Tag, Txn, Urgency,
+};
 use stratum_types::{NodeId, wire};
 
 const ONE: Add = Add { counter: 7, amount: 1 };
@@ -127,6 +132,70 @@ fn a_store_in_a_newer_format_is_refused_and_left_alone() {
     });
 }
 
+/// Three replicas, each of which starts with the old build until its number is in the set.
+async fn start_old(sim: &Sim) -> (TestShard, Arc<Mutex<BTreeSet<u32>>>) {
+    let upgraded = Arc::new(Mutex::new(BTreeSet::new()));
+    let new = upgraded.clone();
+    let build = move |parts: Parts| {
+        let is_new = new.lock().contains(&parts.peers.me().0);
+        let newest = if is_new { Format::Second } else { Format::First };
+        Stack::over(parts).newest_format(newest).serve(Counters)
+    };
+    (TestShard::start(sim, 3, build).await, upgraded)
+}
+
+/// The format that a command through this node leaves its shard in.
+async fn format_after_a_command(shard: &TestShard, node: u32) -> Format {
+    shard.database::<Counters>(node).propose(&ONE).await.unwrap().unwrap();
+    shard.replica(node).condition().borrow().view().unwrap().format()
+}
+
+#[test]
+fn a_new_shard_applies_its_first_command_in_the_newest_format() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let shard = TestShard::start(&sim, 3, |parts| Stack::over(parts).serve(Counters)).await;
+        assert_eq!(format_after_a_command(&shard, 1).await, Format::NEWEST);
+        shard.assert_same_contents(1, 3).await;
+    });
+}
+
+#[test]
+fn a_shard_keeps_its_format_until_its_last_replica_is_upgraded() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let (mut shard, upgraded) = start_old(&sim).await;
+        for (node, expected) in [(1, Format::First), (2, Format::First), (3, Format::Second)] {
+            upgraded.lock().insert(node);
+            shard.restart(node).await;
+            sim.host().sleep(Duration::from_secs(60)).await;
+            assert_eq!(format_after_a_command(&shard, 1).await, expected);
+            shard.assert_same_contents(1, 3).await;
+        }
+    });
+}
+
+#[test]
+fn a_silent_replica_does_not_keep_the_old_format_and_stops_if_it_returns_with_the_old_build() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let (mut shard, upgraded) = start_old(&sim).await;
+        shard.isolate(1);
+        for node in [2, 3] {
+            upgraded.lock().insert(node);
+            shard.restart(node).await;
+        }
+        assert_eq!(format_after_a_command(&shard, 2).await, Format::First);
+        sim.host().sleep(Duration::from_secs(20)).await;
+        assert_eq!(format_after_a_command(&shard, 2).await, Format::Second);
+        shard.heal();
+        assert!(why_halted(&shard).await.contains("upgrade this node"));
+        upgraded.lock().insert(1);
+        shard.restart(1).await;
+        shard.assert_same_contents(1, 2).await;
+    });
+}
+
 #[test]
 fn a_replica_that_leaves_answers_what_it_took_and_refuses_the_rest() {
     let sim = Sim::new(1);
@@ -136,7 +205,7 @@ fn a_replica_that_leaves_answers_what_it_took_and_refuses_the_rest() {
         shard.log.delay_appends(NodeId(1));
         let taken = counters.propose(&ONE).into_future();
         let finishing = || shard.replica(1).finish_commands();
-        let second = std::time::Duration::from_secs(1);
+        let second = Duration::from_secs(1);
         assert!(sim.host().timeout(second, finishing()).await.is_err());
         assert_eq!(counters.propose(&ONE).await.unwrap_err().kind, FailureKind::Unavailable);
         shard.log.land_appends(NodeId(1));

@@ -12,7 +12,7 @@ use tokio::sync::{Notify, oneshot};
 use super::batch_size::{self, BatchSize};
 use super::costly::{Costly, Turn};
 use super::lane::Lane;
-use crate::{Failure, FailureKind, Outcome, Proposal, ReplyTo};
+use crate::{Failure, FailureKind, Format, Outcome, Proposal, ReplyTo};
 
 /// While this many entries are in the log and not yet applied, commands gather for the next
 /// batch. So batches grow with the load, and nobody outruns their own player.
@@ -42,6 +42,8 @@ pub(super) struct Ticket {
     proposer: [u8; 8],
     number: u64,
     pub costly_turn: Option<Turn>,
+    /// The shard is in at least this format from this entry on.
+    pub format: Format,
 }
 
 impl Ticket {
@@ -263,11 +265,17 @@ impl Inbox {
     }
 
     /// Tickets an entry, and keeps its proposer until [`finish`](Self::finish).
-    pub(super) fn launch(&self, mut proposal: Proposal, class: Class) -> (Ticket, bytes::Bytes) {
+    pub(super) fn launch(
+        &self,
+        mut proposal: Proposal,
+        class: Class,
+        format: Format,
+    ) -> (Ticket, bytes::Bytes) {
         let mut queues = self.queues.lock();
         queues.tickets_issued += 1;
         let costly_turn = (class == Class::Costly).then_some(queues.costly.next_turn);
-        let ticket = Ticket { proposer: self.proposer, number: queues.tickets_issued, costly_turn };
+        let ticket =
+            Ticket { proposer: self.proposer, number: queues.tickets_issued, costly_turn, format };
         proposal.prepend(&ticket);
         let (entry, reply_to) = proposal.into_entry();
         queues.in_flight_bytes[class as usize] += entry.len();

@@ -30,6 +30,7 @@ use stratum_host::Task;
 use stratum_types::{LogId, NodeId};
 use tokio::sync::{oneshot, watch};
 
+pub use self::format::Format;
 pub(crate) use self::levels::{AsService, Levels, Machine, Served};
 pub use self::load::Load;
 pub use self::rebuild::Rebuild;
@@ -62,6 +63,7 @@ impl Replica {
         }
         let mut tasks = vec![
             host.spawn(replica.clone().keep_playing(loaded)),
+            host.spawn(replica.clone().agree_on_newest_format()),
             host.spawn(replica.clone().keep_proposing_urgent()),
             host.for_clients().spawn(replica.clone().keep_proposing_commands()),
             host.spawn(replica.clone().keep_passing_barriers()),

@@ -57,9 +57,10 @@ impl Replica {
     fn stored(&self) -> Result<View, Fault> {
         let snapshot = self.shared.store.snapshot();
         let unplaced = View::new(snapshot.clone(), Position::ZERO, PLAYER);
-        super::format::check(&unplaced)?;
+        let format = self.stored_format(&unplaced)?;
         super::recovery::check_not_condemned(&unplaced)?;
         let mut view = View::new(snapshot, unplaced.get_value(CURSOR)?.unwrap_or_default(), PLAYER);
+        view.format = format;
         view.ownership = unplaced.get_value(OWNERSHIP)?.map(Arc::new);
         Ok(view)
     }
@@ -224,6 +225,7 @@ impl Replica {
         let (progress, (skips, bytes)) = (&self.levels.progress, skip::unfold(txn, bytes)?);
         let mut entry = Entry::new(bytes, &self.levels, &skips);
         let ticket: Ticket = entry.take()?;
+        self.raise_format(txn, ticket.format)?;
         if skips.iter().any(|skip| skip.command.is_none()) {
             return Ok((ticket, skip::refusal()));
         }

@@ -91,7 +91,8 @@ impl Replica {
                 continue;
             }
             let checks = &self.levels.hooks.check_ready;
-            let Err(why) = self.levels.switched_on(checks).try_for_each(|it| it()) else { return };
+            let ready = self.levels.switched_on(checks).try_for_each(|it| it());
+            let Err(why) = ready.and_then(|()| self.check_format_is_known()) else { return };
             let now = host.now();
             if now - *waiting_since.get_or_insert(now) >= READY_WAIT_MAX {
                 inbox.refuse_commands(&FailureKind::Unavailable.because(why));
@@ -122,7 +123,7 @@ impl Replica {
                 proposal.into_reply_to().send(Err(why));
                 continue;
             }
-            let (ticket, entry) = self.shared.inbox.launch(proposal, class);
+            let (ticket, entry) = self.shared.inbox.launch(proposal, class, self.format_to_raise());
             // Another thread may have just stopped the replica, and abandoned all that was in flight
             // but this, which would then never be answered.
             let is_playing = self.shared.condition.borrow().check();

@@ -13,6 +13,7 @@ use tokio::sync::{Notify, watch};
 
 use super::Levels;
 use super::barriers::Behind;
+use super::format::Formats;
 use super::inbox::Inbox;
 use super::lag::Lag;
 use super::load::Counts;
@@ -60,6 +61,7 @@ pub(crate) struct Shared {
     pub quota: DiskQuota,
     pub metrics: Metrics,
     pub inbox: Inbox,
+    pub formats: Mutex<Formats>,
     /// Set when the replica starts.
     pub levels: OnceLock<Weak<Levels>>,
     pub condition: watch::Sender<Condition>,
@@ -100,6 +102,7 @@ impl Shared {
             store,
             metrics,
             inbox: Inbox::new(peers.host().clone()),
+            formats: Formats::new(),
             levels: OnceLock::new(),
             peers: peers.about(shard),
             condition: watch::Sender::new(Condition::Loading),

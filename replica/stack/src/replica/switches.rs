@@ -25,7 +25,7 @@ pub(crate) struct Switch {
 
 /// Asks whether a replica's build has the layer of this name.
 #[derive(Serialize, Deserialize)]
-struct HasLayer(String);
+pub(super) struct HasLayer(pub String);
 
 impl Message for HasLayer {
     const NAME: &'static str = "switches.has_layer";
@@ -98,9 +98,10 @@ impl Replica {
     }
 
     pub(super) fn serve_layer_checks(&self) -> Handler {
-        let names: Vec<_> = self.levels.iter().map(|level| level.name).collect();
+        let layers = self.levels.iter().map(|level| level.name.to_owned());
+        let names = Vec::from_iter(layers.chain(self.format_names()));
         self.shared.peers.serve(move |_, HasLayer(name), responder| {
-            responder.reply(&names.contains(&name.as_str()));
+            responder.reply(&names.contains(&name));
         })
     }
 }

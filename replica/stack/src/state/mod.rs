@@ -19,10 +19,11 @@ pub use work::Work;
 
 use crate::Tag;
 
-/// The stack's own keyspace. It holds the first position that is not applied, the era, which
-/// hashes the shard owns, and how many costly entries it has had.
+/// The stack's own keyspace. It holds the first position that is not applied, the format, the era,
+/// which hashes the shard owns, and how many costly entries it has had.
 pub(crate) const PLAYER: Tag = Tag::of("player");
 pub(crate) const CURSOR: &[u8] = b"cursor";
+pub(crate) const FORMAT: &[u8] = b"format";
 pub(crate) const ERA: &[u8] = b"era";
 pub(crate) const OWNERSHIP: &[u8] = b"ownership";
 pub(crate) const COSTLY_TURN: &[u8] = b"costly";

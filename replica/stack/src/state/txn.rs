@@ -16,7 +16,7 @@ use stratum_types::{Position, wire};
 pub use self::for_layers::{LayerTxn, Tally};
 use super::read::{StoreKey, open_range, store_key, untag};
 use super::{Meter, PLAYER, RangeCache, work};
-use crate::{Fault, Ownership, Read, Tag, View, Work};
+use crate::{Fault, Format, Ownership, Read, Tag, View, Work};
 
 /// An apply batch ends with the entry that takes it past either. The first bounds its time and its
 /// memory. The second bounds what later entries' ranges pass without being metered for it.
@@ -78,6 +78,11 @@ impl Txn {
     /// The entry being applied. One entry may hold many commands.
     pub fn position(&self) -> Position {
         self.position
+    }
+
+    /// Which rules this entry is applied by. It is the same on every replica, and never goes back.
+    pub fn format(&self) -> Format {
+        self.base.format
     }
 
     /// The same on every replica, and never earlier than before. It is zero without a time layer.
@@ -207,6 +212,7 @@ impl Txn {
     pub(crate) fn view_of(&self, snapshot: Arc<dyn Snapshot>) -> View {
         let mut view = View::new(snapshot, self.position, PLAYER);
         view.ownership = self.base.ownership.clone();
+        view.format = self.base.format;
         view
     }
 

@@ -10,7 +10,7 @@ use stratum_types::{Position, wire};
 use super::read::{open_range, store_key, untag};
 use super::{ERA, PLAYER, ReadMeter, work};
 use crate::ownership::UNDIVIDED;
-use crate::{Fault, Ownership, Read, Tag, Work};
+use crate::{Fault, Format, Ownership, Read, Tag, Work};
 
 /// Names a history that has only ever grown. A restore or an accepted loss takes a shard back, and
 /// begins a new one, in which its database's counters repeat. A split's child shard keeps its
@@ -27,12 +27,13 @@ pub struct View {
     pub(super) owner: Tag,
     /// `None` until the shard has had a part in a split, or dropped a dataset.
     pub(crate) ownership: Option<Arc<Ownership>>,
+    pub(crate) format: Format,
     meter: Option<Arc<ReadMeter>>,
 }
 
 impl View {
     pub(crate) fn new(snapshot: Arc<dyn Snapshot>, position: Position, owner: Tag) -> Self {
-        Self { snapshot, position, owner, ownership: None, meter: None }
+        Self { snapshot, position, owner, ownership: None, format: Format::First, meter: None }
     }
 
     /// The first entry that this does not show.
@@ -43,6 +44,10 @@ impl View {
     /// A read of a sharded database counts only if the view that it reads owns its place.
     pub fn ownership(&self) -> &Ownership {
         self.ownership.as_deref().unwrap_or(&UNDIVIDED)
+    }
+
+    pub fn format(&self) -> Format {
+        self.format
     }
 
     pub fn era(&self) -> Result<Era, Fault> {

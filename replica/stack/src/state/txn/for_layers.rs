@@ -9,8 +9,8 @@ use stratum_host::{Host, WallTime};
 use stratum_store::Change;
 
 use super::{Mark, Txn};
-use crate::state::{OWNERSHIP, PLAYER, work};
-use crate::{Fault, Ownership, Tag, View};
+use crate::state::{FORMAT, OWNERSHIP, PLAYER, work};
+use crate::{Fault, Format, Ownership, Tag, View};
 
 /// A [`Txn`], and what only a layer may do with one. A database is given the `Txn` alone, and has
 /// no way back from that:
@@ -137,6 +137,11 @@ impl LayerTxn {
             tally.took += clock.now() - began;
         }
         result
+    }
+
+    pub(crate) fn set_format(&mut self, format: Format) {
+        self.as_owner(PLAYER, |txn| txn.put_value(FORMAT, &format.number()));
+        self.txn.base.format = format;
     }
 
     pub(crate) fn end_entry(&mut self) -> Result<(), Fault> {

@@ -13,19 +13,20 @@ mod keys;
 mod leases;
 mod locks;
 mod queries;
+mod repair;
 mod rights;
 mod watch;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::join3;
 use futures::stream::BoxStream;
 use stratum_access::Account;
 use stratum_host::{Counter, Host, Task};
 use stratum_layers::liveness::Liveness;
 use stratum_serving::{Pinned, Served};
-use stratum_stack::{Failure, FailureKind, Fault, Handle, View};
+use stratum_stack::{Failure, FailureKind, Fault, Format, Handle, View};
 use stratum_types::NodeId;
 use tonic::Status;
 
@@ -95,7 +96,7 @@ impl Frontend {
         let own = frontend.clone();
         let task = frontend.host.spawn(async move {
             let _pinning = pinning;
-            join(own.hub.run(&own.host), own.keep_compacting()).await;
+            join3(own.hub.run(&own.host), own.keep_compacting(), own.resume_what_is_stuck()).await;
         });
         (frontend, task)
     }
@@ -116,6 +117,11 @@ impl Frontend {
     fn header(&self, revision: Revision) -> Option<pb::Header> {
         let member_id = self.handle.replica().node().0.into();
         Some(pb::Header { cluster_id: self.settings.cluster_id, member_id, revision, raft_term: 1 })
+    }
+
+    /// Which commands the replicas can apply.
+    fn format(&self) -> Format {
+        self.handle.replica().format()
     }
 
     async fn propose(&self, command: Command) -> Result<Reply, Status> {

@@ -27,6 +27,8 @@ pub enum Command {
     Record {
         from: Bytes,
     },
+    /// Sets again the two timers that had one key in the first format, since either may be lost.
+    Resume,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

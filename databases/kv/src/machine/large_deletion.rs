@@ -4,17 +4,26 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stratum_layers::time::Timer;
-use stratum_stack::Addressed;
+use stratum_stack::{Addressed, Fault, Format, View};
 
 use super::{Command, Edit, Event, Kv, STEP_PAUSE, header};
 use crate::Refusal::DeletionUnderWay;
-use crate::history::{Change, Deletion, Lease, Span, Version, scan};
+use crate::history::{Change, Deletion, Lease, LeaseId, Span, Version, scan};
 use crate::pb;
 use crate::refusal::Checked;
 
 /// So many are deleted in the ordinary way, and are one step of a larger deletion.
 const KEYS_AT_ONCE: usize = 2000;
 const BOUND_BYTES_MAX: usize = 1024;
+/// A lease's timer has the eight bytes of its ID for a key, so no other key may be that long.
+const TIMER: &[u8] = b"large deletion";
+const TIMER_IN_FIRST_FORMAT: &[u8; 8] = b"deletion";
+const LEASE_OF_THAT_TIMER: LeaseId = LeaseId::from_be_bytes(*TIMER_IN_FIRST_FORMAT);
+
+/// Whether [`Command::Resume`] has anything to do.
+pub(crate) fn may_be_stuck(view: &View) -> Result<bool, Fault> {
+    Ok(Deletion::load(view)?.is_some() || Lease::is_ending(view, LEASE_OF_THAT_TIMER)?)
+}
 
 impl Edit<'_> {
     /// Does nothing unless the deletion is large. It must be the whole of its command.
@@ -66,6 +75,18 @@ impl Edit<'_> {
         Ok(())
     }
 
+    /// Both begin again at their first key, and pass over what is done.
+    pub(super) fn resume(&mut self) -> Checked {
+        self.txn.ask(Timer::Cancel { key: Bytes::from_static(TIMER_IN_FIRST_FORMAT) });
+        if Lease::is_ending(self.txn, LEASE_OF_THAT_TIMER)? {
+            self.detach_later(LEASE_OF_THAT_TIMER, Bytes::from_static(&[0]));
+        }
+        if let Some(deletion) = Deletion::load(self.txn)? {
+            self.go_on_later(deletion.span.from.clone(), deletion);
+        }
+        Ok(())
+    }
+
     /// A key's version, for a command that is about to change it.
     pub(super) fn version_to_change(&mut self, key: &Bytes) -> Checked<Option<Version>> {
         let Some(version) = Version::stored(self.txn, key)? else { return Ok(None) };
@@ -93,6 +114,7 @@ impl Edit<'_> {
         deletion.save(self.txn);
         let (at, command) =
             (self.txn.now() + STEP_PAUSE, Addressed::to::<Kv>(&Command::Record { from }));
-        self.txn.ask(Timer::Set { key: Bytes::from_static(b"deletion"), at, command });
+        let key = if self.txn.format() >= Format::Second { TIMER } else { TIMER_IN_FIRST_FORMAT };
+        self.txn.ask(Timer::Set { key: Bytes::from_static(key), at, command });
     }
 }

@@ -58,10 +58,14 @@ impl Edit<'_> {
             Lease::set_ending(self.txn, id, rest.is_some());
         }
         if let Some(from) = rest {
-            let key = Bytes::copy_from_slice(&id.to_be_bytes());
-            let command = Addressed::to::<Kv>(&Command::Detach { id, from });
-            self.txn.ask(Timer::Set { key, at: self.txn.now() + STEP_PAUSE, command });
+            self.detach_later(id, from);
         }
         Ok(())
+    }
+
+    pub(super) fn detach_later(&mut self, id: LeaseId, from: Bytes) {
+        let key = Bytes::copy_from_slice(&id.to_be_bytes());
+        let command = Addressed::to::<Kv>(&Command::Detach { id, from });
+        self.txn.ask(Timer::Set { key, at: self.txn.now() + STEP_PAUSE, command });
     }
 }

@@ -21,6 +21,7 @@ use stratum_layers::time::Time;
 use stratum_stack::{Database, Layer, Priority, Txn};
 
 pub use self::command::{Command, Event, Proto, Reply};
+pub(crate) use self::large_deletion::may_be_stuck;
 pub(crate) use self::plan::read_only;
 pub(crate) use self::range::range;
 use crate::history::{Change, Lease, Revision, Stamp, Totals, Version};
@@ -70,6 +71,7 @@ impl Database for Kv {
             Command::Sweep => edit.sweep()?,
             Command::Detach { id, from } => edit.detach(id, from)?,
             Command::Record { from } => edit.record_deletions(from)?,
+            Command::Resume => edit.resume()?,
         }
         if edit.totals != before {
             edit.totals.save(edit.txn);

@@ -1,10 +1,13 @@
 //! The end of a lease, among other clients' calls.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use stratum_kv::pb;
+use stratum_stack::Format;
 
 use crate::limits::put_many;
-use crate::{Rig, everything, put, simulate};
+use crate::{Rig, everything, put, simulate, simulate_in};
 
 async fn grant(rig: &Rig, id: i64) -> Result<i64, tonic::Status> {
     Ok(rig.frontend.grant(pb::GrantRequest { ttl: 600, id }).await?.id)
@@ -35,4 +38,64 @@ fn a_revocation_is_answered_with_the_revision_that_deleted_its_last_key() {
             assert_eq!(count_at(&rig, revision).await, 0);
         }
     });
+}
+
+const SETTLING: Duration = Duration::from_secs(10);
+
+/// Revokes the lease whose ID spells "deletion", and deletes many other keys. It does
+/// the second while the first is under way.
+async fn end_lease_and_delete(rig: &Rig, is_lease_first: bool) {
+    let id = grant(rig, i64::from_be_bytes(*b"deletion")).await.unwrap();
+    put_many(rig, 10_000, id).await;
+    join_all((0..3000).map(|n| rig.frontend.put(put(format!("d{n}"), "")))).await;
+    let until_gone = async |key: &'static str| {
+        let request = pb::RangeRequest { key: key.into(), ..Default::default() };
+        while rig.frontend.range(request.clone()).await.unwrap().count > 0 {}
+    };
+    let revoking = async {
+        if !is_lease_first {
+            until_gone("d0").await;
+        }
+        rig.frontend.revoke(pb::LeaseId { id }).await
+    };
+    let deleting = async {
+        if is_lease_first {
+            until_gone("k0").await;
+        }
+        let doomed = pb::DeleteRequest { key: "d".into(), range_end: "e".into(), prev_kv: false };
+        rig.frontend.delete(doomed).await
+    };
+    let _ = rig.sim.host().timeout(SETTLING, futures::future::join(revoking, deleting)).await;
+}
+
+/// Once all is deleted and compacted, nothing but the key "last" may take any space.
+async fn has_all_ended(rig: &Rig) -> bool {
+    let revision = rig.frontend.put(put("last", "")).await.unwrap().header.unwrap().revision;
+    rig.frontend.compact(pb::CompactRequest { revision }).await.unwrap();
+    rig.sim.sleep(SETTLING).await;
+    rig.frontend.status(pb::Empty {}).await.unwrap().db_size <= 2 * "last".len() as i64
+}
+
+#[test]
+fn no_lease_id_takes_the_timer_of_a_large_deletion() {
+    for is_lease_first in [false, true] {
+        simulate(async |rig| {
+            end_lease_and_delete(&rig, is_lease_first).await;
+            assert!(has_all_ended(&rig).await);
+        });
+    }
+}
+
+#[test]
+fn a_deletion_or_a_lease_that_lost_its_timer_in_the_first_format_ends_after_an_upgrade() {
+    for is_lease_first in [false, true] {
+        simulate_in(Format::First, async |mut rig| {
+            end_lease_and_delete(&rig, is_lease_first).await;
+            assert!(!has_all_ended(&rig).await);
+            assert_eq!(count_at(&rig, 0).await > 0, is_lease_first);
+            rig.upgrade().await;
+            rig.sim.sleep(SETTLING).await;
+            assert!(has_all_ended(&rig).await);
+        });
+    }
 }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use stratum_host::Task;
 use stratum_host::sim::Sim;
 use stratum_kv::frontend::{Frontend, Settings};
@@ -23,8 +24,8 @@ use stratum_layers::quota::{DiskPressure, Quota};
 use stratum_layers::time::Time;
 use stratum_services::snapshot::Snapshot;
 use stratum_serving::testing::serve_alone;
-use stratum_stack::Stack;
 use stratum_stack::testing::TestShard;
+use stratum_stack::{Format, Stack};
 
 const HISTORY: Duration = Duration::from_secs(600);
 
@@ -33,14 +34,22 @@ struct Rig {
     shard: TestShard,
     frontend: Arc<Frontend>,
     open: Task,
+    newest_format: Arc<Mutex<Format>>,
 }
 
 /// Runs a test against the frontend of one of three replicas.
 fn simulate(test: impl AsyncFnOnce(Rig)) {
+    simulate_in(Format::NEWEST, test);
+}
+
+/// The same, with a build that has no later format.
+fn simulate_in(format: Format, test: impl AsyncFnOnce(Rig)) {
     let sim = Sim::new(0);
     sim.set_time_limit(10 * HISTORY);
     sim.clone().run(async move {
-        let stack = |parts| {
+        let newest_format = Arc::new(Mutex::new(format));
+        let build = newest_format.clone();
+        let stack = move |parts| {
             Stack::over(parts)
                 .service(Snapshot::with(Default::default()))
                 .layer(DiskPressure::new)
@@ -49,11 +58,22 @@ fn simulate(test: impl AsyncFnOnce(Rig)) {
                 .layer(Batching::new)
                 .layer(Quota::new)
                 .serve(Kv)
+                .newest_format(*build.lock())
         };
         let shard = TestShard::start(&sim, 3, stack).await;
         let (frontend, open) = open_frontend(&shard, 2);
-        test(Rig { sim, shard, frontend, open }).await;
+        test(Rig { sim, shard, frontend, open, newest_format }).await;
     });
+}
+
+impl Rig {
+    async fn upgrade(&mut self) {
+        *self.newest_format.lock() = Format::NEWEST;
+        for node in 1..=3 {
+            self.shard.restart(node).await;
+        }
+        (self.frontend, self.open) = open_frontend(&self.shard, 2);
+    }
 }
 
 fn open_frontend(shard: &TestShard, node: u32) -> (Arc<Frontend>, Task) {

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use stratum_types::Principal;
 use tokio::sync::{Notify, watch};
 
-use crate::{Budget, Grant, Permit, Resource, Right};
+use crate::{Budget, Grant, Keys, Permit, Resource, Right};
 
 /// Clones share it. Whoever keeps it up to date need not begin until a client with a name calls.
 #[derive(Clone, Default)]
@@ -31,6 +31,12 @@ pub(crate) struct Holder {
 impl Holder {
     pub fn may(&self, right: Right, resource: Resource) -> bool {
         self.grants.load().iter().any(|grant| grant.covers(right, resource))
+    }
+
+    pub fn prefixes(&self, right: Right, database: &str) -> Vec<String> {
+        let some = Resource { keys: Keys::Any, ..Resource::all_of(database) };
+        let grants = self.grants.load();
+        grants.iter().filter(|it| it.covers(right, some)).map(|it| it.prefix.clone()).collect()
     }
 
     pub fn has_grant_on(&self, database: &str) -> bool {

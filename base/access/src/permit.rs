@@ -73,6 +73,12 @@ impl Permit {
         }
     }
 
+    /// What a key must begin with for the caller to have `right` to it, in a database that has no
+    /// tables. It is for a command whose keys are known only when it is applied.
+    pub fn prefixes(&self, right: Right, database: &str) -> Vec<String> {
+        self.limits.as_ref().map_or(vec![String::new()], |it| it.holder.prefixes(right, database))
+    }
+
     /// With no stated need, only the cluster's administrators pass.
     pub fn check_need(&self, need: Option<Need>) -> Result<(), Denied> {
         match need.unwrap_or(Need::Cluster(Right::Admin)) {

@@ -24,6 +24,7 @@ pub enum Refusal {
     /// This and the next are our own.
     TooMuchWork,
     DeletionUnderWay,
+    Denied,
 }
 
 impl From<Refusal> for Abort<Refusal> {
@@ -54,6 +55,7 @@ impl From<Refusal> for Status {
                 (ResourceExhausted, "the request is too much work; set a limit, or split it")
             }
             DeletionUnderWay => (ResourceExhausted, "too many requests"),
+            Denied => (PermissionDenied, "permission denied"),
         };
         Self::new(code, format!("etcdserver: {words}"))
     }

@@ -33,7 +33,15 @@ impl Frontend {
     }
 
     pub async fn revoke(&self, pb::LeaseId { id }: pb::LeaseId) -> Result<pb::Done, Status> {
-        let begun = self.propose(Command::Revoke(id)).await?.revision;
+        self.revoke_by(Command::Revoke(id), id).await
+    }
+
+    pub(super) async fn revoke_by(
+        &self,
+        command: Command,
+        id: LeaseId,
+    ) -> Result<pb::Done, Status> {
+        let begun = self.propose(command).await?.revision;
         // A lease of very many keys loses them in steps, and the answer says that all are gone.
         let ending = self.pinned.read_until(move |view| {
             // A view is older than the answer if this replica lags, or has been rebuilt since.

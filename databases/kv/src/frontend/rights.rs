@@ -2,12 +2,13 @@
 
 use bytes::Bytes;
 use stratum_access::{Keys, Need, Permit, Resource, Right};
-use stratum_stack::Database;
+use stratum_stack::{Database, Format};
 use tonic::Status;
 
 use super::Frontend;
 use super::locks::line;
 use crate::history::Span;
+use crate::machine::Command;
 use crate::pb::request_op::Request;
 use crate::{Kv, pb};
 
@@ -92,17 +93,26 @@ impl Guarded for pb::TxnRequest {
 
 /// The methods that reach keys by way of a lease.
 impl Frontend {
-    pub(super) async fn revoke_within(
+    pub async fn revoke_within(
         &self,
         permit: &Permit,
         lease: pb::LeaseId,
     ) -> Result<pb::Done, Status> {
-        if keys(permit, Right::Write, Keys::All).is_err() {
-            let held =
-                self.time_to_live(pb::TimeToLiveRequest { id: lease.id, keys: true }).await?;
-            held.keys.iter().try_for_each(|key| keys(permit, Right::Write, Keys::One(key)))?;
+        let pb::LeaseId { id } = lease;
+        if keys(permit, Right::Write, Keys::All).is_ok() {
+            return self.revoke(lease).await;
         }
-        self.revoke(lease).await
+        if self.format() < Format::Second {
+            // An old replica cannot check in log order, so this misses a key that comes meanwhile.
+            let held = self.time_to_live(pb::TimeToLiveRequest { id, keys: true }).await?;
+            held.keys.iter().try_for_each(|key| keys(permit, Right::Write, Keys::One(key)))?;
+            // Unless this replica was merely behind. That read has made it catch up.
+            if self.format() < Format::Second {
+                return self.revoke(lease).await;
+            }
+        }
+        let prefixes = permit.prefixes(Right::Write, Kv::NAME);
+        self.revoke_by(Command::RevokeWithin { id, prefixes }, id).await
     }
 
     pub(super) async fn time_to_live_within(

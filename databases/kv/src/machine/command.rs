@@ -29,6 +29,11 @@ pub enum Command {
     },
     /// Sets again the two timers that had one key in the first format, since either may be lost.
     Resume,
+    /// Revokes a lease only if each of its keys begins with one of these.
+    RevokeWithin {
+        id: LeaseId,
+        prefixes: Vec<String>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

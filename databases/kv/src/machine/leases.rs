@@ -8,8 +8,8 @@ use stratum_layers::time::Timer;
 use stratum_stack::Addressed;
 
 use super::{Command, Edit, Kv, STEP_PAUSE};
-use crate::Refusal::{LeaseExists, LeaseNotFound};
-use crate::history::{Lease, LeaseId};
+use crate::Refusal::{Denied, LeaseExists, LeaseNotFound};
+use crate::history::{Lease, LeaseId, Version};
 use crate::refusal::Checked;
 
 /// More than a step can delete.
@@ -32,6 +32,24 @@ impl Edit<'_> {
         Lease::erase(self.txn, id);
         self.txn.ask(KeepAlive::Stop { id: id.cast_unsigned() });
         self.detach(id, Bytes::new())
+    }
+
+    /// It skips all the keys of a prefix at once, since a lease may have very many.
+    pub(super) fn revoke_within(&mut self, id: LeaseId, prefixes: &[String]) -> Checked {
+        Lease::load(self.txn, id)?.ok_or(LeaseNotFound)?;
+        let first_from = |from: &[u8]| Lease::keys(self.txn, id, from).next().transpose();
+        let mut next = first_from(&[])?;
+        while let Some(key) = next {
+            next = match prefixes.iter().map(String::as_bytes).find(|it| key.starts_with(it)) {
+                Some([]) => None,
+                // A prefix is text, which has no byte 0xff, so the last byte has a successor.
+                Some([first @ .., last]) => first_from(&[first, &[last + 1]].concat())?,
+                None if Version::current(self.txn, &key)?.is_some() => return Err(Denied.into()),
+                // A large deletion has taken it.
+                None => first_from(&[&key[..], &[0]].concat())?,
+            };
+        }
+        self.revoke(id)
     }
 
     /// Deletes the keys of a lease that has ended: some two thousand in one revision, and the rest

@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use stratum_access::{Gate, Grant, Permit, Right};
 use stratum_kv::pb;
 use stratum_stack::Format;
+use stratum_types::{NodeId, Principal};
+use tonic::Code::PermissionDenied;
 
 use crate::limits::put_many;
-use crate::{Rig, everything, put, simulate, simulate_in};
+use crate::{Rig, everything, open_frontend, put, simulate, simulate_in};
 
 async fn grant(rig: &Rig, id: i64) -> Result<i64, tonic::Status> {
     Ok(rig.frontend.grant(pb::GrantRequest { ttl: 600, id }).await?.id)
@@ -96,6 +99,54 @@ fn a_deletion_or_a_lease_that_lost_its_timer_in_the_first_format_ends_after_an_u
             rig.upgrade().await;
             rig.sim.sleep(SETTLING).await;
             assert!(has_all_ended(&rig).await);
+        });
+    }
+}
+
+async fn writer_of(prefixes: &[&str]) -> Permit {
+    let grant =
+        |right, prefix: &str| Grant { right, on: "kv".into(), name: None, prefix: prefix.into() };
+    let writing = prefixes.iter().map(|prefix| grant(Right::Write, prefix));
+    let gate = Gate::default();
+    gate.set("app", writing.chain([grant(Right::Read, "")]).collect());
+    gate.mark_filled();
+    gate.permit(&Principal::Client("app".into())).await
+}
+
+#[test]
+fn a_revocation_is_denied_if_a_key_beyond_its_senders_rights_gets_into_the_log_first() {
+    simulate(async |rig| {
+        let (id, (owner, _open)) = (grant(&rig, 0).await.unwrap(), open_frontend(&rig.shard, 3));
+        let stranger = writer_of(&["a"]).await;
+        rig.shard.log.delay_appends(NodeId(2));
+        let overtaking = async {
+            rig.sim.sleep(Duration::from_secs(1)).await;
+            owner.put(pb::PutRequest { lease: id, ..put("k", "") }).await.unwrap();
+            rig.shard.log.land_appends(NodeId(2));
+        };
+        let revoking = rig.frontend.revoke_within(&stranger, pb::LeaseId { id });
+        assert_eq!(tokio::join!(revoking, overtaking).0.unwrap_err().code(), PermissionDenied);
+        assert_eq!(count_at(&rig, 0).await, 1);
+    });
+}
+
+#[test]
+fn a_revocation_needs_the_right_to_every_key_of_the_lease() {
+    for format in [Format::First, Format::NEWEST] {
+        simulate_in(format, async |rig| {
+            let id = grant(&rig, 0).await.unwrap();
+            put_many(&rig, 3000, id).await;
+            for key in ["a", "l"] {
+                rig.frontend.put(pb::PutRequest { lease: id, ..put(key, "") }).await.unwrap();
+            }
+            let revoke = async |prefixes| {
+                rig.frontend.revoke_within(&writer_of(prefixes).await, pb::LeaseId { id }).await
+            };
+            for too_few in [&["k", "l"][..], &["a", "k"], &["a", "k1", "l"]] {
+                assert_eq!(revoke(too_few).await.unwrap_err().code(), PermissionDenied);
+            }
+            revoke(&["l", "k1", "k", "a"]).await.unwrap();
+            assert_eq!(count_at(&rig, 0).await, 0);
         });
     }
 }

@@ -25,6 +25,7 @@ pub enum Refusal {
     TooMuchWork,
     DeletionUnderWay,
     Denied,
+    TooManyLeases,
 }
 
 impl From<Refusal> for Abort<Refusal> {
@@ -56,6 +57,11 @@ impl From<Refusal> for Status {
             }
             DeletionUnderWay => (ResourceExhausted, "too many requests"),
             Denied => (PermissionDenied, "permission denied"),
+            TooManyLeases => (
+                ResourceExhausted,
+                "too many leases; revoke some, or raise kv_leases_max under [tuning], of which one \
+                 client may have a quarter",
+            ),
         };
         Self::new(code, format!("etcdserver: {words}"))
     }

@@ -116,6 +116,11 @@ pub struct Tuning {
     /// How long the key-value store keeps past revisions. With "0s", only clients compact them.
     #[serde(with = "humantime_serde")]
     pub kv_history: Duration,
+    /// How many etcd leases there may be. Each takes about 180 bytes of every replica's memory. One
+    /// client may have a quarter of them.
+    pub kv_leases_max: u64,
+    /// How many TTL nodes the namespace may have. Each takes some of every replica's memory.
+    pub ttl_nodes_max: u64,
     /// How long a node may be down before others take its place. Make it longer than a reboot.
     #[serde(with = "humantime_serde")]
     pub replace_after: Duration,
@@ -163,6 +168,8 @@ impl Default for Tuning {
             relay_above_mib_per_second: loglets.relay_above_bytes_per_second >> 20,
             spread_reads_above: None,
             kv_history: Duration::from_secs(3600),
+            kv_leases_max: 1_000_000,
+            ttl_nodes_max: stratum_namespace::frontend::Settings::default().ttl_nodes_max,
             replace_after,
             balance_after,
             split_above_mib: split_above_bytes >> 20,

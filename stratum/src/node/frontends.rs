@@ -77,7 +77,7 @@ async fn serve_zookeeper(node: &Node, config: &Config) -> anyhow::Result<()> {
             node.serve(&host, None),
             namespace,
             listener,
-            frontend::Settings::default(),
+            frontend::Settings { ttl_nodes_max: config.tuning.ttl_nodes_max, ..Default::default() },
         )
         .await;
         Ok(())
@@ -97,6 +97,7 @@ async fn serve_etcd(node: &Node, config: &Config) -> anyhow::Result<()> {
         let settings = Settings {
             cluster_id: xxhash_rust::xxh3::xxh3_64(config.cluster.as_bytes()),
             history: config.tuning.kv_history,
+            leases_max: config.tuning.kv_leases_max,
             url_of: Box::new(move |member| {
                 let mut frontends = node.hosts_of(shard, Kv::NAME).into_iter();
                 frontends

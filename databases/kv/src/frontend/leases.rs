@@ -4,17 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use stratum_stack::{Fault, View};
+use stratum_stack::{Fault, Format, View};
 use tonic::Status;
 
 use super::{Frontend, PATIENCE, Streaming, no_leader, timed_out, translate};
 use crate::Refusal::TtlTooLarge;
 use crate::history::{Change, Lease, LeaseId, Revision, Totals, Version};
-use crate::machine::Command;
+use crate::machine::{Command, LeaseQuota};
 use crate::{Kv, pb};
 
 const TTL_SECONDS_MIN: i64 = 2;
 const TTL_SECONDS_MAX: i64 = 9_000_000_000;
+const CLIENTS_TO_FILL_QUOTA: u64 = 4;
 /// It outlasts a failover, and leaves the client of a node that is cut off time to find another.
 const RENEWAL_WAIT_MAX: Duration = Duration::from_secs(2);
 const RENEWALS_AT_ONCE: usize = 128;
@@ -28,7 +29,12 @@ impl Frontend {
         }
         let id = if request.id == 0 { (self.host.random() >> 1).cast_signed() } else { request.id };
         let ttl = request.ttl.max(TTL_SECONDS_MIN);
-        let reply = self.propose(Command::Grant { id, ttl_seconds: ttl }).await?;
+        let quota = (self.format() >= Format::Second).then(|| LeaseQuota {
+            client: self.account().client_name().into(),
+            client_leases_max: self.settings.leases_max.div_ceil(CLIENTS_TO_FILL_QUOTA),
+            leases_max: self.settings.leases_max,
+        });
+        let reply = self.propose(Command::Grant { id, ttl_seconds: ttl, quota }).await?;
         Ok(pb::LeaseResponse { header: self.header(reply.revision), id, ttl })
     }
 

@@ -47,6 +47,8 @@ pub struct Settings {
     pub cluster_id: u64,
     /// History is compacted once it is this old, or at most twice that. Zero leaves it to clients.
     pub history: Duration,
+    /// How many leases there may be. One client may have a quarter of them.
+    pub leases_max: u64,
     /// Where clients reach a node's frontend.
     pub url_of: Box<dyn Fn(NodeId) -> Option<String> + Send + Sync>,
 }

@@ -7,13 +7,17 @@ use stratum_stack::{Direction, Fault, Read, Txn};
 const LEASE: u8 = b'l';
 const ENDING: u8 = b'e';
 const ATTACHED: u8 = b'a';
+const COUNT: u8 = b'n';
+const COUNT_BY_CLIENT: u8 = b'o';
 
 /// Zero stands for no lease.
 pub type LeaseId = i64;
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Lease {
     pub ttl_seconds: i64,
+    /// Whose quota it counts against.
+    pub client: Option<String>,
 }
 
 impl Lease {
@@ -27,6 +31,19 @@ impl Lease {
 
     pub fn erase(txn: &mut Txn, id: LeaseId) {
         txn.delete(&row(LEASE, id, &[]));
+    }
+
+    /// Changes how many leases a client has, and says how many that makes: its own, and everyone's.
+    pub fn count(txn: &mut Txn, client: &str, change: i64) -> Result<(u64, u64), Fault> {
+        let mut add_to = |row: &[u8]| {
+            let count = txn.get_value::<u64>(row)?.unwrap_or(0).saturating_add_signed(change);
+            match count {
+                0 => txn.delete(row),
+                _ => txn.put_value(row, &count),
+            }
+            Ok::<_, Fault>(count)
+        };
+        Ok((add_to(&[&[COUNT_BY_CLIENT], client.as_bytes()].concat())?, add_to(&[COUNT])?))
     }
 
     /// Whether the lease has ended, and some of its keys have yet to be deleted.

@@ -10,6 +10,8 @@
 //! l id           Lease
 //! e id                     that lease has ended, and still has keys
 //! a id key                 a key that is attached to that lease
+//! n              u64       how many leases count against a quota
+//! o client       u64       how many of those are that client's
 //! ```
 
 mod deletion;

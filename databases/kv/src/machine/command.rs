@@ -13,6 +13,8 @@ pub enum Command {
     Grant {
         id: LeaseId,
         ttl_seconds: i64,
+        /// There is none in the first format, and such a lease is not counted.
+        quota: Option<LeaseQuota>,
     },
     Revoke(LeaseId),
     Compact(Revision),
@@ -34,6 +36,15 @@ pub enum Command {
         id: LeaseId,
         prefixes: Vec<String>,
     },
+}
+
+/// Every replica keeps each lease in memory. The limits are a node's setting, so they come with the
+/// command.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeaseQuota {
+    pub client: String,
+    pub client_leases_max: u64,
+    pub leases_max: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

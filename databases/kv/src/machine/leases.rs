@@ -7,8 +7,8 @@ use stratum_layers::liveness::KeepAlive;
 use stratum_layers::time::Timer;
 use stratum_stack::Addressed;
 
-use super::{Command, Edit, Kv, STEP_PAUSE};
-use crate::Refusal::{Denied, LeaseExists, LeaseNotFound};
+use super::{Command, Edit, Kv, LeaseQuota, STEP_PAUSE};
+use crate::Refusal::{Denied, LeaseExists, LeaseNotFound, TooManyLeases};
 use crate::history::{Lease, LeaseId, Version};
 use crate::refusal::Checked;
 
@@ -16,11 +16,22 @@ use crate::refusal::Checked;
 const KEYS_LISTED_MAX: usize = 4096;
 
 impl Edit<'_> {
-    pub(super) fn grant(&mut self, id: LeaseId, ttl_seconds: i64) -> Checked {
+    pub(super) fn grant(
+        &mut self,
+        id: LeaseId,
+        ttl_seconds: i64,
+        quota: Option<LeaseQuota>,
+    ) -> Checked {
         if id == 0 || Lease::load(self.txn, id)?.is_some() || Lease::is_ending(self.txn, id)? {
             return Err(LeaseExists.into());
         }
-        Lease { ttl_seconds }.save(self.txn, id);
+        if let Some(quota) = &quota {
+            let (own, all) = Lease::count(self.txn, &quota.client, 1)?;
+            if own > quota.client_leases_max || all > quota.leases_max {
+                return Err(TooManyLeases.into());
+            }
+        }
+        Lease { ttl_seconds, client: quota.map(|it| it.client) }.save(self.txn, id);
         let timeout = Duration::from_secs(ttl_seconds.unsigned_abs());
         let on_expiry = Addressed::to::<Kv>(&Command::Revoke(id));
         self.txn.ask(KeepAlive::Start { id: id.cast_unsigned(), timeout, on_expiry });
@@ -28,7 +39,9 @@ impl Edit<'_> {
     }
 
     pub(super) fn revoke(&mut self, id: LeaseId) -> Checked {
-        Lease::load(self.txn, id)?.ok_or(LeaseNotFound)?;
+        if let Some(client) = Lease::load(self.txn, id)?.ok_or(LeaseNotFound)?.client {
+            Lease::count(self.txn, &client, -1)?;
+        }
         Lease::erase(self.txn, id);
         self.txn.ask(KeepAlive::Stop { id: id.cast_unsigned() });
         self.detach(id, Bytes::new())

@@ -20,7 +20,7 @@ use stratum_layers::liveness::Liveness;
 use stratum_layers::time::Time;
 use stratum_stack::{Database, Layer, Priority, Txn};
 
-pub use self::command::{Command, Event, Proto, Reply};
+pub use self::command::{Command, Event, LeaseQuota, Proto, Reply};
 pub(crate) use self::large_deletion::may_be_stuck;
 pub(crate) use self::plan::read_only;
 pub(crate) use self::range::range;
@@ -65,7 +65,7 @@ impl Database for Kv {
         let mut response = None;
         match command {
             Command::Write(Proto(op)) => response = Some(edit.write(&op)?),
-            Command::Grant { id, ttl_seconds } => edit.grant(id, ttl_seconds)?,
+            Command::Grant { id, ttl_seconds, quota } => edit.grant(id, ttl_seconds, quota)?,
             Command::Revoke(id) => edit.revoke(id)?,
             Command::Compact(revision) => edit.compact(revision)?,
             Command::Sweep => edit.sweep()?,

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use stratum_access::{Gate, Grant, Permit, Right};
+use stratum_access::{Budget, Gate, Grant, Permit, Right};
 use stratum_kv::pb;
 use stratum_stack::Format;
 use stratum_types::{NodeId, Principal};
-use tonic::Code::PermissionDenied;
+use tonic::Code::{PermissionDenied, ResourceExhausted};
 
 use crate::limits::put_many;
-use crate::{Rig, everything, open_frontend, put, simulate, simulate_in};
+use crate::{LEASES_MAX, Rig, everything, open_frontend, put, simulate, simulate_in};
 
 async fn grant(rig: &Rig, id: i64) -> Result<i64, tonic::Status> {
     Ok(rig.frontend.grant(pb::GrantRequest { ttl: 600, id }).await?.id)
@@ -149,4 +149,30 @@ fn a_revocation_needs_the_right_to_every_key_of_the_lease() {
             assert_eq!(count_at(&rig, 0).await, 0);
         });
     }
+}
+
+#[test]
+fn leases_have_a_quota_of_which_one_client_gets_a_quarter_and_their_end_gives_it_back() {
+    simulate(async |rig| {
+        let budget = Budget::default();
+        let grant = async |client: &str, ttl| {
+            let frontend = rig.frontend.for_client(budget.open_account(client));
+            frontend.grant(pb::GrantRequest { ttl, id: 0 }).await
+        };
+        rig.frontend.put(put("first", "")).await.unwrap();
+        let revoked = grant("a", 600).await.unwrap().id;
+        for (client, had, ttl) in [("a", 1, 600), ("b", 0, 600), ("c", 0, 600), ("d", 0, 10)] {
+            let granted = join_all((0..LEASES_MAX / 3).map(|_| grant(client, ttl))).await;
+            assert_eq!(had + granted.iter().flatten().count() as u64, LEASES_MAX / 4);
+        }
+        let refusal = grant("e", 600).await.unwrap_err();
+        assert!(refusal.code() == ResourceExhausted && refusal.message().contains("kv_leases_max"));
+
+        rig.frontend.revoke(pb::LeaseId { id: revoked }).await.unwrap();
+        grant("a", 600).await.unwrap();
+        rig.sim.sleep(2 * SETTLING).await;
+        assert!(
+            join_all((0..LEASES_MAX / 4).map(|_| grant("d", 600))).await.iter().all(Result::is_ok)
+        );
+    });
 }

@@ -28,6 +28,7 @@ use stratum_stack::testing::TestShard;
 use stratum_stack::{Format, Stack};
 
 const HISTORY: Duration = Duration::from_secs(600);
+const LEASES_MAX: u64 = 2000;
 
 struct Rig {
     sim: Sim,
@@ -78,7 +79,12 @@ impl Rig {
 
 fn open_frontend(shard: &TestShard, node: u32) -> (Arc<Frontend>, Task) {
     let kv = shard.database::<Kv>(node);
-    let settings = Settings { cluster_id: 1, history: HISTORY, url_of: Box::new(|_| None) };
+    let settings = Settings {
+        cluster_id: 1,
+        history: HISTORY,
+        leases_max: LEASES_MAX,
+        url_of: Box::new(|_| None),
+    };
     Frontend::open(serve_alone(kv.host(), shard.peers(node), kv.clone()), kv, settings)
 }
 

@@ -47,6 +47,8 @@ pub struct Settings {
     pub connections_max: usize,
     /// A client that is owed more notifications than this is disconnected.
     pub notification_bytes_max: usize,
+    /// Each takes some of every replica's memory.
+    pub ttl_nodes_max: u64,
 }
 
 impl Default for Settings {
@@ -56,6 +58,7 @@ impl Default for Settings {
             session_timeout_max: Duration::from_secs(40),
             connections_max: 18_000,
             notification_bytes_max: 4 << 20,
+            ttl_nodes_max: 1_000_000,
         }
     }
 }

@@ -17,6 +17,8 @@ pub enum Command {
         epoch: ConnectionEpoch,
         credentials: Credentials,
         steps: Vec<Step>,
+        /// A node's setting, for steps that make TTL nodes. There is none in the first format.
+        ttl_nodes_max: Option<u64>,
     },
     Close(ConnectionEpoch),
     /// From the liveness layer: the session's client has been silent for too long.

@@ -20,7 +20,7 @@ use stratum_layers::time::Time;
 use stratum_stack::{Abort, Database, Layer, Priority, Txn};
 
 use crate::model::acl::Acl;
-use crate::model::{Change, Checked, Zxid};
+use crate::model::{Change, Checked, Code, Zxid};
 use crate::tree::{Session, Totals};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -93,10 +93,14 @@ impl Edit<'_> {
         }
         match command {
             Command::Connect(connect) => self.connect(connect),
-            Command::Write { epoch, credentials, steps } => {
+            Command::Write { epoch, credentials, steps, ttl_nodes_max } => {
                 Session::check(self.txn, epoch)?;
                 for step in steps {
+                    let ttl_nodes = self.totals.ttl_nodes;
                     let effect = self.take_step(step, epoch.session, &credentials)?;
+                    if ttl_nodes_max.is_some_and(|max| self.totals.ttl_nodes > max.max(ttl_nodes)) {
+                        return Err(Code::QuotaExceeded.into());
+                    }
                     self.effects.push(effect);
                 }
                 Ok(())

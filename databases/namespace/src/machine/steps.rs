@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stratum_stack::Read;
+use stratum_stack::{Format, Read};
 
 use super::{Create, Edit, Effect, Step, roots};
 use crate::model::acl::permission::{ADMIN, CREATE, DELETE, READ, WRITE};
@@ -58,6 +58,9 @@ impl Edit<'_> {
             ephemerals::add(self.txn, owner, &path);
             self.totals.ephemerals += 1;
         }
+        if matches!(lifetime, Lifetime::Ttl(_)) && self.txn.format() >= Format::Second {
+            self.totals.ttl_nodes += 1;
+        }
         self.schedule_reaping(&path, &node);
         let stat = node.stat();
         self.announce(Change::Created, &path, node.acl);
@@ -102,7 +105,11 @@ impl Edit<'_> {
                 ephemerals::remove(self.txn, owner, path);
                 self.totals.ephemerals -= 1;
             }
-            Lifetime::Container | Lifetime::Ttl(_) => self.cancel_reaping(path),
+            Lifetime::Container => self.cancel_reaping(path),
+            Lifetime::Ttl(_) => {
+                self.cancel_reaping(path);
+                self.totals.ttl_nodes = self.totals.ttl_nodes.saturating_sub(1);
+            }
         }
         self.announce(Change::Deleted, path, node.acl);
         self.schedule_reaping(parent_path, &parent);

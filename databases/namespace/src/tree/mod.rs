@@ -47,6 +47,8 @@ pub struct Totals {
     pub nodes: u64,
     pub ephemerals: u64,
     pub sessions: u64,
+    /// Each has a timer in every replica's memory. Those made in the first format were not counted.
+    pub ttl_nodes: u64,
 }
 
 impl Totals {

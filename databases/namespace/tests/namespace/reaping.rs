@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use stratum_namespace::model::Change;
+use stratum_namespace::frontend::Settings;
+use stratum_namespace::model::{Change, Code};
 
 use crate::support::calls::*;
-use crate::support::client::{Client, Message, event};
-use crate::support::cluster::{Cluster, simulate};
+use crate::support::client::{Client, Message, event, refused};
+use crate::support::cluster::{Cluster, simulate, simulate_with};
 
 const PROMPT: Duration = Duration::from_millis(100);
 const SECOND: Duration = Duration::from_secs(1);
@@ -56,5 +57,20 @@ fn a_node_does_not_inherit_the_end_of_an_earlier_one_with_its_name() {
         }
         cluster.sim.sleep(SECOND).await;
         client.ok(exists("/n")).await;
+    });
+}
+
+#[test]
+fn ttl_nodes_have_a_quota_and_their_end_gives_it_back() {
+    simulate_with(Settings { ttl_nodes_max: 2, ..Settings::default() }, async |cluster| {
+        let mut client = cluster.client(2).await;
+        client.ok(create_with_ttl("/brief", 1000)).await;
+        client.ok(create_with_ttl("/a", 600_000)).await;
+        assert_eq!(client.ask(create_with_ttl("/b", 600_000)).await, refused(Code::QuotaExceeded));
+        client.ok(create("/plain", PERSISTENT)).await;
+        time_until_gone(cluster, &mut client, "/brief").await;
+        client.ok(create_with_ttl("/b", 600_000)).await;
+        client.ok(delete("/a")).await;
+        client.ok(create_with_ttl("/c", 600_000)).await;
     });
 }

@@ -1,7 +1,7 @@
 //! Nested transactions, reads of the past, compactions, and leases that run out.
 
 use stratum_kv::Kv;
-use stratum_kv::machine::{Command, Proto, Reply};
+use stratum_kv::machine::{Command, LeaseQuota, Proto, Reply};
 use stratum_kv::pb::request_op::Request;
 use stratum_kv::pb::{self, RequestOp};
 use stratum_sim::kit::{Kit, Sim};
@@ -15,7 +15,11 @@ fn the_key_value_store_passes() {
 fn command(sim: &Sim, replies: &[Reply]) -> Command {
     let past = replies.first().map_or(1, |reply| reply.revision);
     match sim.below(20) {
-        0..3 => Command::Grant { id: lease(sim), ttl_seconds: 2 + sim.below(4) as i64 },
+        0..3 => {
+            let quota =
+                Some(LeaseQuota { client: "app".into(), client_leases_max: 3, leases_max: 3 });
+            Command::Grant { id: lease(sim), ttl_seconds: 2 + sim.below(4) as i64, quota }
+        }
         3 => Command::Revoke(lease(sim)),
         4 => Command::Compact(past),
         _ => Command::Write(Proto(op(sim, past, 0))),

@@ -29,7 +29,7 @@ fn command(sim: &Sim, replies: &[Reply]) -> Command {
         3 => Command::Close(epoch),
         _ => {
             let steps = (0..=sim.below(2)).map(|_| step(sim)).collect();
-            Command::Write { epoch, credentials: Default::default(), steps }
+            Command::Write { epoch, credentials: Default::default(), steps, ttl_nodes_max: Some(3) }
         }
     }
 }

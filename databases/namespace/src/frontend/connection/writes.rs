@@ -14,7 +14,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use stratum_access::SMALL_BYTES_MAX;
 use stratum_layers::sessions::InOrder;
-use stratum_stack::{Answer, Failure, FailureKind};
+use stratum_stack::{Answer, Failure, FailureKind, Format};
 
 use super::{Connection, ITEM_BYTES};
 use crate::Namespace;
@@ -176,7 +176,12 @@ impl Connection<'_> {
             Command::Close(self.epoch)
         } else {
             let steps = steps.unwrap_or_else(|| write.decode());
-            Command::Write { epoch: self.epoch, credentials: write.credentials.clone(), steps }
+            let has_ttl = |step: &Step| matches!(step, Step::Create(create) if create.ttl >= 0);
+            let is_limited = steps.iter().any(has_ttl)
+                && self.frontend.handle.replica().format() >= Format::Second;
+            let ttl_nodes_max = is_limited.then_some(self.frontend.settings.ttl_nodes_max);
+            let credentials = write.credentials.clone();
+            Command::Write { epoch: self.epoch, credentials, steps, ttl_nodes_max }
         };
         (self.pinned.propose(&command))
             .giving_way_above(if write.is_large() { 0 } else { usize::MAX })

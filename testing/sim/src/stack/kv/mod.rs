@@ -113,7 +113,12 @@ impl Workload for EtcdClients {
         let serve = move |replica: Replica| {
             let kv = replica.database::<Kv>().expect("it is served here");
             let (host, history) = (kv.host().clone(), Duration::ZERO);
-            let settings = Settings { cluster_id: 1, history, url_of: Box::new(|_| None) };
+            let settings = Settings {
+                cluster_id: 1,
+                history,
+                leases_max: u64::MAX,
+                url_of: Box::new(|_| None),
+            };
             let (frontend, open) = Frontend::open(served.clone(), kv, settings);
             let entry = (host, Arc::downgrade(&frontend));
             frontends.upgrade().map(|frontends| frontends.lock().insert(replica.node(), entry));

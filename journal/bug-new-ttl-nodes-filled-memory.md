@@ -1,0 +1,18 @@
+# TTL nodes took memory with no bound
+
+## How it showed
+By reading, as a sibling of `leases_fill_memory`. It was not measured on real processes.
+
+## Cause
+Each TTL node has a timer, and the time layer keeps every timer in memory. A TTL may be 34 years, and nothing limited their number.
+
+## Fix
+`ttl_nodes_max` (a million) limits them. A write that makes one carries the limit, and `apply` counts them in the totals. Both are so only in the
+second format. Nodes from before are not counted, and to delete one makes room for one more.
+
+## Tests
+`ttl_nodes_have_a_quota_and_their_end_gives_it_back`, seen to fail without the check.
+
+## Cost
+`Write` and the totals have a new field. The quota is for all clients together, since a node does not record who made it. ZooKeeper's errors
+have no words, so `QuotaExceeded` cannot name the setting.

@@ -15,6 +15,9 @@ use stratum_types::wire;
 
 /// A key with no hash that is written so often, and only for one partition, is that partition's.
 const EXCLUSIVE_WRITES: usize = 8;
+/// A nearly idle run writes no key so often. But it is no chance either if this many keys, and most
+/// of all, are written this often for one partition each.
+const EXCLUSIVE_KEYS_AND_WRITES: (usize, usize) = (4, 3);
 /// A small hash, such as zero, can be in a key by chance.
 const DISTINCTIVE_HASH: u64 = 1 << 48;
 
@@ -93,12 +96,17 @@ impl Placement {
                 show(key)
             );
         }
-        let exclusive = shared.iter().filter_map(|(key, writers)| {
-            let is_exclusive = writers.iter().all(|it| *it == writers[0]);
-            let place = writers[0].filter(|_| is_exclusive && writers.len() >= EXCLUSIVE_WRITES)?;
-            Some((key, place))
-        });
-        let exclusive = Vec::from_iter(exclusive);
+        let written = |times| shared.iter().filter(move |(_, writers)| writers.len() >= times);
+        let exclusive_among = |times| {
+            Vec::from_iter(written(times).filter_map(|(key, writers)| {
+                Some((key, writers[0].filter(|_| writers.iter().all(|it| *it == writers[0]))?))
+            }))
+        };
+        let (keys_min, times) = EXCLUSIVE_KEYS_AND_WRITES;
+        let mut exclusive = exclusive_among(times);
+        if exclusive.len() < keys_min.max(written(times).count() * 3 / 4) {
+            exclusive = exclusive_among(EXCLUSIVE_WRITES);
+        }
         for &(key, place) in &exclusive {
             assert!(
                 !exclusive.iter().any(|(_, it)| it.dataset == place.dataset && *it != place),

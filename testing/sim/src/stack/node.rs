@@ -64,12 +64,15 @@ impl Process {
     }
 }
 
+/// In bytes a second.
+pub const SLOWEST_SNAPSHOTS: u64 = 20_000;
+
 /// So hasty that a short outage leaves a replica behind the trim point, and so slow a transfer
 /// that faults land inside it.
 pub fn draw_layer_settings(sim: &Sim) -> LayerSettings {
     LayerSettings {
         snapshot: snapshot::Settings {
-            bytes_per_second_max: *sim.pick(&[20_000, 100_000, 1 << 30]),
+            bytes_per_second_max: *sim.pick(&[SLOWEST_SNAPSHOTS, 100_000, 1 << 30]),
             chunk_bytes: *sim.pick(&[1000, 4000]),
             patience: *sim.pick(&[ms(2000), ms(10_000)]),
         },

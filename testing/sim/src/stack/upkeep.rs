@@ -9,6 +9,7 @@ use stratum_host::sim::Sim;
 use stratum_types::NodeId;
 
 use super::StackSystem;
+use super::node::SLOWEST_SNAPSHOTS;
 use crate::cluster::RECOVERY_TIME_MAX;
 use crate::meta::site::GROUP;
 use crate::{Cluster, ms};
@@ -89,14 +90,11 @@ impl StackSystem {
         // New shards would not have the number of replicas that is expected below.
         self.stage.stop_splits();
         cluster.expect_health("after the faults").await;
-        cluster.expect_success("drains end", async || self.check_whole(&alive, None).await).await;
+        self.expect_whole("drains end", &alive, None).await;
         let replicas = *sim.pick(&[3, GROUP, GROUP]);
         cluster.expect_success("an operator is obeyed", async || self.reset(replicas).await).await;
-        let expect_whole = async |goal, alive: &[NodeId]| {
-            cluster
-                .expect_success(goal, async || self.check_whole(alive, Some(replicas)).await)
-                .await
-        };
+        let expect_whole =
+            async |goal, alive: &[NodeId]| self.expect_whole(goal, alive, Some(replicas)).await;
         expect_whole("all is in place", &alive).await;
 
         for seeds in self.site.nodes[..GROUP].chunks(2) {
@@ -126,6 +124,25 @@ impl StackSystem {
         cluster.machine(victim).kill();
         expect_whole("it is used again once mended", &self.site.nodes).await;
         sim.host().mark("upkeep.bad_disk_replaced");
+    }
+
+    /// Within the usual time. But at the slowest rate of snapshots, the copying alone can take that
+    /// long. It may then have as long again, if all else has taken under a quarter of the time.
+    async fn expect_whole(&self, goal: &str, alive: &[NodeId], replicas: Option<usize>) {
+        let sim = &self.site.sim;
+        let is_throttled = self.layers.snapshot.bytes_per_second_max == SLOWEST_SNAPSHOTS;
+        let now = || (sim.elapsed(), sim.marked("snapshot.chunk_received"));
+        let (began, mut last, mut not_copying) = (sim.elapsed(), now(), ms(0));
+        while let Err(why) = self.check_whole(alive, replicas).await {
+            let (at, chunks) = std::mem::replace(&mut last, now());
+            if chunks == last.1 {
+                not_copying += last.0 - at;
+            }
+            let is_only_slow = is_throttled && not_copying < RECOVERY_TIME_MAX / 4;
+            let time_max = RECOVERY_TIME_MAX * if is_only_slow { 2 } else { 1 };
+            assert!(last.0 - began < time_max, "Progress: {goal}: {why}");
+            sim.sleep(ms(200)).await;
+        }
     }
 
     pub(super) async fn reset(&self, replicas: usize) -> Result<(), String> {

@@ -93,6 +93,19 @@ fn a_table_is_filled_only_once_every_part_is() {
 }
 
 #[test]
+fn filling_sits_out_a_pause_that_is_longer_than_a_calls_deadline() {
+    let cluster = start(1, &[]);
+    let mut filling = stratum(&cluster, &["bench", "--keys", "300000", "--fill", "1/1"]);
+    let mut filling = filling.spawn().unwrap();
+    let first_row = ["table", "get", "bench", "--hex", "0000000000000000", "0000000000000000"];
+    assert!(comes_true(|| stratum(&cluster, &first_row).output().unwrap().status.success()));
+    cluster.pause(NodeId(1));
+    std::thread::sleep(Duration::from_secs(12));
+    cluster.resume(NodeId(1));
+    assert!(filling.wait().unwrap().success());
+}
+
+#[test]
 fn rows_that_are_only_on_the_disk_are_read_rightly_while_others_change() {
     let cluster = start(1, &["--tune", "store_memory_mib=16"]);
     printed(&cluster, &["bench", "--keys", "60000", "--fill", "1/1"]);

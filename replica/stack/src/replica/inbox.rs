@@ -204,7 +204,11 @@ impl Inbox {
         queues.others_about_until = now + OTHERS_ARE_ABOUT_FOR;
         queues.is_wrapping = true;
         let weight_max = queues.batch_weight_max();
-        queues.common.take_batch(weight_max, now)
+        let (stale, batch) =
+            (queues.common.take_stale(now), queues.common.take_batch(weight_max, now));
+        drop(queues);
+        refuse_as_stale(stale);
+        batch
     }
 
     /// The next bulky commands to send, if there are some and there is room in flight.
@@ -215,7 +219,11 @@ impl Inbox {
         let may_go = !queues.bulky.is_empty() && queues.has_room_in_flight(Class::Bulky, most);
         let weight_max = batch_size::WEIGHT_MAX.min(queues.window.bytes() / 2);
         queues.is_wrapping = may_go;
-        may_go.then(|| queues.bulky.take_batch(weight_max, now))
+        let (stale, batch) = may_go
+            .then(|| (queues.bulky.take_stale(now), queues.bulky.take_batch(weight_max, now)))?;
+        drop(queues);
+        refuse_as_stale(stale);
+        Some(batch)
     }
 
     /// When the next costly batch may go, if there is one and none is in flight.
@@ -231,7 +239,7 @@ impl Inbox {
         let batch = self.queues.lock().costly.take_batch(now);
         let (stale, fresh): (Vec<_>, _) =
             batch.into_iter().partition(|proposal| now - proposal.made > POSTPONED_FOR_MAX);
-        stale.into_iter().for_each(|proposal| proposal.into_reply_to().send(Err(overloaded())));
+        refuse_as_stale(stale);
         fresh
     }
 
@@ -336,6 +344,10 @@ impl Inbox {
         drop(self.take_urgent());
         self.abandon_in_flight();
     }
+}
+
+fn refuse_as_stale(commands: Vec<Proposal>) {
+    commands.into_iter().for_each(|proposal| proposal.into_reply_to().send(Err(overloaded())));
 }
 
 fn overloaded() -> Failure {

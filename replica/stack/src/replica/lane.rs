@@ -21,6 +21,11 @@ const OVERLOADED_BATCHES_MAX: usize = 8;
 /// For a burst or a stall: about a tenth of a second of one shard's work at full rate.
 const WAITING_MAX: usize = 32_768;
 const WAITING_BYTES_MAX: usize = 24 << 20;
+/// Callers wait about this long. Once commands have been leaving later than that for as long again,
+/// it is no passing stall: the log is slow, and spends all its time on those whose callers have left.
+const CALLERS_PATIENCE: Duration = Duration::from_secs(3);
+/// Then those that have waited this long are refused, so that the rest are answered in time.
+const WAIT_MAX_FOR_SLOW_LOG: Duration = Duration::from_secs(1);
 /// While fewer clients than this wait, another's first command would be in the next batch.
 const FEW_CLIENTS: usize = 64;
 /// A client with less than this waiting, as a few small commands, has not made the queue.
@@ -41,6 +46,9 @@ pub(super) struct Lane {
     bytes: usize,
     congestion: Congestion,
     shedding_until: Instant,
+    /// Since when the next to leave has been later than its caller waits.
+    late_since: Option<Instant>,
+    log_is_slow_until: Instant,
 }
 
 struct Waiting {
@@ -81,18 +89,41 @@ impl Lane {
         self.commands.insert(place, Waiting { proposal, arrived: now });
     }
 
+    /// The commands that are to be refused before the next batch is taken.
+    pub fn take_stale(&mut self, now: Instant) -> Vec<Proposal> {
+        let next_has_waited = |lane: &Self, time| {
+            lane.commands.first_key_value().is_some_and(|(_, next)| now - next.arrived > time)
+        };
+        self.late_since =
+            next_has_waited(self, CALLERS_PATIENCE).then(|| self.late_since.unwrap_or(now));
+        let is_slow = now < self.log_is_slow_until
+            || self.late_since.is_some_and(|since| now - since >= CALLERS_PATIENCE);
+        let mut stale = Vec::new();
+        while is_slow && next_has_waited(self, WAIT_MAX_FOR_SLOW_LOG) {
+            self.log_is_slow_until = now + CALLERS_PATIENCE;
+            stale.extend(self.pop().map(|waiting| waiting.proposal));
+        }
+        stale
+    }
+
+    fn pop(&mut self) -> Option<Waiting> {
+        let ((start, _), waiting) = self.commands.pop_first()?;
+        let proposal = &waiting.proposal;
+        if self.served_by[&proposal.client] == start + weight_of(proposal) as u64 {
+            self.served_by.remove(&proposal.client);
+        }
+        self.virtual_now = start;
+        self.bytes -= proposal.bytes().len();
+        Some(waiting)
+    }
+
     /// At least one command, if any waits.
     pub fn take_batch(&mut self, weight_max: usize, now: Instant) -> Vec<Proposal> {
         let (mut batch, mut weight, mut oldest) = (Vec::new(), 0, now);
-        while let Some(next) = self.commands.first_entry()
-            && (batch.is_empty() || weight + weight_of(&next.get().proposal) <= weight_max)
+        while let Some((_, next)) = self.commands.first_key_value()
+            && (batch.is_empty() || weight + weight_of(&next.proposal) <= weight_max)
+            && let Some(Waiting { proposal, arrived }) = self.pop()
         {
-            let ((start, _), Waiting { proposal, arrived }) = next.remove_entry();
-            if self.served_by[&proposal.client] == start + weight_of(&proposal) as u64 {
-                self.served_by.remove(&proposal.client);
-            }
-            self.virtual_now = start;
-            self.bytes -= proposal.bytes().len();
             (weight, oldest) = (weight + weight_of(&proposal), oldest.min(arrived));
             batch.push(proposal);
         }
@@ -155,6 +186,34 @@ mod tests {
     fn a_stall_of_the_log_refuses_nothing() {
         let batches = |millis| usize::from(!(1000..1400).contains(&millis));
         assert_eq!(offer(|_| 50, batches).0.len(), 0);
+    }
+
+    /// Offers a command each millisecond for 30 s, each from a client of its own, to a log that takes
+    /// a batch when `takes` says so. Returns how many were refused, and the last one's wait.
+    fn offer_slowly(takes: impl Fn(u64) -> bool) -> (usize, Duration) {
+        let (mut lane, mut refused, mut waited) = (Lane::default(), 0, Duration::ZERO);
+        for millis in 0..30_000 {
+            let (now, mut proposal) =
+                (Instant::after_boot(Duration::from_millis(millis)), command(millis, 0));
+            proposal.made = now;
+            lane.push(proposal, now);
+            if takes(millis) {
+                refused += lane.take_stale(now).len();
+                waited = now - lane.take_batch(BATCH, now)[0].made;
+            }
+        }
+        (refused, waited)
+    }
+
+    #[test]
+    fn a_slow_log_spends_its_time_on_commands_whose_callers_still_wait() {
+        let (_, waited) = offer_slowly(|millis| millis % 500 == 0);
+        assert!(waited <= WAIT_MAX_FOR_SLOW_LOG, "{waited:?}");
+    }
+
+    #[test]
+    fn a_stall_that_outlasts_the_callers_patience_refuses_nothing() {
+        assert_eq!(offer_slowly(|millis| !(1000..20_000).contains(&millis)).0, 0);
     }
 
     #[test]

@@ -120,6 +120,8 @@ struct Span {
     phase: Phase,
     time: Range<Instant>,
     unsent: AtomicU64,
+    /// Its operations that came to nothing after its end, which are no fault of a later phase.
+    late_misses: Mutex<Tally>,
 }
 
 impl<'a, W: Workload> Run<'a, W> {
@@ -136,7 +138,9 @@ impl<'a, W: Workload> Run<'a, W> {
         let mut end = timed_from;
         let spans = Vec::from_iter(phases.into_iter().map(|phase| {
             end += Duration::from_secs(phase.seconds.into());
-            Span { phase, time: std::mem::replace(&mut start, end)..end, unsent: 0.into() }
+            let (time, late_misses) =
+                (std::mem::replace(&mut start, end)..end, Mutex::new(Tally::new(W::KINDS.len())));
+            Span { phase, time, unsent: 0.into(), late_misses }
         }));
         Self { workload, options, spans, timed: timed_from..end, tallies }
     }
@@ -153,6 +157,7 @@ impl<'a, W: Workload> Run<'a, W> {
             let mut reports = Vec::from_iter(self.spans.iter().map(watch));
             for (report, span) in reports.iter_mut().zip(&self.spans) {
                 report.unsent = span.unsent.load(Relaxed);
+                report.tally.absorb(span.late_misses.lock().clone());
             }
             threads
                 .into_iter()
@@ -222,7 +227,7 @@ impl<'a, W: Workload> Run<'a, W> {
             let (now, room) = (Instant::now(), BURST_MAX.min(IN_FLIGHT_MAX - in_flight.len()));
             for due in std::iter::from_fn(|| schedule.take_due(now)).take(room) {
                 let kind = self.workload.draw_kind();
-                let begun = recorder.begin(kind, due);
+                let begun = recorder.begin(kind, due).in_phase(span.time.end, &span.late_misses);
                 in_flight.push(async move { (begun, self.workload.operate(client, kind).await) });
             }
             let Some(next_due) = schedule.next_due().filter(|_| now < span.time.end + GRACE) else {

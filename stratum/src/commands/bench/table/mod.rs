@@ -21,6 +21,8 @@ const WRITE: usize = 1;
 const PARTITION_ROWS_MAX: u64 = 10;
 /// Loading and reviewing keep about this much in flight, and write at most a quarter of it at once.
 const BULK_BYTES: u64 = 4 << 20;
+/// Each try lasts as long as the client's deadline, so this sits out a minute's trouble.
+const FILL_RETRIES_MAX: u32 = 5;
 
 #[derive(clap::Args)]
 #[group(id = "tables")]
@@ -107,9 +109,14 @@ impl Tables {
             let puts = self.numbers_in(partition).map(|number| {
                 Mutation::put(&number.to_be_bytes(), [(COLUMN, self.checker.new_value(number))])
             });
+            let mut retries_left = FILL_RETRIES_MAX;
             loop {
                 match table.write(&partition.to_be_bytes(), puts.clone()).await {
                     Err(Error::Overloaded) => {}
+                    // To write the same rows twice does no harm.
+                    Err(Error::OutcomeUnknown(_) | Error::Refused(_)) if retries_left > 0 => {
+                        retries_left -= 1;
+                    }
                     written => return written.map(drop).context("cannot load rows"),
                 }
             }

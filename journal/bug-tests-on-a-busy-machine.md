@@ -1,0 +1,36 @@
+# Tests that failed on a busy machine
+
+At e51ed8b, with a load average near 400, `make test` failed seven tests, and one of 10,300 new simulation seeds failed.
+`chaos::power_loss` and `chaos::disk_budget` were bugs of the system (D8 and D11), and have files of their own, as have the storm of
+readers and the split that passed its 5 s. These are the rest.
+
+## `chaos::switches`: a slow log served only callers who had left
+**How it showed.** On a starved etcd no write was answered for 122 s, though writes were committed.
+
+**Cause.** A replica's queue of commands was bounded in length, and not in age. Behind a log that took a few batches a second, each command
+reached the log long after its caller had given up, and the caller's retry joined the end of the same queue.
+
+**Fix.** Once commands have been leaving more than 3 s late for 3 s running, those that have waited over 1 s are refused as overloaded.
+They never reached the log, so that refusal is true. One stall, however long, still refuses nothing.
+
+**Tests.** `a_slow_log_spends_its_time_on_commands_whose_callers_still_wait` (without the fix the wait was 23.7 s), and
+`a_stall_that_outlasts_the_callers_patience_refuses_nothing`. The starved machine itself was not staged again.
+
+**Cost.** Behind a lastingly slow log, some commands are refused that would have been applied late.
+
+## `bench::rows_that_are_only_on_the_disk…`: `--fill` gave up at the first unknown outcome
+It now sends those rows again, up to five times. `filling_sits_out_a_pause_that_is_longer_than_a_calls_deadline` failed without that.
+
+## `bench::overload_is_shed…`: the surge spilt into the last phase
+`stratum bench` counted an operation in the phase in which it *ended*. A starved client learns late that its surge has failed, and those
+failures were put down to the quiet phase after it. A miss is now counted in the phase that sent it. The test is unchanged.
+`a_miss_is_counted_in_the_phase_that_sent_it` failed without that.
+
+## `stratum-sim upkeep --seed 77000380`: the test was wrong
+The seed throttles snapshots to 20 KB/s, and then asked for four rounds of them, 1 MB in all, within 55 s. The system was copying
+for nearly all of that time. The limit is still 55 s. Only at that slowest rate, and only while everything but copying has taken under a
+quarter of the limit, may it take up to 110 s. The seed passes on e51ed8b's system with this check.
+
+## `kit::sharded::a_wrong_hash_in_key_is_caught`: the kit missed a flaw in nearly idle runs
+This came up in this round. The kit caught a key without its hash only once two keys had eight writes each, which two of the test's four seeds
+reach or miss by chance. The kit now also catches it when most such keys are written three times, each for one partition. The test is unchanged.

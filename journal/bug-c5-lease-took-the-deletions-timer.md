@@ -17,5 +17,8 @@ looks once its shard is in the second format, and proposes it if need be. An ope
 `no_lease_id_takes_the_timer_of_a_large_deletion`, seen to fail with the old key.
 `a_deletion_or_a_lease_that_lost_its_timer_in_the_first_format_ends_after_an_upgrade` gets stuck in both orders, and was seen to fail without `Resume`.
 
+On real processes, once: five nodes of e51ed8b were made stuck by the first script, and upgraded one at a time. The watcher then heard of the
+deletion, the other keys were there, and a later large deletion was taken.
+
 ## Cost
 A new command, and a new key of a timer, both only in the second format. A node that starts during a large deletion has it pass over its finished part again.

@@ -138,6 +138,12 @@ impl<S: Service> Context<S> {
         self.shared.rescue(|| checkpoint.install()).await
     }
 
+    /// Says that no other replica has a store to give. One that [needs a
+    /// snapshot](Condition::NeedsSnapshot) since it met [damage](Fault::Damaged) tries its own again.
+    pub fn note_no_donor(&self) {
+        self.shared.no_donor.notify_waiters();
+    }
+
     /// Empties the store of a replica that [needs a snapshot](Condition::NeedsSnapshot), to make
     /// room for another.
     pub async fn discard_store(&self) -> Result<(), Fault> {

@@ -65,9 +65,13 @@ impl FailureKind {
 /// Why reading or applying cannot go on. Pass it on with `?`: it never becomes an answer.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Fault {
-    /// Its state cannot be trusted. It stops, and rebuilds from a peer or from the log.
+    /// Its state could not be read, or made no sense. It stops, and takes another replica's. But one
+    /// bad read or a database's bug looks the same, so if none has any, it tries its own again.
     #[error("{0}")]
     Damaged(String),
+    /// Its state is known to differ from the other replicas'. It stops, and never uses that again.
+    #[error("{0}")]
+    Diverged(String),
     /// Its store cannot use the disk. It stops, and its node starts another once the disk works.
     #[error("{0}")]
     Disk(String),

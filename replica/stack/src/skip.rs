@@ -50,7 +50,7 @@ pub(crate) fn check_obeyed(view: &View, skips: &[Skip]) -> Result<(), Fault> {
     for skip in skips.iter().filter(|skip| skip.position < view.position()) {
         if skip.era == view.era()? && !stored(view)?.contains(skip) {
             let why = format!("it applied entry {}, which an operator has skipped", skip.position);
-            return Err(Fault::Damaged(why));
+            return Err(Fault::Diverged(why));
         }
     }
     Ok(())

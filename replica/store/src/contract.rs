@@ -27,6 +27,14 @@ impl From<std::io::Error> for StoreError {
     }
 }
 
+/// One bad read must not pass for damage, so a store is given up only if it fails three times.
+pub(crate) fn retry_if_damaged<T>(
+    open: impl Fn() -> Result<T, StoreError>,
+) -> Result<T, StoreError> {
+    let is_damaged = |opened: &Result<T, _>| matches!(opened, Err(StoreError::Damaged(_)));
+    (0..2).map(|_| open()).find(|opened| !is_damaged(opened)).unwrap_or_else(open)
+}
+
 /// A key and its new value, or `None` to delete it.
 pub type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 

@@ -12,6 +12,7 @@ use stratum_host::Disk;
 use stratum_types::wire;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::contract::retry_if_damaged;
 use crate::{
     Change, Checkpoint, CheckpointFile, ColdRows, Direction, Footprint, Incoming, Lookup, Rows,
     Snapshot, Store, StoreError,
@@ -31,7 +32,11 @@ impl MemoryStore {
     /// A damaged file counts as an empty store. *Slow.*
     pub fn open(disk: Arc<dyn Disk>, file: impl Into<PathBuf>) -> Result<Self, StoreError> {
         let file = file.into();
-        let rows = disk.read_whole(&file)?.and_then(|image| from_image(&image).ok());
+        let read = || disk.read_whole(&file)?.map(|image| from_image(&image)).transpose();
+        let rows = match retry_if_damaged(read) {
+            Err(StoreError::Damaged(_)) => None,
+            read => read?,
+        };
         Ok(Self {
             disk,
             file,

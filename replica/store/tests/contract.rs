@@ -329,3 +329,22 @@ fn a_range_that_must_not_wait_gives_up_at_many_tombstones() {
         store.flush().unwrap();
     }
 }
+
+#[test]
+fn nothing_that_was_set_aside_is_ever_deleted() {
+    let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(64 << 20));
+    let root = folder.path().join("s1");
+    for value in ["1", "2"] {
+        write(&RocksStore::open(&engine, &root).unwrap(), &[("a", Some(value))]);
+        fs::write(root.join("current"), "?").unwrap();
+        drop(RocksStore::open(&engine, &root).unwrap());
+        // As if the making of the empty store had been cut short.
+        fs::remove_file(root.join("current")).unwrap();
+    }
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 3);
+    for (aside, rows) in [("s1.damaged", "a1"), ("s1.2.damaged", "a2")] {
+        let aside = folder.path().join(aside);
+        fs::write(aside.join("current"), "1").unwrap();
+        assert_eq!(all(&RocksStore::open(&engine, &aside).unwrap()), rows);
+    }
+}

@@ -77,6 +77,12 @@ fn the_whole_stack_keeps_its_promises() {
 }
 
 #[test]
+fn what_looks_like_damage_on_every_replica_loses_nothing() {
+    let report = run(stratum_sim::stack::simulate_misreads, 16);
+    assert_reached(&report, "stack", "damaged store_retried");
+}
+
+#[test]
 fn splits_keep_every_promise() {
     let report = run(stratum_sim::stack::simulate_splits, 48);
     assert_reached(&report, "split", "handed_over released taken_over swept");

@@ -84,7 +84,7 @@ impl LocalDigests {
         if agreed.is_some_and(|&agreed| agreed != mine) {
             self.context.host().mark("checksum.diverged");
             let why = format!("its digest for {question:?} is not the majority's");
-            self.report(store, Fault::Damaged(why));
+            self.report(store, Fault::Diverged(why));
         } else if agreed.is_none() && digests.values().flatten().any(|&other| other != mine) {
             tracing::error!("replicas differ on {question:?}, with no majority: {digests:x?}");
         }

@@ -11,7 +11,9 @@ use stratum_store::Checkpoint;
 use stratum_types::NodeId;
 use tokio::sync::Notify;
 
-use super::messages::{Borrow, CheckpointHandleId, IsSound, Manifest, NO_ROOM, ReadChunk};
+use super::messages::{
+    Borrow, CheckpointHandleId, IsSound, Manifest, NO_ROOM, NO_STORE, ReadChunk,
+};
 use super::{Settings, Snapshot};
 
 /// Further receivers are turned away, and try another donor or wait. If all were served at once,
@@ -80,9 +82,9 @@ impl Donor {
         Borrow(at_least, room): Borrow,
     ) -> Result<Manifest, String> {
         let (host, store) = (self.context.host(), self.context.store());
-        let position = self.context.view().map_err(|why| why.message)?.position();
+        let position = self.context.view().map_err(|why| format!("{NO_STORE}: {why}"))?.position();
         if position < at_least {
-            return Err("it is behind the trim point itself".into());
+            return Err(format!("{NO_STORE}: it is behind the trim point itself"));
         }
         let lending = self.lending.try_lock().ok();
         let Some(_lending) = lending.filter(|_| self.transfers_besides(receiver) < TRANSFERS_MAX)

@@ -6,6 +6,7 @@ use stratum_net::{Lane, Message, Request};
 use stratum_stack::Position;
 
 pub(super) const NO_ROOM: &str = "this node's disk has no room for it";
+pub(super) const NO_STORE: &str = "it has no store to give";
 
 /// Names one checkpoint at one donor.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

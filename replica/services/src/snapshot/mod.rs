@@ -12,7 +12,7 @@ mod room;
 use std::sync::Arc;
 use std::time::Duration;
 
-use stratum_stack::{Context, Service};
+use stratum_stack::{Condition, Context, Service};
 
 use self::donor::Donor;
 
@@ -47,7 +47,7 @@ impl Snapshot {
 }
 
 impl Service for Snapshot {
-    const NAME: &'static str = "snapshot";
+    const NAME: &'static str = Condition::SNAPSHOT_SERVICE;
 
     async fn run(self: Arc<Self>) {
         let donor = Donor::new(self.context.clone(), self.settings);

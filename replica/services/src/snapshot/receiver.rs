@@ -9,7 +9,9 @@ use stratum_store::Incoming;
 use stratum_types::NodeId;
 
 use super::Snapshot;
-use super::messages::{Borrow, CheckpointHandleId, IsSound, Manifest, NO_ROOM, ReadChunk};
+use super::messages::{
+    Borrow, CheckpointHandleId, IsSound, Manifest, NO_ROOM, NO_STORE, ReadChunk,
+};
 
 /// Enough to keep each connection of the bulk lane busy.
 const CHUNKS_IN_FLIGHT: usize = 12;
@@ -19,6 +21,14 @@ const FINDING_PAUSE: Duration = Duration::from_millis(20);
 const QUIET_WAIT: Duration = Duration::from_secs(2);
 /// A donor must flush before it can lend, which may wait for its compactions.
 const BORROW_WAIT: Duration = Duration::from_secs(60);
+/// How long a replica that has met damage looks for a donor before each new try of its own store.
+const OWN_STORE_PAUSE: Duration = Duration::from_secs(2);
+
+struct NoSnapshot {
+    why: String,
+    /// Whether any replica that answered has a store to give, even if it did not give it.
+    has_donor: bool,
+}
 
 impl Snapshot {
     pub(super) async fn fetch_whenever_needed(&self) {
@@ -36,7 +46,13 @@ impl Snapshot {
     async fn rescue_at_last(&self) {
         let (host, mut complaint) = (self.context.host(), String::new());
         let (began, mut _needs_no_log) = (host.now(), None);
-        while let Err(why) = self.rescue().await {
+        let mut own_store_due = began + OWN_STORE_PAUSE;
+        while let Err(NoSnapshot { why, has_donor }) = self.rescue().await {
+            // A node that is cut off from its log could not serve anyway.
+            if !has_donor && host.now() >= own_store_due && self.context.log().check().is_ok() {
+                self.context.note_no_donor();
+                own_store_due = host.now() + OWN_STORE_PAUSE;
+            }
             // Room may be long in coming, and the log must not fill the other disks meanwhile.
             _needs_no_log = why.contains(NO_ROOM).then(|| self.context.pin(Position::MAX));
             if why != complaint && host.now() - began > QUIET_WAIT {
@@ -49,12 +65,14 @@ impl Snapshot {
         self.context.metrics().counter("snapshots_installed", "Snapshots installed").inc();
     }
 
-    async fn rescue(&self) -> Result<(), String> {
-        let mut refusals = Vec::new();
+    async fn rescue(&self) -> Result<(), NoSnapshot> {
+        let (mut refusals, mut has_donor) = (Vec::new(), false);
         for donor in self.donors() {
             let borrow = Borrow(self.context.log().trimmed(), self.room_at_best());
-            let borrowing = self.context.peers().call(donor, &borrow, BORROW_WAIT);
-            let result = match borrowing.await.unwrap_or_else(|error| Err(error.to_string())) {
+            let answer = self.context.peers().call(donor, &borrow, BORROW_WAIT).await;
+            has_donor |=
+                answer.is_ok() && !matches!(&answer, Ok(Err(why)) if why.starts_with(NO_STORE));
+            let result = match answer.unwrap_or_else(|error| Err(error.to_string())) {
                 Ok(manifest) => self.fetch(donor, manifest).await.inspect_err(|_| {
                     self.context.host().mark("snapshot.transfer_failed");
                 }),
@@ -66,7 +84,8 @@ impl Snapshot {
             }
         }
         refusals.sort();
-        Err(format!("no other replica could give one ({})", refusals.join("; ")))
+        let why = format!("no other replica could give one ({})", refusals.join("; "));
+        Err(NoSnapshot { why, has_donor })
     }
 
     /// In random order, but with the leader, which is the busiest, last.
@@ -84,17 +103,22 @@ impl Snapshot {
         let (_pin, checkpoint_handle) =
             (self.context.pin(manifest.position), manifest.checkpoint_handle);
         let size: u64 = manifest.files.iter().map(|(_, size)| size).sum();
-        let mut room = self.make_room(size).await?;
+        let mut room = self.make_room(size, self.until_sound(donor, checkpoint_handle)).await?;
         tracing::info!("fetching a snapshot of {size} bytes from {donor}");
         let incoming = tokio::select! {
             biased;
             fetched = self.fetch_files(donor, manifest, &mut room) => fetched?,
             why = self.keep_checkpoint_handle(donor, checkpoint_handle) => return Err(why),
         };
-        while !self.ask(donor, &IsSound(checkpoint_handle)).await? {
+        self.until_sound(donor, checkpoint_handle).await?;
+        self.context.install(incoming).await.map_err(text)
+    }
+
+    async fn until_sound(&self, donor: NodeId, handle: CheckpointHandleId) -> Result<(), String> {
+        while !self.ask(donor, &IsSound(handle)).await? {
             self.context.host().sleep(FINDING_PAUSE).await;
         }
-        self.context.install(incoming).await.map_err(text)
+        Ok(())
     }
 
     /// A handle that goes unused lapses, and one chunk may take long to write. Ends if it is

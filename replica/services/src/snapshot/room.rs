@@ -16,14 +16,19 @@ impl Snapshot {
         old.saturating_add_signed(self.context.quota().budget().last_headroom().room_for_repair())
     }
 
-    /// The old store is kept until the new one is whole, unless there is room for only one. It is
-    /// damaged or behind the trim point, so nothing counts it as a copy, and a donor has a better.
-    pub(super) async fn make_room(&self, bytes: u64) -> Result<Claim, String> {
+    /// The old store is kept until the new one is whole, unless there is room for only one. It may
+    /// be intact, so even then it goes only once the donor has found its own to be sound.
+    pub(super) async fn make_room(
+        &self,
+        bytes: u64,
+        donor_is_sound: impl Future<Output = Result<(), String>>,
+    ) -> Result<Claim, String> {
         let (budget, host) = (self.context.quota().budget(), self.context.host());
         let mut claimed = budget.claim_store(bytes).await;
         if let Err(Shortfall(missing)) = claimed
             && missing <= Headroom::cost_of_store(self.context.store().size())
         {
+            donor_is_sound.await?;
             tracing::warn!("discarding this replica's old store, to make room for a snapshot");
             host.mark("snapshot.old_store_discarded");
             self.context.discard_store().await.map_err(|why| why.to_string())?;

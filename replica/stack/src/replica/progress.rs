@@ -1,9 +1,11 @@
-//! Where the apply thread is. Only that thread writes it, and a panic or a hang leaves it as it
-//! was.
+//! Where the apply thread is. Only that thread writes it, and a panic, a hang or damage leaves it
+//! as it was.
 
 use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use stratum_types::Position;
+
+use crate::Fault;
 
 /// It changes with every command, so it has a cache line to itself.
 #[derive(Default)]
@@ -48,11 +50,17 @@ impl Progress {
     }
 
     #[inline]
-    pub fn within<T>(&self, level: usize, work: impl FnOnce() -> T) -> T {
+    pub fn within<T>(
+        &self,
+        level: usize,
+        work: impl FnOnce() -> Result<T, Fault>,
+    ) -> Result<T, Fault> {
         let outer = self.level.load(Relaxed);
         self.level.store(level, Relaxed);
         let result = work();
-        self.level.store(outer, Relaxed);
+        if !matches!(result, Err(Fault::Damaged(_))) {
+            self.level.store(outer, Relaxed);
+        }
         result
     }
 

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use stratum_store::Store;
+use stratum_store::{Store, StoreError};
 use stratum_types::Position;
 
 use super::player::Stop;
@@ -11,8 +11,10 @@ use super::{Condition, Replica};
 use crate::state::PLAYER;
 use crate::{Fault, Read, View};
 
-/// In the player's keyspace: why this store must not be used, even after a restart.
+/// In the player's keyspace: why this store is to be replaced, even after a restart.
 const CONDEMNED: &[u8] = b"condemned";
+/// How that begins if the store has diverged. Earlier builds wrote all but the first.
+const DIVERGENCES: [&str; 3] = ["it has diverged: ", "its digest for ", "it applied entry "];
 /// Keeps a fault that recurs from spinning.
 const REPLAY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -50,52 +52,79 @@ impl Replica {
     }
 
     async fn recover(&self, stop: Stop) -> Result<(), Fault> {
-        let (host, store) = (self.shared.peers.host(), self.shared.store.clone());
-        let why = match stop {
+        match stop {
             Stop::Fault(fatal @ (Fault::Fatal(_) | Fault::Disk(_) | Fault::OverBudget)) => {
-                return Err(fatal);
+                Err(fatal)
             }
             Stop::AwaitsSkip(skips) => {
                 self.until_skips_differ(&skips).await;
                 self.shared.stop(Condition::Loading);
-                return Ok(());
+                Ok(())
             }
-            Stop::Trimmed => "the log was trimmed past it".to_owned(),
-            Stop::Fault(Fault::Damaged(why)) => {
-                tracing::error!(shard = %self.shared.shard, "the replica must rebuild: {why}");
-                host.mark("stack.damaged");
-                self.shared.stop(Condition::Loading);
-                let _alone = self.shared.replacing_store.lock().await;
-                if self.shared.log.trimmed() == Position::ZERO {
-                    host.mark("stack.replayed_from_the_start");
-                    host.unblock(move || store.clear()).await?;
-                    host.sleep(REPLAY_PAUSE).await;
-                    return Ok(());
-                }
-                let reason = why.clone();
-                host.unblock(move || condemn(&*store, reason)).await;
-                why
+            Stop::Trimmed => {
+                self.until_rescued("the log was trimmed past it".into()).await;
+                Ok(())
             }
-        };
-        host.mark("stack.needs_snapshot");
+            Stop::Fault(Fault::Damaged(why)) => self.replace_store(why, false).await,
+            Stop::Fault(Fault::Diverged(why)) => self.replace_store(why, true).await,
+        }
+    }
+
+    /// Every replica may have met the same fault, so the store stays until another has come.
+    async fn replace_store(&self, why: String, has_diverged: bool) -> Result<(), Fault> {
+        let (host, store) = (self.shared.peers.host(), self.shared.store.clone());
+        tracing::error!(shard = %self.shared.shard, "the replica must rebuild: {why}");
+        host.mark("stack.damaged");
+        self.shared.stop(Condition::Loading);
+        let alone = self.shared.replacing_store.lock().await;
+        // Where there are snapshots, the log may be about to be trimmed on this very store's word.
+        let has_snapshots = self.levels.iter().any(|it| it.name == Condition::SNAPSHOT_SERVICE);
+        if !has_snapshots && self.shared.log.trimmed() == Position::ZERO {
+            host.mark("stack.replayed_from_the_start");
+            host.unblock(move || store.clear()).await?;
+            host.sleep(REPLAY_PAUSE).await;
+            return Ok(());
+        }
+        let prefix = if has_diverged && !is_divergence(&why) { DIVERGENCES[0] } else { "" };
+        let mark = format!("{prefix}{why}");
+        let _shows_its_damage_again = host.unblock(move || set_mark(&*store, Some(&mark))).await;
+        drop(alone);
+        tokio::select! {
+            biased;
+            () = self.until_rescued(why) => Ok(()),
+            () = self.shared.no_donor.notified(), if !has_diverged => self.retry_store().await,
+        }
+    }
+
+    async fn until_rescued(&self, why: String) {
+        self.shared.peers.host().mark("stack.needs_snapshot");
         self.shared.stop(Condition::NeedsSnapshot(why));
         let mut condition = self.shared.condition.subscribe();
         let _ = condition.wait_for(|condition| matches!(condition, Condition::Loading)).await;
-        Ok(())
+    }
+
+    async fn retry_store(&self) -> Result<(), Fault> {
+        let (shard, store) = (self.shared.shard, self.shared.store.clone());
+        tracing::warn!(%shard, "no other replica has a store, so this one tries its own again");
+        self.shared.peers.host().mark("stack.store_retried");
+        // After one bad read in a compaction, RocksDB takes no writes until it is opened again.
+        let unmarked = self.shared.rescue(move || set_mark(&*store, None)).await;
+        unmarked.map_err(|fault| Fault::Disk(fault.to_string()))
     }
 }
 
-/// A store too damaged to take the mark will show its damage again by itself.
-fn condemn(store: &dyn Store, why: String) {
+fn set_mark(store: &dyn Store, why: Option<&str>) -> Result<(), StoreError> {
     let key = [&PLAYER.bytes(), CONDEMNED].concat();
-    let _ = store
-        .write(&mut [(&key[..], Some(why.as_bytes()))].into_iter())
-        .and_then(|()| store.flush());
+    store.write(&mut [(&key[..], why.map(str::as_bytes))].into_iter())?;
+    store.flush()
+}
+
+fn is_divergence(mark: &str) -> bool {
+    DIVERGENCES.iter().any(|start| mark.starts_with(start))
 }
 
 pub(super) fn check_not_condemned(player: &View) -> Result<(), Fault> {
-    match player.get(CONDEMNED)? {
-        Some(why) => Err(Fault::Damaged(String::from_utf8_lossy(&why).into_owned())),
-        None => Ok(()),
-    }
+    let Some(mark) = player.get(CONDEMNED)? else { return Ok(()) };
+    let why = String::from_utf8_lossy(&mark).into_owned();
+    Err(if is_divergence(&why) { Fault::Diverged(why) } else { Fault::Damaged(why) })
 }

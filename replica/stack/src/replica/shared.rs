@@ -37,6 +37,9 @@ pub enum Condition {
 }
 
 impl Condition {
+    /// The name of the service that gives a replica the snapshot that it needs.
+    pub const SNAPSHOT_SERVICE: &str = "snapshot";
+
     pub fn view(&self) -> Result<&View, Failure> {
         let state = match self {
             Self::Playing(view) => return Ok(view),
@@ -79,6 +82,8 @@ pub(crate) struct Shared {
     pub left: Notify,
     pub is_stepped_down: AtomicBool,
     pub disk_failed: Notify,
+    /// No other replica has a store to give.
+    pub no_donor: Notify,
     /// A fault found outside the player, until the player has stopped for it.
     fault: Mutex<Option<Fault>>,
     reported: Notify,
@@ -113,6 +118,7 @@ impl Shared {
             left: Notify::new(),
             is_stepped_down: AtomicBool::new(false),
             disk_failed: Notify::new(),
+            no_donor: Notify::new(),
             fault: Mutex::default(),
             reported: Notify::new(),
             replacing_store: Default::default(),

@@ -1,4 +1,5 @@
-//! An entry that panics or hangs in apply. It halts this replica, and nothing else.
+//! An entry that panics, hangs, or meets damage again in apply. It halts this replica, and nothing
+//! else.
 //!
 //! An operator may [`Skip`] it only if no replica has ever applied it. So a replica that has been
 //! stuck at an entry stores nothing more until [`Log::confirm`](crate::Log::confirm) has ruled
@@ -83,6 +84,8 @@ pub(super) struct Stuck {
     /// Its earlier incarnations applied nothing from here on, and this one nothing from there.
     untouched_from: Option<Position>,
     stored_until: Position,
+    /// The last entry that met damage in apply.
+    damaged_at: Option<Position>,
 }
 
 /// Clears the gauge when the replica goes on, or goes away.
@@ -171,6 +174,14 @@ impl Replica {
                 self.halt_at(base, point, None).await;
             }
         }
+    }
+
+    /// Notes that apply has just met damage, and says where if that entry has done so before. It was
+    /// no passing error then, and no other replica had a store that is past the entry.
+    pub(super) fn damage_recurs(&self) -> Option<Point> {
+        let point = self.levels.progress.point()?;
+        let before = self.shared.stuck.lock().damaged_at.replace(point.position);
+        (before == Some(point.position)).then_some(point)
     }
 
     /// Does nothing if the apply thread has moved on from `point`.

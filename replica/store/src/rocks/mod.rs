@@ -26,6 +26,7 @@ use rocksdb::{BottommostLevelCompaction, CompactOptions, Options};
 pub use self::engine::RocksEngine;
 use self::generation::Generation;
 use self::transfer::{ArrivingFiles, LinkedFiles};
+use crate::contract::retry_if_damaged;
 use crate::{Change, Checkpoint, Footprint, Incoming, Snapshot, Store, StoreError};
 use stratum_host::assert_not_control;
 
@@ -49,7 +50,7 @@ impl RocksStore {
     pub fn open(engine: &RocksEngine, root: &Path) -> Result<Self, StoreError> {
         fs::create_dir_all(root)?;
         let options = engine.options();
-        let generation = match open_current(root, &options) {
+        let generation = match retry_if_damaged(|| open_current(root, &options)) {
             Ok(Some(generation)) => generation,
             Ok(None) => start_afresh(root, &options)?,
             Err(damage @ StoreError::Damaged(_)) => {
@@ -153,34 +154,54 @@ fn sorted_files_in(folder: &Path) -> impl Iterator<Item = (PathBuf, fs::Metadata
     files.filter(|(path, _)| path.extension().is_some_and(|it| it == "sst"))
 }
 
-/// `None` if there has never been a store here.
+/// `None` if there has never been a store here, or its making was cut short.
 fn open_current(root: &Path, options: &Options) -> Result<Option<Arc<Generation>>, StoreError> {
-    if fs::read_dir(root)?.next().is_none() {
-        return Ok(None);
-    }
     let pointer = match fs::read(root.join(CURRENT)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !has_rows(root)? => {
+            remove_leftovers(root, None)?;
+            return Ok(None);
+        }
         Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
         read => read?,
     };
     let number = String::from_utf8_lossy(&pointer).trim().parse();
     let number = number.map_err(|_| StoreError::Damaged(format!("{CURRENT:?} is unreadable")))?;
     let generation = Generation::open(root, number, options)?;
+    remove_leftovers(root, Some(number))?;
+    Ok(Some(generation))
+}
+
+/// Rows are only ever in sorted files.
+fn has_rows(folder: &Path) -> io::Result<bool> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let (path, is_folder) = (entry.path(), entry.file_type()?.is_dir());
+        if path.extension().is_some_and(|it| it == "sst") || is_folder && has_rows(&path)? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn remove_leftovers(root: &Path, current: Option<u64>) -> io::Result<()> {
+    let kept = current.map(|number| Generation::folder(root, number));
     for entry in fs::read_dir(root)? {
         let leftover = entry?.path();
-        if leftover.is_dir() && leftover != Generation::folder(root, number) {
+        if leftover.is_dir() && Some(&leftover) != kept.as_ref() {
             fs::remove_dir_all(leftover)?;
         } else if leftover.extension().is_some_and(|extension| extension == "sst") {
             fs::remove_file(leftover)?;
         }
     }
-    Ok(Some(generation))
+    Ok(())
 }
 
-/// Replaces whatever was set aside before.
+/// What was set aside before stays too: the store that followed it may never have been filled.
 fn set_aside(root: &Path) -> io::Result<PathBuf> {
-    let aside = root.with_extension("damaged");
-    if aside.exists() {
-        fs::remove_dir_all(&aside)?;
+    let (mut aside, mut number) = (root.with_extension("damaged"), 1);
+    while aside.try_exists()? {
+        number += 1;
+        aside = root.with_extension(format!("{number}.damaged"));
     }
     fs::rename(root, &aside)?;
     fs::create_dir(root)?;

@@ -105,8 +105,12 @@ impl StackSystem {
 
     fn check_no_false_alarm(&self) {
         for alarm in ["checksum.diverged", "stack.damaged"] {
-            let is_due = self.hazard == Hazard::Divergence || self.site.sim.marked(alarm) == 0;
-            assert!(is_due, "NoFalseAlarm: {alarm} was marked, but no replica was tampered with");
+            let is_due = self.hazard == Hazard::Divergence
+                || (self.hazard, alarm) == (Hazard::Misread, "stack.damaged");
+            assert!(
+                is_due || self.site.sim.marked(alarm) == 0,
+                "NoFalseAlarm: {alarm} was marked, but no replica was tampered with"
+            );
         }
     }
 }

@@ -107,6 +107,8 @@ enum Hazard {
     FrozenClocks,
     /// One replica's state goes wrong, and only the checksum layer can tell.
     Divergence,
+    /// Every replica of a shard takes its sound store for damaged, as after a database's bug.
+    Misread,
     /// Nodes stay up and make no progress, and nothing else goes wrong.
     Stall,
 }
@@ -118,6 +120,14 @@ pub fn simulate(sim: &Sim) -> Result<(), String> {
 /// As [`simulate`], while the table's shards split.
 pub fn simulate_splits(sim: &Sim) -> Result<(), String> {
     run(sim, |sim| StackSystem::draw(sim).with_splits())
+}
+
+/// As [`simulate`], while all of a shard's replicas meet what looks like damage.
+pub fn simulate_misreads(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| {
+        let system = StackSystem { hazard: Hazard::Misread, ..StackSystem::draw(sim) };
+        if sim.chance(0.3) { system.with_splits() } else { system }
+    })
 }
 
 /// As [`simulate`], while log servers relay records.
@@ -298,7 +308,7 @@ impl StackSystem {
         let mut faults = match self.hazard {
             Hazard::Amnesia => Fault::ALL.into(),
             Hazard::FrozenClocks => [&Fault::ALL[..], &[Fault::Freeze; 8]].concat(),
-            Hazard::Divergence | Hazard::Stall => Fault::without_amnesia(),
+            Hazard::Divergence | Hazard::Misread | Hazard::Stall => Fault::without_amnesia(),
         };
         faults.push(Fault::LongIsolation);
         faults.extend((self.hazard != Hazard::Divergence).then_some(Fault::ForeignDisk));

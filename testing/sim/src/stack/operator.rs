@@ -8,7 +8,8 @@ use stratum_layers::checksum::Checksum;
 use stratum_layers::lease::Lease;
 use stratum_layers::observe::Observe;
 use stratum_log::Change;
-use stratum_stack::Layer;
+use stratum_stack::{Fault, Layer};
+use stratum_table::Table;
 use stratum_types::LogId;
 
 use super::inspector::Inspector;
@@ -21,7 +22,7 @@ const SWITCHES: [&str; 5] =
 impl StackSystem {
     /// Dropping this abandons the commands that are under way.
     pub(super) async fn operate(self: Arc<Self>) {
-        futures::join!(self.keep_commanding(), self.diverge_once());
+        futures::join!(self.keep_commanding(), self.diverge_once(), self.keep_misreading());
     }
 
     async fn keep_commanding(self: &Arc<Self>) {
@@ -67,6 +68,22 @@ impl StackSystem {
                 let on = may_be_on && sim.chance(0.6);
                 tracing::info!(on, "operator: {layer} is to be switched on {shard}");
                 node.switch_layer(shard, layer.into(), on).await.map(|()| "operator.switched")
+            }
+        }
+    }
+
+    async fn keep_misreading(&self) {
+        let sim = &self.site.sim;
+        if self.hazard != Hazard::Misread {
+            return;
+        }
+        loop {
+            sim.sleep(sim.between(ms(0)..FAULT_TIME)).await;
+            let shard = *sim.pick(&self.stage.known_shards());
+            tracing::info!("fault.misread {shard}");
+            for replica in self.site.nodes.iter().filter_map(|&it| self.stage.replica(it, shard)) {
+                let table = replica.database::<Table>().expect("every stack has it");
+                table.report(Fault::Damaged("a row was misread".into()));
             }
         }
     }

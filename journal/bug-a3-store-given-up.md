@@ -1,0 +1,34 @@
+# A store was given up before another copy was sure
+
+## How it showed
+- `one_bad_read_ends_lone_store`: one wrong bit in one read ended a one-node cluster for good.
+- `patches/damage_on_every_replica.patch`: a database's bug that reads as damage condemned all five stores.
+- `damaged_store_set_aside_twice`: the only store was set aside, and then deleted to make room for a half-made empty one.
+- `promises/divergence.py young` (E1) has the cause of the second point below.
+
+## Cause
+Whatever looked like damage was final, whether or not another copy existed. The same habit had two more places:
+- A replica whose log was not trimmed yet emptied its store to play the log again. A trim could be under way on that store's word.
+- A receiver that was short of room emptied its store before the donor had examined its own.
+
+## Fix
+- `Fault::Damaged` still marks the store and asks for a snapshot. But if the log works, and no replica that answers has a store to
+  give, the mark is taken off and the store is tried again, every 2 s. That also revives stores that e51ed8b condemned.
+- An entry that meets damage twice is reported as stuck, so `stratum shard skip` gets past it.
+- `Fault::Diverged` is new, for a store that a majority has outvoted or that applied a skipped entry. That is never tried again.
+- A stack with a snapshot service never empties a store to play the log again.
+- A store is emptied for room only once the donor has found its own sound.
+- Opening is tried three times. What is set aside gets a name of its own, and is never deleted. A half-made store, which has no
+  sorted file and so no row, is simply made again.
+
+## Tests
+`replica/services/tests/damage_on_every_replica.rs`, `nothing_that_was_set_aside_is_ever_deleted`, and the new simulation `misreads`,
+in which all replicas of a shard report damage amid the other faults (trap 31).
+With the fix taken out, all of them failed but the control and `a_store_that_has_diverged_is_never_tried_again`, which guards the fix.
+The three tries at opening, and the wait for the donor's finding, have no test of their own.
+
+## Cost
+No format or message changes. Folders that were set aside stay until an operator deletes them. A lone replica with lasting damage
+no longer mends itself from a log that was never trimmed: move its store away, and it does. A donor of e51ed8b does not say that it
+has no store, so a store is tried again only once the replicas that answer are upgraded. `stratum recover` still passes over a store
+while it bears the mark.

@@ -194,3 +194,35 @@ fn a_replica_that_cannot_learn_the_time_refuses_commands_until_it_can() {
         assert!(error(sim, &shard, 1).await < SECOND / 2);
     });
 }
+
+#[test]
+fn a_running_clock_decides_between_two_wall_clocks_that_disagree() {
+    with_replicas(3, async |sim, mut shard| {
+        send(&shard, 1, Cancel(0)).await;
+        shard.machine(3).kill();
+        sim.sleep(SECOND * 40).await;
+        shard.machine(2).step_wall_clock(*sim.pick(&[YEAR_MS, -YEAR_MS, -30_000]));
+        shard.restart(2).await;
+        for node in [2, 1, 1, 2] {
+            assert!(error(sim, &shard, node).await < SECOND / 10);
+            sim.sleep(SECOND * 100).await;
+        }
+    });
+}
+
+#[test]
+fn two_replicas_that_start_with_wall_clocks_that_disagree_wait_for_a_third() {
+    with_replicas(3, async |sim, mut shard| {
+        send(&shard, 1, Cancel(0)).await;
+        (1..=3).for_each(|node| shard.machine(node).kill());
+        sim.sleep(SECOND * 600).await;
+        shard.machine(2).step_wall_clock(-YEAR_MS);
+        shard.restart(1).await;
+        shard.restart(2).await;
+        let refusal = shard.database::<Bells>(1).propose(&Cancel(0)).await.unwrap_err();
+        assert!(refusal.message.contains("wall clocks disagree"), "{refusal}");
+        shard.restart(3).await;
+        sim.sleep(SECOND * 2).await;
+        assert!(error(sim, &shard, 2).await < SECOND / 10);
+    });
+}

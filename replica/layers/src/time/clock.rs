@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use stratum_host::{Instant, WallTime};
@@ -19,6 +20,8 @@ const FIRST_POLL_WAIT: Duration = Duration::from_secs(1);
 const FIRST_READINGS: usize = 3;
 /// How far a wall clock that has no other to check it can move a running clock, in one poll.
 const LONE_STEP_MAX: Duration = Duration::from_secs(1);
+/// Of two wall clocks that are further apart one is wrong, and they cannot say which.
+const DISAGREEMENT_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct ReadWallClock;
@@ -29,6 +32,18 @@ impl Message for ReadWallClock {
 
 impl Request for ReadWallClock {
     type Reply = WallTime;
+}
+
+/// Asks what a replica last made of the wall clocks, counted on by its steady clock.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ReadRunningClock;
+
+impl Message for ReadRunningClock {
+    const NAME: &'static str = "time.read_running_clock";
+}
+
+impl Request for ReadRunningClock {
+    type Reply = Option<WallTime>;
 }
 
 /// What a wall clock said, and when.
@@ -45,7 +60,11 @@ impl Clock {
     pub fn read(&self, now: Instant) -> Option<WallTime> {
         // A little slow, so that a log which has got ahead of the wall clocks comes back to them.
         let by_log = self.log.map(|(time, then)| time + (now - then) / 16 * 15);
-        by_log.max(self.wall_clocks.map(|(time, then)| time + (now - then)))
+        by_log.max(self.by_wall_clocks(now))
+    }
+
+    pub fn by_wall_clocks(&self, now: Instant) -> Option<WallTime> {
+        self.wall_clocks.map(|(time, then)| time + (now - then))
     }
 
     pub fn is_set(&self) -> bool {
@@ -74,8 +93,33 @@ impl Clock {
 }
 
 /// The wall clocks of a majority of `replicas` at least, or fewer of many for a clock that is not
-/// set.
+/// set. If those are two that disagree, there must be a running clock to decide between them.
 pub(super) async fn poll(peers: &Peers, replicas: &[NodeId], is_set: bool) -> Option<Vec<Reading>> {
+    let mut readings = read_wall_clocks(peers, replicas, is_set).await?;
+    if let [(one, earlier), (other, later)] = readings[..]
+        && (one + (later - earlier)).0.abs_diff(other.0) > DISAGREEMENT_MAX.as_millis() as u64
+    {
+        peers.host().mark("time.two_disagree");
+        readings.push(latest_running_clock(peers, replicas).await?);
+    }
+    Some(readings)
+}
+
+/// A steady clock may have stood still, but does not jump ahead. So the latest is the best.
+async fn latest_running_clock(peers: &Peers, replicas: &[NodeId]) -> Option<Reading> {
+    let (host, began) = (peers.host(), peers.host().now());
+    let read = |&node| async move {
+        let time = peers.call(node, &ReadRunningClock, POLL_WAIT).await.ok()??;
+        Some((time, host.now())).filter(|&(_, then)| then - began <= POLL_WAIT)
+    };
+    join_all(replicas.iter().map(read)).await.into_iter().flatten().max()
+}
+
+async fn read_wall_clocks(
+    peers: &Peers,
+    replicas: &[NodeId],
+    is_set: bool,
+) -> Option<Vec<Reading>> {
     let (host, majority) = (peers.host(), replicas.len() / 2 + 1);
     let (wait, needed) = match is_set {
         true => (POLL_WAIT, majority),

@@ -17,7 +17,7 @@ use stratum_stack::{
 use stratum_types::wire;
 use tokio::sync::Notify;
 
-use self::clock::{Clock, ReadWallClock};
+use self::clock::{Clock, ReadRunningClock, ReadWallClock};
 
 const NOW: &[u8] = b"now";
 /// Followed by the asker and its key. The value is when the timer is due, and its command.
@@ -249,7 +249,8 @@ impl Layer for Time {
 /// Its roles.
 impl Time {
     fn check_ready(&self) -> Result<(), String> {
-        let why = "this replica has just started, and too few others answer to tell it the time";
+        let why = "this replica has just started, and too few others answer to tell it the time, \
+                   or their wall clocks disagree";
         self.stamp().map(drop).ok_or_else(|| why.into())
     }
 
@@ -274,6 +275,11 @@ impl Time {
         let host = self.context.host().clone();
         let _serving = self.context.peers().serve(move |_, ReadWallClock, responder| {
             responder.reply(&host.wall_time());
+        });
+        let time = self.clone();
+        let _deciding = self.context.peers().serve(move |_, ReadRunningClock, responder| {
+            let running = time.state.lock().clock.by_wall_clocks(time.context.host().now());
+            responder.reply(&running);
         });
         futures::future::join(self.keep_ticking(), self.keep_reading_wall_clocks()).await;
     }

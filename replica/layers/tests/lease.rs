@@ -140,3 +140,16 @@ fn a_followers_read_asks_the_holder_and_falls_back_to_the_log() {
         assert_eq!((count_at_n3().await, shard.log.barriers()), (Ok(1), barriers + 1));
     });
 }
+
+#[test]
+fn a_holder_whose_steady_clock_stood_still_learns_of_it_from_its_wall_clock() {
+    with_lease_at_n1(async |sim, shard| {
+        shard.machine(1).freeze();
+        shard.isolate(1);
+        shard.database::<Counters>(2).propose(&ONE).await.unwrap().unwrap();
+        sim.sleep(MILLISECOND * 10_000).await;
+        shard.machine(1).step_wall_clock(10_000);
+        shard.machine(1).resume();
+        assert_eq!(local_count(&shard, 1), None);
+    });
+}

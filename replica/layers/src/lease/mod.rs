@@ -5,7 +5,8 @@
 //! claim out. So any node may write, the holder's reads wait for nothing, and a follower cannot
 //! show a write that the holder would then miss.
 //!
-//! It assumes that steady clocks differ in rate by under 2%, and that none stops.
+//! It assumes that steady clocks differ in rate by under 2%, and that a holder's steady clock and
+//! its wall clock never both stop. It serves only while neither says that the term is over.
 
 mod asking;
 
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_host::{Counter, Instant};
+use stratum_host::{Counter, Instant, WallTime};
 use stratum_net::{Handler, Lane, Message};
 use stratum_stack::{Applied, Context, Entry, Fault, Layer, LayerTxn, Position, Read, Roles, View};
 use stratum_types::NodeId;
@@ -90,6 +91,8 @@ pub struct Lease {
     local: Mutex<Local>,
     /// Until when this replica may serve reads, in nanoseconds of its steady clock.
     serves_until: AtomicU64,
+    /// The same by its wall clock, which may be the only one to show that a machine was frozen.
+    serves_until_wall: AtomicU64,
     /// Some replica has applied everything before this position.
     cleared: Arc<AtomicU64>,
     /// Reads since the last look.
@@ -107,6 +110,8 @@ struct Local {
     in_force: Option<(Claim, Instant)>,
     /// Whose claim the store has, even if it is over. Reading it there might wait for the disk.
     last_claimant: Option<LeaseHolder>,
+    /// When this replica sent its latest claim, by its steady clock and by its wall clock.
+    last_sent: (Duration, WallTime),
     /// Until when other replicas may be waiting for this one's word.
     announces_until: Instant,
     /// When this replica knew how much to be committed, oldest first.
@@ -130,6 +135,7 @@ impl Lease {
                 settings,
                 local: Mutex::default(),
                 serves_until: AtomicU64::new(0),
+                serves_until_wall: AtomicU64::new(0),
                 cleared,
                 reads: AtomicU32::new(0),
                 first_read: Notify::new(),
@@ -150,6 +156,11 @@ impl Lease {
 
     fn now(&self) -> Instant {
         self.context.host().now()
+    }
+
+    fn has_run_out(&self, serves_until: u64) -> bool {
+        self.now().since_boot() >= Duration::from_nanos(serves_until)
+            || self.context.host().wall_time().0 >= self.serves_until_wall.load(SeqCst)
     }
 
     /// Notes what is committed, and returns the earliest time at which `position` was seen to be.
@@ -185,9 +196,11 @@ impl Lease {
                 false => (usual, RENEWALS_PER_TERM),
                 true => (usual.mul_f32(QUIET_TERM_FACTOR), QUIET_RENEWALS_PER_TERM),
             };
-            let (sent, lease_holder) = (self.now(), self.local.lock().lease_holder);
+            let (sent, sent_wall) = (self.now(), host.wall_time());
+            let lease_holder = self.local.lock().lease_holder;
             let claim =
                 Claim { node: self.context.me(), lease_holder, sent: sent.since_boot(), term };
+            self.local.lock().last_sent = (claim.sent, sent_wall);
             let from = self.context.view().ok().and(self.local.lock().last_claimant);
             // A claim that fails only leaves reads to the barrier.
             let _ = self.context.propose(&Header::Claim { claim, from }).await;
@@ -261,7 +274,9 @@ impl Lease {
     /// Only now is a claim in the state that reads see, and only now may others pass it.
     fn played(&self, view: &View) {
         let local = self.local.lock();
-        if let Some(claim) = local.own_claim() {
+        let (sent, sent_wall) = local.last_sent;
+        if let Some(claim) = local.own_claim().filter(|claim| claim.sent == sent) {
+            self.serves_until_wall.store((sent_wall + claim.term).0, SeqCst);
             self.serves_until.store((claim.sent + claim.term).as_nanos() as u64, SeqCst);
         }
         if self.now() < local.announces_until {
@@ -300,7 +315,7 @@ impl Lease {
             self.first_read.notify_one();
         }
         let until = self.serves_until.load(SeqCst);
-        until != 0 && self.now().since_boot() < Duration::from_nanos(until)
+        until != 0 && !self.has_run_out(until)
     }
 
     async fn barrier(self: Arc<Self>) -> Option<Position> {

@@ -12,7 +12,7 @@ use crate::node::http::{Shard, Status, Switch};
 pub struct Args {
     #[command(flatten)]
     target: Target,
-    /// Only this shard [default: every shard that there is now]
+    /// Only this shard [default: every shard, and those that are made later]
     #[arg(long, global = true)]
     shard: Option<LogId>,
     #[command(subcommand)]
@@ -32,26 +32,37 @@ enum Command {
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
         let admin = AdminClient::of(&self.target)?;
-        let mut shards = admin.get::<Status>("/v1/status")?.shards;
-        shards.retain(|it| !it.databases.is_empty());
-        shards.retain(|it| self.shard.is_none_or(|only| only == it.status.id));
-        ensure!(!shards.is_empty(), "no such shard has layers; see `stratum status`");
-        shards.iter().try_for_each(|shard| self.obey(&admin, shard))
-    }
-
-    fn obey(&self, admin: &AdminClient, Shard { status, .. }: &Shard) -> anyhow::Result<()> {
-        let shard = status.id;
         let (layer, on) = match &self.command {
             Command::Enable { layer } => (layer, true),
             Command::Disable { layer } => (layer, false),
             Command::List => {
-                println!("{shard}: off: {}", listed(&status.layers_off));
+                for Shard { status, .. } in self.shards(&admin)? {
+                    println!("{}: off: {}", status.id, listed(&status.layers_off));
+                }
                 return Ok(());
             }
         };
-        let path = format!("/v1/shards/{shard}/layers/{layer}");
-        admin.post::<()>(&path, &Switch { on }).context(shard)?;
-        println!("{shard}: {layer} is {}", if on { "on" } else { "off" });
+        let switched: Vec<LogId> = match self.shard {
+            None => admin.post(&format!("/v1/layers/{layer}"), &Switch { on })?,
+            Some(shard) => {
+                self.shards(&admin)?;
+                let path = format!("/v1/shards/{shard}/layers/{layer}");
+                admin.post::<()>(&path, &Switch { on }).context(shard)?;
+                vec![shard]
+            }
+        };
+        for shard in switched {
+            println!("{shard}: {layer} is {}", if on { "on" } else { "off" });
+        }
         Ok(())
+    }
+
+    /// Those that the command is for. It fails if there is none.
+    fn shards(&self, admin: &AdminClient) -> anyhow::Result<Vec<Shard>> {
+        let mut shards = admin.get::<Status>("/v1/status")?.shards;
+        shards.retain(|it| !it.databases.is_empty());
+        shards.retain(|it| self.shard.is_none_or(|only| only == it.status.id));
+        ensure!(!shards.is_empty(), "no such shard has layers; see `stratum status`");
+        Ok(shards)
     }
 }

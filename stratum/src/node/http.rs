@@ -48,6 +48,7 @@ fn administration(node: &Node, config: &Config) -> Router<Node> {
         .route("/v1/shards/{id}/switch", post(switch_log))
         .route("/v1/shards/{id}/move", post(move_shard))
         .route("/v1/shards/{id}/layers/{layer}", post(switch_layer))
+        .route("/v1/layers/{layer}", post(switch_layer_everywhere))
         .merge(super::grants::routes())
         .merge(super::backups::routes(node))
         .merge(super::members::routes(config))
@@ -242,6 +243,14 @@ async fn switch_log(
     Json(LogSwitch { to, only_on }): Json<LogSwitch>,
 ) -> Reply {
     reply(node.switch_log(shard, to, only_on).await)
+}
+
+async fn switch_layer_everywhere(
+    State(node): State<Node>,
+    Path(layer): Path<String>,
+    Json(Switch { on }): Json<Switch>,
+) -> Reply<Vec<LogId>> {
+    reply(node.switch_layer_everywhere(layer, on).await.map(Vec::from_iter))
 }
 
 async fn switch_layer(

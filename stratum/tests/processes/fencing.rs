@@ -77,3 +77,16 @@ fn both_halves_of_a_split_remember_the_token() {
         printed(&cluster, &Vec::from_iter(put(partition, 2).split(' ')));
     }
 }
+
+#[test]
+fn a_layer_that_is_switched_off_everywhere_is_off_in_a_later_shard_too() {
+    let cluster = start(1, &[]);
+    let words = |line: &'static str| Vec::from_iter(line.split(' '));
+    printed(&cluster, &words("table --timeout 120 create first"));
+    printed(&cluster, &words("layer disable fencing"));
+    printed(&cluster, &words("table --timeout 120 create jobs --shards 3"));
+    for partition in 0..12 {
+        let put = format!("table --timeout 120 put jobs {partition} s a=b --fence job --token 1");
+        assert!(complaint(&cluster, &Vec::from_iter(put.split(' '))).contains("switched off"));
+    }
+}

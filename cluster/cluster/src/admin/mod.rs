@@ -4,6 +4,7 @@ mod founding;
 mod gauges;
 mod health;
 mod inspection;
+mod layers;
 mod leaving;
 mod membership;
 mod moves;

@@ -147,6 +147,7 @@ impl Node {
         let first = self.map().first_dataset_shard();
         let purposes = Vec::from_iter((first..first + shard_count).map(Purpose::Databases));
         let shards = self.ensure_shards(&purposes).await?;
+        self.switch_unused_shards(&shards).await.map_err(|why| MetaError(why.to_string()))?;
         let key = Key::Dataset { database, name }.to_string();
         let mut register = self.meta().read(&key).await?;
         let mut is_created = false;

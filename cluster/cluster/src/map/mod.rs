@@ -88,7 +88,7 @@ impl Map {
                 };
             }
             Some(Key::LogicalTime) => self.logical_time = from_json(value)?,
-            Some(Key::LastDatasetId | Key::Dropped) | None => {}
+            Some(Key::LastDatasetId | Key::Switches | Key::Dropped) | None => {}
         }
         Ok(())
     }

@@ -104,6 +104,8 @@ pub(crate) enum Key<'a> {
     },
     LastDatasetId,
     LogicalTime,
+    /// Of the layers, for new shards.
+    Switches,
     /// It lies outside [`RECORDS`], so that it is not sent to every node.
     Dropped,
 }
@@ -122,6 +124,7 @@ impl<'a> Key<'a> {
             ["dataset", database, name] => Some(Self::Dataset { database, name }),
             ["last-dataset-id"] => Some(Self::LastDatasetId),
             ["logical-time"] => Some(Self::LogicalTime),
+            ["switches"] => Some(Self::Switches),
             _ => None,
         }
     }
@@ -140,6 +143,7 @@ impl fmt::Display for Key<'_> {
             Self::LastDatasetId => write!(f, "{RECORDS}last-dataset-id"),
             Self::Dropped => f.write_str("dropped-datasets"),
             Self::LogicalTime => write!(f, "{RECORDS}logical-time"),
+            Self::Switches => write!(f, "{RECORDS}switches"),
         }
     }
 }

@@ -77,7 +77,8 @@ impl Replica {
             let why = format!("the build on {node} cannot switch {layer:?}; it has {names}");
             return Err(FailureKind::Invalid.because(why));
         };
-        if on {
+        // Where it is on already nothing new is asked of any replica, so one may be down.
+        if on && !(level.is_on() && self.catch_up().await.is_ok() && level.is_on()) {
             self.check_every_build_has(layer).await?;
         }
         let switch = Switch { layer: level.tag, is_as_it_started: on == level.starts_on };

@@ -1,0 +1,101 @@
+//! Switching a layer for the whole cluster, and so for shards that are yet to be made.
+//!
+//! Each shard's log decides what is on there, and a split's child starts as a copy of its parent.
+//! Any other new shard takes its switches from a record in the map, before it gets a dataset.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use stratum_types::LogId;
+
+use super::{AdminError, unavailable};
+use crate::Node;
+use crate::map::{Key, Purpose};
+
+/// For a new shard's replicas to start.
+const START_WAIT: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// Whether each layer is on, of those that an operator has switched everywhere.
+type Switches = BTreeMap<String, bool>;
+
+impl Node {
+    /// Returns the shards that there are now.
+    pub async fn switch_layer_everywhere(
+        &self,
+        layer: String,
+        on: bool,
+    ) -> Result<BTreeSet<LogId>, AdminError> {
+        // The shards come first, since they know which layers there are.
+        let mut switched = BTreeSet::new();
+        self.switch_the_rest(&layer, on, &mut switched).await?;
+        if switched.is_empty() {
+            return Err(unavailable("no shard has layers yet; see `stratum status`"));
+        }
+        let note = |switches: Option<Switches>| {
+            let mut switches = switches.unwrap_or_default();
+            (switches.insert(layer.clone(), on) != Some(on)).then_some(switches)
+        };
+        self.update(Key::Switches, note).await.map_err(unavailable)?;
+        self.switch_the_rest(&layer, on, &mut switched).await?;
+        Ok(switched)
+    }
+
+    /// Goes on until the map has no other shard, since one may be made or split off meanwhile.
+    async fn switch_the_rest(
+        &self,
+        layer: &str,
+        on: bool,
+        switched: &mut BTreeSet<LogId>,
+    ) -> Result<(), AdminError> {
+        loop {
+            self.refresh_own_map().await?;
+            let mut rest = Vec::from_iter(self.map().shards.keys().copied());
+            rest.retain(|&shard| self.runs_stack(shard) && switched.insert(shard));
+            if rest.is_empty() {
+                return Ok(());
+            }
+            try_join_all(rest.iter().map(|&shard| self.switch_once_up(shard, layer, on))).await?;
+        }
+    }
+
+    /// Gives the cluster's switches to those of `shards` that hold nothing yet. The others have had
+    /// them, and an operator may have switched one of those by itself since.
+    pub(crate) async fn switch_unused_shards(&self, shards: &[LogId]) -> Result<(), AdminError> {
+        let mut given = None;
+        loop {
+            let switches =
+                self.read_record::<Switches>(Key::Switches).await.map_err(unavailable)?;
+            if switches == given {
+                return Ok(());
+            }
+            let unused = self.unused_among(shards);
+            for (layer, &on) in switches.iter().flatten() {
+                try_join_all(unused.iter().map(|&it| self.switch_once_up(it, layer, on))).await?;
+            }
+            given = switches;
+        }
+    }
+
+    fn unused_among(&self, shards: &[LogId]) -> BTreeSet<LogId> {
+        let (map, mut unused) = (self.map(), BTreeSet::from_iter(shards.iter().copied()));
+        let datasets = map.datasets.values().flat_map(BTreeMap::values);
+        let used = datasets.flat_map(|dataset| &dataset.ranges).map(|range| range.shard);
+        used.chain(map.find_shard(&Purpose::HOME)).for_each(|shard| _ = unused.remove(&shard));
+        unused
+    }
+
+    async fn switch_once_up(&self, shard: LogId, layer: &str, on: bool) -> Result<(), AdminError> {
+        let deadline = self.host().now() + START_WAIT;
+        loop {
+            match self.switch_layer(shard, layer.into(), on).await {
+                Err(AdminError::Unavailable(why)) if self.host().now() >= deadline => {
+                    return Err(unavailable(format!("cannot switch {layer} on {shard}: {why}")));
+                }
+                Err(AdminError::Unavailable(_)) => self.host().sleep(RETRY_PAUSE).await,
+                result => return result,
+            }
+        }
+    }
+}

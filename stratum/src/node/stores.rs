@@ -36,7 +36,7 @@ impl RocksStores {
                 fs::remove_dir_all(path)?;
             }
         }
-        let (rows, engine) = (RowCache::new(memory / 2), RocksEngine::new(memory / 8));
+        let (rows, engine) = (RowCache::new(memory / 2), RocksEngine::new(memory / 4));
         let (host, removal) = (host.clone(), RwLock::new(()));
         Ok(Self { host, folder, rows, engine, buffer_bytes: memory / 8, removal })
     }

@@ -2,13 +2,21 @@
 
 use std::sync::Arc;
 
-use rocksdb::{BlockBasedOptions, Cache, CompactionDecision, DBCompressionType, LogLevel, Options};
+use rocksdb::{
+    BlockBasedIndexType, BlockBasedOptions, Cache, CompactionDecision, DBCompressionType, LogLevel,
+    LruCacheOptions, Options,
+};
 
 use super::paced_deleter::PacedDeleter;
 use super::throttle::Throttle;
 
 /// How many unmerged files start a compaction.
 pub(super) const UNMERGED_FILES: u64 = 6;
+/// A file's index and filter are read in parts of this size. Every read needs the list of those
+/// parts, which has a key for each, so a part must hold several of the longest keys.
+const INDEX_PART_BYTES: usize = 128 << 10;
+/// The cache has few shards, since it cannot keep a block that is larger than one.
+const CACHE_SHARD_BITS: i32 = 3;
 
 /// One cache of blocks and one set of background threads for every store on a node.
 #[derive(Clone)]
@@ -20,7 +28,10 @@ pub struct RocksEngine {
 
 impl RocksEngine {
     pub fn new(cache_bytes_max: usize) -> Self {
-        let blocks = Cache::new_lru_cache(cache_bytes_max);
+        let mut cache = LruCacheOptions::default();
+        cache.set_capacity(cache_bytes_max);
+        cache.set_num_shard_bits(CACHE_SHARD_BITS);
+        let blocks = Cache::new_lru_cache_opts(&cache);
         Self { blocks, throttle: Arc::default(), paced_deleter: PacedDeleter::default() }
     }
 
@@ -28,7 +39,13 @@ impl RocksEngine {
         let mut table = BlockBasedOptions::default();
         table.set_block_cache(&self.blocks);
         table.set_bloom_filter(10.0, false);
-        // The index is in memory, and would otherwise repeat whatever prefix the keys share.
+        // With long keys an index is as large as its rows, so no part of it may stay in memory.
+        table.set_cache_index_and_filter_blocks(true);
+        table.set_pin_top_level_index_and_filter(false);
+        table.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
+        table.set_partition_filters(true);
+        table.set_metadata_block_size(INDEX_PART_BYTES);
+        // The index would otherwise repeat whatever prefix the keys share.
         table.set_index_block_restart_interval(16);
 
         // Else each file that is being written takes 70 MB, however little it will hold.
@@ -58,5 +75,28 @@ impl RocksEngine {
         options.set_log_level(LogLevel::Warn);
         options.set_keep_log_file_num(2);
         options
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rocksdb::properties::ESTIMATE_TABLE_READERS_MEM;
+
+    use super::*;
+    use crate::{RocksStore, Store};
+
+    #[test]
+    fn an_index_of_long_keys_takes_no_memory_beyond_the_cache() {
+        let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(1 << 20));
+        let store = RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
+        // Pairs that differ only in their last byte cannot be shortened.
+        let key = |number: u8| [&[number / 2][..], &[0; 32_000], &[number % 2]].concat();
+        let keys = Vec::from_iter((0..=255).map(key));
+        store.write(&mut keys.iter().map(|key| (&key[..], Some(&b"value"[..])))).unwrap();
+        assert_eq!(store.snapshot().get(&key(77)), Ok(Some("value".into())));
+
+        let readers = store.current().db().property_int_value(ESTIMATE_TABLE_READERS_MEM);
+        let bytes = readers.unwrap().unwrap() as usize + engine.blocks.get_usage();
+        assert!(bytes < 3 << 19, "{bytes} bytes");
     }
 }

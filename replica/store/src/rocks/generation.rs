@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions, ReadTier};
 
+use super::RocksEngine;
 use super::fetch_times::{FetchTimes, RISKS};
 use crate::contract::PASSED_AT_ONCE_MAX;
 use crate::{ColdRows, Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
@@ -18,6 +19,7 @@ use stratum_host::assert_not_control;
 /// A store that was just dropped is closed on another thread, so opening it again waits for that.
 const CLOSE_WAIT_MAX: Duration = Duration::from_secs(5);
 const CLOSE_CHECK: Duration = Duration::from_millis(10);
+const VERIFY_CACHE_BYTES: usize = 8 << 20;
 
 pub(super) struct Generation {
     pub number: u64,
@@ -62,7 +64,8 @@ impl Generation {
     /// Reads every block, so that its checksum is checked. It opens the files apart from the
     /// node's cache, which may hold good copies of their blocks.
     pub fn verify(folder: &Path) -> Result<(), StoreError> {
-        let db = DB::open_for_read_only(&Options::default(), folder, false)?;
+        let own_cache = RocksEngine::new(VERIFY_CACHE_BYTES);
+        let db = DB::open_for_read_only(&own_cache.options(), folder, false)?;
         let mut options = ReadOptions::default();
         options.fill_cache(false);
         let mut rows = db.raw_iterator_opt(options);

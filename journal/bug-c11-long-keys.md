@@ -1,0 +1,20 @@
+# The stores' indexes took memory with no bound
+
+## How it showed
+`long_keys_fill_memory`: a gigabyte of long keys took as much memory on every replica, also after a restart.
+
+## Cause
+RocksDB kept each file's index and filter in memory, outside its cache. Keys that differ only at their ends cannot be shortened there.
+The check of a snapshot that has arrived opened its files in the same way.
+
+## Fix
+Indexes and filters are in the cache of blocks, in parts of 128 KiB, and nothing is pinned. That cache now has a quarter of
+`store_memory_mib`, and not an eighth. The check of a snapshot has a small cache of its own.
+
+## Tests
+`an_index_of_long_keys_takes_no_memory_beyond_the_cache`. It failed without the fix.
+
+## Cost
+A read from the disk also looks its filter and index up in the cache, and reads them if they were evicted. That was not measured.
+With keys of 32 KiB, a file's list of parts is itself large, and reads of that file are slow if it does not fit in the cache.
+The new files are in a form that e51ed8b's RocksDB knows, and old files are read as they are.

@@ -15,6 +15,7 @@ use stratum_stack::FailureKind::{DiskFull, Overloaded};
 use stratum_stack::Priority::{Cleanup, Coordination, Data};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{Abort, Database, Failure, Parts, Position, Priority, Stack, Txn};
+use stratum_types::NodeId;
 
 const SECOND: Duration = Duration::from_secs(1);
 const DISK_BYTES: u64 = 2 << 20;
@@ -195,5 +196,42 @@ fn a_snapshot_is_fetched_only_once_it_fits_and_the_old_store_goes_if_only_one_do
         }
         assert_eq!(shard.contents(5).await, shard.contents(1).await);
         assert_eq!(sim.marked("snapshot.old_store_discarded"), 1);
+    });
+}
+
+#[test]
+fn a_full_disk_refuses_nothing_while_others_are_merely_late() {
+    with_small_disks(&[5], async |sim, shard| {
+        for key in 0..300 {
+            send(&shard, 1, blob(Data, key)).await.unwrap();
+            sim.sleep(SECOND / 100).await;
+        }
+        let write_for = async |tenths| {
+            for _ in 0..tenths {
+                send(&shard, 1, blob(Data, 0)).await?;
+                sim.sleep(SECOND / 10).await;
+            }
+            Ok::<_, Failure>(())
+        };
+        (2..=3).for_each(|node| shard.machine(node).pause());
+        write_for(30).await.unwrap();
+        assert_eq!(write_for(50).await.unwrap_err().kind, DiskFull, "they are down, not late");
+    });
+}
+
+#[test]
+fn no_more_of_the_log_is_kept_for_a_slow_replica_than_the_disks_have_room_left() {
+    with_small_disks(&[1, 2, 3, 4, 5], async |sim, shard| {
+        // It still answers the others.
+        shard.log.set_cut_off(NodeId(5), true);
+        for written in 1..=1000 {
+            send(&shard, 1, blob(Data, 0)).await.unwrap();
+            sim.sleep(SECOND / 100).await;
+            let kept = (shard.log.tail() - shard.log.trimmed()) * BLOB_BYTES as u64;
+            assert!(kept < DISK_BYTES, "{kept} bytes are kept after {written} writes");
+            assert!(written > 300 || shard.log.trimmed() == Position::ZERO, "there was room");
+        }
+        shard.heal();
+        assert_eq!(shard.contents(5).await, shard.contents(1).await);
     });
 }

@@ -3,9 +3,9 @@
 //! Once an entry is trimmed, stores are its only copies. So the log is cut only where a quorum of
 //! replicas, asked just now, have flushed since they last started: a report from before a restart
 //! may be about a disk that is gone. Beyond that quorum a replica is waited for, to spare it a
-//! snapshot, but not for ever.
+//! snapshot, but not for ever, and not with more of the log than the disks have room left.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -99,6 +99,13 @@ impl Claimant {
     }
 }
 
+/// How far this replica had played, at one of its looks at the log.
+struct Sample {
+    at: Instant,
+    position: Position,
+    bytes_played: u64,
+}
+
 pub struct Trim {
     context: Context<Self>,
     settings: Settings,
@@ -165,19 +172,43 @@ impl Trim {
 
     async fn keep_trimming(&self) {
         let (host, log) = (self.context.host(), self.context.log());
-        let mut claimants = BTreeMap::new();
+        let (mut claimants, mut samples) = (BTreeMap::new(), VecDeque::new());
         loop {
             host.sleep(self.settings.flush_every / 4).await;
+            self.take_sample(&mut samples);
             if log.members().leader != self.context.me() || log.trimmed() == log.committed() {
                 claimants.clear();
                 continue;
             }
             let safe = self.survey(&mut claimants).await;
-            let point = safe.min(self.still_needed(&claimants));
+            let point = safe.min(self.still_needed(&claimants).max(self.affordable_from(&samples)));
             if point > log.trimmed() && log.trim(point).await.is_ok() {
                 host.mark("trim.trimmed");
             }
         }
+    }
+
+    /// Any replica may come to lead, so each keeps samples of the log that is not trimmed yet.
+    fn take_sample(&self, samples: &mut VecDeque<Sample>) {
+        let trimmed = self.context.log().trimmed();
+        while samples.pop_front_if(|it| it.position <= trimmed).is_some() {}
+        if let Ok(position) = self.context.view().map(|view| view.position())
+            && position > samples.back().map_or(trimmed, |last| last.position)
+        {
+            let (at, bytes_played) = (self.context.host().now(), self.context.bytes_played());
+            samples.push_back(Sample { at, position, bytes_played });
+        }
+    }
+
+    /// From where on the log may be kept for replicas that are behind. The last `flush_every` of it
+    /// always may, so that full disks do not send a sound replica for a snapshot.
+    fn affordable_from(&self, samples: &VecDeque<Sample>) -> Position {
+        let (now, played) = (self.context.host().now(), self.context.bytes_played());
+        let mut old = samples.iter().rev().filter(|it| now - it.at >= self.settings.flush_every);
+        let is_too_much = |it: &&Sample| {
+            played > it.bytes_played && played - it.bytes_played > self.context.quota().room(now)
+        };
+        old.find(is_too_much).map_or(Position::ZERO, |it| it.position)
     }
 
     /// Asks every replica, and returns how far a quorum has flushed.

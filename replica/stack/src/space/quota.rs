@@ -5,7 +5,8 @@
 //! answers, it overshoots by one command. An idle shard with room asks nothing.
 //!
 //! The disk that decides is the fullest of the emptiest quorum. So a minority of full disks stops
-//! nothing, unless the shard needs them because others are down.
+//! nothing, unless the shard needs them because others are down. While those may be merely late,
+//! commands are slowed to a trickle, and not refused for want of space.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use stratum_host::{Host, Instant};
-use stratum_net::Peers;
+use stratum_net::{Health, Peers};
 use stratum_types::{LogId, NodeId};
 use tokio::sync::Notify;
 
@@ -30,6 +31,8 @@ const SURVEY_GAP_MIN: Duration = Duration::from_millis(5);
 const SHORTAGE_CHECK: Duration = Duration::from_millis(250);
 /// What cleanup may add to the log at each such check, when even its own room is gone.
 const TRICKLE_BYTES: i64 = 64 << 10;
+/// A node that has not answered for this long is down, and not late.
+const SILENCE_MAX: Duration = Duration::from_secs(5);
 
 /// The nodes whose disks a shard fills. It needs `quorum` of each group.
 pub struct QuotaGroups {
@@ -93,6 +96,12 @@ impl DiskQuota {
         self.admit(Priority::Data, 0, now).is_err_and(|why| why.kind == FailureKind::DiskFull)
     }
 
+    /// How much new data the shard may still take. It keeps the answer fresh too.
+    pub fn room(&self, now: Instant) -> u64 {
+        let _asks_if_stale = self.admit(Priority::Data, 0, now);
+        self.0.state.lock().rooms[Priority::Data as usize].try_into().unwrap_or(0)
+    }
+
     /// Whether any of the shard's nodes was using its reserve when last asked, or this one is now.
     pub fn is_any_short(&self) -> bool {
         !self.0.state.lock().short.is_empty() || self.0.budget.last_headroom().spare_bytes <= 0
@@ -126,20 +135,28 @@ impl DiskQuota {
         let (host, mut shortage) = (peers.host(), self.0.budget.shortage());
         let guess = State::guess(self.0.budget.headroom().await);
         *self.0.state.lock() = guess;
+        let (mut heard, mut is_in_doubt) = (Heard::default(), false);
         loop {
             let is_short = *shortage.borrow_and_update() || self.refused().is_some();
             tokio::select! {
                 biased;
                 () = self.0.wanted.notified() => {}
                 _ = shortage.changed() => {}
-                () = async { host.sleep(SHORTAGE_CHECK).await }, if is_short => {}
+                () = async { host.sleep(SHORTAGE_CHECK).await }, if is_short || is_in_doubt => {}
             }
             let groups = groups();
             let (before, began) = (self.0.state.lock().credits, host.now());
             let answers = self.survey(peers, &groups).await;
-            let rooms = Priority::ALL.map(|priority| groups.room_for(priority, &answers));
+            let known = Priority::ALL.map(|priority| groups.room_for(priority, &answers));
+            let with_late = heard.with_late_nodes(peers, &groups, &answers);
+            let rooms = Priority::ALL.map(|priority| {
+                let trickle =
+                    groups.room_for(priority, &with_late).min(TRICKLE_BYTES * CREDIT_SHARE);
+                known[priority as usize].max(trickle)
+            });
             self.renew(rooms, before, began, &answers);
-            let is_trickling = rooms[Priority::Cleanup as usize] <= 0;
+            is_in_doubt = rooms != known;
+            let is_trickling = rooms[Priority::Cleanup as usize] <= 0 || is_in_doubt;
             host.sleep(if is_trickling { SHORTAGE_CHECK } else { SURVEY_GAP_MIN }).await;
         }
     }
@@ -181,6 +198,34 @@ impl DiskQuota {
         }
         let fresh_until = began + Headroom::fresh_for(rooms);
         *state = State { rooms, credits, fresh_until, short: short.collect() };
+    }
+}
+
+/// What earlier surveys found.
+#[derive(Default)]
+struct Heard {
+    last_answers: BTreeMap<NodeId, Headroom>,
+    silent_since: BTreeMap<NodeId, Instant>,
+}
+
+impl Heard {
+    /// Adds what each node that may be merely late said last, or else that it has room.
+    fn with_late_nodes(
+        &mut self,
+        peers: &Peers,
+        groups: &QuotaGroups,
+        answers: &BTreeMap<NodeId, Headroom>,
+    ) -> BTreeMap<NodeId, Headroom> {
+        let (now, mut all) = (peers.host().now(), answers.clone());
+        self.last_answers.extend(answers);
+        self.silent_since.retain(|node, _| !answers.contains_key(node));
+        for &node in groups.groups.iter().flatten().filter(|node| !answers.contains_key(node)) {
+            let silence = now - *self.silent_since.entry(node).or_insert(now);
+            if silence < SILENCE_MAX && peers.health(node) != Health::Gone {
+                all.insert(node, *self.last_answers.get(&node).unwrap_or(&Headroom::UNLIMITED));
+            }
+        }
+        all
     }
 }
 

@@ -1,0 +1,23 @@
+# One slow or small node had a shard refuse writes for want of space
+
+## How it showed
+- `slow_follower_fills_disks`: the log that was kept for one slow follower filled the four sound disks.
+- `one_full_disk_refuses_namespace`, and probably `chaos::disk_budget`: when two nodes paused for 0.6 s, one small disk decided.
+
+## Cause
+Trim waited for a slow replica by time alone. The quota left out a node that did not answer within 300 ms, as if it were down.
+
+## Fix
+- Trim keeps no more bytes of the log for those behind than the shard has room left, so at most half of the room. It always keeps
+  the last `flush_every` for them, and as before it never passes what a quorum has flushed.
+- For its first 5 s of silence, a node that is not known to be gone counts with its last answer. What is admitted on that word alone
+  is a trickle of 256 KiB a second, since the small disk may really be needed. The rest is told to back off, and not that the disks
+  are full.
+
+## Tests
+`no_more_of_the_log_is_kept_for_a_slow_replica_than_the_disks_have_room_left` and
+`a_full_disk_refuses_nothing_while_others_are_merely_late`. Both failed without the fix.
+
+## Cost
+Where room is short, a slow replica takes a snapshot sooner, and may have to take it again. A backup that is behind loses its hold on
+the log sooner there too. No format or message changes.

@@ -2,6 +2,7 @@
 //! new writes push the deletions down, and an idle one never does. On a disk that is short, it does
 //! so after any deletion at all: the writes that would push it down are being refused.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -14,7 +15,7 @@ const WORTHWHILE: u64 = 8;
 /// For the last deletions to reach the store, and again for readers to let go of their views.
 const PAUSE: Duration = Duration::from_secs(1);
 
-/// It hears what was [`Freed`]. A replica that restarts forgets that.
+/// It hears what was [`Freed`]. Once that is worth reclaiming, a marker file keeps it across restarts.
 pub struct Reclaim {
     context: Context<Self>,
     freed: AtomicU64,
@@ -37,6 +38,22 @@ impl Reclaim {
         self.asked.notify_one();
     }
 
+    fn is_worthwhile(&self, freed: u64) -> bool {
+        freed > 0 && freed >= self.context.store().size() / WORTHWHILE
+    }
+
+    fn marker_path(&self) -> PathBuf {
+        format!("reclaim-{}", self.context.shard()).into()
+    }
+
+    /// A failure costs only space or a needless compaction, and only after a restart.
+    async fn set_marker(&self, is_owed: bool) {
+        let (disk, path) = (self.context.host().disk(), self.marker_path());
+        let setting =
+            move || if is_owed { disk.replace_whole(&path, &[]) } else { disk.remove(&path) };
+        let _ = self.context.host().unblock(setting).await;
+    }
+
     /// A compaction that runs out of room frees nothing, and stops the replica.
     async fn is_possible(&self) -> bool {
         self.context.quota().budget().headroom().await.room_for_repair() > 0
@@ -55,7 +72,9 @@ impl Reclaim {
         }
         host.sleep(PAUSE).await;
         let store = self.context.store();
-        Ok(host.unblock(move || store.reclaim()).await?)
+        host.unblock(move || store.reclaim()).await?;
+        host.mark("reclaim.reclaimed");
+        Ok(())
     }
 }
 
@@ -68,6 +87,10 @@ impl Service for Reclaim {
 
     async fn run(self: Arc<Self>) {
         let (host, store) = (self.context.host(), self.context.store());
+        let (disk, path) = (host.disk(), self.marker_path());
+        if host.unblock(move || disk.open(&path).is_ok()).await {
+            self.note_freed(Freed(store.size().max(1)));
+        }
         // What was deleted before this start is not known.
         let mut deletions_reclaimed = None;
         let mut shortage = self.context.quota().budget().shortage();
@@ -80,7 +103,7 @@ impl Service for Reclaim {
                 () = async { host.sleep(PAUSE).await }, if is_short => {}
             }
             let (freed, deletions) = (self.freed.load(Relaxed), Some(store.deletions()));
-            let is_worthwhile = freed > 0 && freed >= store.size() / WORTHWHILE;
+            let is_worthwhile = self.is_worthwhile(freed);
             let is_needed = *shortage.borrow() && deletions != deletions_reclaimed;
             if !(is_worthwhile || is_needed && self.is_possible().await) {
                 continue;
@@ -89,8 +112,13 @@ impl Service for Reclaim {
             deletions_reclaimed = deletions;
             self.freed.fetch_sub(freed, Relaxed);
             self.is_at_work.store(true, Relaxed);
-            if let Err(fault) = self.reclaim().await {
-                self.context.report(fault);
+            if is_worthwhile {
+                self.set_marker(true).await;
+            }
+            match self.reclaim().await {
+                Ok(()) if self.is_worthwhile(self.freed.load(Relaxed)) => {}
+                Ok(()) => self.set_marker(false).await,
+                Err(fault) => self.context.report(fault),
             }
             self.is_at_work.store(false, Relaxed);
             // A steady trickle of deletions must not keep the disk busy all the time.

@@ -12,7 +12,8 @@ Indexes and filters are in the cache of blocks, in parts of 128 KiB, and nothing
 `store_memory_mib`, and not an eighth. The check of a snapshot has a small cache of its own.
 
 ## Tests
-`an_index_of_long_keys_takes_no_memory_beyond_the_cache`. It failed without the fix.
+`an_index_of_long_keys_takes_no_memory_beyond_the_cache`. It failed without the fix. The script's node has 0.40 GB after 1 GB of keys, and
+0.36 GB after 2.6 GB.
 
 ## Cost
 A read from the disk also looks its filter and index up in the cache, and reads them if they were evicted. That was not measured.

@@ -24,6 +24,8 @@ pub enum Refusal {
     /// This and the next are our own.
     TooMuchWork,
     DeletionUnderWay,
+    Denied,
+    TooManyLeases,
 }
 
 impl From<Refusal> for Abort<Refusal> {
@@ -54,6 +56,12 @@ impl From<Refusal> for Status {
                 (ResourceExhausted, "the request is too much work; set a limit, or split it")
             }
             DeletionUnderWay => (ResourceExhausted, "too many requests"),
+            Denied => (PermissionDenied, "permission denied"),
+            TooManyLeases => (
+                ResourceExhausted,
+                "too many leases; revoke some, or raise kv_leases_max under [tuning], of which one \
+                 client may have a quarter",
+            ),
         };
         Self::new(code, format!("etcdserver: {words}"))
     }

@@ -13,6 +13,8 @@ pub enum Command {
     Grant {
         id: LeaseId,
         ttl_seconds: i64,
+        /// There is none in the first format, and such a lease is not counted.
+        quota: Option<LeaseQuota>,
     },
     Revoke(LeaseId),
     Compact(Revision),
@@ -27,6 +29,22 @@ pub enum Command {
     Record {
         from: Bytes,
     },
+    /// Sets again the two timers that had one key in the first format, since either may be lost.
+    Resume,
+    /// Revokes a lease only if each of its keys begins with one of these.
+    RevokeWithin {
+        id: LeaseId,
+        prefixes: Vec<String>,
+    },
+}
+
+/// Every replica keeps each lease in memory. The limits are a node's setting, so they come with the
+/// command.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeaseQuota {
+    pub client: String,
+    pub client_leases_max: u64,
+    pub leases_max: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

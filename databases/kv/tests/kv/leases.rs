@@ -1,0 +1,178 @@
+//! The end of a lease, among other clients' calls.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use stratum_access::{Budget, Gate, Grant, Permit, Right};
+use stratum_kv::pb;
+use stratum_stack::Format;
+use stratum_types::{NodeId, Principal};
+use tonic::Code::{PermissionDenied, ResourceExhausted};
+
+use crate::limits::put_many;
+use crate::{LEASES_MAX, Rig, everything, open_frontend, put, simulate, simulate_in};
+
+async fn grant(rig: &Rig, id: i64) -> Result<i64, tonic::Status> {
+    Ok(rig.frontend.grant(pb::GrantRequest { ttl: 600, id }).await?.id)
+}
+
+/// How many keys begin with "k".
+async fn count_at(rig: &Rig, revision: i64) -> i64 {
+    let (key, range_end) = ("k".into(), "l".into());
+    let request = pb::RangeRequest { key, range_end, revision, count_only: true, ..everything() };
+    rig.frontend.range(request).await.unwrap().count
+}
+
+#[test]
+fn a_revocation_is_answered_with_the_revision_that_deleted_its_last_key() {
+    simulate(async |rig| {
+        for keys in [100, 100, 100, 10_000] {
+            let id = grant(&rig, 0).await.unwrap();
+            put_many(&rig, keys, id).await;
+            let keep_writing = async || loop {
+                rig.frontend.put(put("other", "")).await.unwrap();
+            };
+            let revision = tokio::select! {
+                biased;
+                done = rig.frontend.revoke(pb::LeaseId { id }) => done.unwrap().header.unwrap().revision,
+                _ = join_all((0..4).map(|_| keep_writing())) => unreachable!(),
+            };
+            assert_ne!(count_at(&rig, revision - 1).await, 0);
+            assert_eq!(count_at(&rig, revision).await, 0);
+        }
+    });
+}
+
+const SETTLING: Duration = Duration::from_secs(10);
+
+/// Revokes the lease whose ID spells "deletion", and deletes many other keys. It does
+/// the second while the first is under way.
+async fn end_lease_and_delete(rig: &Rig, is_lease_first: bool) {
+    let id = grant(rig, i64::from_be_bytes(*b"deletion")).await.unwrap();
+    put_many(rig, 10_000, id).await;
+    join_all((0..3000).map(|n| rig.frontend.put(put(format!("d{n}"), "")))).await;
+    let until_gone = async |key: &'static str| {
+        let request = pb::RangeRequest { key: key.into(), ..Default::default() };
+        while rig.frontend.range(request.clone()).await.unwrap().count > 0 {}
+    };
+    let revoking = async {
+        if !is_lease_first {
+            until_gone("d0").await;
+        }
+        rig.frontend.revoke(pb::LeaseId { id }).await
+    };
+    let deleting = async {
+        if is_lease_first {
+            until_gone("k0").await;
+        }
+        let doomed = pb::DeleteRequest { key: "d".into(), range_end: "e".into(), prev_kv: false };
+        rig.frontend.delete(doomed).await
+    };
+    let _ = rig.sim.host().timeout(SETTLING, futures::future::join(revoking, deleting)).await;
+}
+
+/// Once all is deleted and compacted, nothing but the key "last" may take any space.
+async fn has_all_ended(rig: &Rig) -> bool {
+    let revision = rig.frontend.put(put("last", "")).await.unwrap().header.unwrap().revision;
+    rig.frontend.compact(pb::CompactRequest { revision }).await.unwrap();
+    rig.sim.sleep(SETTLING).await;
+    rig.frontend.status(pb::Empty {}).await.unwrap().db_size <= 2 * "last".len() as i64
+}
+
+#[test]
+fn no_lease_id_takes_the_timer_of_a_large_deletion() {
+    for is_lease_first in [false, true] {
+        simulate(async |rig| {
+            end_lease_and_delete(&rig, is_lease_first).await;
+            assert!(has_all_ended(&rig).await);
+        });
+    }
+}
+
+#[test]
+fn a_deletion_or_a_lease_that_lost_its_timer_in_the_first_format_ends_after_an_upgrade() {
+    for is_lease_first in [false, true] {
+        simulate_in(Format::First, async |mut rig| {
+            end_lease_and_delete(&rig, is_lease_first).await;
+            assert!(!has_all_ended(&rig).await);
+            assert_eq!(count_at(&rig, 0).await > 0, is_lease_first);
+            rig.upgrade().await;
+            rig.sim.sleep(SETTLING).await;
+            assert!(has_all_ended(&rig).await);
+        });
+    }
+}
+
+async fn writer_of(prefixes: &[&str]) -> Permit {
+    let grant =
+        |right, prefix: &str| Grant { right, on: "kv".into(), name: None, prefix: prefix.into() };
+    let writing = prefixes.iter().map(|prefix| grant(Right::Write, prefix));
+    let gate = Gate::default();
+    gate.set("app", writing.chain([grant(Right::Read, "")]).collect());
+    gate.mark_filled();
+    gate.permit(&Principal::Client("app".into())).await
+}
+
+#[test]
+fn a_revocation_is_denied_if_a_key_beyond_its_senders_rights_gets_into_the_log_first() {
+    simulate(async |rig| {
+        let (id, (owner, _open)) = (grant(&rig, 0).await.unwrap(), open_frontend(&rig.shard, 3));
+        let stranger = writer_of(&["a"]).await;
+        rig.shard.log.delay_appends(NodeId(2));
+        let overtaking = async {
+            rig.sim.sleep(Duration::from_secs(1)).await;
+            owner.put(pb::PutRequest { lease: id, ..put("k", "") }).await.unwrap();
+            rig.shard.log.land_appends(NodeId(2));
+        };
+        let revoking = rig.frontend.revoke_within(&stranger, pb::LeaseId { id });
+        assert_eq!(tokio::join!(revoking, overtaking).0.unwrap_err().code(), PermissionDenied);
+        assert_eq!(count_at(&rig, 0).await, 1);
+    });
+}
+
+#[test]
+fn a_revocation_needs_the_right_to_every_key_of_the_lease() {
+    for format in [Format::First, Format::NEWEST] {
+        simulate_in(format, async |rig| {
+            let id = grant(&rig, 0).await.unwrap();
+            put_many(&rig, 3000, id).await;
+            for key in ["a", "l"] {
+                rig.frontend.put(pb::PutRequest { lease: id, ..put(key, "") }).await.unwrap();
+            }
+            let revoke = async |prefixes| {
+                rig.frontend.revoke_within(&writer_of(prefixes).await, pb::LeaseId { id }).await
+            };
+            for too_few in [&["k", "l"][..], &["a", "k"], &["a", "k1", "l"]] {
+                assert_eq!(revoke(too_few).await.unwrap_err().code(), PermissionDenied);
+            }
+            revoke(&["l", "k1", "k", "a"]).await.unwrap();
+            assert_eq!(count_at(&rig, 0).await, 0);
+        });
+    }
+}
+
+#[test]
+fn leases_have_a_quota_of_which_one_client_gets_a_quarter_and_their_end_gives_it_back() {
+    simulate(async |rig| {
+        let budget = Budget::default();
+        let grant = async |client: &str, ttl| {
+            let frontend = rig.frontend.for_client(budget.open_account(client));
+            frontend.grant(pb::GrantRequest { ttl, id: 0 }).await
+        };
+        rig.frontend.put(put("first", "")).await.unwrap();
+        let revoked = grant("a", 600).await.unwrap().id;
+        for (client, had, ttl) in [("a", 1, 600), ("b", 0, 600), ("c", 0, 600), ("d", 0, 10)] {
+            let granted = join_all((0..LEASES_MAX / 3).map(|_| grant(client, ttl))).await;
+            assert_eq!(had + granted.iter().flatten().count() as u64, LEASES_MAX / 4);
+        }
+        let refusal = grant("e", 600).await.unwrap_err();
+        assert!(refusal.code() == ResourceExhausted && refusal.message().contains("kv_leases_max"));
+
+        rig.frontend.revoke(pb::LeaseId { id: revoked }).await.unwrap();
+        grant("a", 600).await.unwrap();
+        rig.sim.sleep(2 * SETTLING).await;
+        assert!(
+            join_all((0..LEASES_MAX / 4).map(|_| grant("d", 600))).await.iter().all(Result::is_ok)
+        );
+    });
+}

@@ -88,14 +88,17 @@ class Calls(unittest.TestCase):
         self.assertRaises(stratum.CursorTooOld, self.table.watch, "p", cursor=cursor)
 
     def test_failures_have_their_own_types(self) -> None:
-        self.assertRaises(stratum.Invalid, self.table.put, "", "s", {})
         self.table.fenced("lock", 2).put("p", "s", {})
-        with self.assertRaises(stratum.Fenced):
-            while True:
-                # That is what it must say if its first attempt timed out.
-                with contextlib.suppress(stratum.OutcomeUnknown):
-                    self.table.fenced("lock", 1).put("p", "s", {})
-                    break
+        for error, table, partition in [
+            (stratum.Invalid, self.table, ""),
+            (stratum.Fenced, self.table.fenced("lock", 1), "p"),
+        ]:
+            with self.assertRaises(error):
+                while True:
+                    # That is what it must say if its first attempt timed out.
+                    with contextlib.suppress(stratum.OutcomeUnknown):
+                        table.put(partition, "s", {})
+                        break
         with connect("stranger") as stranger:
             self.assertRaises(stratum.Denied, stranger.table(self.table.name).get, "p")
         with stratum.Client(NODES, timeout=0.3) as without_tls:

@@ -82,18 +82,11 @@ impl Retry {
     ) -> Result<(), Error> {
         let code = failure.code();
         match code {
-            Code::Invalid => return Err(Error::Invalid(failure.message)),
-            Code::NoSuchTable => return Err(Error::NoSuchTable(failure.message)),
-            Code::Fenced if self.may_have_changed() => {
-                return Err(Error::OutcomeUnknown(failure.message));
-            }
-            Code::Fenced => return Err(Error::Fenced(failure.message)),
-            // The right may have been taken away after an earlier attempt went through.
-            Code::Denied if self.may_have_changed() => {
-                return Err(Error::OutcomeUnknown(failure.message));
-            }
-            Code::Denied => return Err(Error::Denied(failure.message)),
-            Code::CursorTooOld => return Err(Error::CursorTooOld(failure.message)),
+            Code::Invalid => return Err(self.give_up(Error::Invalid, failure.message)),
+            Code::NoSuchTable => return Err(self.give_up(Error::NoSuchTable, failure.message)),
+            Code::Fenced => return Err(self.give_up(Error::Fenced, failure.message)),
+            Code::Denied => return Err(self.give_up(Error::Denied, failure.message)),
+            Code::CursorTooOld => return Err(self.give_up(Error::CursorTooOld, failure.message)),
             Code::OutcomeUnknown => self.unanswered += 1,
             Code::Overloaded if self.backing_off.is_none() => {
                 self.backing_off = client.room_to_back_off();
@@ -107,9 +100,7 @@ impl Retry {
         let resume = Instant::now() + self.pause(code);
         if resume >= self.deadline || (code == Code::SessionExpired && self.may_have_changed()) {
             let why = format!("{}: {}", node.address, failure.message);
-            let error =
-                if self.may_have_changed() { Error::OutcomeUnknown } else { Error::Refused };
-            return Err(error(why));
+            return Err(self.give_up(Error::Refused, why));
         }
         if self.tried.len() == TRIED_MAX {
             self.tried.clear();
@@ -123,6 +114,12 @@ impl Retry {
         Ok(())
     }
 
+    /// A failure speaks only of its own attempt. An earlier one may have gone through before the
+    /// table, the right or the lock was lost.
+    fn give_up(&self, refusal: fn(String) -> Error, why: String) -> Error {
+        if self.may_have_changed() { Error::OutcomeUnknown(why) } else { refusal(why) }
+    }
+
     /// None at first, when most likely just one node is in trouble. Then it doubles.
     fn pause(&self, code: Code) -> Duration {
         let first = match code {
@@ -132,5 +129,27 @@ impl Retry {
         };
         let longest = PAUSE_MAX.min(first.saturating_mul(2u32.saturating_pow(self.failures)));
         rand::random_range(longest / 2..=longest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn once_an_attempt_is_in_doubt_no_failure_says_that_nothing_changed() {
+        let client = Client::new(["127.0.0.1:1"]).unwrap();
+        let ending = async |codes: &[Code]| {
+            let mut retry = Retry::within(FOR_EVER, Effect::Changes);
+            for code in codes {
+                retry.after(&client, client.nodes().any(&[]), code.because("why")).await?;
+            }
+            Ok::<(), Error>(())
+        };
+        for code in [Code::Invalid, Code::NoSuchTable, Code::Fenced, Code::Denied] {
+            let unknown = Error::OutcomeUnknown("why".into());
+            assert_ne!(ending(&[Code::Refused, code]).await.unwrap_err(), unknown);
+            assert_eq!(ending(&[Code::OutcomeUnknown, code]).await.unwrap_err(), unknown);
+        }
     }
 }

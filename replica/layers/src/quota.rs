@@ -4,9 +4,9 @@
 //! every replica does the same.
 
 use stratum_host::{Counter, Instant};
-use stratum_stack::FailureKind::DiskFull;
+use stratum_stack::FailureKind::{DiskFull, Moved, Overloaded};
 use stratum_stack::{
-    Applied, Context, Entry, Failure, Layer, LayerTxn, Priority, Proposal, ReplyTo, Rule,
+    Applied, Context, Entry, Failure, Layer, LayerTxn, Place, Priority, Proposal, ReplyTo, Rule,
 };
 
 use crate::batching::Batching;
@@ -20,8 +20,9 @@ use crate::time::Time;
 const STAND_IN_BYTES: usize = 64;
 const NEVER_REFUSED: &str = "a full disk must not stop that layer's own entries";
 
-/// Refuses commands. One that a layer below must see goes on without its body, to be refused in
-/// log order: it may be a retry that is owed its first answer, or hold a place in a sequence.
+/// Refuses commands that there is no room for, or that need a layer which is off. One that a layer
+/// below must see goes on without its body, to be refused in log order: it may be a retry that is
+/// owed its first answer, or hold a place in a sequence.
 pub struct Quota {
     context: Context<Self>,
     refusals: Counter,
@@ -36,20 +37,41 @@ impl Quota {
     /// Fails if the proposal is to go no further.
     fn admit(&self, proposal: &mut Proposal, now: Instant) -> Result<(), Failure> {
         let quota = self.context.quota();
-        let Err(refusal) = quota.admit(proposal.priority(), proposal.bytes().len(), now) else {
-            return Ok(());
+        let refusal = match proposal.take_refusal() {
+            Some(refusal) => refusal,
+            None => match quota.admit(proposal.priority(), proposal.bytes().len(), now) {
+                Ok(()) => return Ok(()),
+                Err(refusal) => {
+                    self.refusals.inc();
+                    refusal
+                }
+            },
         };
-        self.refusals.inc();
-        if refusal.kind != DiskFull || !proposal.has_attachments() {
+        if refusal.kind == Overloaded || !proposal.has_attachments() {
             return Err(refusal);
         }
         quota.admit(Priority::Cleanup, STAND_IN_BYTES, now)?;
         self.context.host().mark("quota.refused_in_log_order");
         proposal.rewrite::<Self>(&(), &[]);
-        let explain = |failure: Failure| if failure.kind == DiskFull { refusal } else { failure };
+        let (context, place) = (self.context.clone(), proposal.place());
+        let explain = move |failure: Failure| match failure.kind {
+            DiskFull => Self::check_owned(&context, place).err().unwrap_or(refusal),
+            _ => failure,
+        };
         proposal
             .redirect(|proposer| ReplyTo::new(|outcome| proposer.send(outcome.map_err(explain))));
         Ok(())
+    }
+
+    /// A stand-in names no place, so `apply` cannot tell that a split has given its command to
+    /// another shard, which may have the first answer. By now the view shows any such split.
+    fn check_owned(context: &Context<Self>, place: Option<Place>) -> Result<(), Failure> {
+        match place {
+            Some(place) if !context.view()?.ownership().owns(place) => {
+                Err(Moved.because("this shard no longer has this; send it again"))
+            }
+            _ => Ok(()),
+        }
     }
 }
 

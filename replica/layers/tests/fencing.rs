@@ -5,6 +5,7 @@ use std::time::Duration;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::fencing::{Fence, Fencing};
+use stratum_layers::quota::Quota;
 use stratum_layers::sessions::{SessionId, Sessions, WriteId};
 use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
@@ -22,6 +23,7 @@ fn stack(parts: Parts) -> Stack {
         .layer(Time::new)
         .layer(Batching::new)
         .layer(Sessions::new)
+        .layer(Quota::new)
         .layer(Fencing::new)
         .serve(Counters)
 }
@@ -101,6 +103,23 @@ fn tokens_outlast_a_restart_and_a_time_switched_off() {
         shard.restart(1).await;
         shard.contents(1).await;
         assert_eq!(add(&shard, 1, token(5)).await, Err(FailureKind::Superseded));
+    });
+}
+
+#[test]
+fn a_retry_gets_its_first_answer_though_the_layer_is_off_by_then() {
+    with_shard(async |sim, shard| {
+        let session = SessionId::issue(&sim.host(), b"secret");
+        let counters = shard.database::<Counters>(1);
+        let write = async |request| {
+            let id = WriteId { session, request, settled_below: 0 };
+            counters.propose(&ONE).with(id).with(token(5)).await.map_err(|it| it.kind)
+        };
+        assert_eq!(write(1).await, Ok(Ok(1)));
+        shard.replica(1).switch("fencing", false).await.unwrap();
+        assert_eq!(write(1).await, Ok(Ok(1)));
+        assert_eq!(write(2).await, Err(FailureKind::Invalid));
+        assert_eq!(counters.propose(&ONE).await, Ok(Ok(2)));
     });
 }
 

@@ -8,13 +8,18 @@ use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::quota::Quota;
 use stratum_layers::sessions::{SessionId, Sessions, WriteId};
+use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
+use stratum_services::reclaim::Reclaim;
 use stratum_services::snapshot::Snapshot;
 use stratum_services::trim::{self, Trim};
-use stratum_stack::FailureKind::{DiskFull, Overloaded};
+use stratum_stack::FailureKind::{DiskFull, Moved, Overloaded};
 use stratum_stack::Priority::{Cleanup, Coordination, Data};
 use stratum_stack::testing::TestShard;
-use stratum_stack::{Abort, Database, Failure, Parts, Position, Priority, Stack, Txn};
+use stratum_stack::{
+    Abort, Database, DatasetId, Failure, Parts, Place, Position, Priority, Slice, Stack, Txn,
+};
+use stratum_types::LogId;
 
 const SECOND: Duration = Duration::from_secs(1);
 const DISK_BYTES: u64 = 2 << 20;
@@ -134,6 +139,52 @@ fn a_retry_gets_its_first_answer_from_full_disks_and_a_refusal_is_not_kept() {
         sim.sleep(SECOND).await;
         assert!(try_at(2, 1).await.is_ok());
         assert_eq!(shard.contents(3).await, shard.contents(1).await);
+    });
+}
+
+/// A command is just the hash that it is for.
+struct Sharded;
+
+impl Database for Sharded {
+    const NAME: &'static str = "sharded";
+    const IS_SHARDED: bool = true;
+    type Command = u64;
+    type Reply = ();
+    type Rejection = ();
+    type Event = ();
+
+    fn apply(&self, _: &mut Txn, _: u64, _: &mut Vec<()>) -> Result<(), Abort<()>> {
+        Ok(())
+    }
+
+    fn place_of(&hash: &u64) -> Option<Place> {
+        Some(Place { dataset: DatasetId(1), hash })
+    }
+}
+
+/// The new shard may have applied this very write.
+#[test]
+fn a_full_shard_does_not_refuse_a_write_that_a_split_has_made_anothers() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let stack = |parts| {
+            stack(parts).layer_below("batching", Split::new).service(Reclaim::new).serve(Sharded)
+        };
+        let mut shard = TestShard::start(&sim, 1, stack).await;
+        shard.machine(1).set_disk_size(DISK_BYTES);
+        shard.measure_disks();
+        let split = shard.replica(1).layer::<Split>().unwrap();
+        let slices = vec![Slice { dataset: DatasetId(1), first_hash: 5, last_hash: u64::MAX }];
+        split.fork(Fork { child: LogId(2), start: Position(1 << 40), slices }).await.unwrap();
+        split.go_on(split.until_forking().await.1);
+        sim.sleep(SECOND).await;
+        fill(&sim, &shard, Coordination, 0).await;
+
+        let (sharded, session) = (shard.database::<Sharded>(1), SessionId::issue(&sim.host(), b""));
+        for (hash, kind) in [(4, DiskFull), (5, Moved)] {
+            let id = WriteId { session, request: hash, settled_below: 0 };
+            assert_eq!(sharded.propose(&hash).with(id).await.unwrap_err().kind, kind);
+        }
     });
 }
 

@@ -84,6 +84,12 @@ impl Attachments {
         Some(header)
     }
 
+    /// Says whether there was one.
+    pub(crate) fn remove(&mut self, layer: Tag) -> bool {
+        let found = self.find(layer);
+        found.map(|found| drop(self.bytes.drain(found.start - PREFIX_BYTES..found.end))).is_some()
+    }
+
     fn find(&self, wanted: Tag) -> Option<Range<usize>> {
         let mut at = self.sender_bytes;
         loop {

@@ -34,8 +34,7 @@ impl<D: Database> Handle<D> {
 
     /// Prepares a command. Await the result, or finish it with [`then`](Proposing::then).
     pub fn propose(&self, command: &D::Command) -> Proposing<'_, D> {
-        let dataset = D::place_of(command).map(|place| place.dataset);
-        let mut proposal = Proposal::of_command::<D>(command, dataset);
+        let mut proposal = Proposal::of_command::<D>(command, None);
         proposal.priority = D::priority_of(command);
         Proposing {
             shared: self.replica.shared(),

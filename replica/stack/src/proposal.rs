@@ -6,7 +6,8 @@ use stratum_host::Instant;
 use stratum_types::wire;
 
 use crate::{
-    Attachments, ClientId, Database, DatasetId, FailureKind, Layer, Outcome, Priority, Tag,
+    Attachments, ClientId, Database, DatasetId, Failure, FailureKind, Layer, Outcome, Place,
+    Priority, Tag,
 };
 
 /// Left free in front of a body, so that wrapping it does not move it.
@@ -18,6 +19,8 @@ pub struct Proposal {
     start: usize,
     subject: Option<Subject>,
     pub(crate) attachments: Attachments,
+    /// Something was attached for a layer that is switched off.
+    lacks_layer: bool,
     pub(crate) priority: Priority,
     reply_to: ReplyTo,
     pub(crate) client: ClientId,
@@ -30,6 +33,7 @@ pub struct Proposal {
 struct Subject {
     database: &'static str,
     dataset: Option<DatasetId>,
+    place: Option<Place>,
     /// The command is so many bytes at the end of the buffer, until a layer rewrites it.
     command_bytes: Option<u32>,
 }
@@ -76,13 +80,16 @@ impl Proposal {
         Self::after_headroom(buffer)
     }
 
+    /// `dataset` is for a command that names no place.
     pub(crate) fn of_command<D: Database>(
         command: &D::Command,
         dataset: Option<DatasetId>,
     ) -> Self {
+        let place = D::place_of(command);
+        let dataset = place.map(|place| place.dataset).or(dataset);
         let mut proposal = Self::of(const { Tag::of(D::NAME) }, command);
         let command_bytes = u32::try_from(proposal.bytes().len() - size_of::<Tag>()).ok();
-        proposal.subject = Some(Subject { database: D::NAME, dataset, command_bytes });
+        proposal.subject = Some(Subject { database: D::NAME, dataset, place, command_bytes });
         proposal
     }
 
@@ -99,6 +106,7 @@ impl Proposal {
             start: HEADROOM,
             subject: None,
             attachments,
+            lacks_layer: false,
             priority: Priority::Cleanup,
             reply_to,
             client,
@@ -150,6 +158,11 @@ impl Proposal {
         self.subject?.dataset
     }
 
+    /// That of its [command](Database::place_of).
+    pub fn place(&self) -> Option<Place> {
+        self.subject?.place
+    }
+
     /// Decodes the command, if it is for `D` and no layer above has rewritten it.
     pub fn command<D: Database>(&self) -> Option<D::Command> {
         let length = self.subject.filter(|it| it.database == D::NAME)?.command_bytes?;
@@ -175,7 +188,17 @@ impl Proposal {
 
     /// Whether a layer further down still has to see this proposal by itself.
     pub fn has_attachments(&self) -> bool {
-        self.attachments.has_headers()
+        self.lacks_layer || self.attachments.has_headers()
+    }
+
+    pub(crate) fn note_switched_off(&mut self, layer: Tag) {
+        self.lacks_layer |= self.attachments.remove(layer);
+    }
+
+    /// Why it must be refused, if it needs a layer that is switched off. The stack does that before
+    /// the log, unless a layer takes this and sees to it.
+    pub fn take_refusal(&mut self) -> Option<Failure> {
+        std::mem::take(&mut self.lacks_layer).then(lacks_layer)
     }
 
     /// Puts a layer between the outcome and whoever waited for it.
@@ -191,4 +214,9 @@ impl Proposal {
     pub(crate) fn into_entry(self) -> (Bytes, ReplyTo) {
         (Bytes::from(self.buffer).slice(self.start..), self.reply_to)
     }
+}
+
+pub(crate) fn lacks_layer() -> Failure {
+    let why = "the request needs a layer that this shard lacks or has switched off";
+    FailureKind::Invalid.because(why)
 }

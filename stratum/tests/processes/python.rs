@@ -71,6 +71,11 @@ fn every_call_works_over_tls() {
     run(python_for(&cluster).arg("tests/calls.py"));
 }
 
+#[test]
+fn a_write_in_doubt_is_never_said_to_have_changed_nothing() {
+    run(python().arg("tests/doubt.py"));
+}
+
 /// The script says what is to be done to which node, and waits for an answer.
 #[test]
 fn it_counts_and_watches_exactly_while_nodes_are_killed_and_paused() {

@@ -227,7 +227,10 @@ fn an_index_and_the_feed_agree_with_the_rows_after_faults_and_splits() {
 
     assert_eq!(runtime.block_on(client.drop_table("t")), Ok(true));
     for client in watching {
-        let late = runtime.block_on(client.table("t").put(("p1", "late"), [("v", 1)]));
+        let put = || runtime.block_on(client.table("t").put(("p1", "late"), [("v", 1)]));
+        // That is what it must say if its first attempt timed out.
+        let is_sure = |it: &Result<u64, Error>| !matches!(it, Err(Error::OutcomeUnknown(_)));
+        let late = std::iter::repeat_with(put).take(10).find(is_sure).unwrap();
         assert!(matches!(late, Err(Error::NoSuchTable(_))), "{late:?}");
     }
     eventually(|| cluster.verify()).unwrap();

@@ -63,13 +63,19 @@ class Retry:
         """Asks one node after another."""
         encoded = request.SerializeToString()
         while True:
-            node = nodes.pick(self.tried, hinted())
-            send: grpc.UnaryUnaryMultiCallable[bytes, bytes]
-            send = node.channel.unary_unary(SERVICE + method)
             try:
+                node = nodes.pick(self.tried, hinted())
+            except errors.Error as error:
+                raise self._give_up(type(error), str(error)) from None
+            send: grpc.UnaryUnaryMultiCallable[bytes, bytes]
+            try:
+                send = node.channel.unary_unary(SERVICE + method)
                 return reply.FromString(send(encoded, timeout=self.attempt_timeout()))
             except grpc.RpcError as failure:
                 code, why = failure.code(), failure.details() or ""
+            except ValueError as closed:
+                # Another thread closed the client just as this attempt began.
+                code, why = StatusCode.CANCELLED, str(closed)
             # A cluster that was restored from a backup does not know the old one's sessions.
             is_foreign = code == StatusCode.INVALID_ARGUMENT and "issue that session" in why
             if code == StatusCode.FAILED_PRECONDITION or is_foreign:
@@ -79,10 +85,7 @@ class Retry:
     def after(self, node: Node, code: StatusCode, why: str) -> None:
         """Waits until it is time for another attempt, or raises why there will be none."""
         if code in _FINAL:
-            # An earlier attempt may have gone through before the right or the lock was lost.
-            if self.is_in_doubt and code in (StatusCode.PERMISSION_DENIED, StatusCode.ABORTED):
-                raise errors.OutcomeUnknown(why)
-            raise _FINAL[code](why)
+            raise self._give_up(_FINAL[code], why)
         is_overloaded = code == StatusCode.RESOURCE_EXHAUSTED
         if not is_overloaded:
             # A transport that breaks says the same as a refusal, so that proves nothing.
@@ -99,6 +102,10 @@ class Retry:
         pause = min(_PAUSE_MAX, first * 2 ** min(self._failures, 10)) * random.uniform(0.5, 1)
         self._failures += 1
         if pause >= self.left():
-            error = errors.OutcomeUnknown if self.is_in_doubt else errors.Unavailable
-            raise error(f"the time is up, and the last attempt failed: {why}")
+            why = f"the time is up, and the last attempt failed: {why}"
+            raise self._give_up(errors.Unavailable, why)
         time.sleep(pause)
+
+    def _give_up(self, refusal: type[errors.Error], why: str) -> errors.Error:
+        """A failure speaks only of its own attempt, and an earlier one may have gone through."""
+        return errors.OutcomeUnknown(why) if self.is_in_doubt else refusal(why)

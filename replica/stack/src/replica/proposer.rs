@@ -10,6 +10,7 @@ use stratum_host::{Pace, assert_not_control};
 
 use super::Replica;
 use super::inbox::{Backlog, Class};
+use crate::proposal::lacks_layer;
 use crate::{Failure, FailureKind, Proposal, ReplyTo, Urgency};
 
 /// How soon commands that wait for room in flight learn of an outage.
@@ -114,6 +115,9 @@ impl Replica {
             assert_not_control("wrap commands");
             proposals.iter_mut().for_each(|proposal| self.resend_if_postponed(proposal));
         }
+        for level in self.levels[..depth].iter().filter(|level| !level.is_on()) {
+            proposals.iter_mut().for_each(|proposal| proposal.note_switched_off(level.tag));
+        }
         for level in self.levels[..depth].iter().rev().filter(|level| level.is_on()) {
             level.machine.wrap(&mut proposals);
         }
@@ -163,8 +167,7 @@ impl Replica {
 
     fn check_sendable(&self, proposal: &Proposal) -> Result<(), Failure> {
         if proposal.has_attachments() {
-            let why = "the request needs a layer that this shard lacks or has switched off";
-            return Err(FailureKind::Invalid.because(why));
+            return Err(lacks_layer());
         }
         self.shared.condition.borrow().check()
     }

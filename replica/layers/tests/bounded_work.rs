@@ -15,7 +15,8 @@ use stratum_layers::time::{Time, Timer};
 use stratum_stack::FailureKind::{self, OverBudget, Overloaded};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{
-    Abort, Addressed, ClientId, Database, Direction, Fault, Position, Read, Stack, Txn, View,
+    Abort, Addressed, Applied, ClientId, Database, Direction, Entry, Fault, Layer, LayerTxn,
+    Position, Proposal, Read, Stack, Txn, View,
 };
 use stratum_types::NodeId;
 
@@ -140,6 +141,47 @@ fn a_retry_of_a_rejected_command_is_rejected_though_it_would_now_fit() {
         assert_eq!(toil.propose(&counting).with(id).await.unwrap_err().kind, OverBudget);
         toil.propose(&counting).await.unwrap().unwrap();
     });
+}
+
+/// Notes the largest outcome of any entry.
+struct Gauge(Arc<AtomicU64>);
+
+impl Layer for Gauge {
+    const NAME: &'static str = "gauge";
+    type Header = ();
+
+    fn wrap(&self, proposals: &mut Vec<Proposal>) {
+        proposals.iter_mut().for_each(|proposal| proposal.wrap::<Self>(&()));
+    }
+
+    fn apply(&self, txn: &mut LayerTxn, (): (), rest: Entry) -> Applied {
+        let outcome = rest.apply(txn)?;
+        self.0.fetch_max(outcome.as_ref().map_or(0, Bytes::len) as u64, Relaxed);
+        Ok(outcome)
+    }
+}
+
+#[test]
+fn many_retries_of_a_large_answer_are_spread_over_entries() {
+    let (sim, largest) = (Sim::new(0), Arc::new(AtomicU64::new(0)));
+    let noted = largest.clone();
+    let stack = move |parts| {
+        let below = Stack::over(parts).layer(|_| Gauge(noted.clone())).layer(Time::new);
+        below.layer(Batching::new).layer(Sessions::new).serve(Toil)
+    };
+    sim.run(async {
+        let shard = TestShard::start(&sim, NODES, stack).await;
+        let toil = shard.database::<Toil>(1);
+        let id =
+            WriteId { session: SessionId::issue(toil.host(), b""), request: 1, settled_below: 0 };
+        let write = || toil.propose(&Command::Return(1 << 20)).with(id).into_future();
+        write().await.unwrap().unwrap();
+        for retried in join_all((0..100).map(|_| write())).await {
+            assert_eq!(retried.unwrap().unwrap().number, 1);
+        }
+        shard.assert_same_contents(1, 2).await;
+    });
+    assert!(largest.load(Relaxed) < 10 << 20, "an entry returned {largest:?} bytes");
 }
 
 #[test]

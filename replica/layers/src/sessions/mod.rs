@@ -12,6 +12,7 @@ mod window;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Host;
@@ -164,7 +165,7 @@ impl Sessions {
     }
 
     /// The outcome of a request that must not be applied now.
-    fn recall(table: &SessionTable, once: Once) -> Option<Outcome> {
+    fn recall(table: &SessionTable, txn: &mut LayerTxn, once: Once) -> Option<Outcome> {
         let Once { name, request, .. } = once;
         if request == u64::MAX {
             return Some(
@@ -176,7 +177,10 @@ impl Sessions {
             Some(window) if request < window.closed_below => Some(Err(Expired.because(
                 "the request was settled, or is too far behind; read to learn if it took effect",
             ))),
-            Some(window) => window.answer(request).map(Ok),
+            Some(window) => {
+                let answer = window.answer(request)?;
+                Some(txn.admit_answer(answer.len()).map(|()| Bytes::copy_from_slice(answer)))
+            }
         }
     }
 
@@ -191,7 +195,7 @@ impl Sessions {
             let Some(owner) = self.overdrawn(table) else { break };
             self.forget_one(table, txn, owner, ANY_TIME);
         }
-        if let Some(outcome) = Self::recall(table, once) {
+        if let Some(outcome) = Self::recall(table, txn, once) {
             return Ok(outcome);
         }
         let outcome = rest.apply(txn)?;

@@ -36,8 +36,8 @@ pub(super) struct Window {
 }
 
 impl Window {
-    pub fn answer(&self, request: u64) -> Option<Bytes> {
-        self.find(request).ok().map(|index| Bytes::copy_from_slice(&self.answers[index].1.0))
+    pub fn answer(&self, request: u64) -> Option<&[u8]> {
+        self.find(request).ok().map(|index| &self.answers[index].1.0[..])
     }
 
     /// Keeps an answer, then drops the settled ones, and the lowest of the rest down to `room`.

@@ -11,7 +11,7 @@ use stratum_host::Instant;
 use super::inbox::Ticket;
 use super::lane::Lane;
 use super::{Replica, batch_size};
-use crate::state::{Budget, COSTLY_TURN, work};
+use crate::state::{Budget, COSTLY_TURN};
 use crate::{Entry, FailureKind, Fault, LayerTxn, Outcome, Proposal, Read};
 
 /// After its own entry a node waits this many times what that took, so that others get turns too.
@@ -40,7 +40,7 @@ impl Replica {
         txn.meter.begin_entry(Budget::Costly);
         let began = host.now();
         let outcome = entry.apply(txn)?;
-        let (was_full, now) = (txn.meter.spent_by_entry() >= work::STEP, host.now());
+        let (was_full, now) = (txn.meter.is_step_done(), host.now());
         inbox.with_costly(|costly| {
             costly.next_turn = next + 1;
             if inbox.issued(ticket) {

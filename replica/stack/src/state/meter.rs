@@ -44,6 +44,8 @@ struct EntryAccount {
     /// By the commands that have ended, postponed ones too.
     spent: Work,
     allowed: Work,
+    /// By layers, on answers that they had kept. It limits no command, so it decides no write.
+    repeated: Work,
 }
 
 struct CommandAccount {
@@ -59,7 +61,7 @@ impl Meter {
 
     pub fn begin_command(&mut self, bytes: usize, has_proposer: bool) {
         assert!(self.command.is_none(), "a database cannot apply a command within another");
-        let EntryAccount { budget, spent, allowed } = self.entry;
+        let EntryAccount { budget, spent, allowed, .. } = self.entry;
         let limit = match budget {
             // A command learns a row's size only by reading it, so each may overdraw by one row.
             Budget::Ordinary if spent > allowed + 3 * ENTRY_SLACK => 0,
@@ -82,6 +84,25 @@ impl Meter {
             Some(COMMAND_MAX) => Err(Overrun::Rejected),
             _ => Err(Overrun::Postponed),
         }
+    }
+
+    /// Counts an answer that a layer gives in a database's place, if the entry has room for it.
+    pub fn admit_answer(&mut self, bytes: usize) -> bool {
+        let (repeated, work) = (self.entry.repeated, work::of_bytes(bytes));
+        let has_room = match self.entry.budget {
+            Budget::Ordinary => work <= work::allowance(0) || repeated + work <= ENTRY_SLACK,
+            Budget::Costly => repeated < STEP,
+        };
+        if has_room {
+            self.entry.repeated += work;
+            self.spent.set(self.spent.get().saturating_add(work));
+        }
+        has_room
+    }
+
+    /// Whether a costly entry has no room for more.
+    pub fn is_step_done(&self) -> bool {
+        self.entry.spent.max(self.entry.repeated) >= STEP
     }
 
     pub fn spend(&self, work: Work) -> Result<(), Fault> {

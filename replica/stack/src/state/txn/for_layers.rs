@@ -10,7 +10,7 @@ use stratum_store::Change;
 
 use super::{Mark, Txn};
 use crate::state::{OWNERSHIP, PLAYER, work};
-use crate::{Fault, Ownership, Tag, View};
+use crate::{Failure, FailureKind, Fault, Ownership, Tag, View};
 
 /// A [`Txn`], and what only a layer may do with one. A database is given the `Txn` alone, and has
 /// no way back from that:
@@ -63,6 +63,13 @@ impl LayerTxn {
     /// commands then leaves the rest for another entry.
     pub fn is_entry_full(&self) -> bool {
         self.txn.meter.spent_by_entry() >= work::ENTRY_SLACK
+    }
+
+    /// For a layer that gives an answer of its own, and changes nothing for it. The failure is the
+    /// outcome to give instead: the stack then sends the command again, in an entry that has room.
+    pub fn admit_answer(&mut self, bytes: usize) -> Result<(), Failure> {
+        let has_room = self.txn.meter.admit_answer(bytes);
+        if has_room { Ok(()) } else { Err(FailureKind::Postponed.because("")) }
     }
 
     /// Sets [`now`](Txn::now) for the rest of this entry.

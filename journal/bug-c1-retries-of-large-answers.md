@@ -1,0 +1,22 @@
+# C1: retries of a large answer took gigabytes
+
+## How it showed
+`retries_of_large_answer_oom`: 2,000 retries of a write with a 3 MB answer, in 210 KB, took gigabytes on every replica, and again
+after each restart.
+
+## Cause
+The sessions layer answers a retry with a copy of the kept answer. No database runs for that, so the meter did not count it, and
+batching gathered all the copies of an entry.
+
+## Fix
+The meter counts such answers too, with `LayerTxn::admit_answer`. An ordinary entry has room for 2 MiB of them, besides small ones,
+and a costly entry for 8 MiB and one more. The other retries are postponed, as any costly command is. They also end an apply batch.
+
+A retry writes nothing, and this count is kept apart from the one that stops commands. So it changes only what the proposer is told,
+on that one replica. It needs no new format, and it holds for the entries that e51ed8b left in a log.
+
+## Tests
+`many_retries_of_a_large_answer_are_spread_over_entries`, which was seen to fail before the fix.
+
+## Cost
+A retry whose answer is over 2 MiB takes a second entry. In a flood of such retries, some are refused as overloaded.

@@ -1,14 +1,16 @@
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::sessions::{Ended, InOrder, SessionId, Sessions, Settings, WriteId};
 use stratum_layers::time::Time;
 use stratum_stack::FailureKind::{self, Expired, Invalid};
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
-use stratum_stack::{Abort, Answer, Attachment, Database, DatasetId, Stack, Txn};
+use stratum_stack::{Abort, Answer, Attachment, Database, DatasetId, Format, Stack, Txn};
 use stratum_types::NodeId;
 
 const SECRET: &[u8] = b"the cluster's secret";
@@ -89,7 +91,56 @@ fn a_retry_gets_the_first_answer_even_if_that_was_a_rejection() {
         let too_much = Add { counter: 0, amount: u64::MAX };
         assert_eq!(send(&shard, 1, too_much, id(session, 2)).await, Ok(Err(Overflow)));
         flush_and_restart(&mut shard, 2).await;
-        assert_eq!(send(&shard, 2, ONE, id(session, 2)).await, Ok(Err(Overflow)));
+        assert_eq!(send(&shard, 2, too_much, id(session, 2)).await, Ok(Err(Overflow)));
+        // Had the rejection not been kept, this would be applied.
+        assert_eq!(send(&shard, 2, ONE, id(session, 2)).await, Err(Invalid));
+    });
+}
+
+/// Has the pages folded into rows, by writing in many other sessions.
+async fn fold(sim: &Sim, shard: &TestShard) {
+    let (folds, other) = (sim.marked("sessions.folded"), Add { counter: 1, amount: 1 });
+    while sim.marked("sessions.folded") == folds {
+        join_all((0..500).map(|_| send(shard, 1, other, id(open(shard, 1), 1)))).await;
+    }
+}
+
+#[test]
+fn another_write_under_a_used_id_is_refused_and_the_first_keeps_its_answer() {
+    with_shard(brief(), async |sim, mut shard| {
+        let (session, two) = (open(&shard, 1), Add { amount: 2, ..ONE });
+        assert_eq!(send(&shard, 1, ONE, id(session, 1)).await, Ok(Ok(1)));
+        // From a page, and then from a row.
+        for _ in 0..2 {
+            flush_and_restart(&mut shard, 2).await;
+            for node in [1, 2] {
+                assert_eq!(send(&shard, node, two, id(session, 1)).await, Err(Invalid));
+                assert_eq!(send(&shard, node, ONE, id(session, 1)).await, Ok(Ok(1)));
+            }
+            fold(sim, &shard).await;
+        }
+    });
+}
+
+#[test]
+fn a_write_from_before_an_upgrade_keeps_its_answer() {
+    let (sim, newest) = (Sim::new(0), Arc::new(Mutex::new(Format::First)));
+    let build = newest.clone();
+    let stack = move |parts| {
+        let below = Stack::over(parts).newest_format(*build.lock()).layer(Time::new);
+        below.layer(Batching::new).layer(Sessions::new).serve(Counters)
+    };
+    sim.run(async {
+        let mut shard = TestShard::start(&sim, 1, stack).await;
+        let session = open(&shard, 1);
+        assert_eq!(send(&shard, 1, ONE, id(session, 1)).await, Ok(Ok(1)));
+        fold(&sim, &shard).await;
+        *newest.lock() = Format::Second;
+        flush_and_restart(&mut shard, 1).await;
+        for request in [1, 2, 1, 2] {
+            assert_eq!(send(&shard, 1, ONE, id(session, request)).await, Ok(Ok(request)));
+        }
+        assert_eq!(shard.replica(1).format(), Format::Second);
     });
 }
 

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use serde::Serialize;
 use stratum_host::Instant;
 use stratum_types::wire;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     Attachments, ClientId, Database, DatasetId, Failure, FailureKind, Layer, Outcome, Place,
@@ -34,8 +35,16 @@ struct Subject {
     database: &'static str,
     dataset: Option<DatasetId>,
     place: Option<Place>,
-    /// The command is so many bytes at the end of the buffer, until a layer rewrites it.
-    command_bytes: Option<u32>,
+    command: Command,
+}
+
+#[derive(Clone, Copy)]
+enum Command {
+    /// With its tag, it is so many bytes at the end of the buffer.
+    Intact(usize),
+    Rewritten {
+        digest: u64,
+    },
 }
 
 /// Whoever waits for a proposal's outcome. They are told exactly once, even if this is dropped.
@@ -88,8 +97,8 @@ impl Proposal {
         let place = D::place_of(command);
         let dataset = place.map(|place| place.dataset).or(dataset);
         let mut proposal = Self::of(const { Tag::of(D::NAME) }, command);
-        let command_bytes = u32::try_from(proposal.bytes().len() - size_of::<Tag>()).ok();
-        proposal.subject = Some(Subject { database: D::NAME, dataset, place, command_bytes });
+        let command = Command::Intact(proposal.bytes().len());
+        proposal.subject = Some(Subject { database: D::NAME, dataset, place, command });
         proposal
     }
 
@@ -143,8 +152,10 @@ impl Proposal {
     /// as [`Entry::bytes`](crate::Entry::bytes).
     pub fn rewrite<L: Layer>(&mut self, header: &L::Header, body: &[u8]) {
         let Self { buffer, start, .. } = Self::joining([body].into_iter());
+        if let (Some(digest), Some(subject)) = (self.digest(), &mut self.subject) {
+            subject.command = Command::Rewritten { digest };
+        }
         (self.buffer, self.start) = (buffer, start);
-        self.subject.iter_mut().for_each(|subject| subject.command_bytes = None);
         self.wrap::<L>(header);
     }
 
@@ -165,8 +176,17 @@ impl Proposal {
 
     /// Decodes the command, if it is for `D` and no layer above has rewritten it.
     pub fn command<D: Database>(&self) -> Option<D::Command> {
-        let length = self.subject.filter(|it| it.database == D::NAME)?.command_bytes?;
-        wire::decode(&self.buffer[self.buffer.len() - length as usize..]).ok()
+        let subject = self.subject.filter(|it| it.database == D::NAME)?;
+        let Command::Intact(length) = subject.command else { return None };
+        wire::decode(&self.buffer[self.buffer.len() - length + size_of::<Tag>()..]).ok()
+    }
+
+    /// A hash of the command and its database, whatever the layers have made of it. It may be stored.
+    pub fn digest(&self) -> Option<u64> {
+        Some(match self.subject?.command {
+            Command::Intact(length) => xxh3_64(&self.buffer[self.buffer.len() - length..]),
+            Command::Rewritten { digest } => digest,
+        })
     }
 
     /// The name in the certificate of the client who sent it, or without TLS that client's address.

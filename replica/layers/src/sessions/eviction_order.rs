@@ -4,12 +4,11 @@ use std::collections::BTreeSet;
 use std::hash::Hash;
 
 use foldhash::HashMap;
-use stratum_stack::{Fault, Read, Txn, View, WallTime};
-use stratum_types::wire::{self, Wire};
+use stratum_stack::WallTime;
 
 use super::id::{Name, Owner};
 
-pub(super) trait Key: Wire + Copy + Ord + Hash + Default {
+pub(super) trait Key: Copy + Ord + Hash + Default {
     fn owner(self) -> Owner;
 }
 
@@ -49,7 +48,7 @@ impl<K, V> Default for EvictionOrder<K, V> {
     }
 }
 
-impl<K: Key, V: Wire + Default> EvictionOrder<K, V> {
+impl<K: Key, V: Default> EvictionOrder<K, V> {
     pub fn len(&self) -> usize {
         self.sessions.len()
     }
@@ -103,29 +102,16 @@ impl<K: Key, V: Wire + Default> EvictionOrder<K, V> {
         slot.session
     }
 
-    pub fn write_rows(&mut self, txn: &mut Txn, prefix: u8) {
-        for key in self.changed.drain(..) {
-            let row = wire::encode(&(prefix, key));
-            match self.sessions.get_mut(&key) {
-                Some(slot) => {
-                    txn.put_value(&row, &(slot.used, &slot.session));
-                    slot.is_changed = false;
-                }
-                None => txn.delete(&row),
-            }
+    /// Those whose rows are out of date, in the order of their first change. Each must be written.
+    pub fn take_changed(&mut self) -> Vec<K> {
+        for key in &self.changed {
+            self.sessions.get_mut(key).into_iter().for_each(|slot| slot.is_changed = false);
         }
+        std::mem::take(&mut self.changed)
     }
 
-    pub fn read_rows(view: &View, prefix: u8) -> Result<Self, Fault> {
-        wire::declare_stored::<K>();
-        wire::declare_stored::<(WallTime, V)>();
-        let mut roster = Self::default();
-        for row in view.with_prefix(&[prefix]) {
-            let (key, value) = row?;
-            let (key, (used, session)): (K, _) = (wire::decode(&key[1..])?, wire::decode(&value)?);
-            roster.sessions.insert(key, Slot { session, used, queued: used, is_changed: false });
-            roster.by_use.insert((key.owner(), used, key));
-        }
-        Ok(roster)
+    /// A session, and when it was last used. This does not count as a change.
+    pub fn with_use(&mut self, key: K) -> Option<(WallTime, &mut V)> {
+        self.sessions.get_mut(&key).map(|slot| (slot.used, &mut slot.session))
     }
 }

@@ -15,16 +15,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_host::Host;
 use stratum_stack::FailureKind::{Expired, Invalid};
 use stratum_stack::{
-    Applied, Attachment, Context, Entry, Fault, Layer, LayerTxn, Outcome, Proposal, Roles, Rule,
-    Txn, View, WallTime,
+    Applied, Attachment, Context, Entry, Fault, Format, Layer, LayerTxn, Outcome, Proposal, Roles,
+    Rule, Txn, View, WallTime,
 };
 
 pub use self::id::SessionId;
 use self::id::{Name, Once, Owner};
 use self::session_table::{Record, SessionTable, Turn};
+use self::window::{Digests, differ};
 use crate::batching::Batching;
 use crate::time::Time;
 
@@ -33,7 +33,8 @@ const EVICTIONS_MAX: usize = 256;
 const ANY_TIME: WallTime = WallTime(u64::MAX);
 const NEEDS_TIME: &str = "a session that is never told the time never expires";
 
-/// Attached to a command: it takes effect at most once, and every try gets the first answer.
+/// Attached to a command: it takes effect at most once, and every try gets the first answer. Each
+/// try must be the very same command, so put no time or random number of the frontend's in it.
 #[derive(Clone, Copy, Debug)]
 pub struct WriteId {
     pub session: SessionId,
@@ -88,6 +89,8 @@ impl Default for Settings {
 pub enum Header {
     Once(Once),
     InOrder(InOrder),
+    /// What `wrap` makes of `Once`, from the second format on.
+    Digested(Once, Digests),
 }
 
 impl Attachment for WriteId {
@@ -108,7 +111,7 @@ impl Attachment for InOrder {
 }
 
 pub struct Sessions {
-    host: Host,
+    context: Context<Self>,
     settings: Settings,
     table: Mutex<SessionTable>,
 }
@@ -126,7 +129,7 @@ impl Sessions {
     }
 
     pub fn with(settings: Settings) -> impl FnOnce(Context<Self>) -> Self {
-        move |context| Self { host: context.host().clone(), settings, table: Mutex::default() }
+        move |context| Self { context, settings, table: Mutex::default() }
     }
 
     /// The owner who has most of what the shard has too much of, if it has.
@@ -145,10 +148,10 @@ impl Sessions {
     /// Forgets an owner's least recently used session, unless that was used after `used_by`.
     fn forget_one(&self, table: &mut SessionTable, txn: &Txn, owner: Owner, used_by: WallTime) {
         if let Some(name) = table.windows.stalest(owner, used_by) {
-            self.host.mark("sessions.forgot");
+            self.context.host().mark("sessions.forgot");
             table.record(txn, Record::ForgotWindow(name));
             // The floor has risen to just past it, and the next sessions must be issued above that.
-            self.host.advance_logical_time(name.issued + Duration::from_millis(1));
+            self.context.host().advance_logical_time(name.issued + Duration::from_millis(1));
         }
     }
 
@@ -165,7 +168,12 @@ impl Sessions {
     }
 
     /// The outcome of a request that must not be applied now.
-    fn recall(table: &SessionTable, txn: &mut LayerTxn, once: Once) -> Option<Outcome> {
+    fn recall(
+        table: &SessionTable,
+        txn: &mut LayerTxn,
+        once: Once,
+        digests: Digests,
+    ) -> Option<Outcome> {
         let Once { name, request, .. } = once;
         if request == u64::MAX {
             return Some(
@@ -179,7 +187,12 @@ impl Sessions {
             ))),
             Some(window) => {
                 let answer = window.answer(request)?;
-                Some(txn.admit_answer(answer.len()).map(|()| Bytes::copy_from_slice(answer)))
+                if differ(answer.command, digests.command) {
+                    let why = "another write had this session and request number; use each once";
+                    return Some(Err(Invalid.because(why)));
+                }
+                let bytes = answer.bytes();
+                Some(txn.admit_answer(bytes.len()).map(|()| Bytes::copy_from_slice(bytes)))
             }
         }
     }
@@ -189,13 +202,14 @@ impl Sessions {
         table: &mut SessionTable,
         txn: &mut LayerTxn,
         once: Once,
+        digests: Digests,
         rest: Entry,
     ) -> Applied {
         for _ in 0..EVICTIONS_MAX {
             let Some(owner) = self.overdrawn(table) else { break };
             self.forget_one(table, txn, owner, ANY_TIME);
         }
-        if let Some(outcome) = Self::recall(table, txn, once) {
+        if let Some(outcome) = Self::recall(table, txn, once, digests) {
             return Ok(outcome);
         }
         let outcome = rest.apply(txn)?;
@@ -203,7 +217,7 @@ impl Sessions {
             let (owner, sessions) = (once.name.owner(), table.windows.len());
             let has_room = self.overdrawn(table) != Some(owner);
             let room = if has_room { self.settings.session_bytes_max } else { 0 };
-            table.record(txn, Record::Answered { once, room, answer: answer.into() });
+            table.record(txn, Record::Answered { once, room, answer: answer.into(), digests });
             if table.windows.len() > sessions {
                 self.forget_one_if_idle(table, txn, owner);
             }
@@ -253,17 +267,23 @@ impl Layer for Sessions {
     type Header = Header;
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
+        let has_digests = self.context.format() >= Format::Second;
         for proposal in proposals {
-            if let Some(header) = proposal.detach::<Self>() {
-                proposal.wrap::<Self>(&header);
-            }
+            let header = match proposal.detach::<Self>() {
+                Some(Header::Once(once)) if has_digests => {
+                    Header::Digested(once, Digests { command: proposal.digest().unwrap_or(0) })
+                }
+                Some(header) => header,
+                None => continue,
+            };
+            proposal.wrap::<Self>(&header);
         }
     }
 
     fn apply(&self, txn: &mut LayerTxn, header: Header, rest: Entry) -> Applied {
         let table = &mut *self.table.lock();
         if table.should_fold() {
-            self.host.mark("sessions.folded");
+            self.context.host().mark("sessions.folded");
             table.fold(txn);
         }
         // Owners take turns, an entry each, so that the sessions of those who have gone go too.
@@ -273,7 +293,8 @@ impl Layer for Sessions {
             self.forget_one_if_idle(table, txn, owner);
         }
         match header {
-            Header::Once(once) => self.apply_once(table, txn, once, rest),
+            Header::Once(once) => self.apply_once(table, txn, once, Digests::default(), rest),
+            Header::Digested(once, digests) => self.apply_once(table, txn, once, digests, rest),
             Header::InOrder(order) => self.apply_in_order(table, txn, order, rest),
         }
     }
@@ -281,7 +302,7 @@ impl Layer for Sessions {
     fn load(&self, view: &View) -> Result<(), Fault> {
         let table = SessionTable::load(view)?;
         let floors = table.totals.shares.values().map(|share| share.issue_floor);
-        self.host.advance_logical_time(floors.max().unwrap_or_default());
+        self.context.host().advance_logical_time(floors.max().unwrap_or_default());
         *self.table.lock() = table;
         Ok(())
     }

@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{Fault, Position, Read, Txn, View, WallTime};
-use stratum_types::wire;
+use stratum_types::wire::{self, Wire};
 
-use super::eviction_order::EvictionOrder;
+use super::eviction_order::{EvictionOrder, Key};
 use super::id::{Name, Once, Owner};
-use super::window::{Kept, Window};
+use super::window::{Digests, Kept, Row, Window};
 
 const TOTALS: &[u8] = b"t";
 const WINDOW: u8 = b'w';
@@ -26,7 +26,7 @@ const FOLD_AT_BYTES: usize = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Record {
-    Answered { once: Once, room: usize, answer: Kept },
+    Answered { once: Once, room: usize, answer: Kept, digests: Digests },
     Turned(u64, Turn),
     ForgotWindow(Name),
     ForgotTurn(u64),
@@ -96,14 +96,14 @@ impl SessionTable {
     fn absorb(&mut self, record: Record, now: WallTime) {
         let totals = &mut self.totals;
         match record {
-            Record::Answered { once: Once { name, request, settled_below }, room, answer } => {
+            Record::Answered { once: once @ Once { name, .. }, room, answer, digests } => {
                 // A session from the future ages only once its time has come. Otherwise
                 // forgetting it would raise the floor over every honest one.
                 let sessions = self.windows.len();
                 let window = self.windows.touch(name, now.max(name.issued));
                 let (share, before) =
                     (totals.shares.entry(name.owner()).or_default(), window.weight);
-                window.keep(request, answer, settled_below, room);
+                window.keep(once, digests, answer, room);
                 share.weight = share.weight + window.weight - before;
                 totals.weight = totals.weight + window.weight - before;
                 share.sessions += self.windows.len() - sessions;
@@ -126,13 +126,29 @@ impl SessionTable {
     }
 
     pub fn fold(&mut self, txn: &mut Txn) {
-        self.windows.write_rows(txn, WINDOW);
-        self.turns.write_rows(txn, TURN);
+        self.fold_windows(txn);
+        for session in self.turns.take_changed() {
+            let key = wire::encode(&(TURN, session));
+            match self.turns.with_use(session) {
+                Some(row) => txn.put_value(&key, &row),
+                None => txn.delete(&key),
+            }
+        }
         txn.put_value(TOTALS, &self.totals);
         self.pages.drain(..).for_each(|position| txn.delete(&page_key(position)));
         self.unsaved.clear();
         self.unsaved_starts.clear();
         self.page_bytes = 0;
+    }
+
+    fn fold_windows(&mut self, txn: &mut Txn) {
+        for name in self.windows.take_changed() {
+            let key = wire::encode(&(WINDOW, name));
+            match self.windows.with_use(name) {
+                Some((used, window)) => txn.put_value(&key, &(used, window.row())),
+                None => txn.delete(&key),
+            }
+        }
     }
 
     pub fn save(&mut self, txn: &mut Txn) {
@@ -144,8 +160,8 @@ impl SessionTable {
 
     pub fn load(view: &View) -> Result<Self, Fault> {
         let mut table = Self {
-            windows: EvictionOrder::read_rows(view, WINDOW)?,
-            turns: EvictionOrder::read_rows(view, TURN)?,
+            windows: read_rows::<_, _, Row>(view, WINDOW, Window::absorb)?,
+            turns: read_rows(view, TURN, |turn, row| *turn = row)?,
             totals: view.get_value(TOTALS)?.unwrap_or_default(),
             ..Self::default()
         };
@@ -162,6 +178,23 @@ impl SessionTable {
         }
         Ok(table)
     }
+}
+
+fn read_rows<K: Key + Wire, V: Default, R: Wire>(
+    view: &View,
+    prefix: u8,
+    absorb: fn(&mut V, R),
+) -> Result<EvictionOrder<K, V>, Fault> {
+    wire::declare_stored::<K>();
+    wire::declare_stored::<(WallTime, R)>();
+    let mut sessions = EvictionOrder::default();
+    for row in view.with_prefix(&[prefix]) {
+        let (key, value) = row?;
+        let (key, (used, row)) = (wire::decode(&key[1..])?, wire::decode(&value)?);
+        absorb(sessions.touch(key, used), row);
+    }
+    sessions.take_changed();
+    Ok(sessions)
 }
 
 fn page_key(position: Position) -> Bytes {

@@ -6,6 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
 
+use super::id::Once;
+
 /// What keeping an answer costs besides its own bytes.
 const ANSWER_OVERHEAD: usize = 64;
 
@@ -26,33 +28,78 @@ impl Serialize for Kept {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+/// What tells a retry from another write under the same ID. Zero is unknown, and matches any.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Digests {
+    pub(super) command: u64,
+}
+
+pub(super) fn differ(one: u64, other: u64) -> bool {
+    one != other && one != 0 && other != 0
+}
+
+pub(super) struct Answer {
+    request: u64,
+    /// The digest of what it answers.
+    pub command: u64,
+    kept: Kept,
+}
+
+impl Answer {
+    pub fn bytes(&self) -> &[u8] {
+        &self.kept.0
+    }
+
+    fn weight(&self) -> usize {
+        self.bytes().len() + ANSWER_OVERHEAD
+    }
+}
+
+#[derive(Default)]
 pub(super) struct Window {
     /// Requests below this may have been applied, and their answers are gone.
     pub closed_below: u64,
     /// By request number. A number from `closed_below` up that is not here was never applied.
-    answers: VecDeque<(u64, Kept)>,
+    answers: VecDeque<Answer>,
     pub weight: usize,
 }
 
+/// A window, as the store has it.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Row {
+    closed_below: u64,
+    answers: Vec<(u64, Kept)>,
+    weight: usize,
+    /// One for each answer, or none if all are unknown.
+    commands: Vec<u64>,
+}
+
 impl Window {
-    pub fn answer(&self, request: u64) -> Option<&[u8]> {
-        self.find(request).ok().map(|index| &self.answers[index].1.0[..])
+    pub fn answer(&self, request: u64) -> Option<&Answer> {
+        self.find(request).ok().map(|index| &self.answers[index])
     }
 
     /// Keeps an answer, then drops the settled ones, and the lowest of the rest down to `room`.
-    pub fn keep(&mut self, request: u64, answer: Kept, settled_below: u64, room: usize) {
-        self.weight += answer.0.len() + ANSWER_OVERHEAD;
-        match self.find(request) {
-            Err(index) if index == self.answers.len() => self.answers.push_back((request, answer)),
-            Ok(index) | Err(index) => self.answers.insert(index, (request, answer)),
+    pub fn keep(&mut self, once: Once, digests: Digests, kept: Kept, room: usize) {
+        self.insert(Answer { request: once.request, command: digests.command, kept });
+        self.close(once.settled_below, room);
+    }
+
+    fn insert(&mut self, answer: Answer) {
+        self.weight += answer.weight();
+        match self.find(answer.request) {
+            Err(index) if index == self.answers.len() => self.answers.push_back(answer),
+            Ok(index) | Err(index) => self.answers.insert(index, answer),
         }
-        self.closed_below = self.closed_below.max(settled_below);
-        while let Some((lowest, answer)) = self.answers.front()
-            && (*lowest < self.closed_below || self.weight > room)
+    }
+
+    fn close(&mut self, below: u64, room: usize) {
+        self.closed_below = self.closed_below.max(below);
+        while let Some(lowest) = self.answers.front()
+            && (lowest.request < self.closed_below || self.weight > room)
         {
-            self.closed_below = self.closed_below.max(lowest + 1);
-            self.weight -= answer.0.len() + ANSWER_OVERHEAD;
+            self.closed_below = self.closed_below.max(lowest.request + 1);
+            self.weight -= lowest.weight();
             self.answers.pop_front();
         }
         if self.answers.capacity() > 8 * self.answers.len().max(8) {
@@ -62,8 +109,29 @@ impl Window {
 
     fn find(&self, request: u64) -> Result<usize, usize> {
         match self.answers.back() {
-            Some((highest, _)) if *highest < request => Err(self.answers.len()),
-            _ => self.answers.binary_search_by_key(&request, |(number, _)| *number),
+            Some(highest) if highest.request < request => Err(self.answers.len()),
+            _ => self.answers.binary_search_by_key(&request, |answer| answer.request),
         }
+    }
+
+    pub fn row(&self) -> Row {
+        let mut row = Row { closed_below: self.closed_below, ..Row::default() };
+        for answer in &self.answers {
+            row.answers.push((answer.request, answer.bytes().into()));
+            row.commands.push(answer.command);
+            row.weight += answer.weight();
+        }
+        if row.commands.iter().all(|&command| command == 0) {
+            row.commands.clear();
+        }
+        row
+    }
+
+    pub fn absorb(&mut self, row: Row) {
+        let commands = row.commands.into_iter().chain(std::iter::repeat(0));
+        for ((request, kept), command) in row.answers.into_iter().zip(commands) {
+            self.insert(Answer { request, command, kept });
+        }
+        self.close(row.closed_below, usize::MAX);
     }
 }

@@ -153,7 +153,8 @@ fn attachments_mean_the_same_after_they_have_travelled() {
             send(notes.propose(&note.into()).with_all(&wire::decode(encoded).unwrap()))
         };
         assert_eq!(write("first", &encoded(1, 5)).await, Ok(()));
-        assert_eq!(write("a retry", &encoded(1, 5)).await, Ok(()));
+        assert_eq!(write("first", &encoded(1, 5)).await, Ok(()));
+        assert_eq!(write("under the same ID", &encoded(1, 5)).await, Err(Invalid));
         assert_eq!(write("too late", &encoded(2, 4)).await, Err(Superseded));
         assert_eq!(notes.read().await.unwrap().get(b"note"), Ok(Some("first".into())));
         assert!(seen.lock().iter().all(|known| known.contains("ada")));

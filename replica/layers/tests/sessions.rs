@@ -296,6 +296,40 @@ fn only_an_issued_session_parses() {
     }
 }
 
+/// The last ten bits of a session's name are a hash of its client's.
+fn has_same_owner(one: SessionId, other: SessionId) -> bool {
+    let owner = |id: SessionId| u16::from_be_bytes([id.to_bytes()[14], id.to_bytes()[15]]) % 1024;
+    owner(one) == owner(other)
+}
+
+#[test]
+fn a_session_serves_only_the_client_that_opened_it() {
+    with_shard(Settings { is_for_one_sender: true, ..brief() }, async |sim, mut shard| {
+        let write = async |shard: &TestShard, sender: &str, id: WriteId| {
+            let counters = shard.database::<Counters>(2);
+            counters.propose(&ONE).sent_by(sender).with(id).await.map_err(|it| it.kind)
+        };
+        let session = open_as("ada", &shard);
+        assert_eq!(write(&shard, "mallory", id(session, 1)).await, Err(Expired));
+        assert_eq!(write(&shard, "ada", id(session, 1)).await, Ok(Ok(1)));
+
+        let mut names = (0..).map(|number| format!("mallory-{number}"));
+        let twin = names.find(|name| has_same_owner(open_as(name, &shard), session)).unwrap();
+        // From a page, and then from a row.
+        for next in [2, 3] {
+            flush_and_restart(&mut shard, 2).await;
+            let settling = WriteId { session, request: 9, settled_below: 9 };
+            for id in [id(session, 1), id(session, next), settling] {
+                assert_eq!(write(&shard, "mallory", id).await, Err(Expired));
+                assert_eq!(write(&shard, &twin, id).await, Err(Expired));
+            }
+            assert_eq!(write(&shard, "ada", id(session, 1)).await, Ok(Ok(1)));
+            assert_eq!(write(&shard, "ada", id(session, next)).await, Ok(Ok(next)));
+            fold(sim, &shard).await;
+        }
+    });
+}
+
 fn turn(session: u64, epoch: u64, sequence: u64) -> InOrder {
     InOrder { session, epoch, sequence }
 }

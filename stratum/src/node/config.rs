@@ -141,7 +141,7 @@ pub enum LogFormat {
 
 impl Default for Tuning {
     fn default() -> Self {
-        let LayerSettings { snapshot, trim, lease } = LayerSettings::default();
+        let LayerSettings { snapshot, trim, lease, .. } = LayerSettings::default();
         let loglets = stratum_loglets::Settings::default();
         let ControllerSettings {
             replace_after,

@@ -189,7 +189,8 @@ fn settings(
     config: &Config,
     extension: Arc<impl Extension>,
 ) -> anyhow::Result<Settings> {
-    let (layers, rollbacks_tolerated) = (config.tuning.layers(), config.tuning.rollbacks_tolerated);
+    let layers = LayerSettings { has_tls: config.tls.is_some(), ..config.tuning.layers() };
+    let rollbacks_tolerated = config.tuning.rollbacks_tolerated;
     Ok(Settings {
         cluster: config.cluster.clone(),
         secret: config.secret.0.clone().into(),

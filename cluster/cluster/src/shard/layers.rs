@@ -7,7 +7,7 @@ use stratum_layers::lease::{self, Lease};
 use stratum_layers::liveness::Liveness;
 use stratum_layers::observe::Observe;
 use stratum_layers::quota::{DiskPressure, Quota};
-use stratum_layers::sessions::Sessions;
+use stratum_layers::sessions::{self, Sessions};
 use stratum_layers::split::Split;
 use stratum_layers::time::Time;
 use stratum_services::backup::Backup;
@@ -21,11 +21,14 @@ pub struct LayerSettings {
     pub snapshot: snapshot::Settings,
     pub trim: trim::Settings,
     pub lease: lease::Settings,
+    /// Whether clients are known by the names in their certificates.
+    pub has_tls: bool,
 }
 
 /// Bottom up. Whatever is below batching is paid for once an entry, and not once a command. Each
 /// layer's `RULES` say why it must be where it is.
 pub fn standard_layers(parts: impl Into<Option<Parts>>, settings: LayerSettings) -> Stack {
+    let sessions = sessions::Settings { is_for_one_sender: settings.has_tls, ..Default::default() };
     Stack::over(parts)
         .layer(Observe::new) // lowest, so that it sees every entry
         .layer(Lease::with(settings.lease))
@@ -35,7 +38,7 @@ pub fn standard_layers(parts: impl Into<Option<Parts>>, settings: LayerSettings)
         .layer(Split::new)
         .layer(Liveness::new)
         .layer(Batching::new)
-        .layer(Sessions::new)
+        .layer(Sessions::with(sessions))
         .layer(Quota::new)
         .layer(Fencing::new)
         .service(Snapshot::with(settings.snapshot))

@@ -43,15 +43,16 @@ pub(super) struct Name {
 
 impl SessionId {
     /// `secret` is the cluster's: random, and the same on every node. All sessions that are issued
-    /// this way count as one client's.
+    /// this way count as one client's, and are for what a node does of its own accord.
     pub fn issue(host: &Host, secret: &[u8]) -> Self {
         Self::issue_to("", host, secret, DatasetId(0))
     }
 
-    /// A full shard forgets the sessions of the `client` that has most. `newest_dataset` is the
-    /// highest ID that this node knows, for a database whose datasets can be removed.
+    /// `client` is the [sender](stratum_stack::Proposal::sender) of its writes. A full shard forgets
+    /// the sessions of the one that has most. `newest_dataset` is the highest ID that this node
+    /// knows, for a database whose datasets can be removed.
     pub fn issue_to(client: &str, host: &Host, secret: &[u8], newest_dataset: DatasetId) -> Self {
-        let owner = Owner::of(xxh3_64(client.as_bytes()));
+        let owner = Owner::of(digest_of(client));
         let random = host.random() / Owner::COUNT * Owner::COUNT + u64::from(owner.0);
         let name = Name { issued: host.logical_time(), random };
         let signature = signature::sign(secret, &fields(name, newest_dataset));
@@ -89,6 +90,11 @@ impl SessionId {
         let newest_dataset = DatasetId(u32::from_be_bytes([a, b, c, d]));
         Ok(Self { name: Name::from_bytes(name), newest_dataset, signature })
     }
+}
+
+/// It is stored, so it never changes.
+pub(super) fn digest_of(client: &str) -> u64 {
+    xxh3_64(client.as_bytes())
 }
 
 fn fields(name: Name, newest_dataset: DatasetId) -> Vec<u8> {

@@ -22,7 +22,7 @@ use stratum_stack::{
 };
 
 pub use self::id::SessionId;
-use self::id::{Name, Once, Owner};
+use self::id::{Name, Once, Owner, digest_of};
 use self::session_table::{Record, SessionTable, Turn};
 use self::window::{Digests, differ};
 use crate::batching::Batching;
@@ -32,6 +32,8 @@ use crate::time::Time;
 const EVICTIONS_MAX: usize = 256;
 const ANY_TIME: WallTime = WallTime(u64::MAX);
 const NEEDS_TIME: &str = "a session that is never told the time never expires";
+/// It goes with `Expired`, which makes a client open a new session.
+const FOREIGN: &str = "another client has used or opened that session; open a new one";
 
 /// Attached to a command: it takes effect at most once, and every try gets the first answer. Each
 /// try must be the very same command, so put no time or random number of the frontend's in it.
@@ -72,6 +74,9 @@ pub struct Settings {
     pub session_bytes_max: usize,
     /// The same for all sessions together.
     pub shard_bytes_max: usize,
+    /// Whether a session serves only the [sender](Proposal::sender) that opened it. That is for
+    /// names in certificates: an address may change between two tries.
+    pub is_for_one_sender: bool,
 }
 
 impl Default for Settings {
@@ -81,6 +86,7 @@ impl Default for Settings {
             sessions_max: 250_000,
             session_bytes_max: 4 << 20,
             shard_bytes_max: 256 << 20,
+            is_for_one_sender: false,
         }
     }
 }
@@ -130,6 +136,25 @@ impl Sessions {
 
     pub fn with(settings: Settings) -> impl FnOnce(Context<Self>) -> Self {
         move |context| Self { context, settings, table: Mutex::default() }
+    }
+
+    /// Gives false for a write in another client's session. An ID has only ten bits of its client's
+    /// digest, so a window keeps all of that, to tell apart those who share them.
+    fn try_wrap(&self, proposal: &mut Proposal, format: Format) -> bool {
+        let Some(mut header) = proposal.detach::<Self>() else { return true };
+        if let Header::Once(once) = header {
+            let is_named = self.settings.is_for_one_sender && !proposal.sender().is_empty();
+            let sender = if is_named { digest_of(proposal.sender()) } else { 0 };
+            if is_named && Owner::of(sender) != once.name.owner() {
+                return false;
+            }
+            if format >= Format::Second {
+                let command = proposal.digest().unwrap_or(0);
+                header = Header::Digested(once, Digests { command, sender });
+            }
+        }
+        proposal.wrap::<Self>(&header);
+        true
     }
 
     /// The owner who has most of what the shard has too much of, if it has.
@@ -182,6 +207,9 @@ impl Sessions {
         }
         match table.windows.get(name) {
             None => Self::refuse_if_forgotten(table, name),
+            Some(window) if differ(window.sender, digests.sender) => {
+                Some(Err(Expired.because(FOREIGN)))
+            }
             Some(window) if request < window.closed_below => Some(Err(Expired.because(
                 "the request was settled, or is too far behind; read to learn if it took effect",
             ))),
@@ -267,16 +295,9 @@ impl Layer for Sessions {
     type Header = Header;
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
-        let has_digests = self.context.format() >= Format::Second;
-        for proposal in proposals {
-            let header = match proposal.detach::<Self>() {
-                Some(Header::Once(once)) if has_digests => {
-                    Header::Digested(once, Digests { command: proposal.digest().unwrap_or(0) })
-                }
-                Some(header) => header,
-                None => continue,
-            };
-            proposal.wrap::<Self>(&header);
+        let format = self.context.format();
+        for foreign in proposals.extract_if(.., |proposal| !self.try_wrap(proposal, format)) {
+            foreign.into_reply_to().send(Err(Expired.because(FOREIGN)));
         }
     }
 

@@ -32,6 +32,7 @@ impl Serialize for Kept {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Digests {
     pub(super) command: u64,
+    pub(super) sender: u64,
 }
 
 pub(super) fn differ(one: u64, other: u64) -> bool {
@@ -62,6 +63,8 @@ pub(super) struct Window {
     /// By request number. A number from `closed_below` up that is not here was never applied.
     answers: VecDeque<Answer>,
     pub weight: usize,
+    /// The digest of the first that was known.
+    pub sender: u64,
 }
 
 /// A window, as the store has it.
@@ -72,6 +75,7 @@ pub(super) struct Row {
     weight: usize,
     /// One for each answer, or none if all are unknown.
     commands: Vec<u64>,
+    sender: u64,
 }
 
 impl Window {
@@ -81,6 +85,9 @@ impl Window {
 
     /// Keeps an answer, then drops the settled ones, and the lowest of the rest down to `room`.
     pub fn keep(&mut self, once: Once, digests: Digests, kept: Kept, room: usize) {
+        if self.sender == 0 {
+            self.sender = digests.sender;
+        }
         self.insert(Answer { request: once.request, command: digests.command, kept });
         self.close(once.settled_below, room);
     }
@@ -115,7 +122,8 @@ impl Window {
     }
 
     pub fn row(&self) -> Row {
-        let mut row = Row { closed_below: self.closed_below, ..Row::default() };
+        let mut row =
+            Row { closed_below: self.closed_below, sender: self.sender, ..Row::default() };
         for answer in &self.answers {
             row.answers.push((answer.request, answer.bytes().into()));
             row.commands.push(answer.command);
@@ -132,6 +140,7 @@ impl Window {
         for ((request, kept), command) in row.answers.into_iter().zip(commands) {
             self.insert(Answer { request, command, kept });
         }
+        self.sender = row.sender;
         self.close(row.closed_below, usize::MAX);
     }
 }

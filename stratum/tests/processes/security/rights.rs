@@ -238,3 +238,23 @@ fn every_table_call_is_refused_to_whoever_has_only_the_right_below_it() {
     let cursor = root.token("GET tables/t/watch?once", "cursor");
     clients[1].fails(&format!("GET tables/t/watch?partition=eu&cursor={cursor}"), 400, "not from");
 }
+
+#[test]
+fn a_session_is_of_no_use_to_another_client() {
+    let cluster = &start(1, &["--tls"]);
+    let [owner, stranger] = ["owner", "stranger"].map(|name| {
+        Curl::new(cluster, "root").ok(&format!("PUT tables/{name}"));
+        enrol(cluster, name, &[&format!("write table {name}")]);
+        Curl::new(cluster, name)
+    });
+    let session = owner.token("POST sessions", "session");
+    let add = |table, request| {
+        let once = format!("session={session}&request={request}");
+        format!(r#"POST tables/{table}/rows/p?{once} [{{"add": {{"n": 1}}}}]"#)
+    };
+    for request in 1..=2 {
+        stranger.fails(&add("stranger", request), 410, "another client");
+        assert_eq!(owner.ok(&add("owner", request))["rows"][0]["columns"]["n"], request);
+        stranger.fails(&add("stranger", request), 410, "another client");
+    }
+}

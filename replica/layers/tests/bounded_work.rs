@@ -15,8 +15,8 @@ use stratum_layers::time::{Time, Timer};
 use stratum_stack::FailureKind::{self, OverBudget, Overloaded};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{
-    Abort, Addressed, Applied, ClientId, Database, Direction, Entry, Fault, Layer, LayerTxn,
-    Position, Proposal, Read, Stack, Txn, View,
+    Abort, Addressed, Applied, ClientId, Database, Direction, Entry, Fault, Format, Layer,
+    LayerTxn, Position, Proposal, Read, Stack, Txn, View,
 };
 use stratum_types::NodeId;
 
@@ -143,7 +143,7 @@ fn a_retry_of_a_rejected_command_is_rejected_though_it_would_now_fit() {
     });
 }
 
-/// Notes the largest outcome of any entry.
+/// Notes the most bytes that any entry has written and returned.
 struct Gauge(Arc<AtomicU64>);
 
 impl Layer for Gauge {
@@ -155,33 +155,70 @@ impl Layer for Gauge {
     }
 
     fn apply(&self, txn: &mut LayerTxn, (): (), rest: Entry) -> Applied {
+        let mark = txn.mark();
         let outcome = rest.apply(txn)?;
-        self.0.fetch_max(outcome.as_ref().map_or(0, Bytes::len) as u64, Relaxed);
+        let written = txn.writes_since(mark).map(|(_, value)| value.map_or(0, <[u8]>::len));
+        let bytes = written.sum::<usize>() + outcome.as_ref().map_or(0, Bytes::len);
+        self.0.fetch_max(bytes as u64, Relaxed);
         Ok(outcome)
     }
 }
 
-#[test]
-fn many_retries_of_a_large_answer_are_spread_over_entries() {
-    let (sim, largest) = (Sim::new(0), Arc::new(AtomicU64::new(0)));
-    let noted = largest.clone();
+/// The test's entries must each stay within `bytes_max`.
+fn with_gauge(format: Format, bytes_max: u64, test: impl AsyncFn(&Sim, &mut TestShard)) {
+    let (sim, most) = (Sim::new(0), Arc::new(AtomicU64::new(0)));
+    let noted = most.clone();
     let stack = move |parts| {
-        let below = Stack::over(parts).layer(|_| Gauge(noted.clone())).layer(Time::new);
-        below.layer(Batching::new).layer(Sessions::new).serve(Toil)
+        let below = Stack::over(parts).newest_format(format).layer(|_| Gauge(noted.clone()));
+        below.layer(Time::new).layer(Batching::new).layer(Sessions::new).serve(Toil)
     };
     sim.run(async {
-        let shard = TestShard::start(&sim, NODES, stack).await;
-        let toil = shard.database::<Toil>(1);
-        let id =
-            WriteId { session: SessionId::issue(toil.host(), b""), request: 1, settled_below: 0 };
-        let write = || toil.propose(&Command::Return(1 << 20)).with(id).into_future();
-        write().await.unwrap().unwrap();
-        for retried in join_all((0..100).map(|_| write())).await {
-            assert_eq!(retried.unwrap().unwrap().number, 1);
-        }
+        let mut shard = TestShard::start(&sim, 2, stack).await;
+        test(&sim, &mut shard).await;
         shard.assert_same_contents(1, 2).await;
     });
-    assert!(largest.load(Relaxed) < 10 << 20, "an entry returned {largest:?} bytes");
+    assert!(most.load(Relaxed) <= bytes_max, "an entry took {most:?} bytes");
+}
+
+/// Sends at once, and gives the number of the command that has an answer of so many bytes.
+fn ask_for(
+    shard: &TestShard,
+    node: u32,
+    (session, request): (SessionId, u64),
+    bytes: usize,
+) -> impl Future<Output = u64> + use<> {
+    let (toil, id) = (shard.database::<Toil>(node), WriteId { session, request, settled_below: 0 });
+    let sent = toil.propose(&Command::Return(bytes)).with(id).into_future();
+    async { sent.await.unwrap().unwrap().number }
+}
+
+#[test]
+fn many_retries_of_a_large_answer_are_spread_over_entries() {
+    for format in [Format::First, Format::NEWEST] {
+        with_gauge(format, 12 << 20, async |sim, shard| {
+            let id = (SessionId::issue(&sim.host(), b""), 1);
+            assert_eq!(ask_for(shard, 1, id, 1 << 20).await, 1);
+            assert_eq!(join_all((0..100).map(|_| ask_for(shard, 1, id, 1 << 20))).await, [1; 100]);
+        });
+    }
+}
+
+#[test]
+fn small_writes_do_not_have_their_sessions_large_answers_stored_again() {
+    with_gauge(Format::NEWEST, 6 << 20, async |sim, shard| {
+        let sessions = Vec::from_iter((0..2100).map(|_| SessionId::issue(&sim.host(), b"")));
+        for &session in &sessions[..30] {
+            ask_for(shard, 1, (session, 1), 1 << 20).await;
+        }
+        for request in 2..5 {
+            join_all(sessions.iter().map(|&it| ask_for(shard, 1, (it, request), 0))).await;
+            shard.contents(2).await;
+            shard.store(2).flush().unwrap();
+            shard.restart(2).await;
+        }
+        assert_eq!(ask_for(shard, 2, (sessions[0], 1), 1 << 20).await, 1);
+        assert_eq!(ask_for(shard, 2, (sessions[0], 2), 0).await, 31);
+    });
 }
 
 #[test]

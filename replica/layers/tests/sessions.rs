@@ -415,3 +415,53 @@ fn replicas_store_the_same_wherever_their_runs_end() {
         assert!(sim.marked("sessions.folded") >= 3 && sim.marked("sessions.forgot") > 0);
     });
 }
+
+/// Their windows are stored in parts. n2 restarts again and again, and must fold as n1 does.
+#[test]
+fn sessions_with_many_answers_lose_none_and_leave_nothing_behind() {
+    with_shard(Settings { session_bytes_max: 40_000, ..brief() }, async |sim, mut shard| {
+        let mut sessions = [(); 4].map(|()| (open_as("lazy", &shard), 0, BTreeMap::new()));
+        for round in 0..30 {
+            for (session, settled_below, answers) in &mut sessions {
+                if sim.chance(0.1) {
+                    *settled_below = round * 100 - sim.below(round * 100 + 1).min(300);
+                }
+                let (session, settled_below) = (*session, *settled_below);
+                let mut requests = Vec::from_iter(round * 100..round * 100 + sim.below(100));
+                sim.shuffle(&mut requests);
+                let write =
+                    |&request| send(&shard, 1, ONE, WriteId { session, request, settled_below });
+                answers.extend(
+                    requests.iter().copied().zip(join_all(requests.iter().map(write)).await),
+                );
+            }
+            if sim.chance(0.7) {
+                fold(sim, &shard).await;
+            }
+            if sim.chance(0.4) {
+                flush_and_restart(&mut shard, 2).await;
+                shard.assert_same_contents(1, 2).await;
+            }
+        }
+        for (session, _, answers) in &sessions {
+            let retry = |node| answers.keys().map(move |&request| (node, id(*session, request)));
+            let retry = |node| join_all(retry(node).map(|(node, id)| send(&shard, node, ONE, id)));
+            let (at_first, at_second) = (retry(1).await, retry(2).await);
+            let is_right =
+                |(again, first): (&Told, &Told)| again == first || *again == Err(Expired);
+            assert!(at_first == at_second && at_first.iter().zip(answers.values()).all(is_right));
+        }
+
+        // A part that outlived its session would bring that back at the next start.
+        sim.sleep(MINUTE * 20).await;
+        for _ in 0..sessions.len() {
+            send(&shard, 1, ONE, id(open_as("lazy", &shard), 0)).await.unwrap().unwrap();
+        }
+        fold(sim, &shard).await;
+        flush_and_restart(&mut shard, 2).await;
+        for (session, ..) in sessions {
+            assert_eq!(send(&shard, 2, ONE, id(session, 10_000)).await, Err(Expired));
+        }
+        shard.assert_same_contents(1, 2).await;
+    });
+}

@@ -4,11 +4,12 @@
 //! is a [`Record`], and one entry's records make one page. Now and then, at a point that the log
 //! alone decides, the pages are folded into rows. Loading reads the rows and replays the pages.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Fault, Position, Read, Txn, View, WallTime};
+use stratum_stack::{Fault, Format, Position, Read, Txn, View, WallTime};
 use stratum_types::wire::{self, Wire};
 
 use super::eviction_order::{EvictionOrder, Key};
@@ -23,6 +24,8 @@ const PAGE: u8 = b'p';
 /// Folding writes no more keys than this, and loading replays no more bytes than that.
 const FOLD_AT_KEYS: usize = 2048;
 const FOLD_AT_BYTES: usize = 4 << 20;
+/// How much of large windows one fold may write again. It is more than can be added between two.
+const REWRITTEN_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Record {
@@ -63,6 +66,8 @@ pub(super) struct SessionTable {
     pub windows: EvictionOrder<Name, Window>,
     pub turns: EvictionOrder<u64, Turn>,
     pub totals: Totals,
+    /// The windows that went since the last fold, each with the number of its rows.
+    forgotten: Vec<(Name, u32)>,
     /// The entries that have a page, and the size of their records.
     pages: Vec<Position>,
     page_bytes: usize,
@@ -110,7 +115,8 @@ impl SessionTable {
             }
             Record::Turned(session, turn) => *self.turns.touch(session, now) = turn,
             Record::ForgotWindow(name) => {
-                let weight = self.windows.remove(name).weight;
+                let Window { weight, rows, .. } = self.windows.remove(name);
+                self.forgotten.push((name, rows));
                 let share = totals.shares.entry(name.owner()).or_default();
                 share.sessions -= 1;
                 share.weight -= weight;
@@ -142,13 +148,25 @@ impl SessionTable {
     }
 
     fn fold_windows(&mut self, txn: &mut Txn) {
-        for name in self.windows.take_changed() {
-            let key = wire::encode(&(WINDOW, name));
-            match self.windows.with_use(name) {
-                Some((used, window)) => txn.put_value(&key, &(used, window.row())),
-                None => txn.delete(&key),
-            }
+        let (mut changed, may_add) = (self.windows.take_changed(), txn.format() >= Format::Second);
+        if may_add {
+            changed.sort_by_cached_key(|&name| Reverse(self.windows.get(name).map(Window::waste)));
         }
+        let mut rewritten = 0;
+        for name in changed {
+            let Some((used, window)) = self.windows.with_use(name) else {
+                txn.delete(&window_key(name, 0));
+                continue;
+            };
+            if !may_add || window.is_mostly_new() {
+                delete_additions(txn, name, window.forget_rows());
+            } else if window.waste() >= window.weight && rewritten < REWRITTEN_BYTES_MAX {
+                rewritten += window.weight;
+                delete_additions(txn, name, window.forget_rows());
+            }
+            txn.put_value(&window_key(name, window.rows), &(used, window.next_row()));
+        }
+        self.forgotten.drain(..).for_each(|(name, rows)| delete_additions(txn, name, rows));
     }
 
     pub fn save(&mut self, txn: &mut Txn) {
@@ -190,11 +208,23 @@ fn read_rows<K: Key + Wire, V: Default, R: Wire>(
     let mut sessions = EvictionOrder::default();
     for row in view.with_prefix(&[prefix]) {
         let (key, value) = row?;
-        let (key, (used, row)) = (wire::decode(&key[1..])?, wire::decode(&value)?);
+        let ((key, _index), (used, row)) = (wire::decode_prefix(&key[1..])?, wire::decode(&value)?);
         absorb(sessions.touch(key, used), row);
     }
     sessions.take_changed();
     Ok(sessions)
+}
+
+/// A window's further rows follow its first.
+fn window_key(name: Name, index: u32) -> Bytes {
+    match index {
+        0 => wire::encode(&(WINDOW, name)),
+        _ => wire::encode(&(WINDOW, name, index.to_be_bytes())),
+    }
+}
+
+fn delete_additions(txn: &mut Txn, name: Name, rows: u32) {
+    (1..rows).for_each(|index| txn.delete(&window_key(name, index)));
 }
 
 fn page_key(position: Position) -> Bytes {

@@ -1,4 +1,7 @@
 //! The answers that one session may still ask for again.
+//!
+//! A window is stored as one row. If it has many answers from before, then a fold adds a row with
+//! only the new ones, and the rows are made one again once half of what they hold is waste.
 
 use std::collections::VecDeque;
 
@@ -10,6 +13,8 @@ use super::id::Once;
 
 /// What keeping an answer costs besides its own bytes.
 const ANSWER_OVERHEAD: usize = 64;
+/// To write this much again costs about what a further row does.
+const ROW_OVERHEAD: usize = 4 << 10;
 
 /// A copy of an answer. Most fit inline, which costs less than sharing the original would.
 #[derive(Deserialize)]
@@ -44,6 +49,7 @@ pub(super) struct Answer {
     /// The digest of what it answers.
     pub command: u64,
     kept: Kept,
+    is_in_row: bool,
 }
 
 impl Answer {
@@ -65,9 +71,12 @@ pub(super) struct Window {
     pub weight: usize,
     /// The digest of the first that was known.
     pub sender: u64,
+    /// How many it has in the store, and their weight with their overhead.
+    pub rows: u32,
+    rows_weight: usize,
 }
 
-/// A window, as the store has it.
+/// A window or an addition to one, as the store has it.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Row {
     closed_below: u64,
@@ -88,7 +97,12 @@ impl Window {
         if self.sender == 0 {
             self.sender = digests.sender;
         }
-        self.insert(Answer { request: once.request, command: digests.command, kept });
+        self.insert(Answer {
+            request: once.request,
+            command: digests.command,
+            kept,
+            is_in_row: false,
+        });
         self.close(once.settled_below, room);
     }
 
@@ -121,10 +135,35 @@ impl Window {
         }
     }
 
-    pub fn row(&self) -> Row {
+    /// Whether to write it whole is hardly more than to write its new answers.
+    pub fn is_mostly_new(&self) -> bool {
+        let old = self.answers.iter().filter(|answer| answer.is_in_row);
+        old.map(Answer::weight).sum::<usize>() <= ROW_OVERHEAD
+    }
+
+    /// What its rows hold that they would not if they were written again.
+    pub fn waste(&self) -> usize {
+        self.rows_weight.saturating_sub(self.weight + ROW_OVERHEAD)
+    }
+
+    /// Its rows are about to be deleted. Gives their number.
+    pub fn forget_rows(&mut self) -> u32 {
+        self.answers.iter_mut().for_each(|answer| answer.is_in_row = false);
+        self.rows_weight = 0;
+        std::mem::take(&mut self.rows)
+    }
+
+    fn count(&mut self, row: &Row) {
+        self.rows += 1;
+        self.rows_weight += row.weight + ROW_OVERHEAD;
+    }
+
+    /// Has whatever is in no row yet, and must be stored.
+    pub fn next_row(&mut self) -> Row {
         let mut row =
             Row { closed_below: self.closed_below, sender: self.sender, ..Row::default() };
-        for answer in &self.answers {
+        for answer in self.answers.iter_mut().filter(|answer| !answer.is_in_row) {
+            answer.is_in_row = true;
             row.answers.push((answer.request, answer.bytes().into()));
             row.commands.push(answer.command);
             row.weight += answer.weight();
@@ -132,13 +171,15 @@ impl Window {
         if row.commands.iter().all(|&command| command == 0) {
             row.commands.clear();
         }
+        self.count(&row);
         row
     }
 
     pub fn absorb(&mut self, row: Row) {
+        self.count(&row);
         let commands = row.commands.into_iter().chain(std::iter::repeat(0));
         for ((request, kept), command) in row.answers.into_iter().zip(commands) {
-            self.insert(Answer { request, command, kept });
+            self.insert(Answer { request, command, kept, is_in_row: true });
         }
         self.sender = row.sender;
         self.close(row.closed_below, usize::MAX);

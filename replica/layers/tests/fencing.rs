@@ -1,18 +1,22 @@
 //! An earlier holder of a lock cannot write after a later one has.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
+use parking_lot::Mutex;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::fencing::{Fence, Fencing};
-use stratum_layers::quota::Quota;
+use stratum_layers::quota::{DiskPressure, Quota};
 use stratum_layers::sessions::{SessionId, Sessions, WriteId};
 use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
 use stratum_services::reclaim::Reclaim;
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
 use stratum_stack::{
-    Abort, Database, DatasetId, FailureKind, Parts, Place, Position, Slice, Stack, Txn,
+    Abort, Configurable, Configuration, Database, DatasetId, FailureKind, Format, Parts, Place,
+    Position, Priority, Slice, Stack, Tag, Txn,
 };
 use stratum_types::{LogId, NodeId};
 
@@ -25,6 +29,7 @@ fn stack(parts: Parts) -> Stack {
         .layer(Sessions::new)
         .layer(Quota::new)
         .layer(Fencing::new)
+        .service(Reclaim::new)
         .serve(Counters)
 }
 
@@ -138,9 +143,101 @@ impl Database for Sharded {
         Ok(())
     }
 
-    fn place_of(&hash: &u64) -> Option<Place> {
-        Some(Place { dataset: DatasetId(1), hash })
+    fn priority_of(_: &u64) -> Priority {
+        Priority::Cleanup
     }
+
+    fn place_of(&hash: &u64) -> Option<Place> {
+        (hash != NOWHERE).then_some(Place { dataset: DatasetId(1), hash })
+    }
+}
+
+const NOWHERE: u64 = 0;
+
+impl Configurable for Sharded {
+    type Settings = ();
+
+    fn configure(_: DatasetId, (): ()) -> u64 {
+        NOWHERE
+    }
+
+    fn discard(_: DatasetId) -> u64 {
+        NOWHERE
+    }
+}
+
+/// Writes to the first dataset, under a lock with a long name.
+async fn write_under(
+    shard: &TestShard,
+    dataset: u32,
+    lock: u32,
+    token: u64,
+) -> Result<(), FailureKind> {
+    let fence = Fence::within(DatasetId(dataset), format!("{lock:1000}").as_bytes(), token);
+    let outcome = shard.database::<Sharded>(1).propose(&1).with(fence).await;
+    outcome.map(Result::unwrap).map_err(|failure| failure.kind)
+}
+
+async fn locks(shard: &TestShard) -> usize {
+    let tag = Tag::of("fencing").bytes();
+    shard.contents(1).await.iter().filter(|(key, _)| key.starts_with(&tag)).count()
+}
+
+#[test]
+fn full_disks_take_no_new_lock_and_still_take_cleanup_under_a_known_one() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let stack = |parts| stack(parts).layer_below("time", DiskPressure::new).serve(Sharded);
+        let mut shard = TestShard::start(&sim, 1, stack).await;
+        shard.machine(1).set_disk_size(2 << 20);
+        shard.measure_disks();
+        let mut taken = 0;
+        while write_under(&shard, 1, taken, 1).await != Err(FailureKind::DiskFull) {
+            taken += 1;
+            assert!(taken < 2000, "nothing is refused");
+            shard.store(1).flush().unwrap();
+            sim.sleep(Duration::from_millis(100)).await;
+        }
+        assert_eq!(locks(&shard).await, taken as usize);
+        assert_eq!(write_under(&shard, 1, 0, 2).await, Ok(()));
+        assert_eq!(write_under(&shard, 1, 0, 1).await, Err(FailureKind::Superseded));
+    });
+}
+
+#[test]
+fn the_locks_of_a_dataset_go_with_it_also_if_an_old_build_dropped_it_and_the_layer_is_off() {
+    let (sim, newest) = (Sim::new(1), Arc::new(Mutex::new(Format::First)));
+    let build = newest.clone();
+    sim.run(async {
+        let stack = move |parts| stack(parts).newest_format(*build.lock()).serve(Sharded);
+        let mut shard = TestShard::start(&sim, 2, stack).await;
+        let drop_dataset = async |shard: &TestShard, dataset| {
+            let dropped = Configuration { is_dropped: true, ..Configuration::default() };
+            shard.database::<Sharded>(1).configure(DatasetId(dataset), dropped).await.unwrap();
+            sim.sleep(Duration::from_secs(10)).await;
+        };
+        for (dataset, count) in [(1, 1), (2, 2000), (3, 1), (4, 10)] {
+            join_all((0..count).map(|lock| write_under(&shard, dataset, lock, 5))).await;
+        }
+        assert_eq!(add(&shard, 1, token(5)).await, Ok(1));
+        drop_dataset(&shard, 2).await;
+        assert_eq!(locks(&shard).await, 2013);
+
+        *newest.lock() = Format::Second;
+        shard.replica(1).switch("fencing", false).await.unwrap();
+        for node in 1..=2 {
+            shard.restart(node).await;
+        }
+        sim.sleep(Duration::from_secs(10)).await;
+        assert_eq!(locks(&shard).await, 13);
+        shard.replica(1).switch("fencing", true).await.unwrap();
+        drop_dataset(&shard, 4).await;
+        // As from a node whose map is old.
+        let _ = write_under(&shard, 4, 0, 6).await;
+        assert_eq!(locks(&shard).await, 3);
+        assert_eq!(write_under(&shard, 3, 0, 4).await, Err(FailureKind::Superseded));
+        shard.assert_same_contents(1, 2).await;
+    });
 }
 
 /// The new shard has not seen the later token, and may have applied this very write.
@@ -148,9 +245,7 @@ impl Database for Sharded {
 fn a_shard_does_not_refuse_a_write_that_a_split_has_made_anothers() {
     let sim = Sim::new(1);
     sim.run(async {
-        let stack = |parts| {
-            stack(parts).layer_below("batching", Split::new).service(Reclaim::new).serve(Sharded)
-        };
+        let stack = |parts| stack(parts).layer_below("batching", Split::new).serve(Sharded);
         let shard = TestShard::start(&sim, 1, stack).await;
         let split = shard.replica(1).layer::<Split>().unwrap();
         let slices = vec![Slice { dataset: DatasetId(1), first_hash: 5, last_hash: u64::MAX }];

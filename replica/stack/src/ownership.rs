@@ -75,6 +75,11 @@ impl Ownership {
         self.dropped.range(..=id).next_back().is_some_and(|(_, &last)| id <= last)
     }
 
+    /// The first and the last of each run of datasets that it has dropped, in order.
+    pub fn dropped(&self) -> impl Iterator<Item = (DatasetId, DatasetId)> {
+        self.dropped.iter().map(|(&first, &last)| (DatasetId(first), DatasetId(last)))
+    }
+
     pub fn cede(&mut self, slices: &[Slice], child: LogId) {
         self.ceded.extend(slices.iter().map(|&slice| (slice, child)));
     }

@@ -47,8 +47,7 @@ fn write_id(
 
 /// Each table has locks of its own, so that who may write one table cannot shut another's.
 fn fence(table: DatasetId, fence: &pb::Fence) -> Fence {
-    let lock = [&table.0.to_be_bytes(), fence.lock.as_bytes()].concat();
-    Fence { lock: lock.into(), token: fence.token }
+    Fence::within(table, fence.lock.as_bytes(), fence.token)
 }
 
 fn mutation(

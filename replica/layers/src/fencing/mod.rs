@@ -1,10 +1,14 @@
 //! Refuses a command that comes from an earlier holder of a lock than one already seen.
 //! `docs/write-a-layer.md` builds this layer step by step.
 
+mod sweep;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use stratum_host::Task;
 use stratum_stack::{
-    Applied, Attachment, Context, Entry, FailureKind, Layer, LayerTxn, Proposal, Read, Roles, Rule,
+    Applied, Attachment, Context, DatasetId, Entry, FailureKind, Format, Freed, Layer, LayerTxn,
+    Proposal, Read, Roles, Rule,
 };
 
 use crate::batching::Batching;
@@ -26,18 +30,32 @@ impl Attachment for Fence {
     }
 }
 
-/// Keeps one row for each lock, for ever: the highest token that it has seen.
-pub struct Fencing;
+/// Keeps one row for each lock, until its dataset is dropped: the highest token that it has seen.
+pub struct Fencing {
+    /// It works while the layer is switched off, too.
+    _sweeping: Task,
+}
 
 impl Fencing {
-    pub fn new(_: Context<Self>) -> Self {
-        Self
+    pub fn new(context: Context<Self>) -> Self {
+        Self { _sweeping: context.host().clone().spawn(sweep::keep_sweeping(context)) }
+    }
+}
+
+impl Fence {
+    /// A lock of one dataset's own, which is forgotten when that is dropped. Its ID begins the name.
+    pub fn within(dataset: DatasetId, lock: &[u8], token: u64) -> Self {
+        Self { lock: [&dataset.0.to_be_bytes(), lock].concat().into(), token }
     }
 }
 
 impl Layer for Fencing {
     const NAME: &'static str = "fencing";
-    const RULES: &'static [Rule] = &[Batching::SEES_EACH_COMMAND, Sessions::ANSWERS_RETRIES_FIRST];
+    const RULES: &'static [Rule] = &[
+        Batching::SEES_EACH_COMMAND,
+        Sessions::ANSWERS_RETRIES_FIRST,
+        Rule::Needs(Freed::SERVICE, "it asks for the space of a dropped dataset's locks"),
+    ];
     type Header = Fence;
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
@@ -49,12 +67,22 @@ impl Layer for Fencing {
     }
 
     fn apply(&self, txn: &mut LayerTxn, fence: Fence, rest: Entry) -> Applied {
+        let bounds_locks = txn.format() >= Format::Second;
+        if bounds_locks && sweep::is_of_dropped_dataset(txn, &fence.lock) {
+            return sweep::apply(txn, &fence.lock, rest);
+        }
         let highest = txn.get_value(&fence.lock)?.unwrap_or(0);
         if fence.token < highest {
             let why = format!("the lock has passed to token {highest}; stop, or take it again");
             return rest.reject(txn, FailureKind::Superseded.because(why));
         }
         if fence.token > highest {
+            // A new lock is new data, even if its command only deletes.
+            if bounds_locks && highest == 0 && txn.is_disk_full() {
+                let why =
+                    "the shard is out of disk space, and takes no new lock; delete data first";
+                return rest.reject(txn, FailureKind::DiskFull.because(why));
+            }
             txn.put_value(&fence.lock, &fence.token);
         }
         rest.apply(txn)

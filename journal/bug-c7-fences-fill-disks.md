@@ -1,0 +1,26 @@
+# C7: fencing locks filled the disks for good
+
+## How it showed
+`fences_fill_disks_for_good`: writes that changed nothing, each under a lock with a new, long name, filled the disks past the room
+that is kept for the namespace and kv. No delete gave it back, and neither did dropping the table.
+
+## Cause
+Such a write counts as cleanup, which full disks never refuse. But the fencing layer stored a row for its lock, and kept that for ever.
+
+## Fix
+- A new lock is new data. An entry that was proposed while new data is refused takes none.
+- The locks of a dropped table are deleted, in steps that the shard's leader proposes. It goes by the shard's list of dropped datasets,
+  and not by the drop itself. So it also deletes what e51ed8b left, and it does so while the layer is switched off.
+- A late write to a dropped table stores no lock.
+
+## Tests
+Both were seen to fail before the fix.
+- `full_disks_take_no_new_lock_and_still_take_cleanup_under_a_known_one`
+- `the_locks_of_a_dataset_go_with_it_also_if_an_old_build_dropped_it_and_the_layer_is_off`
+
+## Cost
+It all begins with the second format. On full disks, a delete under a lock that is new to its shard is refused. Without the lock,
+or under a known one, it goes on. A stack with fencing now needs the reclaim service, which the standard one has.
+
+The locks of a table that stands are still never deleted, since that would let an old holder write. They can use up the room for
+tables, as rows can, and only dropping the table gives that back.

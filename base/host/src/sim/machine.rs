@@ -174,6 +174,11 @@ impl SimMachine {
         self.drive().sync_failing = failing;
     }
 
+    /// The next `count` reads of any file fail, and harm nothing. Zero ends that.
+    pub fn fail_reads(&self, count: u32) {
+        self.drive().failing_reads = count;
+    }
+
     /// While the disk hangs, no work given to [`Host::unblock`] is done, and a task that uses the
     /// disk itself fails the run.
     pub fn set_disk_hung(&self, hung: bool) {

@@ -114,6 +114,16 @@ fn a_later_sync_does_not_make_up_for_a_failed_one() {
 }
 
 #[test]
+fn a_read_may_fail_once() {
+    let machine = Sim::new(0).machine("n1");
+    let (file, mut byte) = (with_ones(&machine), [0]);
+    machine.fail_reads(1);
+    file.read_at(0, &mut byte).unwrap_err();
+    file.read_at(0, &mut byte).unwrap();
+    assert_eq!(byte, [1]);
+}
+
+#[test]
 fn disks_fill_rot_go_back_and_are_wiped() {
     let machine = Sim::new(0).machine("n1");
     let file = with_ones(&machine);

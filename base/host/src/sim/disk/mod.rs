@@ -36,6 +36,8 @@ pub(super) struct Drive {
     pub latency: Range<Duration>,
     pub full: bool,
     pub sync_failing: bool,
+    /// How many more reads fail.
+    pub failing_reads: u32,
     pub hung: bool,
     /// How many more changes succeed before this crash.
     pub crash_ahead: Option<(u32, Crash)>,
@@ -49,9 +51,18 @@ impl Default for Drive {
             latency: Duration::from_micros(100)..Duration::from_millis(2),
             full: false,
             sync_failing: false,
+            failing_reads: 0,
             hung: false,
             crash_ahead: None,
         }
+    }
+}
+
+impl Drive {
+    fn begin_read(&mut self) -> io::Result<()> {
+        let Some(left) = self.failing_reads.checked_sub(1) else { return Ok(()) };
+        self.failing_reads = left;
+        Err(device_error())
     }
 }
 
@@ -130,7 +141,7 @@ impl Disk for Process {
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
         self.change_drive(|drive, _| match drive.sync_failing {
-            true => Err(sync_failure()),
+            true => Err(device_error()),
             false => drive.files.sync_dir(dir),
         })
     }
@@ -151,7 +162,7 @@ impl Disk for Process {
     }
 }
 
-fn sync_failure() -> io::Error {
+fn device_error() -> io::Error {
     io::Error::other("simulated input/output error")
 }
 
@@ -166,7 +177,10 @@ impl File for OpenFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.process.use_drive(|drive, _| drive.files.inode(self.id).cached.read(offset, buffer))
+        self.process.use_drive(|drive, _| {
+            drive.begin_read()?;
+            drive.files.inode(self.id).cached.read(offset, buffer)
+        })
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -196,7 +210,7 @@ impl File for OpenFile {
             let inode = drive.files.inode(self.id);
             if drive.sync_failing {
                 inode.save_some(random);
-                return Err(sync_failure());
+                return Err(device_error());
             }
             inode.save_all();
             Ok(())

@@ -114,6 +114,21 @@ fn a_later_sync_does_not_make_up_for_a_failed_one() {
 }
 
 #[test]
+fn new_blocks_whose_sync_failed_may_be_written_again_in_vain() {
+    let seen = outcomes(|_, machine| {
+        let file = with_ones(&machine);
+        file.write_at(1536, &[2]).unwrap();
+        machine.set_sync_failing(true);
+        file.sync().unwrap_err();
+        machine.set_sync_failing(false);
+        file.write_at(1536, &[3]).and_then(|()| file.sync()).unwrap();
+        machine.lose_power();
+        reboot_and_read(&machine).unwrap()[1536]
+    });
+    assert_eq!(seen, [0, 3].into());
+}
+
+#[test]
 fn a_read_may_fail_once() {
     let machine = Sim::new(0).machine("n1");
     let (file, mut byte) = (with_ones(&machine), [0]);

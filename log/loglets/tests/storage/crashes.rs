@@ -162,6 +162,27 @@ fn reopened_storage_shows_and_acknowledges_only_what_is_durable() {
     });
 }
 
+/// The sync may be that of a commit, or of the zeros of the next file.
+#[test]
+fn a_file_whose_sync_failed_is_never_written_again_however_many_restarts_later() {
+    with_seeds(&["storage.file_recycled"], async |mut rig| {
+        rig.churn(rig.sim.below(60)).await;
+        rig.machine.set_sync_failing(true);
+        while !rig.storage.has_failed() {
+            rig.churn(1).await;
+        }
+        rig.machine.set_sync_failing(false);
+        rig.reopen().await;
+        for _ in 0..rig.sim.below(3) {
+            rig.restart().await;
+        }
+        rig.churn(rig.sim.below(200)).await;
+        rig.drain().await;
+        rig.machine.lose_power();
+        rig.restart().await;
+    });
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     let run = || {

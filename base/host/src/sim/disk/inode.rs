@@ -1,5 +1,6 @@
 //! One file: what a reader sees, what the disk holds, and the changes between the two.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
@@ -14,6 +15,9 @@ pub(super) struct Inode {
     pub cached: Contents,
     pub durable: Contents,
     unsynced: Vec<Change>,
+    /// Sectors whose very first write failed. As on ext4, writes to them succeed and are read
+    /// back, but never reach the disk for as long as they are cached.
+    unwritten: BTreeSet<usize>,
     pub handles: u32,
     pub written_at: Duration,
 }
@@ -45,13 +49,22 @@ impl Inode {
 
     pub fn truncate(&mut self, size: u64) {
         self.cached.truncate(size);
+        self.unwritten.retain(|sector| sector * SECTOR < size as usize);
         self.unsynced.push(Change::Truncate(size));
     }
 
     pub fn save_all(&mut self) {
-        for change in self.unsynced.drain(..) {
+        for change in std::mem::take(&mut self.unsynced) {
             match change {
-                Change::Write(offset, bytes) => self.durable.write(offset, &bytes),
+                Change::Write(offset, bytes) if self.unwritten.is_empty() => {
+                    self.durable.write(offset, &bytes);
+                }
+                Change::Write(offset, bytes) => {
+                    for (at, part) in split(offset, bytes.len(), SECTOR) {
+                        self.save_sector(at, &bytes[part]);
+                    }
+                    self.durable.grow_to(offset + bytes.len() as u64);
+                }
                 Change::Truncate(size) => self.durable.truncate(size),
             }
         }
@@ -59,13 +72,16 @@ impl Inode {
 
     /// Saves some sectors of the unsynced changes, whatever their order, and forgets the rest.
     pub fn save_some(&mut self, random: &mut SmallRng) {
-        let rate = survival_rate(random);
-        for change in self.unsynced.drain(..) {
+        let (rate, first_new) =
+            (survival_rate(random), (self.durable.size() as usize).div_ceil(SECTOR));
+        for change in std::mem::take(&mut self.unsynced) {
             match change {
                 Change::Write(offset, bytes) => {
                     for (at, part) in split(offset, bytes.len(), SECTOR) {
                         if random.random_bool(rate) {
-                            self.durable.write(at as u64, &bytes[part]);
+                            self.save_sector(at, &bytes[part]);
+                        } else if at / SECTOR >= first_new {
+                            self.unwritten.insert(at / SECTOR);
                         }
                     }
                     // A file's new size can reach the disk without its new bytes.
@@ -76,6 +92,12 @@ impl Inode {
                 Change::Truncate(size) if random.random_bool(rate) => self.durable.truncate(size),
                 Change::Truncate(_) => {}
             }
+        }
+    }
+
+    fn save_sector(&mut self, at: usize, bytes: &[u8]) {
+        if !self.unwritten.contains(&(at / SECTOR)) {
+            self.durable.write(at as u64, bytes);
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Files, and what a loss of power does to them.
 
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -31,6 +32,10 @@ pub trait Disk: Send + Sync {
     fn remove(&self, path: &Path) -> io::Result<()>;
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
+
+    /// Syncs a file, and reads `range` of it past the page cache: what a loss of power would leave,
+    /// even if an earlier sync failed. It is cut short where the file ends.
+    fn read_durable(&self, path: &Path, range: Range<u64>) -> io::Result<Vec<u8>>;
 
     /// The watermark of this name that the machine keeps for this folder.
     fn watermark(&self, name: &'static str) -> Watermark;
@@ -92,6 +97,7 @@ pub trait File: Send + Sync {
     fn truncate(&self, size: u64) -> io::Result<()>;
 
     /// Makes what was written durable. After a failure, what the file holds is unknown, and a
-    /// later success proves nothing about it.
+    /// later success proves nothing about it, nor about what is written there afterwards: ext4 may
+    /// take such blocks for unwritten for good. So never write to that file again.
     fn sync(&self) -> io::Result<()>;
 }

@@ -2,11 +2,17 @@
 
 use std::fs::{self, TryLockError};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use rustix::fs::{Advice, OFlags, fadvise, fcntl_setfl};
+
 use crate::{Disk, DiskSpace, File, Watermark, assert_not_control};
+
+/// Direct reads must be aligned to the device's blocks, and none has larger ones.
+const ALIGNMENT: usize = 64 << 10;
 
 pub(super) struct Folder {
     root: PathBuf,
@@ -47,6 +53,22 @@ fn create_durably(folder: &Path) -> io::Result<()> {
     fs::File::open(parent)?.sync_all()
 }
 
+fn read_aligned(file: &fs::File, range: Range<u64>) -> io::Result<Vec<u8>> {
+    let start = range.start - range.start % ALIGNMENT as u64;
+    let wanted = (range.start - start) as usize..(range.end.max(range.start) - start) as usize;
+    let length = wanted.end.next_multiple_of(ALIGNMENT);
+    let mut memory = vec![0; length + ALIGNMENT];
+    let padding = memory.as_ptr().align_offset(ALIGNMENT);
+    let (buffer, mut filled) = (&mut memory[padding..][..length], 0);
+    while filled < wanted.end && !wanted.is_empty() {
+        match FileExt::read_at(file, &mut buffer[filled..], start + filled as u64)? {
+            0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+            bytes => filled += bytes,
+        }
+    }
+    Ok(buffer[wanted].to_vec())
+}
+
 impl Disk for Folder {
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(fs::File::options().read(true).write(true).open(self.path(path))?))
@@ -80,6 +102,15 @@ impl Disk for Folder {
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
         fs::File::open(self.path(dir))?.sync_all()
+    }
+
+    fn read_durable(&self, path: &Path, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let file = fs::File::open(self.path(path))?;
+        file.sync_data()?;
+        // This is only advice, but some file systems refuse direct reads, or serve them from the cache.
+        fadvise(&file, 0, None, Advice::DontNeed)?;
+        let _unsupported = fcntl_setfl(&file, OFlags::DIRECT);
+        read_aligned(&file, range.start..range.end.min(file.size()?))
     }
 
     fn watermark(&self, name: &'static str) -> Watermark {

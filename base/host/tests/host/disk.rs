@@ -39,6 +39,9 @@ fn exercise(disk: &dyn Disk) {
     disk.rename(path("a/b/f"), path("a/g")).unwrap();
     assert_eq!(disk.list(path("a")).unwrap(), ["b", "g"]);
     assert_eq!(disk.read_whole(path("a/g")).unwrap().unwrap()[4092..], *b"\0\0across");
+    assert_eq!(disk.read_durable(path("a/g"), 4094..4097).unwrap(), b"acr");
+    assert_eq!(disk.read_durable(path("a/g"), 4097..100_000).unwrap(), b"oss");
+    assert_eq!(disk.read_durable(path("a/g"), 5000..6000).unwrap(), b"");
     disk.remove(path("a/g")).unwrap();
     disk.sync_dir(path("a")).unwrap();
     assert_eq!((disk.read_whole(path("a/g")).unwrap(), file.size().unwrap()), (None, 4100));

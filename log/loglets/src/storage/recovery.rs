@@ -7,6 +7,8 @@
 //! | in a chunk                    | a hole, below the same tail | torn: dropped   |
 //! | in a header or a directory    | a new `DiskId`              | torn: dropped   |
 //!
+//! Nothing that is found here is ever written to again, since its last sync may have failed.
+//!
 //! A missing file, or a missing or damaged manifest, means a new `DiskId` too. A file with
 //! another's stamp is no damage but an operator's mistake, so it is refused and left as it is.
 
@@ -141,11 +143,14 @@ impl Recovery {
                 self.host.mark("storage.torn_commit_dropped");
                 return Ok(());
             }
-            // It may be only in the page cache. If its sync failed, the kernel even takes it for
-            // written, so it has to be written again before a sync means anything.
-            self.host.mark("storage.last_commit_rewritten");
-            scanned.file.handle.write_at(commit.address.byte, &commit.stored)?;
-            scanned.file.handle.sync()?;
+            // It may be only in the page cache. If its sync failed, neither another sync nor writing
+            // it again need save it. But then it was never acknowledged.
+            self.host.mark("storage.last_commit_checked");
+            let (path, bytes) = (commit.address.file.path(), commit.address.byte..commit.end().byte);
+            if self.host.disk().read_durable(&path, bytes)? != commit.stored {
+                self.host.mark("storage.unsaved_commit_dropped");
+                return Ok(());
+            }
             scanned.file.listed.end = commit.end().byte;
         }
         scanned.accepted_bytes += commit.stored.len() as u64;

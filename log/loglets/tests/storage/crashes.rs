@@ -13,7 +13,7 @@ use crate::rig::{Rig, try_open, with_seeds};
 fn crashes_and_disk_faults_leave_a_prefix_of_the_writes() {
     let paths = [
         "storage.torn_commit_dropped",
-        "storage.last_commit_rewritten",
+        "storage.last_commit_checked",
         "storage.file_recycled",
         "storage.file_removed",
         "storage.records_relocated",
@@ -104,7 +104,7 @@ fn power_may_fail_while_recovering_from_a_kill_that_cut_a_trim_short() {
 
 #[test]
 fn what_recovery_reports_from_the_page_cache_is_durable() {
-    with_seeds(&["storage.last_commit_rewritten"], async |mut rig| {
+    with_seeds(&["storage.last_commit_checked", "storage.unsaved_commit_dropped"], async |mut rig| {
         match rig.sim.chance(0.5) {
             true => rig.machine.kill_after_disk_calls(1),
             false => rig.machine.set_sync_failing(true),
@@ -141,7 +141,7 @@ fn after_a_disk_fault_nothing_is_acknowledged_though_the_disk_recovers() {
 
 #[test]
 fn reopened_storage_shows_and_acknowledges_only_what_is_durable() {
-    with_seeds(&["storage.last_commit_rewritten"], async |mut rig| {
+    with_seeds(&["storage.last_commit_checked", "storage.unsaved_commit_dropped"], async |mut rig| {
         for _ in 0..3 {
             let is_full = rig.sim.chance(0.5);
             rig.machine.set_disk_full(is_full);

@@ -183,7 +183,7 @@ impl FileSystem {
         inode.cached.flip_bit(offset)
     }
 
-    fn find(&self, path: &Path) -> io::Result<FileId> {
+    pub(super) fn find(&self, path: &Path) -> io::Result<FileId> {
         self.names.get(&tidy(path)).copied().ok_or(ErrorKind::NotFound.into())
     }
 

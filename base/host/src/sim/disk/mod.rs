@@ -146,6 +146,18 @@ impl Disk for Process {
         })
     }
 
+    fn read_durable(&self, path: &Path, range: Range<u64>) -> io::Result<Vec<u8>> {
+        self.open(path)?.sync()?;
+        self.use_drive(|drive, _| {
+            drive.begin_read()?;
+            let id = drive.files.find(path)?;
+            let durable = &drive.files.inode(id).durable;
+            let length = range.end.min(durable.size()).saturating_sub(range.start);
+            let mut bytes = vec![0; length as usize];
+            durable.read(range.start, &mut bytes).map(|()| bytes)
+        })
+    }
+
     fn watermark(&self, name: &'static str) -> Watermark {
         let mut world = self.world.lock();
         match world.is_alive(self.id) {

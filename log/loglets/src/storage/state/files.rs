@@ -25,6 +25,8 @@ impl LogFile {
 pub struct Files {
     all: BTreeMap<FileNumber, LogFile>,
     active: FileNumber,
+    /// The first that was made since storage was last opened.
+    first_own: FileNumber,
     last_commit_end: Address,
     /// The bytes committed since the start.
     written_bytes: u64,
@@ -34,7 +36,13 @@ impl Files {
     /// Files from before a restart are all closed. Writing on after a torn commit could complete
     /// it with the pieces of another, since they would have the same salt and address.
     pub fn recovered(all: BTreeMap<FileNumber, LogFile>, next: FileNumber) -> Self {
-        Self { all, active: next, ..Self::default() }
+        Self { all, active: next, first_own: next, ..Self::default() }
+    }
+
+    /// Whether the file is known never to have failed a sync. A failure ends an opening, and
+    /// leaves no trace that outlives the process, so that is known only of this opening's files.
+    pub fn is_reusable(&self, number: FileNumber) -> bool {
+        number >= self.first_own
     }
 
     pub fn get(&self, number: FileNumber) -> &LogFile {

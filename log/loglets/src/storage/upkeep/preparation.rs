@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use stratum_host::{Disk, DiskSpace, File, Instant};
 
+use super::removal::remove_gently;
 use crate::storage::Settings;
 use crate::storage::format::{self, FileNumber, Listed, Salt};
 use crate::storage::shared::Shared;
@@ -56,8 +57,12 @@ impl Preparer {
             let traffic = self.measure_traffic(host.now(), state.files.written_bytes());
             (state.files.next_number(), spare, traffic)
         };
-        if spare.is_some() {
+        let reused = spare.filter(|spare| state.lock().files.is_reusable(*spare));
+        if reused.is_some() {
             host.mark("storage.file_recycled");
+        } else if let Some(spare) = spare {
+            // The new file takes its room, and none of its blocks.
+            remove_gently(shared, spare).await?;
         }
         let disk = host.disk();
         let space = host.unblock(move || disk.space()).await.ok();
@@ -76,7 +81,7 @@ impl Preparer {
         let zeroed_bytes = if zeroed { size } else { 0 };
         let disk = host.disk();
         let (handle, had_bytes) =
-            host.unblock(shared.counted(move || make(&*disk, number, spare, zeroed_bytes))).await?;
+            host.unblock(shared.counted(move || make(&*disk, number, reused, zeroed_bytes))).await?;
         let capacity = had_bytes.min(settings.file_bytes_max).max(size);
         let listed = Listed::unused(Salt(host.random()));
         Ok(Some((number, LogFile { handle, listed, capacity })))

@@ -25,6 +25,7 @@ pub async fn remove_surplus(shared: Arc<Shared>) {
                     shared.fail(error);
                     return;
                 }
+                shared.host.sleep(STEP_PAUSE).await;
             }
             Err(Some(expiry)) => shared.host.sleep_until(expiry).await,
             Err(None) => shared.wake_removal.notified().await,
@@ -48,7 +49,7 @@ fn take_expired(shared: &Shared) -> Result<FileNumber, Option<Instant>> {
     Ok(number)
 }
 
-async fn remove_gently(shared: &Shared, number: FileNumber) -> io::Result<()> {
+pub async fn remove_gently(shared: &Shared, number: FileNumber) -> io::Result<()> {
     let host = &shared.host;
     host.mark("storage.file_removed");
     loop {
@@ -60,10 +61,9 @@ async fn remove_gently(shared: &Shared, number: FileNumber) -> io::Result<()> {
                 None => disk.remove(&number.path()).map(|()| true),
             }
         }));
-        let is_gone = step.await?;
-        host.sleep(STEP_PAUSE).await;
-        if is_gone {
+        if step.await? {
             return Ok(());
         }
+        host.sleep(STEP_PAUSE).await;
     }
 }

@@ -86,17 +86,27 @@ impl Load {
     /// Each piece with its records, or with `None` if it failed. The index no longer points to
     /// those that failed.
     pub async fn run(self, shared: &Shared) -> Vec<(Piece, Option<Vec<Record>>)> {
-        shared.host.mark("storage.read_from_disk");
-        let loaded = shared.host.unblock(move || self.fetch()).await;
+        let loaded = self.try_run(shared).await;
         for (piece, _) in loaded.iter().filter(|(_, records)| records.is_none()) {
             report_damage(shared, piece);
         }
         loaded
     }
 
+    /// As [`run`](Self::run), but a failure changes nothing.
+    pub async fn try_run(self, shared: &Shared) -> Vec<(Piece, Option<Vec<Record>>)> {
+        shared.host.mark("storage.read_from_disk");
+        shared.host.unblock(move || self.fetch()).await
+    }
+
     fn fetch(self) -> Vec<(Piece, Option<Vec<Record>>)> {
         let spans = self.0.chunk_by(|(left, _), (right, _)| are_close(left, right));
-        spans.flat_map(fetch_span).collect()
+        // What fails is read again by itself: the fault may have passed, or lie in a neighbour.
+        let settle = |(loaded, alone): ((Piece, Option<_>), _)| match loaded {
+            (_, None) => fetch_span(alone).next().expect("it has one piece"),
+            loaded => loaded,
+        };
+        spans.flat_map(fetch_span).zip(self.0.chunks(1)).map(settle).collect()
     }
 }
 

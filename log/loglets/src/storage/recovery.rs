@@ -157,11 +157,12 @@ impl Recovery {
         for &change in &commit.directory.changes {
             self.state.apply(change);
         }
-        while self.state.index.sweep() {}
+        while self.state.sweep() {}
         for (loglet, chunk) in intact {
             self.state.add_chunk(loglet, chunk);
         }
         for (loglet, chunk) in damaged {
+            self.state.add_unreadable_chunk(loglet, chunk);
             self.host.mark("storage.hole_recovered");
             tracing::warn!(?loglet, offsets = ?chunk.offsets(), "records are damaged; check this disk");
         }

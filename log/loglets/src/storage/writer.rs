@@ -110,12 +110,13 @@ fn acknowledge(shared: &Shared, writes: Vec<Queued>, synced: Synced) -> Vec<Answ
     let state = &mut *shared.state.lock();
     state.files.note_commit(synced.bytes);
     state.watermark.set(state.lineage.value_at_end_of(state.files.active().listed));
+    let may_mend = !state.unreadable.is_empty();
     for (loglet, chunk) in synced.directory.chunks {
         state.add_chunk(loglet, chunk);
     }
     let frees = |change: &Change| matches!(change, Change::Trim { .. } | Change::Forget { .. });
     let was_vouched_for = !std::mem::replace(&mut state.manifest_is_behind, true);
-    if synced.directory.changes.iter().any(frees) || was_vouched_for {
+    if synced.directory.changes.iter().any(frees) || was_vouched_for || may_mend {
         shared.wake_rotation.notify_one();
     }
     let answer = |(write, change): (Queued, Change)| {

@@ -125,6 +125,61 @@ fn a_read_or_the_scrub_turns_damage_into_a_hole_and_says_so() {
 }
 
 #[test]
+fn one_failed_read_costs_nothing() {
+    with_seeds(&[], async |mut rig| {
+        write_three_commits(&mut rig).await;
+        rig.restart().await;
+        rig.machine.fail_reads(1);
+        assert_eq!(rig.observe().await, rig.model);
+        assert_eq!(*rig.storage.damage().borrow(), 0);
+    });
+}
+
+#[test]
+fn records_that_cannot_be_read_for_a_while_keep_their_file_and_come_back() {
+    with_seeds(&["storage.chunk_restored"], async |mut rig| {
+        write_three_commits(&mut rig).await;
+        rig.restart().await;
+        rig.machine.fail_reads(u32::MAX);
+        assert_eq!(rig.storage.read(loglet(0, 0), Offset(0), Offset(6), usize::MAX).await, []);
+        assert_eq!(missing(&rig), Some(Offset(0)..Offset(6)));
+        rig.write(records(loglet(1, 0), 0..100)).await;
+        rig.settle().await;
+
+        rig.machine.fail_reads(0);
+        if rig.sim.chance(0.5) {
+            rig.restart().await;
+        }
+        rig.settle().await;
+        assert_eq!(missing(&rig), None);
+        assert_eq!(rig.observe().await, rig.model);
+    });
+}
+
+#[test]
+fn a_file_with_damaged_records_is_kept_until_they_are_written_again_or_trimmed() {
+    with_seeds(&[], async |mut rig| {
+        rig.write(records(loglet(0, 0), 0..1)).await;
+        rig.settle().await;
+        let (path, _) = rig.find(&record(loglet(0, 0), 0).payload);
+        let is_kept = |rig: &Rig| rig.machine.files().iter().any(|file| file.0 == path);
+        damage_record(&rig, 0);
+        for _ in 0..4 {
+            rig.restart_unchecked().await;
+            rig.settle().await;
+        }
+        assert!(is_kept(&rig));
+
+        let trim = Write::Trim { loglet: loglet(0, 0), before: Offset(1) };
+        rig.write(rig.sim.pick(&[trim, records(loglet(0, 0), 0..1)]).clone()).await;
+        for first in (0..1000).step_by(20) {
+            rig.write(records(loglet(1, 0), first..first + 20)).await;
+        }
+        assert!(!is_kept(&rig));
+    });
+}
+
+#[test]
 fn a_bad_header_before_later_commits_costs_the_identity_and_keeps_the_rest() {
     with_seeds(&["storage.commit_lost"], async |mut rig| {
         write_three_commits(&mut rig).await;

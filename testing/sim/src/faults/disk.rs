@@ -31,6 +31,13 @@ impl Nemesis {
         self.mend_later("fault.failing_sync", node).await;
     }
 
+    /// On every node at once, as when the disks' network changes paths. It harms no copy.
+    pub(super) fn fail_reads(&self) {
+        let count = *self.sim().pick(&[1, 1, 4]);
+        self.announce("fault.failing_reads", count);
+        self.cluster.nodes.iter().for_each(|&node| self.cluster.machine(node).fail_reads(count));
+    }
+
     pub(super) async fn hang_disk(&self) {
         let node = self.victim();
         self.cluster.machine(node).set_disk_hung(true);
@@ -53,6 +60,7 @@ impl Nemesis {
         let machine = self.cluster.machine(node);
         machine.set_disk_full(false);
         machine.set_sync_failing(false);
+        machine.fail_reads(0);
         machine.set_disk_hung(false);
         machine.set_disk_latency(USUAL_LATENCY);
         if self.to_restart.lock().remove(&node) {

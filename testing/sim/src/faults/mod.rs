@@ -45,6 +45,7 @@ pub enum Fault {
     HungDisk,
     FullDisk,
     FailingSync,
+    FailingReads,
     EmptyDisk,
     OldDisk,
     BitFlips,
@@ -58,7 +59,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 19] = {
+    pub const ALL: [Fault; 20] = {
         use Fault::*;
         [
             Kill,
@@ -76,6 +77,7 @@ impl Fault {
             HungDisk,
             FullDisk,
             FailingSync,
+            FailingReads,
             EmptyDisk,
             OldDisk,
             BitFlips,
@@ -157,6 +159,7 @@ impl Nemesis {
             Fault::HungDisk => self.hang_disk().await,
             Fault::FullDisk => self.fill_disk().await,
             Fault::FailingSync => self.fail_syncs().await,
+            Fault::FailingReads => self.fail_reads(),
             Fault::EmptyDisk => self.empty_disk().await,
             Fault::OldDisk => self.roll_disk_back().await,
             Fault::ForeignDisk => self.swap_in_foreign_disk().await,

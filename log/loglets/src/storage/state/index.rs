@@ -36,7 +36,7 @@ impl Index {
     /// The newest copy of a record wins, which is how records move and how holes heal.
     pub fn insert(&mut self, loglet: LogletId, offsets: Range<Offset>, chunk: Chunk) {
         if !offsets.is_empty() {
-            self.release(loglet, offsets.clone(), |_| true);
+            self.remove_offsets(loglet, offsets.clone());
             *self.live_bytes.entry(chunk.address.file).or_default() += share(&chunk, &offsets);
             self.runs.insert(loglet, offsets, chunk);
         }
@@ -45,6 +45,14 @@ impl Index {
     /// Removes the offsets that still point to `chunk`, and returns them.
     pub fn remove(&mut self, loglet: LogletId, chunk: &Chunk) -> Vec<Range<Offset>> {
         self.release(loglet, chunk.offsets(), |held| held == chunk)
+    }
+
+    pub fn remove_offsets(&mut self, loglet: LogletId, offsets: Range<Offset>) {
+        self.release(loglet, offsets, |_| true);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.live_bytes.is_empty()
     }
 
     /// Leaves the work to `sweep`, since there may be hundreds of thousands of pieces to remove.

@@ -28,6 +28,9 @@ use super::lineage::Lineage;
 pub struct State {
     pub loglet_states: LogletStates,
     pub index: Index,
+    /// Records that count as missing since a read of them failed. Theirs may be the last copy, and
+    /// the fault may pass, so it keeps its file until they are written again or given up.
+    pub unreadable: Index,
     pub files: Files,
     pub lineage: Lineage,
     /// It is kept here so that it always agrees with `files`.
@@ -46,9 +49,13 @@ impl State {
     pub fn apply(&mut self, change: Change) -> Summary {
         self.loglet_states.apply(change);
         match change {
-            Change::Trim { loglet, before } => self.index.trim(loglet, before),
+            Change::Trim { loglet, before } => {
+                self.index.trim(loglet, before);
+                self.unreadable.trim(loglet, before);
+            }
             Change::Forget { loglet, written_before } => {
                 self.index.remove_loglets(earlier_than(loglet), written_before);
+                self.unreadable.remove_loglets(earlier_than(loglet), written_before);
                 self.cache.forget_durable_loglets(earlier_than(loglet));
             }
             Change::Advance { .. }
@@ -62,6 +69,13 @@ impl State {
     pub fn add_chunk(&mut self, loglet: LogletId, chunk: Chunk) {
         if chunk.address >= self.loglet_states.forgotten_before(loglet) {
             self.index.insert(loglet, self.untrimmed(loglet, chunk.offsets()), chunk);
+            self.unreadable.remove_offsets(loglet, chunk.offsets());
+        }
+    }
+
+    pub fn add_unreadable_chunk(&mut self, loglet: LogletId, chunk: Chunk) {
+        if chunk.address >= self.loglet_states.forgotten_before(loglet) {
+            self.unreadable.insert(loglet, self.untrimmed(loglet, chunk.offsets()), chunk);
         }
     }
 
@@ -71,8 +85,25 @@ impl State {
         let dropped = self.index.remove(loglet, chunk);
         for offsets in &dropped {
             self.cache.forget_durable(loglet, offsets.clone());
+            self.unreadable.insert(loglet, self.untrimmed(loglet, offsets.clone()), *chunk);
         }
         !dropped.is_empty()
+    }
+
+    /// Takes back a chunk that was unreadable, and has now been read.
+    pub fn restore_chunk(&mut self, loglet: LogletId, chunk: &Chunk) {
+        for offsets in self.unreadable.remove(loglet, chunk) {
+            self.index.insert(loglet, self.untrimmed(loglet, offsets), *chunk);
+        }
+    }
+
+    /// Removes some of what is trimmed, and says whether to call again.
+    pub fn sweep(&mut self) -> bool {
+        self.index.sweep() || self.unreadable.sweep()
+    }
+
+    pub fn is_needed(&self, file: FileNumber) -> bool {
+        self.index.live_bytes(file) > 0 || self.unreadable.live_bytes(file) > 0
     }
 
     pub fn first_missing(&self, loglet: LogletId, range: Range<Offset>) -> Option<Range<Offset>> {

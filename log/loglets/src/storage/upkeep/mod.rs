@@ -21,5 +21,6 @@ pub fn start(shared: &Arc<Shared>, preparer: Preparer) -> Vec<Task> {
         shared.host.spawn(relocation::relocate(shared.clone())),
         shared.host.spawn(removal::remove_surplus(shared.clone())),
         shared.host.spawn(scrub::scrub(shared.clone())),
+        shared.host.spawn(scrub::reread(shared.clone())),
     ]
 }

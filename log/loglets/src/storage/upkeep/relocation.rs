@@ -49,7 +49,7 @@ fn files_to_empty(state: &State) -> BTreeSet<FileNumber> {
 }
 
 async fn empty(shared: &Shared, files: &BTreeSet<FileNumber>) {
-    let mut walk = Walk::new(|file| files.contains(&file));
+    let mut walk = Walk::new(|state| &state.index, |file| files.contains(&file));
     while let Some(load) = walk.next(shared, STEP_BYTES_MAX).await {
         write_again(shared, load.run(shared).await).await;
     }

@@ -32,7 +32,7 @@ impl Rotation {
 
     pub async fn run(mut self) {
         while self.shared.check_health().is_ok() {
-            while self.shared.state.lock().index.sweep() {
+            while self.shared.state.lock().sweep() {
                 yield_now().await;
             }
             self.shared.wake_relocation.notify_one();
@@ -107,5 +107,5 @@ impl Rotation {
 
 fn emptied(state: &State) -> Vec<FileNumber> {
     let closed = state.files.closed().map(|(number, _)| number);
-    closed.filter(|&number| state.index.live_bytes(number) == 0).collect()
+    closed.filter(|&number| !state.is_needed(number)).collect()
 }

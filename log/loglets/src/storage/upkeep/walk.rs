@@ -5,20 +5,21 @@ use stratum_host::yield_now;
 use crate::storage::format::FileNumber;
 use crate::storage::reader::Load;
 use crate::storage::shared::Shared;
-use crate::storage::state::Piece;
+use crate::storage::state::{Index, Piece, State};
 
 /// How much of the index is looked at before other tasks get their turn.
 const STEP_PIECES_MAX: usize = 4096;
 
-/// Visits the pieces that lie in the files that are `chosen`.
+/// Visits the pieces of an index that lie in the files that are `chosen`.
 pub struct Walk<F> {
+    index: fn(&State) -> &Index,
     chosen: F,
     last_seen: Option<Piece>,
 }
 
 impl<F: Fn(FileNumber) -> bool> Walk<F> {
-    pub fn new(chosen: F) -> Self {
-        Self { chosen, last_seen: None }
+    pub fn new(index: fn(&State) -> &Index, chosen: F) -> Self {
+        Self { index, chosen, last_seen: None }
     }
 
     /// The next pieces, of about `bytes_max` at most, or `None` at the end.
@@ -35,7 +36,7 @@ impl<F: Fn(FileNumber) -> bool> Walk<F> {
     fn step(&mut self, shared: &Shared, bytes_max: usize) -> Option<Load> {
         let state = shared.state.lock();
         let from = self.last_seen.take();
-        let pieces = (state.index.after(from.as_ref()).take(STEP_PIECES_MAX))
+        let pieces = ((self.index)(&state).after(from.as_ref()).take(STEP_PIECES_MAX))
             .inspect(|piece| self.last_seen = Some(piece.clone()))
             .filter(|piece| (self.chosen)(piece.chunk.address.file));
         let load = Load::plan(&state, pieces, bytes_max);

@@ -5,7 +5,7 @@ use stratum_sim::runner::{self, Report, Simulation};
 
 const FAULTS: &str = "kill power_loss power_loss_of_all crash_while_writing pause clock_change \
     partition one_way_cuts slow_links slow_disk hung_disk full_disk failing_sync empty_disk \
-    old_disk bit_flips ambush disk_recovered lasting_loss disk_replaced";
+    failing_reads old_disk bit_flips ambush disk_recovered lasting_loss disk_replaced";
 
 /// So many seeds of each simulation run twice, and must do exactly the same.
 const REPLAYED_SEEDS: u64 = 8;

@@ -146,7 +146,8 @@ impl Recovery {
             // It may be only in the page cache. If its sync failed, neither another sync nor writing
             // it again need save it. But then it was never acknowledged.
             self.host.mark("storage.last_commit_checked");
-            let (path, bytes) = (commit.address.file.path(), commit.address.byte..commit.end().byte);
+            let (path, bytes) =
+                (commit.address.file.path(), commit.address.byte..commit.end().byte);
             if self.host.disk().read_durable(&path, bytes)? != commit.stored {
                 self.host.mark("storage.unsaved_commit_dropped");
                 return Ok(());

@@ -84,7 +84,7 @@ fn power_may_fail_at_every_single_disk_call() {
 /// The killed process may leave a manifest that can be read but is not durable.
 #[test]
 fn power_may_fail_while_recovering_from_a_kill_that_cut_a_trim_short() {
-    with_seeds(&["storage.file_recycled"], async |mut rig| {
+    with_seeds(&["storage.file_replaced"], async |mut rig| {
         for first in (0..1000).step_by(200) {
             for first in (first..first + 200).step_by(20) {
                 rig.write(records(loglet(1, 0), first..first + 20)).await;
@@ -104,18 +104,21 @@ fn power_may_fail_while_recovering_from_a_kill_that_cut_a_trim_short() {
 
 #[test]
 fn what_recovery_reports_from_the_page_cache_is_durable() {
-    with_seeds(&["storage.last_commit_checked", "storage.unsaved_commit_dropped"], async |mut rig| {
-        match rig.sim.chance(0.5) {
-            true => rig.machine.kill_after_disk_calls(1),
-            false => rig.machine.set_sync_failing(true),
-        }
-        rig.submit(records(loglet(1, 0), 0..20));
-        rig.sim.sleep(Duration::from_secs(1)).await;
-        rig.machine.set_sync_failing(false);
-        rig.restart().await;
-        rig.machine.lose_power();
-        rig.restart().await;
-    });
+    with_seeds(
+        &["storage.last_commit_checked", "storage.unsaved_commit_dropped"],
+        async |mut rig| {
+            match rig.sim.chance(0.5) {
+                true => rig.machine.kill_after_disk_calls(1),
+                false => rig.machine.set_sync_failing(true),
+            }
+            rig.submit(records(loglet(1, 0), 0..20));
+            rig.sim.sleep(Duration::from_secs(1)).await;
+            rig.machine.set_sync_failing(false);
+            rig.restart().await;
+            rig.machine.lose_power();
+            rig.restart().await;
+        },
+    );
 }
 
 #[test]
@@ -141,25 +144,28 @@ fn after_a_disk_fault_nothing_is_acknowledged_though_the_disk_recovers() {
 
 #[test]
 fn reopened_storage_shows_and_acknowledges_only_what_is_durable() {
-    with_seeds(&["storage.last_commit_checked", "storage.unsaved_commit_dropped"], async |mut rig| {
-        for _ in 0..3 {
-            let is_full = rig.sim.chance(0.5);
-            rig.machine.set_disk_full(is_full);
-            rig.machine.set_sync_failing(!is_full);
-            while !rig.storage.has_failed() {
-                rig.churn(10).await;
+    with_seeds(
+        &["storage.last_commit_checked", "storage.unsaved_commit_dropped"],
+        async |mut rig| {
+            for _ in 0..3 {
+                let is_full = rig.sim.chance(0.5);
+                rig.machine.set_disk_full(is_full);
+                rig.machine.set_sync_failing(!is_full);
+                while !rig.storage.has_failed() {
+                    rig.churn(10).await;
+                }
+                assert!(rig.storage.reopen(|| panic!("the disk is no better")).await.is_err());
+                rig.machine.set_disk_full(false);
+                rig.machine.set_sync_failing(false);
+                rig.reopen().await;
+                rig.churn(rig.sim.below(20)).await;
             }
-            assert!(rig.storage.reopen(|| panic!("the disk is no better")).await.is_err());
-            rig.machine.set_disk_full(false);
-            rig.machine.set_sync_failing(false);
-            rig.reopen().await;
-            rig.churn(rig.sim.below(20)).await;
-        }
-        rig.drain().await;
-        assert!(rig.outcomes.lock().iter().all(Result::is_ok));
-        rig.machine.lose_power();
-        rig.restart().await;
-    });
+            rig.drain().await;
+            assert!(rig.outcomes.lock().iter().all(Result::is_ok));
+            rig.machine.lose_power();
+            rig.restart().await;
+        },
+    );
 }
 
 /// The sync may be that of a commit, or of the zeros of the next file.

@@ -62,6 +62,7 @@ impl Preparer {
             host.mark("storage.file_recycled");
         } else if let Some(spare) = spare {
             // The new file takes its room, and none of its blocks.
+            host.mark("storage.file_replaced");
             remove_gently(shared, spare).await?;
         }
         let disk = host.disk();
@@ -80,8 +81,9 @@ impl Preparer {
         let zeroed = bytes_per_second <= settings.zeroing_bytes_per_second_max || room < 2 * size;
         let zeroed_bytes = if zeroed { size } else { 0 };
         let disk = host.disk();
-        let (handle, had_bytes) =
-            host.unblock(shared.counted(move || make(&*disk, number, reused, zeroed_bytes))).await?;
+        let (handle, had_bytes) = host
+            .unblock(shared.counted(move || make(&*disk, number, reused, zeroed_bytes)))
+            .await?;
         let capacity = had_bytes.min(settings.file_bytes_max).max(size);
         let listed = Listed::unused(Salt(host.random()));
         Ok(Some((number, LogFile { handle, listed, capacity })))

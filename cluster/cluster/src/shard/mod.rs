@@ -21,6 +21,7 @@ pub use self::layers::{LayerSettings, standard_layers};
 pub use self::load::ShardLoad;
 use self::log::ShardLog;
 pub use self::stores::Stores;
+use crate::map::CHAINS;
 use crate::{Node, Purpose};
 
 const REOPEN_PAUSE: Duration = Duration::from_millis(500);
@@ -108,6 +109,9 @@ impl Node {
                 || hosted.borrow().values().any(Hosted::is_rebuilding)
         });
         self.until_map(|map| self.check_seeds(map).is_ok()).await;
+        // Just after a restart, a watch may be of any age. A local loglet that was sealed since would
+        // take writes again, if its disk has gone back to before the seal.
+        while self.meta().catch_up(CHAINS).await.is_err() {}
         let mut changes = self.map_changes();
         let mut running = BTreeMap::new();
         loop {

@@ -57,8 +57,9 @@ impl<D: Database> Directory<D> for Node {
     }
 
     async fn refresh(&self) -> Result<(), Failure> {
-        self.refresh_map().await.map_err(unavailable)?;
-        self.check_seeds(&self.map()).map_err(|why| FailureKind::Unavailable.because(why))
+        self.refresh_own_map()
+            .await
+            .map_err(|why| FailureKind::Unavailable.because(why.to_string()))
     }
 
     async fn check_health(&self) -> Result<(), Failure> {
@@ -119,7 +120,7 @@ impl Node {
     }
 
     /// The map, unless it may be that of another cluster whose folder this node was started on.
-    fn own_map(&self) -> Option<impl Deref<Target = Map>> {
+    pub(crate) fn own_map(&self) -> Option<impl Deref<Target = Map>> {
         Some(self.map()).filter(|map| self.check_seeds(map).is_ok())
     }
 

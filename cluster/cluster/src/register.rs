@@ -19,8 +19,13 @@ impl Node {
     /// Says why this node must stop, if ever the cluster turns it away.
     pub async fn until_refused(&self) -> String {
         let mut refusal = self.refusal().subscribe();
-        let refusal = refusal.wait_for(Option::is_some).await.expect("the node holds the sender");
-        refusal.clone().unwrap_or_default()
+        tokio::select! {
+            biased;
+            why = self.meta().until_forked() => why,
+            why = refusal.wait_for(Option::is_some) => {
+                why.expect("the node holds the sender").clone().unwrap_or_default()
+            }
+        }
     }
 
     /// A node that has once registered is never refused, so a newcomer cannot oust it.
@@ -44,9 +49,8 @@ impl Node {
         }
     }
 
-    /// The folder of a one-node cluster needs no peer's consent to serve. So no shard is opened,
-    /// and no client is told of datasets, unless the map has most of the seeds that the config says
-    /// the cluster was founded on.
+    /// No shard is opened, and nobody is told what is on a map, unless that has most of the seeds
+    /// that the config says the cluster was founded on.
     pub(crate) fn check_seeds(&self, map: &Map) -> Result<(), String> {
         let unknown = Vec::from_iter(self.first_seeds().filter(|it| !map.nodes.contains_key(it)));
         if unknown.len() * 2 < self.first_seeds().count().max(1) {
@@ -60,8 +64,14 @@ impl Node {
 
     /// For a client's or an operator's call, which must not act on another cluster's map.
     pub(crate) async fn refresh_own_map(&self) -> Result<(), AdminError> {
+        self.meta().doubt().map_or(Ok(()), |why| Err(unavailable(why)))?;
         self.refresh_map().await.map_err(unavailable)?;
         self.check_seeds(&self.map()).map_err(AdminError::Unavailable)
+    }
+
+    /// Why this node could not tell a wrong data folder from its own, though it is not alone.
+    pub(crate) fn unprotected(&self) -> Option<String> {
+        self.meta().members_file_failure().filter(|_| self.map().nodes.len() > 1)
     }
 
     /// Why a seed has turned this node away, if any has.

@@ -100,12 +100,14 @@ fn misplaced(stamp: &Path, flaw: &str) -> io::Error {
 pub(crate) async fn check_all(host: &Host, settings: &Settings) -> io::Result<DataOwner> {
     let (disk, stores, owner) =
         (host.disk(), settings.stores.clone(), DataOwner::blank(settings.id));
+    let meta = settings.meta.clone();
     let checking = move || {
         Stamped::folder().check(&*disk, &owner)?;
         for shard in stores.list().map_err(io::Error::other)? {
             Stamped::store(&*stores, shard).check(&*disk, &owner)?;
         }
         stratum_meta::check_format(&*disk)?;
+        stratum_meta::check_growth(&*disk, &meta, &owner)?;
         Ok(owner)
     };
     host.unblock(checking).await

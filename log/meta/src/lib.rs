@@ -6,6 +6,7 @@
 //! client     finds a member that can answer, and keeps this node's watches fed
 //! recovery_survey  what is left of a store that cannot go on, and an operator's rebuilding of it
 //! member     what Raft leaves to us: founding, elections, the restart rule, the roster
+//! growth     what keeps the first member of a store that grew from leading alone again
 //! raft       openraft's hooks: its runtime, network, log store and state machine
 //! registers  the replicated state
 //! storage    the member's one file
@@ -16,6 +17,7 @@
 
 mod client;
 mod errors;
+mod growth;
 mod healing;
 mod member;
 mod meta;
@@ -31,6 +33,7 @@ mod view;
 
 pub use client::PrefixWatch;
 pub use errors::AdminError;
+pub use growth::{KnownMembers, MembersFile, check_growth};
 pub use meta::Meta;
 pub use recovery_survey::RecoverySurvey;
 pub use registers::REGISTER_BYTES_MAX;

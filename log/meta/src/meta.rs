@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::client::{Client, PrefixWatch, Relay, Watches, keep_polling};
+use crate::growth::{FORKED, Growth};
 use crate::healing::MemberSlots;
 use crate::member::{AskCluster, Enquire, Found, Occupancy};
 use crate::protocol::{Answer, Operation};
@@ -38,13 +39,15 @@ pub struct Meta {
     watches: Arc<Watches>,
     slots: Arc<MemberSlots>,
     _relaying: Handler,
-    _tasks: [Task; 2],
+    _tasks: [Task; 3],
 }
 
 impl Meta {
     /// Reads `meta/` on the host's disk, and waits for no other node.
     pub async fn start(peers: Peers, settings: Settings) -> io::Result<Arc<Self>> {
-        let (directory, seeds) = (Directory::new(peers.clone()), settings.seeds.clone());
+        let growth = Growth::load(&peers, &settings).await?;
+        let directory = Directory::new(peers.clone(), growth.clone());
+        let seeds = [growth.nodes(), settings.seeds.clone()].concat();
         let watches = Arc::<Watches>::default();
         let slots =
             MemberSlots::open(peers.clone(), settings, directory.clone(), watches.clone()).await?;
@@ -54,7 +57,11 @@ impl Meta {
         let (host, _relaying) = (client.peers.host(), relay.listen(&client.peers));
         let polling =
             keep_polling(client.clone(), watches.clone(), relay, slots.current().standing());
-        let _tasks = [host.spawn(polling), host.spawn(slots.clone().keep_healing())];
+        let _tasks = [
+            host.spawn(polling),
+            host.spawn(slots.clone().keep_healing()),
+            host.spawn(growth.keep_file(client.directory.changes())),
+        ];
         Ok(Arc::new(Self { client, watches, slots, _relaying, _tasks }))
     }
 
@@ -124,6 +131,8 @@ impl Meta {
         let is_listed = members.contains(&self.client.peers.me());
         let (standing, is_fed) = (slot.standing(), self.watches.is_fed.load(Relaxed));
         let awaiting = status::awaiting(&standing.borrow(), is_listed, voting, is_fed);
+        let doubt = self.doubt().map(|doubt| format!("; {doubt}")).unwrap_or_default();
+        let awaiting = awaiting.map(|awaited| awaited + &doubt);
         let unfinished = || view.is_changing.then(|| "the end of a change of members".into());
         let awaiting = awaiting.or_else(unfinished);
         let term = view.winner.map_or(0, |ballot| ballot.term);
@@ -135,6 +144,37 @@ impl Meta {
             caught_up: awaiting.is_none(),
             awaiting,
         }
+    }
+
+    /// Why this node does not trust its data folder yet, if that makes it the only member.
+    pub fn doubt(&self) -> Option<&'static str> {
+        self.growth().doubt()
+    }
+
+    /// Fails if the store has one member, which could not record that it has more.
+    pub async fn prepare_to_grow(&self) -> Result<(), String> {
+        let view = self.client.directory.view();
+        if view.voters.len() == 1 { self.growth().remember_view(view).await } else { Ok(()) }
+    }
+
+    /// Why this node's [members file](Settings::members_file) is not up to date, if it is not.
+    pub fn members_file_failure(&self) -> Option<String> {
+        self.growth().failure()
+    }
+
+    /// How to found another cluster on this node, if its members file stands in the way.
+    pub fn advice_on_founding(&self) -> Option<String> {
+        self.growth().advice_on_founding()
+    }
+
+    /// Says why this node must stop, if ever it finds that it has led alone a store that has grown.
+    pub async fn until_forked(&self) -> String {
+        self.growth().until_forked().await;
+        FORKED.into()
+    }
+
+    fn growth(&self) -> &Growth {
+        self.client.directory.growth()
     }
 
     /// Every register whose key starts with `prefix`, at one linearizable moment.

@@ -1,8 +1,11 @@
 //! What a node is told about its MetaStore.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use stratum_types::NodeId;
+
+use crate::MembersFile;
 
 pub const MEMBERS_MAX: usize = 5;
 
@@ -11,6 +14,8 @@ pub struct Settings {
     /// Whom to ask until the members are known. Any node that knows them will do, as long as
     /// [`Peers`] has its address.
     pub seeds: Vec<NodeId>,
+    /// For a node whose only seed is itself. It must not be on the member's disk.
+    pub members_file: Option<Arc<dyn MembersFile>>,
     /// How many members' disks may silently go back to older copies at once. With 1, any four of
     /// five recover from a total loss of power. With 2, a restarted member waits for all five.
     pub rollbacks_tolerated: usize,
@@ -25,6 +30,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             seeds: Vec::new(),
+            members_file: None,
             rollbacks_tolerated: 1,
             seal_out_after: Duration::from_secs(10),
             entries_per_snapshot: 4096,

@@ -2,12 +2,14 @@
 //! reply to a client.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use stratum_net::Peers;
 use stratum_types::{ClusterId, NodeId};
 use tokio::sync::watch;
 
+use crate::growth::Growth;
 use crate::protocol::Reply;
 use crate::raft::{Address, Ballot, MemberId, Membership, sealed_out};
 use crate::reach::Reach;
@@ -64,12 +66,17 @@ impl View {
 pub struct Directory {
     peers: Peers,
     view: watch::Sender<View>,
+    growth: Arc<Growth>,
 }
 
 impl Directory {
-    pub fn new(peers: Peers) -> Self {
+    pub fn new(peers: Peers, growth: Arc<Growth>) -> Self {
         let view = View { cluster: peers.owner().cluster(), ..View::default() };
-        Self { peers, view: watch::Sender::new(view) }
+        Self { peers, view: watch::Sender::new(view), growth }
+    }
+
+    pub fn growth(&self) -> &Arc<Growth> {
+        &self.growth
     }
 
     /// Has a blank node join `cluster`. Returns whether this node is now in that one.
@@ -83,6 +90,9 @@ impl Directory {
     /// Only a store that has a leader gives answers. A blank node joins the first that does, so
     /// that a stray node of another cluster cannot draw it away.
     pub fn hear<T>(&self, Reply { answer, view }: Reply<T>) -> Option<T> {
+        if self.is_outgrown(&view) {
+            return None;
+        }
         let answer = answer.filter(|_| view.cluster.is_some_and(|cluster| self.join(cluster)));
         self.learn(view);
         answer
@@ -96,13 +106,23 @@ impl Directory {
         self.view.subscribe()
     }
 
+    fn is_outgrown(&self, view: &View) -> bool {
+        self.growth.is_outgrown(view.voters.len(), view.voters_since)
+    }
+
     pub fn learn(&self, heard: View) {
+        if self.is_outgrown(&heard) {
+            return;
+        }
         self.view.send_if_modified(|view| {
             let own = self.peers.owner().cluster();
             if heard.cluster.is_none() || own.is_some_and(|own| heard.cluster != Some(own)) {
                 return false;
             } else if heard.cluster != view.cluster {
                 *view = View { cluster: heard.cluster, ..View::default() };
+            }
+            if own.is_some() && heard.voters.len() > 1 && !heard.is_changing {
+                self.growth.note_growth(heard.voters_since);
             }
             let is_news = heard.has_news_for(view.recency());
             view.winner = view.winner.max(heard.winner);

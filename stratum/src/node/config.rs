@@ -53,6 +53,9 @@ pub struct Config {
     pub zone: String,
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub rack: String,
+    /// Where a node whose only seed is itself notes its cluster's members, once others join. It must
+    /// outlast `data`. The default is this file's path, with `.members` added.
+    pub members_file: Option<PathBuf>,
     /// The peer addresses of a few nodes. The cluster is founded on the first five.
     pub seeds: BTreeMap<NodeId, String>,
     /// With this, every port speaks TLS and asks for a certificate. The files may be replaced live.

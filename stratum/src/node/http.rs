@@ -152,7 +152,7 @@ async fn metrics(State(node): State<Node>) -> impl IntoResponse {
 async fn status(State(node): State<Node>) -> Json<Status> {
     let overview = node.overview().await;
     let findings = findings::of(&overview);
-    let Overview { meta_store, meta_store_down, nodes, shards } = overview;
+    let Overview { meta_store, meta_store_down, nodes, shards, .. } = overview;
     let describe = |status: ShardStatus| {
         let tables = status.datasets.get("table").cloned().unwrap_or_default();
         Shard { databases: databases_on(&status), tables, status }

@@ -15,6 +15,7 @@ pub mod http_frontend;
 pub(crate) mod huge_pages;
 mod log_writer;
 pub mod members;
+mod members_file;
 mod needs;
 pub mod network;
 mod shared_pages;
@@ -22,7 +23,7 @@ mod stores;
 mod tree;
 
 use std::io::Write;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -65,7 +66,8 @@ impl Args {
         // handed from core to core.
         let runtime = real::event_loop()?;
         runtime.spawn(huge_pages::take_up_once_grown());
-        let served = runtime.block_on(serve(config, self.insecure, Arc::new(extension)));
+        let served =
+            runtime.block_on(serve(config, &self.config, self.insecure, Arc::new(extension)));
         // Stopping is crashing: all that was acknowledged is already durable. No destructor runs,
         // since RocksDB's would race with its own threads.
         std::mem::forget(runtime);
@@ -126,6 +128,7 @@ fn grow_file_table() {
 
 async fn serve(
     config: Config,
+    config_path: &Path,
     insecure: bool,
     extension: Arc<impl Extension>,
 ) -> anyhow::Result<()> {
@@ -135,7 +138,7 @@ async fn serve(
     let host =
         host.serving_clients_on(&real::on_threads(&host, "clients", config.tuning.threads()));
     let _reloading = credentials.map(|it| host.spawn(network::keep_reloading(host.clone(), it)));
-    let settings = settings(&host, &config, extension.clone())?;
+    let settings = settings(&host, &config, config_path, extension.clone())?;
     become_control_thread();
     let (node, _running) = Node::start(host.clone(), settings).await?;
     node.gate().set_budget(Budget::new(config.tuning.memory_limits()));
@@ -187,8 +190,10 @@ async fn serve_clients(
 fn settings(
     host: &Host,
     config: &Config,
+    config_path: &Path,
     extension: Arc<impl Extension>,
 ) -> anyhow::Result<Settings> {
+    let members_file = members_file::of(config, config_path)?;
     let (layers, rollbacks_tolerated) = (config.tuning.layers(), config.tuning.rollbacks_tolerated);
     Ok(Settings {
         cluster: config.cluster.clone(),
@@ -199,7 +204,7 @@ fn settings(
         seeds: config.seeds.clone(),
         storage: Default::default(),
         loglets: config.tuning.loglets(),
-        meta: stratum_meta::Settings { rollbacks_tolerated, ..Default::default() },
+        meta: stratum_meta::Settings { rollbacks_tolerated, members_file, ..Default::default() },
         controller: config.tuning.controller(),
         stores: Arc::new(RocksStores::new(host, config)?),
         spread_reads_above: config.tuning.spread_reads_above(),

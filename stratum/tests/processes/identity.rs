@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use stratum::node::config::{Config, Secret};
+use stratum::node::http::Status;
 use stratum_lab::scratch_cluster::{ScratchCluster, comes_true};
 use stratum_types::NodeId;
 
@@ -75,6 +76,9 @@ fn a_node_does_not_run_on_files_that_are_not_its_own() {
         let answer = format!("{:?}", ours.admin_at(N1).get_text(path));
         assert!(answer.contains("another cluster's"), "{path}: {answer}");
     }
+    assert!(ours.admin_at(N1).get::<Status>("/v1/status").unwrap().shards.is_empty());
+    assert_eq!(ours.admin_at(N1).get_text("/v1/nodes").unwrap(), "[]");
+    assert!(ours.admin_at(N1).post::<serde_json::Value>("/v1/backup/status", &()).is_err());
     [N2, N3].into_iter().for_each(|node| ours.restart(node).unwrap());
     await_in_log(&ours, N1, "most seeds turn this node away");
 

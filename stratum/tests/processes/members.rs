@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use anyhow::ensure;
@@ -95,6 +96,57 @@ fn one_node_grows_to_five_copies_and_can_then_leave() {
             printed(&cluster, &["table", "--node", &frontend, "get", "t", &format!("p{n}"), "s"]);
         assert!(row.contains('7'), "{row}");
     }
+}
+
+#[test]
+fn the_first_node_of_a_grown_cluster_knows_an_old_a_foreign_and_an_empty_folder() {
+    let (mut cluster, mut theirs, first) = (start(1, &[]), start(1, &[]), NodeId(1));
+    let (data, old) = (cluster.node(first).data.clone(), cluster.folder().join("old"));
+    let copy = |from: &Path, to: &Path| {
+        let _ = fs::remove_dir_all(to);
+        assert!(Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    };
+    printed(&cluster, &["table", "create", "t"]);
+    theirs.kill(first);
+    cluster.kill(first);
+    copy(&data, &old);
+    cluster.restart(first).and_then(|()| cluster.await_healthy()).unwrap();
+    let joined = join(&cluster, 2, &[]);
+    await_copies(&cluster, 2, 2);
+    printed(&cluster, &["table", "put", "t", "p", "s", "n=7"]);
+    drop(joined);
+
+    cluster.wipe(first).and_then(|()| cluster.restart(first)).unwrap();
+    eventually(|| cluster.status()).unwrap();
+    let init = ["init", "--nodes", "1", "--node", &cluster.node(first).http];
+    assert!(complaint(&cluster, &init).contains("n1.toml.members"));
+
+    cluster.kill(first);
+    copy(&theirs.node(first).data, &data);
+    cluster.restart(first).unwrap();
+    crate::await_in_log(&cluster, first, "the data folder is another cluster's");
+
+    cluster.kill(first);
+    copy(&old, &data);
+    cluster.restart(first).unwrap();
+    let health = || format!("{:?}", cluster.admin().get_text("/healthz"));
+    assert!(comes_true(|| health().contains("before the cluster grew")), "{}", health());
+    let _joined = join(&cluster, 2, &[]);
+    assert!(printed(&cluster, &["table", "--timeout", "60", "get", "t", "p", "s"]).contains('7'));
+}
+
+#[test]
+fn a_node_that_could_not_note_its_clusters_growth_is_not_joined() {
+    let mut cluster = start(1, &[]);
+    let members_file = Some(cluster.folder().join("missing/members"));
+    let config = Config { members_file, ..first_config(&cluster) };
+    config.write(&cluster.folder().join("n1.toml")).unwrap();
+    cluster.restart(NodeId(1)).and_then(|()| cluster.await_healthy()).unwrap();
+    let mut joining =
+        Joined(join_command(&cluster, 2, &[]).stderr(Stdio::piped()).spawn().unwrap());
+    let said = BufReader::new(joining.0.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+    assert!(said.contains("set `members_file`"), "{said}");
+    cluster.await_healthy().unwrap();
 }
 
 #[test]

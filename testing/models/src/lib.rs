@@ -14,6 +14,7 @@
 //! which is the same as the reply being in flight for that long.
 
 mod check;
+pub mod growth;
 pub mod lease;
 pub mod log;
 pub mod meta_store;

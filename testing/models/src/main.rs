@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use stratum_models::{check, lease, log, meta_store};
+use stratum_models::{check, growth, lease, log, meta_store};
 
 /// Searches a protocol model for a run that breaks a promise.
 #[derive(Parser)]
@@ -14,6 +14,13 @@ enum Command {
         bounds: meta_store::Bounds,
         #[arg(long)]
         weaken: Option<meta_store::Weakening>,
+    },
+    /// The same, for a MetaStore that grows from one member.
+    Growth {
+        #[command(flatten)]
+        bounds: growth::Bounds,
+        #[arg(long)]
+        weaken: Option<growth::Weakening>,
     },
     /// Appends, recovery and the read barrier.
     Log {
@@ -36,6 +43,7 @@ fn main() -> ExitCode {
         Command::MetaStore { bounds, weaken } => {
             check(meta_store::MetaStore { bounds, weakening: weaken })
         }
+        Command::Growth { bounds, weaken } => check(growth::Growth { bounds, weakening: weaken }),
         Command::Log { bounds, weaken } => check(log::Log { bounds, weakening: weaken }),
         Command::Lease { bounds, weaken } => check(lease::Lease { bounds, weakening: weaken }),
     };

@@ -49,6 +49,8 @@ enum Subject {
     Upkeep,
     /// As `stack`, with one disk that hangs or fills, or replica that halts, and no other fault.
     Stalls,
+    /// A cluster that grew from one node, which returns on an old, an empty or a foreign disk.
+    Growth,
     /// As `stack`, with twenty replicas of each shard.
     Wide,
     /// As `stack`, while log servers relay records as they do in a flood.
@@ -70,6 +72,7 @@ impl Subject {
             Subject::Tables => stratum_sim::stack::simulate_tables,
             Subject::Upkeep => stratum_sim::stack::simulate_upkeep,
             Subject::Stalls => stratum_sim::stack::simulate_stalls,
+            Subject::Growth => stratum_sim::stack::simulate_growth,
             Subject::Wide => stratum_sim::stack::simulate_wide,
             Subject::Log => stratum_sim::log::simulate,
             Subject::StackRelayed => stratum_sim::stack::simulate_relayed,

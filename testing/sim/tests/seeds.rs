@@ -50,6 +50,12 @@ fn relays_cost_only_time() {
 }
 
 #[test]
+fn the_first_node_of_a_grown_cluster_knows_a_wrong_disk() {
+    let report = run(stratum_sim::stack::simulate_growth, 24);
+    assert_reached(&report, "growth", "old_disk empty_disk foreign_disk first_node_starts_first");
+}
+
+#[test]
 fn the_meta_store_keeps_its_promises() {
     let report = run(stratum_sim::meta::simulate, 48);
     assert_reached(&report, "fault", FAULTS);

@@ -44,7 +44,10 @@ impl Node {
     ) -> Result<(), AdminError> {
         let members = self.settings().seeds.keys().copied().take(MEMBERS_MAX).collect();
         self.meta().found(members, registers).await.map_err(|error| match error {
-            stratum_meta::AdminError::AlreadyFounded(_) => AdminError::Invalid(error.to_string()),
+            stratum_meta::AdminError::AlreadyFounded(_) => {
+                let advice = self.meta().advice_on_founding().map(|it| format!("; {it}"));
+                AdminError::Invalid(format!("{error}{}", advice.unwrap_or_default()))
+            }
             _ => unavailable(error),
         })?;
         self.until_joined(nodes).await

@@ -72,12 +72,15 @@ impl Node {
     /// Every node on the map.
     pub fn members(&self) -> Vec<Member> {
         let meta_members = self.meta().status().members;
-        members_of(&self.map(), &meta_members)
+        self.own_map().map_or(Vec::new(), |map| members_of(&map, &meta_members))
     }
 
     /// Puts a node on the map, under an ID that no running node has.
     pub async fn admit(&self, applicant: Applicant) -> Result<Admission, AdminError> {
         self.refresh_own_map().await?;
+        let cannot_grow =
+            |why| AdminError::Invalid(format!("{} cannot be joined: {why}", self.id()));
+        self.meta().prepare_to_grow().await.map_err(cannot_grow)?;
         let node = loop {
             let (node, known) = name_applicant(&self.map(), &applicant)?;
             if let Some(NodeRecord { peer_address: there, .. }) = &known {

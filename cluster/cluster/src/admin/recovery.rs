@@ -126,7 +126,10 @@ impl Node {
     /// The chain of a shard that is down may be an old one, so it is doubted from the start.
     async fn rebuild_meta_store(&self, gaps: &BTreeMap<LogId, u64>) -> Result<(), AdminError> {
         let members_know = self.meta().recovery_survey(&[], RECOVERY_SURVEY_WAIT).await.registers();
-        let nodes = Vec::from_iter(self.map_of(&members_know).nodes.into_keys());
+        let map = self.map_of(&members_know);
+        // No shard of such a map has been assessed.
+        self.check_seeds(&map).map_err(unavailable)?;
+        let nodes = Vec::from_iter(map.nodes.into_keys());
         let recovery_survey = self.meta().recovery_survey(&nodes, RECOVERY_SURVEY_WAIT).await;
         let mut registers = recovery_survey.registers();
         for (&shard, &gap) in gaps {

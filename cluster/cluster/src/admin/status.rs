@@ -24,6 +24,8 @@ pub struct Overview {
     pub meta_store: stratum_meta::Status,
     /// Why the MetaStore is down for everyone, if it is.
     pub meta_store_down: Option<String>,
+    /// Why the node that was asked could not tell a wrong data folder from its own.
+    pub unprotected: Option<String>,
     pub nodes: Vec<NodeStatus>,
     pub shards: Vec<ShardStatus>,
 }
@@ -106,8 +108,10 @@ impl Node {
         } else {
             census.take(self.peers(), &nodes, REPORT_WAIT).await;
         }
-        let own = self.map();
+        let unprotected = self.unprotected();
+        let (own, empty) = (self.map(), Map::default());
         let map = surviving_map.as_ref().unwrap_or(&own);
+        let map = if self.check_seeds(map).is_ok() { map } else { &empty };
         let (mut reports, mut datasets) = (census.reports(), datasets_by_shard(map));
         let describe = |(&id, record)| {
             let reports = reports.remove(&id).unwrap_or_default();
@@ -122,7 +126,7 @@ impl Node {
             let refusal = self.peers().refusal_by(member.id);
             NodeStatus { member, answers: disk.is_some(), refusal, disk: disk.unwrap_or_default() }
         });
-        Overview { nodes: nodes.collect(), meta_store, meta_store_down, shards }
+        Overview { nodes: nodes.collect(), meta_store, meta_store_down, unprotected, shards }
     }
 
     /// A map of registers that may never have been committed. Only its addresses are taken in.

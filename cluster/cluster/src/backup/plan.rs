@@ -85,6 +85,7 @@ impl Backups {
     /// As the archive shows it, so that it is no node's mere belief.
     pub async fn status(&self) -> Result<BackupStatus, AdminError> {
         let now = self.node.host().logical_time();
+        self.node.refresh_own_map().await?;
         let register = self.node.meta().read(PLAN).await.map_err(unavailable)?;
         let Some((vault, plan)) = self.vault_of(PlanRecord::decode(&register)?)? else {
             return Ok(BackupStatus { plan: None, map: None, shards: BTreeMap::new(), now });

@@ -139,6 +139,6 @@ impl Member {
         let report = self.call(ballot.node_id, Probe, limit).await?;
         let leads = (report.is_leading || report.is_standing) && report.ballot >= ballot;
         let has_failed = report.is_disk_hung && self.host().disk_pace() == DiskPace::Prompt;
-        (leads && !has_failed).then_some(report)
+        (leads && !has_failed && !self.growth().has_outgrown(&report.membership)).then_some(report)
     }
 }

@@ -85,18 +85,18 @@ impl Gate {
         }
         is_news
     }
-
-    fn check_admitted(&self) -> Option<()> {
-        (self.admission() != Admission::None).then_some(())
-    }
 }
 
 impl Member {
+    fn check_may_follow(&self) -> Option<()> {
+        (self.gate.admission() != Admission::None && !self.has_gone_on_alone()).then_some(())
+    }
+
     pub(super) async fn append(
         &self,
         Append(request): Append,
     ) -> Option<Result<Option<LogId>, AppendRefusal>> {
-        self.gate.check_admitted()?;
+        self.check_may_follow()?;
         Some(self.raft.append_entries(request).await.ok()?.map_err(|error| match error {
             AppendError::Conflict { log_id, .. } => AppendRefusal::Conflict(log_id),
             AppendError::HigherVote(vote) => AppendRefusal::HigherVote(vote),
@@ -133,7 +133,7 @@ impl Member {
     }
 
     pub(super) async fn receive_snapshot(&self, piece: SnapshotPiece) -> Option<Vote> {
-        self.gate.check_admitted()?;
+        self.check_may_follow()?;
         let whole = {
             let Arriving { source, bytes } = &mut *self.gate.snapshot.lock();
             let sent_by = Some((piece.vote, piece.meta.last_log_id));

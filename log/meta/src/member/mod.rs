@@ -3,6 +3,7 @@
 //! - [`slot`]: how a node becomes a member, and stops being one. [`slot_messages`] has its messages.
 //! - [`restart`]: what a member must learn before its disk, which may be an old copy, counts again.
 //!   It polls a [`large_quorum`], or has a majority confirm its [`proof`].
+//!   A [`lone_voter`] has more to ask.
 //! - [`gate`]: Raft's requests pass here, and are refused until then.
 //! - [`supervisor`]: decides between [`leading`] and [`following`], which may call an [`election`].
 //! - [`voters`]: the leader brings the membership in line with the nodes and disks that exist.
@@ -14,6 +15,7 @@ mod following;
 mod gate;
 mod large_quorum;
 mod leading;
+mod lone_voter;
 mod proof;
 mod report;
 mod restart;
@@ -43,6 +45,7 @@ use tokio::sync::{Notify, RwLock, Semaphore, watch};
 
 use self::gate::Gate;
 use crate::Settings;
+use crate::growth::{FORKED, Growth};
 use crate::protocol::For;
 use crate::raft::{self, Ballot, MemberId, Membership, Network, Raft, StateMachine, Types};
 use crate::reach::Reach;
@@ -155,6 +158,7 @@ impl Member {
         let mut metrics = self.raft.metrics();
         tokio::select! {
             biased;
+            () = self.until_forked() => FORKED.into(),
             (never, ..) = duties => match never {},
             never = self.host().probe_disk_while_idle() => match never {},
             last = metrics.wait_until(|metrics| metrics.running_state.is_err()) => {
@@ -210,6 +214,10 @@ impl Member {
 
     fn peers(&self) -> &Peers {
         &self.node.peers
+    }
+
+    fn growth(&self) -> &Growth {
+        self.node.directory.growth()
     }
 
     fn host(&self) -> &Host {

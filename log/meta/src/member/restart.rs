@@ -95,7 +95,9 @@ impl Member {
         let mut tries = 0;
         while self.gate.admission() == Admission::None {
             let mut health = self.peers().health_changes();
-            match self.rejoin().await {
+            let rejoined = self.rejoin().await;
+            self.growth().set_doubted(rejoined.is_err() && self.is_only_voter());
+            match rejoined {
                 Ok(is_proven) => return is_proven,
                 Err(awaited) => self.node.stand(Standing::Polling { awaited }),
             }

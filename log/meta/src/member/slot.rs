@@ -67,6 +67,7 @@ impl MemberSlot {
             disk_failed: Notify::new(),
         });
         if let Some(contents) = contents {
+            contents.membership().inspect(|it| slot.node.directory.growth().note(it));
             slot.node.stand(Standing::Polling { awaited: Default::default() });
             slot.take(contents, Admission::None);
         } else {

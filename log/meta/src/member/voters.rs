@@ -13,8 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use openraft::ChangeMembers;
 use openraft::async_runtime::WatchReceiver;
+use openraft::{ChangeMembers, LogIdOptionExt};
 use stratum_host::Instant;
 use stratum_types::NodeId;
 
@@ -126,6 +126,13 @@ impl Member {
             !enlisted.contains_key(&id.node) && (roster.contains_key(&id.node) || whole.is_none())
         };
         let step = self.next_step(&target, &enlisted, &membership, is_away);
+        if matches!(step, Some(Step::ReplaceAllVoters(_))) && self.is_only_voter() {
+            let cluster = self.storage.read(|contents| contents.founding.cluster());
+            let since = membership.log_id().next_index();
+            if self.growth().remember(cluster, since, target.clone()).await.is_err() {
+                return Progress::Awaited;
+            }
+        }
         let is_done = if let Some(step) = step {
             tracing::info!("MetaStore membership: {step:?}");
             let keeps_learners =

@@ -5,7 +5,7 @@
 mod rebuild;
 mod surviving_state;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use stratum_net::{Handler, Lane, Peers};
 use stratum_types::{ClusterId, NodeId};
 
 use self::surviving_state::SurvivingState;
+use crate::MEMBERS_MAX;
 use crate::client::{Client, Watches};
 use crate::member::{MemberSlot, Occupancy, Standing};
 use crate::protocol::request;
@@ -54,6 +55,8 @@ pub fn answer_probes(peers: &Peers, slot: Arc<MemberSlot>, watches: Arc<Watches>
 
 pub struct RecoverySurvey {
     peers: Peers,
+    /// The members, as far as this node can tell without its disk.
+    presumed: Vec<NodeId>,
     /// `None` for a node that did not answer.
     replies: BTreeMap<NodeId, Option<ProbeReply>>,
 }
@@ -61,7 +64,8 @@ pub struct RecoverySurvey {
 impl RecoverySurvey {
     pub(crate) async fn hold(client: &Client, others: &[NodeId], wait: Duration) -> Self {
         let peers = &client.peers;
-        let mut recovery_survey = Self { peers: peers.clone(), replies: BTreeMap::new() };
+        let presumed = client.seeds.iter().copied().take(MEMBERS_MAX).collect();
+        let mut recovery_survey = Self { peers: peers.clone(), presumed, replies: BTreeMap::new() };
         let mut nodes = client.directory.view().nodes();
         nodes.extend(client.seeds.iter().chain(others).copied().chain([peers.me()]));
         while !nodes.is_empty() {
@@ -120,8 +124,18 @@ impl RecoverySurvey {
         joined.find(|(_, other)| *other != cluster).map(|(second, _)| (first, second))
     }
 
+    /// Those of whom the store needs a majority. A lone member's disk may not know of them all.
+    fn needed(&self) -> BTreeSet<NodeId> {
+        let members = BTreeSet::from_iter(self.members());
+        if members.len() == 1 {
+            self.presumed.iter().copied().chain(members).collect()
+        } else {
+            members
+        }
+    }
+
     fn absent(&self) -> impl Iterator<Item = NodeId> {
-        self.members().filter(|&node| self.member_on(node).is_none())
+        self.needed().into_iter().filter(|&node| self.member_on(node).is_none())
     }
 
     fn answers(&self) -> impl Iterator<Item = &ProbeReply> {

@@ -37,7 +37,7 @@ impl RecoverySurvey {
             return refuse("it has a leader, or no node that answers holds any of it".into());
         };
         let present: Vec<_> = self.members().filter_map(|node| self.member_on(node)).collect();
-        if present.len() <= self.members().count() / 2 {
+        if present.is_empty() || self.absent().count() * 2 >= self.needed().len() {
             let absent = list(self.absent());
             return refuse(format!("most members must run; start more of {absent}, if only empty"));
         }

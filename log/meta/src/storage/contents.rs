@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use openraft::LogIdOptionExt;
+use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use stratum_types::{ClusterId, NodeId};
 
-use crate::raft::{Entry, LogId, MemberId, SnapshotMeta, Vote};
+use crate::raft::{Entry, LogId, MemberId, Membership, SnapshotMeta, Vote};
 
 /// Tells one MetaStore from another, so that their logs are never mixed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -81,6 +81,15 @@ impl Contents {
 
     pub fn last_log_id(&self) -> Option<LogId> {
         self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
+    }
+
+    /// The newest, committed or not.
+    pub fn membership(&self) -> Option<Membership> {
+        let logged = self.entries.values().rev().find_map(|entry| match &entry.payload {
+            EntryPayload::Membership(it) => Some(Membership::new(Some(entry.log_id), it.clone())),
+            _ => None,
+        });
+        logged.or_else(|| Some(self.snapshot.as_ref()?.meta.last_membership.clone()))
     }
 
     pub fn apply(&mut self, change: Change) {

@@ -5,6 +5,7 @@ mod cluster;
 mod disks;
 mod failover;
 mod founding;
+mod growth;
 mod history;
 mod membership;
 mod random_faults;

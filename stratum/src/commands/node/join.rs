@@ -88,6 +88,7 @@ impl Args {
             port: self.port,
             zone: self.zone.clone().unwrap_or_default(),
             rack: self.rack.clone().unwrap_or_default(),
+            members_file: None,
             seeds: Default::default(),
             tls: tls.clone(),
             tuning: Default::default(),

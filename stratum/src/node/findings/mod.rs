@@ -35,6 +35,10 @@ pub struct Finding {
 /// Worst first.
 pub fn of(overview: &Overview) -> Vec<Finding> {
     let mut findings = [meta_store(overview), nodes::of(overview), shards::of(overview)].concat();
+    findings.extend(overview.unprotected.clone().map(|why| {
+        let what = "This node is not protected against a wrong data folder";
+        Severity::Warning.finding(what, "See docs/operations.md#growing-from-one-node.").with([why])
+    }));
     findings.sort_by_key(|finding| finding.severity);
     findings
 }
@@ -43,7 +47,7 @@ const LOST_MAJORITY: &str = "Bring back what is awaited, and nothing is lost. If
     gone for good, `stratum recover` says what going on without them would cost.";
 
 fn meta_store(overview: &Overview) -> Vec<Finding> {
-    let Overview { meta_store, meta_store_down, nodes, shards } = overview;
+    let Overview { meta_store, meta_store_down, nodes, shards, .. } = overview;
     let finding = if let Some(why) = meta_store_down {
         let what = "The MetaStore is down, so no shard can fail over, move or be made";
         Severity::Down.finding(what, LOST_MAJORITY).with([why.clone()])

@@ -33,6 +33,7 @@ macro_rules! cases {
     };
 }
 
+mod growth;
 mod lease;
 mod log;
 mod meta_store;

@@ -18,6 +18,7 @@
 //! stalls     disks that hang or fill, and replicas that halt, one at a time, in runs of their own
 //! tables     a table with a feed, an index and rows that expire, in runs of their own
 //! upkeep     repairs, drains and a controller that is struck at each step, in runs of their own
+//! growth     a cluster that grew from one node, which returns on a wrong disk, in runs of their own
 //! status     what an operator is told of a quiet cluster in trouble, in runs of their own
 //! wide       shards of twenty replicas, in runs of their own
 //! scenarios  tests that go straight to what few seeds would find
@@ -30,6 +31,7 @@ mod direct;
 mod ending;
 #[cfg(test)]
 mod fan_out;
+mod growth;
 mod history;
 mod inspector;
 pub mod kit;
@@ -67,6 +69,7 @@ use stratum_types::NodeId;
 
 use self::calling::{BARRIER_READ, LEASE_READ};
 use self::direct::DirectClients;
+pub use self::growth::simulate_growth;
 use self::inspector::Digests;
 use self::kv::EtcdClients;
 use self::namespace::ZooKeeperClients;

@@ -94,7 +94,8 @@ impl StackSystem {
     }
 
     fn settings(self: &Arc<Self>, id: NodeId, host: &Host) -> Settings {
-        let system = self.clone();
+        let (system, meta) = (self.clone(), &self.site.settings);
+        let members_file = meta.members_file.clone().filter(|_| meta.seeds == [id]);
         Settings {
             cluster: "sim".into(),
             secret: b"secret".into(),
@@ -108,7 +109,7 @@ impl StackSystem {
             seeds: self.site.settings.seeds.iter().map(|&node| (node, address(node))).collect(),
             storage: storage::Settings::tiny(),
             loglets: self.site.loglets(&self.loglets),
-            meta: self.site.settings.clone(),
+            meta: stratum_meta::Settings { members_file, ..self.site.settings.clone() },
             controller: self.upkeep.map(|it| it.controller).unwrap_or_default(),
             stores: Arc::new(MemoryStores::new(host)),
             spread_reads_above: u64::MAX,

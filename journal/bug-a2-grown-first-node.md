@@ -1,0 +1,43 @@
+# A2: the first node of a cluster that grew from one
+
+## How it showed
+`grown_first_node_starts_first`, `grown_first_node_old_folder`, `grown_first_node_foreign_folder`, `init_founds_second_cluster` and
+`foreign_folder_status`. That node came back on an old, foreign or empty disk, served stale rows, and acknowledged writes that
+vanished. If it started first, the others adopted its old MetaStore.
+
+## Cause
+Its only seed is itself, and a lone voter is its own quorum, so nothing that it had made it ask anybody. The others took the log with
+the highest term for the best, and each restart alone raised that term.
+
+## Fix
+- **A members file, outside the data folder** ([operations](../docs/operations.md#growing-from-one-node)), names the cluster and its
+  voters. It is written before a second member may vote. It counts as a change of members that no rollback takes back: a lone voter
+  needs a large quorum of those very members. A blank node takes its cluster from it, so `init` and a foreign folder are refused.
+- A cluster that grew under e51ed8b writes the file when its first node is upgraded. If that cannot be done, the node's `/healthz`,
+  status and log say what to change.
+- A lone voter whose seeds name others must hear from a large quorum of them. So a foreign folder of one node never gets a leader,
+  and nothing can be read from it by any route. Status, the node list, `backup status` and `recover` also check the seeds.
+- `recover` on such a disk needs most of the nodes that the file or the seeds name.
+- If the file is lost too, a node that knows of the growth does not follow, count or believe a lone leader from before it. That
+  leader takes no entries, asks whoever calls on it, and on hearing of the growth marks its folder and exits.
+
+What is left is in the [known limits](../docs/guarantees.md#known-limits): with disk and file both lost, a node has nothing to tell it
+from a sound cluster of one. Two cases of that could be narrowed further. A node that is no member and has just started knows of no
+growth, so it may believe that leader until it stops. And a second cluster that is founded without the file is not stopped by the
+first one's calls, since a stray caller could then stop a sound cluster of one.
+
+## Tests
+- The model `growth`, with a counterexample for each of its four rules.
+- The simulation `growth` (`the_first_node_of_a_grown_cluster_knows_a_wrong_disk`). With the fix out, 19 of its 24 seeds failed. With
+  it in, it found [another bug](bug-new-stale-chain-at-start.md); after that, 600 seeds passed.
+- Five in `log/meta/tests/meta/growth.rs`, and `a_node_that_could_not_note_its_clusters_growth_is_not_joined`. Each was seen to fail
+  with the fix out.
+- `the_first_node_of_a_grown_cluster_knows_an_old_a_foreign_and_an_empty_folder`, and three more checks in
+  `a_node_does_not_run_on_files_that_are_not_its_own`.
+
+## Cost
+- A new file and a new optional setting, `members_file`. e51ed8b ignores the file, and refuses a config that has the setting. No
+  message has changed.
+- A cluster of one cannot be joined until its node can write that file. One that has grown fails `/healthz` on that node until then.
+- A lone node whose `seeds` name others now waits at its start for four of the first five. It used to serve once three had joined.
+- An empty first node is founded again only under a new `cluster` name, or once the file is deleted.

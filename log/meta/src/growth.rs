@@ -1,0 +1,239 @@
+//! A store that grew from one member. That member's disk may go back to when it was alone, and a
+//! lone voter is its own quorum, so nothing on that disk would make it ask anybody.
+//!
+//! - Its seeds may name others. If they do not, it keeps a [`MembersFile`] apart from that disk,
+//!   and writes it before it lets another member vote. It leads alone only with their consent.
+//! - Should the file be lost too, nodes that know of the growth do not heed it. It stops for good
+//!   as soon as it hears from one, since its history is no longer theirs.
+
+use std::fmt::Debug;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use stratum_host::{Disk, Host};
+use stratum_net::Peers;
+use stratum_types::{ClusterId, DataOwner, NodeId};
+use tokio::sync::watch;
+
+use crate::Settings;
+use crate::raft::{Address, MemberId, Membership};
+use crate::reach::Reach;
+use crate::view::View;
+
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+
+/// An empty file, whose presence keeps a node from starting.
+const FORKED_PATH: &str = "forked";
+pub const FORKED: &str = "this node has run alone on a data folder from before its cluster grew, \
+    and what it acknowledged meanwhile is not in the cluster; move all of the folder's contents \
+    away, and it will copy its data from the others";
+
+/// Where a node whose only seed is itself keeps its [`KnownMembers`]. Its calls may block. It shows
+/// as its path.
+pub trait MembersFile: Debug + Send + Sync {
+    fn load(&self) -> io::Result<Option<KnownMembers>>;
+
+    /// Durably, and whole or not at all.
+    fn save(&self, members: &KnownMembers) -> io::Result<()>;
+}
+
+/// The store's voters, or those that are about to be.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KnownMembers {
+    cluster: ClusterId,
+    /// A membership that is earlier in the log does not replace these.
+    since: u64,
+    voters: Vec<(MemberId, Address)>,
+}
+
+/// Refuses a data folder that has forked, or is not of the cluster that the members file names. A
+/// blank node joins that cluster. It may block.
+pub fn check_growth(disk: &dyn Disk, settings: &Settings, owner: &DataOwner) -> io::Result<()> {
+    if disk.read_whole(Path::new(FORKED_PATH))?.is_some() {
+        return Err(io::Error::other(FORKED));
+    }
+    settings.members_file.as_deref().map_or(Ok(()), |file| load(file, owner).map(drop))
+}
+
+fn load(file: &dyn MembersFile, owner: &DataOwner) -> io::Result<Option<KnownMembers>> {
+    let known = file.load()?;
+    match &known {
+        Some(KnownMembers { cluster, .. }) if !owner.join(*cluster) => {
+            Err(io::Error::other(format!(
+                "the data folder is another cluster's, since {file:?} says that this node is in \
+                 cluster {cluster}; put this node's own data back, or move all of the folder's \
+                 contents away and it will copy its data from the others"
+            )))
+        }
+        _ => Ok(known),
+    }
+}
+
+/// What one node knows of its store's growth.
+pub struct Growth {
+    host: Host,
+    file: Option<Arc<dyn MembersFile>>,
+    /// What the file holds.
+    known: Mutex<Option<KnownMembers>>,
+    /// Held during a write of the file, so that writes land in order.
+    saving: Arc<tokio::sync::Mutex<()>>,
+    /// Why the last write failed, if it did.
+    failure: Mutex<Option<String>>,
+    /// The place in the log of the newest membership heard of in which no voter is alone.
+    grown_at: Mutex<Option<u64>>,
+    /// Whether this node's member is a lone voter that has not been able to confirm that it is.
+    is_doubted: AtomicBool,
+    has_forked: watch::Sender<bool>,
+}
+
+impl Growth {
+    pub async fn load(peers: &Peers, settings: &Settings) -> io::Result<Arc<Self>> {
+        let (host, owner) = (peers.host().clone(), peers.owner().clone());
+        let known = match settings.members_file.clone() {
+            Some(file) => host.unblock(move || load(&*file, &owner)).await?,
+            None => None,
+        };
+        for (id, address) in known.iter().flat_map(|it| &it.voters) {
+            peers.suggest_address(id.node, address);
+        }
+        Ok(Arc::new(Self {
+            host,
+            file: settings.members_file.clone(),
+            known: Mutex::new(known),
+            saving: Arc::default(),
+            failure: Mutex::default(),
+            grown_at: Mutex::default(),
+            is_doubted: AtomicBool::new(false),
+            has_forked: watch::Sender::new(false),
+        }))
+    }
+
+    /// Those in the members file.
+    pub fn voters(&self) -> Vec<MemberId> {
+        self.known.lock().iter().flat_map(|it| &it.voters).map(|(id, _)| *id).collect()
+    }
+
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.voters().into_iter().map(|id| id.node).collect()
+    }
+
+    /// Returns once the members file, if this node keeps one, has these voters or later ones.
+    pub async fn remember(
+        &self,
+        cluster: ClusterId,
+        since: u64,
+        voters: impl IntoIterator<Item = (MemberId, Address)>,
+    ) -> Result<(), String> {
+        let Some(file) = self.file.clone() else { return Ok(()) };
+        let members = KnownMembers { cluster, since, voters: Vec::from_iter(voters) };
+        let turn = self.saving.clone().lock_owned().await;
+        if self.known.lock().as_ref().is_some_and(|known| known.since > since) {
+            return Ok(());
+        }
+        let (saved, _turn) = self
+            .host
+            .unblock(move || {
+                let explain = |error| {
+                    format!(
+                        "its only seed is itself, and it cannot write {file:?} ({error}), so it \
+                         could not tell an old or foreign data folder from its own; set \
+                         `members_file` in its config to a path outside `data` that it may write, \
+                         or list the cluster's first five nodes in its `seeds`, and restart it"
+                    )
+                };
+                (file.save(&members).map(|()| members).map_err(explain), turn)
+            })
+            .await;
+        let earlier = std::mem::replace(&mut *self.failure.lock(), saved.as_ref().err().cloned());
+        if let (None, Err(why)) = (earlier, &saved) {
+            tracing::error!("this node is not protected: {why}");
+        }
+        saved.map(|members| *self.known.lock() = Some(members))
+    }
+
+    pub async fn remember_view(&self, view: View) -> Result<(), String> {
+        let Some((cluster, since)) = view.cluster.zip(view.voters_since) else { return Ok(()) };
+        self.remember(cluster, since, view.voters).await
+    }
+
+    /// Keeps the members file up to date, and begins one for a store that grew without it.
+    pub async fn keep_file(self: Arc<Self>, mut views: watch::Receiver<View>) {
+        let mut written = None;
+        while self.file.is_some() {
+            let view = views.borrow_and_update().clone();
+            let since = view.voters_since;
+            if since != written && (view.voters.len() > 1 || self.known.lock().is_some()) {
+                if self.remember_view(view).await.is_err() {
+                    self.host.sleep(RETRY_PAUSE).await;
+                    continue;
+                }
+                written = since;
+            }
+            let Ok(()) = views.changed().await else { return };
+        }
+    }
+
+    pub fn failure(&self) -> Option<String> {
+        self.failure.lock().clone()
+    }
+
+    /// What an operator must know who means to found another cluster on this node.
+    pub fn advice_on_founding(&self) -> Option<String> {
+        let file = self.file.as_ref().filter(|_| self.known.lock().is_some())?;
+        Some(format!(
+            "this node rejoins its cluster when the others run; only if that is gone for good, \
+             delete {file:?} and restart it on an empty data folder"
+        ))
+    }
+
+    /// A change begins only when the last is committed. So once a log has a membership without a
+    /// lone voter, committed or not, the store has grown for good.
+    pub fn note(&self, membership: &Membership) {
+        if membership.get_joint_config().iter().all(|voters| voters.len() > 1) {
+            self.note_growth(membership.log_id().map(|id| id.index));
+        }
+    }
+
+    pub fn note_growth(&self, at: Option<u64>) {
+        let mut grown_at = self.grown_at.lock();
+        *grown_at = at.max(*grown_at);
+    }
+
+    /// Whether a membership of so many voters, at this place in the log, is of before the growth.
+    pub fn is_outgrown(&self, voters: usize, at: Option<u64>) -> bool {
+        voters == 1 && at < *self.grown_at.lock()
+    }
+
+    pub fn has_outgrown(&self, membership: &Membership) -> bool {
+        self.is_outgrown(membership.voter_ids().count(), membership.log_id().map(|id| id.index))
+    }
+
+    pub fn set_doubted(&self, is_doubted: bool) {
+        self.is_doubted.store(is_doubted, Relaxed);
+    }
+
+    pub fn doubt(&self) -> Option<&'static str> {
+        self.is_doubted.load(Relaxed).then_some(
+            "this node's data folder knows of no other member, so it may be from before the \
+             cluster grew, or another cluster's",
+        )
+    }
+
+    /// Marks the data folder if it can, since the next start would know no better than this one.
+    pub async fn note_fork(&self) {
+        self.host.mark("meta.forked");
+        let disk = self.host.disk();
+        let marking = self.host.unblock(move || disk.replace_whole(Path::new(FORKED_PATH), &[]));
+        let _ = self.host.timeout(RETRY_PAUSE, marking).await;
+        self.has_forked.send_replace(true);
+    }
+
+    pub async fn until_forked(&self) {
+        let _ = self.has_forked.subscribe().wait_for(|has_forked| *has_forked).await;
+    }
+}

@@ -64,6 +64,9 @@ pub struct Status {
     /// Whose view this is.
     pub node: NodeId,
     pub cluster: String,
+    /// Of the process that answered.
+    #[serde(default)]
+    pub pid: u32,
     /// What is wrong or under way, worst first.
     pub findings: Vec<Finding>,
     pub meta_store: stratum_meta::Status,
@@ -159,7 +162,8 @@ async fn status(State(node): State<Node>) -> Json<Status> {
     };
     let shards = shards.into_iter().map(describe).collect();
     let (node, cluster) = (node.id(), node.peers().identity().cluster.clone());
-    Json(Status { node, cluster, findings, meta_store, meta_store_down, nodes, shards })
+    let pid = std::process::id();
+    Json(Status { node, cluster, pid, findings, meta_store, meta_store_down, nodes, shards })
 }
 
 /// Ours are named even while no replica answers. An extension's are known only from its replicas.

@@ -5,10 +5,11 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use anyhow::ensure;
+use rustix::process::{Pid, Signal};
 use stratum::node::config::{Config, Port};
 use stratum::node::http::Seal;
 use stratum_client::Client;
-use stratum_lab::scratch_cluster::{ScratchCluster, eventually};
+use stratum_lab::scratch_cluster::{ScratchCluster, comes_true, eventually};
 use stratum_types::NodeId;
 
 use crate::{await_in_log, complaint, config, printed, start, stratum};
@@ -81,6 +82,27 @@ fn a_second_process_and_a_mistyped_key_are_refused() {
     let dir = cluster.folder().to_str().unwrap();
     assert!(complaint(&cluster, &["up", "--dir", dir]).contains("another `stratum up`"));
     cluster.await_healthy().unwrap();
+}
+
+/// Whether its node ends before the other cluster has answered is a race. This node never ends,
+/// since its config is a pipe that `up` has already emptied.
+#[test]
+fn up_does_not_take_another_cluster_on_its_ports_for_its_own() {
+    let cluster = start(1, &[]);
+    let dir = cluster.folder().join("second");
+    fs::create_dir(&dir).unwrap();
+    let pipe = dir.join("n1.toml");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let mut up = stratum(&cluster, &["up", "--nodes", "1", "--dir", dir.to_str().unwrap()]);
+    let said = fs::File::create(dir.join("said")).unwrap();
+    let mut up = up.stdout(said.try_clone().unwrap()).stderr(said).spawn().unwrap();
+    let second = Config { data: dir.join("n1"), ..config(&cluster, N1) };
+    fs::write(&pipe, toml::to_string(&second).unwrap()).unwrap();
+    let said = || fs::read_to_string(dir.join("said")).unwrap();
+    let has_spoken = comes_true(|| said().contains("has its port") || said().contains("is up"));
+    rustix::process::kill_process(Pid::from_child(&up), Signal::TERM).unwrap();
+    up.wait().unwrap();
+    assert!(has_spoken && !said().contains("is up") && !dir.join("founded").exists(), "{}", said());
 }
 
 #[test]

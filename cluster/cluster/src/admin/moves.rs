@@ -69,7 +69,10 @@ impl Node {
                 || (record.moving.is_none() && record.replicas.len() == wanted)
         })
         .await;
-        Ok(())
+        if self.map().shards[&shard].replicas_wanted == count {
+            return Ok(());
+        }
+        Err(unavailable(format!("another number of replicas was asked for {shard} meanwhile")))
     }
 
     pub(super) async fn amend_shard(

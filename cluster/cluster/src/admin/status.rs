@@ -163,6 +163,16 @@ fn describe(
     let silent =
         record.replicas.iter().chain(&live.servers).filter(|&&node| !census.has_answered(node));
     let complaints = heard().filter_map(|(node, report)| Some((node, report.problem.clone()?)));
+    let runs_stack = matches!(record.purpose, Purpose::Databases(_));
+    let idle = record.replicas.iter().chain(&live.servers).filter_map(|&node| {
+        let is_replica = runs_stack && record.replicas.contains(&node);
+        let problem = match reports.get(&node) {
+            None => "it has not opened this shard; its /healthz says why",
+            Some(report) if is_replica && report.playing.is_none() => "its store is not open",
+            Some(_) => return None,
+        };
+        Some((node, problem.into()))
+    });
     ShardStatus {
         id,
         purpose: record.purpose.clone(),
@@ -187,8 +197,9 @@ fn describe(
                 lag_seconds: it.lag_seconds,
             })
             .collect(),
-        problems: silent
-            .map(|&node| (node, "it does not answer".into()))
+        // Of one node's problems, the last is kept.
+        problems: idle
+            .chain(silent.map(|&node| (node, "it does not answer".into())))
             .chain(complaints)
             .collect(),
         stuck: heard().filter_map(|(node, report)| Some((node, report.stuck.clone()?))).collect(),

@@ -43,10 +43,16 @@ impl Hosted {
     pub fn outage(&self) -> Option<String> {
         let is_far_behind =
             |(replica, _): (&Replica, _)| replica.lag() >= LAG_MAX && self.has_unapplied();
+        let trimmed = self.log.trimmed();
         let of_replica = match &self.replica {
             Err(why) => Some(why.clone()),
             Ok(None) => None,
-            Ok(Some(replica)) => replica.condition().borrow().view().err().map(|why| why.message),
+            Ok(Some(replica)) => match replica.condition().borrow().view() {
+                Err(why) => Some(why.message),
+                // A replica that has just started finds this out only when it reads the log.
+                Ok(view) => (view.position() < trimmed)
+                    .then(|| "its replica is behind the log's trim point".into()),
+            },
         };
         let of_lag = || {
             self.playing().is_some_and(is_far_behind).then(|| "its replica is far behind".into())

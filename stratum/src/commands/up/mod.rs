@@ -107,6 +107,8 @@ impl Args {
         let first = AdminClient::new(vec![configs[0].address(Port::Http)], &file.dialer()?);
         let (seeds, others) = configs.split_at(configs.len().min(MEMBERS_MAX));
         processes::start_all(dir, seeds, processes).await?;
+        let (asked, pid) = (first.clone(), processes[0].pid);
+        unless_one_ends(processes, spawn_blocking(move || await_process(&asked, pid))).await?;
         let (marker, mut founded) = (dir.join(FOUNDED), None);
         if !marker.exists() {
             let (founder, founding) = (first.clone(), founding(configs.len(), self.shards));
@@ -177,6 +179,15 @@ fn found(
         Some(from) => keep_trying("the restore", || first.post::<()>("/v1/restore", &from)),
     }
     Ok(File::create(marker)?.sync_all()?)
+}
+
+/// Another cluster may have the ports. Then the node ends, and nothing must have been asked of that.
+fn await_process(first: &AdminClient, pid: u32) {
+    keep_trying("the first node", || {
+        let Status { cluster, pid: answering, .. } = first.get("/v1/status")?;
+        ensure!(answering == pid, "a node of {cluster} has its port");
+        Ok(())
+    });
 }
 
 fn await_meta_store(first: &AdminClient) {

@@ -1,5 +1,6 @@
 //! What status, `/healthz`, the metrics, `recover` and `verify` say of a cluster with no clients.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,12 +9,12 @@ use bytes::Bytes;
 use stratum_cluster::backup::{Backups, Destination, Plan};
 use stratum_cluster::{Node, Verification};
 use stratum_host::Host;
-use stratum_host::sim::Sim;
+use stratum_host::sim::{DiskCopy, Sim};
 use stratum_services::backup::{Archive, MemoryArchive, Schedule};
 use stratum_serving::Directory;
 use stratum_stack::{Fault, Replica};
 use stratum_table::Table;
-use stratum_types::{LogId, NodeId};
+use stratum_types::{LogId, NodeId, Position};
 
 use super::inspector::Inspector;
 use super::{Hazard, StackSystem, table};
@@ -96,6 +97,60 @@ pub fn recover_revives_an_idle_shard_that_lost_its_majority(sim: &Sim) -> Result
         // The lost disks may have given out further IDs, whose rows are still in the shards.
         Directory::<Table>::create(&node, "new", 1).await.expect("all is well again");
         assert!(Directory::<Table>::find(&node, "new").expect("it was made").id.0 > 100_000);
+    })
+}
+
+/// Not even in the moment before its replicas have tried to read the log.
+pub fn a_shard_whose_stores_are_all_behind_the_trim_point_never_serves(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, GROUP, async |scene| {
+        assert!(scene.write().await);
+        sim.sleep(TROUBLE_TIME).await;
+        assert!(scene.node(NodeId(1)).log(SHARD).expect("it is open").trimmed() > Position::ZERO);
+        for machine in scene.servers.iter().map(|&node| scene.cluster.machine(node)) {
+            let is_store = |path: &Path| path.to_string_lossy().ends_with("-s1");
+            machine
+                .restore_disk(&machine.copy_disk().with_files_of(&DiskCopy::default(), is_store));
+        }
+        sim.sleep(ms(1)).await;
+        let (node, began) = (scene.system.stage.nodes.started(NodeId(1)).await, sim.elapsed());
+        while sim.elapsed() - began < ms(2000) {
+            let shards = node.node.overview().await.shards;
+            let shard = shards.iter().find(|shard| shard.id == SHARD);
+            assert!(shard.is_none_or(|shard| shard.down.is_some()), "TrueStatus: {shard:?}");
+            sim.sleep(Duration::from_micros(100)).await;
+        }
+    })
+}
+
+pub fn a_replica_that_answers_and_does_not_play_is_a_problem(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, GROUP, async |scene| {
+        let (asked, idle) = (scene.servers[0], scene.servers[4]);
+        scene.cluster.machine(idle).set_isolated_work_hung(true);
+        scene.cluster.machine(idle).kill();
+        sim.sleep(NOTICE_TIME).await;
+        let shard = scene.node(asked).overview().await.shards.remove(0);
+        assert!(shard.problems.contains_key(&idle), "TrueStatus: {shard:?}");
+    })
+}
+
+pub fn asking_for_more_replicas_fails_if_it_is_overtaken(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, GROUP + 1, async |scene| {
+        let spare = scene.system.site.nodes.iter().find(|node| !scene.servers.contains(node));
+        let spare = scene.cluster.machine(*spare.expect("one is spare"));
+        spare.set_isolated_work_hung(true);
+        let node = scene.node(scene.servers[0]);
+        let asking = async {
+            let outcome = node.set_replicas(SHARD, Some(GROUP + 1)).await;
+            spare.set_isolated_work_hung(false);
+            outcome
+        };
+        let (overtaken, rival) = futures::join!(asking, async {
+            sim.sleep(ms(3000)).await;
+            node.set_replicas(SHARD, Some(GROUP)).await
+        });
+        assert!(overtaken.is_err() && rival.is_ok(), "{overtaken:?}, {rival:?}");
     })
 }
 

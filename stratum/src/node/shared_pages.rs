@@ -90,8 +90,9 @@ impl Route {
         });
         let began = self.host.now();
         match self.host.timeout(TURN_MAX, &mut computing).await {
-            // As long a rest, so that a route takes half of a thread at most.
-            Ok(()) => self.host.sleep(self.host.now() - began).await,
+            // As long a rest, so that a route takes half of a thread at most. Any more than a turn
+            // was a pause of the whole node.
+            Ok(()) => self.host.sleep(TURN_MAX.min(self.host.now() - began)).await,
             Err(_) => (drop(turn), computing.await).1,
         }
     }
@@ -140,5 +141,26 @@ mod tests {
         };
         join_all((0..1000).map(ask)).await;
         assert!(begun.load(Relaxed) < 100, "{begun:?} computations");
+    }
+
+    #[test]
+    fn a_pause_of_the_node_is_not_rested_for() {
+        let sim = stratum_host::sim::Sim::new(0);
+        sim.run(async {
+            let (machine, pause) = (sim.machine("n1"), Duration::from_secs(10));
+            let host = machine.boot();
+            let slow = async |State(host): State<Host>| host.sleep(Duration::from_millis(5)).await;
+            let router =
+                Router::new().route("/", shared(&host, get(slow))).with_state(host.clone());
+            let ask = async || router.clone().oneshot(Request::new(Body::empty())).await.unwrap();
+            futures::join!(ask(), async {
+                sim.sleep(Duration::from_millis(1)).await;
+                machine.pause();
+                sim.sleep(pause).await;
+                machine.resume();
+            });
+            ask().await;
+            assert!(sim.elapsed() < pause + 2 * TURN_MAX, "{:?}", sim.elapsed());
+        });
     }
 }

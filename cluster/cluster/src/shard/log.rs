@@ -103,9 +103,10 @@ impl Node {
     }
 }
 
-/// An outside engine has no servers. It is trusted to be as safe as our own would be.
+/// An outside engine has no servers. It is trusted to be as safe as five of our own would be, so
+/// what is trimmed from it must be in three stores too, if there are that many.
 fn quorum(servers: usize, replicas: usize) -> usize {
-    majority(if servers == 0 { replicas.min(COPIES) } else { servers })
+    if servers == 0 { replicas.clamp(1, majority(COPIES)) } else { majority(servers) }
 }
 
 fn append_failure(error: AppendError) -> Failure {
@@ -125,7 +126,7 @@ fn unavailable(why: Unavailable) -> Failure {
 #[cfg(test)]
 mod tests {
     #[test]
-    fn a_log_on_an_outside_engine_is_not_trimmed_on_one_stores_word() {
-        assert_eq!([1, 3, 5, 40].map(|replicas| super::quorum(0, replicas)), [1, 2, 3, 3]);
+    fn a_log_on_an_outside_engine_is_trimmed_only_on_three_stores_word() {
+        assert_eq!([1, 3, 5, 40].map(|replicas| super::quorum(0, replicas)), [1, 3, 3, 3]);
     }
 }

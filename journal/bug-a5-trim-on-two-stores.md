@@ -1,0 +1,17 @@
+# A5: a log on etcd was trimmed on two stores' word
+
+## How it showed
+`etcd_log_trimmed_on_two`: of three replicas one was away, the log was trimmed, and the other two lost their disks.
+
+## Cause
+With no log servers to count, the quorum was a majority of the replicas. The documents promise three stores.
+
+## Fix
+It is three, or all the replicas if there are fewer.
+
+## Tests
+`a_log_on_an_outside_engine_is_trimmed_only_on_three_stores_word`. It replaces a test that expected the wrong number, two, of three
+replicas; it was not run on the old code. The script failed at e51ed8b, and passes.
+
+## Cost
+With three replicas, a log on etcd grows while one is down, and needs room on all three. On five servers it always did.

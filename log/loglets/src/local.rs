@@ -125,6 +125,13 @@ async fn watch_over(copies: Arc<Copies>, copy: Arc<SegmentCopy>, tell: watch::Se
     tell.send_replace(Access::without_disk(copies.peers.me()).condition());
 }
 
+impl Local {
+    async fn seal_copy(&self) -> Result<Offset, Unavailable> {
+        let sealed = self.copy.seal().await;
+        sealed.map(|it| it.tail).ok_or(Unavailable("the log's only disk has failed".into()))
+    }
+}
+
 #[async_trait]
 impl Loglet for Local {
     fn append(&self, records: Vec<Record>) {
@@ -167,8 +174,15 @@ impl Loglet for Local {
 
     async fn seal(&self) -> Result<Offset, Unavailable> {
         self.check_sealable().await?;
-        let sealed = self.copy.seal().await;
-        sealed.map(|it| it.tail).ok_or(Unavailable("the log's only disk has failed".into()))
+        self.seal_copy().await
+    }
+
+    /// Whatever disk the owner has now stands in for the one that held the log.
+    async fn seal_accepting_loss(&self) -> Result<Offset, Unavailable> {
+        if self.owner != self.copies.peers.me() {
+            self.check_sealable().await?;
+        }
+        self.seal_copy().await
     }
 
     fn condition(&self) -> watch::Receiver<Condition> {

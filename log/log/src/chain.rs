@@ -108,6 +108,13 @@ impl Chain {
         &self.segments[self.segments.len() - 1]
     }
 
+    /// The segment whose servers keep the log: the newest that has any. On an outside engine that is
+    /// an ended one, for as long as anything from before the switch is kept.
+    pub fn home(&self) -> &Segment {
+        let mut newest_first = self.segments.iter().rev();
+        newest_first.find(|segment| !segment.config.servers.is_empty()).unwrap_or(self.live())
+    }
+
     pub fn segment(&self, number: SegmentNumber) -> Option<&Segment> {
         let at = self.segments.binary_search_by_key(&number, |segment| segment.number).ok()?;
         Some(&self.segments[at])

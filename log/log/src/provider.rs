@@ -26,6 +26,7 @@ pub struct LogletConfig {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
     pub kind: Option<String>,
+    /// For a log on an outside engine, who is to keep what it held before it went there.
     pub servers: Option<Vec<NodeId>>,
     pub sequencer: Option<NodeId>,
     /// Goes on without the servers that a seal is waiting for. Whatever only they hold is lost,
@@ -41,9 +42,10 @@ impl Change {
         Self { reason: reason.into(), ..Self::default() }
     }
 
-    pub(crate) fn is_met_by(&self, config: &LogletConfig) -> bool {
+    pub(crate) fn is_met_by(&self, chain: &Chain) -> bool {
+        let (config, home) = (&chain.live().config, &chain.home().config);
         self.kind.as_ref().is_none_or(|kind| *kind == config.kind)
-            && self.servers.as_ref().is_none_or(|servers| *servers == config.servers)
+            && self.servers.as_ref().is_none_or(|servers| *servers == home.servers)
             && self.sequencer.is_none_or(|node| Some(node) == config.sequencer)
     }
 }

@@ -1,6 +1,8 @@
 //! `stratum log switch`. The scenario `switches` does it under load.
 
-use stratum_lab::scratch_cluster::{ScratchCluster, eventually};
+use std::process::Stdio;
+
+use stratum_lab::scratch_cluster::{ScratchCluster, comes_true, eventually};
 use stratum_loglets::etcd::testing::ScratchEtcd;
 use stratum_types::NodeId;
 
@@ -71,6 +73,40 @@ fn an_operator_can_go_on_from_the_stores_when_etcd_has_lost_everything() {
     switch(&cluster, "s1", "native");
     assert!(table(&cluster, "get hosts rack web-1").contains("owner=ada"));
     table(&cluster, "put hosts rack web-1 owner=grace");
+}
+
+#[test]
+fn an_operator_can_go_on_when_the_disk_of_a_local_log_is_lost() {
+    let mut cluster = start(3, &[]);
+    printed(&cluster, &["log", "switch", "s1", "local", "--only-on", "n3"]);
+    cluster.wipe(NodeId(3)).and_then(|()| cluster.restart(NodeId(3))).unwrap();
+    assert!(printed(&cluster, &["recover", "--accept-loss"]).contains("s1 serves again"));
+    table(&cluster, "create hosts");
+    table(&cluster, "put hosts rack web-1 owner=ada");
+}
+
+#[test]
+fn a_drain_takes_along_what_a_log_held_before_it_went_to_etcd() {
+    let mut cluster = start(6, &[]);
+    let etcd = ScratchEtcd::start(cluster.folder()).unwrap();
+    printed(&cluster, &["log", "create", "events"]);
+    printed(&cluster, &["log", "append", "events", "old"]);
+    let log = cluster.status().unwrap().shards.pop().unwrap().status;
+    switch(&cluster, "events", &etcd.kind());
+    printed(&cluster, &["log", "append", "events", "new"]);
+
+    printed(&cluster, &["node", "drain", &log.log_servers[0].to_string()]);
+    printed(&cluster, &["log", "append", "events", "newest"]);
+    let follow = ["log", "follow", "events", "--to-tail"];
+    assert_eq!(printed(&cluster, &follow), "0\told\n1\tnew\n2\tnewest\n");
+    assert_eq!(cluster.status().unwrap().shards.pop().unwrap().status.loglet, etcd.kind());
+
+    log.log_servers.iter().for_each(|&node| cluster.kill(node));
+    let mut following = stratum(&cluster, &follow).stdout(Stdio::piped()).spawn().unwrap();
+    if !comes_true(|| following.try_wait().unwrap().is_some()) {
+        following.kill().unwrap();
+    }
+    assert_eq!(following.wait_with_output().unwrap().stdout, b"0\told\n1\tnew\n2\tnewest\n");
 }
 
 #[test]

@@ -9,6 +9,7 @@ use stratum_types::{LogId, NodeId};
 
 use super::{AdminError, unavailable};
 use crate::map::{Key, Map, Roll};
+use crate::placement::union;
 use crate::{Location, Node, NodeRecord};
 
 const PRESENCE_WAIT: Duration = Duration::from_secs(2);
@@ -181,7 +182,10 @@ impl Node {
 pub(super) fn members_of(map: &Map, meta_members: &[NodeId]) -> Vec<Member> {
     let mut replicas = BTreeMap::<_, Vec<_>>::new();
     for (&shard, record) in &map.shards {
-        record.nodes().into_iter().for_each(|node| replicas.entry(node).or_default().push(shard));
+        let keepers = map.chains.get(&shard).map_or(&[][..], |it| &it.home().config.servers);
+        for node in union(&record.nodes(), keepers) {
+            replicas.entry(node).or_default().push(shard);
+        }
     }
     let describe = |(&id, record): (_, &NodeRecord)| {
         let (shards, is_meta_member) =

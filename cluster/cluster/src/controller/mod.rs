@@ -260,8 +260,8 @@ fn is_confined(map: &Map, record: &ShardRecord) -> bool {
 
 /// A deposed controller's last order may arrive after its move was replaced by another.
 fn has_strayed(map: &Map, shard: LogId, record: &ShardRecord) -> bool {
-    let live = map.chains.get(&shard).map(|chain| &chain.live().config);
-    live.is_some_and(|it| {
+    let home = map.chains.get(&shard).map(|chain| &chain.home().config);
+    home.is_some_and(|it| {
         !it.servers.is_empty() && union(&it.servers, &[]) != record.placement().servers
     })
 }

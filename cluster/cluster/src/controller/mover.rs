@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use stratum_log::{Chain, Change, LogletConfig, MetaStore, SegmentNumber, chain_key};
+use stratum_log::{Chain, Change, MetaStore, SegmentNumber, chain_key};
 use stratum_loglets::{local, native};
 use stratum_types::{LogId, NodeId};
 
@@ -44,15 +44,18 @@ impl Node {
         if !self.read_shard(shard).await.map_err(unavailable)?.is_some_and(|it| is_current(&it)) {
             return Ok(());
         }
-        let mut live = self.read_chain(shard).await?.live().clone();
-        if let Some(change) = self.log_change(&live.config, moving) {
+        let mut chain = self.read_chain(shard).await?;
+        if let Some(change) = self.log_change(&chain, moving) {
             self.reconfigure(shard, change).await?;
             self.host().mark("move.log_moved");
-            live = self.read_chain(shard).await?.live().clone();
+            chain = self.read_chain(shard).await?;
         }
-        self.until_ready(shard, moving, &to.nodes(), live.number).await;
+        // A mere log server never opens a log that is all on an outside engine.
+        let is_outside = chain.home().config.servers.is_empty();
+        let holders = if is_outside { to.replicas.clone() } else { to.nodes() };
+        self.until_ready(shard, moving, &holders, chain.live().number).await;
 
-        if !has_servers(&self.read_chain(shard).await?.live().config, moving) {
+        if !has_servers(&self.read_chain(shard).await?, moving) {
             return Err(unavailable("its log was sent elsewhere meanwhile"));
         }
         let arrive = |record: Option<ShardRecord>| Some(record.filter(is_current)?.arrived());
@@ -69,8 +72,8 @@ impl Node {
         Chain::decode(&register.value).map_err(unavailable)
     }
 
-    fn log_change(&self, live: &LogletConfig, moving: &Move) -> Option<Change> {
-        let Move { to, reason, .. } = moving;
+    fn log_change(&self, chain: &Chain, moving: &Move) -> Option<Change> {
+        let (Move { to, reason, .. }, live) = (moving, &chain.live().config);
         // Clients and the lease follow the sequencer, so it had better have a replica.
         let is_fit = |node: &NodeId| {
             to.servers.contains(node)
@@ -81,7 +84,7 @@ impl Node {
         let sequencer = live.sequencer.iter().chain(&to.replicas).copied().find(is_fit);
         let sequencer = sequencer.filter(|_| needs_telling);
         let is_met =
-            has_servers(live, moving) && (sequencer.is_none() || sequencer == live.sequencer);
+            has_servers(chain, moving) && (sequencer.is_none() || sequencer == live.sequencer);
         let change = Change::because(format!("the shard was moved ({reason})"));
         (!is_met).then(|| Change { servers: Some(to.servers.clone()), sequencer, ..change })
     }
@@ -136,9 +139,9 @@ impl Node {
     }
 }
 
-/// A log on an outside engine has no servers to move.
-fn has_servers(live: &LogletConfig, Move { to, .. }: &Move) -> bool {
-    let mut servers = live.servers.clone();
+/// A log on an outside engine has no servers to move, once all from before the switch is trimmed.
+fn has_servers(chain: &Chain, Move { to, .. }: &Move) -> bool {
+    let mut servers = chain.home().config.servers.clone();
     servers.sort();
     servers == to.servers || servers.is_empty()
 }

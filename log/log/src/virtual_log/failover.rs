@@ -88,7 +88,7 @@ impl Shared {
         }
         let change = Change::because(why);
         let successor = self.prepare(view, &change).await?;
-        if !halted && successor == live.config {
+        if !halted && successor.live == live.config {
             return Ok(());
         }
         self.host.mark("log.failover");

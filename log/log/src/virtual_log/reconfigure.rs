@@ -4,10 +4,28 @@ use std::sync::Arc;
 
 use super::shared::Shared;
 use super::view::View;
-use crate::{Chain, Change, LogletConfig, Swap, Unavailable, chain_key};
+use crate::{Chain, Change, LogletConfig, Offset, Swap, Unavailable, chain_key};
 
 /// How often a change is tried while others keep winning the chain.
 const RACES_MAX: usize = 8;
+
+/// What is to follow the live segment.
+pub(super) struct Successor {
+    pub live: LogletConfig,
+    /// A segment that goes before it and stays empty. It only gives the log a new
+    /// [home](Chain::home), which a loglet with no servers cannot.
+    home: Option<LogletConfig>,
+}
+
+impl Successor {
+    fn after(&self, chain: &Chain, end: Offset, reason: &str) -> Chain {
+        let live = self.live.clone();
+        match self.home.clone() {
+            Some(home) => chain.extended(end, home, reason).extended(Offset::ZERO, live, reason),
+            None => chain.extended(end, live, reason),
+        }
+    }
+}
 
 impl Shared {
     pub async fn reconfigure(&self, change: &Change) -> Result<(), Unavailable> {
@@ -19,7 +37,7 @@ impl Shared {
             };
             self.while_live(view.chain.live().number, replacing).await.transpose()?;
             view = self.view();
-            if change.is_met_by(&view.chain.live().config) {
+            if change.is_met_by(&view.chain) {
                 return Ok(());
             }
         }
@@ -33,10 +51,8 @@ impl Shared {
 
     /// Plans the live segment's successor, and checks that nothing stands in the way. A seal
     /// cannot be taken back, so a log that works must not get one that nobody can finish.
-    pub async fn prepare(&self, view: &View, change: &Change) -> Result<LogletConfig, Unavailable> {
-        let (segment, loglet) = view.live();
-        // One death should not cost both a failover and an election.
-        let planning = self.provider.plan(self.id, &segment.config, change, self.meta.leader());
+    pub async fn prepare(&self, view: &View, change: &Change) -> Result<Successor, Unavailable> {
+        let (planning, (_, loglet)) = (self.plan(&view.chain, change), view.live());
         if change.accept_loss {
             return planning.await;
         }
@@ -44,16 +60,29 @@ impl Shared {
         Ok(successor)
     }
 
+    async fn plan(&self, chain: &Chain, change: &Change) -> Result<Successor, Unavailable> {
+        // One death should not cost both a failover and an election.
+        let plan =
+            |current, change| self.provider.plan(self.id, current, change, self.meta.leader());
+        let (live, home) = (chain.live(), chain.home());
+        if home.number == live.number || change.servers.is_none() || change.kind.is_some() {
+            return Ok(Successor { live: plan(&live.config, change).await?, home: None });
+        }
+        let rest = Change { servers: None, ..change.clone() };
+        let home = Some(plan(&home.config, change).await?);
+        Ok(Successor { live: plan(&live.config, &rest).await?, home })
+    }
+
     /// Seals the live segment of `view`, and sees that another follows it: `successor`, unless
     /// somebody else is quicker.
     pub async fn replace(
         &self,
         view: &View,
-        successor: LogletConfig,
+        successor: Successor,
         change: &Change,
     ) -> Result<(), Unavailable> {
         let ((sealed, loglet), reason) = (view.live(), &change.reason);
-        let next_sequencer = successor.sequencer.map(tracing::field::display);
+        let next_sequencer = successor.live.sequencer.map(tracing::field::display);
         tracing::info!(
             next_sequencer,
             "sealing segment {} of {}: {reason}",
@@ -65,7 +94,7 @@ impl Shared {
         let end = sealing.await?;
         self.update_chain(|chain| {
             let still_live = chain.live().number == sealed.number;
-            let next = still_live.then(|| chain.extended(end, successor.clone(), reason))?;
+            let next = still_live.then(|| successor.after(chain, end, reason))?;
             Some(if change.accept_loss { next.with_loss_accepted() } else { next })
         })
         .await

@@ -50,12 +50,6 @@ impl Keeper {
     }
 }
 
-/// The segment whose servers keep the log: the newest that has any.
-pub(super) fn home(chain: &Chain) -> &Segment {
-    let mut newest_first = chain.segments().iter().rev();
-    newest_first.find(|segment| !segment.config.servers.is_empty()).unwrap_or(chain.live())
-}
-
 impl Copies {
     /// What this node lacks of a log that it is to keep.
     pub fn backlog(&self, log: LogId) -> Option<String> {
@@ -71,7 +65,7 @@ impl Copies {
     }
 
     pub(super) fn is_keeper(&self, chain: &Chain) -> bool {
-        home(chain).config.servers.contains(&self.peers.me())
+        chain.home().config.servers.contains(&self.peers.me())
     }
 
     pub(super) async fn keep(self: Arc<Self>, log: LogId, keeper: Arc<Keeper>) {

@@ -10,7 +10,6 @@ use stratum_net::{Handler, Message, Request};
 use stratum_types::LogId;
 
 use super::Copies;
-use super::backfill::home;
 use crate::storage::Write;
 
 const CHECK_TIME_MAX: Duration = Duration::from_secs(1);
@@ -41,7 +40,7 @@ impl Copies {
 
     /// Returns whether nothing is left to free.
     pub(super) async fn release(&self, log: LogId, chain: &Chain) -> bool {
-        let home = home(chain);
+        let home = chain.home();
         let before = home.number;
         let holds_some = |segment: &Segment| {
             let (loglet, kept) = (LogletId { log, segment: segment.number }, chain.kept(segment));

@@ -1,0 +1,22 @@
+# A5: a log on etcd left its earlier entries behind
+
+## How it showed
+`bare_log_on_etcd_drained`: a bare log was switched to etcd, and its five nodes were drained. Each "held nothing", and with them
+went the only copies of the entries from before the switch. The repair of dead nodes lost copies in the same way.
+
+## Cause
+The servers of the newest segment that has any keep the whole log. A move looked only at the live segment, which on etcd has none.
+
+## Fix
+Moves, the controller and the node list look at that *home* segment. To move it, one swap of the chain adds an empty native segment on
+the new servers, and then a new segment on etcd. So the log never leaves etcd, and the usual backfill and release do the rest. A log
+that an earlier build left behind counts as strayed, and is fetched if its old nodes still run.
+
+A move no longer waits for a mere log server if nothing is left for it to hold. That mends `move_on_etcd_never_ends` of D14 too.
+
+## Tests
+`switch::a_drain_takes_along_what_a_log_held_before_it_went_to_etcd` failed with the program of e51ed8b. Both scripts pass.
+
+## Cost
+Such a move takes a seal on etcd, and copies the earlier entries, as on a native log. No format changes. A node of e51ed8b refuses the
+change of servers, and the next is asked; a controller of e51ed8b still has the bug.

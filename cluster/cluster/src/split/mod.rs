@@ -20,21 +20,36 @@ use std::time::Duration;
 use stratum_types::LogId;
 
 pub(crate) use self::on_replicas::SplitStep;
+use crate::placement::majority;
 use crate::{AdminError, Node};
 
 /// How long the shard's nodes leave a split to whoever began it, and then wait between tries.
 const TAKEOVER_PAUSE: Duration = Duration::from_secs(2);
+/// How long whoever began it goes on trying. Each step's own wait is short, to find a node that is
+/// ready, and says little about whether the split will end.
+const SPLIT_WAIT: Duration = Duration::from_secs(600);
 
 impl Node {
     /// Gives the upper half of each of a shard's ranges to a new shard, and returns that. If a
     /// split of it is unfinished, this finishes that one and begins no other.
     pub async fn split_shard(&self, shard: LogId) -> Result<LogId, AdminError> {
         let plan = self.plan_split(shard).await?;
-        self.carry_out(&plan).await.map_err(|why| {
-            let child = plan.fork.child;
-            AdminError::Unavailable(format!("{why}; the split into {child} will go on by itself"))
-        })?;
-        Ok(plan.fork.child)
+        let (child, deadline) = (plan.fork.child, self.host().now() + SPLIT_WAIT);
+        while let Err(why) = self.carry_out(&plan).await {
+            if self.host().now() > deadline || !self.may_be_only_slow(plan.parent).await {
+                let why = format!("{why}; the split into {child} will go on by itself");
+                return Err(AdminError::Unavailable(why));
+            }
+            self.host().sleep(TAKEOVER_PAUSE).await;
+        }
+        Ok(child)
+    }
+
+    /// Whether the MetaStore answers, and enough of the shard's replicas for a split.
+    async fn may_be_only_slow(&self, shard: LogId) -> bool {
+        let Ok(Some(record)) = self.read_shard(shard).await else { return false };
+        let up = record.replicas.iter().filter(|&&node| !self.peers().health(node).is_down());
+        up.count() >= majority(record.placement().servers.len())
     }
 
     /// As far as this node has heard.

@@ -96,6 +96,7 @@ impl Node {
         self.order(node, Order(shard, Task::Settle { is_replica, since })).await.map(drop)
     }
 
+    /// Waits for each of `nodes`, unless a move takes the shard off it meanwhile.
     pub(crate) async fn until_settled(
         &self,
         shard: LogId,
@@ -105,6 +106,9 @@ impl Node {
         let settle = async |&node: &NodeId| {
             let mut heard = self.host().now();
             while let Err(why) = self.settle(shard, node, true, SegmentNumber::ZERO).await {
+                if !self.replicas_of(shard).await?.contains(&node) {
+                    break;
+                }
                 let now = self.host().now();
                 if !self.peers().health(node).is_down() {
                     heard = now;

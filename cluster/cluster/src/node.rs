@@ -18,7 +18,7 @@ use stratum_types::{DataOwner, LogId, NodeId};
 use tokio::sync::watch;
 
 use crate::fleet::relays_for;
-use crate::map::{CHAINS, Key, Map, NodeRecord, RECORDS};
+use crate::map::{CHAINS, Gist, Key, Map, NodeRecord, RECORDS};
 use crate::shard::Hosted;
 use crate::stalls::Stalls;
 use crate::{ControllerSettings, Stores};
@@ -67,6 +67,8 @@ struct Inner {
     /// The changes to records and to chains that have been heard, and are not yet on the map.
     unread: [PrefixWatch; 2],
     map_changes: watch::Sender<()>,
+    /// Of the map that this process saved last. It is locked for as long as a save takes.
+    saved_gist: Arc<tokio::sync::Mutex<Gist>>,
     hosted: watch::Sender<BTreeMap<LogId, Hosted>>,
     /// What the map is to say of this node: its settings' record, and the frontends served since.
     own_record: watch::Sender<NodeRecord>,
@@ -120,8 +122,10 @@ impl Node {
             stalls: Arc::default(),
             map: RwLock::default(),
             map_changes: watch::Sender::new(()),
+            saved_gist: Arc::default(),
             hosted: watch::Sender::default(),
         }));
+        node.load_saved_map().await;
         // Made here, since the task may be stopped before it has ever run.
         let stop_serving = StopServing(node.clone());
         Ok((node.clone(), host.spawn(node.run(stop_serving))))
@@ -131,6 +135,7 @@ impl Node {
         let _serving = self.serve_peers();
         futures::join!(
             self.follow_map(),
+            self.keep_saving_map(),
             self.follow_grants(),
             self.stamp_folder(),
             self.register(),
@@ -247,6 +252,10 @@ impl Node {
 
     pub(crate) fn map_changes(&self) -> watch::Receiver<()> {
         self.0.map_changes.subscribe()
+    }
+
+    pub(crate) fn saved_gist(&self) -> &Arc<tokio::sync::Mutex<Gist>> {
+        &self.0.saved_gist
     }
 
     pub(crate) fn hosted(&self) -> &watch::Sender<BTreeMap<LogId, Hosted>> {

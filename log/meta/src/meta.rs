@@ -117,6 +117,11 @@ impl Meta {
         RecoverySurvey::hold(&self.client, others, wait).await
     }
 
+    /// Has this node tell recovery surveys of `registers` too, which must have been committed.
+    pub fn remember(&self, registers: BTreeMap<String, Versioned>) {
+        *self.watches.remembered.lock() = registers;
+    }
+
     /// Never waits.
     pub fn status(&self) -> Status {
         let (view, slot) = (self.client.directory.view(), self.slots.current());

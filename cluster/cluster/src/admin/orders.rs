@@ -148,6 +148,7 @@ impl Node {
                 if is_replica {
                     replica()?.flush().await.map_err(unavailable)?;
                 }
+                self.save_map().await?;
             }
             Task::Probe => {
                 let hosted = self.hosted_shard(shard).ok_or_else(|| not_here("log"))?;
@@ -172,8 +173,9 @@ impl Node {
             }
             Task::SkipGap => {
                 let start = log()?.chain().live().start;
+                let given = self.given_away_by(shard).await?;
                 log()?.trim(start).await.map_err(unavailable)?;
-                replica()?.skip_to(start).await.map_err(unavailable)?;
+                replica()?.skip_to(start, given).await.map_err(unavailable)?;
             }
         }
         Ok(Done::Plainly)

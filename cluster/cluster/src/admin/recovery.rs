@@ -4,7 +4,8 @@
 //! covers all of that, and leaves the shard in a state that it once had:
 //! 1. The log is sealed on whatever servers answer, and goes on after a [`GAP`].
 //! 2. Each replica plays as far as it can. None can cross the gap, so none serves.
-//! 3. The gap is trimmed away, and the store that got furthest skips it.
+//! 3. The gap is trimmed away, and the store that got furthest skips it. If that store is from
+//!    before a split, it gives up the child's hashes in the same write.
 //! 4. Every other store is now behind the trim point, even one that returns next year, and is
 //!    replaced by a snapshot.
 //!
@@ -19,13 +20,17 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use serde::{Deserialize, Serialize};
+use stratum_layers::split::Fork;
 use stratum_log::{Chain, Change, MetaStore, Swap, Versioned};
+use stratum_meta::RecoverySurvey;
+use stratum_stack::Slice;
 use stratum_types::{LogId, NodeId, Position};
 
 use super::orders::{Done, Order, Task};
 use super::{AdminError, Overview, ShardStatus, unavailable};
-use crate::map::{DATASET_IDS_SKIPPED, from_json, to_json};
+use crate::map::{DATASET_IDS_SKIPPED, SHARD_IDS_SKIPPED, from_json, to_json};
 use crate::map::{Key, Roll, SplitPlan};
+use crate::placement::{union, without};
 use crate::split::SplitStep;
 use crate::{Node, Purpose};
 
@@ -71,9 +76,9 @@ impl Node {
     /// It succeeds only once every shard has shown that it serves.
     pub async fn recover(&self) -> Result<Recovered, AdminError> {
         let Overview { meta_store_down, shards, .. } = self.assess_losses().await;
-        let gap = |purpose: &Purpose| if matches!(purpose, Purpose::Bare(_)) { 0 } else { GAP };
         let mut gaps: BTreeMap<_, _> = shards.iter().map(|it| (it.id, gap(&it.purpose))).collect();
         if meta_store_down.is_some() {
+            gaps.extend(self.find_further_losses(&gaps).await);
             self.rebuild_meta_store(&gaps).await?;
         }
         // No replica could play such a shard out, and skipping its entry loses far less.
@@ -111,8 +116,17 @@ impl Node {
         let mut nodes = BTreeSet::from_iter(shard.replicas.iter().map(|replica| replica.node));
         nodes.extend(&shard.log_servers);
         nodes.extend(self.map().shards.get(&shard.id).into_iter().flat_map(|it| &it.replicas));
+        self.probe_through(shard.id, &Vec::from_iter(nodes), patience).await
+    }
+
+    async fn probe_through(
+        &self,
+        shard: LogId,
+        nodes: &[NodeId],
+        patience: Duration,
+    ) -> Result<(), AdminError> {
         let through_any = || async {
-            let orders = nodes.iter().map(|&node| self.order(node, Order(shard.id, Task::Probe)));
+            let orders = nodes.iter().map(|&node| self.order(node, Order(shard, Task::Probe)));
             let (mut answers, mut first_error) = (FuturesUnordered::from_iter(orders), None);
             while let Some(answer) = answers.next().await {
                 let Err(why) = answer else { return Ok(()) };
@@ -123,11 +137,33 @@ impl Node {
         self.retry_for(patience, through_any).await
     }
 
+    /// Asks every node that any other knows of, since the members' own map may be an old one.
+    async fn survey_all_nodes(&self) -> RecoverySurvey {
+        let mut nodes = Vec::new();
+        loop {
+            let recovery_survey = self.meta().recovery_survey(&nodes, RECOVERY_SURVEY_WAIT).await;
+            let known = Vec::from_iter(self.map_of(&recovery_survey.registers()).nodes.into_keys());
+            if without(&known, &nodes).is_empty() {
+                return recovery_survey;
+            }
+            nodes = union(&nodes, &known);
+        }
+    }
+
+    /// The gaps of the shards that do not serve, though the members' map did not show that.
+    async fn find_further_losses(&self, known: &BTreeMap<LogId, u64>) -> Vec<(LogId, u64)> {
+        let map = self.map_of(&self.survey_all_nodes().await.registers());
+        let others = map.shards.iter().filter(|(shard, _)| !known.contains_key(shard));
+        let probes = Vec::from_iter(others.map(async |(&shard, record)| {
+            let probed = self.probe_through(shard, &record.nodes(), PROBE_WAIT).await;
+            probed.is_err().then(|| (shard, gap(&record.purpose)))
+        }));
+        join_all(probes).await.into_iter().flatten().collect()
+    }
+
     /// The chain of a shard that is down may be an old one, so it is doubted from the start.
     async fn rebuild_meta_store(&self, gaps: &BTreeMap<LogId, u64>) -> Result<(), AdminError> {
-        let members_know = self.meta().recovery_survey(&[], RECOVERY_SURVEY_WAIT).await.registers();
-        let nodes = Vec::from_iter(self.map_of(&members_know).nodes.into_keys());
-        let recovery_survey = self.meta().recovery_survey(&nodes, RECOVERY_SURVEY_WAIT).await;
+        let recovery_survey = self.survey_all_nodes().await;
         let mut registers = recovery_survey.registers();
         for (&shard, &gap) in gaps {
             if let Some(register) = registers.get_mut(&Key::Chain(shard).to_string()) {
@@ -137,6 +173,8 @@ impl Node {
         let last_id = registers.entry(Key::LastDatasetId.to_string()).or_default();
         let known = if last_id.value.is_empty() { Ok(0) } else { from_json::<u32>(&last_id.value) };
         last_id.value = to_json(&(known.map_err(unavailable)? + DATASET_IDS_SKIPPED));
+        let skipped = self.map_of(&registers).last_shard_id() + SHARD_IDS_SKIPPED;
+        registers.entry(Key::LastSkippedShardId.to_string()).or_default().value = to_json(&skipped);
         recovery_survey.rebuild(registers).await.map_err(unavailable)?;
         self.retry_for(START_WAIT, || self.refresh_map()).await.map_err(unavailable)
     }
@@ -167,6 +205,31 @@ impl Node {
         self.order(node, Order(shard, Task::SkipGap)).await?;
         self.until_settled(shard, &replicas).await?;
         Ok(best)
+    }
+
+    /// What splits have taken from a shard, by the map, oldest first.
+    pub(super) async fn given_away_by(
+        &self,
+        shard: LogId,
+    ) -> Result<Vec<(LogId, Vec<Slice>)>, AdminError> {
+        self.refresh_own_map().await?;
+        let (mut given, unfinished) = {
+            let map = self.map();
+            let lineage = map.shards.get(&shard).map(|it| it.lineage.clone()).unwrap_or_default();
+            let unfinished = lineage.split.filter(|plan| plan.parent == shard).map(|it| it.fork);
+            let is_finished =
+                |child: &LogId| unfinished.as_ref().is_none_or(|it| it.child != *child);
+            let children = lineage.children.into_iter().filter(is_finished);
+            (Vec::from_iter(children.map(|child| (child, map.inheritance_of(child)))), unfinished)
+        };
+        // A child that does not serve may yet need the parent to fork into it.
+        if let Some(Fork { child, slices, .. }) = unfinished
+            && let Ok(nodes) = self.replicas_of(child).await
+            && self.probe_through(child, &nodes, PROBE_WAIT).await.is_ok()
+        {
+            given.push((child, slices));
+        }
+        Ok(given)
     }
 
     /// Has them replaced, and no longer waited for, until they answer again.
@@ -237,6 +300,10 @@ impl Node {
             }
         }
     }
+}
+
+fn gap(purpose: &Purpose) -> u64 {
+    if matches!(purpose, Purpose::Bare(_)) { 0 } else { GAP }
 }
 
 fn doubted(register: &Versioned, gap: u64) -> Result<Chain, AdminError> {

@@ -119,8 +119,7 @@ impl Node {
     ) -> Result<Vec<(LogId, Swap)>, MetaError> {
         let loglets: Vec<_> = {
             let map = self.map();
-            let unseen =
-                (1..).map(LogId).filter(|id| !map.shards.contains_key(id) && !claimed.contains(id));
+            let unseen = map.free_shard_ids().filter(|id| !claimed.contains(id));
             // While a cluster is founded, nodes that have just registered may still seem down.
             let is_down = |node| {
                 !map.shards.is_empty() && self.peers().health_if_watched(node) == Health::Gone

@@ -1,8 +1,13 @@
 //! What the map records of splits.
 
+use std::iter::successors;
+
 use serde::{Deserialize, Serialize};
 use stratum_layers::split::Fork;
+use stratum_stack::Slice;
 use stratum_types::LogId;
+
+use super::Map;
 
 /// What splits have made of a shard.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,4 +24,20 @@ pub(crate) struct Lineage {
 pub(crate) struct SplitPlan {
     pub parent: LogId,
     pub fork: Fork,
+}
+
+impl Map {
+    /// What a finished split gave to `child`: all that it and its descendants have now.
+    pub fn inheritance_of(&self, child: LogId) -> Vec<Slice> {
+        let parent_of = |shard: &LogId| self.shards.get(shard)?.lineage.parent;
+        let is_heir = |shard| successors(Some(shard), parent_of).any(|it| it == child);
+        let datasets = self.datasets.values().flat_map(|by_name| by_name.values());
+        let slices = datasets.filter_map(|dataset| {
+            let mut ranges = dataset.ranges.iter().filter(|range| is_heir(range.shard));
+            let first = ranges.next()?;
+            let (first_hash, last) = (first.first_hash, ranges.next_back().unwrap_or(first));
+            Some(Slice { dataset: dataset.id, first_hash, last_hash: last.last_hash })
+        });
+        slices.collect()
+    }
 }

@@ -8,11 +8,12 @@ mod json;
 mod lineage;
 mod placing;
 mod records;
+mod saved;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use stratum_log::{Chain, Version, Versioned};
+use stratum_log::{Chain, Versioned};
 use stratum_stack::{Dataset, WallTime};
 use stratum_types::{LogId, NodeId};
 
@@ -25,10 +26,13 @@ pub(crate) use self::placing::Roll;
 pub use self::placing::{Move, Reason};
 pub(crate) use self::records::{CHAINS, ClusterRecord, Key, RECORDS, ShardRecord};
 pub use self::records::{NodeRecord, Purpose};
+pub(crate) use self::saved::Gist;
 
 /// After a restore or a recovery, the next dataset's ID is this much further on. Datasets that the
 /// map has lost may still have rows in shards, and clients may still hold their IDs.
 pub(crate) const DATASET_IDS_SKIPPED: u32 = 100_000;
+/// The same for shards, after the MetaStore is rebuilt. Nodes may still hold the lost ones' logs.
+pub(crate) const SHARD_IDS_SKIPPED: u32 = 10_000;
 
 #[derive(Default)]
 pub(crate) struct Map {
@@ -44,17 +48,21 @@ pub(crate) struct Map {
     pub history: History,
     /// Zero unless some shard's time has been ahead of the wall clocks.
     pub logical_time: WallTime,
-    versions: BTreeMap<String, Version>,
+    /// No new shard gets this ID, or a lower one.
+    last_skipped_shard_id: u32,
+    /// Grows with every change to a dataset.
+    dataset_changes: u64,
+    /// What all of the above was read from.
+    registers: BTreeMap<String, Versioned>,
 }
 
 impl Map {
     /// Takes in a register, unless a newer version is known.
     pub fn absorb(&mut self, key: &str, register: &Versioned) {
-        let known = self.versions.entry(key.to_owned()).or_default();
-        if register.version <= *known {
+        if register.version <= self.registers.get(key).map(|it| it.version).unwrap_or_default() {
             return;
         }
-        *known = register.version;
+        self.registers.insert(key.to_owned(), register.clone());
         if let Err(error) = self.decode(key, &register.value) {
             tracing::error!("cannot read {key:?} in the MetaStore ({error}); upgrade this node");
         }
@@ -81,12 +89,14 @@ impl Map {
             Some(Key::Hot(id)) if from_json(value)? => _ = self.hot.insert(id),
             Some(Key::Hot(id)) => _ = self.hot.remove(&id),
             Some(Key::Dataset { database, name }) => {
+                self.dataset_changes += 1;
                 let datasets = self.datasets.entry(database.into()).or_default();
                 match from_json(value)? {
                     Some(dataset) => datasets.insert(name.into(), Arc::new(dataset)),
                     None => datasets.remove(name),
                 };
             }
+            Some(Key::LastSkippedShardId) => self.last_skipped_shard_id = from_json(value)?,
             Some(Key::LogicalTime) => self.logical_time = from_json(value)?,
             Some(Key::LastDatasetId | Key::Dropped) | None => {}
         }
@@ -98,6 +108,16 @@ impl Map {
         let mut segments = self.chains.get(&shard).into_iter().flat_map(Chain::segments);
         self.shards.get(&shard).is_some_and(|record| record.replicas.contains(&node))
             || segments.any(|segment| segment.config.servers.contains(&node))
+    }
+
+    /// The IDs that a new shard may have, as far as the records show, lowest first.
+    pub fn free_shard_ids(&self) -> impl Iterator<Item = LogId> {
+        (self.last_skipped_shard_id + 1..).map(LogId).filter(|id| !self.shards.contains_key(id))
+    }
+
+    /// No shard that this map knows of has a higher ID, nor any that an earlier recovery lost.
+    pub fn last_shard_id(&self) -> u32 {
+        self.chains.keys().map(|id| id.0).fold(self.last_skipped_shard_id, Ord::max)
     }
 
     pub fn sequencer(&self, shard: LogId) -> Option<NodeId> {

@@ -103,6 +103,7 @@ pub(crate) enum Key<'a> {
         name: &'a str,
     },
     LastDatasetId,
+    LastSkippedShardId,
     LogicalTime,
     /// It lies outside [`RECORDS`], so that it is not sent to every node.
     Dropped,
@@ -121,6 +122,7 @@ impl<'a> Key<'a> {
             ["hot", id] => id.parse().ok().map(Self::Hot),
             ["dataset", database, name] => Some(Self::Dataset { database, name }),
             ["last-dataset-id"] => Some(Self::LastDatasetId),
+            ["last-skipped-shard-id"] => Some(Self::LastSkippedShardId),
             ["logical-time"] => Some(Self::LogicalTime),
             _ => None,
         }
@@ -138,6 +140,7 @@ impl fmt::Display for Key<'_> {
             Self::Chain(id) => f.write_str(&chain_key(*id)),
             Self::Dataset { database, name } => write!(f, "{RECORDS}dataset/{database}/{name}"),
             Self::LastDatasetId => write!(f, "{RECORDS}last-dataset-id"),
+            Self::LastSkippedShardId => write!(f, "{RECORDS}last-skipped-shard-id"),
             Self::Dropped => f.write_str("dropped-datasets"),
             Self::LogicalTime => write!(f, "{RECORDS}logical-time"),
         }

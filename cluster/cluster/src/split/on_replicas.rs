@@ -38,6 +38,7 @@ impl Node {
                 self.soon(self.until_replica(child)).await?;
                 let log = self.log(child).ok_or_else(|| unavailable("the child shard has left"))?;
                 log.barrier().await.map_err(unavailable)?;
+                self.save_map().await?;
                 replica.flush().await.map_err(unavailable)?;
                 replica.catch_up().await.map(drop).map_err(unavailable)
             }

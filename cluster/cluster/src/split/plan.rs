@@ -58,12 +58,15 @@ impl Node {
     /// Gives `chain` the lowest ID that has none. Nobody opens a log whose shard has no record, so
     /// one that is claimed in vain costs only its ID.
     async fn claim_log(&self, chain: Chain) -> Result<LogId, AdminError> {
-        for id in (1..).map(LogId).filter(|id| !self.map().shards.contains_key(id)) {
+        let free_after = |taken| self.map().free_shard_ids().find(|&id| Some(id) > taken);
+        let mut taken = None;
+        while let Some(id) = free_after(taken) {
             let key = Key::Chain(id).to_string();
             let claim = self.meta().swap(&key, Version::ZERO, chain.encode());
             if let Swap::Done(_) = claim.await.map_err(unavailable)? {
                 return Ok(id);
             }
+            taken = Some(id);
         }
         unreachable!("IDs do not run out")
     }

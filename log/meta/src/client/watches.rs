@@ -21,6 +21,8 @@ pub struct Watches {
     pub is_fed: AtomicBool,
     /// Whom this node would rather poll than a member, best first.
     pub relays: watch::Sender<Vec<NodeId>>,
+    /// What this node had heard before it last started. Only a recovery survey is told of it.
+    pub remembered: Mutex<BTreeMap<String, Versioned>>,
 }
 
 #[derive(Default)]

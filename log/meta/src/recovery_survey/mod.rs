@@ -15,6 +15,7 @@ use stratum_log::Versioned;
 use stratum_net::{Handler, Lane, Peers};
 use stratum_types::{ClusterId, NodeId};
 
+use self::rebuild::LEAP;
 use self::surviving_state::SurvivingState;
 use crate::client::{Client, Watches};
 use crate::member::{MemberSlot, Occupancy, Standing};
@@ -32,7 +33,7 @@ struct ProbeReply {
     occupancy: Occupancy,
     has_leader: bool,
     surviving_state: Option<SurvivingState>,
-    /// What its watches have heard. All of it was committed.
+    /// What its watches have heard, or it remembers. All of it was committed.
     heard: BTreeMap<String, Versioned>,
 }
 
@@ -46,7 +47,7 @@ pub fn answer_probes(peers: &Peers, slot: Arc<MemberSlot>, watches: Arc<Watches>
                 occupancy: slot.occupancy(),
                 has_leader: standing.is_current(),
                 surviving_state: slot.contents().and_then(SurvivingState::of),
-                heard: watches.known(),
+                heard: newest_of(&[&watches.known(), &watches.remembered.lock()]),
             });
         }
     })
@@ -98,13 +99,11 @@ impl RecoverySurvey {
     /// The newest value of each register that anyone holds. Some may never have been committed, and
     /// some that were may be missing.
     pub fn registers(&self) -> BTreeMap<String, Versioned> {
-        let mut newest = self.best().map(SurvivingState::values).unwrap_or_default();
-        for (key, heard) in self.answers().flat_map(|reply| &reply.heard) {
-            if newest.get(key).is_none_or(|held| held.version <= heard.version) {
-                newest.insert(key.clone(), heard.clone());
-            }
-        }
-        newest
+        let mut registers = self.best().map(SurvivingState::values).unwrap_or_default();
+        let heard = self.answers().map(|reply| &reply.heard);
+        let newest = newest_of(&Vec::from_iter([&registers].into_iter().chain(heard)));
+        registers.extend(newest);
+        registers
     }
 
     /// The nodes that should be members.
@@ -141,6 +140,40 @@ impl RecoverySurvey {
     }
 }
 
+/// The newest value of each register, and of equals the last. A copy from before a rebuild is left
+/// out, since what that rebuild lost may have been made anew, at a lower version.
+fn newest_of(copies: &[&BTreeMap<String, Versioned>]) -> BTreeMap<String, Versioned> {
+    let rebuilds =
+        |copy: &BTreeMap<_, Versioned>| copy.values().map(|it| it.version.0 / LEAP).max();
+    let most = copies.iter().filter_map(|copy| rebuilds(copy)).max();
+    let mut newest = BTreeMap::<_, Versioned>::new();
+    for (key, register) in copies.iter().copied().filter(|copy| rebuilds(copy) == most).flatten() {
+        if newest.get(key).is_none_or(|held| held.version <= register.version) {
+            newest.insert(key.clone(), register.clone());
+        }
+    }
+    newest
+}
+
 fn list(nodes: impl Iterator<Item = NodeId>) -> String {
     nodes.map(|node| node.to_string()).collect::<Vec<_>>().join(", ")
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_log::Version;
+
+    use super::*;
+
+    #[test]
+    fn a_copy_from_before_a_rebuild_brings_nothing_back() {
+        let copy = |versions: &[(&str, u64)]| {
+            let register = |version| Versioned { version: Version(version), ..Default::default() };
+            BTreeMap::from_iter(versions.iter().map(|&(key, it)| (key.to_owned(), register(it))))
+        };
+        let (old, newer) = (copy(&[("kept", 1), ("lost", 1)]), copy(&[("kept", 2), ("anew", 3)]));
+        assert_eq!(newest_of(&[&newer, &old]), copy(&[("kept", 2), ("lost", 1), ("anew", 3)]));
+        let rebuilt = copy(&[("kept", LEAP + 1), ("anew", 1)]);
+        assert_eq!(newest_of(&[&old, &rebuilt, &newer]), rebuilt);
+    }
 }

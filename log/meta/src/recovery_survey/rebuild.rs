@@ -19,7 +19,7 @@ use crate::raft::{Ballot, LogId, MemberId, Membership, SnapshotMeta, Vote, fence
 use crate::storage::{Contents, Snapshot};
 
 /// More elections, entries or writes than the lost members can have had without the others.
-const LEAP: u64 = 1_000_000_000;
+pub(super) const LEAP: u64 = 1_000_000_000;
 const REPLACE_STATE_TIME_MAX: Duration = Duration::from_secs(30);
 
 impl RecoverySurvey {

@@ -54,7 +54,7 @@ struct ApplyBatch {
 
 impl Replica {
     /// The store as it is, at its cursor.
-    fn stored(&self) -> Result<View, Fault> {
+    pub(super) fn stored(&self) -> Result<View, Fault> {
         let snapshot = self.shared.store.snapshot();
         let unplaced = View::new(snapshot.clone(), Position::ZERO, PLAYER);
         super::format::check(&unplaced)?;

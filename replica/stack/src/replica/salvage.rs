@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use stratum_store::StoreError;
-use stratum_types::{Position, wire};
+use stratum_types::{LogId, Position, wire};
 
 use super::{Condition, Replica};
-use crate::state::{CURSOR, ERA, PLAYER};
-use crate::{Era, Fault};
+use crate::state::{CURSOR, ERA, OWNERSHIP, PLAYER};
+use crate::{Era, Fault, Ownership, Slice};
 
 /// An entry that no server supplies in this time is taken to be lost.
 const ENTRY_WAIT: Duration = Duration::from_secs(3);
@@ -32,17 +32,38 @@ impl Replica {
 
     /// Once the log is trimmed past this replica, has it play on from `position` as if nothing lay
     /// between. Only one replica may: the others must copy its store.
-    pub async fn skip_to(&self, position: Position) -> Result<(), Fault> {
+    ///
+    /// The splits among the lost entries must stand, so `given` has what each child shard took.
+    pub async fn skip_to(
+        &self,
+        position: Position,
+        given: Vec<(LogId, Vec<Slice>)>,
+    ) -> Result<(), Fault> {
         let _ = self.condition().wait_for(|now| matches!(now, Condition::NeedsSnapshot(_))).await;
         let replica = self.clone();
-        self.shared.rescue(move || replica.begin_era_at(position)).await
+        let stored = self.shared.peers.host().unblock(move || replica.stored()).await?;
+        let mut ownership = stored.ownership().clone();
+        for (child, slices) in given {
+            if !ownership.has_child(child) {
+                ownership.cede(&slices, child);
+            }
+        }
+        let amended = (ownership != *stored.ownership()).then_some(ownership);
+        let replica = self.clone();
+        self.shared.rescue(move || replica.begin_era_at(position, amended)).await
     }
 
     /// Durably. It is drawn at random, since the disks that knew of earlier ones may be gone.
-    pub(super) fn begin_era_at(&self, position: Position) -> Result<(), StoreError> {
+    pub(super) fn begin_era_at(
+        &self,
+        position: Position,
+        ownership: Option<Ownership>,
+    ) -> Result<(), StoreError> {
         let (store, era) = (&self.shared.store, Era(self.shared.peers.host().random()));
         let rows = [(CURSOR, wire::encode(&position)), (ERA, wire::encode(&era))];
-        let rows = rows.map(|(key, value)| ([&PLAYER.bytes(), key].concat(), value));
+        let rows = rows.into_iter().chain(ownership.map(|it| (OWNERSHIP, wire::encode(&it))));
+        let rows =
+            Vec::from_iter(rows.map(|(key, value)| ([&PLAYER.bytes(), key].concat(), value)));
         store.write(&mut rows.iter().map(|(key, value)| (&key[..], Some(&value[..]))))?;
         store.flush()
     }

@@ -19,6 +19,7 @@
 //! tables     a table with a feed, an index and rows that expire, in runs of their own
 //! upkeep     repairs, drains and a controller that is struck at each step, in runs of their own
 //! status     what an operator is told of a quiet cluster in trouble, in runs of their own
+//! recovery   `recover` on a map or a store that is out of date, and a slow split, in runs of their own
 //! wide       shards of twenty replicas, in runs of their own
 //! scenarios  tests that go straight to what few seeds would find
 //! fan_out    tests of listings, settings and drops over all shards, with a small database of their own
@@ -38,6 +39,7 @@ mod namesake;
 mod namespace;
 mod node;
 mod operator;
+pub mod recovery;
 #[cfg(test)]
 mod scenarios;
 mod serving;

@@ -20,16 +20,16 @@ use super::{Hazard, StackSystem, table};
 use crate::meta::site::{GROUP, Site};
 use crate::{Cluster, ms};
 
-const SHARD: LogId = LogId(1);
+pub(super) const SHARD: LogId = LogId(1);
 /// For a stall to show everywhere: the watchdog's time at one node, and then at those it alarms.
 const NOTICE_TIME: Duration = ms(8000);
 const TROUBLE_TIME: Duration = ms(40_000);
 
-struct Scene {
-    system: Arc<StackSystem>,
-    cluster: Cluster,
+pub(super) struct Scene {
+    pub system: Arc<StackSystem>,
+    pub cluster: Cluster,
     /// The shard's, with its sequencer first.
-    servers: Vec<NodeId>,
+    pub servers: Vec<NodeId>,
 }
 
 /// Also while a minority is dead, and however often anyone asks.
@@ -175,7 +175,7 @@ impl Archive for SlowArchive {
 }
 
 impl Scene {
-    fn play(sim: &Sim, nodes: usize, story: impl AsyncFnOnce(Self)) -> Result<(), String> {
+    pub fn play(sim: &Sim, nodes: usize, story: impl AsyncFnOnce(Self)) -> Result<(), String> {
         sim.try_run(async {
             let drawn = StackSystem::draw_on(Site::draw(sim).grown_to(nodes as u32));
             let system = Arc::new(StackSystem { hazard: Hazard::Amnesia, ..drawn });
@@ -191,15 +191,15 @@ impl Scene {
         })
     }
 
-    fn node(&self, id: NodeId) -> Node {
+    pub fn node(&self, id: NodeId) -> Node {
         self.system.stage.node(id).expect("it runs")
     }
 
-    fn replica(&self, id: NodeId) -> Replica {
+    pub fn replica(&self, id: NodeId) -> Replica {
         self.node(id).replica(SHARD).expect("it has one")
     }
 
-    fn kill(&self, id: NodeId) {
+    pub fn kill(&self, id: NodeId) {
         self.cluster.hold_down(id, 10 * TROUBLE_TIME);
         self.cluster.machine(id).kill();
     }

@@ -1,0 +1,23 @@
+//! `recover` loses nothing that a running node holds, and says that it is done only when it is.
+
+use stratum_sim::runner;
+
+macro_rules! stories {
+    ($($name:ident),+ $(,)?) => {$(
+        #[test]
+        fn $name() {
+            let report = runner::run(stratum_sim::stack::recovery::$name, 0..4, 2, |_, _| {});
+            assert!(report.failures.is_empty(), "{:#?}", report.failures);
+        }
+    )+};
+}
+
+stories!(
+    recover_finds_a_shard_that_moved_unknown_to_the_members,
+    recover_finds_a_shard_that_split_unknown_to_the_members,
+    recover_gives_no_shard_id_out_again,
+    recover_gives_no_table_id_out_again,
+    a_parent_that_goes_back_still_refuses_its_childs_rows,
+    recover_does_not_wait_for_a_replica_that_has_left,
+    a_split_outlasts_replicas_that_are_slow,
+);

@@ -12,7 +12,7 @@ use tokio::sync::{Notify, oneshot};
 use super::batch_size::{self, BatchSize};
 use super::costly::{Costly, Turn};
 use super::lane::Lane;
-use crate::{Failure, FailureKind, Outcome, Proposal, ReplyTo};
+use crate::{Failure, FailureKind, Format, Outcome, Proposal, ReplyTo};
 
 /// While this many entries are in the log and not yet applied, commands gather for the next
 /// batch. So batches grow with the load, and nobody outruns their own player.
@@ -42,6 +42,8 @@ pub(super) struct Ticket {
     proposer: [u8; 8],
     number: u64,
     pub costly_turn: Option<Turn>,
+    /// The shard is in at least this format from this entry on.
+    pub format: Format,
 }
 
 impl Ticket {
@@ -202,7 +204,11 @@ impl Inbox {
         queues.others_about_until = now + OTHERS_ARE_ABOUT_FOR;
         queues.is_wrapping = true;
         let weight_max = queues.batch_weight_max();
-        queues.common.take_batch(weight_max, now)
+        let (stale, batch) =
+            (queues.common.take_stale(now), queues.common.take_batch(weight_max, now));
+        drop(queues);
+        refuse_as_stale(stale);
+        batch
     }
 
     /// The next bulky commands to send, if there are some and there is room in flight.
@@ -213,7 +219,11 @@ impl Inbox {
         let may_go = !queues.bulky.is_empty() && queues.has_room_in_flight(Class::Bulky, most);
         let weight_max = batch_size::WEIGHT_MAX.min(queues.window.bytes() / 2);
         queues.is_wrapping = may_go;
-        may_go.then(|| queues.bulky.take_batch(weight_max, now))
+        let (stale, batch) = may_go
+            .then(|| (queues.bulky.take_stale(now), queues.bulky.take_batch(weight_max, now)))?;
+        drop(queues);
+        refuse_as_stale(stale);
+        Some(batch)
     }
 
     /// When the next costly batch may go, if there is one and none is in flight.
@@ -229,7 +239,7 @@ impl Inbox {
         let batch = self.queues.lock().costly.take_batch(now);
         let (stale, fresh): (Vec<_>, _) =
             batch.into_iter().partition(|proposal| now - proposal.made > POSTPONED_FOR_MAX);
-        stale.into_iter().for_each(|proposal| proposal.into_reply_to().send(Err(overloaded())));
+        refuse_as_stale(stale);
         fresh
     }
 
@@ -263,11 +273,17 @@ impl Inbox {
     }
 
     /// Tickets an entry, and keeps its proposer until [`finish`](Self::finish).
-    pub(super) fn launch(&self, mut proposal: Proposal, class: Class) -> (Ticket, bytes::Bytes) {
+    pub(super) fn launch(
+        &self,
+        mut proposal: Proposal,
+        class: Class,
+        format: Format,
+    ) -> (Ticket, bytes::Bytes) {
         let mut queues = self.queues.lock();
         queues.tickets_issued += 1;
         let costly_turn = (class == Class::Costly).then_some(queues.costly.next_turn);
-        let ticket = Ticket { proposer: self.proposer, number: queues.tickets_issued, costly_turn };
+        let ticket =
+            Ticket { proposer: self.proposer, number: queues.tickets_issued, costly_turn, format };
         proposal.prepend(&ticket);
         let (entry, reply_to) = proposal.into_entry();
         queues.in_flight_bytes[class as usize] += entry.len();
@@ -328,6 +344,10 @@ impl Inbox {
         drop(self.take_urgent());
         self.abandon_in_flight();
     }
+}
+
+fn refuse_as_stale(commands: Vec<Proposal>) {
+    commands.into_iter().for_each(|proposal| proposal.into_reply_to().send(Err(overloaded())));
 }
 
 fn overloaded() -> Failure {

@@ -72,6 +72,10 @@ impl Rig {
         }
     }
 
+    fn delay(&self) -> Duration {
+        self.shard.replica(1).service::<Backup>().unwrap().delay()
+    }
+
     async fn catalog(&self) -> Catalog {
         Catalog::read(&self.vault, SHARD).await.unwrap()
     }
@@ -219,4 +223,93 @@ fn the_loss_of_any_object_that_the_latest_moment_needs_is_noticed() {
             assert!(matches!(check().await, Err(BackupError::Incomplete(_))), "{name}");
         }
     });
+}
+
+#[test]
+fn an_archive_that_is_emptied_shows_as_a_delay_and_is_filled_again_once_it_is_claimed() {
+    for is_claimed_at_once in [false, true] {
+        let sim = Sim::new(1);
+        sim.clone().run(async move {
+            let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+            rig.write_for(1, 5).await;
+            rig.archive.objects.lock().clear();
+            if !is_claimed_at_once {
+                rig.write_for(1, 10).await;
+                assert!(rig.delay() > 5 * SECOND);
+                // The round that was under way may have added a segment and a head.
+                assert!(rig.archive.objects.lock().len() <= 2);
+            }
+            rig.vault.claim().await.unwrap();
+            rig.write_for(1, 10).await;
+            assert!(rig.delay() < SECOND);
+            rig.check_restore(rig.rung[rig.rung.len() - 20]).await;
+        });
+    }
+}
+
+#[test]
+fn a_backup_that_loses_an_object_takes_a_new_snapshot() {
+    for folder in ["s1/base/", "s1/rows/", "s1/log/"] {
+        let sim = Sim::new(1);
+        sim.clone().run(async move {
+            let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+            rig.write_for(1, 5).await;
+            rig.archive.objects.lock().retain(|name, _| !name.starts_with(folder));
+            rig.write_for(1, 70).await;
+            rig.check_restore(rig.rung[730]).await;
+        });
+    }
+}
+
+#[test]
+fn snapshots_go_on_in_an_archive_that_refuses_deletes() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 5 * SECOND, 10 * SECOND).await;
+        rig.archive.refuses_deletes.store(true, Relaxed);
+        rig.write_for(1, 60).await;
+        assert!(*rig.catalog().await.windows().last().unwrap().start() > rig.rung[450]);
+    });
+}
+
+#[test]
+fn snapshots_that_keep_failing_show_as_a_delay() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 5 * SECOND, Duration::MAX).await;
+        *rig.archive.refused_prefix.lock() = Some("s1/base/");
+        rig.write_for(1, 30).await;
+        assert!(rig.delay() > 20 * SECOND, "{:?}", rig.delay());
+        *rig.archive.refused_prefix.lock() = None;
+        rig.write_for(1, 10).await;
+        assert!(rig.delay() < SECOND);
+    });
+}
+
+#[test]
+fn a_shard_that_has_gone_back_is_never_joined_to_the_history_that_it_lost() {
+    for seed in 0..10 {
+        let sim = Sim::new(seed);
+        sim.clone().run(async move {
+            let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+            rig.write_for(1, 10).await;
+            sim.sleep(2 * SECOND).await;
+            (1..=3).for_each(|node| rig.shard.machine(node).wipe());
+            let lost = std::mem::take(&mut rig.rung);
+            rig.shard = TestShard::start(&sim, 3, stack).await;
+            (1..=3).for_each(|node| rig.assign(node));
+            rig.write_for(1, 8).await;
+            assert!(rig.delay() > 5 * SECOND);
+            assert!(rig.catalog().await.recipe(rig.rung[40]).is_err());
+
+            // Once it is past all that the archive has, it starts afresh, and stays apart.
+            rig.write_for(1, 10).await;
+            rig.shard.log.set_leader(NodeId(2));
+            rig.write_for(2, 5).await;
+            assert!(rig.catalog().await.recipe(rig.rung[40]).is_err());
+            rig.check_restore(rig.rung[210]).await;
+            rig.rung = lost;
+            rig.check_restore(rig.rung[80]).await;
+        });
+    }
 }

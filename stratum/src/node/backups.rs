@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::routing::post;
 use axum::{Json, Router};
+use serde::Deserialize;
 use stratum_cluster::Node;
 use stratum_cluster::backup::{BackupStatus, Backups, Plan, Restoration};
+use stratum_stack::WallTime;
 
 use super::http::{Reply, reply};
 
@@ -31,8 +33,16 @@ async fn stop(State(backups): State<Backups>) -> Reply {
     reply(backups.stop().await)
 }
 
-async fn status(State(backups): State<Backups>) -> Reply<BackupStatus> {
-    reply(backups.status().await)
+#[derive(Deserialize)]
+struct StatusOptions {
+    restorable: Option<WallTime>,
+}
+
+async fn status(
+    State(backups): State<Backups>,
+    Query(options): Query<StatusOptions>,
+) -> Reply<BackupStatus> {
+    reply(backups.status(options.restorable).await)
 }
 
 async fn restore(State(backups): State<Backups>, Json(restoration): Json<Restoration>) -> Reply {

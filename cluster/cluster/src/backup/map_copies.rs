@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_access::Grant;
-use stratum_services::backup::{BackupError, Schedule, Vault};
+use stratum_services::backup::{Backup, BackupError, Clock, Schedule, Vault};
 use stratum_stack::{Dataset, WallTime};
 use stratum_types::LogId;
 
@@ -93,6 +93,15 @@ impl MapCopy {
         }
     }
 
+    pub async fn earliest(vault: &Vault) -> Result<Option<Self>, BackupError> {
+        for [number] in vault.list(FOLDER).await? {
+            if let Some(copy) = unless_damaged(Self::read(vault, number).await)? {
+                return Ok(Some(copy));
+            }
+        }
+        Ok(None)
+    }
+
     /// A damaged copy costs only its own moments.
     pub async fn history(vault: &Vault) -> Result<MapHistory, BackupError> {
         let mut epochs: Vec<Epoch> = Vec::new();
@@ -140,19 +149,29 @@ impl Backups {
     pub(super) async fn keep_copying_map(&self, vault: &Vault, schedule: Schedule) {
         let mut complaint = None;
         loop {
-            if let Err(why) = self.copy_map(vault, schedule).await
-                && complaint.replace(why.clone()).as_ref() != Some(&why)
+            let home = self.node.find_shard(&Purpose::HOME).and_then(|it| self.node.replica(it));
+            if let Some(home) = home.filter(|home| home.members().leader == self.node.id())
+                && let Some((clock, service)) = clock_of(&home).zip(home.service::<Backup>())
             {
-                tracing::warn!("the backup of the map is held up: {why}");
+                let copied = self.copy_map(vault, schedule, &clock).await;
+                service.set_held_up("map", copied != Ok(true));
+                if let Err(why) = copied
+                    && complaint.replace(why.clone()).as_ref() != Some(&why)
+                {
+                    tracing::warn!("the backup of the map is held up: {why}");
+                }
             }
             self.node.host().sleep(schedule.ship_every).await;
         }
     }
 
-    async fn copy_map(&self, vault: &Vault, schedule: Schedule) -> Result<(), BackupError> {
-        let home = self.node.find_shard(&Purpose::HOME).and_then(|home| self.node.replica(home));
-        let led = home.filter(|home| home.members().leader == self.node.id());
-        let Some(clock) = led.as_ref().and_then(clock_of) else { return Ok(()) };
+    /// Returns whether the map could be copied just now.
+    async fn copy_map(
+        &self,
+        vault: &Vault,
+        schedule: Schedule,
+        clock: &Clock,
+    ) -> Result<bool, BackupError> {
         vault.check().await?;
         let mut numbers = vault.list(FOLDER).await?;
         let latest = match numbers.pop() {
@@ -160,7 +179,7 @@ impl Backups {
             None => None,
         };
         let (Some(before), Some(map), Some(after)) = (clock(), self.look().await?, clock()) else {
-            return Ok(());
+            return Ok(false);
         };
         let (number, from) = match latest {
             Some((number, Some(latest))) if latest.map == map => (number, latest.from),
@@ -173,9 +192,10 @@ impl Backups {
             && unless_damaged(MapCopy::read(vault, oldest).await)?
                 .is_none_or(|copy| copy.until + schedule.keep < before)
         {
-            vault.delete(&Vault::name(FOLDER, &[oldest])).await?;
+            // It harms no restore if this fails, and the shards' own deletes will tell of it.
+            let _ = vault.delete(&Vault::name(FOLDER, &[oldest])).await;
         }
-        Ok(())
+        Ok(true)
     }
 
     /// The map as it is now, unless it is half-way through a change.

@@ -7,12 +7,15 @@ mod datasets;
 mod map_copies;
 mod plan;
 mod restore;
+mod unusable;
 
 use std::sync::Arc;
 
 use stratum_layers::time::Time;
 use stratum_log::MetaStore;
-use stratum_services::backup::{Archive, Backup, BackupError, Clock, Job, Vault};
+use stratum_services::backup::{
+    Archive, Backup, BackupError, BackupId, Clock, Job, Schedule, Vault,
+};
 use stratum_stack::Replica;
 
 pub use self::contents::{Contents, RestorePoint};
@@ -20,6 +23,7 @@ pub use self::map_copies::MARGIN;
 pub use self::plan::{BackupStatus, Destination, Plan};
 use self::plan::{PLAN, PlanRecord};
 pub use self::restore::Restoration;
+use self::unusable::{UNUSABLE_SCHEDULE, Unusable};
 use crate::{AdminError, Node};
 
 /// Reaches an archive with whatever credentials this node has. It does no I/O.
@@ -45,9 +49,14 @@ impl Backups {
             let record = PlanRecord::decode(&register.borrow_and_update());
             let working = async {
                 match record.and_then(|record| self.vault_of(record)) {
-                    Ok(Some((vault, plan))) => self.carry_out(&vault, &plan).await,
+                    Ok(Some((vault, plan))) => self.carry_out(&vault, plan.schedule).await,
                     Ok(None) => self.assign(|_| None),
-                    Err(why) => tracing::error!("this node cannot take part in backups: {why}"),
+                    Err(why) => {
+                        let why = format!("this node cannot take part in backups: {why}");
+                        tracing::error!("{why}");
+                        let vault = Vault::new(Arc::new(Unusable(why)), BackupId::default());
+                        self.carry_out(&vault, UNUSABLE_SCHEDULE).await;
+                    }
                 }
                 std::future::pending().await
             };
@@ -59,9 +68,9 @@ impl Backups {
         }
     }
 
-    async fn carry_out(&self, vault: &Vault, plan: &Plan) {
+    async fn carry_out(&self, vault: &Vault, schedule: Schedule) {
         let job = |replica: &Replica| {
-            let (shard, vault, schedule) = (replica.shard(), vault.clone(), plan.schedule);
+            let (shard, vault) = (replica.shard(), vault.clone());
             Some(Job { shard, vault, schedule, clock: clock_of(replica)? })
         };
         let assigning = async {
@@ -71,7 +80,7 @@ impl Backups {
                 let _ = hosted.changed().await;
             }
         };
-        futures::future::join(assigning, self.keep_copying_map(vault, plan.schedule)).await;
+        futures::future::join(assigning, self.keep_copying_map(vault, schedule)).await;
     }
 
     fn assign(&self, job: impl Fn(&Replica) -> Option<Job>) {

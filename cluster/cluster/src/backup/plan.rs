@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use stratum_log::{MetaStore, Swap, Version, Versioned};
-use stratum_services::backup::{BackupError, BackupId, Reach, Schedule, Vault};
+use stratum_services::backup::{BackupError, BackupId, Catalog, Reach, Schedule, Vault};
 use stratum_stack::WallTime;
 use stratum_types::LogId;
 
@@ -82,8 +82,9 @@ impl Backups {
         self.change_plan(|known| *known = None).await.map(drop)
     }
 
-    /// As the archive shows it, so that it is no node's mere belief.
-    pub async fn status(&self) -> Result<BackupStatus, AdminError> {
+    /// As the archive shows it, so that it is no node's mere belief. Given a `restorable` moment,
+    /// it also lists the archive, and fails unless all that the moment needs is there.
+    pub async fn status(&self, restorable: Option<WallTime>) -> Result<BackupStatus, AdminError> {
         let now = self.node.host().logical_time();
         let register = self.node.meta().read(PLAN).await.map_err(unavailable)?;
         let Some((vault, plan)) = self.vault_of(PlanRecord::decode(&register)?)? else {
@@ -95,6 +96,10 @@ impl Backups {
         self.node.refresh_map().await.map_err(unavailable)?;
         let mut shards = self.node.map().shards.clone();
         shards.retain(|_, record| matches!(record.purpose, Purpose::Databases(_)));
+        if let Some(time) = restorable {
+            let checking = check_listed(vault.clone(), shards.keys().copied().collect(), time);
+            self.node.host().for_clients().run(checking).await?;
+        }
         let reach = |shard: LogId| {
             let vault = vault.clone();
             async move {
@@ -136,4 +141,15 @@ impl Backups {
             }
         }
     }
+}
+
+/// One shard at a time, since a listing may be long.
+async fn check_listed(vault: Vault, shards: Vec<LogId>, time: WallTime) -> Result<(), BackupError> {
+    if MapCopy::earliest(&vault).await?.is_none_or(|copy| copy.from > time) {
+        return Err(BackupError::Incomplete("the map from before then".into()));
+    }
+    for shard in shards {
+        Catalog::read(&vault, shard).await?.recipe(time)?.check_listed(&vault).await?;
+    }
+    Ok(())
 }

@@ -27,6 +27,9 @@ pub trait Archive: Send + Sync {
 pub struct MemoryArchive {
     pub objects: Mutex<BTreeMap<String, Bytes>>,
     pub is_down: AtomicBool,
+    pub refuses_deletes: AtomicBool,
+    /// It takes no object whose name begins with this.
+    pub refused_prefix: Mutex<Option<&'static str>>,
 }
 
 impl MemoryArchive {
@@ -41,6 +44,9 @@ impl MemoryArchive {
 #[async_trait]
 impl Archive for MemoryArchive {
     async fn put(&self, name: &str, bytes: Bytes) -> Result<(), String> {
+        if self.refused_prefix.lock().is_some_and(|prefix| name.starts_with(prefix)) {
+            return Err("the archive refuses that object".into());
+        }
         self.with(|objects| _ = objects.insert(name.into(), bytes))
     }
 
@@ -54,6 +60,9 @@ impl Archive for MemoryArchive {
     }
 
     async fn delete(&self, name: &str) -> Result<(), String> {
+        if self.refuses_deletes.load(Relaxed) {
+            return Err("the archive refuses deletes".into());
+        }
         self.with(|objects| _ = objects.remove(name))
     }
 }

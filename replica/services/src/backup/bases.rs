@@ -4,17 +4,22 @@
 //! change of engine.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
 use stratum_stack::{Fault, Position, View, WallTime};
 
 use super::catalog::Base;
+use super::shipper::Progress;
+use super::vault::is_there;
 use super::{Backup, BackupError, Catalog, Job};
 
 const PART_BYTES_MAX: usize = 8 << 20;
 /// So a base takes 64 MB a second at most from the shard's own work.
 const PART_TIME_MIN: Duration = Duration::from_millis(125);
+/// A listing has a name for each round that is kept, so the other rounds look for one object only.
+const ROUNDS_PER_LISTING: u32 = 60;
 
 pub(super) type Rows = Vec<(Bytes, Bytes)>;
 
@@ -22,21 +27,68 @@ impl Backup {
     pub(super) async fn keep_shipping_bases(
         &self,
         job: &Job,
-        mut latest: Base,
+        mut latest: Option<Base>,
+        progress: &Progress,
     ) -> Result<Infallible, BackupError> {
-        let (host, every) = (self.context.host(), job.schedule.snapshot_every);
         loop {
-            self.delete_expired(job).await?;
-            host.sleep(every.min(latest.time + every - self.now(job).await)).await;
-            while self.context.view()?.position() == latest.position {
-                host.sleep(every).await;
-                self.delete_expired(job).await?;
+            if let Some(base) = latest {
+                self.until_base_is_needed(job, base, progress).await?;
             }
-            latest = self.ship_base(job, self.context.barrier().await?).await?;
+            let shipped = self.ship_base(job, progress).await;
+            self.set_held_up("snapshot", shipped.is_err());
+            latest = Some(shipped?);
+            progress.has_base.store(true, Relaxed);
         }
     }
 
-    pub(super) async fn ship_base(&self, job: &Job, view: View) -> Result<Base, BackupError> {
+    /// Returns when the next is due, or the present can no longer be restored from the `latest`.
+    async fn until_base_is_needed(
+        &self,
+        job: &Job,
+        latest: Base,
+        progress: &Progress,
+    ) -> Result<(), BackupError> {
+        let (host, every) = (self.context.host(), job.schedule.snapshot_every);
+        self.try_to_delete_expired(job).await;
+        let mut due = host.now() + every.min(latest.time + every - self.now(job).await);
+        for round in (1..=ROUNDS_PER_LISTING).cycle() {
+            host.sleep_until(due.min(host.now() + job.schedule.ship_every)).await;
+            let checked = match round {
+                ROUNDS_PER_LISTING => check_listing(job, latest, progress).await,
+                _ => latest.part_count(&job.vault, job.shard).await.map(drop),
+            };
+            if !is_there(checked)? {
+                progress.has_base.store(false, Relaxed);
+                tracing::warn!(
+                    "the backup of {} has lost objects, and needs a snapshot",
+                    job.shard
+                );
+                break;
+            }
+            if host.now() >= due {
+                if self.context.view()?.position() != latest.position {
+                    break;
+                }
+                self.try_to_delete_expired(job).await;
+                due = host.now() + every;
+            }
+        }
+        Ok(())
+    }
+
+    async fn ship_base(&self, job: &Job, progress: &Progress) -> Result<Base, BackupError> {
+        job.vault.check().await?;
+        let (base, parts) = self.ship_rows(job, self.context.barrier().await?).await?;
+        // So the archive ends with an entry, by which a later leader knows its history.
+        let _ = progress.shipped.subscribe().wait_for(|&until| until >= base.position).await;
+        job.vault.put(&base.name(job.shard), &parts).await?;
+        check_listing(job, base, progress).await?;
+        self.context.host().mark("backup.base_shipped");
+        Ok(base)
+    }
+
+    /// Returns how many parts they make.
+    async fn ship_rows(&self, job: &Job, view: View) -> Result<(Base, u64), BackupError> {
         let host = self.context.host();
         let base = Base { time: self.now(job).await, position: view.position() };
         let (mut parts, mut next_key) = (0, Some(Bytes::new()));
@@ -53,9 +105,15 @@ impl Backup {
             (parts, next_key) = (parts + 1, next);
             host.sleep_until(began + PART_TIME_MIN).await;
         }
-        job.vault.put(&base.name(job.shard), &parts).await?;
-        host.mark("backup.base_shipped");
-        Ok(base)
+        Ok((base, parts))
+    }
+
+    /// A bucket may refuse deletes on purpose, and that harms no restore.
+    async fn try_to_delete_expired(&self, job: &Job) {
+        if let Err(why) = self.delete_expired(job).await {
+            self.failures().inc();
+            tracing::warn!("the backup of {} cannot delete what has expired: {why}", job.shard);
+        }
     }
 
     /// Keeps the last base from before the time to be kept, and all that follows it.
@@ -79,6 +137,11 @@ impl Backup {
         }
         Ok(())
     }
+}
+
+async fn check_listing(job: &Job, base: Base, progress: &Progress) -> Result<(), BackupError> {
+    let shipped = *progress.shipped.borrow();
+    Catalog::list(&job.vault, job.shard).await?.check_from(&job.vault, base, shipped).await
 }
 
 /// Some rows, and the key that comes after them.

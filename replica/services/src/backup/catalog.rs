@@ -54,6 +54,22 @@ impl Base {
     pub fn part_name(self, shard: LogId, part: u64) -> String {
         Vault::name(&format!("{shard}/rows"), &[self.time.0, self.position.0, part])
     }
+
+    pub async fn part_count(self, vault: &Vault, shard: LogId) -> Result<u64, BackupError> {
+        vault.get(&self.name(shard)).await
+    }
+
+    /// It goes by their names, and reads none.
+    pub async fn check_parts(self, vault: &Vault, shard: LogId) -> Result<(), BackupError> {
+        let count = self.part_count(vault, shard).await?;
+        let listed = vault.list(&format!("{shard}/rows")).await?;
+        let is_lost =
+            |&part: &u64| listed.binary_search(&[self.time.0, self.position.0, part]).is_err();
+        match (0..count).find(is_lost) {
+            Some(part) => Err(BackupError::Incomplete(self.part_name(shard, part))),
+            None => Ok(()),
+        }
+    }
 }
 
 impl Segment {
@@ -138,17 +154,31 @@ impl Catalog {
         Ok(recipe)
     }
 
-    /// Where shipping can go on from a base with no hole, if the log begins at `trimmed`.
-    pub(super) fn resume_point(&self, trimmed: Position) -> Option<Position> {
-        self.bases.iter().map(|&base| self.end_of_run(base)).find(|&end| end >= trimmed)
+    /// Past every entry that the archive has, or shows in a base.
+    pub(super) fn end(&self) -> Option<Position> {
+        let bases = self.bases.iter().map(|base| base.position);
+        self.segments.iter().map(|segment| segment.reach.until).chain(bases).max()
     }
 
-    /// The segments that follow on from a base, as far as there is no hole.
+    /// Fails unless all of `base` is there, and the log from it to `until`.
+    pub(super) async fn check_from(
+        &self,
+        vault: &Vault,
+        base: Base,
+        until: Position,
+    ) -> Result<(), BackupError> {
+        match self.end_of_run(base) {
+            end if end < until => Err(BackupError::Incomplete(self.hole(end))),
+            _ => base.check_parts(vault, self.shard).await,
+        }
+    }
+
     /// The first time from `time` on at which the log is known to have been shipped.
     pub fn next_reach(&self, time: WallTime) -> Option<WallTime> {
         self.reaches().map(|reach| reach.time).filter(|&reach| reach >= time).min()
     }
 
+    /// The segments that follow on from a base, as far as there is no hole.
     fn run(&self, base: Base) -> impl Iterator<Item = Segment> {
         let mut end = base.position;
         self.segments.iter().copied().filter(move |segment| {

@@ -2,8 +2,9 @@
 //!
 //! The leader ships the log as it grows (`shipper`), and now and then a *base*: all rows at one
 //! position (`bases`). The archive is the only record of progress, so a new leader goes on from
-//! what it finds there (`catalog`). Two leaders at once do no harm, since an object's name decides
-//! its contents. `restore` loads a base, and plays the log on top.
+//! what it finds there (`catalog`). It keeps looking that the present can be restored from that.
+//! Two leaders at once do no harm, since an object's name decides its contents. `restore`
+//! loads a base, and plays the log on top.
 
 mod archive;
 mod bases;
@@ -12,12 +13,13 @@ mod restore;
 mod shipper;
 mod vault;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_host::Instant;
+use stratum_host::{Counter, Instant};
 use stratum_net::Message;
 use stratum_stack::{Context, Position, Rule, Service, WallTime};
 use stratum_types::LogId;
@@ -67,17 +69,39 @@ pub struct Backup {
     job: watch::Sender<Option<Job>>,
     /// While this replica leads: when the archive should next be up to date.
     due: Mutex<Option<Instant>>,
+    /// Since when each other part that a restore needs has been failing.
+    held_up: Mutex<BTreeMap<&'static str, Instant>>,
 }
 
 impl Backup {
     pub fn new(context: Context<Self>) -> Self {
-        Self { context, job: watch::Sender::new(None), due: Mutex::default() }
+        let (due, held_up) = Default::default();
+        Self { context, job: watch::Sender::new(None), due, held_up }
     }
 
     /// How far the archive is behind its schedule. Only the replica that ships knows.
     pub fn delay(&self) -> Duration {
         let now = self.context.host().now();
-        self.due.lock().map_or(Duration::ZERO, |due| now.max(due) - due)
+        let Some(due) = *self.due.lock() else { return Duration::ZERO };
+        now - self.held_up.lock().values().copied().fold(due.min(now), Ord::min)
+    }
+
+    /// The time for which a `part` of the backup keeps failing counts as [delay](Self::delay).
+    pub fn set_held_up(&self, part: &'static str, is_held_up: bool) {
+        let mut held_up = self.held_up.lock();
+        match is_held_up {
+            true => _ = held_up.entry(part).or_insert(self.context.host().now()),
+            false => _ = held_up.remove(part),
+        }
+    }
+
+    fn forget_delay(&self) {
+        *self.due.lock() = None;
+        self.held_up.lock().clear();
+    }
+
+    fn failures(&self) -> Counter {
+        self.context.metrics().counter("backup_failures", "Backup steps that failed")
     }
 
     /// Replaces the job. Without one, the service does nothing at all.
@@ -100,11 +124,10 @@ impl Backup {
 
     async fn ship_while_leading(&self, job: &Job) {
         let (host, mut complaint) = (self.context.host(), None);
-        let failures =
-            self.context.metrics().counter("backup_failures", "Backup steps that failed");
+        let failures = self.failures();
         loop {
             if self.context.log().members().leader != self.context.me() {
-                *self.due.lock() = None;
+                self.forget_delay();
                 self.until_leading(true).await;
             }
             self.due.lock().get_or_insert(host.now() + job.schedule.ship_every);
@@ -146,7 +169,7 @@ impl Service for Backup {
         let mut jobs = self.job.subscribe();
         loop {
             let job = jobs.borrow_and_update().clone();
-            *self.due.lock() = None;
+            self.forget_delay();
             let working = async {
                 let Some(job) = &job else { return std::future::pending().await };
                 futures::join!(self.keep_pinning(), self.ship_while_leading(job));

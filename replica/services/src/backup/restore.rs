@@ -27,6 +27,11 @@ impl Recipe {
         self.segments.last().map_or(self.base.position, |segment| segment.reach.until)
     }
 
+    /// Like [`verify`](Self::verify), but it only looks that the objects are there.
+    pub async fn check_listed(&self, vault: &Vault) -> Result<(), BackupError> {
+        self.base.check_parts(vault, self.shard).await
+    }
+
     /// Reads and checks every object that a restore would.
     pub async fn verify(&self, vault: &Vault) -> Result<(), BackupError> {
         self.rows(vault).await?.try_for_each(async |_| Ok(())).await?;
@@ -62,7 +67,7 @@ impl Recipe {
         &self,
         vault: &Vault,
     ) -> Result<impl Stream<Item = Result<Rows, BackupError>> + Unpin, BackupError> {
-        let parts: u64 = vault.get(&self.base.name(self.shard)).await?;
+        let parts = self.base.part_count(vault, self.shard).await?;
         Ok(read_all(vault, (0..parts).map(|part| self.base.part_name(self.shard, part)).collect()))
     }
 

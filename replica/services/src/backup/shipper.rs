@@ -5,37 +5,84 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use stratum_stack::{Position, Trimmed, WallTime};
+use tokio::sync::watch;
 
 use super::catalog::Segment;
+use super::vault::is_there;
 use super::{Backup, BackupError, Catalog, Job, Reach, Shipped};
 
 const SEGMENT_BYTES_MAX: usize = 8 << 20;
 const READ_BYTES_MAX: usize = 1 << 20;
+
+/// What the shipping of the log and that of bases know of each other.
+pub(super) struct Progress {
+    /// The log is in the archive up to here.
+    pub shipped: watch::Sender<Position>,
+    /// Without one the log restores nothing, and so the backup does not count as up to date.
+    pub has_base: AtomicBool,
+}
 
 impl Backup {
     /// Goes on from what the archive has, or starts afresh if the log no longer joins on to that.
     pub(super) async fn ship(&self, job: &Job) -> Result<Infallible, BackupError> {
         job.vault.check().await?;
         let catalog = Catalog::list(&job.vault, job.shard).await?;
-        let resumed = catalog.resume_point(self.context.log().trimmed());
-        let view = self.context.barrier().await?;
-        let from = resumed.unwrap_or(view.position());
-        let has_base = AtomicBool::new(resumed.is_some());
-        let bases = async {
-            let latest = match resumed.and(catalog.bases.last()) {
-                Some(&base) => {
-                    drop(view);
-                    base
-                }
-                None => self.ship_base(job, view).await?,
-            };
-            has_base.store(true, Relaxed);
-            self.keep_shipping_bases(job, latest).await
-        };
+        let from = self.starting_point(job, &catalog).await?;
+        let mut latest = catalog.bases.last().copied();
+        if let Some(base) = latest
+            && !is_there(catalog.check_from(&job.vault, base, from).await)?
+        {
+            latest = None;
+        }
+        let (shipped, has_base) = (watch::Sender::new(from), AtomicBool::new(latest.is_some()));
+        let progress = Progress { shipped, has_base };
         tokio::select! {
             biased;
-            failed = bases => failed,
-            failed = self.keep_shipping_log(job, from, &has_base) => failed,
+            failed = self.keep_shipping_bases(job, latest, &progress) => failed,
+            failed = self.keep_shipping_log(job, from, &progress) => failed,
+        }
+    }
+
+    /// Positions alone do not tell that the archive has this log: after more rollbacks than are
+    /// tolerated, a shard gives them to other entries. Those must never follow on from the old.
+    async fn starting_point(&self, job: &Job, catalog: &Catalog) -> Result<Position, BackupError> {
+        let mut position = self.context.barrier().await?.position();
+        let trimmed = self.context.log().trimmed();
+        if let Some(end) = catalog.end().filter(|&end| end >= trimmed) {
+            if position < end {
+                return Err(BackupError::Refused(
+                    "the shard has lost entries that are in the backup, as when its disks go back \
+                     in time; keep that backup for them, and start one in an empty place"
+                        .into(),
+                ));
+            }
+            // The pin stops trimming just there, and nothing else would.
+            if end == trimmed || self.has_last_entry_of(job, catalog, end).await? {
+                return Ok(end);
+            }
+            tracing::warn!("the backup of {} may be of another history; starting anew", job.shard);
+            while position <= end + 1 {
+                self.context.propose_nothing().await?;
+                position = self.context.barrier().await?.position();
+            }
+        }
+        // One entry early, so that the next leader has one to compare.
+        Ok(just_before(position).max(trimmed))
+    }
+
+    /// Entries carry their time and their proposer's numbers, so one stands for all before it.
+    async fn has_last_entry_of(
+        &self,
+        job: &Job,
+        catalog: &Catalog,
+        end: Position,
+    ) -> Result<bool, BackupError> {
+        let last = catalog.segments.iter().rfind(|segment| segment.reach.until == end);
+        let Some(segment) = last else { return Ok(false) };
+        let own = self.read_log(just_before(end), 1).await?;
+        match job.vault.get::<Vec<Bytes>>(&segment.name(job.shard)).await {
+            Ok(entries) => Ok(entries.last() == own.first()),
+            Err(why) => is_there(Err(why)),
         }
     }
 
@@ -43,7 +90,7 @@ impl Backup {
         &self,
         job: &Job,
         from: Position,
-        has_base: &AtomicBool,
+        progress: &Progress,
     ) -> Result<Infallible, BackupError> {
         let (host, log) = (self.context.host(), self.context.log());
         let help = "When this replica last had the shard's backup up to date, in Unix seconds";
@@ -53,12 +100,15 @@ impl Backup {
         loop {
             let (began, time) = (host.now(), self.now(job).await);
             let goal = Reach { until: log.barrier().await?, time };
+            // A folder that is no longer mounted takes writes as before.
+            job.vault.check().await?;
             while shipped.until < goal.until {
                 shipped = self.ship_segment(job, shipped, goal).await?;
+                progress.shipped.send_replace(shipped.until);
                 self.tell_replicas(shipped.until);
             }
             shipped.time = time;
-            if has_base.load(Relaxed) {
+            if progress.has_base.load(Relaxed) {
                 job.vault.put(&Reach::name(job.shard), &shipped).await?;
                 up_to_date.set((time.0 / 1000) as i64);
                 *self.due.lock() = Some(began + job.schedule.ship_every);
@@ -66,6 +116,13 @@ impl Backup {
             self.tell_replicas(shipped.until);
             host.sleep_until(began + job.schedule.ship_every).await;
         }
+    }
+
+    async fn read_log(&self, from: Position, bytes_max: usize) -> Result<Vec<Bytes>, BackupError> {
+        self.context.read_applied(from, bytes_max).await.map_err(|Trimmed| {
+            let why = "it fell so far behind that the log was trimmed, and starts afresh";
+            BackupError::Unavailable(why.into())
+        })
     }
 
     async fn ship_segment(
@@ -76,11 +133,7 @@ impl Backup {
     ) -> Result<Reach, BackupError> {
         let (mut entries, mut bytes, mut until) = (Vec::new(), 0, last.until);
         while until < goal.until && bytes < SEGMENT_BYTES_MAX {
-            let read =
-                self.context.read_applied(until, READ_BYTES_MAX).await.map_err(|Trimmed| {
-                    let why = "it fell so far behind that the log was trimmed, and starts afresh";
-                    BackupError::Unavailable(why.into())
-                })?;
+            let read = self.read_log(until, READ_BYTES_MAX).await?;
             until += read.len() as u64;
             bytes += read.iter().map(Bytes::len).sum::<usize>();
             entries.extend(read);
@@ -98,4 +151,8 @@ impl Backup {
             self.context.peers().send(node, &Shipped(shipped));
         }
     }
+}
+
+fn just_before(position: Position) -> Position {
+    Position(position.0.saturating_sub(1))
 }

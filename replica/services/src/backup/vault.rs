@@ -175,6 +175,14 @@ impl Vault {
     }
 }
 
+/// Tells an object that is lost from an archive that cannot be asked.
+pub(super) fn is_there(checked: Result<(), BackupError>) -> Result<bool, BackupError> {
+    match checked {
+        Err(BackupError::Damaged(_) | BackupError::Incomplete(_)) => Ok(false),
+        other => other.map(|()| true),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -82,6 +82,12 @@ fn status(admin: &AdminClient) -> anyhow::Result<BackupStatus> {
     admin.post("/v1/backup/status", &())
 }
 
+/// That each part is saved up to a moment does not say that all before it is still there.
+fn check_restorable(admin: &AdminClient, moment: WallTime) -> anyhow::Result<()> {
+    let path = format!("/v1/backup/status?restorable={}", moment.0);
+    admin.post::<BackupStatus>(&path, &()).map(drop)
+}
+
 /// The map and each shard, with how far it is saved.
 fn parts(status: &BackupStatus) -> impl Iterator<Item = (String, Option<WallTime>)> {
     let shards = status.shards.iter().map(|(shard, &time)| (shard.to_string(), time));
@@ -116,7 +122,13 @@ fn wait(admin: &AdminClient, timeout: Duration) -> anyhow::Result<WallTime> {
             Ok(status) => {
                 status.plan.as_ref().context("backups are off; use `stratum backup start`")?;
                 match waiting.note(&status) {
-                    Ok(moment) => return Ok(moment),
+                    Ok(moment) => match check_restorable(admin, moment) {
+                        Ok(()) => return Ok(moment),
+                        Err(why) => {
+                            waiting = Waiting::default();
+                            why.to_string()
+                        }
+                    },
                     Err(awaited) => awaited,
                 }
             }

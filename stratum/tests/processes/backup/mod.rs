@@ -1,6 +1,7 @@
 //! `stratum backup` and `stratum restore`.
 
 mod elsewhere;
+mod losses;
 mod s3;
 mod tables;
 

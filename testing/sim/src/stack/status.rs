@@ -142,7 +142,7 @@ pub fn backup_status_has_every_shard_of_the_saved_map(sim: &Sim) -> Result<(), S
         sim.sleep(NOTICE_TIME).await;
 
         let slow = backups(node.clone(), NOTICE_TIME);
-        let (status, (child, split_ended)) = futures::join!(slow.status(), async {
+        let (status, (child, split_ended)) = futures::join!(slow.status(None), async {
             sim.sleep(sim.between(ms(0)..NOTICE_TIME / 2)).await;
             (node.split_shard(shard).await.expect("nothing has failed"), node.host().logical_time())
         });

@@ -132,3 +132,14 @@ fn an_import_that_is_killed_resumes_and_its_rows_keep_their_versions_through_spl
     }
     assert!(rows(&cluster, "t") == before);
 }
+
+#[test]
+fn a_row_that_expires_at_zero_is_imported_for_good() {
+    let cluster = start(1, &[]);
+    let path = cluster.folder().join("rows.jsonl");
+    fs::write(&path, r#"{"partition": "p", "columns": {}, "expires_at_ms": 0}"#).unwrap();
+    printed(&cluster, &arguments(&["create", "t"]));
+    printed(&cluster, &arguments(&["import", "t", path.to_str().unwrap()]));
+    let rows = rows(&cluster, "t");
+    assert!(rows.len() == 1 && rows[0]["expires_at_ms"].is_null(), "{rows:?}");
+}

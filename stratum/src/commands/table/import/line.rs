@@ -32,6 +32,7 @@ struct Written {
     #[serde(default)]
     sort: Option<Json>,
     columns: BTreeMap<String, Json>,
+    /// Zero is never, as in `table.proto`.
     expires_at_ms: Option<u64>,
     /// An export has it. The table gives the row a new one.
     #[serde(rename = "version")]
@@ -62,9 +63,10 @@ pub fn parse(text: &[u8], number: u64) -> Result<Option<Line>, String> {
     if bytes > ROW_BYTES_MAX {
         return Err(format!("the row has about {bytes} bytes, and may have {ROW_BYTES_MAX}"));
     }
-    let put = Mutation::put(sort.clone(), columns).ttl(row.expires_at_ms.map(time_left));
+    let ttl = row.expires_at_ms.filter(|&at| at > 0).map(time_left);
+    let put = Mutation::put(sort.clone(), columns).ttl(ttl);
     let bytes = bytes + COLUMN_OVERHEAD_MAX + partition.len() + sort.len();
-    let expires = row.expires_at_ms.is_some();
+    let expires = ttl.is_some();
     Ok(Some(Line { number, key: Key { partition, sort }, put, expires, bytes }))
 }
 

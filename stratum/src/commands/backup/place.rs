@@ -26,7 +26,7 @@ pub struct Place {
 pub struct Moment {
     #[command(flatten)]
     pub place: Place,
-    /// In UTC, such as 2027-01-31T09:30:00.250Z [default: the latest that there is]
+    /// Such as 2027-01-31T09:30:00.250Z; in UTC unless it ends like +02:00 [default: the latest that there is]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     at: Option<WallTime>,
 }
@@ -77,6 +77,51 @@ pub fn shown(time: WallTime) -> String {
     format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_millis(time.0)).to_string()
 }
 
+/// `humantime` passes over whatever follows a fraction, so the zone is taken off first.
 fn parse_time(text: &str) -> anyhow::Result<WallTime> {
-    Ok(WallTime(0) + parse_rfc3339_weak(text)?.duration_since(SystemTime::UNIX_EPOCH)?)
+    let after_seconds = text.get("2027-01-31T09:30:00".len()..).unwrap_or_default();
+    let is_digit = |it: char| it.is_ascii_digit();
+    let zone =
+        after_seconds.strip_prefix('.').map_or(after_seconds, |it| it.trim_start_matches(is_digit));
+    let local = parse_rfc3339_weak(&text[..text.len() - zone.len()])?;
+    let ahead = minutes_ahead(zone).context("end the time with Z, or with a zone like +02:00")?;
+    let local = local.duration_since(SystemTime::UNIX_EPOCH)?.as_millis() as u64;
+    local.checked_add_signed(-ahead * 60_000).map(WallTime).context("it is before 1970")
+}
+
+fn minutes_ahead(zone: &str) -> Option<i64> {
+    let number = |digits: [u8; 2], limit| {
+        let value = |sum, digit: &u8| Some(10 * sum + i64::from(char::from(*digit).to_digit(10)?));
+        digits.iter().try_fold(0, value).filter(|&number| number < limit)
+    };
+    match *zone.as_bytes() {
+        [] | [b'Z'] => Some(0),
+        [sign @ (b'+' | b'-'), h1, h2, b':', m1, m2] => {
+            let minutes = 60 * number([h1, h2], 24)? + number([m1, m2], 60)?;
+            Some(if sign == b'+' { minutes } else { -minutes })
+        }
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_times_zone_is_obeyed_or_the_time_is_refused() {
+        let parsed = |end: &str| parse_time(&format!("2027-01-31T11:30:00{end}")).ok().map(shown);
+        for (end, utc) in [
+            (".250+02:00", "09:30:00.250"),
+            (".250999-05:30", "17:00:00.250"),
+            ("+02:00", "09:30:00.000"),
+            (".25Z", "11:30:00.250"),
+            ("", "11:30:00.000"),
+        ] {
+            assert_eq!(parsed(end), Some(format!("2027-01-31T{utc}Z")), "{end}");
+        }
+        for end in [".250+0200", ".250+02", ".250 CET", ".250Z+02:00", "+24:00", ".2é", "5"] {
+            assert_eq!(parsed(end), None, "{end}");
+        }
+    }
 }

@@ -140,6 +140,8 @@ fn values_and_keys_come_back_exactly_and_mistakes_are_explained() {
         (r#"DELETE tables/t/rows/p/s {"if_version": 9}"#, 400, "takes no body"),
         ("PUT tables/t/rows/p/s", 400, "send a body like"),
         (r#"PUT tables/t/rows/p/s {"n": 99999999999999999999}"#, 400, "column n is too large"),
+        (r#"PUT tables/t/rows/p/s {"n": -1e999}"#, 400, "column n is too large"),
+        (r#"PUT tables/t/rows/p/s {"n": {"real": "1e999"}}"#, 400, "column n is too large"),
         (r#"PUT tables/t/rows/p/s {"n": [1]}"#, 400, "must be text"),
         (r#"POST tables/t/rows/p [{"put": {}, "delete": true}]"#, 400, "one of"),
         ("PUT tables/t/rows/p/s?request=1 {}", 400, "POST /v1/sessions"),
@@ -193,4 +195,33 @@ fn pages_follow_one_another_and_a_watch_sees_each_write_once() {
         curl.ok(request);
     }
     assert_eq!(curl.ok("GET tables"), json!({"tables": []}));
+}
+
+#[test]
+fn a_plus_in_an_option_is_not_taken_for_a_space() {
+    let cluster = start(1, &[]);
+    let curl = Curl::new(&cluster, "root");
+    curl.ok("PUT tables/t");
+    curl.ok("PUT tables/t/rows/p/c+d {}");
+    curl.fails("GET tables/t/rows/p?from=c+d&to=c+e", 400, "%2B");
+    assert_eq!(curl.sorts("tables/t/rows/p?from=c%2Bd&to=c%2Be"), ["c+d"]);
+}
+
+#[test]
+fn all_nans_are_one_value_that_is_in_no_range() {
+    let cluster = start(1, &[]);
+    let curl = Curl::new(&cluster, "root");
+    curl.ok("PUT tables/t");
+    curl.ok("PUT tables/t/indexes/v");
+    let reals = ["-NaN", "-inf", "5", "25", "inf", "NaN"];
+    for real in reals {
+        curl.ok(&format!(r#"PUT tables/t/rows/p/{real} {{"v": {{"real": "{real}"}}}}"#));
+    }
+    let query = |options: &str| format!("tables/t/indexes/v/rows?limit=1&{options}");
+    let nan = "%7B%22real%22:%22NaN%22%7D";
+    assert_eq!(curl.sorts(&query("from:=20.0")), ["25", "inf"]);
+    assert_eq!(curl.sorts(&query("to:=20.0")), ["-inf", "5"]);
+    assert_eq!(curl.sorts(&query(&format!("equals:={nan}"))), ["-NaN", "NaN"]);
+    assert_eq!(curl.sorts(&query("")), reals);
+    curl.fails(&format!("GET {}", query(&format!("to:={nan}"))), 400, "not NaN");
 }

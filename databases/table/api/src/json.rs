@@ -54,7 +54,7 @@ enum Object {
 /// It takes the text, since a JSON parser would round a number. The error follows a column's name.
 pub fn parse_value(json: &str) -> Result<Value, &'static str> {
     const KINDS: &str = r#"must be text, a number, true, false, {"hex": "…"} or {"real": "…"}"#;
-    let real = |text: &str| text.parse().map(Kind::Real).map_err(|_| KINDS);
+    let real = |text: &str| parse_real(text).map(Kind::Real);
     let kind = match json.as_bytes().first() {
         Some(b'"') => Kind::Text(serde_json::from_str(json).map_err(|_| KINDS)?),
         Some(b'{') => match serde_json::from_str(json).map_err(|_| KINDS)? {
@@ -68,6 +68,13 @@ pub fn parse_value(json: &str) -> Result<Value, &'static str> {
         _ => Kind::Flag(json.parse().map_err(|_| KINDS)?),
     };
     Ok(Value { kind: Some(kind) })
+}
+
+/// Rust rounds a number that is too large to infinity. Here that has to be spelt out.
+pub fn parse_real(text: &str) -> Result<f64, &'static str> {
+    let has_digits = text.contains(|it: char| it.is_ascii_digit());
+    let real = text.parse().ok().filter(|real: &f64| real.is_finite() || !has_digits);
+    real.ok_or("is too large for a real, or is not one")
 }
 
 /// The error follows "the sort key".

@@ -140,6 +140,6 @@ fn bounds(query: &pb::QueryIndexRequest) -> Result<Bounds, Failure> {
         [None, from, to] => Bounds::between(from, to),
         _ => None,
     };
-    let why = "give a value for `equals`, or else values of one kind for `from` and `to`";
+    let why = "give a value for `equals`, or else values of one kind, not NaN, for `from` and `to`";
     bounds.filter(|_| is_whole).ok_or_else(|| Code::Invalid.because(why))
 }

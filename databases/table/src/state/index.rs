@@ -129,23 +129,35 @@ pub struct Bounds {
     values: (Vec<u8>, Vec<u8>),
     /// The same for entries, which have only the start of a long value.
     entries: (Vec<u8>, Vec<u8>),
+    /// Entries go by a real's bits, which puts NaNs on both sides of the numbers.
+    is_for_nans: bool,
 }
 
 impl Bounds {
     pub fn equal_to(value: &Kind) -> Self {
+        if is_nan(value) {
+            let kind = ordered(value, 0)[0];
+            let reals = (vec![kind], vec![kind + 1]);
+            return Self { values: reals.clone(), entries: reals, is_for_nans: true };
+        }
         let around = |bytes_max| {
             let value = ordered(value, bytes_max);
             (value.clone(), keys::after(&value).to_vec())
         };
-        Self { values: around(usize::MAX), entries: around(INDEXED_BYTES_MAX) }
+        Self { values: around(usize::MAX), entries: around(INDEXED_BYTES_MAX), is_for_nans: false }
     }
 
-    /// A missing bound is the end of the other's kind. There are none if the two differ in kind.
+    /// A missing bound is the end of the other's kind. There are none if the two differ in kind,
+    /// or one is NaN, which is neither less nor more than anything.
     pub fn between(from: Option<&Kind>, to: Option<&Kind>) -> Option<Self> {
+        if [from, to].into_iter().flatten().any(is_nan) {
+            return None;
+        }
         let kinds = [from, to].map(|bound| bound.map(|value| ordered(value, 0)[0]));
         let (first, end) = match kinds {
             [None, None] => (vec![], vec![0xff]),
             [Some(one), Some(other)] if one != other => return None,
+            _ if matches!(from.or(to), Some(Kind::Real(_))) => real_numbers(),
             [Some(kind), _] | [_, Some(kind)] => (vec![kind], vec![kind + 1]),
         };
         let [from, to] = [from, to].map(|bound| bound.map(Self::equal_to));
@@ -156,8 +168,19 @@ impl Bounds {
             let is_whole = to.values == to.entries;
             (to.values.0, if is_whole { to.entries.0 } else { to.entries.1 })
         });
-        Some(Self { values: (values_from, values_to), entries: (entries_from, entries_to) })
+        let (values, entries) = ((values_from, values_to), (entries_from, entries_to));
+        Some(Self { values, entries, is_for_nans: false })
     }
+}
+
+fn is_nan(value: &Kind) -> bool {
+    matches!(value, Kind::Real(real) if real.is_nan())
+}
+
+/// The first of the reals that are not NaN, and what comes after the last.
+fn real_numbers() -> (Vec<u8>, Vec<u8>) {
+    let [first, last] = [f64::NEG_INFINITY, f64::INFINITY].map(|it| ordered(&Kind::Real(it), 0));
+    (first, keys::after(&last).to_vec())
 }
 
 /// The rows whose `column` is within `bounds`, in the order of its values, as `Row` messages.
@@ -189,6 +212,12 @@ impl Listing for IndexedRows {
     fn item(&self, view: &View, entry: &[u8], _: Bytes) -> Result<Option<Bytes>, Fault> {
         let parts = address_start(entry).and_then(|start| entry.split_at_checked(start));
         let (before, address) = parts.ok_or_else(keys::too_short)?;
+        if self.bounds.is_for_nans {
+            let (first, end) = real_numbers();
+            if (&first[..]..&end[..]).contains(&&before[VALUE_START..]) {
+                return Ok(None);
+            }
+        }
         let row = view.get(&Space::Rows.key(keys::table_of(entry)?, &[address]))?.map(StoredRow);
         let row = row.ok_or_else(|| Fault::Damaged("an index entry has no row".into()))?;
         let may_be_cut = before.len() - VALUE_START > INDEXED_BYTES_MAX;

@@ -47,7 +47,10 @@ fn parse_literal(text: &str) -> Option<Value> {
         // An integer that is too large is refused, and not rounded to a real.
         text.parse().ok().map(Value::Integer)
     } else {
-        text.parse().ok().map(Value::Flag).or_else(|| text.parse().ok().map(Value::Real))
+        text.parse()
+            .ok()
+            .map(Value::Flag)
+            .or_else(|| stratum_table_api::json::parse_real(text).ok().map(Value::Real))
     }
 }
 
@@ -108,7 +111,9 @@ mod tests {
 
     #[test]
     fn a_column_that_could_be_misread_is_refused() {
-        for column in ["plain", "a:=", "a:=ada", "a:=9223372036854775808", "a:=0xf", "a@/no/file"] {
+        for column in
+            ["plain", "a:=", "a:=ada", "a:=9223372036854775808", "a:=1e999", "a:=0xf", "a@/no/file"]
+        {
             assert!(parse_column(column).is_err(), "{column}");
         }
     }

@@ -40,8 +40,12 @@ impl Call {
         query: &str,
         body: Bytes,
     ) -> Result<Self, Failed> {
+        // A form writes a space so, and in a path it is itself. Either guess could miss rows.
+        if query.contains('+') {
+            return Err(invalid("an option has a `+`; write a plus as %2B, and a space as %20"));
+        }
         let mut parameters = BTreeMap::new();
-        for pair in query.replace('+', " ").split('&').filter(|pair| !pair.is_empty()) {
+        for pair in query.split('&').filter(|pair| !pair.is_empty()) {
             let (name, value) = pair.split_once('=').unwrap_or((pair, ""));
             if parameters.insert(super::text(name)?, super::bytes(value)).is_some() {
                 return Err(invalid(format!("`{name}` is given twice; give it once")));

@@ -225,3 +225,36 @@ fn all_nans_are_one_value_that_is_in_no_range() {
     assert_eq!(curl.sorts(&query("")), reals);
     curl.fails(&format!("GET {}", query(&format!("to:={nan}"))), 400, "not NaN");
 }
+
+/// Two clusters whose tables have the same name, ID and versions.
+fn twins() -> [(ScratchCluster, Curl); 2] {
+    [(); 2].map(|()| {
+        let cluster = start(1, &[]);
+        let curl = Curl::new(&cluster, "root");
+        fill(&curl);
+        (cluster, curl)
+    })
+}
+
+fn fill(curl: &Curl) {
+    for path in ["t", "t/indexes/n", "t/feed?retention_ms=3600000"] {
+        curl.ok(&format!("PUT tables/{path}"));
+    }
+    for sort in ["a", "b"] {
+        curl.ok(&format!(r#"PUT tables/t/rows/p/{sort} {{"n": 1}}"#));
+    }
+}
+
+#[test]
+fn a_page_is_not_taken_by_another_cluster_or_by_a_later_table_of_its_name() {
+    let [(_one, curl), (_other, elsewhere)] = twins();
+    let requests = ["GET tables/t/rows?limit=1", "GET tables/t/indexes/n/rows?limit=1"];
+    let requests = requests.map(|first| format!("{first}&page={}", curl.token(first, "next")));
+    for request in &requests {
+        assert_eq!(curl.ok(request)["rows"][0]["sort"], "b");
+        elsewhere.fails(request, 400, "first page");
+    }
+    curl.ok("DELETE tables/t");
+    fill(&curl);
+    requests.iter().for_each(|request| curl.fails(request, 400, "first page"));
+}

@@ -1,11 +1,12 @@
 //! Listing the keys of a whole dataset, a page at a time.
 //!
-//! A cursor is what follows the listing's prefix in the first key that has not been looked at. It
-//! names no shard, so it means the same on every node, before and after any split or move. No
-//! replica keeps anything between pages.
+//! A `cursor` has what follows the listing's prefix in the first key to look at. It names its
+//! cluster and dataset but no shard, so it means the same on every node, before and after any split
+//! or move. No replica keeps anything between pages.
 //!
 //! `share` is what one shard does for a page. This file puts the shares together.
 
+mod cursor;
 mod share;
 
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use stratum_stack::{
 };
 use stratum_types::wire::Wire;
 
+use self::cursor::Stamp;
 use self::share::{Room, Share, ShareQuery};
 use crate::Served;
 use crate::fan_out::{Asking, OnSlice};
@@ -83,7 +85,8 @@ impl<D: Database> Served<D> {
     ///
     /// Over all the pages, no key comes twice, and none is missed that was there all along. Each
     /// item shows every write that anyone was told of before its page was asked for. The items of
-    /// different shards or pages are not from one moment.
+    /// different shards or pages are not from one moment. The cursor of another listing, as of a
+    /// dataset that was dropped and made again, is `Invalid`.
     pub async fn read_all<L: Listing<Database = D>>(
         &self,
         name: &str,
@@ -96,16 +99,32 @@ impl<D: Database> Served<D> {
         // As a part of the query, of its job, and of the first key that a shard looks for.
         let _charge = self.account.try_hold(3 * cursor.len()).map_err(over_budget)?;
         let items = if limit == 0 { PAGE_ITEMS_MAX } else { limit.min(PAGE_ITEMS_MAX) };
-        let (from, room) = (Bytes::copy_from_slice(cursor), Room { items, bytes: PAGE_BYTES_MAX });
+        let (from, given) = cursor::parse(cursor);
+        let (from, room) = (Bytes::copy_from_slice(from), Room { items, bytes: PAGE_BYTES_MAX });
         let query = &ShareQuery { listing, from, room };
+        let stamp_of =
+            |it: &Dataset| Stamp::of(self.shared.peers.owner().cluster(), it.id, L::NAME);
+        let fits = |dataset: &Dataset| given.is_none_or(|given| given == stamp_of(dataset));
+        if self.known(name).is_some_and(|dataset| !fits(&dataset)) {
+            // It may be this node's map that is out of date, and not the cursor.
+            self.refresh().await?;
+        }
         let read = |dataset: Arc<Dataset>| async move {
-            match L::IS_IN_HASH_ORDER {
-                true => self.first_share(&dataset, query).await,
-                false => self.merged_shares(&dataset, query).await,
+            if !fits(&dataset) {
+                return Err(FailureKind::Invalid.because(format!(
+                    "the page is of another listing or cluster, or {name:?} has been dropped and \
+                     made again; begin with the first page"
+                )));
             }
+            let Share { items, next } = match L::IS_IN_HASH_ORDER {
+                true => self.first_share(&dataset, query).await?,
+                false => self.merged_shares(&dataset, query).await?,
+            };
+            let last = items.last().map(|(position, _)| &position[..]);
+            let next = next.map(|next| stamp_of(&dataset).cursor(last, &next));
+            Ok(Page { items: items.into_iter().map(|(_, item)| item).collect(), next })
         };
-        let Share { items, next } = self.with_dataset(name, read).await?;
-        Ok(Page { items: items.into_iter().map(|(_, item)| item).collect(), next })
+        self.with_dataset(name, read).await
     }
 
     /// That of the first shard, from the cursor's on, that has anything.

@@ -24,6 +24,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [Sessions under a flood, and after a wrong clock](sessions-under-floods-and-wrong-clocks.md)
 - [Isolating apply, and skipping an entry](isolating-apply.md)
 - [Bounded work](bounded-work.md)
+- [Mending `apply` without changing old entries](raising-the-format.md)
 - [Wide rows and bare logs](wide-rows-and-bare-logs.md)
 - [Splitting a shard by forking its store](splitting-by-forking.md)
 - [Many snapshots at once](many-snapshots-at-once.md)
@@ -92,3 +93,47 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The fourth audit](fourth-audit.md)
 - [What one client cost on the serving path](costs-on-the-serving-path.md)
 - [Bytes in flight](bytes-in-flight.md)
+
+**Bugs of the last round**, worst first, and then those that were found on the way
+- [A1: writes after a failed sync reached no disk](bug-a1-failed-sync.md)
+- [A2: the first node of a cluster that grew from one](bug-a2-grown-first-node.md)
+- [A3, in the log: one failed read deleted entries](bug-a3-log-read-error.md)
+- [A store was given up before another copy was sure](bug-a3-store-given-up.md)
+- [A4: a backup that could not be restored passed for a good one](bug-a4-backup-unrestorable.md)
+- [A5: a log on etcd left its earlier entries behind](bug-a5-old-entries-left-behind.md)
+- [A5: a log on etcd was trimmed on two stores' word](bug-a5-trim-on-two-stores.md)
+- [A7: a parent that went back served its child's old rows](bug-a7-parent-takes-back-its-childs-rows.md)
+- [A7: `recover` believed an old map](bug-a7-recover-on-an-old-map.md)
+- [A8: an import deleted rows that never expire](bug-a8-import-expiry-zero.md)
+- [Of two wall clocks, the slow one won](bug-a9-two-wall-clocks.md)
+- [B1: a command of `stratum ns lock` ran beside the next holder's](bug-b1-command-outlived-its-lock.md)
+- [B1: a ZooKeeper client believed in a session that had ended](bug-b1-zookeeper-session-outlived-or-lost.md)
+- [B2: "nothing changed" was said of a write that took effect](bug-b2-refused-while-in-doubt.md)
+- [B3: `LeaseRevoke` named another write's revision](bug-b3-revocation-named-another-revision.md)
+- [B4: a restore ignored its time's zone](bug-b4-restore-zone.md)
+- [B5: a page went on in another table](bug-b5-page-of-another-table.md)
+- [A frozen leaseholder trusted its steady clock alone](bug-b6-frozen-leaseholder.md)
+- [A new shard had leases, though they were switched off](bug-b6-new-shard-has-leases.md)
+- [B8: a recursive watch missed a deletion in silence](bug-b8-forgotten-deletion-untold.md)
+- [B9: a different write under a used ID was acknowledged, and dropped](bug-b9-request-id-reused.md)
+- [B10: success that was not](bug-b10-success-that-is-not.md)
+- [B11: values changed or matched in silence](bug-b11-values-changed.md)
+- [C1: retries of a large answer took gigabytes](bug-c1-retries-of-large-answers.md)
+- [C2: a client could use another's session](bug-c2-session-of-another-client.md)
+- [C5: one lease ID stopped large deletions, watches and compaction for good](bug-c5-lease-took-the-deletions-timer.md)
+- [C7: fencing locks filled the disks for good](bug-c7-fences-fill-disks.md)
+- [C8: a malformed Txn swelled a hundredfold](bug-c8-malformed-txn-swelled.md)
+- [C9: a revocation deleted a key beyond its sender's rights](bug-c9-revocation-deleted-a-foreign-key.md)
+- [C10: a restored watch named deleted nodes that an ACL hid](bug-c10-watch-named-hidden-deletions.md)
+- [C11: leases took memory with no bound](bug-c11-leases-filled-memory.md)
+- [The stores' indexes took memory with no bound](bug-c11-long-keys.md)
+- [C12: folding the sessions stalled a shard](bug-c12-session-folds-stall.md)
+- [One slow or small node had a shard refuse writes for want of space](bug-d11-one-node-fills-the-shard.md)
+- [D13: a local log could not be recovered](bug-d13-local-log-cannot-be-recovered.md)
+- [D13: `recover` waited an hour for a replica that had left](bug-d13-recover-waits-for-leaver.md)
+- [A dropped table's space did not come back after a restart](bug-e1-space-not-reclaimed.md)
+- [E5: status rested for as long as a pause](bug-e5-rest-after-pause.md)
+- [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)
+- [TTL nodes took memory with no bound](bug-new-ttl-nodes-filled-memory.md)
+- [`shard split` failed while the split went on](bug-split-fails-while-it-goes-on.md)
+- [Tests that failed on a busy machine](bug-tests-on-a-busy-machine.md)

@@ -1,14 +1,16 @@
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::sessions::{Ended, InOrder, SessionId, Sessions, Settings, WriteId};
 use stratum_layers::time::Time;
 use stratum_stack::FailureKind::{self, Expired, Invalid};
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
-use stratum_stack::{Abort, Answer, Attachment, Database, DatasetId, Stack, Txn};
+use stratum_stack::{Abort, Answer, Attachment, Database, DatasetId, Format, Stack, Txn};
 use stratum_types::NodeId;
 
 const SECRET: &[u8] = b"the cluster's secret";
@@ -89,7 +91,56 @@ fn a_retry_gets_the_first_answer_even_if_that_was_a_rejection() {
         let too_much = Add { counter: 0, amount: u64::MAX };
         assert_eq!(send(&shard, 1, too_much, id(session, 2)).await, Ok(Err(Overflow)));
         flush_and_restart(&mut shard, 2).await;
-        assert_eq!(send(&shard, 2, ONE, id(session, 2)).await, Ok(Err(Overflow)));
+        assert_eq!(send(&shard, 2, too_much, id(session, 2)).await, Ok(Err(Overflow)));
+        // Had the rejection not been kept, this would be applied.
+        assert_eq!(send(&shard, 2, ONE, id(session, 2)).await, Err(Invalid));
+    });
+}
+
+/// Has the pages folded into rows, by writing in many other sessions.
+async fn fold(sim: &Sim, shard: &TestShard) {
+    let (folds, other) = (sim.marked("sessions.folded"), Add { counter: 1, amount: 1 });
+    while sim.marked("sessions.folded") == folds {
+        join_all((0..500).map(|_| send(shard, 1, other, id(open(shard, 1), 1)))).await;
+    }
+}
+
+#[test]
+fn another_write_under_a_used_id_is_refused_and_the_first_keeps_its_answer() {
+    with_shard(brief(), async |sim, mut shard| {
+        let (session, two) = (open(&shard, 1), Add { amount: 2, ..ONE });
+        assert_eq!(send(&shard, 1, ONE, id(session, 1)).await, Ok(Ok(1)));
+        // From a page, and then from a row.
+        for _ in 0..2 {
+            flush_and_restart(&mut shard, 2).await;
+            for node in [1, 2] {
+                assert_eq!(send(&shard, node, two, id(session, 1)).await, Err(Invalid));
+                assert_eq!(send(&shard, node, ONE, id(session, 1)).await, Ok(Ok(1)));
+            }
+            fold(sim, &shard).await;
+        }
+    });
+}
+
+#[test]
+fn a_write_from_before_an_upgrade_keeps_its_answer() {
+    let (sim, newest) = (Sim::new(0), Arc::new(Mutex::new(Format::First)));
+    let build = newest.clone();
+    let stack = move |parts| {
+        let below = Stack::over(parts).newest_format(*build.lock()).layer(Time::new);
+        below.layer(Batching::new).layer(Sessions::new).serve(Counters)
+    };
+    sim.run(async {
+        let mut shard = TestShard::start(&sim, 1, stack).await;
+        let session = open(&shard, 1);
+        assert_eq!(send(&shard, 1, ONE, id(session, 1)).await, Ok(Ok(1)));
+        fold(&sim, &shard).await;
+        *newest.lock() = Format::Second;
+        flush_and_restart(&mut shard, 1).await;
+        for request in [1, 2, 1, 2] {
+            assert_eq!(send(&shard, 1, ONE, id(session, request)).await, Ok(Ok(request)));
+        }
+        assert_eq!(shard.replica(1).format(), Format::Second);
     });
 }
 
@@ -245,6 +296,40 @@ fn only_an_issued_session_parses() {
     }
 }
 
+/// The last ten bits of a session's name are a hash of its client's.
+fn has_same_owner(one: SessionId, other: SessionId) -> bool {
+    let owner = |id: SessionId| u16::from_be_bytes([id.to_bytes()[14], id.to_bytes()[15]]) % 1024;
+    owner(one) == owner(other)
+}
+
+#[test]
+fn a_session_serves_only_the_client_that_opened_it() {
+    with_shard(Settings { is_for_one_sender: true, ..brief() }, async |sim, mut shard| {
+        let write = async |shard: &TestShard, sender: &str, id: WriteId| {
+            let counters = shard.database::<Counters>(2);
+            counters.propose(&ONE).sent_by(sender).with(id).await.map_err(|it| it.kind)
+        };
+        let session = open_as("ada", &shard);
+        assert_eq!(write(&shard, "mallory", id(session, 1)).await, Err(Expired));
+        assert_eq!(write(&shard, "ada", id(session, 1)).await, Ok(Ok(1)));
+
+        let mut names = (0..).map(|number| format!("mallory-{number}"));
+        let twin = names.find(|name| has_same_owner(open_as(name, &shard), session)).unwrap();
+        // From a page, and then from a row.
+        for next in [2, 3] {
+            flush_and_restart(&mut shard, 2).await;
+            let settling = WriteId { session, request: 9, settled_below: 9 };
+            for id in [id(session, 1), id(session, next), settling] {
+                assert_eq!(write(&shard, "mallory", id).await, Err(Expired));
+                assert_eq!(write(&shard, &twin, id).await, Err(Expired));
+            }
+            assert_eq!(write(&shard, "ada", id(session, 1)).await, Ok(Ok(1)));
+            assert_eq!(write(&shard, "ada", id(session, next)).await, Ok(Ok(next)));
+            fold(sim, &shard).await;
+        }
+    });
+}
+
 fn turn(session: u64, epoch: u64, sequence: u64) -> InOrder {
     InOrder { session, epoch, sequence }
 }
@@ -328,5 +413,55 @@ fn replicas_store_the_same_wherever_their_runs_end() {
         let expected = shard.contents(1).await;
         assert!(shard.contents(2).await == expected && shard.contents(3).await == expected);
         assert!(sim.marked("sessions.folded") >= 3 && sim.marked("sessions.forgot") > 0);
+    });
+}
+
+/// Their windows are stored in parts. n2 restarts again and again, and must fold as n1 does.
+#[test]
+fn sessions_with_many_answers_lose_none_and_leave_nothing_behind() {
+    with_shard(Settings { session_bytes_max: 40_000, ..brief() }, async |sim, mut shard| {
+        let mut sessions = [(); 4].map(|()| (open_as("lazy", &shard), 0, BTreeMap::new()));
+        for round in 0..30 {
+            for (session, settled_below, answers) in &mut sessions {
+                if sim.chance(0.1) {
+                    *settled_below = round * 100 - sim.below(round * 100 + 1).min(300);
+                }
+                let (session, settled_below) = (*session, *settled_below);
+                let mut requests = Vec::from_iter(round * 100..round * 100 + sim.below(100));
+                sim.shuffle(&mut requests);
+                let write =
+                    |&request| send(&shard, 1, ONE, WriteId { session, request, settled_below });
+                answers.extend(
+                    requests.iter().copied().zip(join_all(requests.iter().map(write)).await),
+                );
+            }
+            if sim.chance(0.7) {
+                fold(sim, &shard).await;
+            }
+            if sim.chance(0.4) {
+                flush_and_restart(&mut shard, 2).await;
+                shard.assert_same_contents(1, 2).await;
+            }
+        }
+        for (session, _, answers) in &sessions {
+            let retry = |node| answers.keys().map(move |&request| (node, id(*session, request)));
+            let retry = |node| join_all(retry(node).map(|(node, id)| send(&shard, node, ONE, id)));
+            let (at_first, at_second) = (retry(1).await, retry(2).await);
+            let is_right =
+                |(again, first): (&Told, &Told)| again == first || *again == Err(Expired);
+            assert!(at_first == at_second && at_first.iter().zip(answers.values()).all(is_right));
+        }
+
+        // A part that outlived its session would bring that back at the next start.
+        sim.sleep(MINUTE * 20).await;
+        for _ in 0..sessions.len() {
+            send(&shard, 1, ONE, id(open_as("lazy", &shard), 0)).await.unwrap().unwrap();
+        }
+        fold(sim, &shard).await;
+        flush_and_restart(&mut shard, 2).await;
+        for (session, ..) in sessions {
+            assert_eq!(send(&shard, 2, ONE, id(session, 10_000)).await, Err(Expired));
+        }
+        shard.assert_same_contents(1, 2).await;
     });
 }

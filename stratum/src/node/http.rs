@@ -48,6 +48,7 @@ fn administration(node: &Node, config: &Config) -> Router<Node> {
         .route("/v1/shards/{id}/switch", post(switch_log))
         .route("/v1/shards/{id}/move", post(move_shard))
         .route("/v1/shards/{id}/layers/{layer}", post(switch_layer))
+        .route("/v1/layers/{layer}", post(switch_layer_everywhere))
         .merge(super::grants::routes())
         .merge(super::backups::routes(node))
         .merge(super::members::routes(config))
@@ -64,6 +65,9 @@ pub struct Status {
     /// Whose view this is.
     pub node: NodeId,
     pub cluster: String,
+    /// Of the process that answered.
+    #[serde(default)]
+    pub pid: u32,
     /// What is wrong or under way, worst first.
     pub findings: Vec<Finding>,
     pub meta_store: stratum_meta::Status,
@@ -152,14 +156,15 @@ async fn metrics(State(node): State<Node>) -> impl IntoResponse {
 async fn status(State(node): State<Node>) -> Json<Status> {
     let overview = node.overview().await;
     let findings = findings::of(&overview);
-    let Overview { meta_store, meta_store_down, nodes, shards } = overview;
+    let Overview { meta_store, meta_store_down, nodes, shards, .. } = overview;
     let describe = |status: ShardStatus| {
         let tables = status.datasets.get("table").cloned().unwrap_or_default();
         Shard { databases: databases_on(&status), tables, status }
     };
     let shards = shards.into_iter().map(describe).collect();
     let (node, cluster) = (node.id(), node.peers().identity().cluster.clone());
-    Json(Status { node, cluster, findings, meta_store, meta_store_down, nodes, shards })
+    let pid = std::process::id();
+    Json(Status { node, cluster, pid, findings, meta_store, meta_store_down, nodes, shards })
 }
 
 /// Ours are named even while no replica answers. An extension's are known only from its replicas.
@@ -242,6 +247,14 @@ async fn switch_log(
     Json(LogSwitch { to, only_on }): Json<LogSwitch>,
 ) -> Reply {
     reply(node.switch_log(shard, to, only_on).await)
+}
+
+async fn switch_layer_everywhere(
+    State(node): State<Node>,
+    Path(layer): Path<String>,
+    Json(Switch { on }): Json<Switch>,
+) -> Reply<Vec<LogId>> {
+    reply(node.switch_layer_everywhere(layer, on).await.map(Vec::from_iter))
 }
 
 async fn switch_layer(

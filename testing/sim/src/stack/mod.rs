@@ -18,7 +18,9 @@
 //! stalls     disks that hang or fill, and replicas that halt, one at a time, in runs of their own
 //! tables     a table with a feed, an index and rows that expire, in runs of their own
 //! upkeep     repairs, drains and a controller that is struck at each step, in runs of their own
+//! growth     a cluster that grew from one node, which returns on a wrong disk, in runs of their own
 //! status     what an operator is told of a quiet cluster in trouble, in runs of their own
+//! recovery   `recover` on a map or a store that is out of date, and a slow split, in runs of their own
 //! wide       shards of twenty replicas, in runs of their own
 //! scenarios  tests that go straight to what few seeds would find
 //! fan_out    tests of listings, settings and drops over all shards, with a small database of their own
@@ -30,6 +32,7 @@ mod direct;
 mod ending;
 #[cfg(test)]
 mod fan_out;
+mod growth;
 mod history;
 mod inspector;
 pub mod kit;
@@ -38,6 +41,7 @@ mod namesake;
 mod namespace;
 mod node;
 mod operator;
+pub mod recovery;
 #[cfg(test)]
 mod scenarios;
 mod serving;
@@ -67,6 +71,7 @@ use stratum_types::NodeId;
 
 use self::calling::{BARRIER_READ, LEASE_READ};
 use self::direct::DirectClients;
+pub use self::growth::simulate_growth;
 use self::inspector::Digests;
 use self::kv::EtcdClients;
 use self::namespace::ZooKeeperClients;
@@ -107,6 +112,8 @@ enum Hazard {
     FrozenClocks,
     /// One replica's state goes wrong, and only the checksum layer can tell.
     Divergence,
+    /// Every replica of a shard takes its sound store for damaged, as after a database's bug.
+    Misread,
     /// Nodes stay up and make no progress, and nothing else goes wrong.
     Stall,
 }
@@ -118,6 +125,14 @@ pub fn simulate(sim: &Sim) -> Result<(), String> {
 /// As [`simulate`], while the table's shards split.
 pub fn simulate_splits(sim: &Sim) -> Result<(), String> {
     run(sim, |sim| StackSystem::draw(sim).with_splits())
+}
+
+/// As [`simulate`], while all of a shard's replicas meet what looks like damage.
+pub fn simulate_misreads(sim: &Sim) -> Result<(), String> {
+    run(sim, |sim| {
+        let system = StackSystem { hazard: Hazard::Misread, ..StackSystem::draw(sim) };
+        if sim.chance(0.3) { system.with_splits() } else { system }
+    })
 }
 
 /// As [`simulate`], while log servers relay records.
@@ -298,7 +313,7 @@ impl StackSystem {
         let mut faults = match self.hazard {
             Hazard::Amnesia => Fault::ALL.into(),
             Hazard::FrozenClocks => [&Fault::ALL[..], &[Fault::Freeze; 8]].concat(),
-            Hazard::Divergence | Hazard::Stall => Fault::without_amnesia(),
+            Hazard::Divergence | Hazard::Misread | Hazard::Stall => Fault::without_amnesia(),
         };
         faults.push(Fault::LongIsolation);
         faults.extend((self.hazard != Hazard::Divergence).then_some(Fault::ForeignDisk));

@@ -21,6 +21,7 @@ mod growth;
 mod healing;
 mod member;
 mod meta;
+mod patience;
 mod protocol;
 mod raft;
 mod reach;

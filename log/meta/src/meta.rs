@@ -20,6 +20,7 @@ use crate::client::{Client, PrefixWatch, Relay, Watches, keep_polling};
 use crate::growth::{FORKED, Growth};
 use crate::healing::MemberSlots;
 use crate::member::{AskCluster, Enquire, Found, Occupancy};
+use crate::patience::Patience;
 use crate::protocol::{Answer, Operation};
 use crate::recovery_survey::RecoverySurvey;
 use crate::registers::{Keys, REGISTER_BYTES_MAX, Roster, Write};
@@ -52,7 +53,8 @@ impl Meta {
         let slots =
             MemberSlots::open(peers.clone(), settings, directory.clone(), watches.clone()).await?;
         let call_seconds = peers.host().metrics().seconds("meta_call_seconds", "MetaStore calls");
-        let client = Client { peers, directory, seeds, call_seconds };
+        let patience = Patience::new(peers.clone());
+        let client = Client { peers, directory, seeds, patience, call_seconds };
         let relay = Relay::new(watches.clone(), client.directory.clone());
         let (host, _relaying) = (client.peers.host(), relay.listen(&client.peers));
         let polling =

@@ -15,8 +15,9 @@ use stratum_net::Peers;
 use stratum_types::NodeId;
 pub use watches::{PrefixWatch, Watches};
 
+use crate::patience::Patience;
 use crate::protocol::{Answer, Ask, Operation};
-use crate::reach::{Reach, backoff};
+use crate::reach::backoff;
 use crate::view::Directory;
 
 const CALL_TIME_MAX: Duration = Duration::from_secs(2);
@@ -30,6 +31,7 @@ pub struct Client {
     pub peers: Peers,
     pub directory: Directory,
     pub seeds: Vec<NodeId>,
+    pub patience: Patience,
     pub call_seconds: Histogram,
 }
 
@@ -48,7 +50,7 @@ impl Client {
             }
         };
         let (host, start) = (self.peers.host(), self.peers.host().now());
-        let answer = host.timeout(CALL_TIME_MAX, asking).await;
+        let answer = host.timeout(self.patience.stretch(CALL_TIME_MAX), asking).await;
         self.call_seconds.observe((host.now() - start).as_secs_f64());
         answer.map_err(|_| self.leaderless())
     }
@@ -68,7 +70,7 @@ impl Client {
         loop {
             for node in self.contacts(self.directory.view().leader()) {
                 let ask = Ask { operation: operation.clone(), relay: true };
-                if let Ok(reply) = self.peers.call_unless_down(node, ask, ATTEMPT_TIME_MAX).await
+                if let Ok(reply) = self.patience.call(node, ask, ATTEMPT_TIME_MAX).await
                     && let Some(answer) = self.directory.hear(reply)
                 {
                     return answer;

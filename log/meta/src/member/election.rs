@@ -105,7 +105,7 @@ impl Member {
             }
             asking = rest;
         }
-        let expires = self.host().now() + BID_TIME_MAX;
+        let expires = self.host().now() + self.patience.stretch(BID_TIME_MAX);
         *self.candidacy.0.lock() = Bid { before: Some(me.ballot), stamps, expires };
         self.host().metrics().counter("meta_campaigns", "MetaStore elections stood in").inc();
         self.raft.trigger().elect(false).await.ok()
@@ -120,8 +120,14 @@ impl Member {
         let is_free =
             pre_vote.invited_by == Some(me.ballot) || me.ballot.node_id == pre_vote.candidate;
         let is_doubted = pre_vote.down == Some(me.ballot.node_id.node);
-        let limit = if is_doubted { SECOND_OPINION_TIME_MAX } else { PROBE_TIME_MAX };
-        if !is_free && self.probe_leader(me.ballot, limit).await.is_some() {
+        let leader = async {
+            let probing = self.probe_leader(me.ballot);
+            match is_doubted {
+                true => self.host().timeout(SECOND_OPINION_TIME_MAX, probing).await.ok()?,
+                false => probing.await,
+            }
+        };
+        if !is_free && leader.await.is_some() {
             self.host().mark("meta.leader_defended");
             return None;
         }
@@ -132,11 +138,11 @@ impl Member {
 
     /// The report of whoever this member voted for with `ballot`, if that one leads or may yet.
     /// One whose disk hangs does not count, unless this member's is hardly better.
-    pub(super) async fn probe_leader(&self, ballot: Ballot, limit: Duration) -> Option<Report> {
+    pub(super) async fn probe_leader(&self, ballot: Ballot) -> Option<Report> {
         if ballot.node_id.is_nobody() {
             return None;
         }
-        let report = self.call(ballot.node_id, Probe, limit).await?;
+        let report = self.call(ballot.node_id, Probe, PROBE_TIME_MAX).await?;
         let leads = (report.is_leading || report.is_standing) && report.ballot >= ballot;
         let has_failed = report.is_disk_hung && self.host().disk_pace() == DiskPace::Prompt;
         (leads && !has_failed && !self.growth().has_outgrown(&report.membership)).then_some(report)

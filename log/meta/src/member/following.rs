@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
 
-use super::election::PROBE_TIME_MAX;
 use super::report::Report;
 use super::{Member, Standing};
 use crate::raft::{Ballot, MemberId, Vote};
@@ -46,7 +45,7 @@ impl Member {
         let patience = elections.patience(vote);
         let mut tries = 0;
         loop {
-            let chosen = match self.probe_leader(vote.leader_id, PROBE_TIME_MAX).await {
+            let chosen = match self.probe_leader(vote.leader_id).await {
                 Some(leader) if leader.is_leading => return leader,
                 chosen => chosen,
             };
@@ -71,7 +70,7 @@ impl Member {
     async fn leader_that_went_on_without_us(&self) -> Option<Report> {
         let view = self.node.directory.view();
         let winner = view.winner.filter(|_| !view.voters.contains_key(&self.id))?;
-        self.probe_leader(winner, PROBE_TIME_MAX).await.filter(|report| report.is_leading)
+        self.probe_leader(winner).await.filter(|report| report.is_leading)
     }
 
     /// A leader that has just stepped aside goes last, but for those with bad disks.

@@ -33,24 +33,27 @@ impl Member {
 
     async fn confirm_leadership(&self) -> bool {
         let resending = async {
-            for _ in 0..CONFIRM_TIME_MAX.div_duration_f32(HEARTBEAT_RESEND) as u32 {
+            loop {
                 self.host().sleep(HEARTBEAT_RESEND).await;
                 let _ = self.raft.trigger().heartbeat().await;
             }
         };
-        tokio::select! {
-            biased;
-            confirmed = self.read_barrier() => confirmed.is_some(),
-            () = resending => false,
-        }
+        let confirming = async {
+            tokio::select! {
+                biased;
+                confirmed = self.read_barrier() => confirmed,
+                never = resending => never,
+            }
+        };
+        self.patience.timeout(CONFIRM_TIME_MAX, confirming).await.flatten().is_some()
     }
 
     /// Returns once a majority has confirmed this leader, and all that was committed before the
     /// call is applied here.
     pub(super) async fn read_barrier(&self) -> Option<()> {
         let fresh = LinearizerOption::from(ReadPolicy::ReadIndex);
-        let confirming = self.raft.ensure_linearizable(fresh.with_wait_timeout(CONFIRM_TIME_MAX));
-        confirming.await.ok().map(drop)
+        let limit = self.patience.stretch(CONFIRM_TIME_MAX);
+        self.raft.ensure_linearizable(fresh.with_wait_timeout(limit)).await.ok().map(drop)
     }
 
     /// Gives `work` up if this member stops leading.

@@ -46,6 +46,7 @@ use tokio::sync::{Notify, RwLock, Semaphore, watch};
 use self::gate::Gate;
 use crate::Settings;
 use crate::growth::{FORKED, Growth};
+use crate::patience::Patience;
 use crate::protocol::For;
 use crate::raft::{self, Ballot, MemberId, Membership, Network, Raft, StateMachine, Types};
 use crate::reach::Reach;
@@ -109,6 +110,7 @@ pub struct Member {
     storage: Storage,
     gate: Gate,
     candidacy: Arc<Candidacy>,
+    patience: Patience,
     /// The ballot of a leader that has asked this member to take over.
     invitation: Mutex<Option<Ballot>>,
     /// Since when so many voters have seemed lost from here that one should be sealed out.
@@ -125,7 +127,8 @@ impl Member {
         let (id, candidacy) = (storage.read(|contents| contents.me), Arc::<Candidacy>::default());
         let (host, entries) = (node.peers.host().clone(), node.settings.entries_per_snapshot);
         let machine = StateMachine::new(host, storage.clone(), node.feed.clone(), entries);
-        let network = Network { peers: node.peers.clone(), candidacy: candidacy.clone() };
+        let (peers, patience) = (node.peers.clone(), Patience::new(node.peers.clone()));
+        let network = Network { peers, candidacy: candidacy.clone(), patience: patience.clone() };
         let raft = Raft::new(id, raft::config(entries), network, storage.clone(), machine).await;
         let raft = raft.map_err(|error| error.to_string())?;
         Ok(Arc::new(Self {
@@ -135,6 +138,7 @@ impl Member {
             storage,
             gate,
             candidacy,
+            patience,
             invitation: Mutex::default(),
             short_since: Mutex::default(),
             writes: RwLock::default(),
@@ -209,7 +213,7 @@ impl Member {
         request: R,
         limit: Duration,
     ) -> Option<R::Reply> {
-        self.peers().call_unless_down(to.node, For { member: to, request }, limit).await.ok()
+        self.patience.call(to.node, For { member: to, request }, limit).await.ok()
     }
 
     fn peers(&self) -> &Peers {

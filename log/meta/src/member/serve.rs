@@ -6,7 +6,6 @@ use stratum_types::NodeId;
 
 use super::{Member, Standing};
 use crate::protocol::{Answer, Ask, Changes, Operation};
-use crate::reach::Reach;
 use crate::registers::{Command, Revision};
 
 const OPERATION_TIME_MAX: Duration = Duration::from_secs(2);
@@ -23,7 +22,7 @@ impl Member {
             let answer = match standing {
                 Standing::Leading => {
                     let work = self.while_leading(self.carry_out(ask.operation.clone()));
-                    self.host().timeout(OPERATION_TIME_MAX, work).await.ok()?.flatten()
+                    self.patience.timeout(OPERATION_TIME_MAX, work).await?.flatten()
                 }
                 Standing::Following { leader, .. } if ask.relay => {
                     self.relay(leader, ask.operation.clone()).await
@@ -46,7 +45,7 @@ impl Member {
         let answer = tokio::select! {
             biased;
             _ = standing.wait_for(has_left) => None,
-            reply = self.peers().call_unless_down(leader, ask, OPERATION_TIME_MAX) => {
+            reply = self.patience.call(leader, ask, OPERATION_TIME_MAX) => {
                 reply.ok().and_then(|reply| reply.answer)
             }
         };

@@ -15,6 +15,7 @@ use stratum_net::{Lane, Peers, Request};
 
 use super::{Address, LogId, MemberId, SnapshotMeta, Types, Vote};
 use crate::member::{Candidacy, Stamp};
+use crate::patience::Patience;
 use crate::protocol::{For, request};
 use crate::reach::Reach;
 
@@ -57,6 +58,7 @@ request!(SnapshotPiece, "meta.snapshot", Vote, Lane::Bulk);
 pub struct Network {
     pub peers: Peers,
     pub candidacy: Arc<Candidacy>,
+    pub patience: Patience,
 }
 
 pub struct Link {
@@ -79,8 +81,8 @@ impl Link {
         request: R,
         limit: Duration,
     ) -> Result<R::Reply, Unreachable<Types>> {
-        let (peers, node) = (&self.network.peers, self.to.node);
-        let reply = peers.call_unless_down(node, For { member: self.to, request }, limit).await;
+        let (patience, node) = (&self.network.patience, self.to.node);
+        let reply = patience.call(node, For { member: self.to, request }, limit).await;
         reply.map_err(|error| Unreachable::new(&error))
     }
 

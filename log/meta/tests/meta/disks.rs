@@ -1,7 +1,7 @@
 //! The member's file.
 
 use crate::cluster::{Cluster, for_seeds, millis};
-use stratum_log::MetaStore;
+use stratum_log::{MetaStore, Swap};
 
 const LOG: &str = "meta/log";
 
@@ -156,4 +156,35 @@ fn an_operator_rebuilds_the_store_from_one_member_and_the_absent_catch_up_later(
         let watch = cluster.meta(cut_off).watch("k");
         cluster.until("it hears", || watch.borrow().value == "new").await;
     });
+}
+
+/// A few such syncs in a row exceed the time limits that an election or a write begins with.
+#[test]
+fn slow_disks_cost_only_time() {
+    for sync in [900, 1500, 2500].map(millis) {
+        for_seeds(0..10, 5, async |cluster| {
+            let leader = cluster.found(5).await;
+            let [dead, restarted, a, b] = cluster.others(&[leader]);
+            (1..=5)
+                .for_each(|node| cluster.machine(node).set_disk_latency(sync..sync + millis(50)));
+            let write_through = async |node, value: &'static str| {
+                let began = cluster.sim.elapsed();
+                loop {
+                    let writing = cluster.on(node, async move |meta| {
+                        meta.swap("k", meta.read("k").await?.version, value.into()).await
+                    });
+                    match writing.await {
+                        Ok(Swap::Done(_)) => break,
+                        other => assert!(cluster.sim.elapsed() - began < sync * 50, "{other:?}"),
+                    }
+                }
+            };
+            write_through(a, "before").await;
+            cluster.boot(restarted).await;
+            write_through(restarted, "after a restart").await;
+            cluster.sim.sleep(sync * 30).await;
+            [leader, dead].into_iter().for_each(|node| cluster.machine(node).kill());
+            write_through(b, "after two deaths").await;
+        });
+    }
 }

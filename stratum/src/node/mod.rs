@@ -194,7 +194,8 @@ fn settings(
     extension: Arc<impl Extension>,
 ) -> anyhow::Result<Settings> {
     let members_file = members_file::of(config, config_path)?;
-    let (layers, rollbacks_tolerated) = (config.tuning.layers(), config.tuning.rollbacks_tolerated);
+    let layers = LayerSettings { has_tls: config.tls.is_some(), ..config.tuning.layers() };
+    let rollbacks_tolerated = config.tuning.rollbacks_tolerated;
     Ok(Settings {
         cluster: config.cluster.clone(),
         secret: config.secret.0.clone().into(),

@@ -7,20 +7,31 @@ use stratum_layers::liveness::KeepAlive;
 use stratum_layers::time::Timer;
 use stratum_stack::Addressed;
 
-use super::{Command, Edit, Kv, STEP_PAUSE};
-use crate::Refusal::{LeaseExists, LeaseNotFound};
-use crate::history::{Lease, LeaseId};
+use super::{Command, Edit, Kv, LeaseQuota, STEP_PAUSE};
+use crate::Refusal::{Denied, LeaseExists, LeaseNotFound, TooManyLeases};
+use crate::history::{Lease, LeaseId, Version};
 use crate::refusal::Checked;
 
 /// More than a step can delete.
 const KEYS_LISTED_MAX: usize = 4096;
 
 impl Edit<'_> {
-    pub(super) fn grant(&mut self, id: LeaseId, ttl_seconds: i64) -> Checked {
+    pub(super) fn grant(
+        &mut self,
+        id: LeaseId,
+        ttl_seconds: i64,
+        quota: Option<LeaseQuota>,
+    ) -> Checked {
         if id == 0 || Lease::load(self.txn, id)?.is_some() || Lease::is_ending(self.txn, id)? {
             return Err(LeaseExists.into());
         }
-        Lease { ttl_seconds }.save(self.txn, id);
+        if let Some(quota) = &quota {
+            let (own, all) = Lease::count(self.txn, &quota.client, 1)?;
+            if own > quota.client_leases_max || all > quota.leases_max {
+                return Err(TooManyLeases.into());
+            }
+        }
+        Lease { ttl_seconds, client: quota.map(|it| it.client) }.save(self.txn, id);
         let timeout = Duration::from_secs(ttl_seconds.unsigned_abs());
         let on_expiry = Addressed::to::<Kv>(&Command::Revoke(id));
         self.txn.ask(KeepAlive::Start { id: id.cast_unsigned(), timeout, on_expiry });
@@ -28,10 +39,30 @@ impl Edit<'_> {
     }
 
     pub(super) fn revoke(&mut self, id: LeaseId) -> Checked {
-        Lease::load(self.txn, id)?.ok_or(LeaseNotFound)?;
+        if let Some(client) = Lease::load(self.txn, id)?.ok_or(LeaseNotFound)?.client {
+            Lease::count(self.txn, &client, -1)?;
+        }
         Lease::erase(self.txn, id);
         self.txn.ask(KeepAlive::Stop { id: id.cast_unsigned() });
         self.detach(id, Bytes::new())
+    }
+
+    /// It skips all the keys of a prefix at once, since a lease may have very many.
+    pub(super) fn revoke_within(&mut self, id: LeaseId, prefixes: &[String]) -> Checked {
+        Lease::load(self.txn, id)?.ok_or(LeaseNotFound)?;
+        let first_from = |from: &[u8]| Lease::keys(self.txn, id, from).next().transpose();
+        let mut next = first_from(&[])?;
+        while let Some(key) = next {
+            next = match prefixes.iter().map(String::as_bytes).find(|it| key.starts_with(it)) {
+                Some([]) => None,
+                // A prefix is text, which has no byte 0xff, so the last byte has a successor.
+                Some([first @ .., last]) => first_from(&[first, &[last + 1]].concat())?,
+                None if Version::current(self.txn, &key)?.is_some() => return Err(Denied.into()),
+                // A large deletion has taken it.
+                None => first_from(&[&key[..], &[0]].concat())?,
+            };
+        }
+        self.revoke(id)
     }
 
     /// Deletes the keys of a lease that has ended: some two thousand in one revision, and the rest
@@ -58,10 +89,14 @@ impl Edit<'_> {
             Lease::set_ending(self.txn, id, rest.is_some());
         }
         if let Some(from) = rest {
-            let key = Bytes::copy_from_slice(&id.to_be_bytes());
-            let command = Addressed::to::<Kv>(&Command::Detach { id, from });
-            self.txn.ask(Timer::Set { key, at: self.txn.now() + STEP_PAUSE, command });
+            self.detach_later(id, from);
         }
         Ok(())
+    }
+
+    pub(super) fn detach_later(&mut self, id: LeaseId, from: Bytes) {
+        let key = Bytes::copy_from_slice(&id.to_be_bytes());
+        let command = Addressed::to::<Kv>(&Command::Detach { id, from });
+        self.txn.ask(Timer::Set { key, at: self.txn.now() + STEP_PAUSE, command });
     }
 }

@@ -20,7 +20,8 @@ use stratum_layers::liveness::Liveness;
 use stratum_layers::time::Time;
 use stratum_stack::{Database, Layer, Priority, Txn};
 
-pub use self::command::{Command, Event, Proto, Reply};
+pub use self::command::{Command, Event, LeaseQuota, Proto, Reply};
+pub(crate) use self::large_deletion::may_be_stuck;
 pub(crate) use self::plan::read_only;
 pub(crate) use self::range::range;
 use crate::history::{Change, Lease, Revision, Stamp, Totals, Version};
@@ -64,12 +65,14 @@ impl Database for Kv {
         let mut response = None;
         match command {
             Command::Write(Proto(op)) => response = Some(edit.write(&op)?),
-            Command::Grant { id, ttl_seconds } => edit.grant(id, ttl_seconds)?,
+            Command::Grant { id, ttl_seconds, quota } => edit.grant(id, ttl_seconds, quota)?,
             Command::Revoke(id) => edit.revoke(id)?,
             Command::Compact(revision) => edit.compact(revision)?,
             Command::Sweep => edit.sweep()?,
             Command::Detach { id, from } => edit.detach(id, from)?,
             Command::Record { from } => edit.record_deletions(from)?,
+            Command::Resume => edit.resume()?,
+            Command::RevokeWithin { id, prefixes } => edit.revoke_within(id, &prefixes)?,
         }
         if edit.totals != before {
             edit.totals.save(edit.txn);

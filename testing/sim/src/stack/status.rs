@@ -21,16 +21,16 @@ use super::{Hazard, StackSystem, table};
 use crate::meta::site::{GROUP, Site};
 use crate::{Cluster, ms};
 
-const SHARD: LogId = LogId(1);
+pub(super) const SHARD: LogId = LogId(1);
 /// For a stall to show everywhere: the watchdog's time at one node, and then at those it alarms.
 const NOTICE_TIME: Duration = ms(8000);
 const TROUBLE_TIME: Duration = ms(40_000);
 
-struct Scene {
-    system: Arc<StackSystem>,
-    cluster: Cluster,
+pub(super) struct Scene {
+    pub system: Arc<StackSystem>,
+    pub cluster: Cluster,
     /// The shard's, with its sequencer first.
-    servers: Vec<NodeId>,
+    pub servers: Vec<NodeId>,
 }
 
 /// Also while a minority is dead, and however often anyone asks.
@@ -197,7 +197,7 @@ pub fn backup_status_has_every_shard_of_the_saved_map(sim: &Sim) -> Result<(), S
         sim.sleep(NOTICE_TIME).await;
 
         let slow = backups(node.clone(), NOTICE_TIME);
-        let (status, (child, split_ended)) = futures::join!(slow.status(), async {
+        let (status, (child, split_ended)) = futures::join!(slow.status(None), async {
             sim.sleep(sim.between(ms(0)..NOTICE_TIME / 2)).await;
             (node.split_shard(shard).await.expect("nothing has failed"), node.host().logical_time())
         });
@@ -230,7 +230,7 @@ impl Archive for SlowArchive {
 }
 
 impl Scene {
-    fn play(sim: &Sim, nodes: usize, story: impl AsyncFnOnce(Self)) -> Result<(), String> {
+    pub fn play(sim: &Sim, nodes: usize, story: impl AsyncFnOnce(Self)) -> Result<(), String> {
         sim.try_run(async {
             let drawn = StackSystem::draw_on(Site::draw(sim).grown_to(nodes as u32));
             let system = Arc::new(StackSystem { hazard: Hazard::Amnesia, ..drawn });
@@ -246,15 +246,15 @@ impl Scene {
         })
     }
 
-    fn node(&self, id: NodeId) -> Node {
+    pub fn node(&self, id: NodeId) -> Node {
         self.system.stage.node(id).expect("it runs")
     }
 
-    fn replica(&self, id: NodeId) -> Replica {
+    pub fn replica(&self, id: NodeId) -> Replica {
         self.node(id).replica(SHARD).expect("it has one")
     }
 
-    fn kill(&self, id: NodeId) {
+    pub fn kill(&self, id: NodeId) {
         self.cluster.hold_down(id, 10 * TROUBLE_TIME);
         self.cluster.machine(id).kill();
     }

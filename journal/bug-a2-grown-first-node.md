@@ -31,7 +31,10 @@ first one's calls, since a stray caller could then stop a sound cluster of one.
 - The simulation `growth` (`the_first_node_of_a_grown_cluster_knows_a_wrong_disk`). With the fix out, 19 of its 24 seeds failed. With
   it in, it found [another bug](bug-new-stale-chain-at-start.md); after that, 600 seeds passed.
 - Five in `log/meta/tests/meta/growth.rs`, and `a_node_that_could_not_note_its_clusters_growth_is_not_joined`. Each was seen to fail
-  with the fix out.
+  with the fix out. Two more were written to attack the fix: a loss of power at any moment of the growth, and `recover` from the old
+  disk. The second found that the node went on refusing operators afterwards, which is mended.
+- By hand, on real processes: `grown_first_node_starts_first` passes on a cluster that grew under e51ed8b, with only its first node
+  upgraded. With the file deleted too, that node served old rows for its 3 s alone and then exited, and the other four lost nothing.
 - `the_first_node_of_a_grown_cluster_knows_an_old_a_foreign_and_an_empty_folder`, and three more checks in
   `a_node_does_not_run_on_files_that_are_not_its_own`.
 

@@ -152,6 +152,7 @@ impl Member {
     async fn run(&self) -> String {
         let duties = async {
             let is_proven = self.poll_after_restart().await;
+            self.growth().set_doubted(false);
             let spreading = self.node.feed.spread_view();
             let catching_up = async {
                 self.reach_floor(is_proven).await;

@@ -95,12 +95,11 @@ impl Member {
         let mut tries = 0;
         while self.gate.admission() == Admission::None {
             let mut health = self.peers().health_changes();
-            let rejoined = self.rejoin().await;
-            self.growth().set_doubted(rejoined.is_err() && self.is_only_voter());
-            match rejoined {
+            match self.rejoin().await {
                 Ok(is_proven) => return is_proven,
                 Err(awaited) => self.node.stand(Standing::Polling { awaited }),
             }
+            self.growth().set_doubted(self.is_only_voter());
             self.host().mark("meta.restart_awaits_quorum");
             let pause = backoff(RETRY_MIN, tries, RETRY_MAX);
             let _ = self.host().timeout(pause, health.changed()).await;

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use stratum_host::sim::DiskCopy;
-use stratum_meta::{KnownMembers, MembersFile, check_growth};
+use stratum_meta::{KnownMembers, MembersFile, Meta, check_growth};
 
 use crate::cluster::{Cluster, for_seeds, ids, millis};
 
@@ -136,5 +136,49 @@ fn a_first_member_that_went_on_alone_is_not_followed_and_stops_for_good() {
         let peers = cluster.peers(1);
         let next_start = check_growth(&*peers.host().disk(), &first.settings, peers.owner());
         assert_eq!(next_start.unwrap_err().to_string(), why);
+    });
+}
+
+#[test]
+fn a_growth_is_finished_after_a_loss_of_power_at_any_moment() {
+    for_seeds(0..100, 5, async |cluster| {
+        let first = first(&cluster, Some(&Arc::default()));
+        first.boot(1).await;
+        first.found(1).await;
+        let old = first.machine(1).copy_disk();
+        let grow = async |meta: Arc<Meta>| meta.set_members(ids(1..=5)).await;
+        let outage = async {
+            cluster.sim.sleep(cluster.sim.between(millis(0)..millis(30))).await;
+            (1..=5).for_each(|node| cluster.machine(node).lose_power());
+        };
+        tokio::join!(biased; cluster.try_on(1, grow), outage);
+        if cluster.sim.chance(0.5) {
+            first.machine(1).restore_disk(&old);
+        }
+        first.boot(1).await;
+        for node in 2..=5 {
+            cluster.boot(node).await;
+        }
+        cluster.until_caught_up([1]).await;
+        cluster.on(1, grow).await.unwrap();
+        cluster.until_caught_up(1..=5).await;
+        assert_eq!(cluster.sim.marked("meta.forked"), 0);
+    });
+}
+
+#[test]
+fn an_operator_goes_on_from_the_old_disk_if_no_other_is_left() {
+    for_seeds(0..3, 5, async |cluster| {
+        let first = first(&cluster, Some(&Arc::default()));
+        start_first_on(&first, &grow(&first).await).await;
+        for node in 2..=5 {
+            cluster.machine(node).wipe();
+            cluster.boot(node).await;
+        }
+        cluster.sim.sleep(millis(3000)).await;
+        cluster.read(1, "k").await.unwrap_err();
+        cluster.rebuild(1).await.unwrap();
+        assert_eq!(cluster.read(2, "k").await.unwrap().value, "old");
+        assert_eq!(cluster.meta(1).doubt(), None);
     });
 }

@@ -1,5 +1,6 @@
 //! A cluster's certificate authority. It keeps its files, and those that it issues, in one folder.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
@@ -11,14 +12,17 @@ use rcgen::{
     DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyIdMethod, KeyPair, KeyUsagePurpose,
     RevokedCertParams, SerialNumber,
 };
-use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
+use rustls::pki_types::CertificateDer;
 use stratum_types::NodeId;
+use x509_parser::certificate::X509Certificate;
 
+use crate::revocations::{Revocations, lists_in};
 use crate::subject::NODE_UNIT;
 use crate::trust::sections;
-use crate::{Files, Subject, invalid, unix_seconds};
+use crate::{Files, invalid, unix_seconds};
 
 const AUTHORITY: &str = "ca";
+const END_OF_LIST: &str = "-----END X509 CRL-----";
 const DAY: Duration = Duration::from_hours(24);
 const AUTHORITY_DAYS: u32 = 3650;
 /// A certificate begins this long ago, for the sake of slow clocks.
@@ -28,6 +32,7 @@ pub type Validity = std::ops::Range<SystemTime>;
 
 pub struct Authority {
     folder: PathBuf,
+    own: CertificateDer<'static>,
     issuer: Issuer<'static, KeyPair>,
 }
 
@@ -56,13 +61,19 @@ impl Authority {
         Self::open(folder)
     }
 
-    /// Its own certificate is the first in `ca.pem`.
+    /// `ca.pem` may have other authorities' certificates too, in any order.
     pub fn open(folder: &Path) -> io::Result<Self> {
         let pems = Files::in_folder(folder, AUTHORITY).read()?;
         let key = KeyPair::from_pem(&pems.key).map_err(|_| invalid("ca.key holds no key"))?;
-        let own = sections::<CertificateDer>(&pems.cert, "ca.pem")?.swap_remove(0);
+        let has_key = |der: &CertificateDer| {
+            parse(der)
+                .is_ok_and(|it| *it.public_key().subject_public_key.data == *key.public_key_raw())
+        };
+        let own = sections::<CertificateDer>(&pems.cert, "ca.pem")?.into_iter().find(has_key);
+        let own =
+            own.ok_or_else(|| invalid("ca.pem lacks the certificate that goes with ca.key"))?;
         let issuer = Issuer::from_ca_cert_der(&own, key).map_err(invalid)?;
-        Ok(Self { folder: folder.into(), issuer })
+        Ok(Self { folder: folder.into(), own, issuer })
     }
 
     /// `hosts` are the names and addresses by which the node is reached.
@@ -96,13 +107,43 @@ impl Authority {
         Ok(files)
     }
 
+    /// Whether `ca.pem` has another authority too, as while one replaces the other.
+    pub fn trusts_another(&self) -> io::Result<bool> {
+        let trusted = Files::in_folder(&self.folder, AUTHORITY).read()?.ca;
+        Ok(sections::<CertificateDer>(&trusted, "ca.pem")?.len() > 1)
+    }
+
     /// Adds the certificate in this file to the folder's revocation list, and says where that is.
+    /// Other authorities' lists in that file are kept.
     pub fn revoke(&self, certificate: &Path) -> io::Result<PathBuf> {
-        let pem = fs::read_to_string(certificate)?;
-        let subject = Subject::of(&sections::<CertificateDer>(&pem, "the file")?[0])?;
+        let shown = sections::<CertificateDer>(&fs::read_to_string(certificate)?, "the file")?;
+        let (own, shown) = (parse(&self.own)?, parse(&shown[0])?);
+        if shown.public_key() == own.public_key() {
+            return Err(invalid("an authority cannot revoke itself; take it out of every ca.pem"));
+        }
+        if shown.verify_signature(Some(own.public_key())).is_err() {
+            return Err(invalid(format!(
+                "{} was issued by {}, and a list counts only for its own authority's certificates; \
+                 give --certs the folder of that one",
+                certificate.display(),
+                shown.issuer()
+            )));
+        }
+        // Or of two revocations at once, one would be lost.
+        let folder = File::open(&self.folder)?;
+        folder.lock()?;
         let files = Files::in_folder(&self.folder, AUTHORITY);
-        let mut serials = serials_in(&files.read()?.crl)?;
-        serials.push(subject.serial);
+        let (mut serials, mut kept) =
+            (BTreeSet::from([shown.raw_serial().to_vec()]), String::new());
+        for text in
+            files.read()?.crl.split_inclusive(END_OF_LIST).filter(|it| !it.trim().is_empty())
+        {
+            let listed = Revocations::on(&lists_in(text)?)?;
+            match Vec::from_iter(listed.serials_of(own.subject().as_raw()).map(Vec::from)) {
+                ours if ours.is_empty() => kept += &format!("{}\n", text.trim()),
+                ours => serials.extend(ours),
+            }
+        }
         let Validity { start, end } = Self::days(AUTHORITY_DAYS);
         let revoked = serials.into_iter().map(|serial| RevokedCertParams {
             serial_number: serial.into(),
@@ -120,17 +161,13 @@ impl Authority {
         };
         let pem = list.signed_by(&self.issuer).and_then(|list| list.pem()).map_err(invalid)?;
         let path = files.crl.expect("a folder has a place for the list");
-        replace(&path, &pem, 0o644).map(|()| path)
+        replace(&path, &(pem + &kept), 0o644)?;
+        folder.sync_all().map(|()| path)
     }
 }
 
-fn serials_in(crl: &str) -> io::Result<Vec<Vec<u8>>> {
-    if crl.is_empty() {
-        return Ok(Vec::new());
-    }
-    let list = sections::<CertificateRevocationListDer>(crl, "ca.crl")?.swap_remove(0);
-    let (_, list) = x509_parser::parse_x509_crl(&list).map_err(invalid)?;
-    Ok(list.iter_revoked_certificates().map(|revoked| revoked.raw_serial().into()).collect())
+fn parse(der: &[u8]) -> io::Result<X509Certificate<'_>> {
+    Ok(x509_parser::parse_x509_certificate(der).map_err(invalid)?.1)
 }
 
 fn params(name: &str, hosts: &[String], valid: Validity) -> io::Result<CertificateParams> {

@@ -56,7 +56,8 @@ impl Credentials {
     }
 
     /// Reads the files again, and says whether they had changed. After an error, the old ones stay
-    /// in use. Open streams whose other end is no longer trusted fail when next used.
+    /// in use. Open streams whose other end is no longer trusted fail when next used. Whatever has
+    /// been revoked stays so.
     pub fn reload(&self) -> io::Result<bool> {
         let Shared { files, host, trust, generation, .. } = &*self.0;
         self.0.unix_seconds.store(unix_seconds(), Relaxed);
@@ -65,14 +66,20 @@ impl Credentials {
             return Ok(false);
         }
         let host = host.as_ref().filter(|_| pems.cert != trust.load().pems.cert);
-        let new =
+        let mut new =
             Trust::new(pems).and_then(|it| it.fit_for(host)).map_err(|why| unusable(files, why))?;
         if new.own.principal != self.own().principal {
             return Err(unusable(files, invalid(format!("it is of {}", new.own.principal))));
         }
+        new.unlisted = new.revocations.add(&trust.load().revocations);
         trust.store(Arc::new(new));
         generation.fetch_add(1, Release);
         Ok(true)
+    }
+
+    /// How many revocations have gone from the files, so that a restart would forget them.
+    pub fn unlisted_revocations(&self) -> usize {
+        self.0.trust.load().unlisted
     }
 
     pub fn files(&self) -> &Files {

@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use crate::invalid;
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Files {
@@ -42,6 +44,12 @@ impl Files {
             Some(Err(error)) if error.kind() == ErrorKind::NotFound => None,
             crl => crl.transpose()?,
         };
+        if let (Some(path), Some("")) = (&self.crl, crl.as_deref()) {
+            return Err(invalid(format!(
+                "{} is empty; copy it again, or remove it if nothing has been revoked",
+                path.display()
+            )));
+        }
         let (ca, cert, key) = (read(&self.ca)?, read(&self.cert)?, read(&self.key)?);
         Ok(Pems { ca, cert, key, crl: crl.unwrap_or_default() })
     }

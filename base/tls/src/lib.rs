@@ -13,6 +13,7 @@ mod dialer;
 mod files;
 mod handshakes;
 mod read_ahead;
+mod revocations;
 mod secured;
 mod subject;
 mod trust;

@@ -33,8 +33,9 @@ impl<S> Secured<S> {
         generation: u64,
         callee: Option<ServerName<'static>>,
     ) -> io::Result<Self> {
-        let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
-        let other = Subject::of(shown.ok_or_else(|| invalid("no certificate was shown"))?)?;
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
+        let other = Subject::of(chain.first().ok_or_else(|| invalid("no certificate was shown"))?)?;
+        credentials.trust().revocations.check(chain)?;
         Ok(Self { stream, credentials, generation, other, callee, unsent: 0 })
     }
 

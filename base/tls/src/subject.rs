@@ -14,7 +14,6 @@ pub struct Subject {
     pub principal: Principal,
     /// In seconds since 1970.
     pub expires: i64,
-    pub(crate) serial: Vec<u8>,
 }
 
 impl Subject {
@@ -32,6 +31,6 @@ impl Subject {
             false => Principal::Client(name.into()),
         };
         let expires = certificate.validity().not_after.timestamp();
-        Ok(Self { principal, expires, serial: certificate.raw_serial().into() })
+        Ok(Self { principal, expires })
     }
 }

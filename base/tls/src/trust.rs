@@ -7,19 +7,21 @@ use rustls::client::danger::ServerCertVerifier;
 use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{
-    CertificateDer, CertificateRevocationListDer, PrivateKeyDer, ServerName, UnixTime,
-};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{NoServerSessionStorage, WebPkiClientVerifier};
 use rustls::{CipherSuite, ClientConfig, RootCertStore, ServerConfig};
 
 use crate::files::Pems;
+use crate::revocations::{Revocations, lists_in};
 use crate::{Subject, invalid};
 
 pub(crate) struct Trust {
     pub pems: Pems,
     pub own: Subject,
+    pub revocations: Revocations,
+    /// How many of those were read earlier, and are no longer in the files.
+    pub unlisted: usize,
     pub calling: Arc<ClientConfig>,
     /// For HTTP/2 and the protocols that are not HTTP.
     pub answering: Arc<ServerConfig>,
@@ -36,10 +38,8 @@ impl Trust {
         for authority in sections::<CertificateDer>(&pems.ca, "the CA's file")? {
             roots.add(authority).map_err(invalid)?;
         }
-        let revoked = match pems.crl.as_str() {
-            "" => Vec::new(),
-            crl => sections::<CertificateRevocationListDer>(crl, "the revocation list")?,
-        };
+        let revoked = lists_in(&pems.crl)?;
+        let revocations = Revocations::on(&revoked)?;
         let chain = sections::<CertificateDer>(&pems.cert, "the certificate's file")?;
         let key = sections::<PrivateKeyDer>(&pems.key, "the key's file")?.swap_remove(0);
 
@@ -80,6 +80,8 @@ impl Trust {
         };
         Ok(Self {
             own: Subject::of(&chain[0])?,
+            revocations,
+            unlisted: 0,
             calling: Arc::new(calling),
             answering: offering(b"h2"),
             answering_http1: offering(b"http/1.1"),
@@ -106,7 +108,7 @@ impl Trust {
             Some(name) => self.callees.verify_server_cert(own, rest, name, &[], now).map(drop),
             None => self.callers.verify_client_cert(own, rest, now).map(drop),
         };
-        checked.map_err(invalid)
+        checked.map_err(invalid).and_then(|()| self.revocations.check(chain))
     }
 }
 

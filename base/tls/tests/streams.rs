@@ -1,5 +1,6 @@
 //! Streams between two parties, in memory.
 
+use std::fs;
 use std::io;
 use std::time::{Duration, SystemTime};
 
@@ -15,7 +16,7 @@ type Stream = Secured<DuplexStream>;
 struct Parties {
     authority: Authority,
     node: Credentials,
-    _folder: TempDir,
+    folder: TempDir,
 }
 
 impl Parties {
@@ -24,7 +25,7 @@ impl Parties {
         let authority = Authority::create(folder.path()).unwrap();
         let files = authority.issue_node(NodeId(1), &["n1.example".into()], Authority::days(1));
         let node = Credentials::load_for_node(files.unwrap(), ADDRESS).unwrap();
-        Self { authority, node, _folder: folder }
+        Self { authority, node, folder }
     }
 
     fn client(&self, valid: Validity) -> Credentials {
@@ -76,6 +77,57 @@ async fn an_open_stream_ends_when_its_certificate_is_revoked() {
     parties.authority.revoke(&client.files().cert).unwrap();
     assert!(parties.node.reload().unwrap());
     assert!(far.read_u8().await.is_err() && far.write_u8(0).await.is_err());
+}
+
+#[test]
+fn an_authority_does_not_call_revoked_what_its_list_would_not_shut_out() {
+    let (old, new) = (Parties::new(), Parties::new());
+    assert!(new.authority.revoke(&old.client(Authority::days(1)).files().cert).is_err());
+    assert!(new.authority.revoke(&new.node.files().ca).is_err());
+}
+
+#[tokio::test]
+async fn a_running_node_forgets_no_revocation() {
+    let (parties, other) = (Parties::new(), Parties::new());
+    let revoke = |parties: &Parties| {
+        let client = parties.client(Authority::days(1));
+        let list = parties.authority.revoke(&client.files().cert).unwrap();
+        (client, fs::read_to_string(list).unwrap())
+    };
+    let ((_, foreign), (_, older), (thief, whole)) =
+        (revoke(&other), revoke(&parties), revoke(&parties));
+    let file = parties.node.files().crl.as_ref().unwrap();
+    for list in [Some(&*whole), Some(""), None, Some(&older), Some(&foreign)] {
+        list.map_or_else(|| fs::remove_file(file), |list| fs::write(file, list)).unwrap();
+        let _ = parties.node.reload();
+        assert!(join(&thief, &parties.node, ADDRESS).await.is_err(), "{list:?}");
+    }
+}
+
+#[test]
+fn a_node_does_not_start_with_an_emptied_list() {
+    let parties = Parties::new();
+    let files = parties.node.files();
+    fs::write(files.crl.as_ref().unwrap(), "").unwrap();
+    assert!(Credentials::load_for_node(files.clone(), ADDRESS).is_err());
+}
+
+#[tokio::test]
+async fn two_authorities_share_their_files_while_one_replaces_the_other() {
+    let (old, new) = (Parties::new(), Parties::new());
+    let thieves = [&old, &new].map(|it| it.authority.issue_client("eve", Authority::days(1)));
+    let thieves = thieves.map(Result::unwrap);
+    let both = thieves.each_ref().map(|it| fs::read_to_string(&it.ca).unwrap()).concat();
+    thieves.iter().for_each(|it| fs::write(&it.ca, &both).unwrap());
+    let old_list = old.authority.revoke(&thieves[0].cert).unwrap();
+    fs::copy(old_list, thieves[1].crl.as_ref().unwrap()).unwrap();
+    Authority::open(new.folder.path()).unwrap().revoke(&thieves[1].cert).unwrap();
+
+    let node = Credentials::load_for_node(new.node.files().clone(), ADDRESS).unwrap();
+    for thief in thieves {
+        assert!(join(&Credentials::load(thief).unwrap(), &node, ADDRESS).await.is_err());
+    }
+    assert!(join(&old.client(Authority::days(1)), &node, ADDRESS).await.is_ok());
 }
 
 #[tokio::test]

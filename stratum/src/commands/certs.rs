@@ -51,7 +51,11 @@ impl Args {
             Command::Node { id, hosts } => open()?.issue_node(id, &hosts, valid)?,
             Command::Client { name } => open()?.issue_client(&name, valid)?,
             Command::Revoke { file } => {
-                println!("Revoked. Copy {} to every node.", open()?.revoke(&file)?.display());
+                let authority = open()?;
+                println!("Revoked. Copy {} to every node.", authority.revoke(&file)?.display());
+                if authority.trusts_another()? {
+                    println!("First append the other authority's ca.crl to it, if there is one.");
+                }
                 return Ok(());
             }
         };

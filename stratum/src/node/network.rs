@@ -51,10 +51,14 @@ pub(super) async fn keep_reloading(host: Host, credentials: Credentials) {
     loop {
         expires.set(credentials.own().expires);
         host.sleep(RELOAD_EVERY).await;
-        let credentials = credentials.clone();
-        let reloaded =
-            host.unblock(move || credentials.reload()).await.map_err(|it| it.to_string());
+        let same = credentials.clone();
+        let reloaded = host.unblock(move || same.reload()).await.map_err(|it| it.to_string());
+        let unlisted = credentials.unlisted_revocations();
         match &reloaded {
+            Ok(true) if unlisted > 0 => tracing::warn!(
+                "reloaded the certificates, but the revocation list has lost {unlisted} entries; \
+                 they hold until this node restarts, so copy the whole list of each authority"
+            ),
             Ok(true) => tracing::info!("reloaded the certificates"),
             Err(why) if last_complaint.as_ref() != Some(why) => {
                 tracing::warn!("keeping the old certificates: {why}");

@@ -1,13 +1,15 @@
 //! A port whose connections come with permits.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use stratum_host::{Connection, Host, Listener, assert_not_control};
 use stratum_types::Principal;
 
-use crate::{Budget, Gate, Needs, Permit};
+use crate::connections::{Connections, Quota};
+use crate::{Budget, Gate, Needs, ONE_CLIENT_CONNECTIONS, Permit, Resource, Right};
 
 /// A node that has just started, and cannot reach the MetaStore, sends clients elsewhere after
 /// this.
@@ -20,6 +22,9 @@ pub type Admission = BoxFuture<'static, io::Result<(Box<dyn Connection>, Permit)
 pub struct Entrance {
     listener: Box<dyn Listener>,
     gate: Option<(Host, Gate)>,
+    connections: Arc<Connections>,
+    /// The most that a client may have here. The cluster's administrators have no quota.
+    pub one_client_connections: usize,
     pub needs: Needs,
     pub has_tls: bool,
     pub budget: Budget,
@@ -35,21 +40,37 @@ impl Entrance {
         assert_not_control("accept a client");
         let (handshake, from) = self.listener.accept().await?;
         let (gate, budget) = (self.gate.clone(), self.budget.clone());
+        let (connections, ration) = (self.connections.clone(), self.listener.ration());
+        let setting = Quota::Setting(self.one_client_connections);
         let machine = from.rsplit_once(':').map_or(&*from, |(machine, _port)| machine).to_owned();
         let admission = async move {
             let (stream, principal) = handshake.await?;
-            let permit = match gate {
+            let permit = match &gate {
                 _ if principal == Principal::Anyone => Some(Permit::UNLIMITED),
                 Some((host, gate)) => host.timeout(GRANTS_WAIT, gate.permit(&principal)).await.ok(),
                 None => None,
             };
             let permit = permit.ok_or(ErrorKind::PermissionDenied)?;
+            // Without TLS everyone has every right, and so nobody is known for an administrator.
+            let is_administrator =
+                principal != Principal::Anyone && permit.allows(Right::Admin, Resource::CLUSTER);
             let account = match principal {
                 Principal::Anyone => budget.open_anonymous_account(&machine),
                 Principal::Client(name) => budget.open_account(&name),
                 node => budget.open_account(&node.to_string()),
             };
-            Ok((stream, permit.charging(account)))
+            let without_grants = (!permit.has_grants()).then_some(Quota::WithoutGrants);
+            let quotas = [Some(setting), without_grants, ration.map(Quota::ShortOfFiles)];
+            let quotas = quotas.into_iter().flatten().filter(|_| !is_administrator);
+            match connections.add(account.client_name(), quotas) {
+                Ok(counted) => Ok((stream, permit.counted_by(counted).charging(account))),
+                Err(quota) => {
+                    if let Some((host, _)) = &gate {
+                        connections.report_refusal(host, account.client_name(), quota);
+                    }
+                    Err(ErrorKind::QuotaExceeded.into())
+                }
+            }
         };
         Ok((Box::pin(admission), from))
     }
@@ -58,6 +79,14 @@ impl Entrance {
 /// For a port without TLS, as in tests. It has no gate, so it turns away whoever has a name.
 impl From<Box<dyn Listener>> for Entrance {
     fn from(listener: Box<dyn Listener>) -> Self {
-        Self { listener, gate: None, needs: |_| None, has_tls: false, budget: Budget::default() }
+        Self {
+            listener,
+            gate: None,
+            connections: Arc::default(),
+            one_client_connections: ONE_CLIENT_CONNECTIONS,
+            needs: |_| None,
+            has_tls: false,
+            budget: Budget::default(),
+        }
     }
 }

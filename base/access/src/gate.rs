@@ -33,6 +33,10 @@ impl Holder {
         self.grants.load().iter().any(|grant| grant.covers(right, resource))
     }
 
+    pub fn has_grants(&self) -> bool {
+        !self.grants.load().is_empty()
+    }
+
     pub fn has_grant_on(&self, database: &str) -> bool {
         self.grants.load().iter().any(|grant| grant.on == database)
     }

@@ -6,12 +6,14 @@
 //! the frontend charges all that it holds for the caller, within the node's [`Budget`].
 
 mod budget;
+mod connections;
 mod entrance;
 mod gate;
 mod grant;
 mod permit;
 
 pub use budget::{Account, Budget, Charge, MemoryLimits, OverBudget, SMALL_BYTES_MAX};
+pub use connections::ONE_CLIENT_CONNECTIONS;
 pub use entrance::{Admission, Entrance};
 pub use gate::Gate;
 pub use grant::{CLUSTER, Grant, Keys, Resource, Right};

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use stratum_types::Principal;
 
+use crate::connections::Counted;
 use crate::gate::Holder;
 use crate::{Account, Grant, Resource, Right};
 
@@ -12,6 +13,7 @@ use crate::{Account, Grant, Resource, Right};
 pub struct Permit {
     limits: Option<Limits>,
     account: Account,
+    _connection: Option<Arc<Counted>>,
 }
 
 #[derive(Clone)]
@@ -43,7 +45,8 @@ pub enum Need {
 pub type Needs = fn(path: &str) -> Option<Need>;
 
 impl Permit {
-    pub const UNLIMITED: Self = Self { limits: None, account: Account::UNLIMITED };
+    pub const UNLIMITED: Self =
+        Self { limits: None, account: Account::UNLIMITED, _connection: None };
 
     pub(crate) fn of(holder: Arc<Holder>) -> Self {
         let losses = *holder.losses.borrow();
@@ -52,6 +55,15 @@ impl Permit {
 
     pub fn charging(self, account: Account) -> Self {
         Self { account, ..self }
+    }
+
+    /// The connection counts for as long as this, or any clone, is kept.
+    pub(crate) fn counted_by(self, connection: Counted) -> Self {
+        Self { _connection: Some(Arc::new(connection)), ..self }
+    }
+
+    pub(crate) fn has_grants(&self) -> bool {
+        self.limits.as_ref().is_none_or(|limits| limits.holder.has_grants())
     }
 
     pub fn account(&self) -> &Account {

@@ -80,7 +80,7 @@ impl Backpressure {
 }
 
 impl ReadCounter for Backpressure {
-    fn count(&self, bytes: usize) {
+    fn count(&self, bytes: &[u8]) {
         self.window.count(bytes);
     }
 

@@ -13,7 +13,7 @@ pub(crate) struct CountedIo<F> {
 }
 
 pub(crate) trait ReadCounter: Unpin {
-    fn count(&self, bytes: usize);
+    fn count(&self, bytes: &[u8]);
 
     /// Waits until the connection may read more.
     fn poll_turn(&mut self, _: &mut Context) -> Poll<()> {
@@ -22,8 +22,8 @@ pub(crate) trait ReadCounter: Unpin {
 }
 
 impl<F: Fn(usize) + Unpin> ReadCounter for F {
-    fn count(&self, bytes: usize) {
-        self(bytes);
+    fn count(&self, bytes: &[u8]) {
+        self(bytes.len());
     }
 }
 
@@ -38,7 +38,7 @@ impl<F: ReadCounter> AsyncRead for CountedIo<F> {
         ready!(self.counter.poll_turn(cx));
         let before = to.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(cx, to))?;
-        self.counter.count(to.filled().len() - before);
+        self.counter.count(&to.filled()[before..]);
         Poll::Ready(Ok(()))
     }
 }

@@ -24,14 +24,13 @@ use crate::backpressure::{Backpressure, Unanswered};
 use crate::counted_io::CountedIo;
 use crate::replies::{charged_until_sent, with_streamed_replies};
 use crate::requests::Requests;
-use crate::window::{CONNECTION_WINDOW, STREAM_WINDOW, Window};
+use crate::window::{CONNECTION_WINDOW, FRAME_BYTES_MAX, STREAM_WINDOW, Window};
 use crate::{head_bytes, until_evicted};
 
-const FRAME_BYTES_MAX: u32 = 256 << 10;
 const STREAMS_MAX: u32 = 1024;
 /// What a call takes in tasks, buffers and HTTP/2's tables, besides its headers and messages.
 const CALL_BYTES: usize = 20 << 10;
-/// So many calls are part of a connection's fixed cost, which only the limit on open files bounds.
+/// So many calls are part of a connection's fixed cost, which its client's quota of them bounds.
 /// One certificate may stand for thousands of services, each with a watch and a lease.
 const CALLS_FREE: usize = 2;
 /// Finds clients that vanished without closing their connections.
@@ -99,15 +98,14 @@ async fn serve_connection(
     let backpressure = Backpressure::new(&host, permit.account(), &window, &unanswered);
     let stream = TokioIo::new(CountedIo::new(stream, backpressure));
     let guarded = service_fn(|request: hyper::Request<Incoming>| {
-        let need = needs(request.uri().path());
+        let (mut head, body) = request.into_parts();
+        let (need, body) = (needs(head.uri.path()), window.track(body));
         if let Err(denied) = permit.check_need(need) {
             return Either::Right(ok(refuse(denied).into_http()));
         }
-        let (mut head, body) = request.into_parts();
         let fixed_bytes = if Arc::strong_count(&open_calls) > CALLS_FREE { CALL_BYTES } else { 0 };
         let overhead = permit.account().hold(fixed_bytes + head_bytes(&head));
-        let requests =
-            Requests::new(&host, window.track(body), &permit, need, unanswered.begin_call());
+        let requests = Requests::new(&host, body, &permit, need, unanswered.begin_call());
         let (account, overhead) =
             (permit.account().clone(), Arc::new((overhead, open_calls.clone())));
         head.extensions.insert(permit.clone());

@@ -6,6 +6,7 @@ mod backpressure;
 mod counted_io;
 mod fields;
 mod framed;
+mod frames;
 mod grpc;
 mod http;
 mod replies;

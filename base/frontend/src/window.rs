@@ -1,67 +1,99 @@
-//! Charges a connection for what waits in its HTTP/2 windows: bytes that hyper has read from the
-//! socket, and that no call has taken.
+//! Charges a connection for what it has sent and hyper still holds.
 //!
-//! Hyper does not say how many those are. So this counts what arrives and what is taken. The
-//! difference is too high by the framing and by what hyper discards, and is corrected by the number
-//! of bodies that can have anything waiting: those that have been woken, and not yet read dry.
+//! Hyper does not say how much that is. A frame that waits for its call is a slice of the buffer
+//! that it was read into, and keeps all of that, whatever else was in it. So this follows the frames
+//! as they arrive. What is read is cut into blocks about as large as those buffers, and a block is
+//! charged for as long as any frame in it waits.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::task::{Context, Poll, Wake, Waker};
+use std::sync::{Arc, OnceLock, Weak};
+use std::task::{Context, Poll};
 
 use axum::body::Bytes;
-use futures::task::AtomicWaker;
 use hyper::body::{Body, Incoming};
 use parking_lot::Mutex;
 use stratum_access::{Account, Charge};
 
+use crate::FIELD_BYTES;
 use crate::counted_io::ReadCounter;
+use crate::frames::{Arrived, Frames, StreamId};
 
 /// Wide enough that flow control costs no round trip between calls.
 pub(crate) const STREAM_WINDOW: u32 = 2 << 20;
 pub(crate) const CONNECTION_WINDOW: u32 = 4 * STREAM_WINDOW;
+/// The least that HTTP/2 allows. Hyper's buffer grows to twice the largest frame, and never shrinks.
+pub(crate) const FRAME_BYTES_MAX: u32 = 16 << 10;
+const BLOCK_BYTES: usize = 2 * FRAME_BYTES_MAX as usize;
 /// After reading this much a connection yields, so that its calls take what has come. Hyper would
 /// otherwise empty every connection's socket into its window before any call had run.
 const TURN_BYTES_MAX: usize = 64 << 10;
+
+/// It is charged once it is full. Until then it is part of the connection's fixed cost.
+type Block = Arc<OnceLock<Charge>>;
+/// The block of each frame of one stream that has not been taken.
+type Waiting = Mutex<VecDeque<Block>>;
 
 #[derive(Clone)]
 pub(crate) struct Window(Arc<Mutex<Tally>>);
 
 struct Tally {
-    /// Since the connection last settled. Hyper may not have woken their bodies yet.
+    /// Since the connection last settled.
     arrived: usize,
-    /// Negative if a call on another thread has taken some of those.
-    waiting: isize,
-    ready_bodies: usize,
+    /// Hyper has asked for more, so it has dealt with every whole frame.
+    is_level: bool,
+    frames: Frames,
+    block: Block,
+    block_bytes: usize,
+    streams: BTreeMap<StreamId, Weak<Waiting>>,
+    /// Those that have ended are forgotten when there are this many.
+    streams_max: usize,
+    /// The streams and the calls that have begun, and are still to be paired.
+    new_streams: Vec<Arc<Waiting>>,
+    new_calls: Vec<Arc<Mutex<Call>>>,
+    /// For those, and for unfinished frames.
     charge: Charge,
+}
+
+#[derive(Default)]
+struct Call {
+    /// Its own, or all of those that it may be.
+    streams: Arc<[Arc<Waiting>]>,
+    /// Frames that it has taken, and that are still charged.
+    taken: usize,
 }
 
 /// A request's body.
 pub(crate) struct Tracked {
     body: Incoming,
-    readiness: Arc<Readiness>,
-}
-
-struct Readiness {
-    window: Window,
-    /// Both change only under the window's lock.
-    is_ready: AtomicBool,
-    was_woken: AtomicBool,
-    reader: AtomicWaker,
+    call: Arc<Mutex<Call>>,
 }
 
 impl Window {
     pub fn new(account: &Account) -> Self {
-        let tally = Tally { arrived: 0, waiting: 0, ready_bodies: 0, charge: account.hold(0) };
-        Self(Arc::new(Mutex::new(tally)))
+        Self(Arc::new(Mutex::new(Tally {
+            arrived: 0,
+            is_level: true,
+            frames: Frames::default(),
+            block: Block::default(),
+            block_bytes: 0,
+            streams: BTreeMap::new(),
+            streams_max: 0,
+            new_streams: Vec::new(),
+            new_calls: Vec::new(),
+            charge: account.hold(0),
+        })))
     }
 
     /// Call it whenever hyper has dealt with what arrived.
     pub fn settle(&self) {
         let mut tally = self.0.lock();
-        tally.waiting = (tally.waiting + std::mem::take(&mut tally.arrived).cast_signed()).max(0);
-        tally.correct();
+        tally.arrived = 0;
+        if tally.is_level {
+            tally.pair_calls_with_streams();
+        }
+        let bytes = tally.frames.unfinished_bytes() + tally.new_streams.len() * FIELD_BYTES;
+        tally.charge.set(bytes);
     }
 
     /// Whether anything has been read since it last settled.
@@ -69,21 +101,32 @@ impl Window {
         self.0.lock().arrived > 0
     }
 
+    /// Call it for every request that hyper gives, in that order.
     pub fn track(&self, body: Incoming) -> Tracked {
-        self.0.lock().ready_bodies += 1;
-        let (is_ready, was_woken, reader) = (true.into(), false.into(), AtomicWaker::new());
-        let readiness = Arc::new(Readiness { window: self.clone(), is_ready, was_woken, reader });
-        Tracked { body, readiness }
+        let call = Arc::<Mutex<Call>>::default();
+        self.0.lock().new_calls.push(call.clone());
+        Tracked { body, call }
     }
 }
 
 impl ReadCounter for Window {
-    fn count(&self, bytes: usize) {
-        self.0.lock().arrived += bytes;
+    fn count(&self, mut bytes: &[u8]) {
+        let mut tally = self.0.lock();
+        if tally.block_bytes >= BLOCK_BYTES {
+            tally.end_block();
+        }
+        tally.arrived += bytes.len();
+        tally.block_bytes += bytes.len();
+        tally.is_level = false;
+        while let Some(arrived) = tally.frames.next(&mut bytes) {
+            tally.note(arrived);
+        }
     }
 
     fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
-        if self.0.lock().arrived < TURN_BYTES_MAX {
+        let mut tally = self.0.lock();
+        tally.is_level = true;
+        if tally.arrived < TURN_BYTES_MAX {
             return Poll::Ready(());
         }
         context.waker().wake_by_ref();
@@ -92,59 +135,67 @@ impl ReadCounter for Window {
 }
 
 impl Tally {
-    fn correct(&mut self) {
-        let most = (self.ready_bodies * STREAM_WINDOW as usize).min(CONNECTION_WINDOW as usize);
-        self.waiting = self.waiting.min(most.cast_signed());
-        self.charge.set(self.waiting.max(0).cast_unsigned());
+    fn note(&mut self, arrived: Arrived) {
+        match arrived {
+            Arrived::Request(id) => {
+                if self.streams.len() >= self.streams_max {
+                    self.streams.retain(|_, waiting| waiting.strong_count() > 0);
+                    self.streams_max = 2 * self.streams.len() + 8;
+                }
+                let waiting = Arc::default();
+                self.streams.insert(id, Arc::downgrade(&waiting));
+                self.new_streams.push(waiting);
+            }
+            Arrived::Data(id) => {
+                if let Some(waiting) = self.streams.get(&id).and_then(Weak::upgrade) {
+                    waiting.lock().push_back(self.block.clone());
+                }
+            }
+        }
+    }
+
+    fn end_block(&mut self) {
+        let bytes = std::mem::take(&mut self.block_bytes);
+        if Arc::strong_count(&self.block) > 1 {
+            let _ = std::mem::take(&mut self.block).set(self.charge.account().hold(bytes));
+        }
+    }
+
+    /// Hyper gives requests in the order of their streams, but does not name those. So if it has
+    /// refused one by itself, all that comes on any of them is charged until these calls end.
+    fn pair_calls_with_streams(&mut self) {
+        let streams = std::mem::take(&mut self.new_streams);
+        let calls = std::mem::take(&mut self.new_calls);
+        let all = (calls.len() != streams.len()).then(|| Arc::from(&streams[..]));
+        for (call, own) in calls.into_iter().zip(streams) {
+            let mut call = call.lock();
+            call.streams = all.clone().unwrap_or_else(|| Arc::from([own]));
+            call.release_taken();
+        }
+    }
+}
+
+impl Call {
+    fn release_taken(&mut self) {
+        if let [own] = &*self.streams {
+            let mut waiting = own.lock();
+            let count = std::mem::take(&mut self.taken).min(waiting.len());
+            waiting.drain(..count);
+        }
     }
 }
 
 impl Tracked {
     /// Trailers count as an empty chunk.
-    pub fn poll_chunk(&mut self, context: &Context) -> Poll<Option<hyper::Result<Bytes>>> {
-        self.readiness.reader.register(context.waker());
-        let waker = Waker::from(self.readiness.clone());
-        let polled = Pin::new(&mut self.body).poll_frame(&mut Context::from_waker(&waker));
+    pub fn poll_chunk(&mut self, context: &mut Context) -> Poll<Option<hyper::Result<Bytes>>> {
+        let polled = Pin::new(&mut self.body).poll_frame(context);
         let polled = polled.map_ok(|frame| frame.into_data().unwrap_or_default());
-        let mut tally = self.readiness.window.0.lock();
-        // The wake may have come after the poll found nothing.
-        let was_woken = self.readiness.was_woken.swap(false, Relaxed);
-        if let Poll::Ready(Some(Ok(chunk))) = &polled {
-            tally.waiting -= chunk.len().cast_signed();
-        }
-        self.readiness.set(&mut tally, polled.is_ready() || was_woken);
-        tally.correct();
-        drop(tally);
-        if polled.is_pending() && was_woken {
-            return self.poll_chunk(context);
+        if matches!(&polled, Poll::Ready(Some(Ok(chunk))) if !chunk.is_empty()) {
+            let mut call = self.call.lock();
+            call.taken += 1;
+            call.release_taken();
         }
         polled
-    }
-}
-
-impl Readiness {
-    fn set(&self, tally: &mut Tally, is_ready: bool) {
-        tally.ready_bodies += usize::from(is_ready);
-        tally.ready_bodies -= usize::from(self.is_ready.swap(is_ready, Relaxed));
-    }
-}
-
-impl Wake for Readiness {
-    fn wake(self: Arc<Self>) {
-        let mut tally = self.window.0.lock();
-        self.was_woken.store(true, Relaxed);
-        self.set(&mut tally, true);
-        drop(tally);
-        self.reader.wake();
-    }
-}
-
-/// Not when the body is dropped, since hyper may keep the waker, and wake it, after that.
-impl Drop for Readiness {
-    fn drop(&mut self) {
-        let mut tally = self.window.0.lock();
-        self.set(&mut tally, false);
-        tally.correct();
     }
 }
 

@@ -277,3 +277,85 @@ async fn a_client_that_holds_much_has_its_small_requests_left_in_the_socket_but_
     server.until_holding(|bytes| bytes >= before + 20 * 2 * length).await;
     assert!(began.elapsed() >= Duration::from_millis(300), "they were read with no pause");
 }
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const SETTINGS: u8 = 4;
+const UNKNOWN: u8 = 0xf0;
+const END_HEADERS: u8 = 4;
+/// A POST to `/deaf`, in HPACK.
+const DEAF: &[u8] = b"\x83\x86\x04\x05/deaf";
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+impl Server {
+    /// For HTTP/2 that no library would send.
+    async fn connect_raw(&self, client: &str) -> DuplexStream {
+        let mut pipe = self.pipe(client);
+        pipe.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n").await.unwrap();
+        pipe.write_all(&frame(SETTINGS, 0, 0, &[])).await.unwrap();
+        pipe
+    }
+}
+
+#[tokio::test]
+async fn a_byte_that_waits_is_charged_for_the_buffer_that_it_keeps() {
+    // A request with no path is refused unseen, so that streams and calls do not pair off.
+    for (before, after) in [(DEAF, DEAF), (&DEAF[..2], DEAF), (DEAF, &DEAF[..2])] {
+        let (server, stream) = (Server::grpc(), if before == DEAF { 1 } else { 3 });
+        let mut pipe = server.connect_raw("greedy").await;
+        let heads = [(1, before), (3, after)].map(|(id, it)| frame(HEADERS, END_HEADERS, id, it));
+        pipe.write_all(&heads.concat()).await.unwrap();
+        let sparse = [frame(DATA, 0, stream, &[0]), frame(UNKNOWN, 0, 0, &[0; 8200])].concat();
+        let sent = pipe.write_all(&sparse.repeat(2 * CLIENT_BYTES / sparse.len())).await;
+        assert!(sent.is_err(), "it holds twice its budget, charged as {}", server.budget.bytes());
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_takes_nothing_is_not_charged_for_what_passes_it() {
+    let server = Server::grpc();
+    let mut client = server.connect("modest").await;
+    let _stalled = client.call("/deaf", 10, 10).await;
+    for _ in 0..2 * CLIENT_BYTES / MB {
+        drop(client.echo(MB).await.unwrap());
+    }
+    server.until_holding(|bytes| bytes < MB / 4).await;
+}
+
+#[tokio::test]
+async fn unfinished_frames_and_headers_are_charged() {
+    let mut short_of_a_byte = frame(UNKNOWN, 0, 0, &[0; 16_000]);
+    short_of_a_byte.pop();
+    // It begins a header whose value is longer than the frame.
+    let long_header = [DEAF, b"\x00\x01x\x7f\xff\x7f", &[b'x'; 15_000]].concat();
+    for unfinished in [short_of_a_byte, frame(HEADERS, 0, 1, &long_header)] {
+        let (server, mut pipes) = (Server::grpc(), Vec::new());
+        for _ in 0..100 {
+            pipes.push(server.connect_raw("greedy").await);
+            pipes.last_mut().unwrap().write_all(&unfinished).await.unwrap();
+        }
+        server.until_holding(|bytes| bytes >= 100 * 12_000).await;
+    }
+}
+
+#[tokio::test]
+async fn a_client_with_no_grants_gets_few_connections() {
+    let server = Server::grpc();
+    let is_served = async |client| {
+        let mut pipe = server.pipe(client);
+        pipe.read_u8().await.is_ok().then_some(pipe)
+    };
+    let mut held = Vec::new();
+    for (client, expected) in [("stranger", 64), ("modest", 200), ("root", 200)] {
+        held.clear();
+        for _ in 0..200 {
+            held.extend(is_served(client).await);
+        }
+        assert_eq!(held.len(), expected, "{client}");
+    }
+    assert!(is_served("stranger").await.is_some(), "it has closed the others");
+}

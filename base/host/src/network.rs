@@ -30,6 +30,12 @@ pub trait Network: Send + Sync {
 pub trait Listener: Send + Sync {
     /// The next connection, and the address that it came from.
     async fn accept(&mut self) -> io::Result<(Handshake, String)>;
+
+    /// If files were short when the last connection came: how many one caller should then have at
+    /// most, so that the rest are left for others.
+    fn ration(&self) -> Option<usize> {
+        None
+    }
 }
 
 /// Gives a connection once the other end has proved who it is. That end may take its time, so
@@ -54,7 +60,15 @@ pub struct Spare {
 
 impl Spare {
     pub(crate) const NOTHING: Self = Self { sixty_fourths: 0 };
+    /// Least of all, but that port too needs no certificate to take a file for a moment.
+    pub const FROM_PEERS: Self = Self { sixty_fourths: 3 };
     /// Less than clients leave, so that a flooded node can still be asked how it is.
     pub const FROM_OPERATORS: Self = Self { sixty_fourths: 4 };
     pub const FROM_CLIENTS: Self = Self { sixty_fourths: 5 };
+    /// With fewer left, every port has a [ration](Listener::ration).
+    pub(crate) const BEFORE_RATIONING: Self = Self { sixty_fourths: 6 };
+
+    pub(crate) fn taken_from(self, files: u64) -> u64 {
+        files - files / 64 * self.sixty_fourths
+    }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use serde::Serialize;
-use stratum_host::Host;
+use stratum_host::{Host, Spare};
 use stratum_types::{DataOwner, Incarnation, LogId, NodeId, wire};
 use tokio::sync::{Notify, watch};
 
@@ -64,7 +64,7 @@ impl Peers {
         affiliation: Affiliation,
         listen: &str,
     ) -> io::Result<Self> {
-        let listener = host.network().listen(listen).await?;
+        let listener = host.network().listen_sparing(listen, Spare::FROM_PEERS).await?;
         let shared = Shared {
             calls: Calls::new(host.random()),
             host: host.clone(),

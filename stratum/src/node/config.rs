@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use stratum_access::MemoryLimits;
+use stratum_access::{MemoryLimits, ONE_CLIENT_CONNECTIONS};
 use stratum_cluster::{ControllerSettings, LayerSettings};
 use stratum_tls::Files;
 use stratum_types::NodeId;
@@ -90,6 +90,10 @@ pub struct Tuning {
     pub clients_memory_mib: usize,
     /// And of any one: all who show the same name, or without TLS all who call from one address.
     pub one_client_memory_mib: usize,
+    /// How many connections one client may have to each port. It is written only if it is set, since
+    /// earlier builds refuse a setting that they do not know, and a node that joins copies these.
+    #[serde(skip_serializing_if = "is_default_connections")]
+    pub one_client_connections: usize,
     /// What tables may not use of the disk, beyond the room that compaction needs. The default is a
     /// fifth of the disk up to 1 GiB, and 2 GiB more for each TiB.
     pub disk_reserve_mib: Option<u64>,
@@ -154,6 +158,7 @@ impl Default for Tuning {
             store_memory_mib: 2048,
             clients_memory_mib: MemoryLimits::default().node_bytes >> 20,
             one_client_memory_mib: MemoryLimits::default().client_bytes >> 20,
+            one_client_connections: ONE_CLIENT_CONNECTIONS,
             disk_reserve_mib: None,
             rollbacks_tolerated: 1,
             lease_term: lease.term,
@@ -170,6 +175,10 @@ impl Default for Tuning {
             log_format: LogFormat::Text,
         }
     }
+}
+
+fn is_default_connections(count: &usize) -> bool {
+    *count == ONE_CLIENT_CONNECTIONS
 }
 
 pub(super) fn cores() -> usize {
@@ -228,6 +237,7 @@ impl Tuning {
         ensure!(self.store_memory_mib >= 16, "`store_memory_mib` must be 16 or more");
         ensure!(self.clients_memory_mib >= 64, "`clients_memory_mib` must be 64 or more");
         ensure!(self.one_client_memory_mib >= 16, "`one_client_memory_mib` must be 16 or more");
+        ensure!(self.one_client_connections >= 16, "`one_client_connections` must be 16 or more");
         ensure!(self.lease_term >= brief, "`lease_term` must be {brief:?} or more");
         ensure!(self.flush_every >= brief, "`flush_every` must be {brief:?} or more");
         ensure!(self.replace_after.as_secs() >= 1, "`replace_after` must be 1s or more");

@@ -119,6 +119,7 @@ pub async fn listen(node: &Node, config: &Config, port: Port) -> std::io::Result
     let listener = host.network().listen_sparing(&config.listen_address(port), spare).await?;
     let mut entrance = Entrance::new(host.clone(), listener, node.gate().clone());
     entrance.needs = needs::on(port);
+    entrance.one_client_connections = config.tuning.one_client_connections;
     entrance.has_tls = config.tls.is_some();
     Ok(entrance)
 }

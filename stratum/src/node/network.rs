@@ -136,8 +136,16 @@ impl Listener for TlsPort {
         let (credentials, handshakes) = (self.credentials.clone(), self.handshakes.clone());
         let address = from.parse().ok().as_ref().map(SocketAddr::ip);
         let source = Source { listener: self.id, address };
-        let securing = async move { handshakes.accept(credentials, plain.await?.0, source).await };
+        let ration = self.ration();
+        let securing = async move {
+            ration.into_iter().for_each(|few| handshakes.make_room(few));
+            handshakes.accept(credentials, plain.await?.0, source).await
+        };
         Ok((handshake(securing), from))
+    }
+
+    fn ration(&self) -> Option<usize> {
+        self.plain.ration()
     }
 }
 

@@ -43,9 +43,8 @@ impl Network for Tcp {
         socket.bind(resolved).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on {address}: {error}"))
         })?;
-        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let files_max = limit - limit / 64 * spare.sixty_fourths;
-        Ok(Box::new(Port { listener: socket.listen(BACKLOG)?, files_max, accepted: 0 }))
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        Ok(Box::new(Port::new(socket.listen(BACKLOG)?, files, spare)))
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
@@ -59,8 +58,18 @@ impl Network for Tcp {
 
 struct Port {
     listener: TcpListener,
-    files_max: u64,
+    /// How many the process may open.
+    files: u64,
+    spare: Spare,
+    /// When the last connection came. A new file takes the lowest free number, which tells this.
+    files_open: u64,
     accepted: u64,
+}
+
+impl Port {
+    fn new(listener: TcpListener, files: u64, spare: Spare) -> Self {
+        Self { listener, files, spare, files_open: 0, accepted: 0 }
+    }
 }
 
 #[async_trait]
@@ -73,19 +82,25 @@ impl Listener for Port {
             }
             let (stream, from) = self.listener.accept().await?;
             self.accepted += 1;
-            // A new file takes the lowest free number, so all the numbers below it are in use.
-            if (stream.as_raw_fd() as u64) < self.files_max {
+            self.files_open = stream.as_raw_fd() as u64;
+            if self.files_open < self.spare.taken_from(self.files) {
                 let stream = Accepted::Unclaimed(Some(stream.into_std()?));
                 return Ok((without_handshake(Box::new(stream)), from.to_string()));
             }
         }
+    }
+
+    /// An eighth of what is rationed, so that one caller at every port leaves half of that.
+    fn ration(&self) -> Option<usize> {
+        let is_short = self.files_open >= Spare::BEFORE_RATIONING.taken_from(self.files);
+        is_short.then(|| (self.files / 64 / 8).max(4) as usize)
     }
 }
 
 /// For a socket that is already bound, as to a port of the kernel's choosing.
 impl From<TcpListener> for Box<dyn Listener> {
     fn from(listener: TcpListener) -> Self {
-        Box::new(Port { listener, files_max: u64::MAX, accepted: 0 })
+        Box::new(Port::new(listener, u64::MAX, Spare::NOTHING))
     }
 }
 

@@ -116,6 +116,11 @@ impl<J> Backlog<J> {
         evicted
     }
 
+    /// Takes one out, unless there are no more than `few`.
+    pub fn evict_beyond(&mut self, few: usize) -> Option<J> {
+        (self.entries.len() > few).then(|| self.remove(self.choose_victim()))?
+    }
+
     pub fn remove(&mut self, id: Id) -> Option<J> {
         let entry = self.entries.remove(&id)?;
         let share = self.shares.get_mut(&entry.source).expect("an entry has bytes in its share");

@@ -104,6 +104,14 @@ impl Handshakes {
         Ok(*result.await.map_err(no_room)??)
     }
 
+    /// For each newcomer while files are short. It drops two, unless there are only a `few`, so
+    /// that silent callers cannot keep the last files.
+    pub fn make_room(&self, few: usize) {
+        for _ in 0..2 {
+            let _evicted = self.0.backlog.lock().evict_beyond(few);
+        }
+    }
+
     fn start_thread(&self) {
         let shared = self.0.clone();
         let thread = std::thread::Builder::new().name("handshakes".into()).spawn(move || {

@@ -2,6 +2,7 @@
 
 mod certificates;
 mod console;
+mod floods;
 mod rights;
 mod secrets;
 
@@ -52,6 +53,19 @@ fn etcdctl(cluster: &ScratchCluster, client: &str, words: &str) -> Command {
     command.arg("--cacert").arg(ca).arg("--cert").arg(cert).arg("--key").arg(key);
     command.args(words.split(' '));
     command
+}
+
+/// Restarts the node from a shell that has first run `command`.
+fn restart_after(cluster: &mut ScratchCluster, command: &str) {
+    cluster.kill(N1);
+    let argv = cluster.node(N1).argv.clone();
+    let shell = ["sh", "-c", &format!(r#"{command} && exec "$@""#), "sh"].map(String::from);
+    cluster.file.nodes[0].argv = [&shell[..], &argv].concat();
+    cluster.restart(N1).unwrap();
+    // It is known by its command line.
+    cluster.file.nodes[0].argv = argv;
+    cluster.file.write(&cluster.file_path()).unwrap();
+    cluster.await_healthy().unwrap();
 }
 
 fn block_on<T>(work: impl Future<Output = T>) -> T {

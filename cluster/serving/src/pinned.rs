@@ -7,11 +7,14 @@ use futures::FutureExt;
 use futures::future::join;
 use stratum_access::Account;
 use stratum_host::{Rounds, Task};
-use stratum_stack::{BriefReader, Database, Failure, Fault, Handle, Proposing, Slow, View};
+use stratum_stack::{
+    BriefReader, Database, Failure, Fault, Handle, HeldView, Proposing, Slow, View,
+};
 use tokio::sync::watch;
 
 use crate::Served;
 use crate::limits::over_budget;
+use crate::read::warm;
 
 /// Between tries of a barrier, and between looks at work that goes in steps.
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
@@ -135,9 +138,9 @@ impl<D: Database> Pinned<D> {
 
     /// Brings the rows that `read` gets into memory, however long the disk takes. It is for a read
     /// that was [cold](Slow::Cold), and must be done on its own thread, as under a lock.
-    pub async fn warm(&self, view: View, read: impl Fn(&View) + Send + Sync + 'static) {
+    pub async fn warm(&self, view: HeldView, read: impl Fn(&View) + Send + Sync + 'static) {
         let read = Arc::new(read);
-        let warming = move || BriefReader::new(view).warm(&*read);
+        let warming = move || warm(&view, &*read);
         while self.served.warm(1, warming.clone()).await.is_none() {}
     }
 
@@ -154,10 +157,10 @@ impl<D: Database> Pinned<D> {
     }
 
     /// Runs a read of any size, with no deadline. Its answer is charged to the client until the
-    /// caller gets it, and it fails as `Overloaded` if there is no room for that.
+    /// caller gets it, and it fails as `Overloaded` if there is no room for that, or it has lost its view.
     pub async fn read_large<T: Send + 'static>(
         &self,
-        view: View,
+        view: HeldView,
         read: impl Fn(&View) -> T + Send + Sync + 'static,
         bytes_of: fn(&T) -> usize,
     ) -> Result<T, Failure> {
@@ -166,7 +169,8 @@ impl<D: Database> Pinned<D> {
             let found = read(view);
             account.try_hold(bytes_of(&found)).map(|charge| (found, charge))
         });
-        let found = match BriefReader::new(view.clone()).read_at_once(&*read) {
+        let attempt = BriefReader::new(view.view()?).read_at_once(&*read);
+        let found = match attempt {
             Ok(found) => found,
             Err(slow) => {
                 if slow == Slow::Cold {

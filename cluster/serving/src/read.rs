@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use stratum_host::yield_now;
 use stratum_stack::{
-    BriefReader, Database, Failure, FailureKind, Fault, Handle, Place, Slow, View,
+    BriefReader, Database, Failure, FailureKind, Fault, Handle, HeldView, Place, Slow, View,
 };
 use stratum_types::wire::Wire;
 
@@ -86,12 +86,13 @@ impl<D: Database> Served<D> {
             Ok(found) => return found.map_err(|fault| replica.report(fault)),
             Err(slow) => slow,
         };
+        let view = replica.hold(view);
         // Boxed, so that the many reads that end above are small futures.
         let aside = Box::pin(async move {
             let read = Arc::new(read);
             if slow == Slow::Cold {
                 let (view, read) = (view.clone(), read.clone());
-                let warming = self.warm(1, move || BriefReader::new(view).warm(&*read));
+                let warming = self.warm(1, move || warm(&view, &*read));
                 warming.await.ok_or_else(overloaded)?;
             }
             self.read_long(replica, view, move |view| read(view)).await
@@ -104,7 +105,7 @@ impl<D: Database> Served<D> {
     pub(crate) async fn read_long<T: Send + 'static>(
         &self,
         replica: &Handle<D>,
-        view: View,
+        view: HeldView,
         read: impl Fn(&View) -> Result<T, Fault> + Send + Sync + 'static,
     ) -> Result<T, Failure> {
         let account = self.account.clone();
@@ -143,9 +144,17 @@ impl<Q: Query> Job<Q::Database> for Reading<Q> {
             }
         }
         // The small reads of a forwarded batch go first. Meanwhile this one holds no rows.
+        let view = replica.hold(view);
         yield_now().await;
-        let query = self.0.clone();
+        let (query, view) = (self.0.clone(), view.view()?);
         served.run_read(replica, view, move |view| query.read(view)).await
+    }
+}
+
+/// Brings what `read` needs into memory. Whatever goes wrong is met again when it is done.
+pub(crate) fn warm<T>(view: &HeldView, read: impl FnOnce(&View) -> T) {
+    if let Ok(view) = view.view() {
+        BriefReader::new(view).warm(read);
     }
 }
 

@@ -61,9 +61,7 @@ impl<D: Database> Handle<D> {
 
     /// The newest view, for reads that were given one at `position` and have let it go.
     pub fn read_again(&self, position: Position) -> Result<View, Failure> {
-        let rebuilt =
-            || FailureKind::Unavailable.because("this replica is rebuilding; try another");
-        Some(self.read_stale()?).filter(|view| view.position() >= position).ok_or_else(rebuilt)
+        Ok(self.replica.shared().view_from(position)?.of(Self::TAG))
     }
 
     /// Whatever this replica has applied, which may be old.

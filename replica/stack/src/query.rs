@@ -7,7 +7,7 @@ use stratum_host::Turns;
 use tokio::sync::oneshot;
 
 use crate::state::{DiskUse, Length, ReadMeter};
-use crate::{ClientId, Database, Failure, FailureKind, Handle, View};
+use crate::{ClientId, Database, Failure, FailureKind, Handle, HeldView, View};
 
 /// Runs one brief read after another on the caller's thread, with no allocation for each.
 pub struct BriefReader {
@@ -89,10 +89,10 @@ impl<D: Database> Handle<D> {
     pub async fn query<T: Send + 'static>(
         &self,
         client: ClientId,
-        view: View,
+        view: HeldView,
         read: impl Fn(&View) -> T + Send + Sync + 'static,
     ) -> Result<T, Failure> {
-        if let Some(found) = view.briefly(&read) {
+        if let Some(found) = view.view()?.briefly(&read) {
             return Ok(found);
         }
         self.query_at_length(client, view, read).await
@@ -102,7 +102,7 @@ impl<D: Database> Handle<D> {
     pub async fn query_at_length<T: Send + 'static>(
         &self,
         client: ClientId,
-        view: View,
+        view: HeldView,
         read: impl Fn(&View) -> T + Send + Sync + 'static,
     ) -> Result<T, Failure> {
         // In a task, so that a caller which is not being polled keeps no turn.
@@ -117,14 +117,14 @@ impl<D: Database> Handle<D> {
     async fn query_aside<T: Send + 'static>(
         &self,
         client: ClientId,
-        view: View,
+        view: HeldView,
         read: impl Fn(&View) -> T + Send + Sync + 'static,
     ) -> Result<T, Failure> {
         let (read, turns) = (Arc::new(read), &self.replica.shared().read_turns);
         for (length, turns) in [(Length::Short, &turns.short), (Length::Long, &turns.long)] {
             let turn = turns.take(client).await;
             let meter = StopsWhenDropped(Arc::new(ReadMeter::new(length)));
-            let (view, read, shared_meter) = (view.clone(), read.clone(), meter.0.clone());
+            let (view, read, shared_meter) = (view.view()?, read.clone(), meter.0.clone());
             let reading = move || (view.read_within(shared_meter, &*read), drop(turn)).0;
             self.host().mark("stack.read_aside");
             if let Some(found) = self.host().isolate(reading).await {

@@ -18,8 +18,6 @@ pub const SMALL_BYTES_MAX: usize = 64 << 10;
 const ORDINARY_BYTES_MAX: usize = 512 << 10;
 /// The pools count whole steps, so that most changes touch nothing that threads share.
 const STEP_BYTES: usize = 4 << 10;
-/// How far a client's paced work may run ahead of the clock.
-const BURST: Duration = Duration::from_millis(20);
 
 /// Clones share it. Whoever serves the connection must close it once it [is
 /// evicted](Self::until_evicted), or what it holds is never freed.
@@ -106,18 +104,11 @@ impl Account {
 
     /// Waits for the client's turn to do `work` on a thread that others need. Call it before work
     /// that is far above an ordinary request's, with an estimate. However many connections the
-    /// client has, such work then takes half of one thread at most.
+    /// client has, such work then takes half of one thread at most. A wait that is given up costs
+    /// nothing.
     pub async fn pace(&self, host: &Host, work: Duration) {
-        let Some(connection) = &self.0 else { return stratum_host::yield_now().await };
-        let now = host.now();
-        let start = {
-            let mut busy_until = connection.client.busy_until.lock();
-            let start = now.max(*busy_until);
-            *busy_until = start + 2 * work;
-            start
-        };
-        match (start - now).checked_sub(BURST) {
-            Some(wait) => host.sleep(wait).await,
+        match &self.0 {
+            Some(connection) => connection.client.pacer.wait(host, 2 * work).await,
             None => stratum_host::yield_now().await,
         }
     }

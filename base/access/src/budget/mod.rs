@@ -12,6 +12,7 @@
 //! `journal/admission.md` has the reasons. A client's time on a thread is shared by `run_queue`.
 
 mod account;
+mod pacer;
 mod pool;
 mod run_queue;
 
@@ -20,11 +21,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use stratum_host::{ExecutorId, Instant};
+use stratum_host::ExecutorId;
 use stratum_types::ClientId;
 use tokio::sync::Notify;
 
 pub use self::account::{Account, Charge, OverBudget, SMALL_BYTES_MAX};
+use self::pacer::Pacer;
 use self::pool::Pool;
 use self::run_queue::RunQueue;
 
@@ -59,8 +61,7 @@ struct Client {
     name: String,
     node: Arc<Node>,
     pool: Pool,
-    /// When the work that [`Account::pace`] has let through will have been paid for.
-    busy_until: Mutex<Instant>,
+    pacer: Pacer,
     run_queues: Mutex<Vec<(ExecutorId, Arc<RunQueue>)>>,
 }
 
@@ -105,7 +106,7 @@ impl Budget {
                 name: name.into(),
                 node: self.0.clone(),
                 pool: Pool::new(self.0.client_bytes),
-                busy_until: Mutex::new(Instant::after_boot(Default::default())),
+                pacer: Pacer::default(),
                 run_queues: Mutex::default(),
             });
             clients.insert(name.into(), Arc::downgrade(&client));

@@ -282,7 +282,7 @@ impl<Q: Query> Calls<Q> {
     /// Starts the read that was too long for this thread, and says whether there was one.
     fn read_aside(&mut self) -> bool {
         let Some((replica, view, read)) = self.ready.long_read.take() else { return false };
-        let (served, query) = (self.served.clone(), read.query.clone());
+        let (served, query, view) = (self.served.clone(), read.query.clone(), replica.hold(view));
         self.waits.push(async move {
             let reading = served.read_long(&replica, view, move |view| query.read(view));
             Resumed::LongRead(read, served.patiently(reading).await)

@@ -113,7 +113,8 @@ impl ReadStretch {
             let bytes = answer.iter().flatten().map(Stretch::bytes).sum();
             account.try_hold(bytes).map(|charge| (answer, charge))
         };
-        let found = replica.query_at_length(served.client, replica.read().await?, charged).await?;
+        let view = replica.hold(replica.read().await?);
+        let found = replica.query_at_length(served.client, view, charged).await?;
         found.map_err(over_budget)?.0.map_err(|fault| replica.report(fault))?
     }
 

@@ -15,7 +15,8 @@ use tokio::sync::oneshot;
 use super::{Replica, Shared};
 use crate::{Failure, FailureKind, View};
 
-type Announce = oneshot::Sender<Result<View, Failure>>;
+/// A position, since a view would be kept for as long as any reader of the round is not polled.
+type Announce = oneshot::Sender<Result<Position, Failure>>;
 
 /// The rounds that know their tails and wait for the player, oldest first. The apply thread answers
 /// them, since a busy control thread would hear of the new view only at its next poll.
@@ -29,7 +30,7 @@ struct Round {
 
 impl Round {
     /// Only the first answer counts.
-    fn answer(&self, answer: Result<View, Failure>) {
+    fn answer(&self, answer: Result<Position, Failure>) {
         let announce = self.announce.lock().take();
         let _ = announce.map(|announce| announce.send(answer));
     }
@@ -41,7 +42,7 @@ impl Shared {
         let Ok(view) = self.view() else { return };
         let waiting = Vec::from_iter(self.behind.0.lock().iter().filter_map(Weak::upgrade));
         for round in waiting.iter().filter(|round| round.tail <= view.position()) {
-            round.answer(Ok(view.clone()));
+            round.answer(Ok(view.position()));
         }
     }
 
@@ -53,7 +54,7 @@ impl Shared {
             while behind.pop_front_if(|round| round.strong_count() == 0).is_some() {}
             behind.push_back(Arc::downgrade(&round));
         }
-        round.answer(self.catch_up_to(tail).await);
+        round.answer(self.catch_up_to(tail).await.map(|view| view.position()));
     }
 }
 
@@ -65,7 +66,7 @@ impl Replica {
         self.shared.view()?;
         let stopped =
             || Err(FailureKind::Unavailable.because("this replica has stopped; try another"));
-        round.await.unwrap_or_else(stopped)
+        self.shared.view_from(round.await.unwrap_or_else(stopped)?)
     }
 
     /// A round asks for its tail while earlier ones still wait for the player.

@@ -254,6 +254,7 @@ impl Replica {
         let cursor = txn.position();
         txn.put(CURSOR, wire::encode(&cursor));
         self.shared.store.write(&mut txn.changes())?;
+        self.shared.held_views.note_batch(txn.changes(), self.shared.peers.host().now());
         Ok(txn.view_of(self.shared.store.snapshot()))
     }
 

@@ -18,6 +18,7 @@ use super::inbox::Inbox;
 use super::lag::Lag;
 use super::load::Counts;
 use super::stuck::Stuck;
+use crate::held_view::HeldViews;
 use crate::query::ReadTurns;
 use crate::state::RangeCache;
 use crate::{DiskQuota, Failure, FailureKind, Fault, Log, Parts, View};
@@ -65,7 +66,7 @@ pub(crate) struct Shared {
     /// Set when the replica starts.
     pub levels: OnceLock<Weak<Levels>>,
     pub condition: watch::Sender<Condition>,
-    pub barriers: Rounds<Result<View, Failure>>,
+    pub barriers: Rounds<Result<Position, Failure>>,
     pub(super) behind: Behind,
     pub nudged: Notify,
     pub lag: Mutex<Lag>,
@@ -73,6 +74,7 @@ pub(crate) struct Shared {
     pub postponed: Counter,
     pub work: Counter,
     pub read_turns: ReadTurns,
+    pub held_views: HeldViews,
     /// Kept by the player between apply batches, and true of the store as the last one left it.
     pub(super) range_cache: Mutex<RangeCache>,
     pub(super) stuck: Mutex<Stuck>,
@@ -121,6 +123,7 @@ impl Shared {
             replacing_store: Default::default(),
             counts: Counts::default(),
             read_turns: ReadTurns::default(),
+            held_views: HeldViews::default(),
             range_cache: Mutex::default(),
         }
     }
@@ -128,6 +131,13 @@ impl Shared {
     pub fn view(&self) -> Result<View, Failure> {
         self.check_in_service()?;
         self.condition.borrow().view().cloned()
+    }
+
+    /// The newest view, for a read that was to have one at `position`.
+    pub fn view_from(&self, position: Position) -> Result<View, Failure> {
+        let rebuilt =
+            || FailureKind::Unavailable.because("this replica is rebuilding; try another");
+        Some(self.view()?).filter(|view| view.position() >= position).ok_or_else(rebuilt)
     }
 
     /// The view is held still meanwhile, so that it is the very one that is vouched for.

@@ -19,7 +19,7 @@ use crate::{Fault, Format, Ownership, Read, Tag, Work};
 pub struct Era(pub(crate) u64);
 
 /// One keyspace as it was at one position. It never changes, and any thread may read it. Keeping
-/// it for long keeps old data on disk.
+/// it for long keeps old data in memory and on disk, so [hold](crate::Handle::hold) it across a wait.
 #[derive(Clone)]
 pub struct View {
     pub(super) snapshot: Arc<dyn Snapshot>,

@@ -2,7 +2,7 @@
 
 use futures::FutureExt;
 use stratum_access::SMALL_BYTES_MAX;
-use stratum_stack::{Abort, BriefReader, FailureKind, Slow, View};
+use stratum_stack::{Abort, BriefReader, FailureKind, HeldView, Slow, View};
 
 use super::Connection;
 use crate::frontend::hangup::Hangup;
@@ -71,7 +71,9 @@ impl Connection<'_> {
         let bytes = answer.as_ref().map_or(LONG_READ_BYTES, bytes_of);
         let answer = match answer.filter(|_| bytes <= SMALL_BYTES_MAX) {
             Some(answer) => answer,
-            None => Box::pin(self.answer_in_turn(view, query, bytes)).await?,
+            None => {
+                Box::pin(self.answer_in_turn(self.frontend.handle.hold(view), query, bytes)).await?
+            }
         };
         match answer {
             Ok(found) => self.reply(xid, zxid, Ok(found)),
@@ -129,7 +131,7 @@ impl Connection<'_> {
         view: View,
         read: impl Fn(&View) + Send + Sync + 'static,
     ) -> Result<(), Hangup> {
-        let pinned = self.pinned.clone();
+        let (pinned, view) = (self.pinned.clone(), self.frontend.handle.hold(view));
         self.frontend.host().mark("namespace.cold_read");
         self.meanwhile(pinned.warm(view, read)).await
     }
@@ -137,7 +139,7 @@ impl Connection<'_> {
     /// No answer is kept while it waits for its turn.
     async fn answer_in_turn(
         &mut self,
-        view: View,
+        view: HeldView,
         query: Query,
         expected_bytes: usize,
     ) -> Result<Checked<Found>, Hangup> {
@@ -153,7 +155,7 @@ impl Connection<'_> {
     /// charged while it waits for this connection's turn, and must then be sent.
     pub(super) async fn query<T: Send + 'static>(
         &mut self,
-        view: View,
+        view: HeldView,
         read: impl Fn(&View) -> T + Send + Sync + 'static,
         bytes_of: fn(&T) -> usize,
     ) -> Result<Option<T>, Hangup> {

@@ -130,6 +130,7 @@ impl Connection<'_> {
         let bytes_of = |missed: &Result<Vec<(Change, String)>, _>| {
             missed.iter().flatten().map(|(_, path)| path.len() + size_of_val(path)).sum()
         };
+        let view = frontend.handle.hold(view);
         let comparing = self.query(view, move |view| absence.missed(view), bytes_of);
         let missed = comparing.await?.unwrap_or(Ok(in_short));
         self.notify_up_to(zxid)?;

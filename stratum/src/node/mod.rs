@@ -17,6 +17,7 @@ mod log_writer;
 pub mod members;
 mod needs;
 pub mod network;
+mod privacy;
 mod shared_pages;
 mod stores;
 mod tree;
@@ -83,6 +84,7 @@ impl Args {
 fn prepare_process(format: LogFormat) -> std::io::Result<LogWriter> {
     allow_all_open_files();
     grow_file_table();
+    privacy::make_new_files_private();
     let log = LogWriter::start(std::io::stderr())?;
     let (writer, last_words) = (log.clone(), log.clone());
     let filter = EnvFilter::try_from_default_env()
@@ -132,6 +134,7 @@ async fn serve(
     let credentials = network::credentials(&config, insecure).await?;
     let tcp = Tcp { source: config.source() };
     let host = real::host_on(network::over(tcp, credentials.clone()), &config.data)?;
+    privacy::close_folder(&config.data);
     let host =
         host.serving_clients_on(&real::on_threads(&host, "clients", config.tuning.threads()));
     let _reloading = credentials.map(|it| host.spawn(network::keep_reloading(host.clone(), it)));

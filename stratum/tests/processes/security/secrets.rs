@@ -1,6 +1,8 @@
 //! No secret reaches a log, a complaint or an endpoint.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 
 use stratum::node::config::Port;
 use stratum_lab::scratch_cluster::eventually;
@@ -10,8 +12,8 @@ use stratum_table_api::pb::OpenSessionRequest;
 use stratum_table_api::stub;
 
 use super::rights::allowed;
-use super::{N1, await_in_log, block_on, certs, config};
-use crate::{complaint, start};
+use super::{N1, await_in_log, block_on, certs, config, restart_after};
+use crate::{complaint, printed, start};
 
 const PASSWORD: &str = "correct-horse-battery";
 const VALUE: &str = "a-customers-own-data";
@@ -72,4 +74,29 @@ fn the_most_talkative_node_tells_no_secret() {
         let line = told.lines().find(|line| line.contains(&spelling));
         assert_eq!(line, None, "it tells {spelling}");
     }
+}
+
+/// The files in or below `path` that some other user may read.
+fn open_files(path: &Path) -> usize {
+    match fs::metadata(path) {
+        Ok(it) if it.permissions().mode() & 0o077 == 0 => 0,
+        Ok(it) if it.is_dir() => {
+            fs::read_dir(path).unwrap().map(|entry| open_files(&entry.unwrap().path())).sum()
+        }
+        found => found.is_ok().into(),
+    }
+}
+
+#[test]
+fn other_users_can_read_neither_a_data_folder_nor_a_backup() {
+    let mut cluster = start(1, &[]);
+    let (data, backup) = (config(&cluster, N1).data, cluster.folder().join("backup"));
+    cluster.kill(N1);
+    // As an earlier build left it.
+    let opened = std::process::Command::new("chmod").args(["-R", "go+rX"]).arg(&data).status();
+    assert!(opened.unwrap().success());
+    restart_after(&mut cluster, "umask 022");
+    printed(&cluster, &["backup", "start", backup.to_str().unwrap()]);
+    printed(&cluster, &["backup", "wait", "--timeout", "5m"]);
+    assert_eq!([open_files(&data), open_files(&backup)], [0, 0]);
 }

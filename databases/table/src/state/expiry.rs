@@ -5,13 +5,17 @@
 //! here. An entry therefore counts only if the row still names its time.
 
 use bytes::Bytes;
-use stratum_stack::{Abort, DatasetId, Fault, Read, Txn, WallTime};
+use stratum_stack::{Abort, DatasetId, Fault, Format, Read, Txn, WallTime};
+use stratum_table_api::partition_hash;
 
 use super::chores::{self, Share};
 use super::features::Followers;
 use super::head::Head;
 use super::keys::{Address, Key, PREFIX_BYTES, Space, split_number};
 use super::{Partition, StoredRow};
+
+/// This decides what an entry of the log does, so changing it needs a new format.
+const LEFT_ONE_IN: u64 = 64;
 
 fn entry(table: DatasetId, at: WallTime, address: &[u8]) -> Key {
     Space::Expiry.key(table, &[&at.0.to_be_bytes(), address])
@@ -29,10 +33,23 @@ pub(super) fn reschedule(
     new: Option<WallTime>,
 ) -> Result<(), Fault> {
     let address = &row_key[PREFIX_BYTES..];
-    old.into_iter().for_each(|old| txn.delete(&entry(table, old, address)));
+    if let Some(old) = old.map(|old| entry(table, old, address))
+        && !is_left_behind(txn, &old)
+    {
+        txn.delete(&old);
+    }
     let Some(new) = new else { return Ok(()) };
     txn.put(&entry(table, new, address), Bytes::new());
     chores::wake_by(txn, table, new)
+}
+
+/// Whether an entry that no longer counts stays until its time. A chore passes deleted entries on
+/// its way to the next one, and nothing can meter that. Those that stay break such runs up, and are
+/// metered. The choice rests on the log's clock too, so that a writer cannot steer around it.
+fn is_left_behind(txn: &Txn, entry: &[u8]) -> bool {
+    let mut seed = Key::from_slice(entry);
+    seed.extend([txn.now().0, txn.position().0].into_iter().flat_map(u64::to_be_bytes));
+    txn.format() >= Format::Second && partition_hash(&seed).is_multiple_of(LEFT_ONE_IN)
 }
 
 /// Deletes some rows that are due, and says when the next one is.

@@ -7,15 +7,15 @@ use bytes::Bytes;
 use futures::StreamExt;
 use stratum_host::sim::Sim;
 use stratum_stack::testing::TestShard;
-use stratum_stack::{Era, FailureKind, Handle, Read, Skip, Tag};
+use stratum_stack::{Era, FailureKind, Format, Handle, Read, Skip, Tag};
 use stratum_table::frontend::Tables;
 use stratum_table::{Change, Columns, Command, Mutation, Rejection, Table};
 use stratum_table_api::pb::{self, Code, Value, value::Kind};
 
 use crate::one_shard::{name, open};
-use crate::start;
 use crate::whole::all_pages;
 use crate::writes::TABLES;
+use crate::{start, start_in};
 
 /// Several chores' worth.
 const ROWS: u64 = 2000;
@@ -135,6 +135,48 @@ fn rows_that_expire_and_a_feed_that_ages_leave_nothing() {
         assert!(!rig.watch(cursor.clone()).await.unwrap().changes.is_empty());
         assert_eq!(rig.keys_after_a_while().await, RECORDS + 1, "the feed keeps only its head");
         assert_eq!(rig.watch(cursor).await, Err(Code::CursorTooOld));
+    });
+}
+
+/// Changes a row's TTL so many times, each to a later second, and gives the seconds of the entries
+/// that the order of expiries then has.
+async fn expiries_after_changes(rig: &Rig, changes: u64) -> Vec<u64> {
+    const FIRST: u64 = 100_000;
+    let change = |second: u64| {
+        let (columns, remove) = (Columns::encode(Default::default()), Default::default());
+        let change = Some(Change::Update { columns, remove, ttl_ms: Some(1000 * second) });
+        Mutation { sort: "row".into(), if_version: None, change }
+    };
+    for first in (FIRST..FIRST + changes).step_by(500) {
+        let mutations = (first..first + 500).map(change).collect();
+        let write = Command::Write { table: TABLES[0], partition: "p".into(), mutations };
+        rig.replica.propose(&write).await.unwrap().unwrap();
+    }
+    let (view, expiries) =
+        (rig.replica.read().await.unwrap(), [&TABLES[0].0.to_be_bytes()[..], &[11]].concat());
+    let second_of = |key: Bytes| u64::from_be_bytes(key[5..13].try_into().unwrap()) / 1000;
+    view.with_prefix(&expiries).map(|row| second_of(row.unwrap().0)).collect()
+}
+
+/// Nothing can meter the passing of deleted entries, so a chore must never meet very many in a row.
+#[test]
+fn changes_of_a_ttl_leave_no_long_run_of_deleted_expiries() {
+    const CHANGES: u64 = 20_000;
+    run(async |rig| {
+        let seconds = expiries_after_changes(&rig, CHANGES).await;
+        let before_first = CHANGES.saturating_sub(seconds[seconds.len() - 1] - seconds[0]);
+        let longest = seconds.windows(2).map(|pair| pair[1] - pair[0]).fold(before_first, u64::max);
+        assert!(longest < 1000, "{longest} deleted entries lie in a row");
+        assert!((seconds.len() as u64) < CHANGES / 50);
+    });
+}
+
+#[test]
+fn changes_of_a_ttl_in_an_old_log_leave_one_expiry() {
+    let sim = Sim::new(7);
+    sim.run(async {
+        let shard = start_in(&sim, Format::First).await;
+        assert_eq!(expiries_after_changes(&Rig::on(&sim, &shard), 1000).await.len(), 1);
     });
 }
 

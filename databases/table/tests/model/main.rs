@@ -15,7 +15,7 @@ use stratum_layers::quota::DiskPressure;
 use stratum_layers::time::Time;
 use stratum_services::reclaim::Reclaim;
 use stratum_stack::testing::TestShard;
-use stratum_stack::{Answer, Direction, Stack, View};
+use stratum_stack::{Answer, Direction, Format, Stack, View};
 use stratum_table::{Change, Command, Mutation, Partition, Rejection, Table};
 use stratum_table_api::pb::Row;
 
@@ -56,8 +56,13 @@ fn compare_reads(sim: &Sim, model: &Model, view: &View) {
 }
 
 async fn start(sim: &Sim) -> TestShard {
-    TestShard::start(sim, 2, |parts| {
+    start_in(sim, Format::Second).await
+}
+
+async fn start_in(sim: &Sim, format: Format) -> TestShard {
+    TestShard::start(sim, 2, move |parts| {
         Stack::over(parts)
+            .newest_format(format)
             .layer(DiskPressure::new)
             .layer(Time::new)
             .service(Reclaim::new)

@@ -214,7 +214,9 @@ fn a_query_is_answered_at_any_length_up_to_its_budget() {
         send(shard, (1, 1), Command::Put(COSTLY)).await.unwrap();
         let counting = async |times| {
             let read = move |view: &View| (0..times).map(|_| count(view)).sum::<Result<usize, _>>();
-            toil.query(ClientId(1), toil.read().await.unwrap(), read).await.map_err(|it| it.kind)
+            toil.query(ClientId(1), toil.hold(toil.read().await.unwrap()), read)
+                .await
+                .map_err(|it| it.kind)
         };
         for times in [0, 1, 10] {
             assert_eq!(counting(times).await, Ok(Ok(times * COSTLY as usize)));
@@ -230,7 +232,7 @@ fn a_query_that_nobody_waits_for_reads_no_more() {
         send(shard, (1, 1), Command::Put(COSTLY)).await.unwrap();
         let noted = counted.clone();
         let read = move |view: &View| count(view).map(|_| noted.fetch_add(1, Relaxed));
-        let query = toil.query(ClientId(1), toil.read().await.unwrap(), read);
+        let query = toil.query(ClientId(1), toil.hold(toil.read().await.unwrap()), read);
         assert!(futures::FutureExt::now_or_never(query).is_none());
         sim.sleep(Duration::from_secs(1)).await;
         assert_eq!(counted.load(Relaxed), 0);

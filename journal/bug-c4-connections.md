@@ -1,0 +1,27 @@
+# C4: one client took every connection, and strangers the last files
+
+## How it showed
+- `no_rights_takes_all_connections`: a client with no grants held all spare files, and nobody else could connect.
+- `peer_port_takes_last_files`: silent connections to the peer port then took the files that the log needed.
+
+## Cause
+Connections had no quota, and the peer port kept no files back.
+
+## Fix
+- A client may have `one_client_connections` (100,000) to each port, and 64 if it has no grants.
+- No fixed figure both fits 60,000 services on one certificate and stays under every limit on files. So once fewer than 6/64 of the
+  files are left, a client may have a 512th of them at a port, and the rest are left for others.
+- While files are that short, each new handshake drops two unfinished ones, so that strangers cannot keep that rest.
+- With TLS the cluster's administrators have no quota.
+- The peer port keeps 3/64 of the files back.
+
+A refused connection is closed. The node's log names the client and says what to raise, and `stratum_connections_refused_total` counts it.
+
+## Tests
+Seen to fail without the fix: `a_client_with_no_grants_gets_few_connections`, and on e51ed8b's program
+`neither_a_client_nor_silent_strangers_take_the_files_that_others_need` and `the_peer_port_leaves_files_for_the_log`.
+`a_client_is_held_to_its_quota_of_connections_and_the_log_names_the_setting` tests the new setting.
+
+## Cost
+One client can have a 64th of the open files fewer than before. e51ed8b refuses a config with the new setting, so it is written into a
+config only if it has been changed.

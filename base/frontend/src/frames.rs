@@ -1,11 +1,16 @@
 //! Finds where HTTP/2's frames end, in what a client sends. Whether they are valid is for hyper.
 
+use crate::header_table::HeaderTable;
+
 const PREFACE_BYTES: usize = 24;
 const HEAD_BYTES: usize = 9;
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const CONTINUATION: u8 = 9;
 const END_HEADERS: u8 = 4;
+const PADDED: u8 = 8;
+const PRIORITY: u8 = 0x20;
+const PRIORITY_BYTES: usize = 5;
 
 pub(crate) type StreamId = u32;
 
@@ -21,22 +26,23 @@ pub(crate) struct Frames {
     /// Of the frame that is arriving.
     received: usize,
     preface_left: usize,
-    /// Of the frames of a block of headers that has not ended.
-    header_bytes: usize,
+    /// The block of headers that has not ended.
+    headers: Vec<u8>,
     last_stream: StreamId,
+    pub table: HeaderTable,
 }
 
 impl Default for Frames {
     fn default() -> Self {
-        let (head, received, header_bytes, last_stream) = Default::default();
-        Self { head, received, preface_left: PREFACE_BYTES, header_bytes, last_stream }
+        let (head, received, headers, last_stream, table) = Default::default();
+        Self { head, received, preface_left: PREFACE_BYTES, headers, last_stream, table }
     }
 }
 
 impl Frames {
-    /// What hyper keeps until more comes.
+    /// What hyper and this keep until more comes.
     pub fn unfinished_bytes(&self) -> usize {
-        self.received + self.header_bytes
+        self.received + 2 * self.headers.len()
     }
 
     /// Reads on until something of note has arrived, or `bytes` are used up.
@@ -48,9 +54,13 @@ impl Frames {
                 self.head[self.received..][..part.len()].copy_from_slice(part);
                 self.received += part.len();
             }
-            let [high, middle, low, ..] = self.head;
+            let [high, middle, low, kind, ..] = self.head;
             let whole = HEAD_BYTES + u32::from_be_bytes([0, high, middle, low]) as usize;
-            self.received += take(bytes, whole - self.received).len();
+            let part = take(bytes, whole - self.received);
+            self.received += part.len();
+            if matches!(kind, HEADERS | CONTINUATION) {
+                self.headers.extend_from_slice(part);
+            }
             if self.received == whole
                 && let Some(arrived) = self.end_frame()
             {
@@ -65,18 +75,26 @@ impl Frames {
         let stream = StreamId::from_be_bytes(stream) & (StreamId::MAX >> 1);
         let bytes = std::mem::take(&mut self.received);
         match kind {
-            DATA if bytes > HEAD_BYTES => return Some(Arrived::Data(stream)),
-            HEADERS | CONTINUATION if flags & END_HEADERS == 0 => self.header_bytes += bytes,
-            HEADERS | CONTINUATION => {
-                self.header_bytes = 0;
-                if stream > self.last_stream {
-                    self.last_stream = stream;
-                    return Some(Arrived::Request(stream));
-                }
-            }
-            _ => {}
+            DATA => return (bytes > HEAD_BYTES).then_some(Arrived::Data(stream)),
+            HEADERS => self.strip_first_part(flags),
+            CONTINUATION => {}
+            _ => return None,
         }
-        None
+        if flags & END_HEADERS == 0 {
+            return None;
+        }
+        self.table.follow(&std::mem::take(&mut self.headers));
+        let is_new = stream > self.last_stream;
+        self.last_stream = self.last_stream.max(stream);
+        is_new.then_some(Arrived::Request(stream))
+    }
+
+    /// Leaves of a HEADERS frame only the headers.
+    fn strip_first_part(&mut self, flags: u8) {
+        let padding = self.headers.first().copied().filter(|_| flags & PADDED != 0);
+        let priority = if flags & PRIORITY != 0 { PRIORITY_BYTES } else { 0 };
+        self.headers.truncate(self.headers.len().saturating_sub(padding.unwrap_or(0).into()));
+        self.headers.drain(..self.headers.len().min(usize::from(padding.is_some()) + priority));
     }
 }
 

@@ -8,6 +8,7 @@ mod fields;
 mod framed;
 mod frames;
 mod grpc;
+mod header_table;
 mod http;
 mod replies;
 mod requests;

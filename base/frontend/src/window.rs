@@ -25,6 +25,8 @@ pub(crate) const CONNECTION_WINDOW: u32 = 4 * STREAM_WINDOW;
 /// The least that HTTP/2 allows. Hyper's buffer grows to twice the largest frame, and never shrinks.
 pub(crate) const FRAME_BYTES_MAX: u32 = 16 << 10;
 const BLOCK_BYTES: usize = 2 * FRAME_BYTES_MAX as usize;
+/// So many in HPACK's table are part of a connection's fixed cost: the paths of its usual methods.
+const PSEUDO_HEADERS_FREE: usize = 16;
 /// After reading this much a connection yields, so that its calls take what has come. Hyper would
 /// otherwise empty every connection's socket into its window before any call had run.
 const TURN_BYTES_MAX: usize = 64 << 10;
@@ -51,7 +53,7 @@ struct Tally {
     /// The streams and the calls that have begun, and are still to be paired.
     new_streams: Vec<Arc<Waiting>>,
     new_calls: Vec<Arc<Mutex<Call>>>,
-    /// For those, and for unfinished frames.
+    /// For those, for unfinished frames, and for HPACK's table.
     charge: Charge,
 }
 
@@ -93,7 +95,8 @@ impl Window {
             tally.pair_calls_with_streams();
         }
         let bytes = tally.frames.unfinished_bytes() + tally.new_streams.len() * FIELD_BYTES;
-        tally.charge.set(bytes);
+        let blocks = tally.frames.table.pseudo_headers.saturating_sub(PSEUDO_HEADERS_FREE);
+        tally.charge.set(bytes + blocks * BLOCK_BYTES);
     }
 
     /// Whether anything has been read since it last settled.

@@ -359,3 +359,22 @@ async fn a_client_with_no_grants_gets_few_connections() {
     }
     assert!(is_served("stranger").await.is_some(), "it has closed the others");
 }
+
+#[tokio::test]
+async fn headers_that_hpack_remembers_are_charged_beyond_the_usual_few() {
+    const END_STREAM: u8 = 1;
+    let server = Server::grpc();
+    let mut pipe = server.connect_raw("greedy").await;
+    // It names `:path` by the static table, in full, and by the entry before.
+    let paths: [&[u8]; 3] = [b"\x44\x02/x", b"\x40\x05:path\x02/x", b"\x7e\x02/x"];
+    for (stream, path) in (1..200).step_by(2).zip(paths.iter().cycle()) {
+        let head = frame(HEADERS, END_HEADERS | END_STREAM, stream, &[&DEAF[..2], path].concat());
+        pipe.write_all(&[head, frame(UNKNOWN, 0, 0, &[0; 16_000])].concat()).await.unwrap();
+        assert!(stream > 30 || server.budget.bytes() < MB / 4);
+    }
+    server.until_holding(|bytes| bytes >= 5 * MB / 2).await;
+    // An ordinary header as large as the table, which empties it.
+    let large = [&DEAF[..2], b"\x40\x01x\x7f\xe0\x1e", &[b'x'; 4063]].concat();
+    pipe.write_all(&frame(HEADERS, END_HEADERS | END_STREAM, 201, &large)).await.unwrap();
+    server.until_holding(|bytes| bytes < MB / 4).await;
+}

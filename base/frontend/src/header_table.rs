@@ -44,7 +44,7 @@ impl HeaderTable {
         };
         let is_pseudo = match index {
             0 => begins_with_colon(block)?,
-            ..FIRST_DYNAMIC => STATIC_PSEUDO.contains(&index),
+            1..FIRST_DYNAMIC => STATIC_PSEUDO.contains(&index),
             _ => self.newest_first.get(index - FIRST_DYNAMIC)?.is_pseudo,
         };
         let (is_coded, value) = string(block)?;

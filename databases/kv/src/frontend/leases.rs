@@ -4,17 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use stratum_stack::{Fault, View};
+use stratum_stack::{Fault, Format, View};
 use tonic::Status;
 
 use super::{Frontend, PATIENCE, Streaming, no_leader, timed_out, translate};
 use crate::Refusal::TtlTooLarge;
-use crate::history::{Lease, Totals};
-use crate::machine::Command;
+use crate::history::{Change, Lease, LeaseId, Revision, Totals, Version};
+use crate::machine::{Command, LeaseQuota};
 use crate::{Kv, pb};
 
 const TTL_SECONDS_MIN: i64 = 2;
 const TTL_SECONDS_MAX: i64 = 9_000_000_000;
+const CLIENTS_TO_FILL_QUOTA: u64 = 4;
 /// It outlasts a failover, and leaves the client of a node that is cut off time to find another.
 const RENEWAL_WAIT_MAX: Duration = Duration::from_secs(2);
 const RENEWALS_AT_ONCE: usize = 128;
@@ -28,17 +29,33 @@ impl Frontend {
         }
         let id = if request.id == 0 { (self.host.random() >> 1).cast_signed() } else { request.id };
         let ttl = request.ttl.max(TTL_SECONDS_MIN);
-        let reply = self.propose(Command::Grant { id, ttl_seconds: ttl }).await?;
+        let quota = (self.format() >= Format::Second).then(|| LeaseQuota {
+            client: self.account().client_name().into(),
+            client_leases_max: self.settings.leases_max.div_ceil(CLIENTS_TO_FILL_QUOTA),
+            leases_max: self.settings.leases_max,
+        });
+        let reply = self.propose(Command::Grant { id, ttl_seconds: ttl, quota }).await?;
         Ok(pb::LeaseResponse { header: self.header(reply.revision), id, ttl })
     }
 
-    pub async fn revoke(&self, request: pb::LeaseId) -> Result<pb::Done, Status> {
-        let begun = self.propose(Command::Revoke(request.id)).await?.revision;
+    pub async fn revoke(&self, pb::LeaseId { id }: pb::LeaseId) -> Result<pb::Done, Status> {
+        self.revoke_by(Command::Revoke(id), id).await
+    }
+
+    pub(super) async fn revoke_by(
+        &self,
+        command: Command,
+        id: LeaseId,
+    ) -> Result<pb::Done, Status> {
+        let begun = self.propose(command).await?.revision;
         // A lease of very many keys loses them in steps, and the answer says that all are gone.
         let ending = self.pinned.read_until(move |view| {
             // A view is older than the answer if this replica lags, or has been rebuilt since.
             let revision = Totals::load(view)?.revision;
-            Ok((revision >= begun && !Lease::is_ending(view, request.id)?).then_some(revision))
+            if revision < begun || Lease::is_ending(view, id)? {
+                return Ok(None);
+            }
+            if revision == begun { Ok(Some(begun)) } else { emptied_at(view, id, begun).map(Some) }
         });
         // It has taken effect, so no failure from here on may pass for a refusal.
         Ok(pb::Done { header: self.header(ending.await.map_err(|_| timed_out())?) })
@@ -114,4 +131,17 @@ impl Frontend {
         let (header, found) = self.read(request).await?;
         Ok(pb::LeasesResponse { header, ..found })
     }
+}
+
+/// The revision that took the last key from a lease which was revoked at `begun`. Later revisions
+/// are other clients' writes, and a later version with this ID is a new lease's.
+fn emptied_at(view: &View, id: LeaseId, begun: Revision) -> Result<Revision, Fault> {
+    let was_attached = |it: Version| it.lease == id && it.modified.revision <= begun;
+    for change in Change::back_to(view, begun + 1) {
+        let Change { stamp, before, .. } = change?;
+        if before.is_some_and(was_attached) {
+            return Ok(stamp.revision);
+        }
+    }
+    Ok(begun)
 }

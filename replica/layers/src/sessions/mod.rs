@@ -12,18 +12,19 @@ mod window;
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_host::Host;
 use stratum_stack::FailureKind::{Expired, Invalid};
 use stratum_stack::{
-    Applied, Attachment, Context, Entry, Fault, Layer, LayerTxn, Outcome, Proposal, Roles, Rule,
-    Txn, View, WallTime,
+    Applied, Attachment, Context, Entry, Fault, Format, Layer, LayerTxn, Outcome, Proposal, Roles,
+    Rule, Txn, View, WallTime,
 };
 
 pub use self::id::SessionId;
-use self::id::{Name, Once, Owner};
+use self::id::{Name, Once, Owner, digest_of};
 use self::session_table::{Record, SessionTable, Turn};
+use self::window::{Digests, differ};
 use crate::batching::Batching;
 use crate::time::Time;
 
@@ -31,8 +32,11 @@ use crate::time::Time;
 const EVICTIONS_MAX: usize = 256;
 const ANY_TIME: WallTime = WallTime(u64::MAX);
 const NEEDS_TIME: &str = "a session that is never told the time never expires";
+/// It goes with `Expired`, which makes a client open a new session.
+const FOREIGN: &str = "another client has used or opened that session; open a new one";
 
-/// Attached to a command: it takes effect at most once, and every try gets the first answer.
+/// Attached to a command: it takes effect at most once, and every try gets the first answer. Each
+/// try must be the very same command, so put no time or random number of the frontend's in it.
 #[derive(Clone, Copy, Debug)]
 pub struct WriteId {
     pub session: SessionId,
@@ -70,6 +74,9 @@ pub struct Settings {
     pub session_bytes_max: usize,
     /// The same for all sessions together.
     pub shard_bytes_max: usize,
+    /// Whether a session serves only the [sender](Proposal::sender) that opened it. That is for
+    /// names in certificates: an address may change between two tries.
+    pub is_for_one_sender: bool,
 }
 
 impl Default for Settings {
@@ -79,6 +86,7 @@ impl Default for Settings {
             sessions_max: 250_000,
             session_bytes_max: 4 << 20,
             shard_bytes_max: 256 << 20,
+            is_for_one_sender: false,
         }
     }
 }
@@ -87,6 +95,8 @@ impl Default for Settings {
 pub enum Header {
     Once(Once),
     InOrder(InOrder),
+    /// What `wrap` makes of `Once`, from the second format on.
+    Digested(Once, Digests),
 }
 
 impl Attachment for WriteId {
@@ -107,7 +117,7 @@ impl Attachment for InOrder {
 }
 
 pub struct Sessions {
-    host: Host,
+    context: Context<Self>,
     settings: Settings,
     table: Mutex<SessionTable>,
 }
@@ -125,7 +135,26 @@ impl Sessions {
     }
 
     pub fn with(settings: Settings) -> impl FnOnce(Context<Self>) -> Self {
-        move |context| Self { host: context.host().clone(), settings, table: Mutex::default() }
+        move |context| Self { context, settings, table: Mutex::default() }
+    }
+
+    /// Gives false for a write in another client's session. An ID has only ten bits of its client's
+    /// digest, so a window keeps all of that, to tell apart those who share them.
+    fn try_wrap(&self, proposal: &mut Proposal, format: Format) -> bool {
+        let Some(mut header) = proposal.detach::<Self>() else { return true };
+        if let Header::Once(once) = header {
+            let is_named = self.settings.is_for_one_sender && !proposal.sender().is_empty();
+            let sender = if is_named { digest_of(proposal.sender()) } else { 0 };
+            if is_named && Owner::of(sender) != once.name.owner() {
+                return false;
+            }
+            if format >= Format::Second {
+                let command = proposal.digest().unwrap_or(0);
+                header = Header::Digested(once, Digests { command, sender });
+            }
+        }
+        proposal.wrap::<Self>(&header);
+        true
     }
 
     /// The owner who has most of what the shard has too much of, if it has.
@@ -144,10 +173,10 @@ impl Sessions {
     /// Forgets an owner's least recently used session, unless that was used after `used_by`.
     fn forget_one(&self, table: &mut SessionTable, txn: &Txn, owner: Owner, used_by: WallTime) {
         if let Some(name) = table.windows.stalest(owner, used_by) {
-            self.host.mark("sessions.forgot");
+            self.context.host().mark("sessions.forgot");
             table.record(txn, Record::ForgotWindow(name));
             // The floor has risen to just past it, and the next sessions must be issued above that.
-            self.host.advance_logical_time(name.issued + Duration::from_millis(1));
+            self.context.host().advance_logical_time(name.issued + Duration::from_millis(1));
         }
     }
 
@@ -164,7 +193,12 @@ impl Sessions {
     }
 
     /// The outcome of a request that must not be applied now.
-    fn recall(table: &SessionTable, once: Once) -> Option<Outcome> {
+    fn recall(
+        table: &SessionTable,
+        txn: &mut LayerTxn,
+        once: Once,
+        digests: Digests,
+    ) -> Option<Outcome> {
         let Once { name, request, .. } = once;
         if request == u64::MAX {
             return Some(
@@ -173,10 +207,21 @@ impl Sessions {
         }
         match table.windows.get(name) {
             None => Self::refuse_if_forgotten(table, name),
+            Some(window) if differ(window.sender, digests.sender) => {
+                Some(Err(Expired.because(FOREIGN)))
+            }
             Some(window) if request < window.closed_below => Some(Err(Expired.because(
                 "the request was settled, or is too far behind; read to learn if it took effect",
             ))),
-            Some(window) => window.answer(request).map(Ok),
+            Some(window) => {
+                let answer = window.answer(request)?;
+                if differ(answer.command, digests.command) {
+                    let why = "another write had this session and request number; use each once";
+                    return Some(Err(Invalid.because(why)));
+                }
+                let bytes = answer.bytes();
+                Some(txn.admit_answer(bytes.len()).map(|()| Bytes::copy_from_slice(bytes)))
+            }
         }
     }
 
@@ -185,13 +230,14 @@ impl Sessions {
         table: &mut SessionTable,
         txn: &mut LayerTxn,
         once: Once,
+        digests: Digests,
         rest: Entry,
     ) -> Applied {
         for _ in 0..EVICTIONS_MAX {
             let Some(owner) = self.overdrawn(table) else { break };
             self.forget_one(table, txn, owner, ANY_TIME);
         }
-        if let Some(outcome) = Self::recall(table, once) {
+        if let Some(outcome) = Self::recall(table, txn, once, digests) {
             return Ok(outcome);
         }
         let outcome = rest.apply(txn)?;
@@ -199,7 +245,7 @@ impl Sessions {
             let (owner, sessions) = (once.name.owner(), table.windows.len());
             let has_room = self.overdrawn(table) != Some(owner);
             let room = if has_room { self.settings.session_bytes_max } else { 0 };
-            table.record(txn, Record::Answered { once, room, answer: answer.into() });
+            table.record(txn, Record::Answered { once, room, answer: answer.into(), digests });
             if table.windows.len() > sessions {
                 self.forget_one_if_idle(table, txn, owner);
             }
@@ -249,17 +295,16 @@ impl Layer for Sessions {
     type Header = Header;
 
     fn wrap(&self, proposals: &mut Vec<Proposal>) {
-        for proposal in proposals {
-            if let Some(header) = proposal.detach::<Self>() {
-                proposal.wrap::<Self>(&header);
-            }
+        let format = self.context.format();
+        for foreign in proposals.extract_if(.., |proposal| !self.try_wrap(proposal, format)) {
+            foreign.into_reply_to().send(Err(Expired.because(FOREIGN)));
         }
     }
 
     fn apply(&self, txn: &mut LayerTxn, header: Header, rest: Entry) -> Applied {
         let table = &mut *self.table.lock();
         if table.should_fold() {
-            self.host.mark("sessions.folded");
+            self.context.host().mark("sessions.folded");
             table.fold(txn);
         }
         // Owners take turns, an entry each, so that the sessions of those who have gone go too.
@@ -269,7 +314,8 @@ impl Layer for Sessions {
             self.forget_one_if_idle(table, txn, owner);
         }
         match header {
-            Header::Once(once) => self.apply_once(table, txn, once, rest),
+            Header::Once(once) => self.apply_once(table, txn, once, Digests::default(), rest),
+            Header::Digested(once, digests) => self.apply_once(table, txn, once, digests, rest),
             Header::InOrder(order) => self.apply_in_order(table, txn, order, rest),
         }
     }
@@ -277,7 +323,7 @@ impl Layer for Sessions {
     fn load(&self, view: &View) -> Result<(), Fault> {
         let table = SessionTable::load(view)?;
         let floors = table.totals.shares.values().map(|share| share.issue_floor);
-        self.host.advance_logical_time(floors.max().unwrap_or_default());
+        self.context.host().advance_logical_time(floors.max().unwrap_or_default());
         *self.table.lock() = table;
         Ok(())
     }

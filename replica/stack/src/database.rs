@@ -78,6 +78,13 @@ pub trait Database: Send + Sync + 'static {
     fn is_untouched(_view: &View, _dataset: DatasetId) -> Result<bool, Fault> {
         Ok(false)
     }
+
+    /// Runs once when an operator takes the shard back, on the store that the others then copy.
+    /// `floor` is more than the commands that the shard has ever had, the lost ones too. A counter
+    /// that is compared outside the shard should leap to it.
+    fn on_loss(_txn: &mut Txn, _floor: u64) -> Result<(), Fault> {
+        Ok(())
+    }
 }
 
 /// What a database said to a command.

@@ -1,16 +1,19 @@
 //! `stratum recover`: a cluster that has lost too much stays down, says why, and goes on when told.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
 
 use anyhow::ensure;
+use stratum::node::config::Port;
 use stratum::node::http::Status;
 use stratum_lab::scratch_cluster::{ScratchCluster, comes_true, eventually};
 use stratum_types::{NodeId, Position};
 
 use crate::json::Curl;
-use crate::{complaint, printed, start, stratum};
+use crate::{complaint, config, printed, start, stratum};
 
 const N: [NodeId; 6] = [NodeId(0), NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
 
@@ -188,6 +191,42 @@ fn a_shard_that_goes_back_to_before_an_index_builds_it_again() {
     let curl = Curl::new(&cluster, "root");
     assert!(comes_true(|| curl.ok("GET tables/t")["indexes"][0]["ready"] == true));
     assert_eq!(curl.sorts("tables/t/indexes/a/rows?limit=9"), ["new", "old"]);
+}
+
+/// Tables on other shards remember the lost tokens, and would refuse every lower one.
+#[test]
+fn a_lock_gives_higher_tokens_after_its_shard_went_back() {
+    let mut cluster = start(1, &["--tune", "flush_every='200ms'"]);
+    let (stores, kept) = (cluster.node(N[1]).data.join("stores"), cluster.folder().join("kept"));
+    let token = |cluster: &ScratchCluster| {
+        let lock = ["ns", "lock", "/lock", "--", "printenv", "STRATUM_FENCING_TOKEN"];
+        printed(cluster, &lock).trim().parse::<u64>().unwrap()
+    };
+    let kept_token = token(&cluster);
+    await_trim(&cluster);
+    cluster.kill(N[1]);
+    copy(&stores, &kept);
+    restart(&mut cluster, &[N[1]]);
+    cluster.await_healthy().unwrap();
+    let lost = [(); 3].map(|()| token(&cluster));
+    await_trim(&cluster);
+    cluster.kill(N[1]);
+    fs::remove_dir_all(&stores).and_then(|()| fs::rename(kept, &stores)).unwrap();
+    restart(&mut cluster, &[N[1]]);
+    await_down(&cluster, N[1], "replica");
+    printed(&cluster, &["recover", "--accept-loss"]);
+    let new = token(&cluster);
+    assert!(new > lost[2]);
+    assert_eq!([kept_token, lost[2], new].map(|it| is_welcome(&cluster, it)), [true, false, true]);
+}
+
+/// Whether a ZooKeeper client that has seen this zxid gets a session.
+fn is_welcome(cluster: &ScratchCluster, seen: u64) -> bool {
+    let (length, timeout_ms) = (44u32.to_be_bytes(), 40_000u32.to_be_bytes());
+    let hello = [&length[..], &[0; 4], &seen.to_be_bytes(), &timeout_ms, &[0; 8], &[0, 0, 0, 16]];
+    let mut stream = TcpStream::connect(config(cluster, N[1]).address(Port::ZooKeeper)).unwrap();
+    stream.write_all(&[&hello.concat()[..], &[0; 16]].concat()).unwrap();
+    stream.read_exact(&mut [0; 4]).is_ok()
 }
 
 /// The versions that were lost are given out again, to writes that the cursor would skip.

@@ -145,7 +145,7 @@ impl Frontend {
 
     /// Makes sure that this namespace has come as far as what the client has seen.
     async fn reach(&self, seen: Zxid) -> Result<(), Hangup> {
-        let is_behind = || self.pinned.read_stale(move |view| Ok(Totals::load(view)?.zxid < seen));
+        let is_behind = || self.pinned.read_stale(move |view| Ok(!Totals::has_passed(view, seen)?));
         if is_behind().await? {
             self.handle.read().await?;
             if is_behind().await? {

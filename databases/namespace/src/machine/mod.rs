@@ -16,7 +16,7 @@ use foldhash::HashSet;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::time::Time;
-use stratum_stack::{Abort, Database, Layer, Priority, Txn};
+use stratum_stack::{Abort, Database, Fault, Layer, Priority, Txn};
 
 use crate::model::acl::Acl;
 use crate::model::{Change, Checked, Zxid};
@@ -41,6 +41,11 @@ impl Database for Namespace {
             Command::Write { steps, .. } if steps.iter().any(adds) => Priority::Coordination,
             _ => Priority::Cleanup,
         }
+    }
+
+    /// Zxids are fencing tokens, and tables on other shards remember the lost ones.
+    fn on_loss(txn: &mut Txn, floor: u64) -> Result<(), Fault> {
+        Totals::load(txn).map(|totals| totals.leap_to(txn, Zxid(floor as i64)))
     }
 
     fn apply(

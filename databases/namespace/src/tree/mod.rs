@@ -8,6 +8,7 @@
 //! | `s` session          | a [`Session`]                                     |
 //! | `e` session path     | nothing: the session owns that ephemeral node     |
 //! | `x` session          | nothing: it has ended, and still owns some nodes  |
+//! | `g` zxid             | the zxid from which a recovery leapt to this one  |
 //! | `t`                  | the [`Totals`]                                    |
 //!
 //! `journal/the-namespace-in-the-store.md` says why.
@@ -20,7 +21,8 @@ use bytes::Bytes;
 pub use node::{Lifetime, Node};
 use serde::{Deserialize, Serialize};
 pub use session::{Session, ephemerals};
-use stratum_stack::{Fault, Read, Txn};
+use stratum_stack::{Direction, Fault, Read, Txn};
+use stratum_types::wire;
 
 use crate::model::Zxid;
 
@@ -56,5 +58,23 @@ impl Totals {
 
     pub fn save(&self, txn: &mut Txn) {
         txn.put_value(b"t", self);
+    }
+
+    /// Goes on after `zxid`, and leaves out those in between for good.
+    pub fn leap_to(self, txn: &mut Txn, zxid: Zxid) {
+        if zxid > self.zxid {
+            txn.put_value(&key(&[b"g", &zxid.0.to_be_bytes()]), &self.zxid);
+            Self { zxid, ..self }.save(txn);
+        }
+    }
+
+    /// Whether this history has come as far as `zxid`, and did not leap over it.
+    pub fn has_passed(store: &impl Read, zxid: Zxid) -> Result<bool, Fault> {
+        let after = key(&[b"g", &zxid.0.max(0).saturating_add(1).to_be_bytes()]);
+        let next_leap = store.range(&after, Some(b"h"), Direction::Forward).next().transpose()?;
+        Ok(match next_leap {
+            Some((_, from)) => zxid <= wire::decode(&from)?,
+            None => zxid <= Self::load(store)?.zxid,
+        })
     }
 }

@@ -148,6 +148,9 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn is_untouched(&self, view: &View, dataset: DatasetId) -> Result<bool, Fault> {
         Ok(false)
     }
+    fn on_loss(&self, txn: &mut LayerTxn, floor: u64) -> Result<(), Fault> {
+        Ok(())
+    }
 }
 
 impl<L: Layer> Machine for L {
@@ -293,6 +296,10 @@ impl<D: Database> Machine for Served<D> {
 
     fn is_untouched(&self, view: &View, dataset: DatasetId) -> Result<bool, Fault> {
         D::is_untouched(view, dataset)
+    }
+
+    fn on_loss(&self, txn: &mut LayerTxn, floor: u64) -> Result<(), Fault> {
+        if txn.ownership().hosts::<D>() { D::on_loss(txn, floor) } else { Ok(()) }
     }
 
     fn announce(&self, view: &View) {

@@ -131,7 +131,7 @@ impl Rebuild<'_> {
         let start = self.start;
         self.unblock(move |replica| {
             replica.reload()?;
-            replica.begin_era_at(start, None).map_err(Fault::from)
+            replica.begin_era_at(start, std::iter::empty()).map_err(Fault::from)
         })
         .await?;
         self.replica.shared.condition.send_replace(Condition::Loading);

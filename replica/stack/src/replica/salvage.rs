@@ -1,13 +1,14 @@
 //! Getting a replica across a gap in its log, after an operator has accepted the loss.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stratum_store::StoreError;
+use stratum_store::{Change, StoreError};
 use stratum_types::{LogId, Position, wire};
 
 use super::{Condition, Replica};
-use crate::state::{CURSOR, ERA, OWNERSHIP, PLAYER};
-use crate::{Era, Fault, Ownership, Slice};
+use crate::state::{CURSOR, ERA, PLAYER};
+use crate::{Era, Fault, LayerTxn, Slice};
 
 /// An entry that no server supplies in this time is taken to be lost.
 const ENTRY_WAIT: Duration = Duration::from_secs(3);
@@ -41,30 +42,37 @@ impl Replica {
     ) -> Result<(), Fault> {
         let _ = self.condition().wait_for(|now| matches!(now, Condition::NeedsSnapshot(_))).await;
         let replica = self.clone();
-        let stored = self.shared.peers.host().unblock(move || replica.stored()).await?;
-        let mut ownership = stored.ownership().clone();
-        for (child, slices) in given {
-            if !ownership.has_child(child) {
-                ownership.cede(&slices, child);
+        let amending = move || {
+            let mut txn = LayerTxn::new(replica.stored()?, std::iter::empty());
+            for (child, slices) in given {
+                let mut ownership = txn.ownership().clone();
+                if !ownership.has_child(child) {
+                    ownership.cede(&slices, child);
+                    txn.set_ownership(ownership);
+                }
             }
-        }
-        let amended = (ownership != *stored.ownership()).then_some(ownership);
-        let replica = self.clone();
-        self.shared.rescue(move || replica.begin_era_at(position, amended)).await
+            for level in replica.levels.iter() {
+                txn.as_owner(level.tag, |txn| level.machine.on_loss(txn, position.0))?;
+            }
+            Ok::<_, Fault>(txn)
+        };
+        let (txn, replica) = (self.shared.peers.host().unblock(amending).await?, self.clone());
+        self.shared.rescue(move || replica.begin_era_at(position, txn.changes())).await
     }
 
-    /// Durably. It is drawn at random, since the disks that knew of earlier ones may be gone.
-    pub(super) fn begin_era_at(
+    /// Durably, and in one write with `changes`. It is drawn at random, since the disks that knew of
+    /// earlier ones may be gone.
+    pub(super) fn begin_era_at<'a>(
         &self,
         position: Position,
-        ownership: Option<Ownership>,
+        changes: impl Iterator<Item = Change<'a>>,
     ) -> Result<(), StoreError> {
         let (store, era) = (&self.shared.store, Era(self.shared.peers.host().random()));
         let rows = [(CURSOR, wire::encode(&position)), (ERA, wire::encode(&era))];
-        let rows = rows.into_iter().chain(ownership.map(|it| (OWNERSHIP, wire::encode(&it))));
-        let rows =
-            Vec::from_iter(rows.map(|(key, value)| ([&PLAYER.bytes(), key].concat(), value)));
-        store.write(&mut rows.iter().map(|(key, value)| (&key[..], Some(&value[..]))))?;
+        let rows = rows.map(|(key, value)| ([&PLAYER.bytes(), key].concat(), value));
+        let mut changes = BTreeMap::from_iter(changes);
+        changes.extend(rows.iter().map(|(key, value)| (&key[..], Some(&value[..]))));
+        store.write(&mut changes.into_iter())?;
         store.flush()
     }
 }

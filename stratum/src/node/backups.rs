@@ -7,7 +7,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use serde::Deserialize;
 use stratum_cluster::Node;
-use stratum_cluster::backup::{BackupStatus, Backups, Plan, Restoration};
+use stratum_cluster::backup::{BackupStatus, Backups, Plan, Restoration, Restored};
 use stratum_stack::WallTime;
 
 use super::http::{Reply, reply};
@@ -45,6 +45,9 @@ async fn status(
     reply(backups.status(options.restorable).await)
 }
 
-async fn restore(State(backups): State<Backups>, Json(restoration): Json<Restoration>) -> Reply {
+async fn restore(
+    State(backups): State<Backups>,
+    Json(restoration): Json<Restoration>,
+) -> Reply<Restored> {
     reply(backups.restore(restoration).await)
 }

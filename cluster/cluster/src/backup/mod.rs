@@ -22,7 +22,7 @@ pub use self::contents::{Contents, RestorePoint};
 pub use self::map_copies::MARGIN;
 pub use self::plan::{BackupStatus, Destination, Plan};
 use self::plan::{PLAN, PlanRecord};
-pub use self::restore::Restoration;
+pub use self::restore::{Restoration, Restored};
 use self::unusable::{UNUSABLE_SCHEDULE, Unusable};
 use crate::{AdminError, Node};
 

@@ -21,6 +21,8 @@ use crate::map::{DATASET_IDS_SKIPPED, Key, ShardRecord, to_json};
 
 /// Tells this founding from any other, so that only a repeat of it is let through.
 const RESTORED: &str = "backup/restored-from";
+/// Written last. From then on the cluster has a history of its own, which no repeat may touch.
+const ENDED: &str = "backup/restore-ended";
 /// Room for the entries that a backup which still runs may add between two attempts.
 const POSITIONS_SKIPPED: u64 = 1_000_000;
 /// A node that dies is given up on much sooner.
@@ -34,6 +36,14 @@ pub struct Restoration {
     pub time: WallTime,
     /// How many nodes to wait for before shards are placed.
     pub nodes: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Restored {
+    Now,
+    /// An earlier call finished it, and this one changed nothing.
+    Earlier,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,20 +64,24 @@ impl Request for Rebuild {
 
 impl Backups {
     /// In place of founding. Returns once every replica has its store durably.
-    pub async fn restore(&self, restoration: Restoration) -> Result<(), AdminError> {
+    pub async fn restore(&self, restoration: Restoration) -> Result<Restored, AdminError> {
         let Restoration { source, time, nodes } = restoration;
         let point = Contents::read(self.archive(&source)?).await?.at(time)?;
         let map = &point.map;
+        // These must be the same at each attempt, though the backup may have gone on.
         let registers = vec![
             (RESTORED.to_owned(), to_json(&(point.vault.id(), time))),
             (Key::Cluster.to_string(), to_json(&map.cluster)),
-            (Key::LastDatasetId.to_string(), to_json(&(map.last_dataset_id + DATASET_IDS_SKIPPED))),
         ];
         self.node.found_with(registers, nodes).await?;
-
-        for (client, grants) in &map.grants {
-            self.node.change_grants(client, |held| held.clone_from(grants)).await?;
+        if self.node.meta().read(ENDED).await.map_err(unavailable)?.version > Version::ZERO {
+            return Ok(Restored::Earlier);
         }
+        let last_id = Some(map.last_dataset_id + DATASET_IDS_SKIPPED);
+        self.node
+            .update(Key::LastDatasetId, |known| known.max(last_id))
+            .await
+            .map_err(unavailable)?;
 
         let mut rebuilds = Vec::new();
         for (&shard, record) in &map.shards {
@@ -82,7 +96,14 @@ impl Backups {
             });
         }
         join_all(rebuilds).await.into_iter().collect::<Result<(), _>>()?;
-        self.restore_datasets(&point.candidates, time).await
+        self.restore_datasets(&point.candidates, time).await?;
+
+        // Last, so that an attempt which is cut short grants nothing that is then revoked.
+        for (client, grants) in &map.grants {
+            self.node.change_grants(client, |held| held.clone_from(grants)).await?;
+        }
+        let ending = self.node.meta().swap(ENDED, Version::ZERO, to_json(&true));
+        ending.await.map(|_| Restored::Now).map_err(unavailable)
     }
 
     /// Returns where its log begins, and its replicas, which an earlier attempt may have chosen.

@@ -1,6 +1,7 @@
 //! `stratum restore`.
 
-use stratum_cluster::backup::Restoration;
+use anyhow::ensure;
+use stratum_cluster::backup::{Restoration, Restored};
 
 use super::place::{Moment, shown};
 use crate::admin_client::AdminClient;
@@ -27,8 +28,14 @@ impl Args {
         let (source, time) = (self.moment.place.destination()?, self.moment.verify()?);
         let restoration = Restoration { source, time, nodes: self.local.node_count() };
         let Some(node) = self.node else { return self.local.restore(restoration) };
-        AdminClient::new(vec![node], &self.identity.dialer()?)
-            .post::<()>("/v1/restore", &restoration)?;
+        let admin = AdminClient::new(vec![node], &self.identity.dialer()?);
+        // A node of the first release does not say.
+        let restored: Option<Restored> = admin.post("/v1/restore", &restoration)?;
+        ensure!(
+            restored != Some(Restored::Earlier),
+            "this restore had already ended, so nothing was changed. The cluster is ready, with \
+             whatever was written since; to go back again, restore onto empty nodes"
+        );
         println!("Restored to {}.", shown(time));
         Ok(())
     }

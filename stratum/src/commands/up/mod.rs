@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
-use stratum_cluster::backup::Restoration;
+use stratum_cluster::backup::{Restoration, Restored};
 use stratum_cluster::{Founding, Purpose};
 use stratum_meta::MEMBERS_MAX;
 use stratum_types::NodeId;
@@ -174,7 +174,9 @@ fn found(
 ) -> anyhow::Result<()> {
     match restoration {
         None => keep_trying("the founding", || first.post::<()>("/v1/init", &founding)),
-        Some(from) => keep_trying("the restore", || first.post::<()>("/v1/restore", &from)),
+        Some(from) => {
+            keep_trying("the restore", || first.post::<Restored>("/v1/restore", &from).map(drop))
+        }
     }
     Ok(File::create(marker)?.sync_all()?)
 }

@@ -8,8 +8,8 @@ use stratum_lab::scratch_cluster::{ScratchCluster, comes_true, eventually};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
-use super::{rows, table, wait, words};
-use crate::{printed, start, stratum};
+use super::{empty_node, rows, table, wait, words};
+use crate::{complaint, printed, start, stratum};
 
 #[test]
 fn a_large_restore_onto_more_nodes_can_be_given_again_after_they_were_all_killed() {
@@ -53,9 +53,46 @@ fn a_large_restore_onto_more_nodes_can_be_given_again_after_they_were_all_killed
     first.wait().unwrap();
 
     start_nodes(&mut new);
-    let restores = || stratum(&new, &words(&restoring)).output().unwrap().status.success();
+    let restores = || {
+        let output = stratum(&new, &words(&restoring)).output().unwrap();
+        // If this thread was starved, the kill came too late.
+        output.status.success() || String::from_utf8_lossy(&output.stderr).contains("already ended")
+    };
     assert!(comes_true(restores));
     assert!(runtime.block_on(rows(&table(&new, "blobs"), 0)) == held);
     new.await_healthy().unwrap();
     new.verify().unwrap();
+}
+
+#[test]
+fn a_restore_that_has_ended_is_not_given_again_and_revives_no_rights() {
+    let (folder, old, new) = (TempDir::new().unwrap(), start(1, &[]), empty_node());
+    let (place, node) = (folder.path().display(), &new.file.nodes[0].http);
+    printed(&old, &words("access grant mallory admin cluster"));
+    printed(&old, &words(&format!("backup start {place} --ship-every 200ms")));
+    let restoring = format!("restore {place} --at {} --nodes 1 --node {node}", wait(&old));
+    printed(&new, &words(&restoring));
+    assert!(printed(&new, &words("access list")).contains("mallory"));
+    printed(&new, &words("access remove mallory"));
+    assert!(complaint(&new, &words(&restoring)).contains("already ended"));
+    assert!(!printed(&new, &words("access list")).contains("mallory"));
+}
+
+#[test]
+fn a_restore_that_was_cut_short_goes_on_though_the_old_cluster_has_made_a_table_since() {
+    let (folder, old, new) = (TempDir::new().unwrap(), start(1, &[]), empty_node());
+    let (place, node) = (folder.path().display(), &new.file.nodes[0].http);
+    printed(&old, &words("table --timeout 120 create t"));
+    printed(&old, &words(&format!("backup start {place} --ship-every 200ms")));
+    let time = wait(&old);
+    let restoring = |nodes| format!("restore {place} --at {time} --nodes {nodes} --node {node}");
+    // It founds the cluster, and then waits for a node that never comes.
+    let mut first = stratum(&new, &words(&restoring(2))).stdout(Stdio::null()).spawn().unwrap();
+    eventually(|| new.admin().get::<serde_json::Value>("/v1/access")).unwrap();
+    first.kill().and_then(|()| first.wait()).unwrap();
+
+    printed(&old, &words("table --timeout 120 create later"));
+    wait(&old);
+    printed(&new, &words(&restoring(1)));
+    assert_eq!(printed(&new, &words("table list")), "t\n");
 }

@@ -37,6 +37,16 @@ fn launch(line: &str, nodes: u32) -> ScratchCluster {
     ScratchCluster::launch(command, nodes).unwrap()
 }
 
+/// A node that runs, and is in no cluster.
+fn empty_node() -> ScratchCluster {
+    let mut cluster = start(1, &[]);
+    let node = cluster.ids()[0];
+    cluster.wipe(node).unwrap();
+    cluster.restart(node).unwrap();
+    eventually(|| cluster.admin_at(node).get_text("/metrics")).unwrap();
+    cluster
+}
+
 fn wait(cluster: &ScratchCluster) -> String {
     printed(cluster, &words("backup wait --timeout 5m")).trim().into()
 }

@@ -1,7 +1,7 @@
 //! Which hashes of which datasets a shard answers for. The log decides, so a route that is out of
 //! date can lead to a refusal that names the right shard, and never to a wrong answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -137,6 +137,10 @@ impl Ownership {
 
     pub fn has_child(&self, shard: LogId) -> bool {
         self.ceded.iter().any(|&(_, child)| child == shard)
+    }
+
+    pub fn children(&self) -> BTreeSet<LogId> {
+        self.ceded.iter().map(|&(_, child)| child).collect()
     }
 }
 

@@ -11,7 +11,7 @@ use stratum_stack::WallTime;
 use stratum_types::LogId;
 
 use super::datasets::Candidates;
-use super::map_copies::{Epoch, MapCopy, MapHistory, SavedMap};
+use super::map_copies::{Epoch, MARGIN, MapCopy, MapHistory, SavedMap};
 
 const CLOCK_ERROR_MAX: Duration = Duration::from_secs(60);
 const SHARDS_AT_ONCE: usize = 4;
@@ -54,9 +54,20 @@ impl Contents {
             BTreeMap::from_iter(self.shards.iter().map(|(id, it)| (id, joined(it.windows()))));
         let of_epoch = |epoch: &Epoch| {
             let shards = epoch.last_map().shards.keys();
-            shards.fold(vec![epoch.span.clone()], |spans, id| common(&spans, &of_shards[id]))
+            shards.fold(vec![self.span_of(epoch)], |spans, id| common(&spans, &of_shards[id]))
         };
         joined(self.epochs.iter().flat_map(of_epoch).collect())
+    }
+
+    /// It ends before any of its shards splits, also by that shard's own clock. Or else the shard
+    /// would refuse rows that the map has no other place for.
+    fn span_of(&self, epoch: &Epoch) -> Span {
+        let shards = &epoch.last_map().shards;
+        let split = |id| self.shards[id].splits_after(|child| shards.contains_key(&child));
+        // An entry is stamped a little before it is committed.
+        let before = |time: WallTime| WallTime(time.0.saturating_sub(MARGIN.as_millis() as u64));
+        let end = shards.keys().filter_map(split).map(before).fold(*epoch.span.end(), Ord::min);
+        *epoch.span.start()..=end
     }
 
     /// The last moment that can be restored. It fails, and does not settle for an earlier one, if
@@ -83,8 +94,11 @@ impl Contents {
     }
 
     pub fn at(&self, time: WallTime) -> Result<RestorePoint, BackupError> {
-        let epoch =
-            self.epochs.iter().find(|epoch| epoch.span.contains(&time)).ok_or_else(|| {
+        let epoch = self
+            .epochs
+            .iter()
+            .find(|epoch| self.span_of(epoch).contains(&time))
+            .ok_or_else(|| {
                 BackupError::Refused("the map of shards and tables was not saved for then".into())
             })?;
         let (map, candidates) = (epoch.last_map(), Candidates::at(time, &epoch.copies));

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use stratum_log::{Chain, MetaStore, Swap, Version};
 use stratum_net::{Handler, Message, Request};
 use stratum_services::backup::{Catalog, Vault};
-use stratum_stack::WallTime;
+use stratum_stack::{Condition, Replica, WallTime};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::map_copies::SavedShard;
@@ -144,6 +144,23 @@ impl Backups {
         let replica = self.node.host().timeout(OPEN_WAIT, opening).await.map_err(late)?;
         let vault = Vault::find(self.archive(&source)?).await?;
         let recipe = Catalog::read(&vault, shard).await?.recipe(time)?;
-        Ok(recipe.restore(&vault, &replica, start).await?)
+        recipe.restore(&vault, &replica, start).await?;
+        self.check_children(&replica).await
+    }
+
+    /// The first release's backups do not say when a shard split by its own clock.
+    async fn check_children(&self, replica: &Replica) -> Result<(), AdminError> {
+        let (shard, mut condition) = (replica.shard(), replica.condition());
+        let record = self.node.read_shard(shard).await.map_err(unavailable)?;
+        let known = record.map_or(Vec::new(), |record| record.lineage.children);
+        let loaded = condition.wait_for(|now| !matches!(now, Condition::Loading)).await.ok();
+        let children = loaded.and_then(|now| Some(now.view().ok()?.ownership().children()));
+        match children.into_iter().flatten().find(|child| !known.contains(child)) {
+            None => Ok(()),
+            Some(child) => Err(AdminError::Invalid(format!(
+                "by its own clock {shard} had then given rows to {child}, and by the map's it had \
+                 not; empty the nodes, and restore a moment that is further from that split"
+            ))),
+        }
     }
 }

@@ -4,6 +4,7 @@
 //! s1/rows/TIME-POSITION-PART     some of a base's rows
 //! s1/base/TIME-POSITION          how many parts it has; written last
 //! s1/log/FROM-UNTIL-TIME         those entries, and a Reach
+//! s1/forks/CHILD-TIME            it gave rows to that shard, and had not yet at that time
 //! s1/head                        the latest Reach, which moves on while the shard is idle too
 //! ```
 
@@ -33,6 +34,19 @@ pub(super) struct Base {
 pub(super) struct Segment {
     pub from: Position,
     pub reach: Reach,
+}
+
+/// The map's copies tell of a split too, but by another shard's clock.
+#[derive(Clone, Copy)]
+pub(super) struct Fork {
+    pub child: LogId,
+    pub after: WallTime,
+}
+
+impl Fork {
+    pub fn name(self, shard: LogId) -> String {
+        Vault::name(&format!("{shard}/forks"), &[self.child.0.into(), self.after.0])
+    }
 }
 
 impl Reach {
@@ -85,6 +99,7 @@ pub struct Catalog {
     pub(super) bases: Vec<Base>,
     /// By their first positions. They overlap where two replicas shipped at once.
     pub(super) segments: Vec<Segment>,
+    pub(super) forks: Vec<Fork>,
     /// Or why there is none, which matters only to a restore of the latest moment.
     head: Result<Reach, BackupError>,
 }
@@ -96,10 +111,14 @@ impl Catalog {
         if let Err(error @ BackupError::Unavailable(_)) = head {
             return Err(error);
         }
-        Ok(Self { head, ..Self::list(vault, shard).await? })
+        let listed = Self::list(vault, shard).await?;
+        let fork =
+            |[child, after]: [u64; 2]| Fork { child: LogId(child as u32), after: WallTime(after) };
+        let forks = vault.list(&format!("{shard}/forks")).await?.into_iter().map(fork).collect();
+        Ok(Self { head, forks, ..listed })
     }
 
-    /// Leaves out the head, which a shipper is about to replace.
+    /// Only the bases and the log.
     pub(super) async fn list(vault: &Vault, shard: LogId) -> Result<Self, BackupError> {
         let base = |[time, at]: [u64; 2]| Base { time: WallTime(time), position: Position(at) };
         let segment = |[from, until, time]: [u64; 3]| Segment {
@@ -109,7 +128,8 @@ impl Catalog {
         let bases = vault.list(&format!("{shard}/base")).await?.into_iter().map(base).collect();
         let segments =
             vault.list(&format!("{shard}/log")).await?.into_iter().map(segment).collect();
-        Ok(Self { shard, bases, segments, head: Err(BackupError::Incomplete(Reach::name(shard))) })
+        let head = Err(BackupError::Incomplete(Reach::name(shard)));
+        Ok(Self { shard, bases, segments, forks: Vec::new(), head })
     }
 
     /// The moments to which the shard can be restored: a span for each base, in order.
@@ -152,6 +172,15 @@ impl Catalog {
             return Err(BackupError::Incomplete(self.hole(recipe.end())));
         }
         Ok(recipe)
+    }
+
+    /// The time after which it may have given rows to a shard that is not known.
+    pub fn splits_after(&self, is_known: impl Fn(LogId) -> bool) -> Option<WallTime> {
+        self.forks.iter().filter(|fork| !is_known(fork.child)).map(|fork| fork.after).min()
+    }
+
+    pub(super) fn last_reach(&self) -> WallTime {
+        self.reaches().map(|reach| reach.time).max().unwrap_or_default()
     }
 
     /// Past every entry that the archive has, or shows in a base.

@@ -9,6 +9,7 @@
 mod archive;
 mod bases;
 mod catalog;
+mod forks;
 mod restore;
 mod shipper;
 mod vault;

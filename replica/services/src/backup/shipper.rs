@@ -8,6 +8,7 @@ use stratum_stack::{Position, Trimmed, WallTime};
 use tokio::sync::watch;
 
 use super::catalog::Segment;
+use super::forks::NotedForks;
 use super::vault::is_there;
 use super::{Backup, BackupError, Catalog, Job, Reach, Shipped};
 
@@ -26,8 +27,9 @@ impl Backup {
     /// Goes on from what the archive has, or starts afresh if the log no longer joins on to that.
     pub(super) async fn ship(&self, job: &Job) -> Result<Infallible, BackupError> {
         job.vault.check().await?;
-        let catalog = Catalog::list(&job.vault, job.shard).await?;
+        let catalog = Catalog::read(&job.vault, job.shard).await?;
         let from = self.starting_point(job, &catalog).await?;
+        let forks = self.noted_forks(job, &catalog).await?;
         let mut latest = catalog.bases.last().copied();
         if let Some(base) = latest
             && !is_there(catalog.check_from(&job.vault, base, from).await)?
@@ -39,7 +41,7 @@ impl Backup {
         tokio::select! {
             biased;
             failed = self.keep_shipping_bases(job, latest, &progress) => failed,
-            failed = self.keep_shipping_log(job, from, &progress) => failed,
+            failed = self.keep_shipping_log(job, from, forks, &progress) => failed,
         }
     }
 
@@ -90,6 +92,7 @@ impl Backup {
         &self,
         job: &Job,
         from: Position,
+        mut forks: NotedForks,
         progress: &Progress,
     ) -> Result<Infallible, BackupError> {
         let (host, log) = (self.context.host(), self.context.log());
@@ -102,6 +105,7 @@ impl Backup {
             let goal = Reach { until: log.barrier().await?, time };
             // A folder that is no longer mounted takes writes as before.
             job.vault.check().await?;
+            self.note_forks(job, &mut forks, goal.until, time).await?;
             while shipped.until < goal.until {
                 shipped = self.ship_segment(job, shipped, goal).await?;
                 progress.shipped.send_replace(shipped.until);

@@ -3,6 +3,7 @@
 mod elsewhere;
 mod losses;
 mod s3;
+mod skew;
 mod tables;
 
 use std::collections::BTreeMap;

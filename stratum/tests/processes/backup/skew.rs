@@ -1,0 +1,57 @@
+//! The map's copies go by the home shard's clock, which may not be that of a shard that splits.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use serde_json::Value;
+use stratum_services::backup::{MemoryArchive, Vault};
+use tempfile::TempDir;
+
+use super::{empty_node, files_in, launch, wait, words};
+use crate::{complaint, printed};
+
+/// Leaves them as a home shard would whose clock had gone an hour ahead after its first look.
+async fn put_copies_ahead(folder: &Path) {
+    let archive = Arc::new(MemoryArchive::default());
+    for (path, bytes) in files_in(folder) {
+        let name = path.strip_prefix(folder).unwrap().display().to_string();
+        archive.objects.lock().insert(name, bytes.into());
+    }
+    let vault = Vault::find(archive.clone()).await.unwrap();
+    for [number] in vault.list("map").await.unwrap() {
+        let name = Vault::name("map", &[number]);
+        let mut copy: Value = vault.get::<String>(&name).await.unwrap().parse().unwrap();
+        for time in if number == 0 { &["until"][..] } else { &["from", "until"] } {
+            copy[time] = (copy[time].as_u64().unwrap() + 3_600_000).into();
+        }
+        vault.put(&name, &copy.to_string()).await.unwrap();
+        fs::write(folder.join(&name), &archive.objects.lock()[&name]).unwrap();
+    }
+}
+
+#[test]
+fn no_shard_is_restored_to_after_a_split_with_a_map_from_before_it() {
+    let (scratch, cluster) = (TempDir::new().unwrap(), launch("up --shards 1", 1));
+    let place = scratch.path().display();
+    printed(&cluster, &words("table --timeout 120 create t"));
+    printed(&cluster, &words(&format!("backup start {place} --ship-every 200ms")));
+    let before = wait(&cluster);
+    printed(&cluster, &words("shard split s1"));
+    let after = wait(&cluster);
+    drop(cluster);
+    futures::executor::block_on(put_copies_ahead(scratch.path()));
+
+    let new = empty_node();
+    let verify = |time| format!("backup verify {place} --at {time}");
+    printed(&new, &words(&verify(&before)));
+    assert!(complaint(&new, &words(&verify(&after))).contains("not saved for then"));
+
+    // As the first release would have left it.
+    fs::remove_dir_all(scratch.path().join("s1/forks")).unwrap();
+    let restoring =
+        format!("restore {place} --at {after} --nodes 1 --node {}", new.file.nodes[0].http);
+    for _twice in 0..2 {
+        assert!(complaint(&new, &words(&restoring)).contains("further from that split"));
+    }
+}

@@ -9,7 +9,7 @@ use stratum_access::{Account, Budget};
 use stratum_host::Host;
 use stratum_net::Peers;
 use stratum_stack::{ClientId, Database, Failure, Handle, Place};
-use stratum_types::LogId;
+use stratum_types::{ClusterId, LogId};
 
 use crate::admission::{CostlyCalls, RunQueue};
 use crate::counters::Counters;
@@ -102,6 +102,10 @@ impl<D: Database> Served<D> {
 
     pub fn host(&self) -> &Host {
         &self.shared.host
+    }
+
+    pub(crate) fn cluster(&self) -> Option<ClusterId> {
+        self.shared.peers.owner().cluster()
     }
 
     pub fn account(&self) -> &Account {

@@ -258,3 +258,18 @@ fn a_page_is_not_taken_by_another_cluster_or_by_a_later_table_of_its_name() {
     fill(&curl);
     requests.iter().for_each(|request| curl.fails(request, 400, "first page"));
 }
+
+#[test]
+fn a_watch_does_not_go_on_from_the_cursor_of_another_cluster() {
+    let [(_one, curl), (_other, elsewhere)] = twins();
+    // On a starved machine a shard may reach the format that marks cursors a little late.
+    let watch = eventually(|| {
+        curl.ok("PUT tables/t/feed?retention_ms=3600001");
+        curl.ok("PUT tables/t/feed?retention_ms=3600000");
+        let watch = "GET tables/t/watch?once";
+        let watch = format!("{watch}&cursor={}", curl.token(watch, "cursor"));
+        ensure!(elsewhere.send(&watch).0 == 410, "the other cluster took the cursor");
+        Ok(watch)
+    });
+    assert_eq!(curl.ok(&watch.unwrap())["synced"], true);
+}

@@ -102,8 +102,7 @@ impl<D: Database> Served<D> {
         let (from, given) = cursor::parse(cursor);
         let (from, room) = (Bytes::copy_from_slice(from), Room { items, bytes: PAGE_BYTES_MAX });
         let query = &ShareQuery { listing, from, room };
-        let stamp_of =
-            |it: &Dataset| Stamp::of(self.shared.peers.owner().cluster(), it.id, L::NAME);
+        let stamp_of = |it: &Dataset| Stamp::of(self.cluster(), it.id, L::NAME);
         let fits = |dataset: &Dataset| given.is_none_or(|given| given == stamp_of(dataset));
         if self.known(name).is_some_and(|dataset| !fits(&dataset)) {
             // It may be this node's map that is out of date, and not the cursor.

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_stack::{
-    Abort, BriefReader, Failure, FailureKind, Fault, Handle, LoggedWrite, View, WallTime,
+    Abort, BriefReader, Failure, FailureKind, Fault, Format, Handle, LoggedWrite, View, WallTime,
 };
+use stratum_types::ClusterId;
 
 use super::cursor::Progress;
 use super::{Cause, Change, Scope, Watchable};
@@ -93,12 +94,14 @@ impl ReadStretch {
         replica: &Handle<D>,
         view: View,
     ) -> Result<Stretch, Failure> {
-        let attempt = BriefReader::new(view.clone()).read_at_once(|view| self.answer::<D>(view));
+        let cluster = served.cluster();
+        let attempt =
+            BriefReader::new(view.clone()).read_at_once(|view| self.answer::<D>(view, cluster));
         if let Ok(answer) = attempt {
             return answer.map_err(|fault| replica.report(fault))?;
         }
         let job = Self { room: Room { bytes: 0, ..self.room }, ..self.clone() };
-        Box::pin(served.run_read(replica, view, move |view| job.answer::<D>(view))).await?
+        Box::pin(served.run_read(replica, view, move |view| job.answer::<D>(view, cluster))).await?
     }
 
     /// Only a few of a client's run at once, each on another thread from the start.
@@ -107,9 +110,9 @@ impl ReadStretch {
         served: &Served<D>,
         replica: &Handle<D>,
     ) -> Result<Stretch, Failure> {
-        let (job, account) = (self.clone(), served.account.clone());
+        let (job, account, cluster) = (self.clone(), served.account.clone(), served.cluster());
         let charged = move |view: &View| {
-            let answer = job.answer::<D>(view);
+            let answer = job.answer::<D>(view, cluster);
             let bytes = answer.iter().flatten().map(Stretch::bytes).sum();
             account.try_hold(bytes).map(|charge| (answer, charge))
         };
@@ -117,21 +120,32 @@ impl ReadStretch {
         found.map_err(over_budget)?.0.map_err(|fault| replica.report(fault))?
     }
 
-    fn answer<D: Watchable>(&self, view: &View) -> Result<Result<Stretch, Failure>, Fault> {
-        match self.read::<D>(view) {
+    fn answer<D: Watchable>(
+        &self,
+        view: &View,
+        cluster: Option<ClusterId>,
+    ) -> Result<Result<Stretch, Failure>, Fault> {
+        match self.read::<D>(view, cluster) {
             Ok(stretch) => Ok(Ok(stretch)),
             Err(Abort::Rejected(why)) => Ok(Err(why)),
             Err(Abort::Fault(fault)) => Err(fault),
         }
     }
 
-    fn read<D: Watchable>(&self, view: &View) -> Result<Stretch, Abort<Failure>> {
+    fn read<D: Watchable>(
+        &self,
+        view: &View,
+        cluster: Option<ClusterId>,
+    ) -> Result<Stretch, Abort<Failure>> {
         let scope = self.owned_part::<D>(view).map_err(Abort::Rejected)?;
-        let (era, versions) = (view.era()?, D::versions(view, &scope)?);
+        let (plain, versions) = (view.era()?, D::versions(view, &scope)?);
+        // A replica of the first release knows only the plain era, and its cursors stay good.
+        let marked = cluster.map_or(plain, |cluster| plain.in_cluster(cluster));
+        let era = if view.format() >= Format::Second { marked } else { plain };
         let (known_era, after) = self.progress.after.unwrap_or((era, *versions.end()));
-        if known_era != era || !versions.contains(&after) {
-            let why = "the cursor is older than the history, or than a restore or a recovery; \
-                       watch again without it";
+        if ![plain, marked].contains(&known_era) || !versions.contains(&after) {
+            let why = "the cursor is older than the history, or than a restore or a recovery, or \
+                       is another cluster's; watch again without it";
             return Err(Abort::Rejected(FailureKind::Expired.because(why)));
         }
         let (mut room, mut changes) = (self.room, Vec::new());

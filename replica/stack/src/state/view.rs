@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_store::{Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
-use stratum_types::{Position, wire};
+use stratum_types::{ClusterId, Position, wire};
 
 use super::read::{open_range, store_key, untag};
 use super::{ERA, PLAYER, ReadMeter, work};
@@ -17,6 +17,14 @@ use crate::{Fault, Format, Ownership, Read, Tag, Work};
 /// parent's.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Era(pub(crate) u64);
+
+impl Era {
+    /// Every cluster's shards begin in the same era. This tells them apart, for use outside one.
+    #[must_use]
+    pub fn in_cluster(self, cluster: ClusterId) -> Self {
+        Self(self.0 ^ cluster.0)
+    }
+}
 
 /// One keyspace as it was at one position. It never changes, and any thread may read it. Keeping
 /// it for long keeps old data on disk.

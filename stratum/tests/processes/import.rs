@@ -143,3 +143,36 @@ fn a_row_that_expires_at_zero_is_imported_for_good() {
     let rows = rows(&cluster, "t");
     assert!(rows.len() == 1 && rows[0]["expires_at_ms"].is_null(), "{rows:?}");
 }
+
+#[test]
+fn small_rows_are_imported_over_large_ones_that_an_index_has_to_read() {
+    let cluster = start(1, &[]);
+    let path = cluster.folder().join("rows.jsonl");
+    printed(&cluster, &arguments(&["create", "t"]));
+    printed(&cluster, &arguments(&["index", "t", "owner"]));
+    for columns in [json!({ "v": "x".repeat(8000) }), json!({ "v": 1 })] {
+        let row = |n: u32| json!({ "partition": "p", "sort": n.to_string(), "columns": columns });
+        fs::write(&path, String::from_iter((0..5000).map(|n| format!("{}\n", row(n))))).unwrap();
+        printed(&cluster, &arguments(&["import", "t", path.to_str().unwrap()]));
+    }
+    let small = rows(&cluster, "t").into_iter().filter(|row| row["columns"]["v"] == 1);
+    assert_eq!(small.count(), 5000);
+}
+
+#[test]
+fn a_row_of_many_columns_is_imported_if_a_table_can_hold_it() {
+    let cluster = start(1, &[]);
+    let path = cluster.folder().join("rows.jsonl");
+    let import = arguments(&["import", "t", path.to_str().unwrap()]);
+    let write_row = |count: u32| {
+        let columns = Value::from_iter((0..count).map(|n| (format!("c{n}"), n)));
+        fs::write(&path, json!({ "partition": "p", "columns": columns }).to_string()).unwrap();
+        columns
+    };
+    printed(&cluster, &arguments(&["create", "t"]));
+    let columns = write_row(40_000);
+    printed(&cluster, &import);
+    assert!(rows(&cluster, "t")[0]["columns"] == columns);
+    write_row(80_000);
+    assert!(complaint(&cluster, &import).contains("line 1: the row has"));
+}

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use stratum_client::{Key, Mutation, Value};
+use stratum_table::Columns;
 use stratum_table_api::json::{parse_key, parse_value};
 use stratum_table_api::limits::{KEY_BYTES_MAX, ROW_BYTES_MAX};
 
@@ -52,22 +53,31 @@ pub fn parse(text: &[u8], number: u64) -> Result<Option<Line>, String> {
         return Err("the partition key is empty".into());
     }
     let (mut columns, mut bytes) = (Vec::with_capacity(row.columns.len()), 0);
-    for (name, json) in row.columns {
-        let value = value(&json).map_err(|why| format!("column {name:?} {why}"))?;
+    for (name, json) in &row.columns {
+        let value = value(json).map_err(|why| format!("column {name:?} {why}"))?;
         if name.is_empty() {
             return Err("a column's name is empty".into());
         }
         bytes += COLUMN_OVERHEAD_MAX + name.len() + size(&value);
-        columns.push((name, value));
+        columns.push((name.clone(), value));
     }
     if bytes > ROW_BYTES_MAX {
-        return Err(format!("the row has about {bytes} bytes, and may have {ROW_BYTES_MAX}"));
+        check_size(row.columns)?;
     }
     let ttl = row.expires_at_ms.filter(|&at| at > 0).map(time_left);
     let put = Mutation::put(sort.clone(), columns).ttl(ttl);
     let bytes = bytes + COLUMN_OVERHEAD_MAX + partition.len() + sort.len();
     let expires = ttl.is_some();
     Ok(Some(Line { number, key: Key { partition, sort }, put, expires, bytes }))
+}
+
+/// Exactly as the server does, which takes longer than to estimate it.
+fn check_size(columns: BTreeMap<String, Json>) -> Result<(), String> {
+    let parsed = columns.into_iter().map(|(name, json)| Ok((name, parse_value(json.get())?)));
+    match Columns::encode(parsed.collect::<Result<_, &str>>()?).bytes() {
+        ..=ROW_BYTES_MAX => Ok(()),
+        bytes => Err(format!("the row has {bytes} bytes, and may have {ROW_BYTES_MAX}")),
+    }
 }
 
 fn key(which: &str, json: &RawValue) -> Result<Bytes, String> {

@@ -15,9 +15,10 @@ use std::sync::mpsc;
 use std::thread;
 
 use anyhow::{Context, bail};
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::{ProgressBar, ProgressStyle};
-use stratum_client::{Error, Settings, Table};
+use stratum_client::{Error, Mutation, Settings, Table};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use self::bookmark::Bookmark;
@@ -151,7 +152,7 @@ async fn write_in_lanes(lanes: &[Table], mut writes: Vec<Write>) -> anyhow::Resu
 async fn write_all(table: Table, writes: Vec<Write>) -> anyhow::Result<Samples> {
     let table = &table;
     let write = |Write { partition, mutations, first_line, lasting }| async move {
-        let written = table.write(partition, mutations).await.map(|it| (lasting, it.version));
+        let written = write_in_pieces(table, partition, &mutations).await.map(|it| (lasting, it));
         written.with_context(|| format!("cannot write the partition of line {first_line}"))
     };
     let mut writing = stream::iter(writes).map(write).buffer_unordered(WRITES_IN_FLIGHT);
@@ -160,6 +161,25 @@ async fn write_all(table: Table, writes: Vec<Write>) -> anyhow::Result<Samples> 
         lasting.into_iter().for_each(|key| samples.note(key, version));
     }
     Ok(samples)
+}
+
+/// A write may prove too much work, as when an index has to read large rows that it replaces. Only
+/// the shard can tell. Returns the first piece's version, which no row's is below.
+async fn write_in_pieces(
+    table: &Table,
+    partition: Bytes,
+    mut rest: &[Mutation],
+) -> Result<u64, Error> {
+    let (mut count, mut first_version) = (rest.len(), u64::MAX);
+    while !rest.is_empty() {
+        let (piece, after) = rest.split_at(count.min(rest.len()));
+        match table.write(partition.clone(), piece.to_vec()).await {
+            Ok(written) => (rest, first_version) = (after, first_version.min(written.version)),
+            Err(Error::Invalid(_)) if piece.len() > 1 => count = piece.len() / 2,
+            Err(why) => return Err(why),
+        }
+    }
+    Ok(first_version)
 }
 
 /// It draws only on a terminal.

@@ -1,0 +1,21 @@
+# E2: valid rows could not be imported
+
+## How it showed
+`import_write_too_much_work`: small rows over large ones, in a table with an index, were rejected as too much work at every try.
+`export_cannot_be_imported`: an exported row of 40,000 columns was refused as too large.
+
+## Cause
+The import sized its writes by their own bytes alone, and refused a row by an estimate that errs high.
+
+## Fix
+A write that is rejected is sent again in halves, down to one row. A row that the estimate finds too large is measured as the server
+does it.
+
+Not changed: a client's own write of 10,000 mutations can still be too much work on a table with an index.
+
+## Tests
+`import::small_rows_are_imported_over_large_ones_that_an_index_has_to_read` and
+`import::a_row_of_many_columns_is_imported_if_a_table_can_hold_it`. Both failed with the old program.
+
+## Cost
+The import copies each write's rows once more. That was not measured.

@@ -110,7 +110,10 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [B1: a ZooKeeper client believed in a session that had ended](bug-b1-zookeeper-session-outlived-or-lost.md)
 - [B2: "nothing changed" was said of a write that took effect](bug-b2-refused-while-in-doubt.md)
 - [B3: `LeaseRevoke` named another write's revision](bug-b3-revocation-named-another-revision.md)
+- [B4 and D13: a restore that was given again](bug-b4-restore-again.md)
+- [B4: a shard was restored to after a split, and the map to before it](bug-b4-restore-split-with-skew.md)
 - [B4: a restore ignored its time's zone](bug-b4-restore-zone.md)
+- [B5: a watch went on from another cluster's cursor](bug-b5-cursor-of-another-cluster.md)
 - [B5: a page went on in another table](bug-b5-page-of-another-table.md)
 - [A frozen leaseholder trusted its steady clock alone](bug-b6-frozen-leaseholder.md)
 - [A new shard had leases, though they were switched off](bug-b6-new-shard-has-leases.md)
@@ -120,18 +123,27 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [B11: values changed or matched in silence](bug-b11-values-changed.md)
 - [C1: retries of a large answer took gigabytes](bug-c1-retries-of-large-answers.md)
 - [C2: a client could use another's session](bug-c2-session-of-another-client.md)
+- [C3: a revoked key went on working](bug-c3-revoked-keys-work.md)
+- [C4: one client took every connection, and strangers the last files](bug-c4-connections.md)
+- [C4: HTTP/2's buffers were in no budget](bug-c4-uncharged-frames.md)
 - [C5: one lease ID stopped large deletions, watches and compaction for good](bug-c5-lease-took-the-deletions-timer.md)
+- [C6: a reader that waited made a node keep all that was written](bug-c6-held-views.md)
 - [C7: fencing locks filled the disks for good](bug-c7-fences-fill-disks.md)
 - [C8: a malformed Txn swelled a hundredfold](bug-c8-malformed-txn-swelled.md)
 - [C9: a revocation deleted a key beyond its sender's rights](bug-c9-revocation-deleted-a-foreign-key.md)
+- [C10: every user of the machine could read data and backups](bug-c10-data-readable-by-all.md)
 - [C10: a restored watch named deleted nodes that an ACL hid](bug-c10-watch-named-hidden-deletions.md)
 - [C11: leases took memory with no bound](bug-c11-leases-filled-memory.md)
 - [The stores' indexes took memory with no bound](bug-c11-long-keys.md)
+- [C12: each expiry passed millions of deleted entries](bug-c12-expiry-tombstones.md)
 - [C12: folding the sessions stalled a shard](bug-c12-session-folds-stall.md)
+- [D8: no leader on slow disks](bug-d8-slow-disks-no-leader.md)
 - [One slow or small node had a shard refuse writes for want of space](bug-d11-one-node-fills-the-shard.md)
 - [D13: a local log could not be recovered](bug-d13-local-log-cannot-be-recovered.md)
+- [D13: after `recover`, a lock's true holder was fenced out](bug-d13-recover-fences-out-holders.md)
 - [D13: `recover` waited an hour for a replica that had left](bug-d13-recover-waits-for-leaver.md)
 - [A dropped table's space did not come back after a restart](bug-e1-space-not-reclaimed.md)
+- [E2: valid rows could not be imported](bug-e2-import-refuses-valid-rows.md)
 - [E5: status rested for as long as a pause](bug-e5-rest-after-pause.md)
 - [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)
 - [TTL nodes took memory with no bound](bug-new-ttl-nodes-filled-memory.md)

@@ -5,7 +5,7 @@ use stratum_sim::runner::{self, Report, Simulation};
 
 const FAULTS: &str = "kill power_loss power_loss_of_all crash_while_writing pause clock_change \
     partition one_way_cuts slow_links slow_disk hung_disk full_disk failing_sync empty_disk \
-    old_disk bit_flips ambush disk_recovered lasting_loss disk_replaced";
+    failing_reads old_disk bit_flips ambush disk_recovered lasting_loss disk_replaced";
 
 /// So many seeds of each simulation run twice, and must do exactly the same.
 const REPLAYED_SEEDS: u64 = 8;
@@ -50,6 +50,12 @@ fn relays_cost_only_time() {
 }
 
 #[test]
+fn the_first_node_of_a_grown_cluster_knows_a_wrong_disk() {
+    let report = run(stratum_sim::stack::simulate_growth, 24);
+    assert_reached(&report, "growth", "old_disk empty_disk foreign_disk first_node_starts_first");
+}
+
+#[test]
 fn the_meta_store_keeps_its_promises() {
     let report = run(stratum_sim::meta::simulate, 48);
     assert_reached(&report, "fault", FAULTS);
@@ -74,6 +80,12 @@ fn the_whole_stack_keeps_its_promises() {
     assert_reached(&report, "lease", "waited_out");
     assert_reached(&report, "liveness", "gap");
     assert_reached(&report, "checksum", "diverged");
+}
+
+#[test]
+fn what_looks_like_damage_on_every_replica_loses_nothing() {
+    let report = run(stratum_sim::stack::simulate_misreads, 16);
+    assert_reached(&report, "stack", "damaged store_retried");
 }
 
 #[test]

@@ -39,6 +39,9 @@ fn exercise(disk: &dyn Disk) {
     disk.rename(path("a/b/f"), path("a/g")).unwrap();
     assert_eq!(disk.list(path("a")).unwrap(), ["b", "g"]);
     assert_eq!(disk.read_whole(path("a/g")).unwrap().unwrap()[4092..], *b"\0\0across");
+    assert_eq!(disk.read_durable(path("a/g"), 4094..4097).unwrap(), b"acr");
+    assert_eq!(disk.read_durable(path("a/g"), 4097..100_000).unwrap(), b"oss");
+    assert_eq!(disk.read_durable(path("a/g"), 5000..6000).unwrap(), b"");
     disk.remove(path("a/g")).unwrap();
     disk.sync_dir(path("a")).unwrap();
     assert_eq!((disk.read_whole(path("a/g")).unwrap(), file.size().unwrap()), (None, 4100));
@@ -111,6 +114,31 @@ fn a_later_sync_does_not_make_up_for_a_failed_one() {
         reboot_and_read(&machine).unwrap()[0]
     });
     assert_eq!(seen, [1, 2].into());
+}
+
+#[test]
+fn new_blocks_whose_sync_failed_may_be_written_again_in_vain() {
+    let seen = outcomes(|_, machine| {
+        let file = with_ones(&machine);
+        file.write_at(1536, &[2]).unwrap();
+        machine.set_sync_failing(true);
+        file.sync().unwrap_err();
+        machine.set_sync_failing(false);
+        file.write_at(1536, &[3]).and_then(|()| file.sync()).unwrap();
+        machine.lose_power();
+        reboot_and_read(&machine).unwrap()[1536]
+    });
+    assert_eq!(seen, [0, 3].into());
+}
+
+#[test]
+fn a_read_may_fail_once() {
+    let machine = Sim::new(0).machine("n1");
+    let (file, mut byte) = (with_ones(&machine), [0]);
+    machine.fail_reads(1);
+    file.read_at(0, &mut byte).unwrap_err();
+    file.read_at(0, &mut byte).unwrap();
+    assert_eq!(byte, [1]);
 }
 
 #[test]

@@ -86,6 +86,7 @@ impl Backups {
     /// it also lists the archive, and fails unless all that the moment needs is there.
     pub async fn status(&self, restorable: Option<WallTime>) -> Result<BackupStatus, AdminError> {
         let now = self.node.host().logical_time();
+        self.node.refresh_own_map().await?;
         let register = self.node.meta().read(PLAN).await.map_err(unavailable)?;
         let Some((vault, plan)) = self.vault_of(PlanRecord::decode(&register)?)? else {
             return Ok(BackupStatus { plan: None, map: None, shards: BTreeMap::new(), now });

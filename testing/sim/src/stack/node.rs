@@ -82,6 +82,7 @@ pub fn draw_layer_settings(sim: &Sim) -> LayerSettings {
             catch_up_max: *sim.pick(&[ms(3000), ms(300_000)]),
         },
         lease: lease::Settings { term: *sim.pick(&[lease::Settings::default().term, ms(600)]) },
+        has_tls: false,
     }
 }
 
@@ -97,7 +98,8 @@ impl StackSystem {
     }
 
     fn settings(self: &Arc<Self>, id: NodeId, host: &Host) -> Settings {
-        let system = self.clone();
+        let (system, meta) = (self.clone(), &self.site.settings);
+        let members_file = meta.members_file.clone().filter(|_| meta.seeds == [id]);
         Settings {
             cluster: "sim".into(),
             secret: b"secret".into(),
@@ -111,7 +113,7 @@ impl StackSystem {
             seeds: self.site.settings.seeds.iter().map(|&node| (node, address(node))).collect(),
             storage: storage::Settings::tiny(),
             loglets: self.site.loglets(&self.loglets),
-            meta: self.site.settings.clone(),
+            meta: stratum_meta::Settings { members_file, ..self.site.settings.clone() },
             controller: self.upkeep.map(|it| it.controller).unwrap_or_default(),
             stores: Arc::new(MemoryStores::new(host)),
             spread_reads_above: u64::MAX,

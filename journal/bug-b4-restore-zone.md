@@ -10,7 +10,7 @@ The parser of times passes over whatever follows a fraction.
 The zone is taken off first. `Z`, none and `+HH:MM` or `-HH:MM` are obeyed, and anything else is refused.
 
 ## Tests
-`a_times_zone_is_obeyed_or_the_time_is_refused`.
+`a_times_zone_is_obeyed_or_the_time_is_refused`, which failed with the old parser put back.
 
 ## Cost
 None.

@@ -25,10 +25,24 @@ Whatever looked like damage was final, whether or not another copy existed. The 
 `replica/services/tests/damage_on_every_replica.rs`, `nothing_that_was_set_aside_is_ever_deleted`, and the new simulation `misreads`,
 in which all replicas of a shard report damage amid the other faults (trap 31).
 With the fix taken out, all of them failed but the control and `a_store_that_has_diverged_is_never_tried_again`, which guards the fix.
-The three tries at opening, and the wait for the donor's finding, have no test of their own.
 
 ## Cost
 No format or message changes. Folders that were set aside stay until an operator deletes them. A lone replica with lasting damage
 no longer mends itself from a log that was never trimmed: move its store away, and it does. A donor of e51ed8b does not say that it
-has no store, so a store is tried again only once the replicas that answer are upgraded. `stratum recover` still passes over a store
-while it bears the mark.
+has no store, so a store is tried again only once the replicas that answer are upgraded.
+
+## Attacked
+Run:
+- **Broken: silence passed for "no store".** A replica that reached its log, but not the sound replicas, served its damaged store again
+  and forgot the mark. Now most replicas must have said that they have none, or be lost. One that is loading or has stepped down no
+  longer says so. `a_damaged_store_is_not_served_while_the_sound_replicas_are_only_silent` failed without that, and
+  `a_dead_minority_does_not_keep_the_rest_from_trying_their_stores_again` guards it. The cost: with half of the replicas silent, the
+  retry waits for `replace_after`, or for `stratum recover`.
+- **Broken: a bad read at the start replaced the mark of a divergence** with one of damage, so that store was tried again. That mark now
+  stays. `a_bad_read_does_not_make_a_store_forget_that_it_has_diverged` failed without that.
+- **Broken: [`recover` chose an empty store over a marked one](bug-new-recover-chose-an-empty-store.md).**
+- What had no test now has, and each failed with its part taken out: `a_store_that_is_misread_twice_as_it_opens_is_not_set_aside`,
+  `a_store_is_not_emptied_for_a_snapshot_that_its_donor_finds_unsound`, and
+  `a_store_that_an_earlier_build_condemned_is_tried_again_unless_it_had_diverged` (with marks worded as e51ed8b's).
+
+Only read: a store that is tried again when most have none is not audited at once, so damage that it does not meet again waits for the next audit.

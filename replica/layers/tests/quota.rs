@@ -17,7 +17,8 @@ use stratum_stack::FailureKind::{DiskFull, Moved, Overloaded};
 use stratum_stack::Priority::{Cleanup, Coordination, Data};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{
-    Abort, Database, DatasetId, Failure, Parts, Place, Position, Priority, Slice, Stack, Txn,
+    Abort, Applied, Database, DatasetId, Entry, Failure, Fault, Layer, LayerTxn, Parts, Place,
+    Position, Priority, Roles, Slice, Stack, Txn,
 };
 use stratum_types::{LogId, NodeId};
 
@@ -246,6 +247,42 @@ fn a_snapshot_is_fetched_only_once_it_fits_and_the_old_store_goes_if_only_one_do
         }
         assert_eq!(shard.contents(5).await, shard.contents(1).await);
         assert_eq!(sim.marked("snapshot.old_store_discarded"), 1);
+    });
+}
+
+/// Finds its replica's state unfit to be copied.
+struct Doubter;
+
+impl Layer for Doubter {
+    const NAME: &'static str = "doubter";
+    type Header = ();
+
+    fn apply(&self, txn: &mut LayerTxn, (): (), rest: Entry) -> Applied {
+        rest.apply(txn)
+    }
+
+    fn roles(roles: &mut Roles<Self>) {
+        roles.examines(|_| async { Err("a test says so".to_owned()) });
+    }
+}
+
+#[test]
+fn a_store_is_not_emptied_for_a_snapshot_that_its_donor_finds_unsound() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let doubting = |parts| stack(parts).layer(|_| Doubter);
+        let mut shard = TestShard::start(&sim, 5, doubting).await;
+        shard.machine(5).set_disk_size(DISK_BYTES);
+        shard.measure_disks();
+        for key in 0..200 {
+            send(&shard, 1, blob(Data, key)).await.unwrap();
+        }
+        sim.sleep(15 * SECOND).await;
+        let size = shard.store(5).size();
+        shard.database::<Blobs>(5).report(Fault::Damaged("one bad read".into()));
+        sim.sleep(30 * SECOND).await;
+        assert!(sim.marked("snapshot.transfer_failed") > 0 && shard.store(5).size() >= size);
+        assert_eq!(sim.marked("snapshot.chunk_received"), 0, "there is room for only one store");
     });
 }
 

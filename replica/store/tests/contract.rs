@@ -348,3 +348,23 @@ fn nothing_that_was_set_aside_is_ever_deleted() {
         assert_eq!(all(&RocksStore::open(&engine, &aside).unwrap()), rows);
     }
 }
+
+#[test]
+fn a_store_that_is_misread_twice_as_it_opens_is_not_set_aside() {
+    let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(64 << 20));
+    let root = folder.path().join("s1");
+    write(&RocksStore::open(&engine, &root).unwrap(), &[("a", Some("1"))]);
+    // The file is a pipe for two reads. Each puts the next file in place before it gives its rubbish.
+    let [current, pipe, sound] = ["current", "pipe", "sound"].map(|name| root.join(name));
+    fs::rename(&current, &sound).unwrap();
+    let pipes = std::process::Command::new("mkfifo").args([&current, &pipe]).status();
+    assert!(pipes.unwrap().success());
+    std::thread::spawn(move || {
+        for next in [pipe, sound] {
+            let mut reader = fs::OpenOptions::new().write(true).open(&current).unwrap();
+            fs::rename(next, &current).unwrap();
+            std::io::Write::write_all(&mut reader, b"?").unwrap();
+        }
+    });
+    assert_eq!(all(&RocksStore::open(&engine, &root).unwrap()), "a1");
+}

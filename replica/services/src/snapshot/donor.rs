@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use stratum_host::{Instant, Task};
 use stratum_net::Responder;
-use stratum_stack::{Context, Headroom};
+use stratum_stack::{Condition, Context, Headroom};
 use stratum_store::Checkpoint;
 use stratum_types::NodeId;
 use tokio::sync::Notify;
@@ -82,7 +82,12 @@ impl Donor {
         Borrow(at_least, room): Borrow,
     ) -> Result<Manifest, String> {
         let (host, store) = (self.context.host(), self.context.store());
-        let position = self.context.view().map_err(|why| format!("{NO_STORE}: {why}"))?.position();
+        // One that is loading, or that has stepped down, has a store all the same.
+        let refusal = |why| match *self.context.condition().borrow() {
+            Condition::NeedsSnapshot(_) | Condition::Halted(_) => format!("{NO_STORE}: {why}"),
+            Condition::Playing(_) | Condition::Loading => format!("{why}"),
+        };
+        let position = self.context.view().map_err(refusal)?.position();
         if position < at_least {
             return Err(format!("{NO_STORE}: it is behind the trim point itself"));
         }

@@ -26,8 +26,9 @@ const OWN_STORE_PAUSE: Duration = Duration::from_secs(2);
 
 struct NoSnapshot {
     why: String,
-    /// Whether any replica that answered has a store to give, even if it did not give it.
-    has_donor: bool,
+    /// False only if no replica that answered has a store, and most are known to have none. The
+    /// damage may be real, so silence is no reason to serve from this one again.
+    may_have_donor: bool,
 }
 
 impl Snapshot {
@@ -47,9 +48,10 @@ impl Snapshot {
         let (host, mut complaint) = (self.context.host(), String::new());
         let (began, mut _needs_no_log) = (host.now(), None);
         let mut own_store_due = began + OWN_STORE_PAUSE;
-        while let Err(NoSnapshot { why, has_donor }) = self.rescue().await {
+        while let Err(NoSnapshot { why, may_have_donor }) = self.rescue().await {
             // A node that is cut off from its log could not serve anyway.
-            if !has_donor && host.now() >= own_store_due && self.context.log().check().is_ok() {
+            if !may_have_donor && host.now() >= own_store_due && self.context.log().check().is_ok()
+            {
                 self.context.note_no_donor();
                 own_store_due = host.now() + OWN_STORE_PAUSE;
             }
@@ -66,12 +68,17 @@ impl Snapshot {
     }
 
     async fn rescue(&self) -> Result<(), NoSnapshot> {
-        let (mut refusals, mut has_donor) = (Vec::new(), false);
+        let (log, mut refusals, mut has_donor) = (self.context.log(), Vec::new(), false);
+        let mut awaited = log.members().replicas;
+        let replicas = awaited.len();
+        awaited.retain(|&node| node != self.context.me() && !log.is_given_up(node));
         for donor in self.donors() {
             let borrow = Borrow(self.context.log().trimmed(), self.room_at_best());
             let answer = self.context.peers().call(donor, &borrow, BORROW_WAIT).await;
-            has_donor |=
-                answer.is_ok() && !matches!(&answer, Ok(Err(why)) if why.starts_with(NO_STORE));
+            match &answer {
+                Ok(Err(why)) if why.starts_with(NO_STORE) => awaited.retain(|&it| it != donor),
+                answer => has_donor |= answer.is_ok(),
+            }
             let result = match answer.unwrap_or_else(|error| Err(error.to_string())) {
                 Ok(manifest) => self.fetch(donor, manifest).await.inspect_err(|_| {
                     self.context.host().mark("snapshot.transfer_failed");
@@ -85,7 +92,7 @@ impl Snapshot {
         }
         refusals.sort();
         let why = format!("no other replica could give one ({})", refusals.join("; "));
-        Err(NoSnapshot { why, has_donor })
+        Err(NoSnapshot { why, may_have_donor: has_donor || awaited.len() * 2 >= replicas })
     }
 
     /// In random order, but with the leader, which is the busiest, last.

@@ -113,8 +113,14 @@ impl Replica {
     }
 }
 
+/// The mark of a divergence stays, though a bad read may have come before it was seen.
 fn set_mark(store: &dyn Store, why: Option<&str>) -> Result<(), StoreError> {
     let key = [&PLAYER.bytes(), CONDEMNED].concat();
+    if let Ok(Some(mark)) = store.snapshot().get(&key)
+        && is_divergence(&String::from_utf8_lossy(&mark))
+    {
+        return Ok(());
+    }
     store.write(&mut [(&key[..], why.map(str::as_bytes))].into_iter())?;
     store.flush()
 }

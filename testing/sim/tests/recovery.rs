@@ -15,6 +15,7 @@ macro_rules! stories {
 stories!(
     recover_finds_a_shard_that_moved_unknown_to_the_members,
     recover_finds_a_shard_that_split_unknown_to_the_members,
+    recover_does_not_choose_an_empty_store_over_one_that_is_out_of_order,
     recover_gives_no_shard_id_out_again,
     recover_gives_no_table_id_out_again,
     a_parent_that_goes_back_still_refuses_its_childs_rows,

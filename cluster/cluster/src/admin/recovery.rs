@@ -200,13 +200,35 @@ impl Node {
         if let Some(plan) = unfinished {
             self.retry_for(START_WAIT, || self.fork_everywhere(&plan, &replicas)).await?;
         }
-        let reached = try_join_all(replicas.iter().map(|&node| self.play_out(shard, node))).await?;
-        let best = reached.into_iter().flatten().max_by_key(|&(_, position)| position);
-        let (node, position) = best.ok_or_else(|| unavailable("no replica can use its store"))?;
+        let (node, position) =
+            self.retry_for(START_WAIT, || self.furthest_store(shard, &replicas)).await?;
         tracing::warn!("{shard} goes on from the store of {node}, at {position}");
         self.order(node, Order(shard, Task::SkipGap)).await?;
         self.until_settled(shard, &replicas).await?;
-        Ok(best)
+        Ok(Some((node, position)))
+    }
+
+    /// Every other store will be replaced by this one. So if it lacks entries that were trimmed, it
+    /// is not chosen over one that cannot be used just now, as after a bad read or on a full disk.
+    async fn furthest_store(
+        &self,
+        shard: LogId,
+        nodes: &[NodeId],
+    ) -> Result<(NodeId, Position), AdminError> {
+        let reached = try_join_all(nodes.iter().map(|&node| self.play_out(shard, node))).await?;
+        let unusable = nodes.iter().zip(&reached).find(|(_, reached)| reached.is_none());
+        let best = reached.iter().flatten().max_by_key(|(_, position)| position);
+        let trimmed = self.map().chains.get(&shard).map_or(Position::ZERO, Chain::trimmed);
+        // The chain may be an old one, so an empty store is doubted even if it shows no trim.
+        let is_full = |position| position >= trimmed && position > Position::ZERO;
+        match (best, unusable) {
+            (Some(&best), _) if is_full(best.1) || unusable.is_none() => Ok(best),
+            (_, Some((node, _))) => Err(unavailable(format!(
+                "{node} cannot use its store, which may be the last copy; mend what its log \
+                 names, or stop it and move stores/{shard} away, and give this command again"
+            ))),
+            (_, None) => Err(unavailable("no replica can use its store")),
+        }
     }
 
     /// What splits have taken from a shard, by the map, oldest first.

@@ -4,7 +4,7 @@
 use stratum_cluster::{Node, Purpose};
 use stratum_host::sim::Sim;
 use stratum_serving::Directory;
-use stratum_stack::FailureKind;
+use stratum_stack::{FailureKind, Fault};
 use stratum_table::{Partition, Table};
 use stratum_types::{LogId, NodeId};
 
@@ -42,6 +42,29 @@ pub fn recover_finds_a_shard_that_split_unknown_to_the_members(sim: &Sim) -> Res
     Scene::play(sim, 10, async |scene| {
         scene.fill_shards_on(SECOND_FIVE).await;
         scene.recover_after(async |node| node.split_shard(SHARD).await).await;
+        scene.assert_rows().await;
+    })
+}
+
+/// One that has met damage is tried again by itself. One that has halted needs a restart first.
+pub fn recover_does_not_choose_an_empty_store_over_one_that_is_out_of_order(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let (last, halts) = (SECOND_FIVE[0], sim.seed().is_multiple_of(2));
+        SECOND_FIVE[1..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        let fault = if halts { Fault::Fatal } else { Fault::Damaged };
+        let inspector = scene.replica(last).layer::<Inspector>().expect("every stack has it");
+        inspector.context.report(fault("a test says so".into()));
+        drop(inspector);
+        if halts {
+            sim.sleep(ms(5000)).await;
+            let refusal = scene.node(MEMBERS[0]).recover().await.expect_err("it must wait");
+            assert!(refusal.to_string().contains("may be the last copy"), "{refusal}");
+            scene.cluster.machine(last).kill();
+        }
+        scene.recover().await;
         scene.assert_rows().await;
     })
 }

@@ -20,3 +20,7 @@ just started, the replica refuses writes and says why.
 Two replicas that have both just started, with no third and with wall clocks over a second apart, take no writes until a clock is
 corrected or a third returns. That holds for the two replicas of a split's new shard too. There is one new request between nodes,
 `time.read_running_clock`, which e51ed8b fails.
+
+## Attacked
+Only read, and nothing was broken: one fast clock of two, four readings of five, restarts one at a time, and a peer of e51ed8b, which
+can only make a new node wait.

@@ -17,3 +17,9 @@ clocks.
 
 ## Cost
 One more reading of a clock for each read at the holder. No format changes.
+
+## Attacked
+Run: the holder's wall clock was stepped a day forward and back. Reads went on, the next renewal served, and the lease was no longer
+(`a_wall_clock_that_is_stepped_neither_lengthens_a_lease_nor_stops_reads`, which passed at once).
+Only read: the order in which the two ends are stored, and the changed traps, which plant the same flaws as before. Loading read the store
+under the lock that control work takes, so a hung read could have stopped that too. It now reads first, which has no test.

@@ -21,3 +21,7 @@ Trim waited for a slow replica by time alone. The quota left out a node that did
 ## Cost
 Where room is short, a slow replica takes a snapshot sooner, and may have to take it again. A backup that is behind loses its hold on
 the log sooner there too. No format or message changes.
+
+## Attacked
+Only read, and nothing was broken. The trim point is still the lesser of what a quorum has flushed and the new bound. What is admitted on a
+late node's word is at most 5 s of the trickle.

@@ -34,3 +34,11 @@ quarter of the limit, may it take up to 110 s. The seed passes on e51ed8b's syst
 ## `kit::sharded::a_wrong_hash_in_key_is_caught`: the kit missed a flaw in nearly idle runs
 This came up in this round. The kit caught a key without its hash only once two keys had eight writes each, which two of the test's four seeds
 reach or miss by chance. The kit now also catches it when most such keys are written three times, each for one partition. The test is unchanged.
+
+## Attacked
+By a helper who did not write these.
+- **The lane** (read). What it refuses was never ticketed, and an empty batch appends nothing. Nothing was broken.
+- **The upkeep check** (run) would have let snapshots that fail and begin again use the longer limit. It now also asks that none has failed.
+- **The kit's check** (read) catches all that it did, since keys that are written eight times are among those written three times.
+- **The bench** (read) loses no miss: late ones are added after its threads have ended. But a call of the surge that fails more than 10 s after
+  it now counts against the surge, where the test allows failures. That cannot be told from a starved client, and was left.

@@ -14,3 +14,12 @@ A new shard holds its first commands for up to half a second for those answers, 
 e51ed8b. A shard that is founded with a replica down goes by the old rules for its first ten seconds.
 
 The tests are in `replica/stack/tests/upgrades.rs`.
+
+## Attacked
+Run on five processes, with writes to all three databases and retried adds in sessions: a rolling upgrade from e51ed8b, with five splits,
+snapshots into both builds, an old node down for 12 s, two nodes taken back before the last, and the last one silent for 16 s.
+None of 7,000 rows was lost, each of 10,774 adds counted once, and the stores' digests agreed. Only the silent node had to be upgraded.
+
+Only read: no way was found for two replicas to apply one entry in different formats. The raise is written outside any command, so
+neither the meter nor a rollback can drop it. It precedes a skip, and travels with forks, snapshots and restores. A raised shard that
+is moved to a node of e51ed8b waits there for the upgrade.

@@ -153,3 +153,20 @@ fn a_holder_whose_steady_clock_stood_still_learns_of_it_from_its_wall_clock() {
         assert_eq!(local_count(&shard, 1), None);
     });
 }
+
+#[test]
+fn a_wall_clock_that_is_stepped_neither_lengthens_a_lease_nor_stops_reads() {
+    with_lease_at_n1(async |sim, shard| {
+        for step in [86_400_000, -172_800_000] {
+            shard.machine(1).step_wall_clock(step);
+            assert!(shard.database::<Counters>(1).read().await.is_ok());
+            let counters = shard.database(1);
+            let leased = read_until_leased(sim, &counters);
+            sim.host().timeout(MILLISECOND * 500, leased).await.expect("the next renewal serves");
+        }
+        shard.machine(1).step_wall_clock(-86_400_000);
+        shard.isolate(1);
+        shard.database::<Counters>(2).propose(&ONE).await.unwrap().unwrap();
+        assert_eq!(local_count(&shard, 1), None);
+    });
+}

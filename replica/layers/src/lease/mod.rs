@@ -255,10 +255,12 @@ impl Layer for Lease {
     }
 
     fn load(&self, view: &View) -> Result<(), Fault> {
+        // The read may wait for the disk, and control work takes the lock.
+        let claim = view.get_value(CLAIM)?.flatten();
         let mut local = self.local.lock();
         *local =
             Local { lease_holder: LeaseHolder(self.context.host().random()), ..Local::default() };
-        self.put_in_force(&mut local, view.get_value(CLAIM)?.flatten(), self.now());
+        self.put_in_force(&mut local, claim, self.now());
         Ok(())
     }
 

@@ -127,18 +127,22 @@ impl StackSystem {
     }
 
     /// Within the usual time. But at the slowest rate of snapshots, the copying alone can take that
-    /// long. It may then have as long again, if all else has taken under a quarter of the time.
+    /// long. It may then have as long again, if all else has taken under a quarter of the time,
+    /// and no copy was begun in vain.
     async fn expect_whole(&self, goal: &str, alive: &[NodeId], replicas: Option<usize>) {
         let sim = &self.site.sim;
         let is_throttled = self.layers.snapshot.bytes_per_second_max == SLOWEST_SNAPSHOTS;
         let now = || (sim.elapsed(), sim.marked("snapshot.chunk_received"));
         let (began, mut last, mut not_copying) = (sim.elapsed(), now(), ms(0));
+        let failures = sim.marked("snapshot.transfer_failed");
         while let Err(why) = self.check_whole(alive, replicas).await {
             let (at, chunks) = std::mem::replace(&mut last, now());
             if chunks == last.1 {
                 not_copying += last.0 - at;
             }
-            let is_only_slow = is_throttled && not_copying < RECOVERY_TIME_MAX / 4;
+            let is_only_slow = is_throttled
+                && not_copying < RECOVERY_TIME_MAX / 4
+                && sim.marked("snapshot.transfer_failed") == failures;
             let time_max = RECOVERY_TIME_MAX * if is_only_slow { 2 } else { 1 };
             assert!(last.0 - began < time_max, "Progress: {goal}: {why}");
             sim.sleep(ms(200)).await;

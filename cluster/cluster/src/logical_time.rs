@@ -3,23 +3,68 @@
 //! A shard's time never goes back, so it stays ahead after most of its wall clocks have been. Any
 //! node may issue a session for it, and one that bore the true time would look long forgotten.
 //! While the wall clocks are right, nothing is written.
+//!
+//! A node with no replica hears of no shard's time, and its own wall clock may be behind. So each
+//! node also compares that with a few others'.
 
 use std::time::Duration;
 
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
 use stratum_host::WallTime;
+use stratum_net::{Handler, Message, Request};
 
 use crate::Node;
+use crate::fleet::relays_for;
 use crate::map::Key;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// Far less than the time for which an idle session is kept.
 const LAG_TOLERATED: Duration = Duration::from_secs(60);
+const ANSWER_WAIT: Duration = Duration::from_secs(1);
+
+#[derive(Serialize, Deserialize)]
+struct ReadWallClock;
+
+impl Message for ReadWallClock {
+    const NAME: &'static str = "cluster.read_wall_clock";
+    const IS_ROUTINE: bool = true;
+}
+
+impl Request for ReadWallClock {
+    type Reply = WallTime;
+}
 
 impl Node {
+    pub(crate) fn serve_wall_clock(&self) -> Handler {
+        let host = self.host().clone();
+        self.peers().serve(move |_, ReadWallClock, responder| responder.reply(&host.wall_time()))
+    }
+
+    /// Goes by the lower middle one, which a minority cannot push forward. It asks nodes that it
+    /// hears the map from, so that a large cluster needs few further connections.
+    async fn compare_wall_clocks(&self) {
+        let mut others = relays_for(self.id(), &self.map().nodes);
+        if others.len() < 2 {
+            others = self.meta().status().members;
+        }
+        others.retain(|&node| node != self.id());
+        let read = |node| self.peers().call(node, &ReadWallClock, ANSWER_WAIT);
+        let (answers, own) =
+            (join_all(others.into_iter().map(read)).await, self.host().wall_time());
+        let mut times = Vec::from_iter(answers.into_iter().flatten().chain([own]));
+        times.sort();
+        let middle = times[(times.len() - 1) / 2];
+        if middle - own > LAG_TOLERATED {
+            self.host().advance_logical_time(middle);
+        }
+    }
+
     pub(crate) async fn share_logical_time(&self) {
         let (host, mut was_ahead) = (self.host(), false);
         loop {
             host.sleep(CHECK_INTERVAL).await;
+            self.compare_wall_clocks().await;
             let now = host.logical_time();
             let lead = now - host.wall_time();
             let is_ahead = lead > LAG_TOLERATED;

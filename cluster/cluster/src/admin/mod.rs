@@ -55,6 +55,7 @@ impl Node {
             self.speak_for_group(),
             self.serve_presence(),
             self.serve_fitness(),
+            self.serve_wall_clock(),
             self.serve_inspections(),
         ]
     }

@@ -16,3 +16,26 @@ fn every_node_hears_of_a_time_that_is_ahead_of_the_wall_clocks() {
         assert!(nodes.len() > 1 && nodes.iter().all(|it| it.node.host().logical_time() >= ahead));
     });
 }
+
+/// So its sessions do not look long forgotten, though it may have no replica to tell it the time.
+#[test]
+fn a_node_whose_wall_clock_is_behind_learns_the_time_and_one_that_is_ahead_moves_nobody() {
+    let sim = &Sim::new(0);
+    sim.run(async {
+        let system = Arc::new(StackSystem::draw(sim));
+        let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
+        system.found(&cluster).await;
+        let nodes = system.stage.nodes.all();
+        let (fast, slow) = (nodes[0].node.id(), nodes[nodes.len() - 1].node.id());
+        cluster.machine(fast).step_wall_clock(2 * 86_400_000);
+        for it in nodes.iter().filter(|it| it.node.id() != slow) {
+            cluster.machine(it.node.id()).step_wall_clock(86_400_000);
+        }
+        sim.sleep(ms(15_000)).await;
+        let now = sim.host().wall_time() + ms(86_400_000);
+        for it in nodes.iter().filter(|it| it.node.id() != fast) {
+            let error = it.node.host().logical_time().0.abs_diff(now.0);
+            assert!(error < 3_600_000, "{} is off by {error} ms", it.node.id());
+        }
+    });
+}

@@ -45,6 +45,10 @@ impl Generation {
                 {
                     std::thread::sleep(CLOSE_CHECK);
                 }
+                // It may pass, and a store that is too damaged to open would be set aside.
+                Err(error) if is_bad_sector(error.as_ref()) => {
+                    return Err(StoreError::Disk(error.into_string()));
+                }
                 opened => break opened?,
             }
         };
@@ -166,12 +170,37 @@ impl Frozen {
 
 impl From<rocksdb::Error> for StoreError {
     fn from(error: rocksdb::Error) -> Self {
-        let is_missing = error.as_ref().contains("No such file");
-        match error.kind() {
-            ErrorKind::IOError if !is_missing => Self::Disk(error.into_string()),
-            ErrorKind::Incomplete if error.as_ref().contains("skipped") => Self::Slow,
-            ErrorKind::Incomplete if error.as_ref().contains("no blocking io") => Self::Cold,
-            _ => Self::Damaged(error.into_string()),
+        classify(error.kind(), error.into_string())
+    }
+}
+
+fn classify(kind: ErrorKind, message: String) -> StoreError {
+    match kind {
+        ErrorKind::IOError if !message.contains("No such file") && !is_bad_sector(&message) => {
+            StoreError::Disk(message)
         }
+        ErrorKind::Incomplete if message.contains("skipped") => StoreError::Slow,
+        ErrorKind::Incomplete if message.contains("no blocking io") => StoreError::Cold,
+        _ => StoreError::Damaged(message),
+    }
+}
+
+/// To wait until the disk takes writes would not mend that, and another replica's files do.
+fn is_bad_sector(message: &str) -> bool {
+    message.contains("While pread") && message.ends_with("Input/output error")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_that_cannot_be_read_is_damage_and_a_failed_write_is_not() {
+        let is_damage = |what: &str| {
+            matches!(classify(ErrorKind::IOError, what.to_owned()), StoreError::Damaged(_))
+        };
+        assert!(is_damage("IO error: While pread offset 9 len 5: 7.sst: Input/output error"));
+        assert!(!is_damage("IO error: While pread offset 9 len 5: 7.sst: Cannot allocate memory"));
+        assert!(!is_damage("IO error: While fdatasync: 7.sst: Input/output error"));
     }
 }

@@ -178,6 +178,10 @@ impl Store for Cached {
         self.below.footprint()
     }
 
+    fn is_read_overdue(&self) -> bool {
+        self.below.is_read_overdue()
+    }
+
     fn reclaim(&self) -> Result<(), StoreError> {
         self.below.reclaim()
     }

@@ -93,6 +93,12 @@ pub trait Store: Any + Send + Sync {
         0
     }
 
+    /// Whether a read of a row or a few, which began before the last call, is still under way. It is
+    /// for one caller, who asks at intervals. Cheap.
+    fn is_read_overdue(&self) -> bool {
+        false
+    }
+
     /// Gives back the space of deleted rows now, and not whenever it would have. *Slow.*
     fn reclaim(&self) -> Result<(), StoreError> {
         Ok(())

@@ -31,7 +31,7 @@ const TICKS_TO_DOUBT: u32 = 2;
 #[derive(Default)]
 pub(crate) struct Stalls {
     /// Of each replica that the map puts here: what it has applied, and for how many ticks it has
-    /// needed to get further.
+    /// needed to get further, or waited for one read.
     progress: BTreeMap<LogId, (Option<Position>, u32)>,
     /// This node's own shards.
     stepped_down: BTreeSet<LogId>,
@@ -124,7 +124,9 @@ impl Node {
                 replica.and_then(|it| Some(it.condition().borrow().view().ok()?.position()));
             let has_work = applied.is_none() || replica.is_some_and(|it| !it.lag().is_zero());
             let before = self.stalls().lock().progress.get(&shard).copied();
-            let stuck = before.filter(|(earlier, _)| has_work && applied <= *earlier);
+            // A disk may hang for reads alone, and then entries are still applied.
+            let read_hangs = replica.is_some_and(|it| it.is_read_overdue());
+            let stuck = before.filter(|(earlier, _)| read_hangs || has_work && applied <= *earlier);
             progress
                 .insert(shard, (applied, stuck.map_or(0, |(_, ticks)| ticks.saturating_add(1))));
         }

@@ -15,6 +15,11 @@ impl Replica {
         }
     }
 
+    /// See [`Store::is_read_overdue`](stratum_store::Store::is_read_overdue).
+    pub fn is_read_overdue(&self) -> bool {
+        self.shared.store.is_read_overdue()
+    }
+
     /// Fails while it is stepped down.
     pub fn check_in_service(&self) -> Result<(), Failure> {
         self.shared.check_in_service()

@@ -214,6 +214,10 @@ impl Store for Buffered {
         self.0.deletions.load(Relaxed)
     }
 
+    fn is_read_overdue(&self) -> bool {
+        self.0.below.is_read_overdue()
+    }
+
     fn reclaim(&self) -> Result<(), StoreError> {
         self.drain_all().and_then(|()| self.0.below.reclaim()).inspect(|()| self.measure_below())
     }

@@ -12,6 +12,7 @@ use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions, ReadTier};
 
 use super::RocksEngine;
 use super::fetch_times::{FetchTimes, RISKS};
+use super::read_watch::ReadWatch;
 use crate::contract::PASSED_AT_ONCE_MAX;
 use crate::{ColdRows, Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
 use stratum_host::assert_not_control;
@@ -27,6 +28,7 @@ pub(super) struct Generation {
     db: Option<DB>,
     retired: AtomicBool,
     fetch_times: FetchTimes,
+    pub reads: ReadWatch,
 }
 
 impl Generation {
@@ -52,8 +54,8 @@ impl Generation {
                 opened => break opened?,
             }
         };
-        let (retired, fetch_times) = Default::default();
-        Ok(Arc::new(Self { number, db: Some(db), retired, fetch_times }))
+        let (retired, fetch_times, reads) = Default::default();
+        Ok(Arc::new(Self { number, db: Some(db), retired, fetch_times, reads }))
     }
 
     pub fn db(&self) -> &DB {
@@ -110,7 +112,8 @@ self_cell::self_cell! {
 
 impl Snapshot for Frozen {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        Ok(self.borrow_dependent().get_pinned(key)?.map(|value| Bytes::copy_from_slice(&value)))
+        let value = self.borrow_owner().reads.watch(|| self.borrow_dependent().get_pinned(key))?;
+        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
     }
 
     /// Its cache of blocks is not asked, since that costs nearly as much as the whole read.
@@ -131,7 +134,7 @@ impl Snapshot for Frozen {
     ) -> Rows<'_> {
         let mut options = ReadOptions::default();
         options.set_max_skippable_internal_keys(PASSED_AT_ONCE_MAX as u64);
-        let times = &self.borrow_owner().fetch_times;
+        let (times, reads) = (&self.borrow_owner().fetch_times, &self.borrow_owner().reads);
         let fetch = match cold {
             ColdRows::GiveUp => None,
             ColdRows::FetchIfQuick => times.risk(&RISKS),
@@ -141,8 +144,9 @@ impl Snapshot for Frozen {
             options.set_read_tier(ReadTier::BlockCache);
             return self.range_with(options, from, until, direction);
         };
-        let mut rows = fetch.time(|| self.range_with(options, from, until, direction));
-        Box::new(std::iter::from_fn(move || fetch.time(|| rows.next())))
+        let mut rows =
+            reads.watch(|| fetch.time(|| self.range_with(options, from, until, direction)));
+        Box::new(std::iter::from_fn(move || reads.watch(|| fetch.time(|| rows.next()))))
     }
 }
 

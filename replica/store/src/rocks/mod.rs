@@ -10,6 +10,7 @@ mod fetch_times;
 mod generation;
 mod ingest;
 mod paced_deleter;
+mod read_watch;
 mod throttle;
 mod transfer;
 
@@ -129,6 +130,10 @@ impl Store for RocksStore {
             unflushed_bytes: 0,
             transient_bytes: all.saturating_sub(live_bytes),
         }
+    }
+
+    fn is_read_overdue(&self) -> bool {
+        self.0.current.read().reads.is_overdue()
     }
 
     fn reclaim(&self) -> Result<(), StoreError> {

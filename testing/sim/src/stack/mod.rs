@@ -58,9 +58,12 @@ mod upkeep;
 mod wide;
 mod workload;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use stratum_cluster::{Founding, LayerSettings};
 use stratum_host::sim::{DiskCopy, Sim};
 use stratum_host::{Host, Task};
@@ -101,6 +104,8 @@ struct StackSystem {
     restarts_one: bool,
     upkeep: Option<Upkeep>,
     is_wide: bool,
+    /// Whether each node's stores say that a read hangs.
+    read_hangs: Mutex<BTreeMap<NodeId, Arc<AtomicBool>>>,
 }
 
 /// The design rides out each of these, but not two at once.
@@ -279,6 +284,7 @@ impl StackSystem {
             has_splits: false,
             restarts_one: false,
             upkeep: None,
+            read_hangs: Mutex::default(),
             is_wide: false,
         }
     }

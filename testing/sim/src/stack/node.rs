@@ -115,7 +115,10 @@ impl StackSystem {
             loglets: self.site.loglets(&self.loglets),
             meta: stratum_meta::Settings { members_file, ..self.site.settings.clone() },
             controller: self.upkeep.map(|it| it.controller).unwrap_or_default(),
-            stores: Arc::new(MemoryStores::new(host)),
+            stores: Arc::new(MemoryStores::new(
+                host,
+                self.read_hangs.lock().entry(id).or_default().clone(),
+            )),
             spread_reads_above: u64::MAX,
             disk_reserve_bytes: None,
             stack: Arc::new(move |parts| system.stack(parts)),

@@ -166,3 +166,26 @@ impl StackSystem {
         assert_eq!((changes(), terms()), before, "NoStorm: leads changed hands while {why}");
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use super::*;
+
+    #[test]
+    fn a_leader_whose_reads_hang_is_failed_and_comes_back_once_they_return() {
+        let sim = &Sim::new(0);
+        sim.run(async {
+            let system = Arc::new(StackSystem { hazard: Hazard::Stall, ..StackSystem::draw(sim) });
+            let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
+            system.found(&cluster).await;
+            let leader = system.gather_leads(&cluster).await[0];
+            system.read_hangs.lock()[&leader].store(true, Relaxed);
+            system.expect_to_be_failed(&cluster, leader).await;
+            system.read_hangs.lock()[&leader].store(false, Relaxed);
+            cluster.expect_health("once reads return").await;
+        });
+    }
+}

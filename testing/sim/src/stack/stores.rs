@@ -2,12 +2,16 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use stratum_cluster::Stores;
 use stratum_host::Host;
-use stratum_store::{Buffered, Cached, MemoryStore, RowCache, Store, StoreError};
+use stratum_store::{
+    Buffered, Cached, Change, Checkpoint, Footprint, Incoming, MemoryStore, RowCache, Snapshot,
+    Store, StoreError,
+};
 use stratum_types::LogId;
 
 const PREFIX: &str = "store-";
@@ -15,11 +19,13 @@ const PREFIX: &str = "store-";
 pub struct MemoryStores {
     host: Host,
     opened: Mutex<BTreeMap<LogId, Weak<dyn Store>>>,
+    /// While it is set, the stores say that a read hangs.
+    read_hangs: Arc<AtomicBool>,
 }
 
 impl MemoryStores {
-    pub fn new(host: &Host) -> Self {
-        Self { host: host.clone(), opened: Mutex::default() }
+    pub fn new(host: &Host, read_hangs: Arc<AtomicBool>) -> Self {
+        Self { host: host.clone(), opened: Mutex::default(), read_hangs }
     }
 
     /// Like RocksDB's, a store is locked while anything still holds it from last time.
@@ -35,7 +41,7 @@ impl Stores for MemoryStores {
     fn open(&self, shard: LogId) -> Result<Arc<dyn Store>, StoreError> {
         // So small that buffers turn over, and rows are evicted, all the time.
         let disk = MemoryStore::open(self.host.disk(), self.file_if_closed(shard)?)?;
-        let cached = Cached::new(&RowCache::new(16 << 10), disk);
+        let cached = Cached::new(&RowCache::new(16 << 10), Hanging(disk, self.read_hangs.clone()));
         let store: Arc<dyn Store> = Arc::new(Buffered::new(self.host.clone(), cached, 8 << 10));
         self.opened.lock().insert(shard, Arc::downgrade(&store));
         Ok(store)
@@ -53,5 +59,45 @@ impl Stores for MemoryStores {
     fn remove(&self, shard: LogId) -> Result<(), StoreError> {
         self.host.disk().remove(self.file_if_closed(shard)?.as_ref())?;
         Ok(self.host.disk().sync_dir(Path::new(""))?)
+    }
+}
+
+struct Hanging(MemoryStore, Arc<AtomicBool>);
+
+impl Store for Hanging {
+    fn is_read_overdue(&self) -> bool {
+        self.1.load(Relaxed)
+    }
+
+    fn snapshot(&self) -> Arc<dyn Snapshot> {
+        self.0.snapshot()
+    }
+
+    fn write(&self, changes: &mut dyn Iterator<Item = Change>) -> Result<(), StoreError> {
+        self.0.write(changes)
+    }
+
+    fn flush(&self) -> Result<(), StoreError> {
+        self.0.flush()
+    }
+
+    fn clear(&self) -> Result<(), StoreError> {
+        self.0.clear()
+    }
+
+    fn checkpoint(&self) -> Result<Box<dyn Checkpoint>, StoreError> {
+        self.0.checkpoint()
+    }
+
+    fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {
+        self.0.receive()
+    }
+
+    fn size(&self) -> u64 {
+        self.0.size()
+    }
+
+    fn footprint(&self) -> Footprint {
+        self.0.footprint()
     }
 }

@@ -52,7 +52,7 @@ impl Nodes {
             loglets: self.site.loglets(&Default::default()),
             meta: self.site.settings.clone(),
             controller: Default::default(),
-            stores: Arc::new(MemoryStores::new(&host)),
+            stores: Arc::new(MemoryStores::new(&host, Arc::default())),
             spread_reads_above: u64::MAX,
             disk_reserve_bytes: None,
             stack: Arc::new(|parts| standard_layers(parts, Default::default()).serve(Shelf)),

@@ -43,6 +43,9 @@ pub struct Bounds {
     /// Whether a server may come back on the boot of its machine that saw it acknowledge.
     #[arg(long)]
     pub proofs: bool,
+    /// Whether no machine reboots, so that more rollbacks than are tolerated must lose nothing.
+    #[arg(long, requires = "proofs")]
+    pub no_reboots: bool,
     /// The rollbacks that recovery allows for: M.
     #[arg(long, default_value_t = 1)]
     pub tolerated: u8,
@@ -70,6 +73,8 @@ pub enum Weakening {
     ProofOfAnyIncarnation,
     /// A server with a proof takes appends again.
     IntactTakesAppends,
+    /// A disk that its machine knows to have gone back counts as one more suspect.
+    KnownRollbackCounts,
     /// An empty disk counts as one more suspect.
     EmptyDiskCounts,
     /// The end is recorded without copying the tail to a majority.
@@ -153,7 +158,8 @@ impl Model for Log {
         }
         for server in 0..SERVERS {
             steps.push(Step::Wipe { server });
-            for same_boot in [false, true].into_iter().filter(|it| !it || self.bounds.proofs) {
+            let may_be = |&same: &bool| if same { self.bounds.proofs } else { !self.bounds.no_reboots };
+            for same_boot in [false, true].into_iter().filter(may_be) {
                 steps.push(Step::Restart { server, same_boot });
                 let roll_back = |tail| Step::RollBack { server, tail, same_boot };
                 steps.extend((0..=self.bounds.entries).map(roll_back));

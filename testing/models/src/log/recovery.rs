@@ -16,7 +16,9 @@ impl Log {
         server.disk.sealed |= is_asked;
         match &mut state.recoveries[recoverer] {
             Recovery::Sealing(replies) if is_asked => {
-                replies.suspects += u8::from(server.standing > Standing::Intact);
+                let is_rolled_back = server.standing == Standing::RolledBack;
+                replies.rolled_back += u8::from(is_rolled_back);
+                replies.suspects += u8::from(server.standing > Standing::Intact && !is_rolled_back);
                 replies.tail = replies.tail.max(server.disk.tail);
                 replies.commit = replies.commit.max(server.disk.commit);
             }
@@ -40,7 +42,9 @@ impl Log {
         let (from, end) = match state.recoveries[recoverer] {
             Recovery::Sealing(replies) => {
                 let suspects = if self.has(NoExtraReplies) { 0 } else { replies.suspects };
-                require(seals >= larger_quorum(suspects, self.bounds.tolerated))?;
+                let tolerated = self.bounds.tolerated.saturating_sub(replies.rolled_back);
+                let witnesses = seals - usize::from(replies.rolled_back);
+                require(witnesses >= larger_quorum(suspects, tolerated))?;
                 (replies.commit, replies.tail.max(replies.commit))
             }
             Recovery::Vouched { commit } => {

@@ -27,7 +27,11 @@ impl Log {
         require(tail == 0 || server.disk.held.contains(tail - 1))?;
         let commit = server.disk.commit.min(tail);
         server.disk = Disk { held: server.disk.held.below(tail), tail, commit, sealed: false };
+        let has_watermark = same_boot && server.standing <= Standing::Intact;
         self.judge(server, same_boot);
+        if has_watermark && server.standing == Standing::Suspect && !self.has(KnownRollbackCounts) {
+            server.standing = Standing::RolledBack;
+        }
         Some(())
     }
 

@@ -64,6 +64,8 @@ pub enum Standing {
     /// Restarted, with proof that it holds all that the recorded incarnation acknowledged.
     Intact,
     Suspect,
+    /// Its machine found the disk behind the watermark. The disk records that.
+    RolledBack,
     OtherDisk,
     /// Down when the segment opened, so nothing was recorded. It can have acknowledged nothing.
     Absent,
@@ -86,6 +88,7 @@ pub enum Recovery {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Replies {
     pub suspects: u8,
+    pub rolled_back: u8,
     pub tail: Offset,
     pub commit: Offset,
 }

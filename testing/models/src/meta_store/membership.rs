@@ -69,7 +69,7 @@ impl MetaStore {
         let of_four = state.count(|it| it.answered.contains(poll.id) && !it.is_dispensable);
         // A poller that is sealed out is itself one of the rollbacks tolerated.
         let forgetful = self.bounds.tolerated - u8::from(state.members[poller].is_dispensable);
-        let five_agree = of_five >= self.quorum(poll.suspects);
+        let five_agree = of_five >= self.quorum(poll);
         let four_agree = of_four >= SERVERS - MAJORITY + usize::from(forgetful);
         match voters {
             Voters::Five => five_agree,

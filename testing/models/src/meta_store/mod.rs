@@ -56,6 +56,9 @@ pub struct Bounds {
     /// How many members may be recovering from a rollback at once: M.
     #[arg(long, default_value_t = 1)]
     pub tolerated: u8,
+    /// Let machines know of their rollbacks, and let more than M happen before any is polled for.
+    #[arg(long, requires = "whole_surveys")]
+    pub no_reboots: bool,
     /// Let nothing happen between the answers to one survey, which leaves room for more faults.
     #[arg(long)]
     pub whole_surveys: bool,
@@ -90,6 +93,8 @@ pub enum Weakening {
     CampaignBelowFloor,
     /// A round needs an extra answer only for each suspect that answers, as a log's seal does.
     OnlySuspectsCount,
+    /// A round allows for M rollbacks, even when more of its answers say that they went back.
+    KnownRollbackCounts,
     /// A restarted leader carries on with its ballot.
     LeaderResumes,
     /// A member with an empty disk polls and carries on under its old name.

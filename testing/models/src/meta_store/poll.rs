@@ -26,6 +26,7 @@ impl MetaStore {
         if self.has(OnlySuspectsCount) && !answer.is_caught_up() {
             poll.suspects = self.bounds.tolerated.min(poll.suspects + 1);
         }
+        poll.rolled_back += self.known_rollbacks(&answer);
         let is_survey = matches!(poll.round, Round::Survey { .. });
         let can_lead = answer.role == Role::Leader || state.voters(answer.log).include(&answer);
         if is_survey == self.has(LogsBeforeFence) && can_lead {
@@ -77,9 +78,13 @@ impl MetaStore {
         self.begin_round(state, poller, poll.id, Round::Fence(fence));
     }
 
+    fn known_rollbacks(&self, member: &Member) -> u8 {
+        u8::from(self.bounds.no_reboots && member.has_forgotten && !self.has(KnownRollbackCounts))
+    }
+
     /// Allows for M rollbacks whoever answers, since a member may roll back after it has answered.
-    pub(super) fn quorum(&self, suspects: u8) -> usize {
-        let tolerated = self.bounds.tolerated;
+    pub(super) fn quorum(&self, Poll { suspects, rolled_back, .. }: Poll) -> usize {
+        let tolerated = self.bounds.tolerated.max(rolled_back);
         match self.weakening {
             Some(MajorityPoll) => MAJORITY,
             Some(OnlySuspectsCount) => larger_quorum(suspects, tolerated),
@@ -89,7 +94,8 @@ impl MetaStore {
 
     fn begin_round(&self, state: &mut State, poller: usize, id: u8, round: Round) {
         let best = self.bounds.voters.map_or(Log::default(), |_| state.members[poller].log);
-        state.assume(poller, Role::Polling(Poll { id, round, suspects: 1, best }));
+        let rolled_back = self.known_rollbacks(&state.members[poller]);
+        state.assume(poller, Role::Polling(Poll { id, round, suspects: 1, rolled_back, best }));
         state.members[poller].answered.insert(id);
     }
 }

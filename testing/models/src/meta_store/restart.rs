@@ -1,7 +1,7 @@
 //! A member comes back on the same disk, an older copy of it, or an empty one.
 
 use super::raft::take_office;
-use super::state::{Ballot, Entry, Log, Role, Round, State};
+use super::state::{Ballot, Entry, Log, Poll, Role, Round, State};
 use super::{MetaStore, Weakening::*};
 use crate::set::Set;
 use crate::{require, spend};
@@ -29,8 +29,12 @@ impl MetaStore {
     }
 
     pub(super) fn forget(&self, state: &mut State, member: usize) -> Option<()> {
+        let is_surveying = |role| matches!(role, Role::Polling(Poll { round: Round::Survey { .. }, .. }));
+        let are_together = self.bounds.no_reboots
+            && state.count(|other| other.has_forgotten && !is_surveying(other.role)) == 0;
         state.members[member].has_forgotten = true;
-        require(state.count(|other| other.has_forgotten) <= usize::from(self.bounds.tolerated))
+        let forgetful = state.count(|other| other.has_forgotten);
+        require(are_together || forgetful <= usize::from(self.bounds.tolerated))
     }
 
     pub(super) fn wipe(&self, state: &mut State, member: usize) -> Option<()> {

@@ -84,6 +84,8 @@ pub struct Poll {
     pub round: Round,
     /// Among those who have answered this round, the poller included. Only a weakening counts them.
     pub suspects: u8,
+    /// Those of them whose machines know that they went back, and that have not caught up since.
+    pub rolled_back: u8,
     /// The best log among this round's answers. It is kept only where voters change.
     pub best: Log,
 }

@@ -9,6 +9,7 @@ const BASE: Bounds = Bounds {
     rollbacks: 1,
     wipes: 0,
     proofs: false,
+    no_reboots: false,
     tolerated: 1,
 };
 
@@ -48,4 +49,7 @@ cases! { Log:
         intact_takes_appends: IntactTakesAppends breaks INSIDE_END,
     }
     two_rollbacks = Bounds { rollbacks: 2, tolerated: 2, ..BASE } => {}
+    rollbacks_with_no_reboot = Bounds { rollbacks: 3, proofs: true, no_reboots: true, ..BASE } => {
+        known_rollback_counts: KnownRollbackCounts breaks INSIDE_END,
+    }
 }

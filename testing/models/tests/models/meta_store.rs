@@ -9,6 +9,7 @@ const BASE: Bounds = Bounds {
     moves: false,
     voters: None,
     tolerated: 1,
+    no_reboots: false,
     whole_surveys: true,
     whole_fences: false,
 };
@@ -49,6 +50,9 @@ cases! { MetaStore:
         sealed_out_counts: SealedOutCounts breaks ONE_LEADER | COMMITS_SURVIVE,
     }
     two_rollbacks_in_turn = Bounds { rollbacks: 2, ..BASE } => {}
+    rollbacks_with_no_reboot = Bounds { rollbacks: 2, no_reboots: true, ..BASE } => {
+        known_rollback_counts: KnownRollbackCounts breaks ONE_LEADER | COMMITS_SURVIVE,
+    }
     two_rollbacks_at_once = Bounds { rollbacks: 2, tolerated: 2, ..BASE } => {
         only_suspects_count: OnlySuspectsCount breaks ONE_LEADER | COMMITS_SURVIVE,
     }

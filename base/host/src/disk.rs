@@ -40,6 +40,10 @@ pub trait Disk: Send + Sync {
     /// The watermark of this name that the machine keeps for this folder.
     fn watermark(&self, name: &'static str) -> Watermark;
 
+    /// A watermark for the data that has this random `id`, at this folder's path. So it is found
+    /// again even if the folder itself was replaced by a copy, and is never another store's.
+    fn watermark_of(&self, id: u64) -> Watermark;
+
     fn space(&self) -> io::Result<DiskSpace>;
 
     /// The whole of a small file, or `None` if there is no such file.

@@ -77,6 +77,20 @@ pub struct BootId(pub u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DiskId(pub u64);
 
+impl DiskId {
+    const ORIGIN_BITS: u32 = 48;
+
+    /// The part that stays the same when the disk is found to be an older copy of itself.
+    pub fn origin(self) -> u64 {
+        self.0 % (1 << Self::ORIGIN_BITS)
+    }
+
+    /// Another ID, of the same origin.
+    pub fn after_rollback(self, random: u64) -> Self {
+        Self(self.0 ^ ((random >> Self::ORIGIN_BITS).max(1) << Self::ORIGIN_BITS))
+    }
+}
+
 /// One start of a node, on one disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation {

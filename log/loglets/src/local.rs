@@ -51,7 +51,8 @@ pub(crate) fn open(
     let access = match disk {
         _ if owner != copies.peers.me() => Access::Barred(format!("only {owner} serves this log")),
         None => Access::Founding,
-        Some::<DiskId>(disk) if disk == copies.peers.identity().incarnation.disk => Access::Own,
+        // Whoever puts the only disk back to an older copy has no other to wait for.
+        Some::<DiskId>(disk) if disk.origin() == copies.storage.disk_id().origin() => Access::Own,
         Some(_) => Access::without_disk(owner),
     };
     let copy = copies.of(id);
@@ -104,7 +105,7 @@ impl Access {
 
 async fn watch_over(copies: Arc<Copies>, copy: Arc<SegmentCopy>, tell: watch::Sender<Condition>) {
     let (storage, disk) = (&copies.storage, copies.storage.disk_id());
-    while storage.disk_id() == disk {
+    while storage.disk_id().origin() == disk.origin() {
         let sealing = async {
             copy.until(Phase::Sealed).await;
             let why = "a seal is unfinished".into();

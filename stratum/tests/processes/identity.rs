@@ -31,6 +31,19 @@ fn replace(path: &Path, source: &Path) {
     assert!(Command::new("cp").arg("-a").args([source, path]).status().unwrap().success());
 }
 
+/// As a reboot does. A machine that stayed up would know that its folder went back.
+fn forget_watermarks(data: &Path) {
+    let data = fs::canonicalize(data).unwrap();
+    let list = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
+    let homes = list("/dev/shm".as_ref())
+        .filter(|home| home.file_name().to_string_lossy().starts_with("stratum-"));
+    for file in homes.flat_map(|home| list(&home.path())) {
+        if fs::read(file.path()).is_ok_and(|it| it.ends_with(data.as_os_str().as_encoded_bytes())) {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+}
+
 /// Starts a node that must end by itself, with these words.
 fn assert_refused(cluster: &mut ScratchCluster, node: NodeId, words: &str) {
     fs::write(cluster.log_path(node), "").unwrap();
@@ -105,6 +118,7 @@ fn a_node_that_returns_with_writes_that_were_lost_raises_an_alarm_until_it_is_em
     (0..5).for_each(|key| _ = table(&cluster, &format!("put t p lost{key} a=b")));
     [N1, N2].into_iter().for_each(|node| cluster.kill(node));
     replace(&data, &old);
+    forget_watermarks(&data);
     [N2, N3].into_iter().for_each(|node| cluster.restart(node).unwrap());
     table(&cluster, "put t p s from=after");
 

@@ -69,6 +69,14 @@ fn read_aligned(file: &fs::File, range: Range<u64>) -> io::Result<Vec<u8>> {
     Ok(buffer[wanted].to_vec())
 }
 
+fn do_without_watermark(error: io::Error) -> Watermark {
+    tracing::warn!(
+        "cannot keep a watermark in /dev/shm ({error}), so after a restart this node \
+         will need more of the others to be up; mount a tmpfs there that it may write to"
+    );
+    Watermark::default()
+}
+
 impl Disk for Folder {
     fn open(&self, path: &Path) -> io::Result<Arc<dyn File>> {
         Ok(Arc::new(fs::File::options().read(true).write(true).open(self.path(path))?))
@@ -114,13 +122,11 @@ impl Disk for Folder {
     }
 
     fn watermark(&self, name: &'static str) -> Watermark {
-        super::watermark::open(&self.root, name).unwrap_or_else(|error| {
-            tracing::warn!(
-                "cannot keep a watermark in /dev/shm ({error}), so after a restart this node \
-                 will need more of the others to be up; mount a tmpfs there that it may write to"
-            );
-            Watermark::default()
-        })
+        super::watermark::open(&self.root, name).unwrap_or_else(do_without_watermark)
+    }
+
+    fn watermark_of(&self, id: u64) -> Watermark {
+        super::watermark::open_by_path(&self.root, id).unwrap_or_else(do_without_watermark)
     }
 
     fn space(&self) -> io::Result<DiskSpace> {

@@ -37,10 +37,16 @@ impl Word for Mapped {
 }
 
 pub(super) fn open(data: &Path, name: &str) -> io::Result<Watermark> {
-    open_in(&home()?, data, name)
+    open_in(&home()?, data, prefix, name)
 }
 
-fn open_in(home: &Path, data: &Path, name: &str) -> io::Result<Watermark> {
+pub(super) fn open_by_path(data: &Path, id: u64) -> io::Result<Watermark> {
+    open_in(&home()?, data, path_prefix, &format!("{id:x}"))
+}
+
+type Prefix = fn(&Path) -> io::Result<String>;
+
+fn open_in(home: &Path, data: &Path, prefix: Prefix, name: &str) -> io::Result<Watermark> {
     let data = fs::canonicalize(data)?;
     let path = home.join(format!("{}{name}", prefix(&data)?));
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
@@ -73,6 +79,12 @@ fn prefix(data: &Path) -> io::Result<String> {
     Ok(format!("{:x}-{}.", statvfs(data)?.f_fsid, fs::metadata(data)?.ino()))
 }
 
+/// A hash that is the same in every build.
+fn path_prefix(data: &Path) -> io::Result<String> {
+    let mix = |hash: u64, &byte: &u8| hash.wrapping_mul(257).wrapping_add(byte.into());
+    Ok(format!("{:x}.", fs::canonicalize(data)?.as_os_str().as_bytes().iter().fold(0, mix)))
+}
+
 fn sweep(home: &Path) -> io::Result<()> {
     let files: Vec<_> = fs::read_dir(home)?.flatten().collect();
     if files.len() > FILES_BEFORE_SWEEP {
@@ -87,8 +99,8 @@ fn remove_if_orphaned(entry: &fs::DirEntry) -> io::Result<()> {
     lock.try_lock()?;
     let contents = fs::read(entry.path())?;
     let data = Path::new(OsStr::from_bytes(contents.get(WORD_BYTES..).unwrap_or_default()));
-    let is_owned =
-        prefix(data).is_ok_and(|it| entry.file_name().as_bytes().starts_with(it.as_bytes()));
+    let mut prefixes = [prefix(data), path_prefix(data)].into_iter().flatten();
+    let is_owned = prefixes.any(|it| entry.file_name().as_bytes().starts_with(it.as_bytes()));
     if is_owned { Ok(()) } else { fs::remove_file(entry.path()) }
 }
 
@@ -99,7 +111,7 @@ mod tests {
     #[test]
     fn each_folder_keeps_its_own_and_only_orphans_are_swept() {
         let [home, stopped, running] = [(); 3].map(|()| tempfile::tempdir().unwrap());
-        let open = |data: &Path| open_in(home.path(), data, "log").unwrap();
+        let open = |data: &Path| open_in(home.path(), data, prefix, "log").unwrap();
         let count = || fs::read_dir(home.path()).unwrap().count();
         open(stopped.path()).set(7);
         let in_use = open(running.path());
@@ -113,5 +125,17 @@ mod tests {
         assert_eq!(count(), FILES_BEFORE_SWEEP);
         open(last.path());
         assert_eq!((count(), open(stopped.path()).get()), (3, Some(7)));
+    }
+
+    #[test]
+    fn one_that_goes_by_the_path_outlives_its_folder() {
+        let [home, parent] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let data = parent.path().join("data");
+        let open = || open_in(home.path(), &data, path_prefix, "1").unwrap();
+        fs::create_dir(&data).unwrap();
+        open().set(7);
+        fs::rename(&data, parent.path().join("aside")).unwrap();
+        fs::create_dir(&data).unwrap();
+        assert_eq!(open().get(), Some(7));
     }
 }

@@ -23,7 +23,7 @@ pub struct SimMachine {
 }
 
 /// What a machine that stayed up remembers of a node that ran on it.
-pub struct MachineMemory(BTreeMap<&'static str, Watermark>);
+pub struct MachineMemory(BTreeMap<String, Watermark>);
 
 impl SimMachine {
     pub(super) fn new(world: Shared, id: MachineId) -> Self {

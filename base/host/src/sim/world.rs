@@ -58,7 +58,7 @@ pub(super) struct MachineState {
     pub clock: Clock,
     pub drive: Drive,
     /// They die with the power, and stay when the disk is changed.
-    pub watermarks: BTreeMap<&'static str, Watermark>,
+    pub watermarks: BTreeMap<String, Watermark>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

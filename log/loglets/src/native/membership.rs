@@ -38,6 +38,9 @@ pub(super) enum Standing {
     Intact,
     /// Restarted, on what seems to be the same disk. It may have forgotten anything.
     Suspect,
+    /// On a disk that is known to have gone back since. What it holds is true, but what it lacks
+    /// means nothing.
+    RolledBack,
     /// On another disk, or never recorded. What it lacks means nothing.
     Stranger,
 }
@@ -83,6 +86,7 @@ impl Membership {
         match self.recorded(node) {
             Some(recorded) if recorded == incarnation => Standing::Trusted,
             Some(recorded) if recorded.disk == incarnation.disk => Standing::Suspect,
+            Some(it) if it.disk.origin() == incarnation.disk.origin() => Standing::RolledBack,
             _ => Standing::Stranger,
         }
     }
@@ -109,6 +113,9 @@ impl Membership {
     /// Any `n - majority + 1` servers include one of each majority. That one might be a suspect
     /// that has forgotten, so each suspect costs one more, up to the rollbacks tolerated. No more
     /// are needed if the sequencer is among them, since it knows what it committed.
+    ///
+    /// A server that is known to have gone back is no witness, but it accounts for one of the
+    /// rollbacks tolerated. If all have, an operator has put the whole cluster back, and it goes on.
     pub fn is_settled_by<'a>(
         &self,
         sealed: impl Iterator<Item = (NodeId, &'a Witness)>,
@@ -118,14 +125,19 @@ impl Membership {
         // A server with no incarnation recorded took no appends: it is as good as sealed, and
         // empty.
         let (mut witnesses, mut suspects, mut vouched) = (n - self.members().count(), 0, false);
+        let mut rolled_back = 0;
         for (node, witness) in sealed {
             let standing = self.standing_in_a_seal(node, witness);
             witnesses += usize::from(standing != Standing::Stranger);
             suspects += usize::from(standing == Standing::Suspect);
+            rolled_back += usize::from(standing == Standing::RolledBack);
             vouched |= self.is_sequencer(node, witness.incarnation);
         }
-        let extra = if vouched { 0 } else { suspects.min(rollbacks_tolerated) };
-        witnesses >= self.witnesses_needed(extra)
+        if vouched || rolled_back == n {
+            return witnesses >= self.witnesses_needed(0);
+        }
+        let extra = rolled_back + suspects.min(rollbacks_tolerated.saturating_sub(rolled_back));
+        witnesses >= self.witnesses_needed(extra).max(self.witnesses_needed(0) + rolled_back)
     }
 
     /// Whether the servers that are not `silent` could still settle it after they all restarted.
@@ -154,8 +166,8 @@ mod tests {
 
     use super::*;
 
-    /// One letter a server, the sequencer first: it answers `t`rusted, `i`ntact, `s`uspect or
-    /// `w`iped, or is silent (`-`), or was `a`bsent when the segment opened.
+    /// One letter a server, the sequencer first: it answers `t`rusted, `i`ntact, `s`uspect,
+    /// `r`olled back or `w`iped, or is silent (`-`), or was `a`bsent when the segment opened.
     fn settles(servers: &str, rollbacks_tolerated: usize) -> bool {
         let incarnation = |disk, boot| Incarnation { disk: DiskId(disk), boot: BootId(boot) };
         let letters = || (1..).map(NodeId).zip(servers.chars());
@@ -168,6 +180,7 @@ mod tests {
             't' => Some((node, witness(incarnation(0, 0), 9))),
             'i' => Some((node, witness(incarnation(0, 1), 0))),
             's' => Some((node, witness(incarnation(0, 2), 1))),
+            'r' => Some((node, witness(incarnation(DiskId(0).after_rollback(0).0, 1), 9))),
             'w' => Some((node, witness(incarnation(1, 1), 0))),
             _ => None,
         }));
@@ -188,6 +201,17 @@ mod tests {
     fn an_intact_server_needs_no_extra_witness_but_cannot_vouch() {
         assert!(settles("--itt", 1) && settles("iii--", 1) && settles("-it", 1));
         assert!(!settles("is-t-", 1) && !settles("---it", 1));
+    }
+
+    #[test]
+    fn a_server_that_is_known_to_have_gone_back_is_no_witness() {
+        for enough in ["-rsss", "srrss", "trr--", "srs", "raas-", "rrrrr", "r"] {
+            assert!(settles(enough, 1), "{enough}");
+        }
+        for too_few in ["-rrii", "rrrii", "-rraa", "-rt", "rrrr-"] {
+            assert!(!settles(too_few, 1), "{too_few}");
+        }
+        assert!(!settles("--rtt", 0) && !settles("-rsss", 2));
     }
 
     #[test]

@@ -152,7 +152,10 @@ impl Native {
         let (segment, silent) =
             (self.copy.id.segment, self.membership.nodes().filter(|it| !answered(*it)));
         Unavailable(match list(silent).as_str() {
-            "" => format!("too many servers of segment {segment} have lost their disks to seal it"),
+            "" => format!(
+                "too many servers of segment {segment} have lost their disks, or gone back to older \
+                 copies of them, to seal it"
+            ),
             silent => format!("sealing segment {segment} needs more of {silent} to answer"),
         })
     }

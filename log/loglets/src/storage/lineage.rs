@@ -3,12 +3,16 @@
 //! Between each sync and its acknowledgements, the machine's [`Watermark`] is set to name the boot,
 //! the file and the byte that the commit ended at. A disk that reaches that byte, and has kept its
 //! `DiskId`, holds all that the boot acknowledged, since each commit vouches for the one before.
+//!
+//! A disk that fails that test may only have been on another machine. So a second watermark, the
+//! [`Reach`], holds how far the files had come. A disk that is short of that did go back.
 
 use serde::{Deserialize, Serialize};
-use stratum_host::{Host, Watermark};
-use stratum_types::BootId;
+use stratum_host::{Disk, Host, Watermark};
+use stratum_types::{BootId, DiskId};
 
-use super::format::Listed;
+use super::format::{Address, FileNumber, Listed};
+use super::state::Files;
 
 /// A server that is back opens a new segment, so only its last few boots are named by live ones.
 const BOOTS_MAX: usize = 16;
@@ -54,5 +58,27 @@ impl Lineage {
     /// For a manifest that lists the files as they are now.
     pub fn as_of(&self, watermark: &Watermark) -> Self {
         Self { watermark: watermark.get(), ..self.clone() }
+    }
+}
+
+/// The end of the last commit that this machine acknowledged. It stays true after a failure.
+#[derive(Default)]
+pub struct Reach(Watermark);
+
+impl Reach {
+    pub fn of(disk: &dyn Disk, id: DiskId) -> Self {
+        Self(disk.watermark_of(id.origin()))
+    }
+
+    pub fn set(&self, end: Address) {
+        self.0.set((end.file.0 << 32) | end.byte.min(u32::MAX.into()));
+    }
+
+    /// A file that is gone was retired, if a later one is there.
+    pub fn is_beyond(&self, files: &Files) -> bool {
+        let Some(value) = self.0.get() else { return false };
+        let (last, byte) = (FileNumber(value >> 32), value & u64::from(u32::MAX));
+        let next = files.iter().find(|(number, _)| *number >= last);
+        next.is_none_or(|(number, file)| number == last && file.listed.end < byte)
     }
 }

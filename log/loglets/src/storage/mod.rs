@@ -150,7 +150,8 @@ impl Storage {
         Ok(())
     }
 
-    /// Changes when the disk is found empty, or has lost something and cannot tell what.
+    /// Changes when the disk is found empty, or has lost something and cannot tell what. It keeps
+    /// its origin if the disk is found to be an older copy of itself.
     pub fn disk_id(&self) -> DiskId {
         *self.shared.disk_id.lock()
     }

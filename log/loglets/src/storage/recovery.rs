@@ -20,7 +20,7 @@ use stratum_host::{Disk, Host};
 use stratum_types::{DataOwner, DiskId};
 
 use super::format::{self, FileNumber, Found, Listed, Manifest, Salt};
-use super::lineage::Lineage;
+use super::lineage::{Lineage, Reach};
 use super::state::{Files, LogFile, State};
 
 /// Nothing of this may be shown until a new manifest is saved, since the ID may be new.
@@ -75,7 +75,7 @@ impl Recovery {
         self.settle_latest()?;
 
         let lost_commits = self.count_lost_bytes();
-        let disk_id = match &manifest {
+        let mut disk_id = match &manifest {
             None if present.is_empty() => DiskId(self.host.random()),
             None => self.new_identity("storage.manifest_lost", "the manifest"),
             Some(manifest) if manifest.files.keys().any(|number| !present.contains(number)) => {
@@ -88,6 +88,15 @@ impl Recovery {
         let next = used.max().map_or(FileNumber(1), |&last| last + 1);
         let files = self.files.into_iter().map(|(number, scanned)| (number, scanned.file));
         self.state.files = Files::recovered(files.collect(), next);
+        self.state.reach = Reach::of(disk, disk_id);
+        if self.state.reach.is_beyond(&self.state.files) {
+            self.host.mark("storage.rollback_found");
+            tracing::error!(
+                "the log's files lack what this machine acknowledged, so the data folder is an \
+                 older copy; this node has no say in where its logs end until it has caught up"
+            );
+            disk_id = disk_id.after_rollback(self.host.random());
+        }
         let watermark = disk.watermark("log");
         let found = manifest.filter(|it| it.disk_id == disk_id).map(|it| it.lineage);
         let recovered = self.state.files.iter().map(|(_, file)| file.listed);

@@ -110,6 +110,7 @@ fn acknowledge(shared: &Shared, writes: Vec<Queued>, synced: Synced) -> Vec<Answ
     let state = &mut *shared.state.lock();
     state.files.note_commit(synced.bytes);
     state.watermark.set(state.lineage.value_at_end_of(state.files.active().listed));
+    state.reach.set(state.files.last_commit_end());
     let may_mend = !state.unreadable.is_empty();
     for (loglet, chunk) in synced.directory.chunks {
         state.add_chunk(loglet, chunk);

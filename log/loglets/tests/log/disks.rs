@@ -5,6 +5,7 @@ use std::cell::Cell;
 use futures::FutureExt;
 use stratum_host::sim::SimMachine;
 use stratum_log::Change;
+use stratum_types::Position;
 
 use crate::cluster::{Cluster, FIVE, ms, segment, simulate, simulate_seeds};
 
@@ -62,6 +63,50 @@ fn an_old_disk_needs_one_more_witness() {
         cluster.start(&[2]).await;
         cluster.settle(&[2, 3, 4, 5]).await;
         cluster.check(&[2, 3, 4, 5]).await;
+    });
+}
+
+/// Commits entries on n1, n2 and n3 only, kills all five, and puts some disks back.
+async fn roll_back_with_no_reboot(cluster: &Cluster, nodes: &[u32]) -> Position {
+    cluster.found_five().await;
+    let kept = cluster.append(1, 5).await;
+    cluster.sim.sleep(ms(100)).await;
+    let old = Vec::from_iter(nodes.iter().map(|&node| (node, cluster.machine(node).copy_disk())));
+    [4, 5].into_iter().for_each(|node| cluster.machine(node).kill());
+    cluster.append(1, 10).await;
+    FIVE.into_iter().for_each(|node| cluster.machine(node).kill());
+    old.iter().for_each(|(node, disk)| cluster.machine(*node).restore_disk(disk));
+    cluster.sim.sleep(ms(1000)).await;
+    kept
+}
+
+#[test]
+fn disks_that_their_machines_saw_go_back_do_not_testify_even_after_a_reboot() {
+    simulate(&[], async |cluster| {
+        roll_back_with_no_reboot(cluster, &[2, 3]).await;
+        for _ in 0..2 {
+            cluster.start(&[2, 3, 4, 5]).await;
+            cluster.sim.sleep(ms(8000)).await;
+            assert!(cluster.log(4).barrier().await.is_err());
+            [2, 3].into_iter().for_each(|node| cluster.machine(node).lose_power());
+        }
+        cluster.start(&[1, 2, 3]).await;
+        cluster.settle(&FIVE).await;
+        cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
+fn when_every_copy_is_seen_to_go_back_only_an_operator_accepts_the_loss() {
+    simulate(&[], async |cluster| {
+        cluster.give_up_from(roll_back_with_no_reboot(cluster, &[1, 2, 3]).await);
+        cluster.start(&FIVE).await;
+        cluster.sim.sleep(ms(8000)).await;
+        assert!(cluster.log(4).barrier().await.is_err());
+        let forced = Change { accept_loss: true, ..Change::because("they went back") };
+        cluster.log(4).reconfigure(forced).await.unwrap();
+        cluster.settle(&FIVE).await;
+        cluster.check(&FIVE).await;
     });
 }
 

@@ -21,7 +21,11 @@ async fn roll_two_back(cluster: &Cluster, chain_too: bool) {
     }
     cluster.append_paced(1, 10, 16, ms(50)).await;
     cluster.machine(1).kill();
-    old.iter().for_each(|(node, disk)| cluster.machine(*node).restore_disk(disk));
+    for (node, disk) in &old {
+        // A machine that stayed up would know.
+        cluster.machine(*node).lose_power();
+        cluster.machine(*node).restore_disk(disk);
+    }
     let version = cluster.meta.read(&chain_key(LOG)).await.unwrap().version;
     cluster.meta.swap(&chain_key(LOG), version, old_chain).await.unwrap();
     cluster.give_up_from(kept);

@@ -60,6 +60,8 @@ impl Member {
         for voters in best_membership(reports)?.get_joint_config() {
             // The poll matters only if this member is one of those that rolled back.
             let forgetful = tolerated.saturating_sub(usize::from(!voters.contains(&self.id)));
+            let known = voters.iter().filter_map(report_of).filter(|it| it.is_rolled_back).count();
+            let forgetful = forgetful.max(known);
             if voters.iter().filter_map(report_of).count() < large_quorum(voters.len(), forgetful) {
                 let absent = voters.iter().filter(|id| report_of(id).is_none());
                 return Err(absent.map(|id| id.node).collect());

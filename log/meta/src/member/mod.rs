@@ -148,6 +148,7 @@ impl Member {
             let spreading = self.node.feed.spread_view();
             let catching_up = async {
                 self.reach_floor(is_proven).await;
+                self.storage.note_caught_up();
                 self.collect_tokens().await;
             };
             tokio::join!(biased; self.keep_a_leader(), catching_up, self.keep_roster(), spreading)

@@ -33,6 +33,8 @@ pub struct Report {
     pub follows: Option<NodeId>,
     pub is_disk_hung: bool,
     pub tokens: Tokens,
+    /// It is known to have forgotten something, and has not caught up since.
+    pub is_rolled_back: bool,
 }
 
 impl Member {
@@ -45,7 +47,8 @@ impl Member {
         };
         let awaits_votes = self.candidacy.awaits_votes(self.host().now());
         let is_disk_hung = self.host().disk_pace() == DiskPace::Hung;
-        let tokens = self.storage.read(|contents| contents.issued.clone());
+        let (tokens, is_rolled_back) =
+            self.storage.read(|it| (it.issued.clone(), it.is_rolled_back));
         let reporting = self.raft.with_raft_state(move |state| Report {
             id,
             ballot: state.vote_ref().leader_id,
@@ -57,6 +60,7 @@ impl Member {
             follows,
             is_disk_hung,
             tokens,
+            is_rolled_back,
         });
         reporting.await.ok()
     }

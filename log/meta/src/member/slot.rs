@@ -266,6 +266,10 @@ async fn load(peers: &Peers) -> io::Result<Option<Contents>> {
             if !is_intact {
                 contents.apply(Change::ResetTokens(host.random()));
             }
+            if contents.is_rolled_back {
+                tracing::error!("meta/log is an older copy, so more members may have to answer");
+                host.mark("meta.rollback_found");
+            }
             if torn_tail {
                 host.mark("meta.torn_tail");
             }

@@ -52,6 +52,10 @@ impl MemberId {
         Self { node, disk: DiskId(random >> 1) }
     }
 
+    pub fn disk(self) -> DiskId {
+        self.disk
+    }
+
     /// Whether this stands in a [`fence`], and for no member.
     pub fn is_nobody(self) -> bool {
         self.disk == Self::NO_DISK

@@ -55,6 +55,8 @@ pub struct Contents {
     pub issued: Tokens,
     /// The others' tokens for this member. It is empty unless the rest holds all that it promised.
     pub collected: BTreeMap<MemberId, u64>,
+    /// Its machine found the file to be an older copy, and it has not caught up since.
+    pub is_rolled_back: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -71,8 +73,18 @@ pub enum Change {
 
 impl Contents {
     pub fn blank(founding: Founding, me: MemberId) -> Self {
-        let (entries, issued, collected) = Default::default();
-        Self { founding, me, vote: None, snapshot: None, purged: None, entries, issued, collected }
+        let (vote, snapshot, purged, entries, issued, collected) = Default::default();
+        Self {
+            founding,
+            me,
+            vote,
+            snapshot,
+            purged,
+            entries,
+            issued,
+            collected,
+            is_rolled_back: false,
+        }
     }
 
     pub fn is_blank(&self) -> bool {
@@ -81,6 +93,11 @@ impl Contents {
 
     pub fn last_log_id(&self) -> Option<LogId> {
         self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
+    }
+
+    /// Grows with each term and each entry.
+    pub fn reach(&self) -> u64 {
+        self.vote.map_or(0, |vote| vote.leader_id.term) + self.last_log_id().next_index()
     }
 
     pub fn apply(&mut self, change: Change) {

@@ -10,6 +10,9 @@
 //!
 //! After each sync the machine's [`Watermark`] is set to the file's salt plus its length. So a file
 //! that reaches the watermark, or that replaced one which did, has lost nothing on this machine.
+//!
+//! One that does not may only have been on another machine. So a second watermark holds the
+//! contents' [reach](Contents::reach), and a file that is short of that too did go back.
 
 use std::io;
 use std::path::Path;
@@ -45,7 +48,10 @@ pub enum Loaded {
 
 pub fn load(disk: &dyn Disk) -> io::Result<Loaded> {
     let (watermark, bytes) = (disk.watermark(FOLDER), disk.read_whole(Path::new(PATH))?);
-    let loaded = bytes.map_or(Ok(Loaded::Missing), |bytes| parse(&bytes, watermark.get()))?;
+    let mut loaded = bytes.map_or(Ok(Loaded::Missing), |bytes| parse(&bytes, watermark.get()))?;
+    if let Loaded::Found { contents, is_intact: false, .. } = &mut loaded {
+        contents.is_rolled_back |= reach_watermark(disk, contents).get() > Some(contents.reach());
+    }
     if !matches!(loaded, Loaded::Found { is_intact: true, .. }) {
         watermark.clear();
     }
@@ -54,6 +60,10 @@ pub fn load(disk: &dyn Disk) -> io::Result<Loaded> {
         disk.sync_dir(Path::new(FOLDER))?;
     }
     Ok(loaded)
+}
+
+fn reach_watermark(disk: &dyn Disk, contents: &Contents) -> Watermark {
+    disk.watermark_of(contents.me.disk().0)
 }
 
 /// Refuses a file that this build cannot read, and changes nothing. Other trouble is left to [`load`].
@@ -126,18 +136,26 @@ pub struct LogFile {
     /// Each file has its own.
     salt: u64,
     watermark: Watermark,
+    reach: Watermark,
     /// The file and its length, once it has been written.
     open: Option<(Arc<dyn File>, u64)>,
 }
 
 impl LogFile {
     pub fn new(disk: Arc<dyn Disk>, salt: u64) -> Self {
-        Self { disk, salt, watermark: Watermark::default(), open: None }
+        Self {
+            disk,
+            salt,
+            watermark: Watermark::default(),
+            reach: Watermark::default(),
+            open: None,
+        }
     }
 
     pub fn replace(mut self, contents: &Contents) -> io::Result<Self> {
         if self.open.is_none() {
             self.watermark = self.disk.watermark(FOLDER);
+            self.reach = reach_watermark(&*self.disk, contents);
         }
         self.salt = xxh3_64_with_seed(&[], self.salt);
         let first = frame(&(VERSION, self.salt, self.watermark.get(), contents), 0);
@@ -158,6 +176,10 @@ impl LogFile {
         let frame = frame(&changes, self.salt);
         let synced = file.write_at(length, &frame).and_then(|()| file.sync());
         self.finish(synced.map(|()| file), length + frame.len() as u64)
+    }
+
+    pub fn note_reach(&self, reach: u64) {
+        self.reach.set(reach);
     }
 
     /// What a failing disk shows later proves nothing, so a failure clears the watermark.

@@ -56,6 +56,15 @@ impl Storage {
         (state.contents, state.rewrite) = (contents, true);
     }
 
+    /// It replaces the file, so that builds that do not know of rollbacks can read it again.
+    pub fn note_caught_up(&self) {
+        let state = &mut *self.state.lock();
+        if std::mem::take(&mut state.contents.is_rolled_back) {
+            state.rewrite = true;
+            self.awaited.notify_one();
+        }
+    }
+
     /// Keeps `snapshot` unless a newer one is kept. This is when the file is compacted.
     pub async fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {
         {
@@ -88,10 +97,12 @@ impl Storage {
         let mut file = LogFile::new(host.disk(), host.random());
         loop {
             self.awaited.notified().await;
-            let (whole, changes, waiters) = {
+            let (whole, changes, waiters, reach) = {
                 let state = &mut *self.state.lock();
                 let whole = std::mem::take(&mut state.rewrite).then(|| state.contents.clone());
-                (whole, std::mem::take(&mut state.unwritten), state.waiters.replace(Vec::new()))
+                let (changes, reach) =
+                    (std::mem::take(&mut state.unwritten), state.contents.reach());
+                (whole, changes, state.waiters.replace(Vec::new()), reach)
             };
             let writing = host.unblock_timed(move || match whole {
                 Some(contents) => file.replace(&contents),
@@ -104,6 +115,7 @@ impl Storage {
                     return error;
                 }
             };
+            file.note_reach(reach);
             waiters.into_iter().flatten().for_each(|waiter| waiter(Ok(())));
         }
     }

@@ -60,6 +60,41 @@ fn an_old_disk_does_not_help_a_majority_forget_a_write() {
 }
 
 #[test]
+fn two_disks_that_their_machines_saw_go_back_wait_for_the_last_witness() {
+    for_seeds(0..20, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [a, b, c, d] = cluster.others(&[leader]);
+        let old_disks = [a, b].map(|node| (node, cluster.machine(node).copy_disk()));
+        [c, d].into_iter().for_each(|node| cluster.machine(node).kill());
+        cluster.put(leader, "k", "acknowledged").await.unwrap();
+        cluster.machine(leader).kill();
+        old_disks.iter().for_each(|(node, disk)| cluster.machine(*node).restore_disk(disk));
+        cluster.sim.sleep(millis(1_000)).await;
+        for _ in 0..2 {
+            for node in [a, b, c, d] {
+                cluster.boot(node).await;
+            }
+            cluster.sim.sleep(millis(5_000)).await;
+            assert!(cluster.read(c, "k").await.is_err());
+            [a, b].into_iter().for_each(|node| cluster.machine(node).lose_power());
+        }
+        for node in [leader, a, b] {
+            cluster.boot(node).await;
+        }
+        cluster.until_caught_up(1..=5).await;
+        assert_eq!(cluster.read(c, "k").await.unwrap().value, "acknowledged");
+
+        // Once they have caught up, any four are enough again.
+        cluster.sim.sleep(millis(1_000)).await;
+        (1..=5).for_each(|node| cluster.machine(node).lose_power());
+        for node in [a, b, c, d] {
+            cluster.boot(node).await;
+        }
+        cluster.until_caught_up([a, b, c, d]).await;
+    });
+}
+
+#[test]
 fn an_operator_may_go_on_without_the_absent_and_lose_that_write() {
     for_seeds(0..5, 5, async |cluster| {
         let (forgetful, _) = leave_a_majority_that_never_heard_of_a_write(&cluster).await;

@@ -19,7 +19,9 @@ impl Log {
         require(match server.standing {
             Standing::SameBoot => true,
             Standing::Intact => self.has(IntactTakesAppends),
-            Standing::Suspect | Standing::RolledBack | Standing::OtherDisk => self.has(SuspectTakesAppends),
+            Standing::Suspect | Standing::RolledBack | Standing::OtherDisk => {
+                self.has(SuspectTakesAppends)
+            }
             Standing::Absent => self.has(AbsentTakesAppends),
         })?;
         if !server.disk.sealed || self.has(SealedTakesAppends) {

@@ -158,7 +158,8 @@ impl Model for Log {
         }
         for server in 0..SERVERS {
             steps.push(Step::Wipe { server });
-            let may_be = |&same: &bool| if same { self.bounds.proofs } else { !self.bounds.no_reboots };
+            let may_be =
+                |&same: &bool| if same { self.bounds.proofs } else { !self.bounds.no_reboots };
             for same_boot in [false, true].into_iter().filter(may_be) {
                 steps.push(Step::Restart { server, same_boot });
                 let roll_back = |tail| Step::RollBack { server, tail, same_boot };

@@ -29,7 +29,8 @@ impl MetaStore {
     }
 
     pub(super) fn forget(&self, state: &mut State, member: usize) -> Option<()> {
-        let is_surveying = |role| matches!(role, Role::Polling(Poll { round: Round::Survey { .. }, .. }));
+        let is_surveying =
+            |role| matches!(role, Role::Polling(Poll { round: Round::Survey { .. }, .. }));
         let are_together = self.bounds.no_reboots
             && state.count(|other| other.has_forgotten && !is_surveying(other.role)) == 0;
         state.members[member].has_forgotten = true;

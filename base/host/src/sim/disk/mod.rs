@@ -105,6 +105,14 @@ impl Process {
         }
     }
 
+    fn watermark_named(&self, name: String) -> Watermark {
+        let mut world = self.world.lock();
+        match world.is_alive(self.id) {
+            true => world.machines[self.id.machine].watermarks.entry(name).or_default().clone(),
+            false => Watermark::default(),
+        }
+    }
+
     fn handle(&self, id: FileId) -> Arc<dyn File> {
         Arc::new(OpenFile { process: self.clone(), id })
     }
@@ -159,11 +167,11 @@ impl Disk for Process {
     }
 
     fn watermark(&self, name: &'static str) -> Watermark {
-        let mut world = self.world.lock();
-        match world.is_alive(self.id) {
-            true => world.machines[self.id.machine].watermarks.entry(name).or_default().clone(),
-            false => Watermark::default(),
-        }
+        self.watermark_named(name.into())
+    }
+
+    fn watermark_of(&self, id: u64) -> Watermark {
+        self.watermark_named(id.to_string())
     }
 
     fn space(&self) -> io::Result<DiskSpace> {

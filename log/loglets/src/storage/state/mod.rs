@@ -21,7 +21,7 @@ pub use queue::{OnDurable, Queue, Queued};
 
 use super::Summary;
 use super::format::{Chunk, FileNumber};
-use super::lineage::Lineage;
+use super::lineage::{Lineage, Reach};
 
 /// `loglet_states`, `index` and `files` tell only of what is durable.
 #[derive(Default)]
@@ -35,6 +35,7 @@ pub struct State {
     pub lineage: Lineage,
     /// It is kept here so that it always agrees with `files`.
     pub watermark: Watermark,
+    pub reach: Reach,
     /// Files that the manifest no longer lists, and since when; oldest first.
     pub spares: VecDeque<(FileNumber, Instant)>,
     /// Unlisted too, but grown too large to keep while no other file was ready.

@@ -109,8 +109,7 @@ impl Logs for Frontend {
     async fn get_bounds(&self, request: Request<pb::Name>) -> Answer<pb::Bounds> {
         check(permit_of(&request), Right::Read, &request.get_ref().log)?;
         let log = self.open(&request.get_ref().log).await?;
-        let tail = self.tail(&log).await?;
-        Ok(bounds(&log, tail))
+        self.bounds(&log).await
     }
 
     async fn trim(&self, request: Request<pb::TrimRequest>) -> Answer<pb::Bounds> {
@@ -123,7 +122,7 @@ impl Logs for Frontend {
             return Err(Status::invalid_argument(why));
         }
         self.patiently(log.trim(before)).await?.map_err(|why| Status::unavailable(why.0))?;
-        Ok(bounds(&log, tail))
+        self.bounds(&log).await
     }
 }
 
@@ -169,6 +168,11 @@ impl Frontend {
         self.patiently(log.barrier()).await?.map_err(|why| Status::unavailable(why.0))
     }
 
+    async fn bounds(&self, log: &VirtualLog) -> Answer<pb::Bounds> {
+        let kept = self.patiently(log.bounds()).await?.map_err(|why| Status::unavailable(why.0))?;
+        Ok(Response::new(pb::Bounds { first_kept: kept.start.0, tail: kept.end.0 }))
+    }
+
     async fn patiently<T>(&self, work: impl Future<Output = T>) -> Result<T, Status> {
         let late = |_| Status::unavailable("the cluster did not answer in time; try another node");
         self.node.host().timeout(PATIENCE, work).await.map_err(late)
@@ -195,11 +199,6 @@ impl Frontend {
         });
         stream_replies(&self.node.host().for_clients(), guarded.boxed(), encode_protobuf)
     }
-}
-
-fn bounds(log: &VirtualLog, tail: Position) -> Response<pb::Bounds> {
-    let first_kept = log.trimmed();
-    Response::new(pb::Bounds { first_kept: first_kept.0, tail: tail.max(first_kept).0 })
 }
 
 #[cfg(test)]

@@ -9,6 +9,7 @@ mod status;
 mod trim;
 mod view;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,6 +21,7 @@ use self::appender::Appender;
 use self::barrier::Barriers;
 use self::shared::Shared;
 pub use self::status::Status;
+use self::trim::TrimChecks;
 use crate::{AppendError, Chain, Change, LogletProvider, MetaStore, Trimmed, Unavailable};
 
 #[derive(Clone, Debug)]
@@ -44,6 +46,7 @@ pub struct VirtualLog {
     shared: Arc<Shared>,
     appender: Arc<Appender>,
     barriers: Arc<Barriers>,
+    trim_checks: Arc<TrimChecks>,
     _tasks: Arc<[Task]>,
 }
 
@@ -59,6 +62,7 @@ impl VirtualLog {
         let shared = Shared::open(host.clone(), id, meta, loglets).await;
         let appender = Appender::new(shared.clone(), settings.pending_bytes_max);
         let barriers = Barriers::new(shared.clone());
+        let trim_checks = Arc::<TrimChecks>::default();
         let tasks = [
             host.spawn(shared.clone().follow_chain()),
             host.spawn(shared.clone().follow_commits()),
@@ -67,8 +71,9 @@ impl VirtualLog {
             host.spawn(appender.clone().hand_over()),
             host.spawn(appender.clone().resolve()),
             host.spawn(barriers.clone().run_rounds()),
+            host.spawn(shared.clone().answer_trim_checks(trim_checks.clone())),
         ];
-        Self { shared, appender, barriers, _tasks: tasks.into() }
+        Self { shared, appender, barriers, trim_checks, _tasks: tasks.into() }
     }
 
     pub fn id(&self) -> LogId {
@@ -148,6 +153,18 @@ impl VirtualLog {
     /// The first position still kept, as far as this node knows.
     pub fn trimmed(&self) -> Position {
         self.shared.chain.borrow().trimmed()
+    }
+
+    /// From the first position kept to a [barrier](Self::barrier), as both were at one moment of
+    /// this call. Only the MetaStore knows of every trim, so this needs it to answer.
+    pub async fn bounds(&self) -> Result<Range<Position>, Unavailable> {
+        loop {
+            let (first_kept, tail) = (self.trimmed(), self.barrier().await?);
+            // It never goes back, so it was the same when the tail was found.
+            if self.trim_checks.join().await.expect("`self` keeps the task")? == first_kept {
+                return Ok(first_kept..tail.max(first_kept));
+            }
+        }
     }
 
     /// Seals the live segment and opens one that meets `change`. Returns once that one works.

@@ -109,6 +109,21 @@ fn every_node_may_reconfigure_and_trim_at_once() {
 }
 
 #[test]
+fn bounds_show_a_trim_that_another_node_has_just_made_or_are_refused() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        let end = cluster.append(1, 10).await;
+        cluster.sim.sleep(ms(100)).await;
+        for before in (1..10).map(Position) {
+            cluster.log(1).trim(before).await.unwrap();
+            assert_eq!(cluster.log(2).bounds().await, Ok(before..end));
+        }
+        cluster.meta.set_down(true);
+        assert!(cluster.log(2).bounds().await.is_err());
+    });
+}
+
+#[test]
 fn a_seal_that_was_abandoned_is_finished_and_a_waiting_reader_follows() {
     simulate(&["log.failover"], async |cluster| {
         cluster.found_five().await;

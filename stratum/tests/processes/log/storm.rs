@@ -37,7 +37,12 @@ async fn write(log: Log, writer: u64, stop: Arc<AtomicBool>) -> Outcomes {
         }
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
-    futures::future::join_all(outcomes).await
+    // One by one. Under Tokio's budget for a task, `join_all` of so many takes quadratic time.
+    let mut told = Vec::with_capacity(outcomes.len());
+    for outcome in outcomes {
+        told.push(outcome.await);
+    }
+    told
 }
 
 /// Follows the log as it grows, up to the entry that says that it is the last.

@@ -25,7 +25,7 @@ arriving files are given up at their first error, and RocksDB makes new files wh
 The simulated disk now fails a sync as ext4 does (`new_blocks_whose_sync_failed_may_be_written_again_in_vain`). Without the fix these
 were seen to fail on it: the new `a_file_whose_sync_failed_is_never_written_again_however_many_restarts_later`, and the old
 `crashes_and_disk_faults_leave_a_prefix_of_the_writes`, `what_recovery_reports_from_the_page_cache_is_durable` and
-`reopened_storage_shows_and_acknowledges_only_what_is_durable`.
+`reopened_storage_shows_and_acknowledges_only_what_is_durable`. So did the `log` simulation, at seeds 69 and 88 (`CopiesRestored`).
 
 ## Cost
 After a start, the files from before it are removed and made anew, where they were recycled. So zeros are written once more for as

@@ -17,7 +17,8 @@ counted as empty, and was recycled. Nothing had asked whether another copy exist
 These were seen to fail without the fix: `one_failed_read_costs_nothing`,
 `records_that_cannot_be_read_for_a_while_keep_their_file_and_come_back` and
 `a_file_with_damaged_records_is_kept_until_they_are_written_again_or_trimmed`. The simulations have a new fault, `FailingReads`, which
-fails the next read, or the next four, on every node.
+fails the next read, or the next four, on every node. With neither this fix nor that of A1, 16 of 300 seeds of `log` failed, most with records
+that no server had any more (seed 13 is one).
 
 ## Cost
 A file with damage that no peer can mend is kept until the log is trimmed past it.

@@ -1,0 +1,19 @@
+# B7: a bare log's bounds were stale
+
+## How it showed
+`bare_log_stale_bounds`, and now and then the promises' `bare_logs`. After a trim was acknowledged, another node gave the old `first_kept`.
+
+## Cause
+The tail came from a barrier, but `first_kept` from whichever chain the node had last heard of. A trim changes only the chain, so no
+barrier shows it.
+
+## Fix
+`VirtualLog::bounds` takes a barrier and then reads the chain from the MetaStore. If the trim point has moved meanwhile it starts
+again, so both numbers were true at one moment. All who wait share one read, so clients cannot flood the MetaStore. `GetBounds` and the
+answer to `Trim` use it.
+
+## Tests
+`bounds_show_a_trim_that_another_node_has_just_made_or_are_refused`, seen to fail with the MetaStore's read taken out.
+
+## Cost
+`GetBounds` takes one read of the MetaStore longer, and is refused while that has no leader. Appends and follows are as they were.

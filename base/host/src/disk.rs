@@ -34,7 +34,8 @@ pub trait Disk: Send + Sync {
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
 
     /// Syncs a file, and reads `range` of it past the page cache: what a loss of power would leave,
-    /// even if an earlier sync failed. It is cut short where the file ends.
+    /// even if an earlier sync failed. It is cut short where the file ends. What such a sync did not
+    /// save may read as anything, or fail to.
     fn read_durable(&self, path: &Path, range: Range<u64>) -> io::Result<Vec<u8>>;
 
     /// The watermark of this name that the machine keeps for this folder.
@@ -104,4 +105,11 @@ pub trait File: Send + Sync {
     /// later success proves nothing about it, nor about what is written there afterwards: ext4 may
     /// take such blocks for unwritten for good. So never write to that file again.
     fn sync(&self) -> io::Result<()>;
+
+    /// Durably writes `bytes` after the first `end` of the file, which are all that matter in it.
+    /// After a failure it tries to cut the rest off, since a kernel may refuse to read that again.
+    fn append_durably(&self, end: u64, bytes: &[u8]) -> io::Result<()> {
+        let synced = self.write_at(end, bytes).and_then(|()| self.sync());
+        synced.inspect_err(|_| drop(self.truncate(end)))
+    }
 }

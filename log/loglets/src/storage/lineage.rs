@@ -61,7 +61,8 @@ impl Lineage {
     }
 }
 
-/// The end of the last commit that this machine acknowledged. It stays true after a failure.
+/// The end of the last commit that this machine acknowledged, or else the start of the file that
+/// it began with. It stays true after a failure.
 #[derive(Default)]
 pub struct Reach(Watermark);
 
@@ -74,10 +75,15 @@ impl Reach {
         self.0.set((end.file.0 << 32) | end.byte.min(u32::MAX.into()));
     }
 
+    pub fn get(&self) -> Option<Address> {
+        self.0
+            .get()
+            .map(|it| Address { file: FileNumber(it >> 32), byte: it & u64::from(u32::MAX) })
+    }
+
     /// A file that is gone was retired, if a later one is there.
     pub fn is_beyond(&self, files: &Files) -> bool {
-        let Some(value) = self.0.get() else { return false };
-        let (last, byte) = (FileNumber(value >> 32), value & u64::from(u32::MAX));
+        let Some(Address { file: last, byte }) = self.get() else { return false };
         let next = files.iter().find(|(number, _)| *number >= last);
         next.is_none_or(|(number, file)| number == last && file.listed.end < byte)
     }

@@ -245,5 +245,9 @@ async fn recover(
     let recovered = recovery::recover(&host, owner).await?;
     let shared = Arc::new(Shared::new(host, settings, recovered));
     let preparer = upkeep::Rotation::first_turn(shared.clone()).await?;
+    {
+        let state = shared.state.lock();
+        state.reach.set(state.files.next_commit_address());
+    }
     Ok((shared, preparer))
 }

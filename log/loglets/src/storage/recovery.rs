@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
-use stratum_host::{Disk, Host};
+use stratum_host::{Disk, File, Host};
 use stratum_types::{DataOwner, DiskId};
 
 use super::format::{self, FileNumber, Found, Listed, Manifest, Salt};
@@ -65,6 +65,7 @@ impl Recovery {
         if let Some(manifest) = &manifest {
             manifest.stamp.map_or(Ok(()), |stamp| self.owner.check("log/manifest", stamp))?;
             self.state.loglet_states = manifest.loglet_states.clone();
+            self.state.reach = Reach::of(disk, manifest.disk_id);
         }
         for &number in &present {
             match listed.map(|files| files.get(&number)) {
@@ -73,6 +74,10 @@ impl Recovery {
             }
         }
         self.settle_latest()?;
+        // The writer was in one of these. A commit that it cut off must not return after later ones.
+        for Scanned { file, .. } in self.files.values().rev().take(2) {
+            cut_durably(&*file.handle, file.handle.size()?)?;
+        }
 
         let lost_commits = self.count_lost_bytes();
         let mut disk_id = match &manifest {
@@ -152,14 +157,10 @@ impl Recovery {
                 self.host.mark("storage.torn_commit_dropped");
                 return Ok(());
             }
-            // It may be only in the page cache. If its sync failed, neither another sync nor writing
-            // it again need save it. But then it was never acknowledged.
-            self.host.mark("storage.last_commit_checked");
-            let (path, bytes) =
-                (commit.address.file.path(), commit.address.byte..commit.end().byte);
-            if self.host.disk().read_durable(&path, bytes)? != commit.stored {
+            if !is_durable(&self.host, &commit, &self.state.reach)? {
                 self.host.mark("storage.unsaved_commit_dropped");
-                return Ok(());
+                // Or the next recovery might be unable to read the file.
+                return cut_durably(&*scanned.file.handle, commit.address.byte);
             }
             scanned.file.listed.end = commit.end().byte;
         }
@@ -197,6 +198,24 @@ impl Recovery {
         );
         DiskId(self.host.random())
     }
+}
+
+/// The last commit may be only in the page cache. If its sync failed, neither another sync nor
+/// writing it again need save it. But then it was never acknowledged.
+fn is_durable(host: &Host, commit: &Found, reach: &Reach) -> io::Result<bool> {
+    host.mark("storage.last_commit_checked");
+    let (start, end) = (commit.address, commit.end());
+    match host.disk().read_durable(&start.file.path(), start.byte..end.byte) {
+        Ok(saved) => Ok(saved == commit.stored),
+        // The fault may be a passing one, so only the machine can say that nothing is lost.
+        Err(_) if reach.get().is_some_and(|acknowledged| acknowledged < end) => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+fn cut_durably(file: &dyn File, size: u64) -> io::Result<()> {
+    file.truncate(size)?;
+    file.sync()
 }
 
 fn list_files(disk: &dyn Disk) -> io::Result<BTreeSet<FileNumber>> {

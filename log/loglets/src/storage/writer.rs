@@ -100,8 +100,7 @@ fn plan_commit(shared: &Shared, writes: &[Queued]) -> impl FnOnce() -> io::Resul
             }
         }
         let (stored, directory) = commit.finish(salt);
-        file.write_at(address.byte, &stored)?;
-        file.sync()?;
+        file.append_durably(address.byte, &stored)?;
         Ok(Synced { directory, bytes: stored.len() })
     }
 }

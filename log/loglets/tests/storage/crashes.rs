@@ -104,21 +104,18 @@ fn power_may_fail_while_recovering_from_a_kill_that_cut_a_trim_short() {
 
 #[test]
 fn what_recovery_reports_from_the_page_cache_is_durable() {
-    with_seeds(
-        &["storage.last_commit_checked", "storage.unsaved_commit_dropped"],
-        async |mut rig| {
-            match rig.sim.chance(0.5) {
-                true => rig.machine.kill_after_disk_calls(1),
-                false => rig.machine.set_sync_failing(true),
-            }
-            rig.submit(records(loglet(1, 0), 0..20));
-            rig.sim.sleep(Duration::from_secs(1)).await;
-            rig.machine.set_sync_failing(false);
-            rig.restart().await;
-            rig.machine.lose_power();
-            rig.restart().await;
-        },
-    );
+    with_seeds(&["storage.last_commit_checked"], async |mut rig| {
+        match rig.sim.chance(0.5) {
+            true => rig.machine.kill_after_disk_calls(1),
+            false => rig.machine.set_sync_failing(true),
+        }
+        rig.submit(records(loglet(1, 0), 0..20));
+        rig.sim.sleep(Duration::from_secs(1)).await;
+        rig.machine.set_sync_failing(false);
+        rig.restart().await;
+        rig.machine.lose_power();
+        rig.restart().await;
+    });
 }
 
 #[test]
@@ -144,28 +141,25 @@ fn after_a_disk_fault_nothing_is_acknowledged_though_the_disk_recovers() {
 
 #[test]
 fn reopened_storage_shows_and_acknowledges_only_what_is_durable() {
-    with_seeds(
-        &["storage.last_commit_checked", "storage.unsaved_commit_dropped"],
-        async |mut rig| {
-            for _ in 0..3 {
-                let is_full = rig.sim.chance(0.5);
-                rig.machine.set_disk_full(is_full);
-                rig.machine.set_sync_failing(!is_full);
-                while !rig.storage.has_failed() {
-                    rig.churn(10).await;
-                }
-                assert!(rig.storage.reopen(|| panic!("the disk is no better")).await.is_err());
-                rig.machine.set_disk_full(false);
-                rig.machine.set_sync_failing(false);
-                rig.reopen().await;
-                rig.churn(rig.sim.below(20)).await;
+    with_seeds(&["storage.last_commit_checked"], async |mut rig| {
+        for _ in 0..3 {
+            let is_full = rig.sim.chance(0.5);
+            rig.machine.set_disk_full(is_full);
+            rig.machine.set_sync_failing(!is_full);
+            while !rig.storage.has_failed() {
+                rig.churn(10).await;
             }
-            rig.drain().await;
-            assert!(rig.outcomes.lock().iter().all(Result::is_ok));
-            rig.machine.lose_power();
-            rig.restart().await;
-        },
-    );
+            assert!(rig.storage.reopen(|| panic!("the disk is no better")).await.is_err());
+            rig.machine.set_disk_full(false);
+            rig.machine.set_sync_failing(false);
+            rig.reopen().await;
+            rig.churn(rig.sim.below(20)).await;
+        }
+        rig.drain().await;
+        assert!(rig.outcomes.lock().iter().all(Result::is_ok));
+        rig.machine.lose_power();
+        rig.restart().await;
+    });
 }
 
 /// The sync may be that of a commit, or of the zeros of the next file.
@@ -184,6 +178,23 @@ fn a_file_whose_sync_failed_is_never_written_again_however_many_restarts_later()
         }
         rig.churn(rig.sim.below(200)).await;
         rig.drain().await;
+        rig.machine.lose_power();
+        rig.restart().await;
+    });
+}
+
+#[test]
+fn a_commit_whose_sync_failed_just_before_a_kill_is_not_trusted() {
+    with_seeds(&["storage.unsaved_commit_dropped"], async |mut rig| {
+        rig.churn(rig.sim.below(20)).await;
+        rig.settle().await;
+        rig.machine.set_sync_failing(true);
+        rig.machine.kill_after_disk_calls(2);
+        rig.submit(records(loglet(1, 0), 0..100));
+        rig.sim.sleep(Duration::from_secs(1)).await;
+        rig.machine.set_sync_failing(false);
+        rig.restart().await;
+        rig.restart().await;
         rig.machine.lose_power();
         rig.restart().await;
     });

@@ -8,7 +8,7 @@ use stratum_loglets::storage::{Settings, Write};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::model::{loglet, record, records};
-use crate::rig::{Rig, with_seeds};
+use crate::rig::{Rig, try_open, with_seeds};
 
 const MANIFEST: &str = "log/manifest";
 
@@ -132,6 +132,22 @@ fn one_failed_read_costs_nothing() {
         rig.machine.fail_reads(1);
         assert_eq!(rig.observe().await, rig.model);
         assert_eq!(*rig.storage.damage().borrow(), 0);
+    });
+}
+
+#[test]
+fn a_failed_read_of_the_last_commit_does_not_pass_for_a_failed_sync() {
+    with_seeds(&[], async |mut rig| {
+        write_three_commits(&mut rig).await;
+        match rig.sim.chance(0.5) {
+            true => rig.machine.kill(),
+            false => rig.machine.lose_power(),
+        }
+        // This fails the read past the page cache, which syncs first, and no other.
+        rig.machine.set_sync_failing(true);
+        assert!(try_open(&rig.machine.boot(), &Settings::tiny()).await.is_none());
+        rig.machine.set_sync_failing(false);
+        rig.restart().await;
     });
 }
 

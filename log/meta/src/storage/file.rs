@@ -174,7 +174,7 @@ impl LogFile {
         }
         let (file, length) = self.open.take().expect("the first write replaces the file");
         let frame = frame(&changes, self.salt);
-        let synced = file.write_at(length, &frame).and_then(|()| file.sync());
+        let synced = file.append_durably(length, &frame);
         self.finish(synced.map(|()| file), length + frame.len() as u64)
     }
 

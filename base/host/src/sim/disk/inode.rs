@@ -1,6 +1,7 @@
 //! One file: what a reader sees, what the disk holds, and the changes between the two.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
@@ -16,7 +17,7 @@ pub(super) struct Inode {
     pub durable: Contents,
     unsynced: Vec<Change>,
     /// Sectors whose very first write failed. As on ext4, writes to them succeed and are read
-    /// back, but never reach the disk for as long as they are cached.
+    /// back, but never reach the disk for as long as they are cached. Reads past the cache fail.
     unwritten: BTreeSet<usize>,
     pub handles: u32,
     pub written_at: Duration,
@@ -51,6 +52,11 @@ impl Inode {
         self.cached.truncate(size);
         self.unwritten.retain(|sector| sector * SECTOR < size as usize);
         self.unsynced.push(Change::Truncate(size));
+    }
+
+    pub fn has_unwritten(&self, bytes: Range<u64>) -> bool {
+        let sectors = bytes.start as usize / SECTOR..(bytes.end as usize).div_ceil(SECTOR);
+        self.unwritten.range(sectors).next().is_some()
     }
 
     pub fn save_all(&mut self) {

@@ -159,7 +159,11 @@ impl Disk for Process {
         self.use_drive(|drive, _| {
             drive.begin_read()?;
             let id = drive.files.find(path)?;
-            let durable = &drive.files.inode(id).durable;
+            let inode = drive.files.inode(id);
+            if inode.has_unwritten(range.clone()) {
+                return Err(device_error());
+            }
+            let durable = &inode.durable;
             let length = range.end.min(durable.size()).saturating_sub(range.start);
             let mut bytes = vec![0; length as usize];
             durable.read(range.start, &mut bytes).map(|()| bytes)

@@ -8,13 +8,18 @@ use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
 use stratum_layers::quota::Quota;
 use stratum_layers::sessions::{SessionId, Sessions, WriteId};
+use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
+use stratum_services::reclaim::Reclaim;
 use stratum_services::snapshot::Snapshot;
 use stratum_services::trim::{self, Trim};
-use stratum_stack::FailureKind::{DiskFull, Overloaded};
+use stratum_stack::FailureKind::{DiskFull, Moved, Overloaded};
 use stratum_stack::Priority::{Cleanup, Coordination, Data};
 use stratum_stack::testing::TestShard;
-use stratum_stack::{Abort, Database, Failure, Parts, Position, Priority, Stack, Txn};
+use stratum_stack::{
+    Abort, Database, DatasetId, Failure, Parts, Place, Position, Priority, Slice, Stack, Txn,
+};
+use stratum_types::{LogId, NodeId};
 
 const SECOND: Duration = Duration::from_secs(1);
 const DISK_BYTES: u64 = 2 << 20;
@@ -137,6 +142,52 @@ fn a_retry_gets_its_first_answer_from_full_disks_and_a_refusal_is_not_kept() {
     });
 }
 
+/// A command is just the hash that it is for.
+struct Sharded;
+
+impl Database for Sharded {
+    const NAME: &'static str = "sharded";
+    const IS_SHARDED: bool = true;
+    type Command = u64;
+    type Reply = ();
+    type Rejection = ();
+    type Event = ();
+
+    fn apply(&self, _: &mut Txn, _: u64, _: &mut Vec<()>) -> Result<(), Abort<()>> {
+        Ok(())
+    }
+
+    fn place_of(&hash: &u64) -> Option<Place> {
+        Some(Place { dataset: DatasetId(1), hash })
+    }
+}
+
+/// The new shard may have applied this very write.
+#[test]
+fn a_full_shard_does_not_refuse_a_write_that_a_split_has_made_anothers() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let stack = |parts| {
+            stack(parts).layer_below("batching", Split::new).service(Reclaim::new).serve(Sharded)
+        };
+        let mut shard = TestShard::start(&sim, 1, stack).await;
+        shard.machine(1).set_disk_size(DISK_BYTES);
+        shard.measure_disks();
+        let split = shard.replica(1).layer::<Split>().unwrap();
+        let slices = vec![Slice { dataset: DatasetId(1), first_hash: 5, last_hash: u64::MAX }];
+        split.fork(Fork { child: LogId(2), start: Position(1 << 40), slices }).await.unwrap();
+        split.go_on(split.until_forking().await.1);
+        sim.sleep(SECOND).await;
+        fill(&sim, &shard, Coordination, 0).await;
+
+        let (sharded, session) = (shard.database::<Sharded>(1), SessionId::issue(&sim.host(), b""));
+        for (hash, kind) in [(4, DiskFull), (5, Moved)] {
+            let id = WriteId { session, request: hash, settled_below: 0 };
+            assert_eq!(sharded.propose(&hash).with(id).await.unwrap_err().kind, kind);
+        }
+    });
+}
+
 #[test]
 fn a_flood_through_every_node_stops_at_its_limit() {
     flood(Data, 204);
@@ -195,5 +246,42 @@ fn a_snapshot_is_fetched_only_once_it_fits_and_the_old_store_goes_if_only_one_do
         }
         assert_eq!(shard.contents(5).await, shard.contents(1).await);
         assert_eq!(sim.marked("snapshot.old_store_discarded"), 1);
+    });
+}
+
+#[test]
+fn a_full_disk_refuses_nothing_while_others_are_merely_late() {
+    with_small_disks(&[5], async |sim, shard| {
+        for key in 0..300 {
+            send(&shard, 1, blob(Data, key)).await.unwrap();
+            sim.sleep(SECOND / 100).await;
+        }
+        let write_for = async |tenths| {
+            for _ in 0..tenths {
+                send(&shard, 1, blob(Data, 0)).await?;
+                sim.sleep(SECOND / 10).await;
+            }
+            Ok::<_, Failure>(())
+        };
+        (2..=3).for_each(|node| shard.machine(node).pause());
+        write_for(30).await.unwrap();
+        assert_eq!(write_for(50).await.unwrap_err().kind, DiskFull, "they are down, not late");
+    });
+}
+
+#[test]
+fn no_more_of_the_log_is_kept_for_a_slow_replica_than_the_disks_have_room_left() {
+    with_small_disks(&[1, 2, 3, 4, 5], async |sim, shard| {
+        // It still answers the others.
+        shard.log.set_cut_off(NodeId(5), true);
+        for written in 1..=1000 {
+            send(&shard, 1, blob(Data, 0)).await.unwrap();
+            sim.sleep(SECOND / 100).await;
+            let kept = (shard.log.tail() - shard.log.trimmed()) * BLOB_BYTES as u64;
+            assert!(kept < DISK_BYTES, "{kept} bytes are kept after {written} writes");
+            assert!(written > 300 || shard.log.trimmed() == Position::ZERO, "there was room");
+        }
+        shard.heal();
+        assert_eq!(shard.contents(5).await, shard.contents(1).await);
     });
 }

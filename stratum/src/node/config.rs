@@ -53,6 +53,9 @@ pub struct Config {
     pub zone: String,
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub rack: String,
+    /// Where a node whose only seed is itself notes its cluster's members, once others join. It must
+    /// outlast `data`. The default is this file's path, with `.members` added.
+    pub members_file: Option<PathBuf>,
     /// The peer addresses of a few nodes. The cluster is founded on the first five.
     pub seeds: BTreeMap<NodeId, String>,
     /// With this, every port speaks TLS and asks for a certificate. The files may be replaced live.
@@ -116,6 +119,11 @@ pub struct Tuning {
     /// How long the key-value store keeps past revisions. With "0s", only clients compact them.
     #[serde(with = "humantime_serde")]
     pub kv_history: Duration,
+    /// How many etcd leases there may be. Each takes about 180 bytes of every replica's memory. One
+    /// client may have a quarter of them.
+    pub kv_leases_max: u64,
+    /// How many TTL nodes the namespace may have. Each takes some of every replica's memory.
+    pub ttl_nodes_max: u64,
     /// How long a node may be down before others take its place. Make it longer than a reboot.
     #[serde(with = "humantime_serde")]
     pub replace_after: Duration,
@@ -141,7 +149,7 @@ pub enum LogFormat {
 
 impl Default for Tuning {
     fn default() -> Self {
-        let LayerSettings { snapshot, trim, lease } = LayerSettings::default();
+        let LayerSettings { snapshot, trim, lease, .. } = LayerSettings::default();
         let loglets = stratum_loglets::Settings::default();
         let ControllerSettings {
             replace_after,
@@ -163,6 +171,8 @@ impl Default for Tuning {
             relay_above_mib_per_second: loglets.relay_above_bytes_per_second >> 20,
             spread_reads_above: None,
             kv_history: Duration::from_secs(3600),
+            kv_leases_max: 1_000_000,
+            ttl_nodes_max: stratum_namespace::frontend::Settings::default().ttl_nodes_max,
             replace_after,
             balance_after,
             split_above_mib: split_above_bytes >> 20,

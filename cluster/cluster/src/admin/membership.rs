@@ -9,6 +9,7 @@ use stratum_types::{LogId, NodeId};
 
 use super::{AdminError, unavailable};
 use crate::map::{Key, Map, Roll};
+use crate::placement::union;
 use crate::{Location, Node, NodeRecord};
 
 const PRESENCE_WAIT: Duration = Duration::from_secs(2);
@@ -72,12 +73,15 @@ impl Node {
     /// Every node on the map.
     pub fn members(&self) -> Vec<Member> {
         let meta_members = self.meta().status().members;
-        members_of(&self.map(), &meta_members)
+        self.own_map().map_or(Vec::new(), |map| members_of(&map, &meta_members))
     }
 
     /// Puts a node on the map, under an ID that no running node has.
     pub async fn admit(&self, applicant: Applicant) -> Result<Admission, AdminError> {
         self.refresh_own_map().await?;
+        let cannot_grow =
+            |why| AdminError::Invalid(format!("{} cannot be joined: {why}", self.id()));
+        self.meta().prepare_to_grow().await.map_err(cannot_grow)?;
         let node = loop {
             let (node, known) = name_applicant(&self.map(), &applicant)?;
             if let Some(NodeRecord { peer_address: there, .. }) = &known {
@@ -181,7 +185,10 @@ impl Node {
 pub(super) fn members_of(map: &Map, meta_members: &[NodeId]) -> Vec<Member> {
     let mut replicas = BTreeMap::<_, Vec<_>>::new();
     for (&shard, record) in &map.shards {
-        record.nodes().into_iter().for_each(|node| replicas.entry(node).or_default().push(shard));
+        let keepers = map.chains.get(&shard).map_or(&[][..], |it| &it.home().config.servers);
+        for node in union(&record.nodes(), keepers) {
+            replicas.entry(node).or_default().push(shard);
+        }
     }
     let describe = |(&id, record): (_, &NodeRecord)| {
         let (shards, is_meta_member) =

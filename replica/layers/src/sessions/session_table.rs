@@ -4,16 +4,17 @@
 //! is a [`Record`], and one entry's records make one page. Now and then, at a point that the log
 //! alone decides, the pages are folded into rows. Loading reads the rows and replays the pages.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use stratum_stack::{Fault, Position, Read, Txn, View, WallTime};
-use stratum_types::wire;
+use stratum_stack::{Fault, Format, Position, Read, Txn, View, WallTime};
+use stratum_types::wire::{self, Wire};
 
-use super::eviction_order::EvictionOrder;
+use super::eviction_order::{EvictionOrder, Key};
 use super::id::{Name, Once, Owner};
-use super::window::{Kept, Window};
+use super::window::{Digests, Kept, Row, Window};
 
 const TOTALS: &[u8] = b"t";
 const WINDOW: u8 = b'w';
@@ -23,10 +24,12 @@ const PAGE: u8 = b'p';
 /// Folding writes no more keys than this, and loading replays no more bytes than that.
 const FOLD_AT_KEYS: usize = 2048;
 const FOLD_AT_BYTES: usize = 4 << 20;
+/// How much of large windows one fold may write again. It is more than can be added between two.
+const REWRITTEN_BYTES_MAX: usize = 16 << 20;
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Record {
-    Answered { once: Once, room: usize, answer: Kept },
+    Answered { once: Once, room: usize, answer: Kept, digests: Digests },
     Turned(u64, Turn),
     ForgotWindow(Name),
     ForgotTurn(u64),
@@ -63,6 +66,8 @@ pub(super) struct SessionTable {
     pub windows: EvictionOrder<Name, Window>,
     pub turns: EvictionOrder<u64, Turn>,
     pub totals: Totals,
+    /// The windows that went since the last fold, each with the number of its rows.
+    forgotten: Vec<(Name, u32)>,
     /// The entries that have a page, and the size of their records.
     pages: Vec<Position>,
     page_bytes: usize,
@@ -96,21 +101,22 @@ impl SessionTable {
     fn absorb(&mut self, record: Record, now: WallTime) {
         let totals = &mut self.totals;
         match record {
-            Record::Answered { once: Once { name, request, settled_below }, room, answer } => {
+            Record::Answered { once: once @ Once { name, .. }, room, answer, digests } => {
                 // A session from the future ages only once its time has come. Otherwise
                 // forgetting it would raise the floor over every honest one.
                 let sessions = self.windows.len();
                 let window = self.windows.touch(name, now.max(name.issued));
                 let (share, before) =
                     (totals.shares.entry(name.owner()).or_default(), window.weight);
-                window.keep(request, answer, settled_below, room);
+                window.keep(once, digests, answer, room);
                 share.weight = share.weight + window.weight - before;
                 totals.weight = totals.weight + window.weight - before;
                 share.sessions += self.windows.len() - sessions;
             }
             Record::Turned(session, turn) => *self.turns.touch(session, now) = turn,
             Record::ForgotWindow(name) => {
-                let weight = self.windows.remove(name).weight;
+                let Window { weight, rows, .. } = self.windows.remove(name);
+                self.forgotten.push((name, rows));
                 let share = totals.shares.entry(name.owner()).or_default();
                 share.sessions -= 1;
                 share.weight -= weight;
@@ -126,13 +132,41 @@ impl SessionTable {
     }
 
     pub fn fold(&mut self, txn: &mut Txn) {
-        self.windows.write_rows(txn, WINDOW);
-        self.turns.write_rows(txn, TURN);
+        self.fold_windows(txn);
+        for session in self.turns.take_changed() {
+            let key = wire::encode(&(TURN, session));
+            match self.turns.with_use(session) {
+                Some(row) => txn.put_value(&key, &row),
+                None => txn.delete(&key),
+            }
+        }
         txn.put_value(TOTALS, &self.totals);
         self.pages.drain(..).for_each(|position| txn.delete(&page_key(position)));
         self.unsaved.clear();
         self.unsaved_starts.clear();
         self.page_bytes = 0;
+    }
+
+    fn fold_windows(&mut self, txn: &mut Txn) {
+        let (mut changed, may_add) = (self.windows.take_changed(), txn.format() >= Format::Second);
+        if may_add {
+            changed.sort_by_cached_key(|&name| Reverse(self.windows.get(name).map(Window::waste)));
+        }
+        let mut rewritten = 0;
+        for name in changed {
+            let Some((used, window)) = self.windows.with_use(name) else {
+                txn.delete(&window_key(name, 0));
+                continue;
+            };
+            if !may_add || window.is_mostly_new() {
+                delete_additions(txn, name, window.forget_rows());
+            } else if window.waste() >= window.weight && rewritten < REWRITTEN_BYTES_MAX {
+                rewritten += window.weight;
+                delete_additions(txn, name, window.forget_rows());
+            }
+            txn.put_value(&window_key(name, window.rows), &(used, window.next_row()));
+        }
+        self.forgotten.drain(..).for_each(|(name, rows)| delete_additions(txn, name, rows));
     }
 
     pub fn save(&mut self, txn: &mut Txn) {
@@ -144,8 +178,8 @@ impl SessionTable {
 
     pub fn load(view: &View) -> Result<Self, Fault> {
         let mut table = Self {
-            windows: EvictionOrder::read_rows(view, WINDOW)?,
-            turns: EvictionOrder::read_rows(view, TURN)?,
+            windows: read_rows::<_, _, Row>(view, WINDOW, Window::absorb)?,
+            turns: read_rows(view, TURN, |turn, row| *turn = row)?,
             totals: view.get_value(TOTALS)?.unwrap_or_default(),
             ..Self::default()
         };
@@ -162,6 +196,35 @@ impl SessionTable {
         }
         Ok(table)
     }
+}
+
+fn read_rows<K: Key + Wire, V: Default, R: Wire>(
+    view: &View,
+    prefix: u8,
+    absorb: fn(&mut V, R),
+) -> Result<EvictionOrder<K, V>, Fault> {
+    wire::declare_stored::<K>();
+    wire::declare_stored::<(WallTime, R)>();
+    let mut sessions = EvictionOrder::default();
+    for row in view.with_prefix(&[prefix]) {
+        let (key, value) = row?;
+        let ((key, _index), (used, row)) = (wire::decode_prefix(&key[1..])?, wire::decode(&value)?);
+        absorb(sessions.touch(key, used), row);
+    }
+    sessions.take_changed();
+    Ok(sessions)
+}
+
+/// A window's further rows follow its first.
+fn window_key(name: Name, index: u32) -> Bytes {
+    match index {
+        0 => wire::encode(&(WINDOW, name)),
+        _ => wire::encode(&(WINDOW, name, index.to_be_bytes())),
+    }
+}
+
+fn delete_additions(txn: &mut Txn, name: Name, rows: u32) {
+    (1..rows).for_each(|index| txn.delete(&window_key(name, index)));
 }
 
 fn page_key(position: Position) -> Bytes {

@@ -54,7 +54,7 @@ struct ApplyBatch {
 
 impl Replica {
     /// The store as it is, at its cursor.
-    fn stored(&self) -> Result<View, Fault> {
+    pub(super) fn stored(&self) -> Result<View, Fault> {
         let snapshot = self.shared.store.snapshot();
         let unplaced = View::new(snapshot.clone(), Position::ZERO, PLAYER);
         let format = self.stored_format(&unplaced)?;
@@ -123,6 +123,11 @@ impl Replica {
         let (unconfirmed, entries) = match self.watch(&base, applying).await {
             Ok((Ok(view), entries)) => return Ok((view, entries)),
             Ok((Err(unconfirmed), entries)) => (unconfirmed, entries),
+            Err(Failed::Fault(Fault::Damaged(why))) if let Some(point) = self.damage_recurs() => {
+                // It still takes a snapshot if one comes, but the entry can be skipped meanwhile.
+                self.halt_at(&base, point, Some(format!("it met damage twice: {why}"))).await;
+                return Err(Fault::Damaged(why).into());
+            }
             Err(Failed::Fault(fault)) => return Err(fault.into()),
             Err(Failed::Panic(point, panic)) => {
                 self.halt_at(&base, point, Some(panic)).await;

@@ -1,5 +1,6 @@
 //! What status, `/healthz`, the metrics, `recover` and `verify` say of a cluster with no clients.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,28 +9,28 @@ use bytes::Bytes;
 use stratum_cluster::backup::{Backups, Destination, Plan};
 use stratum_cluster::{Node, Verification};
 use stratum_host::Host;
-use stratum_host::sim::Sim;
+use stratum_host::sim::{DiskCopy, Sim};
 use stratum_services::backup::{Archive, MemoryArchive, Schedule};
 use stratum_serving::Directory;
 use stratum_stack::{Fault, Replica};
 use stratum_table::Table;
-use stratum_types::{LogId, NodeId};
+use stratum_types::{LogId, NodeId, Position};
 
 use super::inspector::Inspector;
 use super::{Hazard, StackSystem, table};
 use crate::meta::site::{GROUP, Site};
 use crate::{Cluster, ms};
 
-const SHARD: LogId = LogId(1);
+pub(super) const SHARD: LogId = LogId(1);
 /// For a stall to show everywhere: the watchdog's time at one node, and then at those it alarms.
 const NOTICE_TIME: Duration = ms(8000);
 const TROUBLE_TIME: Duration = ms(40_000);
 
-struct Scene {
-    system: Arc<StackSystem>,
-    cluster: Cluster,
+pub(super) struct Scene {
+    pub system: Arc<StackSystem>,
+    pub cluster: Cluster,
     /// The shard's, with its sequencer first.
-    servers: Vec<NodeId>,
+    pub servers: Vec<NodeId>,
 }
 
 /// Also while a minority is dead, and however often anyone asks.
@@ -99,6 +100,60 @@ pub fn recover_revives_an_idle_shard_that_lost_its_majority(sim: &Sim) -> Result
     })
 }
 
+/// Not even in the moment before its replicas have tried to read the log.
+pub fn a_shard_whose_stores_are_all_behind_the_trim_point_never_serves(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, GROUP, async |scene| {
+        assert!(scene.write().await);
+        sim.sleep(TROUBLE_TIME).await;
+        assert!(scene.node(NodeId(1)).log(SHARD).expect("it is open").trimmed() > Position::ZERO);
+        for machine in scene.servers.iter().map(|&node| scene.cluster.machine(node)) {
+            let is_store = |path: &Path| path.to_string_lossy().ends_with("-s1");
+            machine
+                .restore_disk(&machine.copy_disk().with_files_of(&DiskCopy::default(), is_store));
+        }
+        sim.sleep(ms(1)).await;
+        let (node, began) = (scene.system.stage.nodes.started(NodeId(1)).await, sim.elapsed());
+        while sim.elapsed() - began < ms(2000) {
+            let shards = node.node.overview().await.shards;
+            let shard = shards.iter().find(|shard| shard.id == SHARD);
+            assert!(shard.is_none_or(|shard| shard.down.is_some()), "TrueStatus: {shard:?}");
+            sim.sleep(Duration::from_micros(100)).await;
+        }
+    })
+}
+
+pub fn a_replica_that_answers_and_does_not_play_is_a_problem(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, GROUP, async |scene| {
+        let (asked, idle) = (scene.servers[0], scene.servers[4]);
+        scene.cluster.machine(idle).set_isolated_work_hung(true);
+        scene.cluster.machine(idle).kill();
+        sim.sleep(NOTICE_TIME).await;
+        let shard = scene.node(asked).overview().await.shards.remove(0);
+        assert!(shard.problems.contains_key(&idle), "TrueStatus: {shard:?}");
+    })
+}
+
+pub fn asking_for_more_replicas_fails_if_it_is_overtaken(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, GROUP + 1, async |scene| {
+        let spare = scene.system.site.nodes.iter().find(|node| !scene.servers.contains(node));
+        let spare = scene.cluster.machine(*spare.expect("one is spare"));
+        spare.set_isolated_work_hung(true);
+        let node = scene.node(scene.servers[0]);
+        let asking = async {
+            let outcome = node.set_replicas(SHARD, Some(GROUP + 1)).await;
+            spare.set_isolated_work_hung(false);
+            outcome
+        };
+        let (overtaken, rival) = futures::join!(asking, async {
+            sim.sleep(ms(3000)).await;
+            node.set_replicas(SHARD, Some(GROUP)).await
+        });
+        assert!(overtaken.is_err() && rival.is_ok(), "{overtaken:?}, {rival:?}");
+    })
+}
+
 pub fn verify_tells_a_move_from_a_loss_and_from_divergence(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, GROUP + 1, async |scene| {
         let ids = &scene.system.site.nodes;
@@ -142,7 +197,7 @@ pub fn backup_status_has_every_shard_of_the_saved_map(sim: &Sim) -> Result<(), S
         sim.sleep(NOTICE_TIME).await;
 
         let slow = backups(node.clone(), NOTICE_TIME);
-        let (status, (child, split_ended)) = futures::join!(slow.status(), async {
+        let (status, (child, split_ended)) = futures::join!(slow.status(None), async {
             sim.sleep(sim.between(ms(0)..NOTICE_TIME / 2)).await;
             (node.split_shard(shard).await.expect("nothing has failed"), node.host().logical_time())
         });
@@ -175,7 +230,7 @@ impl Archive for SlowArchive {
 }
 
 impl Scene {
-    fn play(sim: &Sim, nodes: usize, story: impl AsyncFnOnce(Self)) -> Result<(), String> {
+    pub fn play(sim: &Sim, nodes: usize, story: impl AsyncFnOnce(Self)) -> Result<(), String> {
         sim.try_run(async {
             let drawn = StackSystem::draw_on(Site::draw(sim).grown_to(nodes as u32));
             let system = Arc::new(StackSystem { hazard: Hazard::Amnesia, ..drawn });
@@ -191,15 +246,15 @@ impl Scene {
         })
     }
 
-    fn node(&self, id: NodeId) -> Node {
+    pub fn node(&self, id: NodeId) -> Node {
         self.system.stage.node(id).expect("it runs")
     }
 
-    fn replica(&self, id: NodeId) -> Replica {
+    pub fn replica(&self, id: NodeId) -> Replica {
         self.node(id).replica(SHARD).expect("it has one")
     }
 
-    fn kill(&self, id: NodeId) {
+    pub fn kill(&self, id: NodeId) {
         self.cluster.hold_down(id, 10 * TROUBLE_TIME);
         self.cluster.machine(id).kill();
     }

@@ -31,7 +31,7 @@ were seen to fail on it: the new `a_file_whose_sync_failed_is_never_written_agai
 `crashes_and_disk_faults_leave_a_prefix_of_the_writes`, `what_recovery_reports_from_the_page_cache_is_durable` and
 `reopened_storage_shows_and_acknowledges_only_what_is_durable`. So did the `log` simulation, at seeds 69 and 88 (`CopiesRestored`).
 The last step has `a_commit_whose_sync_failed_just_before_a_kill_is_not_trusted`
-and `a_failed_read_of_the_last_commit_does_not_pass_for_a_failed_sync`.
+and `a_failed_read_of_the_last_commit_does_not_pass_for_a_failed_sync`, each seen to fail with its check taken out.
 
 ## Cost
 After a start, the files from before it are removed and made anew, where they were recycled. So zeros are written once more for as

@@ -13,7 +13,8 @@ again, so both numbers were true at one moment. All who wait share one read, so 
 answer to `Trim` use it.
 
 ## Tests
-`bounds_show_a_trim_that_another_node_has_just_made_or_are_refused`, seen to fail with the MetaStore's read taken out.
+`bounds_show_a_trim_that_another_node_has_just_made_or_are_refused`, seen to fail with the MetaStore's read taken out. It
+failed for answering while the MetaStore was down; its MetaStore tells of trims at once, so the stale answer itself is left to the script.
 
 ## Cost
 `GetBounds` takes one read of the MetaStore longer, and is refused while that has no leader. Appends and follows are as they were.

@@ -177,7 +177,12 @@ impl SimMachine {
 
     /// The next `count` reads of any file fail, and harm nothing. Zero ends that.
     pub fn fail_reads(&self, count: u32) {
-        self.drive().failing_reads = count;
+        self.drive().failing_reads = 0..count;
+    }
+
+    /// This many more reads succeed, and then one fails.
+    pub fn fail_read_after(&self, reads: u32) {
+        self.drive().failing_reads = reads..reads + 1;
     }
 
     /// While the disk hangs, no work given to [`Host::unblock`] is done, and a task that uses the

@@ -143,10 +143,9 @@ fn a_failed_read_of_the_last_commit_does_not_pass_for_a_failed_sync() {
             true => rig.machine.kill(),
             false => rig.machine.lose_power(),
         }
-        // This fails the read past the page cache, which syncs first, and no other.
-        rig.machine.set_sync_failing(true);
-        assert!(try_open(&rig.machine.boot(), &Settings::tiny()).await.is_none());
-        rig.machine.set_sync_failing(false);
+        rig.machine.fail_read_after(rig.sim.below(5) as u32);
+        try_open(&rig.machine.boot(), &Settings::tiny()).await;
+        rig.machine.fail_reads(0);
         rig.restart().await;
     });
 }

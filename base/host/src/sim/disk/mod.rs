@@ -36,8 +36,8 @@ pub(super) struct Drive {
     pub latency: Range<Duration>,
     pub full: bool,
     pub sync_failing: bool,
-    /// How many more reads fail.
-    pub failing_reads: u32,
+    /// Those that fail, counting from the next.
+    pub failing_reads: Range<u32>,
     pub hung: bool,
     /// How many more changes succeed before this crash.
     pub crash_ahead: Option<(u32, Crash)>,
@@ -51,7 +51,7 @@ impl Default for Drive {
             latency: Duration::from_micros(100)..Duration::from_millis(2),
             full: false,
             sync_failing: false,
-            failing_reads: 0,
+            failing_reads: 0..0,
             hung: false,
             crash_ahead: None,
         }
@@ -60,9 +60,9 @@ impl Default for Drive {
 
 impl Drive {
     fn begin_read(&mut self) -> io::Result<()> {
-        let Some(left) = self.failing_reads.checked_sub(1) else { return Ok(()) };
-        self.failing_reads = left;
-        Err(device_error())
+        let (fails, Range { start, end }) = (self.failing_reads.contains(&0), &self.failing_reads);
+        self.failing_reads = start.saturating_sub(1)..end.saturating_sub(1);
+        if fails { Err(device_error()) } else { Ok(()) }
     }
 }
 

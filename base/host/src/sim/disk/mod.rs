@@ -105,6 +105,14 @@ impl Process {
         }
     }
 
+    fn watermark_named(&self, name: String) -> Watermark {
+        let mut world = self.world.lock();
+        match world.is_alive(self.id) {
+            true => world.machines[self.id.machine].watermarks.entry(name).or_default().clone(),
+            false => Watermark::default(),
+        }
+    }
+
     fn handle(&self, id: FileId) -> Arc<dyn File> {
         Arc::new(OpenFile { process: self.clone(), id })
     }
@@ -151,7 +159,11 @@ impl Disk for Process {
         self.use_drive(|drive, _| {
             drive.begin_read()?;
             let id = drive.files.find(path)?;
-            let durable = &drive.files.inode(id).durable;
+            let inode = drive.files.inode(id);
+            if inode.has_unwritten(range.clone()) {
+                return Err(device_error());
+            }
+            let durable = &inode.durable;
             let length = range.end.min(durable.size()).saturating_sub(range.start);
             let mut bytes = vec![0; length as usize];
             durable.read(range.start, &mut bytes).map(|()| bytes)
@@ -159,11 +171,11 @@ impl Disk for Process {
     }
 
     fn watermark(&self, name: &'static str) -> Watermark {
-        let mut world = self.world.lock();
-        match world.is_alive(self.id) {
-            true => world.machines[self.id.machine].watermarks.entry(name).or_default().clone(),
-            false => Watermark::default(),
-        }
+        self.watermark_named(name.into())
+    }
+
+    fn watermark_of(&self, id: u64) -> Watermark {
+        self.watermark_named(id.to_string())
     }
 
     fn space(&self) -> io::Result<DiskSpace> {

@@ -15,6 +15,9 @@ use super::{Fence, Fencing};
 const LOCKS_MAX: usize = 1024;
 const BYTES_MAX: usize = 512 << 10;
 const CHECK: Duration = Duration::from_secs(1);
+/// A deletion takes as much room as its lock until the store compacts, which needs all the room that
+/// a full disk has left. So few must come meanwhile.
+const PAUSE_WHILE_SHORT: Duration = Duration::from_millis(150);
 
 pub(super) fn is_of_dropped_dataset(txn: &Txn, lock: &[u8]) -> bool {
     let dataset = lock.first_chunk().map(|&id| DatasetId(u32::from_be_bytes(id)));
@@ -71,6 +74,9 @@ async fn sweep(context: &Context<Fencing>) -> Option<()> {
         from = lock;
         // It gives way on a busy shard.
         host.sleep((host.now() - began).min(CHECK)).await;
+        if context.quota().is_any_short() {
+            host.sleep(PAUSE_WHILE_SHORT).await;
+        }
     }
 }
 

@@ -169,9 +169,15 @@ impl SimMachine {
     }
 
     /// A failed sync gives up on some of the file's unsynced writes. They can still be read, but no
-    /// later sync saves them, and they are gone after a loss of power.
+    /// later sync saves them, and they are gone after a loss of power. Where they had made the file
+    /// longer, no later write to the same place is saved either, as on ext4.
     pub fn set_sync_failing(&self, failing: bool) {
         self.drive().sync_failing = failing;
+    }
+
+    /// The next `count` reads of any file fail, and harm nothing. Zero ends that.
+    pub fn fail_reads(&self, count: u32) {
+        self.drive().failing_reads = count;
     }
 
     /// While the disk hangs, no work given to [`Host::unblock`] is done, and a task that uses the

@@ -10,6 +10,8 @@
 //! l id           Lease
 //! e id                     that lease has ended, and still has keys
 //! a id key                 a key that is attached to that lease
+//! n              u64       how many leases count against a quota
+//! o client       u64       how many of those are that client's
 //! ```
 
 mod deletion;
@@ -148,6 +150,16 @@ impl Version {
 impl Change {
     pub fn since(state: &impl Read, first: Stamp) -> impl Iterator<Item = Result<Self, Fault>> {
         let rows = state.range(&first.after(&[CHANGE]), Some(&[CHANGE + 1]), Direction::Forward);
+        rows.map(|row| Ok(wire::decode(&row?.1)?))
+    }
+
+    /// From the newest to those of `revision`.
+    pub fn back_to(
+        state: &impl Read,
+        revision: Revision,
+    ) -> impl Iterator<Item = Result<Self, Fault>> {
+        let first = Stamp::first_of(revision).after(&[CHANGE]);
+        let rows = state.range(&first, Some(&[CHANGE + 1]), Direction::Backward);
         rows.map(|row| Ok(wire::decode(&row?.1)?))
     }
 

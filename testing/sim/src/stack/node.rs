@@ -64,12 +64,15 @@ impl Process {
     }
 }
 
+/// In bytes a second.
+pub const SLOWEST_SNAPSHOTS: u64 = 20_000;
+
 /// So hasty that a short outage leaves a replica behind the trim point, and so slow a transfer
 /// that faults land inside it.
 pub fn draw_layer_settings(sim: &Sim) -> LayerSettings {
     LayerSettings {
         snapshot: snapshot::Settings {
-            bytes_per_second_max: *sim.pick(&[20_000, 100_000, 1 << 30]),
+            bytes_per_second_max: *sim.pick(&[SLOWEST_SNAPSHOTS, 100_000, 1 << 30]),
             chunk_bytes: *sim.pick(&[1000, 4000]),
             patience: *sim.pick(&[ms(2000), ms(10_000)]),
         },
@@ -95,7 +98,8 @@ impl StackSystem {
     }
 
     fn settings(self: &Arc<Self>, id: NodeId, host: &Host) -> Settings {
-        let system = self.clone();
+        let (system, meta) = (self.clone(), &self.site.settings);
+        let members_file = meta.members_file.clone().filter(|_| meta.seeds == [id]);
         Settings {
             cluster: "sim".into(),
             secret: b"secret".into(),
@@ -109,7 +113,7 @@ impl StackSystem {
             seeds: self.site.settings.seeds.iter().map(|&node| (node, address(node))).collect(),
             storage: storage::Settings::tiny(),
             loglets: self.site.loglets(&self.loglets),
-            meta: self.site.settings.clone(),
+            meta: stratum_meta::Settings { members_file, ..self.site.settings.clone() },
             controller: self.upkeep.map(|it| it.controller).unwrap_or_default(),
             stores: Arc::new(MemoryStores::new(host)),
             spread_reads_above: u64::MAX,

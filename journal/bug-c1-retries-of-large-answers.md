@@ -16,7 +16,10 @@ A retry writes nothing, and this count is kept apart from the one that stops com
 on that one replica. It needs no new format, and it holds for the entries that e51ed8b left in a log.
 
 ## Tests
-`many_retries_of_a_large_answer_are_spread_over_entries`, which was seen to fail before the fix.
+`many_retries_of_a_large_answer_are_spread_over_entries`, which was seen to fail before the fix. It runs in both formats.
+
+We also had the script leave a cluster of e51ed8b stuck, and started the new build on its folders. It served again with its data, no
+node took over 0.1 GB, and the replicas agreed.
 
 ## Cost
 A retry whose answer is over 2 MiB takes a second entry. In a flood of such retries, some are refused as overloaded.

@@ -17,6 +17,7 @@ pub(super) const UNMERGED_FILES: u64 = 6;
 const INDEX_PART_BYTES: usize = 128 << 10;
 /// The cache has few shards, since it cannot keep a block that is larger than one.
 const CACHE_SHARD_BITS: i32 = 3;
+const UNREACHED_FILES: i32 = 1 << 20;
 
 /// One cache of blocks and one set of background threads for every store on a node.
 #[derive(Clone)]
@@ -55,6 +56,10 @@ impl RocksEngine {
         options.set_compression_type(DBCompressionType::None);
 
         options.set_level_zero_file_num_compaction_trigger(UNMERGED_FILES as i32);
+        // Writes wait for compaction by themselves. RocksDB's own limits would only have a reclaim
+        // wait, for ever on a disk too full to compact, and keep the store from being opened again.
+        options.set_level_zero_slowdown_writes_trigger(UNREACHED_FILES);
+        options.set_level_zero_stop_writes_trigger(UNREACHED_FILES);
         options.set_max_bytes_for_level_base(1 << 30);
         options.set_max_background_jobs(4);
         // Small steady writes, so that the log's fsync never queues behind a whole file.

@@ -33,6 +33,10 @@ impl Holder {
         self.grants.load().iter().any(|grant| grant.covers(right, resource))
     }
 
+    pub fn has_grants(&self) -> bool {
+        !self.grants.load().is_empty()
+    }
+
     pub fn prefixes(&self, right: Right, database: &str) -> Vec<String> {
         let some = Resource { keys: Keys::Any, ..Resource::all_of(database) };
         let grants = self.grants.load();

@@ -3,6 +3,7 @@
 mod elsewhere;
 mod losses;
 mod s3;
+mod skew;
 mod tables;
 
 use std::collections::BTreeMap;
@@ -35,6 +36,16 @@ fn launch(line: &str, nodes: u32) -> ScratchCluster {
     let mut command = Command::new(PROGRAM);
     command.args(words(line)).args(["--tune", "flush_every='1s'"]).envs(ENVIRONMENT);
     ScratchCluster::launch(command, nodes).unwrap()
+}
+
+/// A node that runs, and is in no cluster.
+fn empty_node() -> ScratchCluster {
+    let mut cluster = start(1, &[]);
+    let node = cluster.ids()[0];
+    cluster.wipe(node).unwrap();
+    cluster.restart(node).unwrap();
+    eventually(|| cluster.admin_at(node).get_text("/metrics")).unwrap();
+    cluster
 }
 
 fn wait(cluster: &ScratchCluster) -> String {

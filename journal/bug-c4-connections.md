@@ -12,13 +12,15 @@ Connections had no quota, and the peer port kept no files back.
 - No fixed figure both fits 60,000 services on one certificate and stays under every limit on files. So once fewer than 6/64 of the
   files are left, a client may have a 512th of them at a port, and the rest are left for others.
 - While files are that short, each new handshake drops two unfinished ones, so that strangers cannot keep that rest.
+- The ZooKeeper port has a limit of its own, which one client could fill too. No client now gets its last 64th.
 - With TLS the cluster's administrators have no quota.
 - The peer port keeps 3/64 of the files back.
 
 A refused connection is closed. The node's log names the client and says what to raise, and `stratum_connections_refused_total` counts it.
 
 ## Tests
-Seen to fail without the fix: `a_client_with_no_grants_gets_few_connections`, and on e51ed8b's program
+Seen to fail without the fix: `a_client_with_no_grants_gets_few_connections`,
+`one_client_cannot_fill_a_port_that_has_a_limit_of_its_own`, and on e51ed8b's program
 `neither_a_client_nor_silent_strangers_take_the_files_that_others_need` and `the_peer_port_leaves_files_for_the_log`.
 `a_client_is_held_to_its_quota_of_connections_and_the_log_names_the_setting` tests the new setting.
 

@@ -4,7 +4,7 @@
 - `no_rights_pinned_buffers`: one-byte DATA frames between ignored frames kept over 100 MB a connection, charged as 2 MB.
 - `unfinished_frames_fill_memory`: each connection kept an unfinished frame of 256 KB, uncharged.
 - Found while mending those: 200 connections that each put 100 `:path` headers in HPACK's table, between ignored frames, took a node
-  to 0.23 GB.
+  to 0.23 GB (0.11 after the fix).
 
 ## Cause
 What waited in a window was estimated by its length, and capped by the window. But whatever `h2` keeps of a frame is a slice of the

@@ -19,6 +19,8 @@ pub(crate) enum Quota {
     Setting(usize),
     WithoutGrants,
     ShortOfFiles(usize),
+    /// The port has a limit for all clients together.
+    ShareOfPort(usize),
 }
 
 #[derive(Default)]
@@ -33,7 +35,7 @@ pub(crate) struct Counted(Arc<Connections>, String);
 impl Quota {
     fn count(self) -> usize {
         match self {
-            Self::Setting(count) | Self::ShortOfFiles(count) => count,
+            Self::Setting(count) | Self::ShortOfFiles(count) | Self::ShareOfPort(count) => count,
             Self::WithoutGrants => WITHOUT_GRANTS_MAX,
         }
     }
@@ -42,6 +44,9 @@ impl Quota {
         match self {
             Self::Setting(_) => "raise `one_client_connections` under [tuning], if it needs more",
             Self::WithoutGrants => "it has no rights, which `stratum access grant` gives",
+            Self::ShareOfPort(_) => {
+                "the port is nearly full, so give it the other nodes' addresses"
+            }
             Self::ShortOfFiles(_) => "this node is short of open files, so raise its limit on them",
         }
     }

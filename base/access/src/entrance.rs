@@ -25,6 +25,8 @@ pub struct Entrance {
     connections: Arc<Connections>,
     /// The most that a client may have here. The cluster's administrators have no quota.
     pub one_client_connections: usize,
+    /// The most for all clients, if whoever serves the port has a limit. No client gets the last 64th.
+    pub capacity: Option<usize>,
     pub needs: Needs,
     pub has_tls: bool,
     pub budget: Budget,
@@ -42,6 +44,7 @@ impl Entrance {
         let (gate, budget) = (self.gate.clone(), self.budget.clone());
         let (connections, ration) = (self.connections.clone(), self.listener.ration());
         let setting = Quota::Setting(self.one_client_connections);
+        let share = self.capacity.map(|all| Quota::ShareOfPort(all - all / 64));
         let machine = from.rsplit_once(':').map_or(&*from, |(machine, _port)| machine).to_owned();
         let admission = async move {
             let (stream, principal) = handshake.await?;
@@ -60,7 +63,7 @@ impl Entrance {
                 node => budget.open_account(&node.to_string()),
             };
             let without_grants = (!permit.has_grants()).then_some(Quota::WithoutGrants);
-            let quotas = [Some(setting), without_grants, ration.map(Quota::ShortOfFiles)];
+            let quotas = [Some(setting), share, without_grants, ration.map(Quota::ShortOfFiles)];
             let quotas = quotas.into_iter().flatten().filter(|_| !is_administrator);
             match connections.add(account.client_name(), quotas) {
                 Ok(counted) => Ok((stream, permit.counted_by(counted).charging(account))),
@@ -84,6 +87,7 @@ impl From<Box<dyn Listener>> for Entrance {
             gate: None,
             connections: Arc::default(),
             one_client_connections: ONE_CLIENT_CONNECTIONS,
+            capacity: None,
             needs: |_| None,
             has_tls: false,
             budget: Budget::default(),

@@ -102,6 +102,7 @@ pub async fn serve_tcp(
     protocol: Arc<impl Protocol>,
     open: &Gauge,
 ) {
+    entrance.capacity = Some(protocol.connections_max());
     let (report, mut reports) = mpsc::unbounded_channel();
     let (mut connections, mut number) = (Connections::default(), 0);
     loop {

@@ -12,7 +12,10 @@ use futures::{FutureExt, StreamExt};
 use h2::client::{ResponseFuture, SendRequest};
 use h2::{RecvStream, SendStream};
 use stratum_access::{Budget, Entrance, Gate, Grant, MemoryLimits, Need, Right};
-use stratum_frontend::{Requests, requests_of, send_replies, send_reply, serve_grpc, serve_http};
+use stratum_frontend::{
+    Caller, Closed, Protocol, Requests, requests_of, send_replies, send_reply, serve_grpc,
+    serve_http, serve_tcp,
+};
 use stratum_host::{Connection, Handshake, Host, Listener, Task};
 use stratum_types::Principal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
@@ -377,4 +380,39 @@ async fn headers_that_hpack_remembers_are_charged_beyond_the_usual_few() {
     let large = [&DEAF[..2], b"\x40\x01x\x7f\xe0\x1e", &[b'x'; 4063]].concat();
     pipe.write_all(&frame(HEADERS, END_HEADERS | END_STREAM, 201, &large)).await.unwrap();
     server.until_holding(|bytes| bytes < MB / 4).await;
+}
+
+/// It says one byte to each caller, and keeps the connection.
+struct Greeter;
+
+impl Protocol for Greeter {
+    fn connections_max(&self) -> usize {
+        128
+    }
+
+    fn is_open(&self) -> bool {
+        true
+    }
+
+    async fn converse(&self, Caller { mut socket, greeted, .. }: Caller<'_>) {
+        greeted();
+        socket.output().push(0);
+        let _ = poll_fn(|context| socket.poll_flush(context)).await;
+        pending().await
+    }
+
+    fn note_closed(&self, _: Closed) {}
+}
+
+#[tokio::test]
+async fn one_client_cannot_fill_a_port_that_has_a_limit_of_its_own() {
+    let server = Server::start(|host, entrance| async move {
+        serve_tcp(&host, entrance, Greeter.into(), &host.metrics().gauge("open", "")).await;
+    });
+    let mut held = Vec::new();
+    for _ in 0..200 {
+        let mut pipe = server.pipe("greedy");
+        held.extend(pipe.read_u8().await.is_ok().then_some(pipe));
+    }
+    assert!(held.len() > 120 && server.pipe("modest").read_u8().await.is_ok(), "{}", held.len());
 }

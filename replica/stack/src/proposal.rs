@@ -4,9 +4,11 @@ use bytes::Bytes;
 use serde::Serialize;
 use stratum_host::Instant;
 use stratum_types::wire;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Attachments, ClientId, Database, DatasetId, FailureKind, Layer, Outcome, Priority, Tag,
+    Attachments, ClientId, Database, DatasetId, Failure, FailureKind, Layer, Outcome, Place,
+    Priority, Tag,
 };
 
 /// Left free in front of a body, so that wrapping it does not move it.
@@ -18,6 +20,8 @@ pub struct Proposal {
     start: usize,
     subject: Option<Subject>,
     pub(crate) attachments: Attachments,
+    /// Something was attached for a layer that is switched off.
+    lacks_layer: bool,
     pub(crate) priority: Priority,
     reply_to: ReplyTo,
     pub(crate) client: ClientId,
@@ -30,8 +34,17 @@ pub struct Proposal {
 struct Subject {
     database: &'static str,
     dataset: Option<DatasetId>,
-    /// The command is so many bytes at the end of the buffer, until a layer rewrites it.
-    command_bytes: Option<u32>,
+    place: Option<Place>,
+    command: Command,
+}
+
+#[derive(Clone, Copy)]
+enum Command {
+    /// With its tag, it is so many bytes at the end of the buffer.
+    Intact(usize),
+    Rewritten {
+        digest: u64,
+    },
 }
 
 /// Whoever waits for a proposal's outcome. They are told exactly once, even if this is dropped.
@@ -76,13 +89,16 @@ impl Proposal {
         Self::after_headroom(buffer)
     }
 
+    /// `dataset` is for a command that names no place.
     pub(crate) fn of_command<D: Database>(
         command: &D::Command,
         dataset: Option<DatasetId>,
     ) -> Self {
+        let place = D::place_of(command);
+        let dataset = place.map(|place| place.dataset).or(dataset);
         let mut proposal = Self::of(const { Tag::of(D::NAME) }, command);
-        let command_bytes = u32::try_from(proposal.bytes().len() - size_of::<Tag>()).ok();
-        proposal.subject = Some(Subject { database: D::NAME, dataset, command_bytes });
+        let command = Command::Intact(proposal.bytes().len());
+        proposal.subject = Some(Subject { database: D::NAME, dataset, place, command });
         proposal
     }
 
@@ -99,6 +115,7 @@ impl Proposal {
             start: HEADROOM,
             subject: None,
             attachments,
+            lacks_layer: false,
             priority: Priority::Cleanup,
             reply_to,
             client,
@@ -135,8 +152,10 @@ impl Proposal {
     /// as [`Entry::bytes`](crate::Entry::bytes).
     pub fn rewrite<L: Layer>(&mut self, header: &L::Header, body: &[u8]) {
         let Self { buffer, start, .. } = Self::joining([body].into_iter());
+        if let (Some(digest), Some(subject)) = (self.digest(), &mut self.subject) {
+            subject.command = Command::Rewritten { digest };
+        }
         (self.buffer, self.start) = (buffer, start);
-        self.subject.iter_mut().for_each(|subject| subject.command_bytes = None);
         self.wrap::<L>(header);
     }
 
@@ -150,10 +169,24 @@ impl Proposal {
         self.subject?.dataset
     }
 
+    /// That of its [command](Database::place_of).
+    pub fn place(&self) -> Option<Place> {
+        self.subject?.place
+    }
+
     /// Decodes the command, if it is for `D` and no layer above has rewritten it.
     pub fn command<D: Database>(&self) -> Option<D::Command> {
-        let length = self.subject.filter(|it| it.database == D::NAME)?.command_bytes?;
-        wire::decode(&self.buffer[self.buffer.len() - length as usize..]).ok()
+        let subject = self.subject.filter(|it| it.database == D::NAME)?;
+        let Command::Intact(length) = subject.command else { return None };
+        wire::decode(&self.buffer[self.buffer.len() - length + size_of::<Tag>()..]).ok()
+    }
+
+    /// A hash of the command and its database, whatever the layers have made of it. It may be stored.
+    pub fn digest(&self) -> Option<u64> {
+        Some(match self.subject?.command {
+            Command::Intact(length) => xxh3_64(&self.buffer[self.buffer.len() - length..]),
+            Command::Rewritten { digest } => digest,
+        })
     }
 
     /// The name in the certificate of the client who sent it, or without TLS that client's address.
@@ -175,7 +208,17 @@ impl Proposal {
 
     /// Whether a layer further down still has to see this proposal by itself.
     pub fn has_attachments(&self) -> bool {
-        self.attachments.has_headers()
+        self.lacks_layer || self.attachments.has_headers()
+    }
+
+    pub(crate) fn note_switched_off(&mut self, layer: Tag) {
+        self.lacks_layer |= self.attachments.remove(layer);
+    }
+
+    /// Why it must be refused, if it needs a layer that is switched off. The stack does that before
+    /// the log, unless a layer takes this and sees to it.
+    pub fn take_refusal(&mut self) -> Option<Failure> {
+        std::mem::take(&mut self.lacks_layer).then(lacks_layer)
     }
 
     /// Puts a layer between the outcome and whoever waited for it.
@@ -191,4 +234,9 @@ impl Proposal {
     pub(crate) fn into_entry(self) -> (Bytes, ReplyTo) {
         (Bytes::from(self.buffer).slice(self.start..), self.reply_to)
     }
+}
+
+pub(crate) fn lacks_layer() -> Failure {
+    let why = "the request needs a layer that this shard lacks or has switched off";
+    FailureKind::Invalid.because(why)
 }

@@ -164,6 +164,8 @@ impl Node {
     /// The chain of a shard that is down may be an old one, so it is doubted from the start.
     async fn rebuild_meta_store(&self, gaps: &BTreeMap<LogId, u64>) -> Result<(), AdminError> {
         let recovery_survey = self.survey_all_nodes().await;
+        // No shard of such a map has been assessed.
+        self.check_seeds(&self.map_of(&recovery_survey.registers())).map_err(unavailable)?;
         let mut registers = recovery_survey.registers();
         for (&shard, &gap) in gaps {
             if let Some(register) = registers.get_mut(&Key::Chain(shard).to_string()) {

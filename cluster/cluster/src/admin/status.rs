@@ -24,6 +24,8 @@ pub struct Overview {
     pub meta_store: stratum_meta::Status,
     /// Why the MetaStore is down for everyone, if it is.
     pub meta_store_down: Option<String>,
+    /// Why the node that was asked could not tell a wrong data folder from its own.
+    pub unprotected: Option<String>,
     pub nodes: Vec<NodeStatus>,
     pub shards: Vec<ShardStatus>,
 }
@@ -106,8 +108,10 @@ impl Node {
         } else {
             census.take(self.peers(), &nodes, REPORT_WAIT).await;
         }
-        let own = self.map();
+        let unprotected = self.unprotected();
+        let (own, empty) = (self.map(), Map::default());
         let map = surviving_map.as_ref().unwrap_or(&own);
+        let map = if self.check_seeds(map).is_ok() { map } else { &empty };
         let (mut reports, mut datasets) = (census.reports(), datasets_by_shard(map));
         let describe = |(&id, record)| {
             let reports = reports.remove(&id).unwrap_or_default();
@@ -122,7 +126,7 @@ impl Node {
             let refusal = self.peers().refusal_by(member.id);
             NodeStatus { member, answers: disk.is_some(), refusal, disk: disk.unwrap_or_default() }
         });
-        Overview { nodes: nodes.collect(), meta_store, meta_store_down, shards }
+        Overview { nodes: nodes.collect(), meta_store, meta_store_down, unprotected, shards }
     }
 
     /// A map of registers that may never have been committed. Only its addresses are taken in.
@@ -159,6 +163,16 @@ fn describe(
     let silent =
         record.replicas.iter().chain(&live.servers).filter(|&&node| !census.has_answered(node));
     let complaints = heard().filter_map(|(node, report)| Some((node, report.problem.clone()?)));
+    let runs_stack = matches!(record.purpose, Purpose::Databases(_));
+    let idle = record.replicas.iter().chain(&live.servers).filter_map(|&node| {
+        let is_replica = runs_stack && record.replicas.contains(&node);
+        let problem = match reports.get(&node) {
+            None => "it has not opened this shard; its /healthz says why",
+            Some(report) if is_replica && report.playing.is_none() => "its store is not open",
+            Some(_) => return None,
+        };
+        Some((node, problem.into()))
+    });
     ShardStatus {
         id,
         purpose: record.purpose.clone(),
@@ -183,8 +197,9 @@ fn describe(
                 lag_seconds: it.lag_seconds,
             })
             .collect(),
-        problems: silent
-            .map(|&node| (node, "it does not answer".into()))
+        // Of one node's problems, the last is kept.
+        problems: idle
+            .chain(silent.map(|&node| (node, "it does not answer".into())))
             .chain(complaints)
             .collect(),
         stuck: heard().filter_map(|(node, report)| Some((node, report.stuck.clone()?))).collect(),

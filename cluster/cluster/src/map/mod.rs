@@ -98,7 +98,7 @@ impl Map {
             }
             Some(Key::LastSkippedShardId) => self.last_skipped_shard_id = from_json(value)?,
             Some(Key::LogicalTime) => self.logical_time = from_json(value)?,
-            Some(Key::LastDatasetId | Key::Dropped) | None => {}
+            Some(Key::LastDatasetId | Key::Switches | Key::Dropped) | None => {}
         }
         Ok(())
     }

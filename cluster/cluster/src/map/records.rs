@@ -105,6 +105,8 @@ pub(crate) enum Key<'a> {
     LastDatasetId,
     LastSkippedShardId,
     LogicalTime,
+    /// Of the layers, for new shards.
+    Switches,
     /// It lies outside [`RECORDS`], so that it is not sent to every node.
     Dropped,
 }
@@ -124,6 +126,7 @@ impl<'a> Key<'a> {
             ["last-dataset-id"] => Some(Self::LastDatasetId),
             ["last-skipped-shard-id"] => Some(Self::LastSkippedShardId),
             ["logical-time"] => Some(Self::LogicalTime),
+            ["switches"] => Some(Self::Switches),
             _ => None,
         }
     }
@@ -143,6 +146,7 @@ impl fmt::Display for Key<'_> {
             Self::LastSkippedShardId => write!(f, "{RECORDS}last-skipped-shard-id"),
             Self::Dropped => f.write_str("dropped-datasets"),
             Self::LogicalTime => write!(f, "{RECORDS}logical-time"),
+            Self::Switches => write!(f, "{RECORDS}switches"),
         }
     }
 }

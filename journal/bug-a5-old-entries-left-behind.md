@@ -16,6 +16,7 @@ A move no longer waits for a mere log server if nothing is left for it to hold. 
 
 ## Tests
 `switch::a_drain_takes_along_what_a_log_held_before_it_went_to_etcd` failed with the program of e51ed8b. Both scripts pass.
+By hand: five nodes were drained under e51ed8b, all were upgraded, and the entries then outlived those five.
 
 ## Cost
 Such a move takes a seal on etcd, and copies the earlier entries, as on a native log. No format changes. A node of e51ed8b refuses the

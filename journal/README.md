@@ -102,6 +102,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A4: a backup that could not be restored passed for a good one](bug-a4-backup-unrestorable.md)
 - [A5: a log on etcd left its earlier entries behind](bug-a5-old-entries-left-behind.md)
 - [A5: a log on etcd was trimmed on two stores' word](bug-a5-trim-on-two-stores.md)
+- [A6: two folders went back on running machines, and writes were lost](bug-a6-known-rollbacks.md)
 - [A7: a parent that went back served its child's old rows](bug-a7-parent-takes-back-its-childs-rows.md)
 - [A7: `recover` believed an old map](bug-a7-recover-on-an-old-map.md)
 - [A8: an import deleted rows that never expire](bug-a8-import-expiry-zero.md)
@@ -117,6 +118,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [B5: a page went on in another table](bug-b5-page-of-another-table.md)
 - [A frozen leaseholder trusted its steady clock alone](bug-b6-frozen-leaseholder.md)
 - [A new shard had leases, though they were switched off](bug-b6-new-shard-has-leases.md)
+- [B7: a bare log's bounds were stale](bug-b7-stale-bounds.md)
 - [B8: a recursive watch missed a deletion in silence](bug-b8-forgotten-deletion-untold.md)
 - [B9: a different write under a used ID was acknowledged, and dropped](bug-b9-request-id-reused.md)
 - [B10: success that was not](bug-b10-success-that-is-not.md)
@@ -145,7 +147,9 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A dropped table's space did not come back after a restart](bug-e1-space-not-reclaimed.md)
 - [E2: valid rows could not be imported](bug-e2-import-refuses-valid-rows.md)
 - [E5: status rested for as long as a pause](bug-e5-rest-after-pause.md)
+- [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)
 - [TTL nodes took memory with no bound](bug-new-ttl-nodes-filled-memory.md)
 - [`shard split` failed while the split went on](bug-split-fails-while-it-goes-on.md)
+- [The storm's test ran out of time on a busy machine](bug-test-storm-quadratic.md)
 - [Tests that failed on a busy machine](bug-tests-on-a-busy-machine.md)

@@ -33,6 +33,7 @@ restart would draw another.
 The last commit is *written again* at recovery, not only synced: after a failed sync the kernel
 takes the pages for clean. A restart always begins a new file, so that the pieces of two torn
 commits at one address can never add up.
+(That was not enough on ext4, and is no longer done: see [A1](bug-a1-failed-sync.md).)
 
 ## Seals and tails live in the manifest
 The first plan was a checkpoint at the head of each file. But only a list kept elsewhere can show

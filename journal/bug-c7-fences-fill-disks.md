@@ -20,7 +20,7 @@ Both were seen to fail before the fix.
 
 We also had e51ed8b fill three disks with the script's flood, and started the new build on them. At first the sweep ran at full speed,
 and in four runs of seven a replica was still out when we last looked. A deletion is as large as its lock, and left the store no room to compact. Now it pauses while a
-disk is short, and [a second bug](bug-new-reclaim-holds-store.md) is mended. Every run since came back with its data, in about 20 s
+disk is short, and [a second bug](bug-new-reclaim-holds-store.md) is mended. Every run since came back with its data, in 20 to 45 s
 once the table was dropped. On disks that full a replica may still run out of space for a moment, and start over by itself.
 
 ## Cost

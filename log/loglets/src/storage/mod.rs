@@ -150,7 +150,8 @@ impl Storage {
         Ok(())
     }
 
-    /// Changes when the disk is found empty, or has lost something and cannot tell what.
+    /// Changes when the disk is found empty, or has lost something and cannot tell what. It keeps
+    /// its origin if the disk is found to be an older copy of itself.
     pub fn disk_id(&self) -> DiskId {
         *self.shared.disk_id.lock()
     }
@@ -244,5 +245,9 @@ async fn recover(
     let recovered = recovery::recover(&host, owner).await?;
     let shared = Arc::new(Shared::new(host, settings, recovered));
     let preparer = upkeep::Rotation::first_turn(shared.clone()).await?;
+    {
+        let state = shared.state.lock();
+        state.reach.set(state.files.next_commit_address());
+    }
     Ok((shared, preparer))
 }

@@ -16,11 +16,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use bytes::Bytes;
-use stratum_host::{Disk, Host};
+use stratum_host::{Disk, File, Host};
 use stratum_types::{DataOwner, DiskId};
 
 use super::format::{self, FileNumber, Found, Listed, Manifest, Salt};
-use super::lineage::Lineage;
+use super::lineage::{Lineage, Reach};
 use super::state::{Files, LogFile, State};
 
 /// Nothing of this may be shown until a new manifest is saved, since the ID may be new.
@@ -65,6 +65,7 @@ impl Recovery {
         if let Some(manifest) = &manifest {
             manifest.stamp.map_or(Ok(()), |stamp| self.owner.check("log/manifest", stamp))?;
             self.state.loglet_states = manifest.loglet_states.clone();
+            self.state.reach = Reach::of(disk, manifest.disk_id);
         }
         for &number in &present {
             match listed.map(|files| files.get(&number)) {
@@ -73,9 +74,13 @@ impl Recovery {
             }
         }
         self.settle_latest()?;
+        // The writer was in one of these. A commit that it cut off must not return after later ones.
+        for Scanned { file, .. } in self.files.values().rev().take(2) {
+            cut_durably(&*file.handle, file.handle.size()?)?;
+        }
 
         let lost_commits = self.count_lost_bytes();
-        let disk_id = match &manifest {
+        let mut disk_id = match &manifest {
             None if present.is_empty() => DiskId(self.host.random()),
             None => self.new_identity("storage.manifest_lost", "the manifest"),
             Some(manifest) if manifest.files.keys().any(|number| !present.contains(number)) => {
@@ -88,6 +93,15 @@ impl Recovery {
         let next = used.max().map_or(FileNumber(1), |&last| last + 1);
         let files = self.files.into_iter().map(|(number, scanned)| (number, scanned.file));
         self.state.files = Files::recovered(files.collect(), next);
+        self.state.reach = Reach::of(disk, disk_id);
+        if self.state.reach.is_beyond(&self.state.files) {
+            self.host.mark("storage.rollback_found");
+            tracing::error!(
+                "the log's files lack what this machine acknowledged, so the data folder is an \
+                 older copy; this node has no say in where its logs end until it has caught up"
+            );
+            disk_id = disk_id.after_rollback(self.host.random());
+        }
         let watermark = disk.watermark("log");
         let found = manifest.filter(|it| it.disk_id == disk_id).map(|it| it.lineage);
         let recovered = self.state.files.iter().map(|(_, file)| file.listed);
@@ -143,14 +157,10 @@ impl Recovery {
                 self.host.mark("storage.torn_commit_dropped");
                 return Ok(());
             }
-            // It may be only in the page cache. If its sync failed, neither another sync nor writing
-            // it again need save it. But then it was never acknowledged.
-            self.host.mark("storage.last_commit_checked");
-            let (path, bytes) =
-                (commit.address.file.path(), commit.address.byte..commit.end().byte);
-            if self.host.disk().read_durable(&path, bytes)? != commit.stored {
+            if !is_durable(&self.host, &commit, &self.state.reach)? {
                 self.host.mark("storage.unsaved_commit_dropped");
-                return Ok(());
+                // Or the next recovery might be unable to read the file.
+                return cut_durably(&*scanned.file.handle, commit.address.byte);
             }
             scanned.file.listed.end = commit.end().byte;
         }
@@ -188,6 +198,24 @@ impl Recovery {
         );
         DiskId(self.host.random())
     }
+}
+
+/// The last commit may be only in the page cache. If its sync failed, neither another sync nor
+/// writing it again need save it. But then it was never acknowledged.
+fn is_durable(host: &Host, commit: &Found, reach: &Reach) -> io::Result<bool> {
+    host.mark("storage.last_commit_checked");
+    let (start, end) = (commit.address, commit.end());
+    match host.disk().read_durable(&start.file.path(), start.byte..end.byte) {
+        Ok(saved) => Ok(saved == commit.stored),
+        // The fault may be a passing one, so only the machine can say that nothing is lost.
+        Err(_) if reach.get().is_some_and(|acknowledged| acknowledged < end) => Ok(false),
+        Err(error) => Err(error),
+    }
+}
+
+fn cut_durably(file: &dyn File, size: u64) -> io::Result<()> {
+    file.truncate(size)?;
+    file.sync()
 }
 
 fn list_files(disk: &dyn Disk) -> io::Result<BTreeSet<FileNumber>> {

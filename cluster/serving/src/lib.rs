@@ -51,6 +51,8 @@ pub use limits::{PATIENCE, over_budget};
 pub use pinned::Pinned;
 pub use propose::Proposing;
 pub use read::Query;
-pub use read_all::{KeyRange, Listing, PAGE_BYTES_MAX, PAGE_ITEMS_MAX, Page};
+pub use read_all::{
+    CURSOR_EXTRA_BYTES_MAX, KeyRange, Listing, PAGE_BYTES_MAX, PAGE_ITEMS_MAX, Page,
+};
 pub use served::Served;
 pub use watch::{Batch, Batches, Cause, Change, Scope, WatchOptions, Watchable};

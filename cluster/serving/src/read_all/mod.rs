@@ -17,6 +17,7 @@ use stratum_stack::{
 };
 use stratum_types::wire::Wire;
 
+pub use self::cursor::CURSOR_EXTRA_BYTES_MAX;
 use self::cursor::Stamp;
 use self::share::{Room, Share, ShareQuery};
 use crate::Served;
@@ -120,7 +121,7 @@ impl<D: Database> Served<D> {
                 false => self.merged_shares(&dataset, query).await?,
             };
             let last = items.last().map(|(position, _)| &position[..]);
-            let next = next.map(|next| stamp_of(&dataset).cursor(last, &next));
+            let next = next.map(|next| stamp_of(&dataset).cursor(&query.from, last, &next));
             Ok(Page { items: items.into_iter().map(|(_, item)| item).collect(), next })
         };
         self.with_dataset(name, read).await

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use prost::Message;
 use stratum_frontend::count_fields;
+use stratum_serving::CURSOR_EXTRA_BYTES_MAX;
 use stratum_table_api::limits::{
     INDEXED_COLUMN_NAME_BYTES_MAX, KEY_BYTES_MAX, MUTATIONS_MAX, ROW_BYTES_MAX,
     TABLE_NAME_BYTES_MAX, WRITE_BYTES_MAX, WRITE_COLUMNS_MAX,
@@ -85,7 +86,7 @@ pub(super) fn not_a_page() -> Failure {
 
 pub(super) fn page(page: &[u8]) -> Checked {
     // Two keys, and an indexed value with every byte escaped.
-    if page.len() > 3 * KEY_BYTES_MAX { Err(not_a_page()) } else { Ok(()) }
+    if page.len() > 3 * KEY_BYTES_MAX + CURSOR_EXTRA_BYTES_MAX { Err(not_a_page()) } else { Ok(()) }
 }
 
 pub(super) fn indexed_column(name: &str) -> Checked {

@@ -22,7 +22,7 @@ only on a replica with a job. Deleting came before the snapshot, and its failure
   count, so one stands for those before it. A snapshot is finished only once the log is shipped up to it, so there is such an entry.
   A shard that is behind its archive ships nothing, and says why. Once past it, it starts anew, after a hole that no restore crosses.
 
-If the log is trimmed exactly to the archive's end there is nothing to compare, and it is trusted: the backup's pin leaves it so.
+If the log is trimmed exactly to the archive's end there is nothing to compare: see below.
 Objects whose contents rot are still found only by `backup verify`.
 
 ## Tests
@@ -34,3 +34,18 @@ Each was seen to fail on the old code. In `replica/layers/tests/backup.rs`:
 ## Cost
 Two small reads of the archive for each shard and round, and a listing every sixtieth. A new leader reads the last segment.
 A snapshot is finished up to one round later. `backup wait` lists each shard once. No format changed.
+
+## Attacked
+- **Run, and broken.** A shard that had gone back, and whose log was trimmed exactly to the archive's end, was joined to the lost
+  history, and every later moment was restored wrong. Now such a leader trusts the archive only if it has heard, since it started, that
+  this log was shipped up to there. Otherwise it takes a new snapshot before it counts as up to date.
+  `a_shard_that_has_gone_back_and_is_trimmed_to_the_archives_very_end_is_restored_as_it_is` failed before that.
+  `a_new_leader_of_an_idle_shard_takes_no_snapshot` guards the cost, which is a snapshot when all replicas of an idle shard restart.
+- **Still open, in that same coincidence.** The moments between the rollback and the new snapshot are given from the old history, and a
+  leader that fails during that snapshot leaves the next one trusting. Refusing those moments would put a hole in the backup at every
+  restart of an idle shard. Keeping the last entry in the log would do, but `Trim` gives up on a pin that stays behind.
+- **Run, and held.** Twelve `backup wait`s under writes and across four splits took 3 to 7 s, and `verify` passed each moment. With 120,000
+  more segments in a folder, one took 4 s. No bucket of that size was tried.
+- **Read.** Refused deletes show in the log and in `stratum_backup_failures`, but not in status. That stays: a bucket may refuse them on
+  purpose, and no restore is harmed. But if one keeps the note of a split that `recover` has undone, later moments may be refused,
+  and `backup wait` does not look at those notes.

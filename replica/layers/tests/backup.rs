@@ -313,3 +313,40 @@ fn a_shard_that_has_gone_back_is_never_joined_to_the_history_that_it_lost() {
         });
     }
 }
+
+#[test]
+fn a_shard_that_has_gone_back_and_is_trimmed_to_the_archives_very_end_is_restored_as_it_is() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 10).await;
+        sim.sleep(2 * SECOND).await;
+        let end = rig.shard.log.tail();
+        (1..=3).for_each(|node| rig.shard.machine(node).wipe());
+        rig.shard = TestShard::start(&sim, 3, stack).await;
+        rig.rung.clear();
+        while rig.shard.log.tail() < end {
+            rig.rung.push(send(&rig.shard, 1, Command::Ring(0)).await);
+        }
+        sim.sleep(5 * SECOND).await;
+        assert_eq!(rig.shard.log.trimmed(), end);
+
+        (1..=3).for_each(|node| rig.assign(node));
+        rig.write_for(1, 10).await;
+        rig.check_restore(rig.rung[rig.rung.len() - 20]).await;
+    });
+}
+
+#[test]
+fn a_new_leader_of_an_idle_shard_takes_no_snapshot() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        sim.sleep(10 * SECOND).await;
+        assert_eq!(rig.shard.log.trimmed(), rig.shard.log.tail());
+        rig.shard.log.set_leader(NodeId(2));
+        sim.sleep(10 * SECOND).await;
+        assert_eq!(rig.catalog().await.windows().len(), 1);
+    });
+}

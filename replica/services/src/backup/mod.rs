@@ -68,6 +68,9 @@ impl Message for Shipped {
 pub struct Backup {
     context: Context<Self>,
     job: watch::Sender<Option<Job>>,
+    /// Up to where some leader has shipped this job's log, as this replica last heard since it
+    /// started.
+    heard_shipped: watch::Sender<Position>,
     /// While this replica leads: when the archive should next be up to date.
     due: Mutex<Option<Instant>>,
     /// Since when each other part that a restore needs has been failing.
@@ -77,7 +80,8 @@ pub struct Backup {
 impl Backup {
     pub fn new(context: Context<Self>) -> Self {
         let (due, held_up) = Default::default();
-        Self { context, job: watch::Sender::new(None), due, held_up }
+        let heard_shipped = watch::Sender::new(Position::ZERO);
+        Self { context, job: watch::Sender::new(None), heard_shipped, due, held_up }
     }
 
     /// How far the archive is behind its schedule. Only the replica that ships knows.
@@ -114,10 +118,10 @@ impl Backup {
     /// Every replica pins what is not shipped yet, so that a failover leaves no hole. The pin is a
     /// request: whoever trims gives up on one that does not move.
     async fn keep_pinning(&self) {
-        let (told, shipped) = watch::channel(Position::ZERO);
+        let told = self.heard_shipped.clone();
         let _hearing = self.context.peers().on(move |_, Shipped(at)| _ = told.send_replace(at));
         loop {
-            let needed = self.context.log().trimmed().max(*shipped.borrow());
+            let needed = self.context.log().trimmed().max(*self.heard_shipped.borrow());
             let _pin = self.context.view().is_ok().then(|| self.context.pin(needed));
             self.context.host().sleep(TICK).await;
         }
@@ -171,6 +175,7 @@ impl Service for Backup {
         loop {
             let job = jobs.borrow_and_update().clone();
             self.forget_delay();
+            self.heard_shipped.send_replace(Position::ZERO);
             let working = async {
                 let Some(job) = &job else { return std::future::pending().await };
                 futures::join!(self.keep_pinning(), self.ship_while_leading(job));

@@ -28,9 +28,9 @@ impl Backup {
     pub(super) async fn ship(&self, job: &Job) -> Result<Infallible, BackupError> {
         job.vault.check().await?;
         let catalog = Catalog::read(&job.vault, job.shard).await?;
-        let from = self.starting_point(job, &catalog).await?;
+        let (from, is_certain) = self.starting_point(job, &catalog).await?;
         let forks = self.noted_forks(job, &catalog).await?;
-        let mut latest = catalog.bases.last().copied();
+        let mut latest = catalog.bases.last().copied().filter(|_| is_certain);
         if let Some(base) = latest
             && !is_there(catalog.check_from(&job.vault, base, from).await)?
         {
@@ -47,7 +47,13 @@ impl Backup {
 
     /// Positions alone do not tell that the archive has this log: after more rollbacks than are
     /// tolerated, a shard gives them to other entries. Those must never follow on from the old.
-    async fn starting_point(&self, job: &Job, catalog: &Catalog) -> Result<Position, BackupError> {
+    ///
+    /// It also says whether it could tell. If not, the present needs a base of its own.
+    async fn starting_point(
+        &self,
+        job: &Job,
+        catalog: &Catalog,
+    ) -> Result<(Position, bool), BackupError> {
         let mut position = self.context.barrier().await?.position();
         let trimmed = self.context.log().trimmed();
         if let Some(end) = catalog.end().filter(|&end| end >= trimmed) {
@@ -58,9 +64,12 @@ impl Backup {
                         .into(),
                 ));
             }
-            // The pin stops trimming just there, and nothing else would.
-            if end == trimmed || self.has_last_entry_of(job, catalog, end).await? {
-                return Ok(end);
+            // No entry is left to compare. That is usual when idle, and so must leave no hole.
+            if end == trimmed {
+                return Ok((end, *self.heard_shipped.borrow() == end));
+            }
+            if self.has_last_entry_of(job, catalog, end).await? {
+                return Ok((end, true));
             }
             tracing::warn!("the backup of {} may be of another history; starting anew", job.shard);
             while position <= end + 1 {
@@ -69,7 +78,7 @@ impl Backup {
             }
         }
         // One entry early, so that the next leader has one to compare.
-        Ok(just_before(position).max(trimmed))
+        Ok((just_before(position).max(trimmed), true))
     }
 
     /// Entries carry their time and their proposer's numbers, so one stands for all before it.

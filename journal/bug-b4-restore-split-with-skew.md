@@ -20,3 +20,8 @@ they differ. That comes after the nodes were written to, and they must be emptie
 
 ## Cost
 Up to one more round of moments is refused before a split. One new small object for each split, which e51ed8b ignores.
+
+## Attacked
+- **Run, and broken.** `restore --dir` took the new refusal, which comes after `verify`, for a delay, and tried for ever. It now fails on
+  any refusal that says the request is bad. The test above has that case too, which failed before.
+- **Run, and held.** Every moment that `backup wait` printed around four splits could still be restored afterwards.

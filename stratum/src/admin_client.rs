@@ -7,7 +7,7 @@ use anyhow::{anyhow, bail};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_tls::{Dialer, Pems};
-use ureq::http::Response;
+use ureq::http::{Response, StatusCode};
 use ureq::tls::{ClientCert, PemItem, PrivateKey, TlsConfig, parse_pem};
 use ureq::{Agent, Body};
 
@@ -18,6 +18,11 @@ const CONNECT_WAIT: Duration = Duration::from_secs(1);
 const GET_WAIT: Duration = Duration::from_secs(2);
 /// A stream of lines ends after this long, so that none can hang its reader for good.
 const STREAM_TIME_MAX: Duration = Duration::from_secs(60);
+
+/// A refusal that asking again will not change.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct BadRequest(String);
 
 /// Uses the first of its nodes that answers.
 #[derive(Clone)]
@@ -99,6 +104,9 @@ impl AdminClient {
         for address in &self.addresses {
             match request(format!("{}://{address}{path}", self.scheme)) {
                 Ok(response) if response.status().is_success() => return Ok(response.into_body()),
+                Ok(response) if response.status() == StatusCode::BAD_REQUEST => {
+                    bail!(BadRequest(read_text(response.into_body())?.trim().into()))
+                }
                 Ok(response) => bail!("{}", read_text(response.into_body())?.trim()),
                 Err(error) => {
                     failure = anyhow!("no node answers; is the cluster up? ({address}: {error})")

@@ -16,7 +16,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 
 use self::processes::Process;
 use super::init::founding;
-use crate::admin_client::AdminClient;
+use crate::admin_client::{AdminClient, BadRequest};
 use crate::cluster_file::{ClusterFile, DEFAULT_PATH, NodeEntry};
 use crate::commands::runtime;
 use crate::node::config::{Config, Port};
@@ -177,7 +177,11 @@ fn found(
     match restoration {
         None => keep_trying("the founding", || first.post::<()>("/v1/init", &founding)),
         Some(from) => {
-            keep_trying("the restore", || first.post::<Restored>("/v1/restore", &from).map(drop))
+            let restore = || match first.post::<Restored>("/v1/restore", &from) {
+                Err(why) if !why.is::<BadRequest>() => Err(why),
+                answer => Ok(answer),
+            };
+            keep_trying("the restore", restore).context("the restore was refused")?;
         }
     }
     Ok(File::create(marker)?.sync_all()?)

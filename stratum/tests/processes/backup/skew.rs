@@ -2,14 +2,16 @@
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 use std::sync::Arc;
 
 use serde_json::Value;
+use stratum_lab::scratch_cluster::ScratchCluster;
 use stratum_services::backup::{MemoryArchive, Vault};
 use tempfile::TempDir;
 
 use super::{empty_node, files_in, launch, wait, words};
-use crate::{complaint, printed};
+use crate::{PROGRAM, complaint, printed};
 
 /// Leaves them as a home shard would whose clock had gone an hour ahead after its first look.
 async fn put_copies_ahead(folder: &Path) {
@@ -54,4 +56,9 @@ fn no_shard_is_restored_to_after_a_split_with_a_map_from_before_it() {
     for _twice in 0..2 {
         assert!(complaint(&new, &words(&restoring)).contains("further from that split"));
     }
+    // It fails too, and does not keep trying, where it starts the nodes itself.
+    let mut restoring = Command::new(PROGRAM);
+    restoring.args(words(&format!("restore {place} --at {after}")));
+    let why = ScratchCluster::launch(restoring, 1).err().unwrap();
+    assert!(format!("{why:#}").contains("the restore was refused"), "{why:#}");
 }

@@ -55,6 +55,15 @@ class Calls(unittest.TestCase):
         found = self.table.get_many(("p", f"{n:04}") for n in range(1501))
         self.assertEqual([row and row["n"] for row in found], [*range(1500), None])
 
+    def test_a_scan_does_not_go_on_in_a_later_table_of_its_name(self) -> None:
+        self.table.write("p", Put("a", {}), Put("b", {}))
+        rows = self.table.scan("p", page_size=1)
+        next(rows)
+        self.client.drop_table(self.table.name)
+        self.client.create_table(self.table.name)
+        with self.assertRaises(stratum.Invalid):
+            next(rows)
+
     def test_tables_are_described_and_dropped(self) -> None:
         self.table.create_index("n")
         self.table.configure_feed(60)

@@ -107,21 +107,34 @@ impl Table {
         stream::iter(keys).map(|key| self.get(key)).buffered(GETS_AT_ONCE).try_collect().await
     }
 
-    pub async fn page(&self, Scan(scan): Scan) -> Result<Page, Error> {
+    pub async fn page(&self, scan: Scan) -> Result<Page, Error> {
+        Ok(self.page_and_table_id(scan).await?.0)
+    }
+
+    /// A node of the first release gives no ID.
+    async fn page_and_table_id(&self, Scan(scan): Scan) -> Result<(Page, Option<u32>), Error> {
         match self.read(Request::Scan(pb::ScanRequest { table: self.name(), ..scan })).await? {
-            Response::Scan(page) => Ok(Page { rows: rows(page.rows), next: page.next }),
+            Response::Scan(page) => {
+                let id = Some(page.table_id).filter(|&id| id != 0);
+                Ok((Page { rows: rows(page.rows), next: page.next }, id))
+            }
             _ => Err(Error::Refused(WRONG_KIND.into())),
         }
     }
 
-    /// Every page's rows. Each page is from an instant of its own.
+    /// Every page's rows. Each page is from an instant of its own. It fails if the table is dropped
+    /// meanwhile, even if another takes its name.
     pub fn scan(&self, scan: Scan) -> impl Stream<Item = Result<Row, Error>> {
-        let pages = stream::try_unfold(Some(scan), move |scan| async move {
-            let Some(scan) = scan else { return Ok(None) };
-            let Page { rows, next } = self.page(scan.clone()).await?;
+        let pages = stream::try_unfold(Some((scan, None)), move |rest| async move {
+            let Some((scan, first_id)) = rest else { return Ok(None) };
+            let (Page { rows, next }, id) = self.page_and_table_id(scan.clone()).await?;
+            if first_id.zip(id).is_some_and(|(first, id)| first != id) {
+                let why = "the table has been dropped and made again; scan it anew";
+                return Err(Error::Invalid(why.into()));
+            }
             Ok(Some((
                 stream::iter(rows.into_iter().map(Ok)),
-                next.map(|next| scan.after_page(next)),
+                next.map(|next| (scan.after_page(next), first_id.or(id))),
             )))
         });
         pages.try_flatten()

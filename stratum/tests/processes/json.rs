@@ -1,12 +1,17 @@
 //! Tables over HTTP, as `curl` sees them.
 
 use std::io::{BufRead, BufReader};
+use std::pin::pin;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 
 use anyhow::ensure;
+use futures::StreamExt;
 use serde_json::{Value, json};
+use stratum_client::{Client, Error, Scan};
 use stratum_lab::scratch_cluster::{ScratchCluster, eventually};
 use stratum_tls::Files;
+use tokio::runtime::Runtime;
 
 use crate::start;
 
@@ -257,6 +262,38 @@ fn a_page_is_not_taken_by_another_cluster_or_by_a_later_table_of_its_name() {
     curl.ok("DELETE tables/t");
     fill(&curl);
     requests.iter().for_each(|request| curl.fails(request, 400, "first page"));
+}
+
+#[test]
+fn a_scan_of_a_partition_does_not_go_on_in_a_later_table_of_its_name() {
+    let (cluster, runtime) = (start(1, &[]), Runtime::new().unwrap());
+    let (curl, _entered) = (Curl::new(&cluster, "root"), runtime.enter());
+    fill(&curl);
+    let first = "GET tables/t/rows/p?limit=1";
+    let second = format!("{first}&page={}", curl.token(first, "next"));
+    let client = Client::new([&cluster.file.nodes[0].table]).unwrap();
+    let table = client.table("t").within(Duration::from_secs(120));
+    let mut rows = pin!(table.scan(Scan::of("p").page_rows(1)));
+    runtime.block_on(rows.next()).unwrap().unwrap();
+
+    curl.ok("DELETE tables/t");
+    fill(&curl);
+    let row = runtime.block_on(rows.next()).unwrap();
+    assert!(matches!(row, Err(Error::Invalid(_))), "{row:?}");
+    curl.fails(&second, 400, "first page");
+}
+
+#[test]
+fn a_page_goes_on_between_keys_that_differ_only_by_a_zero() {
+    let cluster = start(1, &[]);
+    let curl = Curl::new(&cluster, "root");
+    curl.ok("PUT tables/t");
+    let long = "s".repeat(2000);
+    for end in ["", "%00", "%00%00"] {
+        curl.ok(&format!("PUT tables/t/rows/{long}/{long}{end} {{}}"));
+    }
+    let expected = ["", "\0", "\0\0"].map(|end| format!("{long}{end}"));
+    assert_eq!(curl.sorts("tables/t/rows?limit=1"), expected);
 }
 
 #[test]

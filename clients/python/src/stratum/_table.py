@@ -81,8 +81,12 @@ class Table:
         request = pb.ScanRequest(table=self.name, limit=page_size, backward=backward)
         request.partition, request.to = to_bytes(partition), to_bytes(stop)
         setattr(request, "from", to_bytes(start))
+        table_id = 0
         while True:
             page = self._read("Scan", request, pb.ScanResponse, request.partition)
+            table_id = table_id or page.table_id
+            if page.table_id not in (0, table_id):
+                raise Invalid("the table has been dropped and made again; scan it anew")
             yield from map(from_row, page.rows)
             if not page.HasField("next"):
                 return

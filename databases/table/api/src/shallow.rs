@@ -26,8 +26,8 @@ impl reply::Response {
         use pb::reply::Response as Decoded;
         Ok(match self {
             Self::Get(get) => Decoded::Get(pb::GetResponse { row: row(get.row)? }),
-            Self::Scan(scan) => {
-                Decoded::Scan(pb::ScanResponse { rows: rows(scan.rows)?, next: scan.next })
+            Self::Scan(ScanResponse { rows: encoded, next, table_id }) => {
+                Decoded::Scan(pb::ScanResponse { rows: rows(encoded)?, next, table_id })
             }
             Self::Write(WriteResponse { applied, version, rows: encoded }) => {
                 Decoded::Write(pb::WriteResponse { applied, version, rows: rows(encoded)? })

@@ -14,6 +14,7 @@ const REPLY_SCAN: u32 = 3;
 /// In a `GetResponse` and in a `ScanResponse`.
 const RESPONSE_ROW: u32 = 1;
 const RESPONSE_NEXT: u32 = 2;
+const RESPONSE_TABLE_ID: u32 = 8;
 
 /// A read of one partition.
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,7 +51,9 @@ impl Read {
             (Found::Row(row), Rows::One { sort }) => {
                 reply_to_get(tag, (&self.partition, sort), row, outbox);
             }
-            (Found::Page(page), _) => reply_to_scan(tag, &self.partition, &page, outbox),
+            (Found::Page(page), _) => {
+                reply_to_scan(tag, self.table, &self.partition, &page, outbox)
+            }
             (Found::Row(_), Rows::Range { .. }) => unreachable!("a scan finds a page"),
         }
     }
@@ -95,15 +98,23 @@ fn reply_to_get(
     }
 }
 
-fn reply_to_scan(tag: u64, partition: &[u8], Page { rows, next }: &Page, outbox: &mut Outbox) {
+fn reply_to_scan(
+    tag: u64,
+    table: DatasetId,
+    partition: &[u8],
+    Page { rows, next }: &Page,
+    outbox: &mut Outbox,
+) {
     let length = rows.iter().map(|(sort, row)| row_field_size(partition, sort, row)).sum::<usize>()
-        + next.as_ref().map_or(0, |next| fields::size(next.len()));
+        + next.as_ref().map_or(0, |next| fields::size(next.len()))
+        + fields::integer_size(table.0.into());
     let out = outbox.begin(tag, fields::size(length));
     fields::begin(REPLY_SCAN, length, out);
     rows.iter().for_each(|(sort, row)| put_row_field(partition, sort, row, out));
     if let Some(next) = next {
         fields::put(RESPONSE_NEXT, next, out);
     }
+    fields::put_integer(RESPONSE_TABLE_ID, table.0.into(), out);
 }
 
 fn row_field_size(partition: &[u8], sort: &[u8], row: &StoredRow) -> usize {

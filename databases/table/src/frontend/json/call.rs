@@ -21,6 +21,8 @@ const ITEM_TIME: Duration = Duration::from_micros(1);
 /// Parsed, an item of three bytes takes hundreds.
 const ITEM_BYTES: usize = 256;
 
+pub(super) const AS_GIVEN: &str = "just as an earlier answer had it";
+
 pub(super) struct Call {
     pub service: Service,
     pub table: String,
@@ -74,9 +76,7 @@ impl Call {
 
     /// A page, a cursor or a session.
     pub fn token(&mut self, name: &str) -> Result<Option<Bytes>, Failed> {
-        self.parsed(name, "just as an earlier answer had it", |it| {
-            Some(hex::decode(it).ok()?.into())
-        })
+        self.parsed(name, AS_GIVEN, |it| Some(hex::decode(it).ok()?.into()))
     }
 
     /// `name=text`, or `name:=JSON`.
@@ -88,7 +88,7 @@ impl Call {
         parsed.transpose().map_err(|why| invalid(format!("`{name}` {why}")))
     }
 
-    fn parsed<T>(
+    pub fn parsed<T>(
         &mut self,
         name: &str,
         what: &str,

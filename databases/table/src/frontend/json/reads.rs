@@ -8,6 +8,7 @@ use stratum_table_api::json::parse_key;
 use stratum_table_api::pb::{self, Key};
 use stratum_table_api::shallow::{RowsPage, ScanResponse, table_store_server::TableStore};
 
+use super::call::AS_GIVEN;
 use super::rows::Row;
 use super::{Answer, Call, Failed, invalid, reply};
 
@@ -63,11 +64,25 @@ pub(super) async fn scan(mut call: Call, partition: Bytes) -> Answer {
         limit: call.number("limit")?.unwrap_or(0),
         backward: call.flag("backward")?,
     };
-    if let Some(page) = call.token("page")?.filter(|page| !page.is_empty()) {
-        *(if scan.backward { &mut scan.to } else { &mut scan.from }) = page;
+    let (bound, first_id) = call.parsed("page", AS_GIVEN, parse_scan_page)?.unwrap_or_default();
+    if !bound.is_empty() {
+        *(if scan.backward { &mut scan.to } else { &mut scan.from }) = bound;
     }
-    let ScanResponse { rows, next } = call.service.scan(call.request(scan)?).await?.into_inner();
-    page(&call, RowsPage { rows, next }).await
+    let ScanResponse { rows, next, table_id } =
+        call.service.scan(call.request(scan)?).await?.into_inner();
+    if first_id.is_some_and(|id| id != table_id) {
+        return Err(invalid(
+            "the table has been dropped and made again; begin with the first page",
+        ));
+    }
+    let next = next.map(|next| format!("{}-{table_id}", hex::encode(next)));
+    reply(Page { next, rows: call.pace_rows(rows).await })
+}
+
+/// A sort key, and the table's ID unless the first release gave the page.
+fn parse_scan_page(page: &str) -> Option<(Bytes, Option<u32>)> {
+    let (sort, id) = page.split_once('-').map_or((page, None), |(sort, id)| (sort, Some(id)));
+    Some((hex::decode(sort).ok()?.into(), id.map(str::parse).transpose().ok()?))
 }
 
 pub(super) async fn scan_table(mut call: Call) -> Answer {

@@ -14,3 +14,6 @@ It means never there too.
 
 ## Cost
 None.
+
+## Attacked
+Read only. Nothing was found.

@@ -20,3 +20,10 @@ Rust's parser rounds to infinity. Options were decoded as a form's. An index ord
 ## Cost
 A client that wrote a space in an option as `+` must write `%20`. A query for NaN passes over the index's other reals, and has a
 new field, so it fails at a replica of e51ed8b. Other queries are sent as before.
+
+## Attacked
+- **Run.** A query for NaN, with pages from both builds, lost its row. That was the page's cursor: see `bug-b5-page-of-another-table.md`.
+- **Read.** An old replica that is forwarded such a query keeps the connection. Jobs are decoded inside their batch, so it refuses that
+  job and the client's later ones in the batch, and the next replica is tried.
+- **Read.** Nothing of ours sends a `+`. The console puts only a page and a number in options, the clients use gRPC, and no example
+  in the documents has one. A program that uses `urlencode` on a text with a space gets the refusal, which says what to write.

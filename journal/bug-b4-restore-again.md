@@ -24,3 +24,11 @@ its kill may come late. It checks the rows as before.
 ## Cost
 `POST /v1/restore` answers `"now"` or `"earlier"`, and no longer `null`, so the command must be as new as the nodes. A restore that
 e51ed8b began cannot be finished by this build: empty the nodes, and give it again.
+
+## Attacked
+Both scripts were run again, and pass. The rest was read. An attempt that dies between its grants and its last register, and is given
+again after a right was revoked, still revives that right. The guide says to keep clients away until a restore has ended.
+
+`a_large_restore_onto_more_nodes_can_be_given_again_after_they_were_all_killed` is as strict as it was. "Already ended" is said only where
+the old build said "Restored" and did nothing, which the test took too. Its kill, its workload and its checks of rows, health and
+checksums are the same, so a restore that claimed its end too early would fail it.

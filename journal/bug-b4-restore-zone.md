@@ -14,3 +14,6 @@ The zone is taken off first. `Z`, none and `+HH:MM` or `-HH:MM` are obeyed, and 
 
 ## Cost
 None.
+
+## Attacked
+Read only. Nothing was found.

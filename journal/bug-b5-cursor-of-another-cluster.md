@@ -18,3 +18,6 @@ upgrade. A watch that runs has a new one within two seconds.
 
 ## Cost
 None. Cursors and messages have the same shape.
+
+## Attacked
+The script was run again, and passes. The rest was read: splits, restores, and the step from one format to the next. Nothing was found.

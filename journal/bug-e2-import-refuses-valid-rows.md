@@ -19,3 +19,10 @@ Not changed: a client's own write of 10,000 mutations can still be too much work
 
 ## Cost
 The import copies each write's rows once more. That was not measured.
+
+## Attacked
+The import's fix was read, and nothing was found.
+
+A client's own write of 10,000 tiny rows was run. With one index it is taken. With two it is rejected once it replaces rows, and with
+sixteen at once. **This is still open.** Such a write may have to read 10 GB of old rows and change 320,000 entries, all in one step, while a command's
+bound is what keeps one client from stalling a shard. A higher bound would only move the failure, and no attempt was made.

@@ -16,6 +16,7 @@ mod java;
 mod json;
 mod kv;
 mod log;
+mod long_cursors;
 mod members;
 mod node;
 mod ns;

@@ -14,6 +14,8 @@ use super::Scope;
 /// Far more than a dataset has shards. A span takes fifty times as much memory as a made-up one
 /// takes of a request.
 const SPANS_MAX: usize = 1 << 14;
+/// Each span that is being listed has a key here, and a cursor should fit in a URL.
+const KEY_BYTES_MAX: usize = 8 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Cursor {
@@ -82,6 +84,17 @@ impl Cursor {
         self.spans.values().all(|span| span.progress.after.is_some())
     }
 
+    /// Whether one more span may be part of the way through its listing.
+    pub fn has_room_for_a_key(&self) -> bool {
+        self.spans.values().map(|span| span.progress.key_bytes()).sum::<usize>() < KEY_BYTES_MAX
+    }
+
+    /// Whether this `progress` of a span would put a key in the cursor that it has no room for.
+    pub fn is_too_full_for(&self, first: u64, progress: &Progress) -> bool {
+        let adds_key = self.spans[&first].progress.is_before_listing() && progress.key_bytes() > 0;
+        adds_key && !self.has_room_for_a_key()
+    }
+
     /// Checks that a client's cursor can take the place of a `new` one.
     pub fn check(&self, new: &Self) -> Result<(), Failure> {
         let is_same_dataset = self.scope.dataset == new.scope.dataset;
@@ -107,10 +120,20 @@ impl Cursor {
     }
 }
 
+impl Progress {
+    pub fn is_before_listing(&self) -> bool {
+        self.list_from.as_ref().is_some_and(Bytes::is_empty)
+    }
+
+    fn key_bytes(&self) -> usize {
+        self.list_from.as_ref().map_or(0, Bytes::len)
+    }
+}
+
 impl Span {
     /// The size of the keys in a job for this span.
     pub fn bytes(&self, scope: &Scope) -> usize {
-        scope.prefix.len() + self.progress.list_from.as_ref().map_or(0, Bytes::len)
+        scope.prefix.len() + self.progress.key_bytes()
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a watch needs of a database.
 
 use std::ops::{ControlFlow, RangeInclusive};
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,11 @@ pub trait Watchable: Database + Sized {
         Self::retention_of(&scope.prefix)
             .ok_or_else(|| Abort::Rejected(FailureKind::Invalid.because(why)))?;
         Ok(ChangeLog::of::<Self>(scope.dataset).versions(view)?)
+    }
+
+    /// How long the history keeps a write, if that is a fixed time.
+    fn retention(_view: &View, scope: &Scope) -> Result<Option<Duration>, Fault> {
+        Ok(Self::retention_of(&scope.prefix))
     }
 
     /// Shows `visit` each write to the scope's hashes after a version, in order, until it breaks

@@ -167,6 +167,8 @@ struct Watch<D: Watchable> {
     jobs: FutureSet<(u64, Result<Fetched, Failure>)>,
     /// The spans whose last stretch was large, or would have been. Their next may be too.
     busy: BTreeSet<u64>,
+    /// The spans whose listing waits for room in the cursor. They have no job, and the rest do.
+    queued: Vec<u64>,
     /// The turn of the last batch, which has been sent once the next is asked for.
     sending: Option<Task>,
     /// The spans that have not yet been read to their end by this watch.
@@ -210,6 +212,7 @@ impl<D: Watchable> Watch<D> {
             batch_size: options.batch_size.clamp(1, BATCH_WRITES_MAX),
             jobs: FutureSet::default(),
             busy: BTreeSet::new(),
+            queued: Vec::new(),
             sending: None,
             last_batch: None,
             served,
@@ -254,8 +257,13 @@ impl<D: Watchable> Watch<D> {
     async fn next(&mut self) -> Result<Batch, Failure> {
         loop {
             self.sending = None;
-            let (first, read) = self.jobs.next().await.expect("every span has a job");
+            let (first, read) =
+                self.jobs.next().await.expect("a span is queued only behind one that has a job");
             let (stretch, turn) = read?;
+            if self.cursor.is_too_full_for(first, &stretch.progress) {
+                self.queued.push(first);
+                continue;
+            }
             self.sending = turn;
             let is_put_off = stretch.is_full && stretch.changes.is_empty();
             let (was_placed, changes) = (self.cursor.is_placed(), self.advance(first, stretch));
@@ -296,6 +304,9 @@ impl<D: Watchable> Watch<D> {
             self.ask(first);
         } else if self.cursor.is_placed() {
             self.ask_all();
+        }
+        if let Some(queued) = self.queued.pop_if(|_| self.cursor.has_room_for_a_key()) {
+            self.ask(queued);
         }
         changes
     }

@@ -21,6 +21,8 @@ use crate::limits::over_budget;
 
 /// How long a job waits for a change.
 pub(super) const WAIT_MAX: Duration = Duration::from_secs(2);
+/// Or an idle watch would spin, if the history is next to nothing.
+const WAIT_MIN: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct ReadStretch {
@@ -50,6 +52,10 @@ pub(super) struct Stretch {
     pub is_all: bool,
     /// There was, and it had no room for the bytes.
     pub is_full: bool,
+    /// How long the job may wait for a change. Others' writes go on meanwhile, and the history
+    /// must still reach back to its `progress` afterwards.
+    #[serde(skip)]
+    wait_max: Duration,
 }
 
 impl<D: Watchable> Job<D> for ReadStretch {
@@ -74,7 +80,7 @@ impl<D: Watchable> Job<D> for ReadStretch {
             && stretch.changes.is_empty()
             && stretch.last_hash == *self.scope.hashes.end();
         let Some(waiter) = waiter.filter(|_| is_idle) else { return Ok(stretch) };
-        match served.host().timeout(WAIT_MAX, waiter.changed()).await {
+        match served.host().timeout(stretch.wait_max, waiter.changed()).await {
             // Any later view will do, so a change costs its watchers no round trip.
             Ok(view) => match view.filter(|view| view.position() >= position) {
                 Some(view) => read_from(view).await,
@@ -144,6 +150,8 @@ impl ReadStretch {
         let marked = cluster.map_or(plain, |cluster| plain.in_cluster(cluster));
         let era = if view.format() >= Format::Second { marked } else { plain };
         let (known_era, after) = self.progress.after.unwrap_or((era, *versions.end()));
+        // One that has no keys yet has missed no change, however long it has waited for its turn.
+        let after = if self.progress.is_before_listing() { *versions.end() } else { after };
         if ![plain, marked].contains(&known_era) || !versions.contains(&after) {
             let why = "the cursor is older than the history, or than a restore or a recovery, or \
                        is another cluster's; watch again without it";
@@ -175,7 +183,9 @@ impl ReadStretch {
         let is_all = stopped.is_none() && list_from.is_none();
         let progress = Progress { after: Some((era, version)), list_from };
         let is_full = !is_all && room.writes > 0;
-        Ok(Stretch { changes, last_hash: *scope.hashes.end(), progress, is_all, is_full })
+        let wait_max =
+            D::retention(view, &scope)?.map_or(WAIT_MAX, |it| (it / 4).clamp(WAIT_MIN, WAIT_MAX));
+        Ok(Stretch { changes, last_hash: *scope.hashes.end(), progress, is_all, is_full, wait_max })
     }
 
     /// A shard keeps the keys that it has given away for a while, and they grow stale.

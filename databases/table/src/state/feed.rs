@@ -33,6 +33,10 @@ impl Watchable for Table {
         }
         Ok(log_of(scope.dataset).versions(view)?)
     }
+
+    fn retention(view: &View, scope: &Scope) -> Result<Option<Duration>, Fault> {
+        Ok(Some(Duration::from_millis(Features::read(view, scope.dataset)?.feed_retention_ms)))
+    }
 }
 
 #[derive(Clone, Copy)]

@@ -90,6 +90,7 @@ async fn dispatch(service: Service, permit: Permit, request: Request) -> Answer 
         ("DELETE", _, Some(["indexes", column])) => tables::drop_index(call, text(column)?).await,
         ("GET", _, Some(["indexes", column, "rows"])) => reads::query(call, text(column)?).await,
         ("GET", _, Some(["watch"])) => watch::watch(call).await,
+        ("POST", _, Some(["watch"])) => watch::resume(call).await,
         ("POST", _, Some(["get"])) => reads::get_many(call).await,
         ("GET", _, Some(["rows"])) => reads::scan_table(call).await,
         ("GET", _, Some(["rows", partition])) => reads::scan(call, bytes(partition)).await,

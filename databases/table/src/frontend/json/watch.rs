@@ -4,16 +4,18 @@ use std::convert::Infallible;
 
 use axum::body::Body;
 use axum::response::IntoResponse;
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use prost::Message;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use stratum_table_api::pb;
 use stratum_table_api::shallow::{WatchResponse, row_change::Kind};
 use tokio::sync::mpsc;
 
+use super::call::AS_GIVEN;
 use super::rows::Row;
-use super::{Answer, Call, Failed, write_line};
+use super::{Answer, Call, Failed, invalid, write_line};
 
 #[derive(Serialize)]
 struct Line {
@@ -22,11 +24,30 @@ struct Line {
     time_ms: Option<u64>,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Resumption {
+    cursor: String,
+}
+
 pub(super) async fn watch(mut call: Call) -> Answer {
+    let cursor = call.token("cursor")?.unwrap_or_default();
+    watch_from(call, cursor).await
+}
+
+/// The cursor of a table with hundreds of shards may be too long for a URL.
+pub(super) async fn resume(mut call: Call) -> Answer {
+    let Resumption { cursor } = call.body(r#"{"cursor": "…"}"#).await?;
+    let cursor =
+        hex::decode(cursor).map_err(|_| invalid(format!("`cursor` must be {AS_GIVEN}")))?;
+    watch_from(call, cursor.into()).await
+}
+
+async fn watch_from(mut call: Call, cursor: Bytes) -> Answer {
     let watch = pb::WatchRequest {
         table: call.table.clone(),
         partition: call.bytes("partition").unwrap_or_default(),
-        cursor: call.token("cursor")?.unwrap_or_default(),
+        cursor,
         with_rows: call.flag("with_rows")?,
         limit: call.number("limit")?.unwrap_or(0),
     };

@@ -36,8 +36,8 @@ pub(super) struct Drive {
     pub latency: Range<Duration>,
     pub full: bool,
     pub sync_failing: bool,
-    /// How many more reads fail.
-    pub failing_reads: u32,
+    /// Those that fail, counting from the next.
+    pub failing_reads: Range<u32>,
     pub hung: bool,
     /// How many more changes succeed before this crash.
     pub crash_ahead: Option<(u32, Crash)>,
@@ -51,7 +51,7 @@ impl Default for Drive {
             latency: Duration::from_micros(100)..Duration::from_millis(2),
             full: false,
             sync_failing: false,
-            failing_reads: 0,
+            failing_reads: 0..0,
             hung: false,
             crash_ahead: None,
         }
@@ -60,9 +60,9 @@ impl Default for Drive {
 
 impl Drive {
     fn begin_read(&mut self) -> io::Result<()> {
-        let Some(left) = self.failing_reads.checked_sub(1) else { return Ok(()) };
-        self.failing_reads = left;
-        Err(device_error())
+        let (fails, Range { start, end }) = (self.failing_reads.contains(&0), &self.failing_reads);
+        self.failing_reads = start.saturating_sub(1)..end.saturating_sub(1);
+        if fails { Err(device_error()) } else { Ok(()) }
     }
 }
 
@@ -102,6 +102,14 @@ impl Process {
                     std::panic::resume_unwind(Box::new(Crashed));
                 }
             }
+        }
+    }
+
+    fn watermark_named(&self, name: String) -> Watermark {
+        let mut world = self.world.lock();
+        match world.is_alive(self.id) {
+            true => world.machines[self.id.machine].watermarks.entry(name).or_default().clone(),
+            false => Watermark::default(),
         }
     }
 
@@ -151,7 +159,11 @@ impl Disk for Process {
         self.use_drive(|drive, _| {
             drive.begin_read()?;
             let id = drive.files.find(path)?;
-            let durable = &drive.files.inode(id).durable;
+            let inode = drive.files.inode(id);
+            if inode.has_unwritten(range.clone()) {
+                return Err(device_error());
+            }
+            let durable = &inode.durable;
             let length = range.end.min(durable.size()).saturating_sub(range.start);
             let mut bytes = vec![0; length as usize];
             durable.read(range.start, &mut bytes).map(|()| bytes)
@@ -159,11 +171,11 @@ impl Disk for Process {
     }
 
     fn watermark(&self, name: &'static str) -> Watermark {
-        let mut world = self.world.lock();
-        match world.is_alive(self.id) {
-            true => world.machines[self.id.machine].watermarks.entry(name).or_default().clone(),
-            false => Watermark::default(),
-        }
+        self.watermark_named(name.into())
+    }
+
+    fn watermark_of(&self, id: u64) -> Watermark {
+        self.watermark_named(id.to_string())
     }
 
     fn space(&self) -> io::Result<DiskSpace> {

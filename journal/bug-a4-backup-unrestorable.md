@@ -44,6 +44,7 @@ A snapshot is finished up to one round later. `backup wait` lists each shard onc
 - **Still open, in that same coincidence.** The moments between the rollback and the new snapshot are given from the old history, and a
   leader that fails during that snapshot leaves the next one trusting. Refusing those moments would put a hole in the backup at every
   restart of an idle shard. Keeping the last entry in the log would do, but `Trim` gives up on a pin that stays behind.
+  `a_moment_between_such_a_rollback_and_the_next_snapshot_is_refused` shows it, and is expected to fail.
 - **Run, and held.** Twelve `backup wait`s under writes and across four splits took 3 to 7 s, and `verify` passed each moment. With 120,000
   more segments in a folder, one took 4 s. No bucket of that size was tried.
 - **Read.** Refused deletes show in the log and in `stratum_backup_failures`, but not in status. That stays: a bucket may refuse them on

@@ -28,8 +28,8 @@ Both of these were run, and broken.
   run then gave every row. Tests: the two in `read_all/cursor.rs`, which were not run on the old code, and
   `json::a_page_goes_on_between_keys_that_differ_only_by_a_zero`, for the longest cursor.
 - **A scan of one partition went on in a later table.** `ScanResponse` now has the table's ID. Both clients, and so the command, compare it
-  between pages. Over HTTP it is part of `next`. `json::a_scan_of_a_partition_does_not_go_on_in_a_later_table_of_its_name` failed before.
-  A caller of `Table::page`, or of bare gRPC, goes on from a sort key of its own, and must compare for itself.
+  between pages. Over HTTP it is part of `next`. `json::a_scan_of_a_partition_does_not_go_on_in_a_later_table_of_its_name` failed before,
+  as did its like in Python. A caller of `Table::page`, or of bare gRPC, goes on from a sort key of its own, and must compare for itself.
 
 Cost: during an upgrade, a node of e51ed8b refuses a padded cursor, and over HTTP the `next` of a partition that a new node gave.
 Ask the node that gave it. A database of one's own that has no limit on its cursors' length still passes over a row there.

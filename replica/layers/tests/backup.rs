@@ -314,26 +314,44 @@ fn a_shard_that_has_gone_back_is_never_joined_to_the_history_that_it_lost() {
     }
 }
 
+/// Another history takes the shard's place, and stops at the very position where the archive does.
+async fn gone_back_and_trimmed_to_the_archives_end(sim: &Sim) -> Rig {
+    let mut rig = Rig::start(sim, 3600 * SECOND, Duration::MAX).await;
+    rig.write_for(1, 10).await;
+    sim.sleep(2 * SECOND).await;
+    let end = rig.shard.log.tail();
+    (1..=3).for_each(|node| rig.shard.machine(node).wipe());
+    rig.shard = TestShard::start(sim, 3, stack).await;
+    rig.rung.clear();
+    while rig.shard.log.tail() < end {
+        rig.rung.push(send(&rig.shard, 1, Command::Ring(0)).await);
+    }
+    sim.sleep(5 * SECOND).await;
+    assert_eq!(rig.shard.log.trimmed(), end);
+
+    (1..=3).for_each(|node| rig.assign(node));
+    rig.write_for(1, 10).await;
+    rig
+}
+
 #[test]
 fn a_shard_that_has_gone_back_and_is_trimmed_to_the_archives_very_end_is_restored_as_it_is() {
     let sim = Sim::new(1);
     sim.clone().run(async move {
-        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
-        rig.write_for(1, 10).await;
-        sim.sleep(2 * SECOND).await;
-        let end = rig.shard.log.tail();
-        (1..=3).for_each(|node| rig.shard.machine(node).wipe());
-        rig.shard = TestShard::start(&sim, 3, stack).await;
-        rig.rung.clear();
-        while rig.shard.log.tail() < end {
-            rig.rung.push(send(&rig.shard, 1, Command::Ring(0)).await);
-        }
-        sim.sleep(5 * SECOND).await;
-        assert_eq!(rig.shard.log.trimmed(), end);
-
-        (1..=3).for_each(|node| rig.assign(node));
-        rig.write_for(1, 10).await;
+        let mut rig = gone_back_and_trimmed_to_the_archives_end(&sim).await;
         rig.check_restore(rig.rung[rig.rung.len() - 20]).await;
+    });
+}
+
+/// An open bug: see `journal/bug-a4-backup-unrestorable.md`.
+#[test]
+#[should_panic = "it is given from the lost history"]
+fn a_moment_between_such_a_rollback_and_the_next_snapshot_is_refused() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let rig = gone_back_and_trimmed_to_the_archives_end(&sim).await;
+        let recipe = rig.catalog().await.recipe(rig.rung[50]);
+        assert!(recipe.is_err(), "it is given from the lost history");
     });
 }
 

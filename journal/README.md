@@ -146,6 +146,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [D13: `recover` waited an hour for a replica that had left](bug-d13-recover-waits-for-leaver.md)
 - [A dropped table's space did not come back after a restart](bug-e1-space-not-reclaimed.md)
 - [E2: valid rows could not be imported](bug-e2-import-refuses-valid-rows.md)
+- [E3: a watch died as too old, or could not resume](bug-e3-watch-cannot-go-on.md)
 - [E5: status rested for as long as a pause](bug-e5-rest-after-pause.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)

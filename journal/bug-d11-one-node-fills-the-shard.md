@@ -19,9 +19,14 @@ Trim waited for a slow replica by time alone. The quota left out a node that did
 `a_full_disk_refuses_nothing_while_others_are_merely_late`. Both failed without the fix.
 
 ## Cost
-Where room is short, a slow replica takes a snapshot sooner, and may have to take it again. A backup that is behind loses its hold on
-the log sooner there too. No format or message changes.
+Where room is short, a slow replica takes a snapshot sooner, and may have to take it again. No format or message changes.
 
 ## Attacked
-Only read, and nothing was broken. The trim point is still the lesser of what a quorum has flushed and the new bound. What is admitted on a
+**Broken, by the promises' check:** in the disks' reserve the room for data is none, so nothing older than `flush_every` was kept. A punctual
+backup that shipped less often had only holes, and a replica whose snapshot took longer could not return. Now a backup keeps its hold as
+at e51ed8b, and a replica that is behind may always have a sixteenth of the room that is left for cleanup.
+`short_disks_do_not_cost_a_backup_its_part_of_the_log` and
+`a_little_of_the_log_is_kept_for_a_slow_replica_though_the_disks_are_in_their_reserve` failed without that.
+
+Only read: the trim point is still the lesser of what a quorum has flushed and the new bound. What is admitted on a
 late node's word is at most 5 s of the trickle.

@@ -1,5 +1,6 @@
 //! Disks that fill: what is refused, in which order, and what goes on.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -17,8 +18,8 @@ use stratum_stack::FailureKind::{DiskFull, Moved, Overloaded};
 use stratum_stack::Priority::{Cleanup, Coordination, Data};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{
-    Abort, Applied, Database, DatasetId, Entry, Failure, Fault, Layer, LayerTxn, Parts, Place,
-    Position, Priority, Roles, Slice, Stack, Txn,
+    Abort, Applied, Context, Database, DatasetId, Entry, Failure, Fault, Layer, LayerTxn, Parts,
+    Place, Position, Priority, Roles, Service, Slice, Stack, Txn,
 };
 use stratum_types::{LogId, NodeId};
 
@@ -320,5 +321,55 @@ fn no_more_of_the_log_is_kept_for_a_slow_replica_than_the_disks_have_room_left()
         }
         shard.heal();
         assert_eq!(shard.contents(5).await, shard.contents(1).await);
+    });
+}
+
+#[test]
+fn a_little_of_the_log_is_kept_for_a_slow_replica_though_the_disks_are_in_their_reserve() {
+    with_small_disks(&[1, 2, 3, 4, 5], async |sim, shard| {
+        fill(sim, &shard, Data, 0).await;
+        sim.sleep(5 * SECOND).await;
+        fill(sim, &shard, Data, 10_000).await;
+        for key in 20_000..20_005 {
+            sim.sleep(SECOND).await;
+            send(&shard, 1, blob(Coordination, key)).await.unwrap();
+        }
+        sim.sleep(5 * SECOND).await;
+        assert_eq!(send(&shard, 1, blob(Data, 0)).await.unwrap_err().kind, DiskFull);
+        let needed = shard.log.tail();
+        shard.log.set_cut_off(NodeId(5), true);
+        for _ in 0..8 {
+            send(&shard, 1, Put(Coordination, u64::MAX, vec![1])).await.unwrap();
+            sim.sleep(SECOND / 2).await;
+        }
+        assert!(shard.log.trimmed() <= needed);
+    });
+}
+
+/// Holds the log from its start, as a backup does until its next round.
+struct Archiver(Context<Self>);
+
+impl Service for Archiver {
+    const NAME: &'static str = "archiver";
+
+    async fn run(self: Arc<Self>) {
+        let _pin = self.0.pin(Position::ZERO);
+        std::future::pending().await
+    }
+}
+
+#[test]
+fn short_disks_do_not_cost_a_backup_its_part_of_the_log() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let mut shard = TestShard::start(&sim, 5, |parts| stack(parts).service(Archiver)).await;
+        (1..=5).for_each(|node| shard.machine(node).set_disk_size(DISK_BYTES));
+        shard.measure_disks();
+        sim.sleep(SECOND).await;
+        for _ in 0..600 {
+            send(&shard, 1, blob(Data, 0)).await.unwrap();
+            sim.sleep(SECOND / 100).await;
+        }
+        assert_eq!(shard.log.trimmed(), Position::ZERO);
     });
 }

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_net::{Message, Request};
-use stratum_stack::{Context, Position, Rule, Service};
+use stratum_stack::{Context, Position, Priority, Rule, Service};
 use stratum_types::NodeId;
 
 use crate::snapshot::Snapshot;
@@ -23,6 +23,9 @@ const REPORT_WAIT: Duration = Duration::from_millis(500);
 /// A transfer may take this many times `catch_up_max`. Without an end, one that trickles would
 /// have the log fill the healthy replicas' disks.
 const TRANSFER_ALLOWANCE: u32 = 12;
+/// Disks that refuse new data still keep this fraction of their room for replicas that are behind.
+/// Else one whose snapshot takes a while could never return.
+const RESERVE_SHARE: u64 = 16;
 
 /// Each flush makes a file, and every few files make the store rewrite a gigabyte. So a shard that
 /// is being written to puts its flush off, a few times at most, until it has this much for it.
@@ -78,6 +81,7 @@ struct Progress {
 
 /// What the trimmer last heard from one replica.
 struct Claimant {
+    flushed: Option<Position>,
     needs: Position,
     heard: Instant,
     /// How far a quorum had flushed when it last reached its goal, and when it must reach this one.
@@ -88,7 +92,7 @@ struct Claimant {
 
 impl Claimant {
     fn hear(&mut self, progress: Progress, now: Instant, catch_up_max: Duration) {
-        (self.needs, self.heard) = (progress.needs, now);
+        (self.flushed, self.needs, self.heard) = (progress.flushed, progress.needs, now);
         self.pinned_since = progress.is_pinned.then(|| self.pinned_since.unwrap_or(now));
         if let Some(lasted) = self.pinned_since.map(|since| now - since)
             && lasted < catch_up_max * TRANSFER_ALLOWANCE
@@ -181,7 +185,8 @@ impl Trim {
                 continue;
             }
             let safe = self.survey(&mut claimants).await;
-            let point = safe.min(self.still_needed(&claimants).max(self.affordable_from(&samples)));
+            let point =
+                safe.min(self.still_needed(&claimants, safe, self.affordable_from(&samples)));
             if point > log.trimmed() && log.trim(point).await.is_ok() {
                 host.mark("trim.trimmed");
             }
@@ -205,8 +210,11 @@ impl Trim {
     fn affordable_from(&self, samples: &VecDeque<Sample>) -> Position {
         let (now, played) = (self.context.host().now(), self.context.bytes_played());
         let mut old = samples.iter().rev().filter(|it| now - it.at >= self.settings.flush_every);
+        let room = |priority| self.context.quota().room(priority, now);
         let is_too_much = |it: &&Sample| {
-            played > it.bytes_played && played - it.bytes_played > self.context.quota().room(now)
+            played > it.bytes_played
+                && played - it.bytes_played
+                    > room(Priority::Data).max(room(Priority::Cleanup) / RESERVE_SHARE)
         };
         old.find(is_too_much).map_or(Position::ZERO, |it| it.position)
     }
@@ -222,7 +230,14 @@ impl Trim {
         for (&node, answer) in members.replicas.iter().zip(answers) {
             // One that was never heard from gets the benefit of the doubt, once.
             let needs = self.context.log().trimmed();
-            let unheard = Claimant { needs, heard: now, goal: needs, goal_due, pinned_since: None };
+            let unheard = Claimant {
+                flushed: None,
+                needs,
+                heard: now,
+                goal: needs,
+                goal_due,
+                pinned_since: None,
+            };
             let claimant = claimants.entry(node).or_insert(unheard);
             let Ok(progress) = answer else { continue };
             flushed.extend(progress.flushed);
@@ -239,13 +254,25 @@ impl Trim {
         safe
     }
 
-    /// The first position that a replica worth waiting for still needs.
-    fn still_needed(&self, claimants: &BTreeMap<NodeId, Claimant>) -> Position {
+    /// The first position that a replica worth waiting for still needs. One that has flushed as far
+    /// as the quorum needs more only for the backup, which no snapshot could make up for.
+    fn still_needed(
+        &self,
+        claimants: &BTreeMap<NodeId, Claimant>,
+        safe: Position,
+        affordable: Position,
+    ) -> Position {
         let now = self.context.host().now();
         let is_awaited = |claimant: &&Claimant| {
             now - claimant.heard < self.settings.absence_max && now < claimant.goal_due
         };
-        let needs = claimants.values().filter(is_awaited).map(|claimant| claimant.needs);
+        let needs = claimants.values().filter(is_awaited).map(|claimant| {
+            if claimant.flushed >= Some(safe) {
+                claimant.needs
+            } else {
+                claimant.needs.max(affordable)
+            }
+        });
         needs.min().unwrap_or(Position::MAX)
     }
 }

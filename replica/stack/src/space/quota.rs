@@ -96,10 +96,10 @@ impl DiskQuota {
         self.admit(Priority::Data, 0, now).is_err_and(|why| why.kind == FailureKind::DiskFull)
     }
 
-    /// How much new data the shard may still take. It keeps the answer fresh too.
-    pub fn room(&self, now: Instant) -> u64 {
+    /// How much the shard may still take at this priority. It keeps the answer fresh too.
+    pub fn room(&self, priority: Priority, now: Instant) -> u64 {
         let _asks_if_stale = self.admit(Priority::Data, 0, now);
-        self.0.state.lock().rooms[Priority::Data as usize].try_into().unwrap_or(0)
+        self.0.state.lock().rooms[priority as usize].try_into().unwrap_or(0)
     }
 
     /// Whether any of the shard's nodes was using its reserve when last asked, or this one is now.

@@ -10,7 +10,7 @@ use crate::admin::unavailable;
 use crate::map::{from_json, to_json};
 use crate::{AdminError, Node};
 
-const GRANTS: &str = "access/";
+pub(crate) const GRANTS: &str = "access/";
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 
 impl Node {
@@ -47,7 +47,7 @@ impl Node {
         }
     }
 
-    /// Costs nothing until a client with a certificate calls.
+    /// The gate is filled only once a client with a certificate calls.
     pub(crate) async fn follow_grants(&self) {
         self.gate().until_needed().await;
         let mut changes = self.meta().watch_prefix(GRANTS);

@@ -17,6 +17,7 @@ use stratum_stack::{DiskBudget, Parts, Stack};
 use stratum_types::{DataOwner, LogId, NodeId};
 use tokio::sync::watch;
 
+use crate::access::GRANTS;
 use crate::fleet::relays_for;
 use crate::map::{CHAINS, Gist, Key, Map, NodeRecord, RECORDS};
 use crate::shard::Hosted;
@@ -64,8 +65,8 @@ struct Inner {
     /// Why the cluster will not have it, if it will not.
     refusal: watch::Sender<Option<String>>,
     map: RwLock<Map>,
-    /// The changes to records and to chains that have been heard, and are not yet on the map.
-    unread: [PrefixWatch; 2],
+    /// The changes to records, chains and grants that have been heard, and are not yet on the map.
+    unread: [PrefixWatch; 3],
     map_changes: watch::Sender<()>,
     /// Of the map that this process saved last. It is locked for as long as a save takes.
     saved_gist: Arc<tokio::sync::Mutex<Gist>>,
@@ -107,7 +108,7 @@ impl Node {
         let loglets = Loglets::start(peers.clone(), storage.clone(), settings.loglets.clone());
         let meta = Meta::start(peers.clone(), meta).await?;
         let node = Self(Arc::new(Inner {
-            unread: [RECORDS, CHAINS].map(|prefix| meta.watch_prefix(prefix)),
+            unread: [RECORDS, CHAINS, GRANTS].map(|prefix| meta.watch_prefix(prefix)),
             disk_budget: DiskBudget::new(host.clone(), settings.disk_reserve_bytes),
             own_record: watch::Sender::new(settings.record.clone()),
             served: Mutex::default(),
@@ -150,12 +151,13 @@ impl Node {
     }
 
     async fn follow_map(&self) {
-        let [records, chains] = &self.0.unread;
+        let [records, chains, grants] = &self.0.unread;
         loop {
             tokio::select! {
                 biased;
                 () = records.until_changed() => {}
                 () = chains.until_changed() => {}
+                () = grants.until_changed() => {}
             }
             self.absorb([]);
         }

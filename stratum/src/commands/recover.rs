@@ -32,7 +32,7 @@ impl Args {
         if let Some(why) = meta_store_down {
             println!("The MetaStore is down: {why}");
             println!(
-                "  At risk: the newest tables, moves and seals, if no running node knows them."
+                "  At risk: the newest tables, grants, moves and seals, if no running node knows them."
             );
         }
         shards.iter().for_each(print_risk);

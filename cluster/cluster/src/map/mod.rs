@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stratum_log::{Chain, Versioned};
-use stratum_stack::{Dataset, WallTime};
+use stratum_stack::{Dataset, DatasetId, WallTime};
 use stratum_types::{LogId, NodeId};
 
 pub(crate) use self::dropped::{Dropped, DroppedDataset};
@@ -27,6 +27,7 @@ pub use self::placing::{Move, Reason};
 pub(crate) use self::records::{CHAINS, ClusterRecord, Key, RECORDS, ShardRecord};
 pub use self::records::{NodeRecord, Purpose};
 pub(crate) use self::saved::Gist;
+use crate::access::GRANTS;
 
 /// After a restore or a recovery, the next dataset's ID is this much further on. Datasets that the
 /// map has lost may still have rows in shards, and clients may still hold their IDs.
@@ -50,9 +51,9 @@ pub(crate) struct Map {
     pub logical_time: WallTime,
     /// No new shard gets this ID, or a lower one.
     last_skipped_shard_id: u32,
-    /// Grows with every change to a dataset.
-    dataset_changes: u64,
-    /// What all of the above was read from.
+    /// Grows with every change to a dataset or a grant.
+    catalog_changes: u64,
+    /// What all of the above was read from, and the grants, which are here only to be saved.
     registers: BTreeMap<String, Versioned>,
 }
 
@@ -89,7 +90,7 @@ impl Map {
             Some(Key::Hot(id)) if from_json(value)? => _ = self.hot.insert(id),
             Some(Key::Hot(id)) => _ = self.hot.remove(&id),
             Some(Key::Dataset { database, name }) => {
-                self.dataset_changes += 1;
+                self.catalog_changes += 1;
                 let datasets = self.datasets.entry(database.into()).or_default();
                 match from_json(value)? {
                     Some(dataset) => datasets.insert(name.into(), Arc::new(dataset)),
@@ -98,6 +99,7 @@ impl Map {
             }
             Some(Key::LastSkippedShardId) => self.last_skipped_shard_id = from_json(value)?,
             Some(Key::LogicalTime) => self.logical_time = from_json(value)?,
+            None if key.starts_with(GRANTS) => self.catalog_changes += 1,
             Some(Key::LastDatasetId | Key::Switches | Key::Dropped) | None => {}
         }
         Ok(())
@@ -118,6 +120,13 @@ impl Map {
     /// No shard that this map knows of has a higher ID, nor any that an earlier recovery lost.
     pub fn last_shard_id(&self) -> u32 {
         self.chains.keys().map(|id| id.0).fold(self.last_skipped_shard_id, Ord::max)
+    }
+
+    /// Those that have a part on the shard, by database.
+    pub fn datasets_on(&self, shard: LogId) -> BTreeMap<String, Vec<DatasetId>> {
+        let is_here = |it: &&Arc<Dataset>| it.ranges.iter().any(|range| range.shard == shard);
+        let ids = |all: &BTreeMap<_, _>| all.values().filter(is_here).map(|it| it.id).collect();
+        self.datasets.iter().map(|(database, all)| (database.clone(), ids(all))).collect()
     }
 
     pub fn sequencer(&self, shard: LogId) -> Option<NodeId> {

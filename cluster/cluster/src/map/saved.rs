@@ -3,6 +3,7 @@
 //! The members that survive may have missed a move, a split or a seal. Stores and log files do not
 //! say where they belong, so a map that was rebuilt from those members alone would disown them.
 //! Each node therefore saves the map when its own shards change. It never acts on that copy.
+//! The grants are saved with it, or a right that was revoked would come back.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -35,7 +36,7 @@ struct SavedMap {
 pub(crate) struct Gist {
     /// This node's, with the versions of their records, and their live segments.
     shards: BTreeMap<LogId, (Version, SegmentNumber)>,
-    dataset_changes: u64,
+    catalog_changes: u64,
 }
 
 impl Map {
@@ -45,7 +46,7 @@ impl Map {
         for &shard in self.shards.keys().filter(|&&shard| self.puts_log_on(shard, node)) {
             let record = self.registers.get(&Key::Shard(shard).to_string())?;
             gist.shards.insert(shard, (record.version, self.chains.get(&shard)?.live().number));
-            gist.dataset_changes = self.dataset_changes;
+            gist.catalog_changes = self.catalog_changes;
         }
         Some(gist)
     }

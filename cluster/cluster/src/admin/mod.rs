@@ -13,6 +13,7 @@ mod recovery;
 mod room;
 mod skipping;
 mod status;
+mod strays;
 mod switching;
 mod verification;
 
@@ -56,6 +57,7 @@ impl Node {
             self.serve_presence(),
             self.serve_fitness(),
             self.serve_inspections(),
+            self.serve_store_lists(),
         ]
     }
 

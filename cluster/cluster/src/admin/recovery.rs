@@ -84,6 +84,7 @@ impl Node {
         // No replica could play such a shard out, and skipping its entry loses far less.
         let is_stuck = |it: &&ShardStatus| !it.stuck.is_empty() && it.replicas.is_empty();
         shards.iter().filter(is_stuck).for_each(|stuck| _ = gaps.remove(&stuck.id));
+        self.adopt_stray_stores(&Vec::from_iter(gaps.keys().copied())).await?;
         let (children, others): (Vec<_>, Vec<_>) =
             gaps.into_iter().partition(|&(shard, _)| self.map().split_making(shard).is_some());
         let mut shards = BTreeMap::new();
@@ -198,7 +199,10 @@ impl Node {
         self.give_up_on(&absent).await?;
         let unfinished = self.map().split_making(shard);
         if let Some(plan) = unfinished {
-            self.retry_for(START_WAIT, || self.fork_everywhere(&plan, &replicas)).await?;
+            // A store that was adopted may have no parent beside it.
+            let mut forking = self.replicas_of(plan.parent).await?;
+            forking.retain(|node| replicas.contains(node));
+            self.retry_for(START_WAIT, || self.fork_everywhere(&plan, &forking)).await?;
         }
         let reached = try_join_all(replicas.iter().map(|&node| self.play_out(shard, node))).await?;
         let best = reached.into_iter().flatten().max_by_key(|&(_, position)| position);

@@ -57,7 +57,7 @@ impl Node {
         }
     }
 
-    async fn list_stores(&self) -> Result<Vec<LogId>, StoreError> {
+    pub(crate) async fn list_stores(&self) -> Result<Vec<LogId>, StoreError> {
         let stores = self.settings().stores.clone();
         self.host().unblock(move || stores.list()).await
     }

@@ -81,8 +81,9 @@ pub trait Database: Send + Sync + 'static {
 
     /// Runs once when an operator takes the shard back, on the store that the others then copy.
     /// `floor` is more than the commands that the shard has ever had, the lost ones too. A counter
-    /// that is compared outside the shard should leap to it.
-    fn on_loss(_txn: &mut Txn, _floor: u64) -> Result<(), Fault> {
+    /// that is compared outside the shard should leap to it. `datasets` are those that have a part
+    /// here, even if the store has lost all trace of them.
+    fn on_loss(_txn: &mut Txn, _floor: u64, _datasets: &[DatasetId]) -> Result<(), Fault> {
         Ok(())
     }
 }

@@ -220,6 +220,45 @@ fn a_lock_gives_higher_tokens_after_its_shard_went_back() {
     assert_eq!([kept_token, lost[2], new].map(|it| is_welcome(&cluster, it)), [true, false, true]);
 }
 
+/// One table has a feed, and the other loses its very first write.
+#[test]
+fn no_version_or_revision_is_given_out_again_after_a_shard_went_back() {
+    let mut cluster = start(1, &["--tune", "flush_every='200ms'"]);
+    let (stores, kept) = (cluster.node(N[1]).data.join("stores"), cluster.folder().join("kept"));
+    let etcd = |cluster: &ScratchCluster, line: &str| {
+        let mut command = crate::etcdctl(cluster.node(N[1]).etcd.as_ref().unwrap());
+        command.args(["-w", "json"]).args(line.split(' '));
+        let answer = || Ok(serde_json::from_slice::<serde_json::Value>(&command.output()?.stdout)?);
+        eventually(answer).unwrap()
+    };
+    let write_all = |cluster: &ScratchCluster| {
+        let [t, fresh] = ["t", "fresh"].map(|name| {
+            let written = table(cluster, &format!("put {name} p row a=b"));
+            written.trim().rsplit(' ').next().unwrap().parse::<u64>().unwrap()
+        });
+        [t, fresh, etcd(cluster, "put key value")["header"]["revision"].as_u64().unwrap()]
+    };
+    ["create t", "create fresh", "feed t"].iter().for_each(|line| _ = table(&cluster, line));
+    put(&cluster, "old");
+    etcd(&cluster, "put old value");
+    await_trim(&cluster);
+    cluster.kill(N[1]);
+    copy(&stores, &kept);
+    restart(&mut cluster, &[N[1]]);
+    cluster.await_healthy().unwrap();
+    let [_, lost] = [(); 2].map(|()| write_all(&cluster));
+    await_trim(&cluster);
+    cluster.kill(N[1]);
+    fs::remove_dir_all(&stores).and_then(|()| fs::rename(kept, &stores)).unwrap();
+    restart(&mut cluster, &[N[1]]);
+    await_down(&cluster, N[1], "replica");
+    printed(&cluster, &["recover", "--accept-loss"]);
+    let new = write_all(&cluster);
+    assert!(new.iter().zip(&lost).all(|(new, lost)| new > lost), "{lost:?}, then {new:?}");
+    assert_eq!(keys(&cluster), ["old", "row"]);
+    assert_eq!(etcd(&cluster, "get old")["count"], 1);
+}
+
 /// Whether a ZooKeeper client that has seen this zxid gets a session.
 fn is_welcome(cluster: &ScratchCluster, seen: u64) -> bool {
     let (length, timeout_ms) = (44u32.to_be_bytes(), 40_000u32.to_be_bytes());
@@ -229,7 +268,7 @@ fn is_welcome(cluster: &ScratchCluster, seen: u64) -> bool {
     stream.read_exact(&mut [0; 4]).is_ok()
 }
 
-/// The versions that were lost are given out again, to writes that the cursor would skip.
+/// The watcher has seen a write that is now undone, and no change will tell it so.
 #[test]
 fn a_watch_cannot_go_on_across_a_loss() {
     let mut cluster = start_with_a_row(&[]);

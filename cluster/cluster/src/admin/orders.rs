@@ -175,7 +175,8 @@ impl Node {
                 let start = log()?.chain().live().start;
                 let given = self.given_away_by(shard).await?;
                 log()?.trim(start).await.map_err(unavailable)?;
-                replica()?.skip_to(start, given).await.map_err(unavailable)?;
+                let datasets = self.map().datasets_on(shard);
+                replica()?.skip_to(start, given, datasets).await.map_err(unavailable)?;
             }
         }
         Ok(Done::Plainly)

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use prost::Message;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::time::Time;
-use stratum_stack::{Database, Layer, Priority, Txn};
+use stratum_stack::{Database, DatasetId, Fault, Layer, Priority, Txn};
 
 pub use self::command::{Command, Event, LeaseQuota, Proto, Reply};
 pub(crate) use self::large_deletion::may_be_stuck;
@@ -51,6 +51,13 @@ impl Database for Kv {
             Command::Grant { .. } => Priority::Coordination,
             _ => Priority::Cleanup,
         }
+    }
+
+    /// Clients fence with revisions, and a watch that had seen a lost one would skip new ones.
+    fn on_loss(txn: &mut Txn, floor: u64, _: &[DatasetId]) -> Result<(), Fault> {
+        let totals = Totals::load(txn)?;
+        Totals { revision: totals.revision.max(floor.cast_signed()), ..totals }.save(txn);
+        Ok(())
     }
 
     fn apply(

@@ -17,7 +17,7 @@ pub(crate) use roots::planted_children;
 use stratum_layers::liveness::Liveness;
 use stratum_layers::sessions::Sessions;
 use stratum_layers::time::Time;
-use stratum_stack::{Abort, Database, Fault, Layer, Priority, Txn};
+use stratum_stack::{Abort, Database, DatasetId, Fault, Layer, Priority, Txn};
 
 use crate::model::acl::Acl;
 use crate::model::{Change, Checked, Code, Zxid};
@@ -45,7 +45,7 @@ impl Database for Namespace {
     }
 
     /// Zxids are fencing tokens, and tables on other shards remember the lost ones.
-    fn on_loss(txn: &mut Txn, floor: u64) -> Result<(), Fault> {
+    fn on_loss(txn: &mut Txn, floor: u64, _: &[DatasetId]) -> Result<(), Fault> {
         Totals::load(txn).map(|totals| totals.leap_to(txn, Zxid(floor as i64)))
     }
 

@@ -70,6 +70,16 @@ impl Database for Table {
     fn is_untouched(view: &View, table: DatasetId) -> Result<bool, Fault> {
         Ok(Head::read(view, table)?.last_version == 0)
     }
+
+    /// A condition on a version that was lost must never hold again.
+    fn on_loss(txn: &mut Txn, floor: u64, tables: &[DatasetId]) -> Result<(), Fault> {
+        for &table in tables {
+            if !txn.ownership().has_dropped(table) {
+                features::skip_versions(txn, table, floor)?;
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Configurable for Table {

@@ -48,6 +48,17 @@ impl Features {
     }
 }
 
+/// Has the table give out only versions above `floor` from now on.
+pub(super) fn skip_versions(txn: &mut Txn, table: DatasetId, floor: u64) -> Result<(), Fault> {
+    let mut head = Head::read(txn, table)?;
+    head.last_version = head.last_version.max(floor);
+    head.write(txn, table);
+    if Features::read(txn, table)?.has_feed() {
+        feed::log_of(table).skip_to(txn, head.last_version)?;
+    }
+    Ok(())
+}
+
 pub(super) fn configure(txn: &mut Txn, table: DatasetId, new: Settings) -> Result<(), Fault> {
     let (mut head, mut features) = (Head::read(txn, table)?, Features::read(txn, table)?);
     let mut chores = Chores::read(txn, table)?;

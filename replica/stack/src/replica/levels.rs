@@ -148,7 +148,7 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn is_untouched(&self, view: &View, dataset: DatasetId) -> Result<bool, Fault> {
         Ok(false)
     }
-    fn on_loss(&self, txn: &mut LayerTxn, floor: u64) -> Result<(), Fault> {
+    fn on_loss(&self, txn: &mut LayerTxn, floor: u64, datasets: &[DatasetId]) -> Result<(), Fault> {
         Ok(())
     }
 }
@@ -298,8 +298,8 @@ impl<D: Database> Machine for Served<D> {
         D::is_untouched(view, dataset)
     }
 
-    fn on_loss(&self, txn: &mut LayerTxn, floor: u64) -> Result<(), Fault> {
-        if txn.ownership().hosts::<D>() { D::on_loss(txn, floor) } else { Ok(()) }
+    fn on_loss(&self, txn: &mut LayerTxn, floor: u64, datasets: &[DatasetId]) -> Result<(), Fault> {
+        if txn.ownership().hosts::<D>() { D::on_loss(txn, floor, datasets) } else { Ok(()) }
     }
 
     fn announce(&self, view: &View) {

@@ -8,7 +8,7 @@ use stratum_types::{LogId, Position, wire};
 
 use super::{Condition, Replica};
 use crate::state::{CURSOR, ERA, PLAYER};
-use crate::{Era, Fault, LayerTxn, Slice};
+use crate::{DatasetId, Era, Fault, LayerTxn, Slice};
 
 /// An entry that no server supplies in this time is taken to be lost.
 const ENTRY_WAIT: Duration = Duration::from_secs(3);
@@ -35,10 +35,12 @@ impl Replica {
     /// between. Only one replica may: the others must copy its store.
     ///
     /// The splits among the lost entries must stand, so `given` has what each child shard took.
+    /// `datasets` are the shard's, by the name of their database.
     pub async fn skip_to(
         &self,
         position: Position,
         given: Vec<(LogId, Vec<Slice>)>,
+        datasets: BTreeMap<String, Vec<DatasetId>>,
     ) -> Result<(), Fault> {
         let _ = self.condition().wait_for(|now| matches!(now, Condition::NeedsSnapshot(_))).await;
         let replica = self.clone();
@@ -52,7 +54,8 @@ impl Replica {
                 }
             }
             for level in replica.levels.iter() {
-                txn.as_owner(level.tag, |txn| level.machine.on_loss(txn, position.0))?;
+                let datasets = datasets.get(level.name).map_or(&[][..], Vec::as_slice);
+                txn.as_owner(level.tag, |txn| level.machine.on_loss(txn, position.0, datasets))?;
             }
             Ok::<_, Fault>(txn)
         };

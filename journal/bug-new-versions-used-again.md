@@ -1,0 +1,17 @@
+# Rows' versions and etcd's revisions were given out again after `recover`
+
+## How it showed
+A shard went back, and new writes got the versions and revisions of lost ones. So a condition on a lost version could hold for another value.
+
+## Cause
+Only the namespace had an `on_loss`.
+
+## Fix
+Both leap to the log's new position. `on_loss` is told the shard's tables by the map, since a store that lost a table's first write has no
+trace of it.
+
+## Tests
+`recover::no_version_or_revision_is_given_out_again_after_a_shard_went_back` failed without the fix, for both tables and for etcd.
+
+## Cost
+No entry is applied differently, and no row is new. After `recover`, versions are above 10<sup>12</sup>, and a feed begins afresh.

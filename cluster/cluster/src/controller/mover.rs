@@ -20,6 +20,10 @@ use crate::{AdminError, Node};
 const CHECK_PAUSE_MIN: Duration = Duration::from_millis(20);
 const CHECK_PAUSE_MAX: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// A node whose disk hangs never answers, and must not keep the others from being asked again. One
+/// that is only slow gets twice as long each time.
+const ANSWER_WAIT_MIN: Duration = Duration::from_secs(5);
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(600);
 
 impl Node {
     /// Tries until the move is over. If it cannot be, the planner puts another in its place.
@@ -102,7 +106,7 @@ impl Node {
         let Move { from, to, reason, .. } = moving;
         let (newcomers, quorum) = (to.newcomers(from), majority(to.servers.len()));
         let is_down = |node| self.peers().health(node).is_down();
-        let (mut ready, mut pause) = (BTreeMap::new(), CHECK_PAUSE_MIN);
+        let (mut ready, mut pause, mut wait) = (BTreeMap::new(), CHECK_PAUSE_MIN, ANSWER_WAIT_MIN);
         loop {
             // What a node said in an earlier incarnation may be about a disk that is gone.
             ready.retain(|&node, incarnation| {
@@ -126,10 +130,15 @@ impl Node {
                 nodes.iter().filter(|&&node| !ready.contains_key(&node) && !is_down(node));
             let asking = unready.map(async |&node| {
                 let incarnation = self.peers().incarnation(node);
-                let settled = self.settle(shard, node, to.replicas.contains(&node), since).await;
-                settled.is_ok().then_some((node, incarnation))
+                let settling = self.settle(shard, node, to.replicas.contains(&node), since);
+                let answer = self.host().timeout(wait, settling).await;
+                answer.map(|settled| settled.is_ok().then_some((node, incarnation)))
             });
-            let settled = Vec::from_iter(join_all(asking).await.into_iter().flatten());
+            let answers = join_all(asking).await;
+            if answers.iter().any(Result::is_err) {
+                wait = (wait * 2).min(ANSWER_WAIT_MAX);
+            }
+            let settled = Vec::from_iter(answers.into_iter().flatten().flatten());
             if settled.is_empty() {
                 self.host().sleep(pause).await;
                 pause = (pause + pause / 4).min(CHECK_PAUSE_MAX);

@@ -1,19 +1,23 @@
 //! Reading the map afresh, and changing it. Any node may, and any change may be tried again.
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_layers::time::Time;
 use stratum_log::{Chain, MetaError, MetaStore, Swap, Version};
-use stratum_net::Health;
 use stratum_stack::{Dataset, DatasetId, WallTime};
-use stratum_types::LogId;
+use stratum_types::{LogId, NodeId};
 
 use super::{Dropped, DroppedDataset, Key, Purpose, RECORDS, ShardRecord, from_json, to_json};
 use crate::Node;
+use crate::fleet::Census;
 use crate::shard::Hosted;
 
 const CHAINS_AT_ONCE: usize = 64;
+/// A node that takes longer to answer is given no new shard, unless that would be short without it.
+const ANSWER_WAIT: Duration = Duration::from_secs(1);
 
 impl Node {
     /// Brings this node's records up to date with everything written before the call.
@@ -117,13 +121,11 @@ impl Node {
         count: usize,
         claimed: &[LogId],
     ) -> Result<Vec<(LogId, Swap)>, MetaError> {
+        let unfit = self.nodes_unfit_for_new_shards().await;
         let loglets: Vec<_> = {
             let map = self.map();
             let unseen = map.free_shard_ids().filter(|id| !claimed.contains(id));
-            // While a cluster is founded, nodes that have just registered may still seem down.
-            let is_down = |node| {
-                !map.shards.is_empty() && self.peers().health_if_watched(node) == Health::Gone
-            };
+            let is_down = |node| unfit.contains(&node);
             unseen.zip(map.first_loglets(count.min(CHAINS_AT_ONCE), is_down)).collect()
         };
         if loglets.is_empty() {
@@ -134,6 +136,20 @@ impl Node {
             Ok((id, self.meta().swap(&key, Version::ZERO, chain).await?))
         };
         try_join_all(loglets.into_iter().map(ensure)).await
+    }
+
+    /// They are asked just now. The silent have the least to do, so they would be chosen first, and
+    /// a shard that begins without a majority cannot be moved.
+    async fn nodes_unfit_for_new_shards(&self) -> Vec<NodeId> {
+        // While a cluster is founded, nodes that have just registered may still seem down.
+        if self.map().shards.is_empty() {
+            return Vec::new();
+        }
+        let (mut census, mut nodes) =
+            (Census::default(), Vec::from_iter(self.map().nodes.keys().copied()));
+        census.take(self.peers(), &nodes, ANSWER_WAIT).await;
+        nodes.retain(|&node| census.disk_of(node).is_none_or(|disk| disk.failure.is_some()));
+        nodes
     }
 
     /// Returns false if there already is such a dataset.

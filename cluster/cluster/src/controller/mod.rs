@@ -45,6 +45,9 @@ const ROUND_GAP_MIN: Duration = Duration::from_millis(50);
 const NEWCOMER_SILENCE_MAX: Duration = Duration::from_secs(10);
 /// Time to copy some hundreds of gigabytes. Newcomers that need longer are passed over as long.
 const MOVE_TIME_MAX: Duration = Duration::from_secs(3600);
+/// A node that has been relieved of a broken store looks sound, and idle. It is given nothing for
+/// this many times `replace_after`, so that the other spares are tried before it.
+const DISTRUST_PATIENCE: u32 = 10;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ControllerSettings {
@@ -79,6 +82,8 @@ struct Controller {
     movers: BTreeMap<LogId, Mover>,
     /// Nodes that answer and yet could not take a shard, and when that was found.
     shunned: BTreeMap<NodeId, Instant>,
+    /// When each node last had a store that was to be replaced.
+    distrusted: BTreeMap<NodeId, Instant>,
     regrouping: Job,
     splitting: Job,
 }
@@ -117,8 +122,20 @@ impl Node {
 impl Controller {
     fn new(node: Node) -> Self {
         let (settings, calm) = (node.settings().controller, (0, node.host().now()));
-        let (tally, absences, movers, shunned, regrouping, splitting) = Default::default();
-        Self { node, settings, tally, absences, calm, movers, shunned, regrouping, splitting }
+        let (tally, absences, movers, shunned, distrusted, regrouping, splitting) =
+            Default::default();
+        Self {
+            node,
+            settings,
+            tally,
+            absences,
+            calm,
+            movers,
+            shunned,
+            distrusted,
+            regrouping,
+            splitting,
+        }
     }
 
     async fn run_round(&mut self) {
@@ -130,7 +147,11 @@ impl Controller {
         let silence_max = NEWCOMER_SILENCE_MAX.min(self.settings.replace_after);
         let failed = self.absences.down_for(now, silence_max).chain(self.shunned.keys().copied());
         let failed = BTreeSet::from_iter(failed);
-        let (layout, shards) = self.survey();
+        let broken = self.tally.broken_for(now, self.settings.replace_after);
+        let distrust_time = self.settings.replace_after * DISTRUST_PATIENCE;
+        self.distrusted.retain(|_, since| now - *since < distrust_time);
+        self.distrusted.extend(broken.iter().map(|&(_, node)| (node, now)));
+        let (layout, shards) = self.survey(&broken);
         let is_calm = now - self.calm.1 >= self.settings.balance_after;
 
         let mut planner = Planner::new(layout, &shards);
@@ -193,7 +214,7 @@ impl Controller {
         }
     }
 
-    fn survey(&self) -> (Layout, Vec<Shard>) {
+    fn survey(&self, broken: &[(LogId, NodeId)]) -> (Layout, Vec<Shard>) {
         let map = self.node.map();
         let describe = |(&id, record): (&LogId, &ShardRecord)| Shard {
             id,
@@ -208,9 +229,12 @@ impl Controller {
                 || self.tally.is_sweeping(id),
             is_busy: record.lineage.split.is_some() || is_confined(&map, record),
             has_strayed: has_strayed(&map, id, record),
+            is_down: self.tally.down_shards.contains(&id),
+            broken: broken.iter().filter(|(shard, _)| *shard == id).map(|&(_, it)| it).collect(),
         };
         let mut layout =
             map.layout(|node| self.tally.down.contains(&node) || self.shunned.contains_key(&node));
+        self.distrusted.keys().for_each(|&node| layout.close(node));
         layout.set_headrooms(|node| self.tally.headroom_of(node));
         (layout, map.shards.iter().map(describe).collect())
     }

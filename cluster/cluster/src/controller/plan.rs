@@ -32,6 +32,10 @@ pub(super) struct Shard {
     pub is_busy: bool,
     /// Its log is not on the servers that its record names.
     pub has_strayed: bool,
+    /// No node can serve it, so a move of it may wait for as long as that lasts.
+    pub is_down: bool,
+    /// The nodes that have long been unable to open their stores of it.
+    pub broken: Vec<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,15 +78,17 @@ impl<'a> Planner<'a> {
         shards.iter().for_each(|shard| layout.add(shard.destination(), shard.weight));
         let (engaged, steps) = Default::default();
         let mut planner = Self { layout, shards, engaged, steps, under_way: 0, is_mending: false };
-        for shard in shards {
+        planner.count_moves(|shard| !shard.is_down);
+        planner
+    }
+
+    fn count_moves(&mut self, is_meant: impl Fn(&Shard) -> bool) {
+        for shard in self.shards.iter().filter(|shard| is_meant(shard)) {
             // One that waits for a majority copies nothing, and must not hold the others up.
-            if shard.moving.is_some()
-                && planner.layout.has_majority_up(&shard.destination().servers)
-            {
-                planner.engage(shard, shard.destination());
+            if shard.moving.is_some() && self.layout.has_majority_up(&shard.destination().servers) {
+                self.engage(shard, shard.destination());
             }
         }
-        planner
     }
 
     pub fn layout(&self) -> &Layout {
@@ -100,6 +106,7 @@ impl<'a> Planner<'a> {
             let (layout, newcomers) = (&self.layout, to.newcomers(from));
             let must_go = |node| {
                 layout.presence(node).is_leaving
+                    || shard.broken.contains(&node)
                     || (newcomers.contains(&node) && failed.contains(&node))
                     || !shard.fits_on(node, layout, Reason::Repair)
             };
@@ -118,17 +125,23 @@ impl<'a> Planner<'a> {
     }
 
     /// Takes shards off the nodes that are leaving, and gives them the copies that they lack. Those
-    /// with the fewest copies alive go first.
+    /// with the fewest copies alive go first. Those that are down get only the slots that are left.
     pub fn mend(&mut self) {
-        let mut shards = self.movable();
+        let (down, serving) = self.movable().into_iter().partition(|shard| shard.is_down);
+        self.mend_each(serving);
+        self.count_moves(|shard| shard.is_down);
+        self.mend_each(down);
+    }
+
+    fn mend_each(&mut self, mut shards: Vec<&Shard>) {
         let is_up = |node: &&NodeId| !self.layout.presence(**node).is_down;
         shards.sort_by_cached_key(|shard| shard.placement.servers.iter().filter(is_up).count());
         for shard in shards {
             let (layout, now) = (&self.layout, &shard.placement);
-            let is_leaving = |node| layout.presence(node).is_leaving;
+            let must_go = |node| layout.presence(node).is_leaving || shard.broken.contains(&node);
             let is_whole = now.servers.len() >= COPIES
                 && now.replicas.len() == shard.replicas_wanted.unwrap_or(now.servers.len())
-                && !now.nodes().into_iter().any(is_leaving);
+                && !now.nodes().into_iter().any(must_go);
             if is_whole && !shard.has_strayed {
                 continue;
             }
@@ -136,7 +149,7 @@ impl<'a> Planner<'a> {
                 self.is_mending = true;
                 return;
             }
-            let is_unfit = |node| is_leaving(node) || !shard.fits_on(node, layout, Reason::Repair);
+            let is_unfit = |node| must_go(node) || !shard.fits_on(node, layout, Reason::Repair);
             let to = layout.mend(now, shard.replicas_wanted, &is_unfit);
             if to != *now || shard.has_strayed {
                 self.is_mending = true;

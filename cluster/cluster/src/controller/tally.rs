@@ -19,6 +19,10 @@ const ANSWER_WAIT: Duration = Duration::from_millis(400);
 pub(super) struct Tally {
     /// The nodes that are not known to be up, and able to write their logs.
     pub down: BTreeSet<NodeId>,
+    /// The shards that no node can serve.
+    pub down_shards: BTreeSet<LogId>,
+    /// Since when each node that is up has been unable to open its store of a shard that serves.
+    broken: BTreeMap<(LogId, NodeId), Instant>,
     pub bulks: BTreeMap<LogId, Bulk>,
     /// When each shard was last seen to hold rows that a split gave away, or first seen at all.
     swept: BTreeMap<LogId, Instant>,
@@ -56,6 +60,30 @@ impl Tally {
         down.extend(unsound.into_iter().flatten());
         (self.down, self.unheard) = (down, unheard);
         self.weigh(now);
+        self.find_faults(node, now);
+    }
+
+    fn find_faults(&mut self, node: &Node, now: Instant) {
+        let before = std::mem::take(&mut self.broken);
+        self.down_shards.clear();
+        for (shard, reports) in self.census.reports() {
+            let runs_stack = node.runs_stack(shard);
+            if !reports.values().any(|it| it.is_serving(runs_stack)) {
+                self.down_shards.insert(shard);
+                continue;
+            }
+            for (node, report) in reports {
+                if report.has_disk_failed && !self.down.contains(&node) {
+                    self.broken.insert((shard, node), *before.get(&(shard, node)).unwrap_or(&now));
+                }
+            }
+        }
+    }
+
+    /// The stores that have been of no use for at least `time`.
+    pub fn broken_for(&self, now: Instant, time: Duration) -> Vec<(LogId, NodeId)> {
+        let lasting = self.broken.iter().filter(|(_, since)| now - **since >= time);
+        lasting.map(|(&store, _)| store).collect()
     }
 
     fn weigh(&mut self, now: Instant) {

@@ -41,6 +41,8 @@ struct Spot {
     /// Numbers for its zone and its rack.
     domains: [usize; 2],
     presence: Presence,
+    /// It keeps what it has, and is given nothing more.
+    is_closed: bool,
     burden: Weight,
     /// Of its disk, if that is known.
     headroom: Option<Headroom>,
@@ -78,7 +80,11 @@ impl Layout {
 
     /// Whether a node may be given work.
     pub fn is_open(&self, node: NodeId) -> bool {
-        self.presence(node) == Presence::default()
+        self.nodes.get(&node).is_some_and(|it| it.presence == Presence::default() && !it.is_closed)
+    }
+
+    pub fn close(&mut self, node: NodeId) {
+        self.nodes.entry(node).and_modify(|it| it.is_closed = true);
     }
 
     pub fn has_majority_up(&self, group: &[NodeId]) -> bool {

@@ -25,6 +25,8 @@ fn shards(placements: impl IntoIterator<Item = Placement>) -> Vec<Shard> {
         is_anchored: false,
         is_busy: false,
         has_strayed: false,
+        is_down: false,
+        broken: Vec::new(),
     };
     (0..).zip(placements).map(shard).collect()
 }
@@ -81,6 +83,18 @@ fn the_shard_with_the_fewest_copies_goes_first_and_no_node_is_swamped() {
     let shards = shards([on(2..=6), on(2..=6), on(2..=6), on(1..=5)]);
     let steps = plan(&losing(100, |n| n <= 2), &shards, &[]);
     assert_eq!(Vec::from_iter(steps.iter().map(|step| step.shard.0)), [3, 0]);
+}
+
+#[test]
+fn shards_that_are_down_hold_up_no_other_repair() {
+    let (layout, mut shards) = (losing(6, |n| n == 1), shards(vec![on(1..=5); 4]));
+    let moved =
+        |shards: &[Shard]| Vec::from_iter(plan(&layout, shards, &[]).iter().map(|it| it.shard.0));
+    shards[..3].iter_mut().for_each(|shard| shard.is_down = true);
+    assert_eq!(moved(&shards), [3, 0]);
+    let moving = Move { id: 0, from: on(1..=5), to: on(2..=6), reason: Reason::Repair };
+    shards[..2].iter_mut().for_each(|shard| shard.moving = Some(moving.clone()));
+    assert_eq!(moved(&shards), [3]);
 }
 
 #[test]

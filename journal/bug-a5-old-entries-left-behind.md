@@ -21,3 +21,8 @@ By hand: five nodes were drained under e51ed8b, all were upgraded, and the entri
 ## Cost
 Such a move takes a seal on etcd, and copies the earlier entries, as on a native log. No format changes. A node of e51ed8b refuses the
 change of servers, and the next is asked; a controller of e51ed8b still has the bug.
+
+## Attacked
+Its test failed once [B7](bug-b7-stale-bounds.md) was merged: it killed four of the MetaStore's members, and `log follow` begins with
+`GetBounds`, which now needs that. The log is now first moved to where the MetaStore outlives its five servers. The same five are killed,
+and the same entries must be read. The change of the chain was only read, and nothing was found.

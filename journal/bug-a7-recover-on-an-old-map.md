@@ -34,3 +34,17 @@ on each node. A move and a split wait for one or two of those. A new register, `
 
 A folder has no copy until it has run this build with a MetaStore. A seal or a new table of the last second before the power failed may
 be in no copy; then the shard loses the end of its log, or the table is lost, as `recover` warns.
+
+## Attacked
+Run:
+- **The disaster befalls e51ed8b, and the upgrade comes before `recover`.** A shard that had moved was emptied, and its stores deleted.
+  [Mended](bug-new-recover-deletes-stray-stores.md), but not for a split or a bare log.
+- **A revoked right came back.** [Mended](bug-new-recover-revives-rights.md). A table that was dropped stayed dropped, since a drop is saved.
+- **A repair beside a disk that is full to the last byte** ends, as at e51ed8b: it needs only a majority to save the map. Beside a disk that
+  hangs it ended in neither build. [Mended](bug-new-hung-disk-holds-up-a-move.md).
+- **The size of `data/map`** is 1.0 MB with 2,000 tables of four ranges. Each node that has a shard writes all of it after a change to any
+  table or grant, and then rests 1 s, and 1 s more for each MB. So it takes under 1 MB/s of each disk however many nodes there are, and
+  nothing at rest. But the copy of a large map may be that much older than a second.
+
+Only read: a bare log's move waits if most of its servers' disks are full to the last byte, which it did not before. Just after a restart a
+node may save an older map than it had, until its watch catches up.

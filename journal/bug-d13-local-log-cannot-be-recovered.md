@@ -15,3 +15,6 @@ Its owner then seals whatever its present disk holds.
 
 ## Cost
 None. After the flipped bit an operator must still give the command.
+
+## Attacked
+Only read, and its test run again. Only the owner seals, and only once an operator has accepted the loss. Nothing was found.

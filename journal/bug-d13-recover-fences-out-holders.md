@@ -11,7 +11,7 @@ A token is a zxid, and the lost zxids were given out again.
 past every zxid that it can have lost. It keeps a row for each leap, so a client that has seen a lost zxid is still turned away, and now
 for good.
 
-Still open: an application that fences with etcd's revisions, or with a row's version, meets the same. Those are given out again.
+etcd's revisions and rows' versions [leap too](bug-new-versions-used-again.md).
 
 ## Tests
 `recover::a_lock_gives_higher_tokens_after_its_shard_went_back` failed before this fix. The script passes.
@@ -19,3 +19,7 @@ Still open: an application that fences with etcd's revisions, or with a row's ve
 ## Cost
 A new kind of row in the namespace, written only by `recover`, and copied with the store. No entry is applied differently. A node of
 e51ed8b ignores the row, and so admits such a client. Each new ZooKeeper connection makes one short range read more.
+
+## Attacked
+Run: rows' versions and etcd's revisions were given out again. [Mended](bug-new-versions-used-again.md). Only read: a second recovery leaps
+further, since the position does.

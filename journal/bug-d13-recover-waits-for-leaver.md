@@ -14,3 +14,6 @@ It stops waiting for a node once the shard's record no longer names it.
 
 ## Cost
 None.
+
+## Attacked
+Only read, and its test run again. The shard must still take a write before `recover` succeeds. Nothing was found.

@@ -14,3 +14,6 @@ It tries again for up to ten minutes, while the MetaStore and enough replicas an
 
 ## Cost
 None.
+
+## Attacked
+Only read, and its test run again. Each try is of the same plan, so none can begin a second split. Nothing was found.

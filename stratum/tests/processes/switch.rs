@@ -87,15 +87,18 @@ fn an_operator_can_go_on_when_the_disk_of_a_local_log_is_lost() {
 
 #[test]
 fn a_drain_takes_along_what_a_log_held_before_it_went_to_etcd() {
-    let mut cluster = start(6, &[]);
+    let mut cluster = start(8, &[]);
     let etcd = ScratchEtcd::start(cluster.folder()).unwrap();
     printed(&cluster, &["log", "create", "events"]);
+    // So the MetaStore, which knows where the log begins, outlives all five.
+    let id = cluster.status().unwrap().shards.pop().unwrap().status.id.to_string();
+    printed(&cluster, &["shard", "move", &id, "n4,n5,n6,n7,n8"]);
     printed(&cluster, &["log", "append", "events", "old"]);
     let log = cluster.status().unwrap().shards.pop().unwrap().status;
     switch(&cluster, "events", &etcd.kind());
     printed(&cluster, &["log", "append", "events", "new"]);
 
-    printed(&cluster, &["node", "drain", &log.log_servers[0].to_string()]);
+    printed(&cluster, &["node", "drain", "n8"]);
     printed(&cluster, &["log", "append", "events", "newest"]);
     let follow = ["log", "follow", "events", "--to-tail"];
     assert_eq!(printed(&cluster, &follow), "0\told\n1\tnew\n2\tnewest\n");

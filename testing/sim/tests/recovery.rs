@@ -15,9 +15,14 @@ macro_rules! stories {
 stories!(
     recover_finds_a_shard_that_moved_unknown_to_the_members,
     recover_finds_a_shard_that_split_unknown_to_the_members,
+    recover_finds_the_stores_that_no_map_knows_of,
+    recover_revives_no_revoked_right_and_no_dropped_table,
     recover_gives_no_shard_id_out_again,
     recover_gives_no_table_id_out_again,
     a_parent_that_goes_back_still_refuses_its_childs_rows,
     recover_does_not_wait_for_a_replica_that_has_left,
     a_split_outlasts_replicas_that_are_slow,
+    a_repair_does_not_wait_for_a_disk_that_hangs,
+    a_new_shard_keeps_off_nodes_that_are_silent,
+    a_store_that_cannot_be_opened_is_replaced,
 );

@@ -1,8 +1,11 @@
 //! `recover` where the members' map or a store is older than a move or a split, and commands that
 //! must outlast a slow node.
 
+use std::path::Path;
+
+use stratum_access::{Grant, Right};
 use stratum_cluster::{Node, Purpose};
-use stratum_host::sim::Sim;
+use stratum_host::sim::{DiskCopy, Sim};
 use stratum_serving::Directory;
 use stratum_stack::FailureKind;
 use stratum_table::{Partition, Table};
@@ -35,6 +38,50 @@ pub fn recover_finds_a_shard_that_moved_unknown_to_the_members(sim: &Sim) -> Res
         };
         scene.recover_after(moving).await;
         scene.assert_rows().await;
+    })
+}
+
+/// As in folders of a build that saved no map.
+pub fn recover_finds_the_stores_that_no_map_knows_of(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let moving = async |node: &Node| {
+            let moved = node.move_shard(SHARD, THIRD_FIVE.into()).await;
+            sim.sleep(ms(10_000)).await;
+            scene.cluster.nodes.iter().for_each(|&it| scene.kill(it));
+            for &node in scene.cluster.nodes.iter() {
+                scene.replace_file(node, "map", &DiskCopy::default());
+            }
+            moved
+        };
+        scene.recover_after(moving).await;
+        scene.assert_rows().await;
+        // The shard sheds the extra replicas.
+        sim.sleep(ms(20_000)).await;
+        let holders = scene.cluster.nodes.iter().filter_map(|&it| scene.node(it).replica(SHARD));
+        assert_eq!(holders.count(), 5);
+        scene.assert_rows().await;
+    })
+}
+
+pub fn recover_revives_no_revoked_right_and_no_dropped_table(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let node = scene.node(MEMBERS[0]);
+        let grant = Grant { right: Right::Read, on: "kv".into(), name: None, prefix: "".into() };
+        node.change_grants("app", |it| it.push(grant.clone())).await.expect("all is well");
+        let dropped = scene.system.stage.create::<Table>("dropped").await;
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let revoking = async |node: &Node| {
+            Directory::<Table>::remove(node, "dropped", dropped.id).await.expect("most run");
+            sim.sleep(ms(3000)).await;
+            let revoked = node.change_grants("app", Vec::clear).await;
+            sim.sleep(ms(3000)).await;
+            revoked
+        };
+        scene.recover_after(revoking).await;
+        let node = scene.node(MEMBERS[0]);
+        assert!(Directory::<Table>::find(&node, "dropped").is_none());
+        assert_eq!(node.grants().await, Ok([].into()));
     })
 }
 
@@ -124,6 +171,56 @@ pub fn a_split_outlasts_replicas_that_are_slow(sim: &Sim) -> Result<(), String> 
     })
 }
 
+/// They have the least to do, and are not yet lost.
+pub fn a_new_shard_keeps_off_nodes_that_are_silent(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        let silent = &SECOND_FIVE[..3];
+        silent.iter().for_each(|&it| scene.cluster.machine(it).pause());
+        sim.sleep(sim.between(ms(0)..ms(20_000))).await;
+        let node = scene.node(*sim.pick(&MEMBERS));
+        let new = node.create_bare_log("new").await.expect("the members run");
+        sim.sleep(ms(1000)).await;
+        let shard = node.overview().await.shards.into_iter().find(|it| it.id == new);
+        let servers = shard.expect("it was made").log_servers;
+        assert!(silent.iter().all(|it| !servers.contains(it)), "{servers:?}");
+    })
+}
+
+/// Nor can the first of the two spares open its own.
+pub fn a_store_that_cannot_be_opened_is_replaced(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 7, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        let (broken, [broken_spare, spare, ..]) = (MEMBERS[4], SECOND_FIVE);
+        // A store with no stamp is refused.
+        scene.replace_file(broken, "stamp-s1", &DiskCopy::default());
+        sim.sleep(ms(5000)).await;
+        scene.replace_file(broken_spare, "store-s1", &scene.cluster.machine(broken).copy_disk());
+        sim.sleep(ms(150_000)).await;
+        let shard = scene.node(MEMBERS[0]).overview().await.shards.remove(0);
+        let playing = Vec::from_iter(shard.replicas.iter().map(|it| it.node));
+        assert_eq!(playing, [&MEMBERS[..4], &[spare]].concat(), "{shard:?}");
+        assert_eq!(shard.log_servers, playing);
+    })
+}
+
+/// The node whose disk hangs is asked to flush before it has noticed, and never answers.
+pub fn a_repair_does_not_wait_for_a_disk_that_hangs(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 6, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        let served = scene.system.stage.served::<Table>(MEMBERS[0]).expect("it is up");
+        for name in partitions() {
+            let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
+            written.expect("nothing is wrong yet").expect("a plain put");
+        }
+        scene.cluster.machine(MEMBERS[3]).set_disk_hung(true);
+        scene.node(MEMBERS[0]).begin_drain(MEMBERS[4]).await.expect("there is a spare");
+        sim.sleep(ms(50_000)).await;
+        let shard = scene.node(MEMBERS[0]).overview().await.shards.remove(0);
+        assert!(shard.log_servers.contains(&SECOND_FIVE[0]) && shard.moving.is_none(), "{shard:?}");
+    })
+}
+
 fn partitions() -> impl Iterator<Item = String> {
     (0..PARTITIONS).map(|index| format!("p{index}"))
 }
@@ -152,6 +249,13 @@ impl Scene {
         let outcome = change(&self.node(MEMBERS[0])).await.expect("a majority runs");
         self.lose_members_and_recover().await;
         outcome
+    }
+
+    /// Restarts the node with that file as `source` has it, or else without it.
+    fn replace_file(&self, node: NodeId, name: &str, source: &DiskCopy) {
+        let machine = self.cluster.machine(node);
+        machine
+            .restore_disk(&machine.copy_disk().with_files_of(source, |it| it == Path::new(name)));
     }
 
     async fn lose_members_and_recover(&self) {

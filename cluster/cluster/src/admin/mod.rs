@@ -13,6 +13,7 @@ mod recovery;
 mod room;
 mod skipping;
 mod status;
+mod strays;
 mod switching;
 mod verification;
 
@@ -57,6 +58,7 @@ impl Node {
             self.serve_fitness(),
             self.serve_wall_clock(),
             self.serve_inspections(),
+            self.serve_store_lists(),
         ]
     }
 

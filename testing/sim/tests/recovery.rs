@@ -26,4 +26,5 @@ stories!(
     a_repair_does_not_wait_for_a_disk_that_hangs,
     a_new_shard_keeps_off_nodes_that_are_silent,
     a_store_that_cannot_be_opened_is_replaced,
+    a_replica_with_no_room_for_its_store_is_replaced,
 );

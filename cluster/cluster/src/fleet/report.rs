@@ -54,7 +54,7 @@ pub(crate) struct Report {
     pub outage: Option<String>,
     pub playing: Option<Playing>,
     pub stuck: Option<StuckEntry>,
-    /// It cannot write its logs, or cannot open its store of this shard.
+    /// It cannot write its logs, or cannot open its store of this shard, or has no room for one.
     pub has_disk_failed: bool,
     /// The highest priority that the shard has no disk space for.
     pub refused: Option<Priority>,
@@ -111,7 +111,9 @@ impl Report {
 fn report(hosted: Hosted, has_disk_failed: bool) -> Report {
     let outage = hosted.outage();
     let Hosted { log, quota, replica, load, stall } = hosted;
-    let (status, has_disk_failed) = (log.status(), has_disk_failed || replica.is_err());
+    let has_no_store =
+        replica.as_ref().map_or(true, |it| it.as_ref().is_some_and(Replica::lacks_room));
+    let (status, has_disk_failed) = (log.status(), has_disk_failed || has_no_store);
     let stuck = replica.as_ref().ok().and_then(|replica| replica.as_ref()?.stuck_entry());
     let playing =
         replica.and_then(|replica| replica.as_ref().map(|it| playing(it, load)).transpose());

@@ -149,6 +149,13 @@ impl Replica {
         self.shared.lag.lock().at(self.shared.peers.host().now())
     }
 
+    /// Whether it needs a snapshot that its disk has no room for. The snapshot service says so by
+    /// pinning the log's very end.
+    pub fn lacks_room(&self) -> bool {
+        self.shared.pins.lock().contains(&Position::MAX)
+            && matches!(*self.shared.condition.borrow(), Condition::NeedsSnapshot(_))
+    }
+
     pub fn shard(&self) -> LogId {
         self.shared.shard
     }

@@ -227,6 +227,22 @@ pub fn a_store_that_cannot_be_opened_is_replaced(sim: &Sim) -> Result<(), String
     })
 }
 
+/// Its disk has room for the log, so the node is never lost.
+pub fn a_replica_with_no_room_for_its_store_is_replaced(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 6, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        let (small, spare) = (scene.cluster.machine(MEMBERS[4]), SECOND_FIVE[0]);
+        let used = small.files().iter().map(|(_, bytes)| bytes).sum();
+        scene.replace_file(MEMBERS[4], "store-s1", &DiskCopy::default());
+        small.set_disk_size(used);
+        sim.sleep(ms(150_000)).await;
+        assert!(sim.marked("snapshot.no_room") > 0 && sim.marked("controller.node_lost") == 0);
+        let shard = scene.node(MEMBERS[0]).overview().await.shards.remove(0);
+        let playing = Vec::from_iter(shard.replicas.iter().map(|it| it.node));
+        assert_eq!(playing, [&MEMBERS[..4], &[spare]].concat(), "{shard:?}");
+    })
+}
+
 /// The node whose disk hangs is asked to flush before it has noticed, and never answers.
 pub fn a_repair_does_not_wait_for_a_disk_that_hangs(sim: &Sim) -> Result<(), String> {
     Scene::play(sim, 6, async |scene| {

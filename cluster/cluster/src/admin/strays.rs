@@ -58,7 +58,7 @@ impl Node {
                 let record = record?;
                 let (replicas, servers) =
                     (union(&record.replicas, &holders), record.placement().servers);
-                (replicas != record.replicas).then(|| ShardRecord { replicas, servers, ..record })
+                (replicas != record.replicas).then_some(ShardRecord { replicas, servers, ..record })
             };
             if self.update(Key::Shard(shard), adopt).await.map_err(unavailable)? {
                 tracing::warn!("{shard} has stores on {holders:?}, so they all count as replicas");

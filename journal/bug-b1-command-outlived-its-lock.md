@@ -23,3 +23,14 @@ What a command leaves running in the background when it ends by itself is still 
 
 ## Cost
 `--session-timeout` above 40 is now an error. `ns lock` and `ns elect` need `/proc`.
+
+## Attacked
+Run, on real processes. The lock was given up while a step still ran, in two ways:
+- The command ended and left a step behind. That is also what a signal does to a shell whose step is slow to stop.
+- With no terminal, SIGTERM did not reach a step that had left the process group.
+
+Now the lock is kept, as by `flock`, until all that the command started has ended, and after a second the program says for whom it waits.
+This replaces the last sentence of the fix. Only a daemon, which has a session of its own, may stay, and only if the command ended by
+itself. A signal goes to every group below the program. The cost is that `nohup server &` in a command keeps the lock.
+`a_lock_is_held_until_the_steps_that_outlast_their_command_have_ended` and
+`a_step_in_a_session_of_its_own_gets_a_signal_and_a_daemon_does_not_keep_the_lock` were both seen to fail before.

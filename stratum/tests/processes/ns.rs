@@ -205,6 +205,44 @@ fn a_holder_on_a_terminal_passes_a_signal_to_all_that_its_command_started() {
     assert_eq!(holder.exit_code(), Some(128 + Signal::TERM.as_raw()));
 }
 
+/// The step says when its shell has gone, and then runs until the holder's input ends.
+#[test]
+fn a_lock_is_held_until_the_steps_that_outlast_their_command_have_ended() {
+    let cluster = start(1, &[]);
+    let step =
+        "trap '' TERM; echo begun; while kill -0 $0; do sleep 0.01; done; echo alone; cat <&3";
+    for (path, ending) in [("/left", "&"), ("/stopped", "; true")] {
+        let script = format!("exec 3<&0 2>&-; sh -c \"$0\" $$ {ending}");
+        let lock = ["ns", "lock", path, "--", "sh", "-c", &script, step];
+        let mut holder = Running::start(&cluster, &[&lock]);
+        assert_eq!(holder.line(), "begun");
+        let is_stopped = path == "/stopped";
+        if is_stopped {
+            holder.signal(Signal::TERM);
+        }
+        assert_eq!(holder.line(), "alone");
+        let rival = ["ns", "lock", path, "--wait", "1", "--", "true"];
+        assert!(complaint(&cluster, &rival).contains("still held"));
+        assert_eq!(
+            holder.release(),
+            Some(if is_stopped { 128 + Signal::TERM.as_raw() } else { 0 })
+        );
+    }
+}
+
+#[test]
+fn a_step_in_a_session_of_its_own_gets_a_signal_and_a_daemon_does_not_keep_the_lock() {
+    let cluster = start(1, &[]);
+    let mut holder = hold_with_a_step(&cluster, Stdio::null(), "/lock", "setsid");
+    holder.signal(Signal::TERM);
+    assert_eq!(holder.exit_code(), Some(128 + Signal::TERM.as_raw()));
+
+    let lock = ["ns", "lock", "/lock", "--", "setsid", "--fork", "cat"];
+    let mut holder = Running::start(&cluster, &[&lock]);
+    let _input = holder.child.stdin.take();
+    assert_eq!(holder.child.wait().unwrap().code(), Some(0));
+}
+
 #[test]
 fn the_lead_passes_on_when_a_leader_is_stopped_or_dies() {
     let cluster = start(1, &[]);

@@ -14,14 +14,21 @@ use rustix::process::{
 use tokio::signal::unix::{self, SignalKind};
 
 const KILL_PAUSE: Duration = Duration::from_millis(10);
+/// Nothing tells when a process has left the session.
+const LOOK_PAUSE: Duration = Duration::from_millis(100);
 
 pub(super) struct Job {
     pid: Pid,
+    /// This program's own process.
+    own: Process,
     /// A group takes a signal all at once, but it could not read a terminal.
     has_group: bool,
     /// Children that this process had before, such as the `tee` of a shell's `> >(tee log)`.
     others: Vec<Pid>,
     child_ended: unix::Signal,
+    /// The command's own, once it has ended.
+    status: Option<WaitStatus>,
+    was_signalled: bool,
 }
 
 impl Job {
@@ -34,38 +41,75 @@ impl Job {
         }
         // Its orphans then stay below this process, where they can be found.
         set_child_subreaper(Some(getpid()))?;
+        let own = Process::read(getpid()).context("cannot read /proc")?;
         let others = descendants(&[])?.iter().map(|it| it.pid).collect();
         let child_ended = unix::signal(SignalKind::child())?;
         let child = command.spawn().with_context(|| format!("cannot run {program}"))?;
-        Ok(Self { pid: Pid::from_child(&child), has_group, others, child_ended })
+        let pid = Pid::from_child(&child);
+        Ok(Self { pid, own, has_group, others, child_ended, status: None, was_signalled: false })
     }
 
-    /// Until the command itself ends. It reaps orphans meanwhile, and is safe to cancel.
-    pub async fn wait(&mut self) -> std::io::Result<WaitStatus> {
+    /// Until the command has ended, and all that it started. A daemon, which has a session of its
+    /// own, may stay if the command ended by itself. It is safe to cancel.
+    pub async fn wait(&mut self) -> anyhow::Result<WaitStatus> {
+        let status = self.wait_for_command().await?;
+        let is_cut_short = self.was_signalled || status.signaled();
+        let session = self.own.session;
+        let is_awaited = |it: &Process| it.is_running && (is_cut_short || it.session == session);
+        // One look can miss a process that is started meanwhile, by a parent that then ends.
+        let (mut quiet_looks, mut pauses) = (0, 0);
+        while quiet_looks < 2 {
+            quiet_looks += 1;
+            if let Some(step) = descendants(&self.others)?.into_iter().find(is_awaited) {
+                (quiet_looks, pauses) = (0, pauses + 1);
+                if pauses == 10 {
+                    let pid = step.pid;
+                    eprintln!(
+                        "the command has ended, and the lock is kept until its process {pid} has"
+                    );
+                }
+                tokio::time::sleep(LOOK_PAUSE).await;
+            }
+            while let Ok(Some(_orphan)) = wait(WaitOptions::NOHANG) {}
+        }
+        Ok(status)
+    }
+
+    /// It reaps orphans meanwhile.
+    async fn wait_for_command(&mut self) -> std::io::Result<WaitStatus> {
         loop {
+            if let Some(status) = self.status {
+                return Ok(status);
+            }
             match wait(WaitOptions::NOHANG)? {
-                Some((pid, status)) if pid == self.pid => return Ok(status),
-                Some(_orphan) => {}
+                Some((pid, status)) => self.status = (pid == self.pid).then_some(status),
                 None => _ = self.child_ended.recv().await,
             }
         }
     }
 
-    pub fn signal(&self, signal: Signal) {
-        if self.has_group {
-            let _ = kill_process_group(self.pid, signal);
-            return;
+    pub fn signal(&mut self, signal: Signal) {
+        self.was_signalled = true;
+        let all = descendants(&self.others).unwrap_or_default();
+        // A group is signalled whole, which also reaches a process that is just being started.
+        let leaders = all.iter().map(|it| it.pid).chain(self.has_group.then_some(self.pid));
+        let mut groups = Vec::new();
+        for leader in leaders {
+            if !groups.contains(&Some(leader)) && kill_process_group(leader, signal).is_ok() {
+                groups.push(Some(leader));
+            }
         }
-        // The terminal has sent its interrupt to the rest already.
-        let all = (signal != Signal::INT).then(|| descendants(&self.others).unwrap_or_default());
-        let rest = all.iter().flatten().map(|it| it.pid).filter(|&pid| pid != self.pid);
-        for pid in [self.pid].into_iter().chain(rest) {
-            let _ = kill_process(pid, signal);
+        // The terminal has sent its interrupt to the rest of this program's group already.
+        let is_told = |it: &Process| {
+            signal == Signal::INT && it.group == self.own.group && it.pid != self.pid
+        };
+        for process in all.iter().filter(|it| !groups.contains(&it.group) && !is_told(it)) {
+            let _ = kill_process(process.pid, signal);
         }
     }
 
     /// Returns once nothing of it runs, not even what has left its group.
-    pub async fn kill(&self) -> anyhow::Result<()> {
+    pub async fn kill(&mut self) -> anyhow::Result<()> {
         self.signal(Signal::KILL);
         // One look can miss a process that is started meanwhile, by a parent that then ends.
         let (mut quiet_looks, mut survivor) = (0, None);
@@ -88,29 +132,36 @@ impl Job {
 #[derive(Clone, Copy)]
 struct Process {
     pid: Pid,
-    parent: Pid,
+    /// These are unknown if they are in another PID namespace.
+    parent: Option<Pid>,
+    group: Option<Pid>,
+    session: Option<Pid>,
     is_running: bool,
 }
 
 impl Process {
-    fn read(entry: std::fs::DirEntry) -> Option<Self> {
-        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
-        let stat = std::fs::read(entry.path().join("stat")).ok()?;
+    fn read(pid: Pid) -> Option<Self> {
+        let stat = std::fs::read(format!("/proc/{pid}/stat")).ok()?;
         // They follow its name, which is in brackets and may have any bytes.
         let stat = String::from_utf8_lossy(&stat);
         let mut fields = stat.rsplit_once(')')?.1.split_whitespace();
         let is_running = fields.next()? != "Z";
-        Some(Self { pid, parent: Pid::from_raw(fields.next()?.parse().ok()?)?, is_running })
+        let mut next_pid = || Pid::from_raw(fields.next()?.parse().ok()?);
+        Some(Self { pid, parent: next_pid(), group: next_pid(), session: next_pid(), is_running })
     }
 }
 
 /// Every process below this one, parents first, but for `spared` and those below them.
 fn descendants(spared: &[Pid]) -> anyhow::Result<Vec<Process>> {
     let entries = std::fs::read_dir("/proc").context("cannot list the processes in /proc")?;
-    let mut rest = Vec::from_iter(entries.flatten().filter_map(Process::read));
+    let pid_of =
+        |entry: std::fs::DirEntry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?);
+    let mut rest = Vec::from_iter(entries.flatten().filter_map(pid_of).filter_map(Process::read));
     let (mut found, mut parents) = (Vec::new(), vec![getpid()]);
     while let Some(parent) = parents.pop() {
-        for child in rest.extract_if(.., |it| it.parent == parent && !spared.contains(&it.pid)) {
+        for child in
+            rest.extract_if(.., |it| it.parent == Some(parent) && !spared.contains(&it.pid))
+        {
             parents.push(child.pid);
             found.push(child);
         }

@@ -16,7 +16,8 @@ pub struct Args {
     /// Give up if the lock is not free within this long
     #[arg(long, value_name = "SECONDS")]
     wait: Option<u64>,
-    /// It is killed if the lock may have been lost, and its exit status is passed on
+    /// It is killed if the lock may have been lost, and its exit status is passed on. The lock is
+    /// kept until all that it started has ended, but for daemons
     #[arg(last = true, required = true)]
     command: Vec<String>,
 }

@@ -15,3 +15,10 @@ that was attached before. So `apply` and its reply stay as they were.
 
 ## Cost
 A revocation reads the changes that were made between it and its answer. This was not measured.
+
+## Attacked
+- Run: the frontend is starved after a large lease's first step, and the history is compacted. It then named the first step's revision, at which
+  the lease still had keys. Now it says "request timed out", as for any failure after a revocation has begun.
+  `a_revocation_whose_last_step_has_been_compacted_away_names_no_other_revision` was seen to fail before.
+- Read: a lease granted again under its ID, and keys that a large deletion takes meanwhile. Both are right. The backward scan covers only what was
+  written since the revocation, and is an ordinary metered read.

@@ -9,7 +9,7 @@ use tonic::Status;
 
 use super::{Frontend, PATIENCE, Streaming, no_leader, timed_out, translate};
 use crate::Refusal::TtlTooLarge;
-use crate::history::{Change, Lease, LeaseId, Revision, Totals, Version};
+use crate::history::{Change, Lease, LeaseId, Revision, Stamp, Totals, Version};
 use crate::machine::{Command, LeaseQuota};
 use crate::{Kv, pb};
 
@@ -55,10 +55,10 @@ impl Frontend {
             if revision < begun || Lease::is_ending(view, id)? {
                 return Ok(None);
             }
-            if revision == begun { Ok(Some(begun)) } else { emptied_at(view, id, begun).map(Some) }
+            Ok(Some(if revision == begun { Some(begun) } else { emptied_at(view, id, begun)? }))
         });
         // It has taken effect, so no failure from here on may pass for a refusal.
-        Ok(pb::Done { header: self.header(ending.await.map_err(|_| timed_out())?) })
+        Ok(pb::Done { header: self.header(ending.await.ok().flatten().ok_or_else(timed_out)?) })
     }
 
     pub fn keep_alive(
@@ -134,14 +134,16 @@ impl Frontend {
 }
 
 /// The revision that took the last key from a lease which was revoked at `begun`. Later revisions
-/// are other clients' writes, and a later version with this ID is a new lease's.
-fn emptied_at(view: &View, id: LeaseId, begun: Revision) -> Result<Revision, Fault> {
+/// are other clients' writes, and a later version with this ID is a new lease's. There is none
+/// if the changes that would tell have been compacted away.
+fn emptied_at(view: &View, id: LeaseId, begun: Revision) -> Result<Option<Revision>, Fault> {
     let was_attached = |it: Version| it.lease == id && it.modified.revision <= begun;
     for change in Change::back_to(view, begun + 1) {
         let Change { stamp, before, .. } = change?;
         if before.is_some_and(was_attached) {
-            return Ok(stamp.revision);
+            return Ok(Some(stamp.revision));
         }
     }
-    Ok(begun)
+    let swept = Totals::load(view)?.swept;
+    Ok((swept.revision <= begun || swept == Stamp::first_of(begun + 1)).then_some(begun))
 }

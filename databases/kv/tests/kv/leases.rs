@@ -43,6 +43,24 @@ fn a_revocation_is_answered_with_the_revision_that_deleted_its_last_key() {
     });
 }
 
+#[test]
+fn a_revocation_whose_last_step_has_been_compacted_away_names_no_other_revision() {
+    simulate(async |rig| {
+        let id = grant(&rig, 0).await.unwrap();
+        put_many(&rig, 10_000, id).await;
+        let mut revoking = std::pin::pin!(rig.frontend.revoke(pb::LeaseId { id }));
+        // Its task is then starved, from the first step until after a compaction.
+        tokio::select! {
+            biased;
+            _ = &mut revoking => unreachable!(),
+            () = async { while count_at(&rig, 0).await == 10_000 {} } => {}
+        }
+        rig.sim.sleep(SETTLING).await;
+        assert!(has_all_ended(&rig).await);
+        assert_eq!(revoking.await.unwrap_err().message(), "etcdserver: request timed out");
+    });
+}
+
 const SETTLING: Duration = Duration::from_secs(10);
 
 /// Revokes the lease whose ID spells "deletion", and deletes many other keys. It does

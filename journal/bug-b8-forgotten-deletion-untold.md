@@ -16,3 +16,9 @@ Those born children are counted. And when deletions may have been forgotten, a n
 
 ## Cost
 After a server has forgotten deletions, a restored watch may hear "children changed" of new nodes that never had any.
+
+## Attacked
+- Run: a node is deleted, and made again with an ACL that shuts the client out. A connected watcher hears "deleted", and a restored one heard
+  nothing, whether or not the deletion was remembered. Now it hears "deleted" too.
+  `a_deletion_is_told_of_though_a_node_that_the_client_may_not_read_has_taken_its_place` was seen to fail before.
+- Read: forgotten deletions below remembered ones, and several lives of one node. Each is told of, at the node or above it.

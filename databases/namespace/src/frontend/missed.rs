@@ -40,7 +40,7 @@ impl Absence {
     /// In the order of the changes, so a parent is made before its child, and deleted after it.
     pub fn missed(&self, view: &View) -> Result<Vec<(Change, String)>, Fault> {
         let mut missed = self.deleted(view)?;
-        match Node::load(view, &self.path)? {
+        match Node::load(view, &self.path)?.filter(|node| !self.is_new_and_hidden(node)) {
             Some(node) => {
                 missed.extend(self.written(&self.path, &node));
                 missed.extend(self.new_children(&node));
@@ -107,7 +107,7 @@ impl Absence {
             let (was_open, now) =
                 (is_listed && acl.check(&self.who, READ).is_ok(), Node::load(view, path)?);
             is_open.insert(path, was_open && now.as_ref().is_none_or(|node| self.may_read(node)));
-            if was_open && now.is_none() {
+            if was_open && now.is_none_or(|node| self.is_new_and_hidden(&node)) {
                 missed.push((*zxid, Change::Deleted, path.clone()));
             }
         }
@@ -144,6 +144,11 @@ impl Absence {
         let nearest = above.find_map(|path| Node::load(view, path).transpose()).transpose()?;
         let changed = nearest.map(|node| node.children_changed).filter(|&zxid| zxid > self.since);
         Ok(changed.map(|zxid| (zxid, Change::Deleted, self.path.clone())))
+    }
+
+    /// The client is not told that such a node was made, so it must hear if another went before it.
+    fn is_new_and_hidden(&self, node: &Node) -> bool {
+        node.created.0 > self.since && !self.may_read(node)
     }
 
     fn may_read(&self, node: &Node) -> bool {

@@ -132,6 +132,22 @@ fn a_forgotten_deletion_is_told_of_below_the_root_and_below_a_node_that_was_made
     });
 }
 
+#[test]
+fn a_deletion_is_told_of_though_a_node_that_the_client_may_not_read_has_taken_its_place() {
+    simulate(async |cluster| {
+        let old = having_made(cluster, &["/a", "/a/x", "/churn"]).await;
+        let unreadable = vec![Grant::to_anyone(permission::WRITE)];
+        change(cluster, [delete("/a/x"), call(CREATE, ("/a/x", "", unreadable, PERSISTENT))]).await;
+        assert_told(&mut resume(cluster, 2, &old, [&[], &["/a"]]).await, &[(Deleted, "/a/x")])
+            .await;
+
+        let long = format!("/churn/{}", "x".repeat(32_000));
+        change(cluster, vec![multi(MULTI, [create(&long, PERSISTENT), delete(&long)]); 320]).await;
+        let mut client = resume(cluster, 2, &old, [&["/a/x"], &[]]).await;
+        assert_told(&mut client, &[(Deleted, "/a/x")]).await;
+    });
+}
+
 /// Makes `/shut`, which nobody may list, and makes and deletes a child of it.
 fn a_hidden_deletion() -> Vec<Call> {
     let unlistable = vec![Grant::to_anyone(permission::ALL & !permission::READ)];

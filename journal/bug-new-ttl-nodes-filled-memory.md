@@ -16,3 +16,8 @@ second format. Nodes from before are not counted, and to delete one makes room f
 ## Cost
 `Write` and the totals have a new field. The quota is for all clients together, since a node does not record who made it. ZooKeeper's errors
 have no words, so `QuotaExceeded` cannot name the setting.
+
+## Attacked
+- Run: the quota counted nodes, but a timer keeps its node's path, which may have 32 KiB. So a million could take 32 GB. Now a node counts once for
+  each 256 bytes of its path. `a_ttl_node_with_a_long_path_counts_for_many` was seen to fail before.
+- Not mended: one client can use the quota up. Others then cannot make TTL nodes, and can do all else.

@@ -59,7 +59,7 @@ impl Edit<'_> {
             self.totals.ephemerals += 1;
         }
         if matches!(lifetime, Lifetime::Ttl(_)) && self.txn.format() >= Format::Second {
-            self.totals.ttl_nodes += 1;
+            self.totals.ttl_nodes += ttl_weight(&path);
         }
         self.schedule_reaping(&path, &node);
         let stat = node.stat();
@@ -108,7 +108,7 @@ impl Edit<'_> {
             Lifetime::Container => self.cancel_reaping(path),
             Lifetime::Ttl(_) => {
                 self.cancel_reaping(path);
-                self.totals.ttl_nodes = self.totals.ttl_nodes.saturating_sub(1);
+                self.totals.ttl_nodes = self.totals.ttl_nodes.saturating_sub(ttl_weight(path));
             }
         }
         self.announce(Change::Deleted, path, node.acl);
@@ -159,6 +159,11 @@ impl Edit<'_> {
         node.save(self.txn, path);
         Ok(Effect::Updated(node.stat()))
     }
+}
+
+/// For how many a TTL node counts. Its timer keeps its path in memory.
+fn ttl_weight(path: &str) -> u64 {
+    path.len().div_ceil(256) as u64
 }
 
 fn check_version(current: i32, expected: i32) -> Result<(), Code> {

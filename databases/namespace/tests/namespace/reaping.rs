@@ -74,3 +74,16 @@ fn ttl_nodes_have_a_quota_and_their_end_gives_it_back() {
         client.ok(create_with_ttl("/c", 600_000)).await;
     });
 }
+
+/// A timer keeps its node's path in memory.
+#[test]
+fn a_ttl_node_with_a_long_path_counts_for_many() {
+    simulate_with(Settings { ttl_nodes_max: 200, ..Settings::default() }, async |cluster| {
+        let mut client = cluster.client(2).await;
+        let [a, b] = ["a", "b"].map(|letter| format!("/{}", letter.repeat(32_000)));
+        client.ok(create_with_ttl(&a, 600_000)).await;
+        assert_eq!(client.ask(create_with_ttl(&b, 600_000)).await, refused(Code::QuotaExceeded));
+        client.ok(delete(&a)).await;
+        client.ok(create_with_ttl(&b, 600_000)).await;
+    });
+}

@@ -22,3 +22,9 @@ Both are in `poll_progress`, through which every wait of a connection goes.
 
 ## Cost
 A client that freezes with a full backlog keeps its session until that is served or its socket's buffers are full, and one timeout more.
+
+## Attacked
+- Run, in the simulator: a client freezes with 2,000 requests waiting and a recursive watch that keeps firing. It loses its session once
+  those are served, so that is not for ever: `a_client_that_freezes_with_a_full_backlog_loses_its_session_once_that_is_served`.
+- Read: events renew a session only while its backlog is full and does not move, as when its writes keep being shed. That is needed, since a live
+  client that hears them stays. No wait was found that avoids the look for a dismissal.

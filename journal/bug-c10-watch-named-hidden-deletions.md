@@ -18,3 +18,7 @@
 
 ## Cost
 In that second case, a watch that is restored from before hears "children changed" instead of names.
+
+## Attacked
+Only read, and no name was found to leak: a closed node that is made again and left there, three lives with different ACLs, deletions of one
+multi, the order in which deletions are forgotten (children first, so the ACL outlasts them), and a zxid between a child's end and its parent's.

@@ -18,3 +18,8 @@ Grants carry that only in the second format. Leases from before are kept and not
 ## Cost
 A grant and a revocation each write two more small rows. `Grant` and a lease's row have a new field, and there is a new refusal.
 Four clients together can use the quota up, until their leases are revoked or the setting is raised.
+
+## Attacked
+Only read. Expiry and both kinds of revocation give the quota back, a refused grant is rolled back, and a lease's size in memory is fixed.
+60,000 services behind one certificate have four leases each. A `Lock` that brings no lease makes one of 60 s, so that client may make about
+4,000 such calls a second. A replica that is still replaying the first format sends grants that are not counted.

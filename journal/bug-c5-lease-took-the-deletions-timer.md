@@ -22,3 +22,7 @@ deletion, the other keys were there, and a later large deletion was taken.
 
 ## Cost
 A new command, and a new key of a timer, both only in the second format. A node that starts during a large deletion has it pass over its finished part again.
+
+## Attacked
+Only read, and nothing was found: a deletion that begins in the first format and loses its timer in the second, a frontend whose view lags,
+and the other keys of timers (the sweep's has five bytes). The first is covered since `Resume` is sent for any deletion under way.

@@ -16,3 +16,8 @@ said that a message cut short is counted.
 
 ## Cost
 None.
+
+## Attacked
+- Run: 200,000 nested transactions with a few bytes changed, each counted and then decoded. prost never built more operations than were
+  counted (`no_damaged_transaction_decodes_to_more_than_was_counted`).
+- Read: messages in streams are not counted, and have no lists of messages. The line that the older test lost asserted the bug itself.

@@ -18,3 +18,7 @@ An old build cannot apply that command. So until a rolling upgrade has raised th
 
 ## Cost
 A new command and a new refusal, only in the second format.
+
+## Attacked
+Only read, and nothing was found: a key attached after the check (the lease is gone by then), a new lease under the ID while the old one
+ends, prefixes that overlap, keys that a large deletion hides, and the lock service. The race during a rolling upgrade is as stated.

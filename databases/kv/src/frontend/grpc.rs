@@ -201,3 +201,38 @@ fn ended_if_leaving<T: Send + 'static>(replica: Replica, responses: Streaming<T>
     let ending = responses.map(Some).chain(stream::iter([None]));
     stream::select(ending, leaving.map(Some)).scan((), |(), next| future::ready(next)).boxed()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pb::request_op::Request::Txn;
+
+    fn items(txn: &pb::TxnRequest) -> usize {
+        let within =
+            |op: &pb::RequestOp| if let Some(Txn(it)) = &op.request { items(it) } else { 0 };
+        txn.compare.len()
+            + txn.success.iter().chain(&txn.failure).map(|op| 1 + within(op)).sum::<usize>()
+    }
+
+    #[test]
+    fn no_damaged_transaction_decodes_to_more_than_was_counted() {
+        let mut txn = pb::TxnRequest::default();
+        for _ in 0..4 {
+            let success = vec![pb::RequestOp { request: Some(Txn(txn)) }];
+            let (compare, failure) = (vec![Default::default(); 8], vec![Default::default(); 8]);
+            txn = pb::TxnRequest { compare, success, failure };
+        }
+        let (sound, sim) = (txn.encode_to_vec(), stratum_host::sim::Sim::new(0));
+        for _ in 0..200_000 {
+            let mut message = sound.clone();
+            for _ in 0..=sim.below(3) {
+                message[sim.below(sound.len() as u64) as usize] = sim.below(256) as u8;
+            }
+            if let Ok(counted) = count_fields(&message, TXN_FIELDS, FIELDS_MAX) {
+                let mut decoded = pb::TxnRequest::default();
+                let _what_it_has_built_counts = decoded.merge(&message[..]);
+                assert!(items(&decoded) <= counted, "{message:?}");
+            }
+        }
+    }
+}

@@ -151,6 +151,21 @@ fn a_client_that_is_only_sent_events_loses_its_session() {
 }
 
 #[test]
+fn a_client_that_freezes_with_a_full_backlog_loses_its_session_once_that_is_served() {
+    simulate(async |cluster| {
+        let (mut holder, mut writer) = (lock_holder(cluster, 2).await, cluster.client(3).await);
+        holder.ok(watch_recursively("/")).await;
+        holder.send((0..1000).flat_map(|_| [set("/", ""), exists("/")])).await;
+        while writer.ok(exists("/")).await.version() < 1000 {}
+        for _ in 0..16 {
+            writer.ok(set("/", "")).await;
+            cluster.sim.sleep(SHORTEST / 8).await;
+        }
+        assert_eq!(writer.ask(exists("/lock")).await, refused(Code::NoNode));
+    });
+}
+
+#[test]
 fn a_failover_within_a_second_drops_nobody() {
     simulate(async |cluster| {
         let mut holder = lock_holder(cluster, 3).await;

@@ -20,6 +20,8 @@ after it was expired.
 We took out each of the seven in turn, and each time a test failed. For the fifth that was true
 only once we had written a test for it.
 
+Since [D4](bug-d4-dead-lock-never-freed.md), only the first short break in a silence gives a full timeout.
+
 ## Options not taken
 Reasoned, not measured.
 - *Each frontend judges its own clients.* Someone must still judge those of a dead frontend.

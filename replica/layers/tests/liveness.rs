@@ -169,6 +169,54 @@ fn a_pause_or_a_restart_of_everything_grants_a_full_timeout() {
     });
 }
 
+/// Commits only this often, for so long.
+async fn commit_slowly(sim: &Sim, shard: &TestShard, pace: Duration, period: Duration) {
+    let end = sim.elapsed() + period;
+    while sim.elapsed() < end {
+        (1..=5).for_each(|node| shard.log.delay_appends(NodeId(node)));
+        sim.sleep(pace).await;
+        (1..=5).for_each(|node| shard.log.land_appends(NodeId(node)));
+    }
+}
+
+#[test]
+fn a_log_that_commits_slowly_expires_the_silent_and_nobody_else() {
+    with_client(async |sim, shard| {
+        send(&shard, 2, Start { id: 8, timeout: TIMEOUT }).await;
+        let pace = SECOND * (16 + sim.seed() as u32) / 8;
+        futures::join!(commit_slowly(sim, &shard, pace, SECOND * 20), ping(sim, &shard, 3, 20));
+        assert_eq!((rings(&shard, 3, 8).len(), expiries(&shard, 3)), (1, 0));
+    });
+}
+
+#[test]
+fn brief_spells_that_recur_grant_one_full_timeout_and_then_only_the_time_that_they_took() {
+    with_client(async |sim, shard| {
+        send(&shard, 2, Start { id: 8, timeout: TIMEOUT }).await;
+        for round in 0..6 {
+            ping(sim, &shard, 3, 2).await;
+            // Since the first spell it has been heard for four seconds at most.
+            assert!(round > 2 || rings(&shard, 3, 8).is_empty());
+            (1..=5).for_each(|node| shard.log.set_cut_off(NodeId(node), true));
+            sim.sleep(SECOND / 2).await;
+            shard.heal();
+        }
+        assert_eq!((rings(&shard, 3, 8).len(), expiries(&shard, 3)), (1, 0));
+    });
+}
+
+#[test]
+fn an_expiry_leader_that_keeps_restarting_passes_its_work_on() {
+    with_client(async |sim, mut shard| {
+        send(&shard, 2, Start { id: 8, timeout: TIMEOUT }).await;
+        for _ in 0..4 {
+            ping(sim, &shard, 3, 3).await;
+            shard.restart(1).await;
+        }
+        assert_eq!((rings(&shard, 3, 8).len(), expiries(&shard, 3)), (1, 0));
+    });
+}
+
 /// Lets the expiry leader's trial entry through, and holds back the expiry that follows it.
 async fn hold_back_the_expiry(sim: &Sim, shard: &TestShard) {
     shard.log.delay_appends(NodeId(1));

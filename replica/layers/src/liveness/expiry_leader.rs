@@ -6,20 +6,25 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
 use parking_lot::Mutex;
 use stratum_host::Instant;
 use stratum_net::Responder;
 use stratum_stack::Position;
-use stratum_types::wire;
+use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;
 
 use super::report::{Receipt, Report};
-use super::{Header, Key, Liveness, State};
+use super::{Header, Key, Liveness, State, Watched};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
-/// After a longer break between two ticks, every watch gets its full timeout anew. Every timeout
-/// is this much longer, which covers the shorter breaks.
+/// A longer break between two ticks is [excused](State::excuse). Every timeout is this much longer,
+/// which covers the shorter breaks.
 pub(super) const GAP_MAX: Duration = Duration::from_millis(700);
+/// A longer break is an outage, after which every watch gets its full timeout anew. A slow log may
+/// take this long over a commit.
+const OUTAGE: Duration = Duration::from_secs(5);
 /// How long a replica that does not lead goes unconfirmed before it claims to be expiry leader.
 const PATIENCE: Duration = Duration::from_millis(1500);
 const EXPIRIES_PER_TICK_MAX: usize = 256;
@@ -36,8 +41,13 @@ pub(super) struct PendingReports {
 impl Liveness {
     pub(super) async fn stand_for_expiry_leader(self: &Arc<Self>) {
         loop {
-            if let Some((over, support)) = self.claim()
-                && self.holds(&Header::Claim { over, by: self.context.me(), support }).await
+            if self.state.lock().inherited_term.is_none() && self.barrier().await.is_some() {
+                let state = &mut *self.state.lock();
+                state.inherited_term = Some(state.term.number);
+            }
+            if let Some((over, by, support)) = self.claim()
+                && self.holds(&Header::Claim { over, by, support }).await
+                && by == self.context.me()
             {
                 let expiry_leader = self.clone();
                 let _serving = self.context.peers().serve(move |_, report, responder| {
@@ -49,27 +59,36 @@ impl Liveness {
         }
     }
 
-    /// The term to end, and the support that this node needs for that. One node that cannot reach
-    /// the expiry leader must not depose it again and again, or nothing would ever expire.
-    fn claim(&self) -> Option<(u64, usize)> {
+    /// The term to end, who is to lead the next, and the support that this needs. One node that
+    /// cannot reach the expiry leader must not depose it again and again, or nothing would ever
+    /// expire. Nor would it under a leader that keeps restarting, so one that has names another.
+    fn claim(&self) -> Option<(u64, NodeId, usize)> {
         let (me, members) = (self.context.me(), self.context.log().members());
         let (now, confirmed) = (self.context.host().now(), self.confirmed());
-        let State { term, term_began, watched, .. } = &*self.state.lock();
+        let State { term, term_began, watched, inherited_term, .. } = &*self.state.lock();
         let unheard = now - confirmed.max(*term_began);
         let is_vacant = term.expiry_leader.is_none() || unheard > GAP_MAX;
-        if watched.is_empty() || self.context.is_stepped_down() {
+        if watched.is_empty() || self.context.is_stepped_down() || inherited_term.is_none() {
             None
+        } else if term.expiry_leader == Some(me) && Some(term.number) == *inherited_term {
+            let may_lead =
+                |&node: &NodeId| node != me && !self.context.peers().health(node).is_down();
+            let successor = [members.leader].into_iter().chain(members.replicas).find(may_lead);
+            Some((term.number, successor.unwrap_or(me), 1))
         } else if term.expiry_leader == Some(me) || (members.leader == me && is_vacant) {
-            Some((term.number, 1))
+            Some((term.number, me, 1))
         } else {
             let should_claim = unheard > PATIENCE && !term.claimants.contains(&me);
-            should_claim.then_some((term.number, members.replicas.len() / 2 + 1))
+            should_claim.then_some((term.number, me, members.replicas.len() / 2 + 1))
         }
     }
 
-    async fn holds(&self, header: &Header) -> bool {
-        let outcome = self.context.host().timeout(PATIENCE, self.context.propose(header)).await;
-        matches!(outcome, Ok(Ok(answer)) if wire::decode(&answer) == Ok(true))
+    fn holds(&self, header: &Header) -> impl Future<Output = bool> + Send + use<> {
+        let (host, proposing) = (self.context.host().clone(), self.context.propose(header));
+        async move {
+            let outcome = host.timeout(OUTAGE, proposing).await;
+            matches!(outcome, Ok(Ok(answer)) if wire::decode(&answer) == Ok(true))
+        }
     }
 
     fn hear(&self, report: Report, responder: Responder<Report>) {
@@ -92,7 +111,9 @@ impl Liveness {
     /// Returns when the term is over, or an expiry's fate is unknown. Only a new term voids that.
     async fn preside(&self, term: u64) {
         let host = self.context.host();
-        let (mut last_tick, mut alert_since, mut committed) = (host.now(), host.now(), host.now());
+        let mut count = Count::from(host.now());
+        // A barrier may pass while nothing can commit. So an expiry with no keys is tried first.
+        let (mut trial, mut has_committed) = (None::<BoxFuture<bool>>, false);
         loop {
             let (tick, waiting) =
                 (host.now(), std::mem::take(&mut *self.pending_reports.waiting.lock()));
@@ -101,39 +122,79 @@ impl Liveness {
                 return;
             }
             let is_writable = position.is_some() && self.context.log().check().is_ok();
-            if !is_writable || now - last_tick > GAP_MAX {
+            if !is_writable || now - count.last_tick > GAP_MAX {
                 host.mark("liveness.gap");
-                alert_since = now;
+                count.is_broken = true;
             }
-            last_tick = tick;
+            count.last_tick = tick;
+            let is_counting = is_writable && trial.is_none();
+            if is_counting {
+                count.go_on(&mut self.state.lock(), now);
+            }
             let mut pause = CHECK_INTERVAL;
             if let Some(position) = position {
+                let alert_since = if count.is_broken { now } else { count.alert_since };
                 for (responder, asked) in waiting {
                     let receipt = self.state.lock().receipt(position, asked, alert_since, now);
                     responder.reply(&receipt);
                 }
-                let mut keys = self.state.lock().overdue(alert_since, now);
-                if !keys.is_empty() {
-                    // A barrier may pass while nothing can commit. So try that first, with no keys.
-                    if now - committed > CHECK_INTERVAL {
-                        keys.clear();
-                    }
-                    if !self.holds(&Header::Expire { term, as_of: position, keys }).await {
-                        return;
-                    }
-                    committed = host.now();
+            }
+            if let Some(as_of) = position.filter(|_| is_counting) {
+                let keys = self.state.lock().overdue(count.alert_since, now);
+                if keys.is_empty() {
+                    has_committed = false;
+                } else if !has_committed {
+                    let keys = Vec::new();
+                    trial = Some(self.holds(&Header::Expire { term, as_of, keys }).boxed());
+                } else if !self.holds(&Header::Expire { term, as_of, keys }).await {
+                    return;
                 }
-                if self.state.lock().checks.first().is_some_and(|&(at, _)| at <= now) {
+                let is_due = self.state.lock().checks.first().is_some_and(|&(at, _)| at <= now);
+                if is_due && trial.is_none() {
                     pause = Duration::ZERO;
                 }
             }
-            let _ = host.timeout(pause, self.pending_reports.urgent.notified()).await;
+            // Renewals are confirmed during a trial, or a slow one would cost this node its term.
+            tokio::select! {
+                biased;
+                Some(held) = OptionFuture::from(trial.as_mut()) => match held {
+                    true => (trial, has_committed) = (None, true),
+                    false => return,
+                },
+                _ = host.timeout(pause, self.pending_reports.urgent.notified()) => {}
+            }
         }
     }
 
     async fn barrier(&self) -> Option<Position> {
-        let view = self.context.host().timeout(GAP_MAX, self.context.barrier()).await;
+        let view = self.context.host().timeout(PATIENCE, self.context.barrier()).await;
         Some(view.ok()?.ok()?.position())
+    }
+}
+
+/// For how long an expiry leader has been able to hear and to commit.
+struct Count {
+    /// The start of its term, or the end of the last outage.
+    alert_since: Instant,
+    counted_until: Instant,
+    last_tick: Instant,
+    /// There has been a break since `counted_until`.
+    is_broken: bool,
+}
+
+impl Count {
+    fn from(now: Instant) -> Self {
+        Self { alert_since: now, counted_until: now, last_tick: now, is_broken: false }
+    }
+
+    fn go_on(&mut self, state: &mut State, now: Instant) {
+        let uncounted = now - std::mem::replace(&mut self.counted_until, now);
+        let was_broken = std::mem::take(&mut self.is_broken);
+        if uncounted > OUTAGE {
+            self.alert_since = now;
+        } else if was_broken || uncounted > GAP_MAX {
+            state.excuse(uncounted.saturating_sub(CHECK_INTERVAL), self.alert_since, now);
+        }
     }
 }
 
@@ -151,7 +212,17 @@ impl State {
     }
 
     fn deadline(&self, key: Key, alert_since: Instant) -> Option<Instant> {
-        self.watched.get(&key).map(|watched| watched.renewed.max(alert_since) + watched.timeout)
+        let watched = self.watched.get(&key)?;
+        Some(watched.renewed.max(watched.excused_until).max(alert_since) + watched.timeout)
+    }
+
+    /// The first break in a client's silence gives it its full timeout anew. Later ones give it only
+    /// their `length`, or else nothing would expire while the disks are slow.
+    fn excuse(&mut self, length: Duration, alert_since: Instant, now: Instant) {
+        for Watched { renewed, excused_until, .. } in self.watched.values_mut() {
+            let is_first = *excused_until <= alert_since.max(*renewed);
+            *excused_until = if is_first { now } else { now.min(*excused_until + length) };
+        }
     }
 
     /// Looks at the watches whose time has come, and puts off those that were renewed since.

@@ -84,18 +84,25 @@ struct State {
     /// Past the last entry that changed `watched`. That runs ahead of the views while a batch is
     /// applied, so nobody may be told of it before their replica shows this position.
     changed_until: Position,
+    /// The term that this replica found when it had caught up. It led that in an earlier incarnation,
+    /// if at all.
+    inherited_term: Option<u64>,
 }
 
 struct Watched {
     timeout: Duration,
     renewed: Instant,
+    /// Its silence counts from here, if breaks in the count have put that after its last renewal.
+    excused_until: Instant,
     check_at: Instant,
 }
 
 impl State {
     fn start(&mut self, key: Key, timeout: Duration, now: Instant) {
         self.stop(key);
-        self.watched.insert(key, Watched { timeout, renewed: now, check_at: now + timeout });
+        let watched =
+            Watched { timeout, renewed: now, excused_until: now, check_at: now + timeout };
+        self.watched.insert(key, watched);
         self.checks.insert((now + timeout, key));
     }
 

@@ -1,8 +1,10 @@
 //! The nodes that ZooKeeper is born with, which cannot be deleted.
 
 use bytes::Bytes;
+use stratum_stack::Format;
 
 use super::Edit;
+use crate::model::Code;
 use crate::model::acl::{Acl, Grant, permission};
 use crate::model::path::{self, ROOT};
 use crate::tree::{Lifetime, Node, children};
@@ -38,6 +40,16 @@ impl Edit<'_> {
             node.set_data(self.txn, path, Some(Bytes::new()));
             node.save(self.txn, path);
             self.totals.nodes += 1;
+        }
+    }
+
+    /// ZooKeeper's quotas are set by writing below this node. Nothing here would act on one.
+    pub(super) fn check_is_no_quota(&self, path: &str) -> Result<(), Code> {
+        let is_quota = path.strip_prefix(QUOTA).is_some_and(|rest| rest.starts_with('/'));
+        if is_quota && self.txn.format() >= Format::Second {
+            Err(Code::Unimplemented)
+        } else {
+            Ok(())
         }
     }
 

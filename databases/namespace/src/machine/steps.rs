@@ -45,6 +45,7 @@ impl Edit<'_> {
         if Node::load(self.txn, &path)?.is_some() {
             return Err(Code::NodeExists.into());
         }
+        self.check_is_no_quota(&path)?;
         if let Lifetime::Ephemeral(_) = parent.lifetime {
             return Err(Code::NoChildrenForEphemerals.into());
         }
@@ -133,6 +134,7 @@ impl Edit<'_> {
         path::validate(path)?;
         let mut node = Node::open(self.txn, path, who, WRITE)?;
         check_version(node.version, version)?;
+        self.check_is_no_quota(path)?;
         node.version = node.version.wrapping_add(1);
         node.modified = (self.zxid, self.txn.now());
         node.set_data(self.txn, path, data);

@@ -40,7 +40,10 @@ pub enum Shape {
 
 #[derive(Debug, Clone)]
 pub enum Query {
-    Exists(String),
+    Exists {
+        path: String,
+        is_watched: bool,
+    },
     Data(String),
     Acl(String),
     Children {
@@ -154,7 +157,10 @@ fn request(opcode: i32, input: &mut Input) -> Result<Request, Garbled> {
     Ok(match opcode {
         CLOSE_SESSION => Request::Close,
 
-        EXISTS => Request::Read { query: Query::Exists(input.read()?), watch: input.read()? },
+        EXISTS => {
+            let (path, watch) = input.read()?;
+            Request::Read { query: Query::Exists { path, is_watched: watch }, watch }
+        }
         GET_DATA | GET_CHILDREN | GET_CHILDREN2 => {
             let (query, watch) = watchable(opcode, input)?;
             Request::Read { query, watch }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use stratum_host::Host;
 use stratum_namespace::frontend::Settings;
-use stratum_namespace::model::acl::Grant;
+use stratum_namespace::model::acl::{Grant, permission};
 use stratum_namespace::model::{Code, Zxid, path};
 use stratum_namespace::protocol::jute::Encode;
 use stratum_namespace::protocol::opcode::*;
@@ -253,5 +253,27 @@ fn a_burst_that_outruns_the_dismissals_is_cut_off_at_the_limit() {
         client.send([multi(MULTI_READ, vec![get("/"); 30])]).await;
         assert_eq!(client.next().await, None);
         cluster.assert_ran("namespace.no_room");
+    });
+}
+
+#[test]
+fn a_watch_that_could_never_fire_is_refused() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(2).await;
+        let unreadable = vec![Grant::to_anyone(permission::WRITE)];
+        client.ok(call(CREATE, ("/shut", "", unreadable, PERSISTENT))).await;
+        assert_eq!(client.ask(call(EXISTS, ("/shut", true))).await, refused(Code::NoAuth));
+        assert_eq!(client.ask(call(CHECK_WATCHES, ("/shut", 3))).await, refused(Code::NoWatcher));
+        client.ok(exists("/shut")).await;
+    });
+}
+
+#[test]
+fn a_quota_that_nothing_would_enforce_is_refused() {
+    simulate(async |cluster| {
+        let mut client = cluster.client(2).await;
+        let setting = client.ask(create("/zookeeper/quota/app", PERSISTENT)).await;
+        assert_eq!(setting, refused(Code::Unimplemented));
+        client.ok(create("/zookeeper/quotations", PERSISTENT)).await;
     });
 }

@@ -9,7 +9,7 @@ use stratum_namespace::model::{Code, Stat, Zxid};
 use stratum_namespace::protocol::opcode::*;
 
 use crate::support::calls::*;
-use crate::support::client::{Answer, Client, Event};
+use crate::support::client::{Answer, Client, Event, refused};
 use crate::support::real::{Stratum, ZooKeeper};
 use crate::support::workload::{Watching, Workload};
 
@@ -64,6 +64,21 @@ impl Twins {
         let checked = self.sides[0].ask(client, &check).await;
         assert_eq!(checked, self.ask(client, remove).await, "on {check:?}");
         checked
+    }
+
+    /// Debian's ZooKeeper accepts a watch on a node that its client may not read, and never tells of
+    /// it. We must refuse it, as Apache's 3.8.4 does, just when ZooKeeper refuses to read the node.
+    async fn watch_existence(&mut self, client: usize, watch: Call) -> Answer {
+        let [ours, theirs] = &mut self.sides;
+        let mut read = Call { opcode: GET_DATA, ..watch.clone() };
+        read.body.pop();
+        read.body.push(0);
+        let refusal = refused(Code::NoAuth);
+        if theirs.clients[client].ask(read).await != refusal {
+            return self.ask(client, watch).await;
+        }
+        assert_eq!(ours.ask(client, &watch).await, refusal, "on {watch:?}");
+        refusal
     }
 
     /// A session's end deletes its nodes in no promised order, so then `is_ordered` is false.
@@ -153,6 +168,9 @@ async fn random_requests_get_zookeepers_answers_and_events() {
             }
             let answer = match call.opcode {
                 REMOVE_WATCHES => twins.check_then_remove(client, call.clone()).await,
+                EXISTS if call.body.ends_with(&[1]) => {
+                    twins.watch_existence(client, call.clone()).await
+                }
                 _ => twins.ask(client, call.clone()).await,
             };
             codes.extend(answer.err());

@@ -91,13 +91,17 @@ impl Connection<'_> {
         self.frontend.hub.at_moment(|view, clients| {
             let answer = disk.read(view, read);
             // The watch must be set at this moment, also if the answer is found later.
-            let succeeds = |path| match &answer {
-                Ok(answer) => answer.is_ok(),
-                Err(_) => Node::open(view, path, &self.credentials, READ).is_ok(),
+            let ends_with = |path, is_wanted: fn(Option<&Abort<Code>>) -> bool| match &answer {
+                Ok(answer) => is_wanted(answer.as_ref().err()),
+                Err(_) => is_wanted(Node::open(view, path, &self.credentials, READ).as_ref().err()),
+            };
+            let succeeds = |path| ends_with(path, |it| it.is_none());
+            let may_hear_of = |path| {
+                ends_with(path, |it| matches!(it, None | Some(Abort::Rejected(Code::NoNode))))
             };
             match (query, &answer) {
                 (_, Err(Slow::Cold)) => {}
-                (Query::Exists(path), Err(_) | Ok(Ok(_) | Err(Abort::Rejected(Code::NoNode)))) => {
+                (Query::Exists { path, .. }, _) if may_hear_of(path) => {
                     clients.watch(self.epoch, Mode::Data, path)?;
                 }
                 (Query::Data(path), _) if succeeds(path) => {

@@ -1,0 +1,17 @@
+# E4: a watch on an unreadable node was accepted, and never fired
+
+## How it showed
+`zk_exists_watch_never_fires`.
+
+## Cause
+`exists` checks no ACL, and an event is sent only to those who may read its node.
+
+## Fix
+`exists` with a watch needs the right to read, as in Apache's 3.8.4. Without a watch it is as before.
+
+## Tests
+`a_watch_that_could_never_fire_is_refused`, seen to fail without the fix. Debian's ZooKeeper has the bug, so the differential test had to change for
+this one request: we must refuse it exactly when ZooKeeper refuses `getData` of that node, and otherwise answer as ZooKeeper does. Its workload is the same.
+
+## Cost
+Such a call now fails. As in ZooKeeper, a watch that was set before its node became unreadable is told nothing.

@@ -22,13 +22,13 @@ use tonic::service::Routes;
 
 use crate::backpressure::{Backpressure, Unanswered};
 use crate::counted_io::CountedIo;
+use crate::lasting::{LastingCalls, STREAMS_MAX};
 use crate::replies::{charged_until_sent, with_streamed_replies};
 use crate::requests::Requests;
 use crate::window::{CONNECTION_WINDOW, STREAM_WINDOW, Window};
 use crate::{head_bytes, until_evicted};
 
 const FRAME_BYTES_MAX: u32 = 256 << 10;
-const STREAMS_MAX: u32 = 1024;
 /// What a call takes in tasks, buffers and HTTP/2's tables, besides its headers and messages.
 const CALL_BYTES: usize = 20 << 10;
 /// So many calls are part of a connection's fixed cost, which only the limit on open files bounds.
@@ -95,7 +95,7 @@ async fn serve_connection(
 ) -> std::io::Result<()> {
     let (stream, permit) = admission.await?;
     let (window, open_calls) = (Window::new(permit.account()), Arc::new(()));
-    let unanswered = Arc::<Unanswered>::default();
+    let (unanswered, lasting) = (Arc::<Unanswered>::default(), LastingCalls::default());
     let backpressure = Backpressure::new(&host, permit.account(), &window, &unanswered);
     let stream = TokioIo::new(CountedIo::new(stream, backpressure));
     let guarded = service_fn(|request: hyper::Request<Incoming>| {
@@ -112,6 +112,7 @@ async fn serve_connection(
             (permit.account().clone(), Arc::new((overhead, open_calls.clone())));
         head.extensions.insert(permit.clone());
         head.extensions.insert(requests.clone());
+        head.extensions.insert(lasting.clone());
         let answering =
             service.call(hyper::Request::from_parts(head, requests.clone().into_body()));
         Either::Left(answering.map_ok(move |response| {

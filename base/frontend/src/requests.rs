@@ -12,6 +12,7 @@ use futures::{FutureExt, Stream, stream};
 use parking_lot::Mutex;
 use stratum_access::{Charge, Need, OverBudget, Permit, SMALL_BYTES_MAX};
 use stratum_host::Host;
+use tokio::sync::OwnedSemaphorePermit;
 use tonic::Status;
 
 use crate::backpressure::UnansweredCall;
@@ -58,6 +59,8 @@ struct Reader {
     in_a_row: u32,
     /// There is none once the answer has begun.
     unanswered: Option<UnansweredCall>,
+    /// Among its connection's lasting calls, if it is one.
+    place: Option<OwnedSemaphorePermit>,
 }
 
 /// Takes a call's messages past tonic, which would keep a buffer the size of the largest for as
@@ -97,7 +100,12 @@ impl Requests {
             pauses_left: 0,
             in_a_row: 0,
             unanswered: Some(unanswered),
+            place: None,
         })))
+    }
+
+    pub(crate) fn keep(&self, place: OwnedSemaphorePermit) {
+        self.0.lock().place = Some(place);
     }
 
     pub(crate) fn note_answer_begun(&self) {

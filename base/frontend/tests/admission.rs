@@ -12,7 +12,9 @@ use futures::{FutureExt, StreamExt};
 use h2::client::{ResponseFuture, SendRequest};
 use h2::{RecvStream, SendStream};
 use stratum_access::{Budget, Entrance, Gate, Grant, MemoryLimits, Need, Right};
-use stratum_frontend::{Requests, requests_of, send_replies, send_reply, serve_grpc, serve_http};
+use stratum_frontend::{
+    Lasting, Requests, admit_lasting, requests_of, send_replies, send_reply, serve_grpc, serve_http,
+};
 use stratum_host::{Connection, Handshake, Host, Listener, Task};
 use stratum_types::Principal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
@@ -46,12 +48,19 @@ impl Server {
     where
         F: Future<Output: Send> + Send + 'static,
     {
+        Self::start_within(CLIENT_BYTES, serve)
+    }
+
+    fn start_within<F>(client_bytes: usize, serve: impl FnOnce(Host, Entrance) -> F) -> Self
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
         let (_folder, gate) = (tempfile::tempdir().unwrap(), Gate::default());
         let host = stratum_host::real::host(_folder.path(), None).unwrap();
         let grant = Grant { right: Right::Read, on: "db".into(), name: None, prefix: "".into() };
         ["greedy", "modest"].into_iter().for_each(|it| gate.set(it, vec![grant.clone()]));
         gate.mark_filled();
-        let budget = Budget::new(MemoryLimits { client_bytes: CLIENT_BYTES, ..Default::default() });
+        let budget = Budget::new(MemoryLimits { client_bytes, ..Default::default() });
         gate.set_budget(budget.clone());
         let (pipes, accepted) = mpsc::unbounded_channel();
         let mut entrance = Entrance::new(host.clone(), Box::new(Pipes(accepted)), gate);
@@ -65,6 +74,10 @@ impl Server {
     }
 
     fn grpc() -> Self {
+        Self::grpc_within(CLIENT_BYTES)
+    }
+
+    fn grpc_within(client_bytes: usize) -> Self {
         fn requests(request: Request) -> Requests {
             requests_of(&tonic::Request::from_http(request), 8 * MB)
         }
@@ -73,14 +86,28 @@ impl Server {
             let _first = messages.next().await;
             pending().await
         }
-        Self::start(|host, entrance| {
+        Self::start_within(client_bytes, |host, entrance| {
             let echoing = host.clone();
             let echo = move |request| {
                 ready(send_replies(&echoing, requests(request).boxed(), |it, to| {
                     to.extend_from_slice(&it)
                 }))
             };
+            let lasting = |kind| {
+                let host = host.clone();
+                post(move |request: Request| {
+                    let request = tonic::Request::from_http(request);
+                    ready(match admit_lasting(&request, kind) {
+                        Ok(()) => {
+                            send_replies(&host, futures::stream::pending().boxed(), |(), _| {})
+                        }
+                        Err(refusal) => refusal.into_http(),
+                    })
+                })
+            };
             let routes = Router::new()
+                .route("/wait", lasting(Lasting::Wait))
+                .route("/renew", lasting(Lasting::Renewal))
                 .route("/echo", post(echo))
                 .route("/deaf", post(|_: Request| pending::<()>()))
                 .route("/slow", post(slow))
@@ -276,4 +303,30 @@ async fn a_client_that_holds_much_has_its_small_requests_left_in_the_socket_but_
     }
     server.until_holding(|bytes| bytes >= before + 20 * 2 * length).await;
     assert!(began.elapsed() >= Duration::from_millis(300), "they were read with no pause");
+}
+
+#[tokio::test]
+async fn calls_that_wait_leave_streams_for_renewals_and_both_leave_some_for_short_calls() {
+    let (server, mut open) = (Server::grpc_within(160 * MB), Vec::new());
+    let mut client = server.connect("modest").await;
+    let mut admitted = async |path, open: &mut Vec<_>| {
+        let before = open.len();
+        loop {
+            let (response, body) = client.call(path, 0, 0).await.unwrap();
+            let response = response.await.unwrap();
+            if let Some(refusal) = Status::from_header_map(response.headers()) {
+                assert_eq!(refusal.code(), Code::ResourceExhausted);
+                return open.len() - before;
+            }
+            open.push((response, body));
+        }
+    };
+    let filling = async {
+        assert_eq!(admitted("/wait", &mut open).await, 1024);
+        assert_eq!(admitted("/renew", &mut open).await, 128);
+        open.truncate(1023);
+        while admitted("/wait", &mut open).await == 0 {}
+    };
+    tokio::time::timeout(Duration::from_secs(120), filling).await.expect("a call hangs");
+    assert!(client.echo(100).await.is_ok());
 }

@@ -9,7 +9,8 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use prost::Message;
 use stratum_access::Permit;
 use stratum_frontend::{
-    Requests, count_fields, encode_protobuf, permit_of, requests_of, send_replies, send_reply,
+    Lasting, Requests, admit_lasting, count_fields, encode_protobuf, permit_of, requests_of,
+    send_replies, send_reply,
 };
 use stratum_stack::Replica;
 use tonic::service::Routes;
@@ -42,6 +43,9 @@ async fn dispatch(State(frontend): State<Arc<Frontend>>, request: Request) -> Re
     let uri = request.uri().clone();
     let wants_leader = request.headers().get("hasleader").is_some_and(|it| it == "true");
     let request = tonic::Request::from_http(request);
+    if let Some(Err(refusal)) = lasting(uri.path()).map(|kind| admit_lasting(&request, kind)) {
+        return refusal.into_http();
+    }
     let (permit, requests) =
         (&permit_of(&request).clone(), requests_of(&request, MESSAGE_BYTES_MAX));
     drop(request);
@@ -83,6 +87,14 @@ async fn dispatch(State(frontend): State<Arc<Frontend>>, request: Request) -> Re
         path => Err(Status::unimplemented(format!("{path} is not served here; see docs/kv.md"))),
     }
     .unwrap_or_else(Status::into_http)
+}
+
+fn lasting(path: &str) -> Option<Lasting> {
+    match path.rsplit_once('/')?.1 {
+        "Watch" | "Lock" | "Campaign" | "Observe" => Some(Lasting::Wait),
+        "LeaseKeepAlive" => Some(Lasting::Renewal),
+        _ => None,
+    }
 }
 
 struct Call<'a> {

@@ -55,15 +55,18 @@ impl Edit<'_> {
     pub(super) fn record_deletions(&mut self, from: Bytes) -> Checked {
         let Some(mut deletion) = Deletion::load(self.txn)? else { return Ok(()) };
         let rest = Span { from, ..deletion.span.clone() };
-        let mut rows = Vec::new();
+        let (mut rows, mut has_all) = (Vec::new(), true);
         for row in Version::all_stored(self.txn, &rest) {
             rows.push(row?);
             if rows.len() > KEYS_AT_ONCE || (self.txn.is_step_over() && rows.len() > 1) {
+                has_all = false;
                 break;
             }
         }
-        // The last of several is left for the next step, which learns whether there are more.
-        let last = rows.len().saturating_sub(1);
+        // The last of several is left for the next step, which learns whether there are more. The
+        // first format leaves one in any case, and so never ends while new keys keep coming.
+        let may_end = has_all && self.txn.format() >= Format::Second;
+        let last = if may_end { rows.len() } else { rows.len().saturating_sub(1) };
         for (done, (key, version)) in rows.into_iter().enumerate() {
             if done > 0 && (done == last || self.txn.is_step_over()) {
                 self.go_on_later(key, deletion);

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures::future::join_all;
 use stratum_kv::pb;
 
 use crate::limits::put_many;
@@ -76,5 +77,25 @@ fn a_compaction_that_overtakes_it_still_frees_every_row() {
         rig.sim.sleep(Duration::from_secs(10)).await;
         assert!(rig.shard.contents(1).await.len() < 10);
         assert_eq!(rig.frontend.status(pb::Empty {}).await.unwrap().db_size, 4);
+    });
+}
+
+#[test]
+fn it_ends_though_new_keys_keep_coming_after_its_last() {
+    simulate(async |rig| {
+        put_many(&rig, 3000, 0).await;
+        let producing = join_all((0..8).map(async |producer| {
+            for n in 0.. {
+                rig.frontend.put(put(format!("z{n:09}-{producer}"), "")).await.unwrap();
+            }
+        }));
+        let began = rig.sim.elapsed();
+        tokio::select! {
+            biased;
+            _ = producing => unreachable!(),
+            // It waits for some seconds for the deletion to be recorded.
+            deleted = rig.frontend.delete(delete_everything()) => drop(deleted.unwrap()),
+        }
+        assert!(rig.sim.elapsed() - began < Duration::from_secs(1));
     });
 }

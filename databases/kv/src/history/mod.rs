@@ -27,7 +27,7 @@ use stratum_types::wire;
 
 pub use self::deletion::Deletion;
 pub use self::lease::{Lease, LeaseId};
-pub use self::scan::scan;
+pub use self::scan::{scan, stamps_in};
 pub use self::span::Span;
 use crate::pb;
 
@@ -46,7 +46,7 @@ pub fn weight(bytes: usize) -> usize {
 pub type Revision = i64;
 
 /// One change's place among all.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp {
     pub revision: Revision,
     pub index: u32,
@@ -153,6 +153,12 @@ impl Change {
         rows.map(|row| Ok(wire::decode(&row?.1)?))
     }
 
+    /// One that a version says was made, and that is not compacted.
+    pub fn at(state: &impl Read, stamp: Stamp) -> Result<Self, Fault> {
+        let change = state.get_value(&stamp.after(&[CHANGE]))?;
+        change.ok_or_else(|| Fault::Damaged("a version has lost its change".into()))
+    }
+
     /// From the newest to those of `revision`.
     pub fn back_to(
         state: &impl Read,
@@ -217,13 +223,14 @@ fn past_row(key: &[u8], ended: Stamp) -> Vec<u8> {
     ended.after(&row)
 }
 
-fn parse_past_row(row: &[u8]) -> Result<(Bytes, Revision), Fault> {
+fn parse_past_row(row: &[u8]) -> Result<(Bytes, Stamp), Fault> {
     let short = || Fault::Damaged("the key of a past version is cut short".into());
-    let (escaped, [0, 0, revision @ .., _, _, _, _]) =
+    let (escaped, [0, 0, revision @ .., a, b, c, d]) =
         row.split_last_chunk::<{ Stamp::BYTES + 2 }>().ok_or_else(short)?
     else {
         return Err(short());
     };
     let key = escaped.windows(2).filter(|pair| pair[0] != 0).map(|pair| pair[1]).collect();
-    Ok((key, Revision::from_be_bytes(*revision)))
+    let index = u32::from_be_bytes([*a, *b, *c, *d]);
+    Ok((key, Stamp { revision: Revision::from_be_bytes(*revision), index }))
 }

@@ -1,11 +1,13 @@
-//! Finding the keys of a span, now or at a past revision.
+//! Finding the keys of a span, now or at a past revision, and their changes.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use stratum_stack::{Fault, Read};
 use stratum_types::wire;
 
 use super::{Deletion, PAST, Revision, Span, Stamp, Version};
-use super::{parse_past_row, past_row};
+use super::{parse_past_row, past_row, weight};
 use crate::refusal::Checked;
 
 /// After so many versions of one key, a seek is quicker than reading on.
@@ -43,7 +45,7 @@ pub fn scan(
     let (mut last_key, mut repeats) = (Bytes::new(), 0);
     while let Some(row) = rows.next() {
         let (row, version) = row?;
-        let (key, ended) = parse_past_row(&row)?;
+        let (key, Stamp { revision: ended, .. }) = parse_past_row(&row)?;
         if ended > past {
             offer(key.clone(), wire::decode(&version).map_err(Fault::from)?)?;
         }
@@ -55,4 +57,34 @@ pub fn scan(
         last_key = key;
     }
     Ok(())
+}
+
+/// The stamps of the changes to a span's keys from revision `first` on, which must not be compacted.
+/// Each began a version or ended one, so no other key's changes are read. There is no answer if the
+/// span's versions weigh more than `weight_left`.
+pub fn stamps_in(
+    state: &impl Read,
+    span: &Span,
+    first: Revision,
+    weight_left: &mut usize,
+) -> Result<Option<BTreeSet<Stamp>>, Fault> {
+    let until =
+        span.until.as_ref().map_or(vec![PAST + 1], |until| past_row(until, Stamp::default()));
+    let past = state.skim(&past_row(&span.from, Stamp::first_of(first)), Some(&until)).map(|row| {
+        let (row, version) = row?;
+        let (key, ended) = parse_past_row(&row)?;
+        Ok((key, wire::decode::<Version>(&version)?, Some(ended)))
+    });
+    let current = Version::all_stored(state, span).map(|row| row.map(|(key, it)| (key, it, None)));
+    let mut stamps = BTreeSet::new();
+    for row in current.chain(past) {
+        let (key, version, ended) = row?;
+        *weight_left = weight_left.saturating_sub(weight(key.len()));
+        if *weight_left == 0 {
+            return Ok(None);
+        }
+        stamps
+            .extend([version.modified].into_iter().chain(ended).filter(|it| it.revision >= first));
+    }
+    Ok(Some(stamps))
 }

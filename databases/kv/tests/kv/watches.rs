@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use stratum_access::{Budget, MemoryLimits, Permit};
@@ -9,6 +11,7 @@ use stratum_serving::Batch;
 use stratum_serving::testing::serve_alone;
 use stratum_stack::FailureKind;
 
+use crate::limits::put_many;
 use crate::{Rig, ZERO, delete_everything, put, simulate};
 
 type Responses = Streaming<pb::WatchResponse>;
@@ -230,5 +233,116 @@ fn a_large_write_reaches_a_clients_crowd_of_watches_a_few_at_a_time() {
         });
         let waits = futures::future::join_all(waits).await;
         assert_eq!(waits.iter().filter(|wait| wait.as_millis() < 200).count(), 8);
+    });
+}
+
+#[test]
+fn a_watcher_whose_client_has_no_room_for_a_revision_is_told_so() {
+    simulate(async |rig| {
+        let budget = Budget::new(MemoryLimits { client_bytes: 8 << 20, ..Default::default() });
+        for n in 0..10 {
+            rig.frontend.put(put(vec![n], vec![0; 1 << 20])).await.unwrap();
+        }
+        let create =
+            pb::WatchCreate { key: ZERO, range_end: ZERO, prev_kv: true, ..Default::default() };
+        let permit = Permit::UNLIMITED.charging(budget.open_account("client"));
+        let mut responses =
+            rig.frontend.clone().watch_within(permit, creating([create].into_iter()), false);
+        assert!(next(&mut responses).await.created);
+        rig.frontend.delete(delete_everything()).await.unwrap();
+        let told = rig.sim.host().timeout(Duration::from_secs(20), next(&mut responses)).await;
+        assert!(told.is_ok_and(|it| it.canceled && it.cancel_reason.contains("memory")));
+    });
+}
+
+/// Each would take its client 20 ms or more to read the history.
+#[test]
+fn watchers_of_few_keys_do_not_each_read_what_happened_to_the_others() {
+    const WATCHERS: usize = 200;
+    for is_resuming in [false, true] {
+        simulate(async |rig| {
+            put_many(&rig, 30_000, 0).await;
+            let create = |n: usize| pb::WatchCreate {
+                key: format!("q{n}/").into(),
+                range_end: if n.is_multiple_of(2) { format!("q{n}0").into() } else { Bytes::new() },
+                start_revision: is_resuming.into(),
+                ..Default::default()
+            };
+            let permit = Permit::UNLIMITED.charging(Budget::default().open_account("client"));
+            let requests = creating((0..WATCHERS).map(create));
+            let mut responses = rig.frontend.clone().watch_within(permit, requests, false);
+            for _ in 0..WATCHERS {
+                assert!(next(&mut responses).await.created);
+            }
+            if !is_resuming {
+                rig.frontend.delete(delete_everything()).await.unwrap();
+            }
+            for n in 0..WATCHERS {
+                rig.frontend.put(put(format!("q{n}/"), "")).await.unwrap();
+            }
+            let began = rig.sim.elapsed();
+            for _ in 0..WATCHERS {
+                assert_eq!(next(&mut responses).await.events.len(), 1);
+            }
+            assert!(rig.sim.elapsed() - began < Duration::from_secs(1));
+        });
+    }
+}
+
+#[test]
+fn a_watcher_of_few_keys_finds_in_the_past_just_what_a_watcher_of_all_was_sent() {
+    const KEYS: [&[u8]; 7] = [b"a", b"a\0", b"a\0\0", b"a\x01", b"b", b"k17", b"z"];
+    async fn events_until(responses: &mut Responses, last: i64) -> Vec<pb::Event> {
+        let mut events = Vec::new();
+        loop {
+            let response = next(responses).await;
+            assert!(!response.canceled);
+            events.extend(response.events);
+            if !response.created && response.header.unwrap().revision >= last {
+                return events;
+            }
+        }
+    }
+    simulate(async |rig| {
+        let watch = |key, range_end, start_revision| {
+            let create = pb::WatchCreate { key, range_end, start_revision, ..Default::default() };
+            let create = pb::WatchCreate { prev_kv: true, progress_notify: true, ..create };
+            rig.frontend.clone().watch(creating([create].into_iter()), false)
+        };
+        let any_key = || Bytes::from_static(KEYS[rig.sim.below(7) as usize]);
+        let any_end = || [Bytes::new(), ZERO, any_key()][rig.sim.below(3) as usize].clone();
+        let mut last = 0;
+        for step in 0..300 {
+            if step == 150 {
+                put_many(&rig, 2500, 0).await;
+                rig.frontend.delete(delete_everything()).await.unwrap();
+            } else if rig.sim.below(4) == 0 {
+                let doomed =
+                    pb::DeleteRequest { key: any_key(), range_end: any_end(), prev_kv: false };
+                rig.frontend.delete(doomed).await.unwrap();
+            }
+            let done = rig.frontend.put(put(any_key(), step.to_string())).await.unwrap();
+            last = done.header.unwrap().revision;
+        }
+        let all = events_until(&mut watch(ZERO, ZERO, 1), last).await;
+        rig.frontend.compact(pb::CompactRequest { revision: 50 }).await.unwrap();
+        rig.sim.sleep(Duration::from_secs(5)).await;
+        for round in 0..100 {
+            let (key, end) = (any_key(), any_end());
+            let first =
+                if round % 5 == 0 { 50 } else { 50 + rig.sim.below(last as u64 - 49) as i64 };
+            let is_watched = |it: &pb::KeyValue| match end[..] {
+                [] => it.key == key,
+                [0] => it.key >= key,
+                _ => (&key..&end).contains(&&it.key),
+            };
+            if end.is_empty() || end == ZERO || end > key {
+                let kept = all.iter().filter(|it| {
+                    it.kv.as_ref().is_some_and(|kv| kv.mod_revision >= first && is_watched(kv))
+                });
+                let found = events_until(&mut watch(key.clone(), end.clone(), first), last).await;
+                assert!(found.iter().eq(kept), "{key:?} to {end:?} from {first}");
+            }
+        }
     });
 }

@@ -26,7 +26,7 @@ use tonic::Status;
 pub(super) use self::hub::{Hub, Rules};
 use self::page::Page;
 use super::{Frontend, Streaming, no_leader};
-use crate::history::{Change, Deletion, Revision, Span, Stamp, Totals};
+use crate::history::{Deletion, Revision, Span, Totals};
 use crate::machine::Event;
 use crate::pb;
 
@@ -40,6 +40,11 @@ const PAGE_BYTES_MIN: usize = 4 << 10;
 const PAGE_BYTES: usize = 1 << 20;
 /// A revision with twice this in events ends the watch.
 const PAGE_BYTES_MAX: usize = 32 << 20;
+/// A watch is cancelled if its client has no room for its next revision for this long. A revision
+/// no larger than one put may only be waiting for its turn in a crowd, and gets longer.
+const ROOM_WAIT_MAX: Duration = Duration::from_secs(10);
+const ROOM_WAIT_IN_CROWD_MAX: Duration = Duration::from_secs(120);
+const PUT_BYTES_MAX: usize = 2 * super::grpc::MESSAGE_BYTES_MAX;
 /// A client catches up at 250 MB a second at most.
 const BYTE_TIME: Duration = Duration::from_nanos(2);
 /// Other tasks get a turn after this much work. A watcher's turn counts for `TURN_BYTES` at least.
@@ -60,6 +65,8 @@ struct Watcher {
     is_quiet: bool,
     /// For its next page of history.
     page_bytes: usize,
+    /// Since when its client has had no room for the revision that it needs next.
+    no_room_since: Option<Instant>,
 }
 
 struct Stream {
@@ -133,6 +140,14 @@ impl Frontend {
         };
         let served = responses.take_until(async move { cut_off.changed().await });
         served.chain(stream::iter([Err(no_leader())])).map(move |it| it.map_err(explain)).boxed()
+    }
+}
+
+impl Watcher {
+    /// Call it whenever there is no room for a page.
+    fn has_waited_too_long_for(&mut self, page: &Page, now: Instant) -> bool {
+        let waited = now - *self.no_room_since.get_or_insert(now);
+        waited > if page.bytes() > PUT_BYTES_MAX { ROOM_WAIT_MAX } else { ROOM_WAIT_IN_CROWD_MAX }
     }
 }
 
@@ -231,9 +246,7 @@ impl Stream {
         {
             (Ok(None), self.heard)
         } else if watcher.next >= totals.compacted {
-            let changes = Change::since(&view, Stamp::first_of(watcher.next));
-            let changes = changes.map(|it| Ok((it?, None)));
-            (Page::fill(watcher, &view, changes, page_bytes).map(Some), totals.revision)
+            (Page::of_history(watcher, &view, &totals, page_bytes).map(Some), totals.revision)
         } else {
             self.cancel(
                 id,
@@ -255,7 +268,15 @@ impl Stream {
                     Some(_) => (2 * page_bytes).min(PAGE_BYTES),
                     None => PAGE_BYTES_MIN,
                 };
+                watcher.no_room_since.take_if(|_| !has_no_revision);
                 self.send(id, page, newest);
+            }
+            Some(page) if watcher.has_waited_too_long_for(&page, self.frontend.host.now()) => {
+                let cancel_reason =
+                    "this client holds too much of the node's memory for the events \
+                    of one revision; read the keys again, or raise one_client_memory_mib"
+                        .into();
+                self.cancel(id, pb::WatchResponse { cancel_reason, ..Default::default() });
             }
             _ => {
                 watcher.page_bytes = PAGE_BYTES_MIN;

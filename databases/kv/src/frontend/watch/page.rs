@@ -7,7 +7,7 @@ use stratum_stack::{Fault, View};
 
 use super::Watcher;
 use crate::frontend::grpc::MESSAGE_BYTES_MAX;
-use crate::history::{Change, Revision, weight};
+use crate::history::{Change, Revision, Stamp, Totals, stamps_in, weight};
 use crate::pb::{self, event::Kind};
 
 #[derive(Default)]
@@ -20,6 +20,31 @@ pub struct Page {
 }
 
 impl Page {
+    /// A watcher of a few keys finds its changes by their versions. If each of a crowd read every
+    /// key's changes, the history could grow faster than they catch up.
+    pub fn of_history(
+        watcher: &Watcher,
+        view: &View,
+        totals: &Totals,
+        work_max: usize,
+    ) -> Result<Self, Fault> {
+        if watcher.next > totals.revision {
+            return Ok(Self::default());
+        }
+        let mut work_left = work_max;
+        let page = match stamps_in(view, &watcher.span, watcher.next, &mut work_left)? {
+            Some(stamps) => {
+                let changes = stamps.into_iter().map(|it| Ok((Change::at(view, it)?, None)));
+                Self::fill(watcher, view, changes, work_max)?
+            }
+            None => {
+                let changes = Change::since(view, Stamp::first_of(watcher.next));
+                Self::fill(watcher, view, changes.map(|it| Ok((it?, None))), work_max)?
+            }
+        };
+        Ok(Self { work: page.work + work_max - work_left, ..page })
+    }
+
     /// Each change comes with its value, or else `view` has that. The page ends with the revision
     /// that takes its work to `work_max`, or without one that would take it far beyond.
     pub fn fill(

@@ -65,7 +65,14 @@ impl Stream {
         }
         let next = if request.start_revision == 0 { now + 1 } else { request.start_revision };
         self.watchers_charge.set(self.watchers_charge.bytes() + bytes_of(&request));
-        let watcher = Watcher { request, span, next, is_quiet: true, page_bytes: PAGE_BYTES_MIN };
+        let watcher = Watcher {
+            request,
+            span,
+            next,
+            is_quiet: true,
+            page_bytes: PAGE_BYTES_MIN,
+            no_room_since: None,
+        };
         self.watchers.insert(watch_id, watcher);
         self.behind.insert(watch_id);
         self.outbox.push_back(pb::WatchResponse { watch_id, ..created });

@@ -189,6 +189,25 @@ fn a_log_that_commits_slowly_expires_the_silent_and_nobody_else() {
     });
 }
 
+/// As when writers keep slow disks busy, so that every barrier waits for a commit.
+#[test]
+fn a_log_whose_barriers_are_slow_too_expires_the_silent_and_nobody_else() {
+    with_client(async |sim, shard| {
+        send(&shard, 2, Start { id: 8, timeout: TIMEOUT }).await;
+        let pace = SECOND * (8 + sim.seed() as u32) / 10;
+        let slowing = async {
+            for _ in 0..(SECOND * 80).div_duration_f32(pace) as u32 {
+                shard.log.hold_barriers(true);
+                commit_slowly(sim, &shard, pace, pace).await;
+                shard.log.hold_barriers(false);
+                sim.sleep(SECOND / 1000).await;
+            }
+        };
+        futures::join!(slowing, ping(sim, &shard, 3, 80));
+        assert_eq!((rings(&shard, 3, 8).len(), expiries(&shard, 3)), (1, 0));
+    });
+}
+
 #[test]
 fn brief_spells_that_recur_grant_one_full_timeout_and_then_only_the_time_that_they_took() {
     with_client(async |sim, shard| {

@@ -16,7 +16,7 @@ use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;
 
 use super::report::{Receipt, Report};
-use super::{Header, Key, Liveness, State, Watched};
+use super::{Header, Key, Liveness, State, Term, Watched};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A longer break between two ticks is [excused](State::excuse). Every timeout is this much longer,
@@ -27,6 +27,9 @@ pub(super) const GAP_MAX: Duration = Duration::from_millis(700);
 const OUTAGE: Duration = Duration::from_secs(5);
 /// How long a replica that does not lead goes unconfirmed before it claims to be expiry leader.
 const PATIENCE: Duration = Duration::from_millis(1500);
+/// A report takes up to this long on a sound shard.
+const LAG_USUAL: Duration = Duration::from_millis(300);
+const LAG_MAX: Duration = Duration::from_secs(2);
 const EXPIRIES_PER_TICK_MAX: usize = 256;
 const CHECKS_PER_TICK_MAX: usize = 4096;
 const WAITING_MAX: usize = 65_536;
@@ -65,14 +68,18 @@ impl Liveness {
     fn claim(&self) -> Option<(u64, NodeId, usize)> {
         let (me, members) = (self.context.me(), self.context.log().members());
         let (now, confirmed) = (self.context.host().now(), self.confirmed());
-        let State { term, term_began, watched, inherited_term, .. } = &*self.state.lock();
-        let unheard = now - confirmed.max(*term_began);
+        let state = &*self.state.lock();
+        let State { term, term_began, watched, inherited_term, .. } = state;
+        let is_down = |node| node != me && self.context.peers().health(node).is_down();
+        let mut unheard = now - confirmed.max(*term_began);
+        if !state.slack().is_zero() && !term.expiry_leader.is_some_and(is_down) {
+            unheard = unheard.saturating_sub(state.slack());
+        }
         let is_vacant = term.expiry_leader.is_none() || unheard > GAP_MAX;
         if watched.is_empty() || self.context.is_stepped_down() || inherited_term.is_none() {
             None
         } else if term.expiry_leader == Some(me) && Some(term.number) == *inherited_term {
-            let may_lead =
-                |&node: &NodeId| node != me && !self.context.peers().health(node).is_down();
+            let may_lead = |&node: &NodeId| node != me && !is_down(node);
             let successor = [members.leader].into_iter().chain(members.replicas).find(may_lead);
             Some((term.number, successor.unwrap_or(me), 1))
         } else if term.expiry_leader == Some(me) || (members.leader == me && is_vacant) {
@@ -167,7 +174,8 @@ impl Liveness {
     }
 
     async fn barrier(&self) -> Option<Position> {
-        let view = self.context.host().timeout(PATIENCE, self.context.barrier()).await;
+        let patience = PATIENCE + self.state.lock().slack();
+        let view = self.context.host().timeout(patience, self.context.barrier()).await;
         Some(view.ok()?.ok()?.position())
     }
 }
@@ -199,6 +207,24 @@ impl Count {
 }
 
 impl State {
+    pub(super) fn note_lag(&mut self, lag: Duration) {
+        self.lag = lag.min(LAG_MAX).max(self.lag * 19 / 20);
+    }
+
+    /// A term that is soon over may have been ended only for being slow, so it counts as lag.
+    pub(super) fn begin_term(&mut self, term: Term, now: Instant) {
+        if self.term.expiry_leader.is_some() && now - self.term_began < OUTAGE {
+            self.note_lag(self.lag.max(LAG_USUAL) + LAG_USUAL);
+        }
+        (self.term, self.term_began) = (term, now);
+    }
+
+    /// How much longer everything may take while the log is slow. Another leader would be no
+    /// quicker, and each new term gives every watch its full timeout anew.
+    pub(super) fn slack(&self) -> Duration {
+        4 * self.lag.saturating_sub(LAG_USUAL)
+    }
+
     fn receipt(
         &self,
         barrier: Position,

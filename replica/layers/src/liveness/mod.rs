@@ -87,6 +87,8 @@ struct State {
     /// The term that this replica found when it had caught up. It led that in an earlier incarnation,
     /// if at all.
     inherited_term: Option<u64>,
+    /// The longest that a report has taken of late, or may have.
+    lag: Duration,
 }
 
 struct Watched {
@@ -127,9 +129,9 @@ impl Liveness {
         }
         state.term.claimants.insert(by);
         if state.term.claimants.len() >= support {
-            state.term =
+            let term =
                 Term { number: over + 1, expiry_leader: Some(by), claimants: BTreeSet::new() };
-            state.term_began = self.context.host().now();
+            state.begin_term(term, self.context.host().now());
         }
         txn.put_value(TERM, &state.term);
         state.term.number > over

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use stratum_host::Instant;
 use stratum_net::{Message, Request};
 use stratum_stack::{Condition, Database, Failure, FailureKind, Position, Tag};
+use stratum_types::NodeId;
 
 use super::expiry_leader::GAP_MAX;
 use super::{Key, Liveness};
@@ -130,6 +131,7 @@ impl Liveness {
     }
 
     async fn deliver(&self, report: &Report) -> Option<Receipt> {
+        let patience = GAP_MAX + self.state.lock().slack();
         let receipt = if self.state.lock().watched.is_empty() {
             // There is no expiry leader then. But this replica may merely be behind.
             let barrier = self.context.barrier().await.ok()?.position();
@@ -139,13 +141,28 @@ impl Liveness {
             state.watched.is_empty().then_some(Receipt { position, left })?
         } else {
             let expiry_leader = self.state.lock().term.expiry_leader?;
-            self.context.peers().call(expiry_leader, report, GAP_MAX).await.ok()?
+            let sent = self.context.host().now();
+            let calling = self.context.peers().call(expiry_leader, report, patience);
+            let receipt = tokio::select! {
+                biased;
+                receipt = calling => receipt.ok()?,
+                () = self.until_replaced(expiry_leader) => return None,
+            };
+            self.state.lock().note_lag(self.context.host().now() - sent);
+            receipt
         };
         // A renewal may have come too late, and then the frontend must know of the expiry.
         let has_applied =
             |now: &Condition| now.view().is_ok_and(|v| v.position() >= receipt.position);
         let mut condition = self.context.condition();
         let applying = async { condition.wait_for(has_applied).await.is_ok() };
-        self.context.host().timeout(GAP_MAX, applying).await.ok()?.then_some(receipt)
+        self.context.host().timeout(patience, applying).await.ok()?.then_some(receipt)
+    }
+
+    async fn until_replaced(&self, expiry_leader: NodeId) {
+        self.context.host().sleep(GAP_MAX).await;
+        while self.state.lock().term.expiry_leader == Some(expiry_leader) {
+            self.context.host().sleep(RETRY_PAUSE).await;
+        }
     }
 }

@@ -139,6 +139,11 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The stores' indexes took memory with no bound](bug-c11-long-keys.md)
 - [C12: each expiry passed millions of deleted entries](bug-c12-expiry-tombstones.md)
 - [C12: folding the sessions stalled a shard](bug-c12-session-folds-stall.md)
+- [D4: a dead client's lock was never freed](bug-d4-dead-lock-never-freed.md)
+- [D5: a large deletion never ended while keys were added after it](bug-d5-deletion-never-ended.md)
+- [D5: with 1,024 watches open, every other call hung](bug-d5-stream-limit-hung-calls.md)
+- [D5: a watcher waited in silence for room that never came](bug-d5-watch-stuck-at-large-revision.md)
+- [D5: each watcher that was behind read every key's history](bug-d5-watchers-each-read-all-history.md)
 - [D8: no leader on slow disks](bug-d8-slow-disks-no-leader.md)
 - [One slow or small node had a shard refuse writes for want of space](bug-d11-one-node-fills-the-shard.md)
 - [D13: a local log could not be recovered](bug-d13-local-log-cannot-be-recovered.md)
@@ -147,6 +152,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A dropped table's space did not come back after a restart](bug-e1-space-not-reclaimed.md)
 - [E2: valid rows could not be imported](bug-e2-import-refuses-valid-rows.md)
 - [E3: a watch died as too old, or could not resume](bug-e3-watch-cannot-go-on.md)
+- [E4: a watch on an unreadable node was accepted, and never fired](bug-e4-exists-watch-never-fired.md)
+- [E4: a ZooKeeper quota was accepted, and ignored](bug-e4-quota-ignored.md)
 - [E5: status rested for as long as a pause](bug-e5-rest-after-pause.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)

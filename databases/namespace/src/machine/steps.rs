@@ -45,6 +45,7 @@ impl Edit<'_> {
         if Node::load(self.txn, &path)?.is_some() {
             return Err(Code::NodeExists.into());
         }
+        self.check_is_no_quota(&path)?;
         if let Lifetime::Ephemeral(_) = parent.lifetime {
             return Err(Code::NoChildrenForEphemerals.into());
         }
@@ -59,7 +60,7 @@ impl Edit<'_> {
             self.totals.ephemerals += 1;
         }
         if matches!(lifetime, Lifetime::Ttl(_)) && self.txn.format() >= Format::Second {
-            self.totals.ttl_nodes += 1;
+            self.totals.ttl_nodes += ttl_weight(&path);
         }
         self.schedule_reaping(&path, &node);
         let stat = node.stat();
@@ -108,7 +109,7 @@ impl Edit<'_> {
             Lifetime::Container => self.cancel_reaping(path),
             Lifetime::Ttl(_) => {
                 self.cancel_reaping(path);
-                self.totals.ttl_nodes = self.totals.ttl_nodes.saturating_sub(1);
+                self.totals.ttl_nodes = self.totals.ttl_nodes.saturating_sub(ttl_weight(path));
             }
         }
         self.announce(Change::Deleted, path, node.acl);
@@ -133,6 +134,7 @@ impl Edit<'_> {
         path::validate(path)?;
         let mut node = Node::open(self.txn, path, who, WRITE)?;
         check_version(node.version, version)?;
+        self.check_is_no_quota(path)?;
         node.version = node.version.wrapping_add(1);
         node.modified = (self.zxid, self.txn.now());
         node.set_data(self.txn, path, data);
@@ -159,6 +161,11 @@ impl Edit<'_> {
         node.save(self.txn, path);
         Ok(Effect::Updated(node.stat()))
     }
+}
+
+/// For how many a TTL node counts. Its timer keeps its path in memory.
+fn ttl_weight(path: &str) -> u64 {
+    path.len().div_ceil(256) as u64
 }
 
 fn check_version(current: i32, expected: i32) -> Result<(), Code> {

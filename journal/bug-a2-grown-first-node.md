@@ -22,9 +22,7 @@ the highest term for the best, and each restart alone raised that term.
   leader takes no entries, asks whoever calls on it, and on hearing of the growth marks its folder and exits.
 
 What is left is in the [known limits](../docs/guarantees.md#known-limits): with disk and file both lost, a node has nothing to tell it
-from a sound cluster of one. Two cases of that could be narrowed further. A node that is no member and has just started knows of no
-growth, so it may believe that leader until it stops. And a second cluster that is founded without the file is not stopped by the
-first one's calls, since a stray caller could then stop a sound cluster of one.
+from a sound cluster of one. See [below](#attacked).
 
 ## Tests
 - The model `growth`, with a counterexample for each of its four rules.
@@ -44,3 +42,31 @@ first one's calls, since a stray caller could then stop a sound cluster of one.
 - A cluster of one cannot be joined until its node can write that file. One that has grown fails `/healthz` on that node until then.
 - A lone node whose `seeds` name others now waits at its start for four of the first five. It used to serve once three had joined.
 - An empty first node is founded again only under a new `cluster` name, or once the file is deleted.
+
+## Attacked
+**Broken, and mended.** All three need the members file to be lost with the disk. Each test was seen to fail first.
+- *The others run.* The node served for up to a second, until one of them called. Now a node that knows of no other member listens for
+  1.5 s at its start and before `init`, and asks whoever calls. On an old or empty disk it then catches up, and loses nothing.
+  `a_first_member_that_lost_its_file_too_hears_those_that_run_before_it_leads`, `an_empty_first_node_founds_no_second_store_while_the_first_runs`.
+- *A foreign folder, or a second `init`,* went on for good. Now a cluster of one exits when it is called by a node that has its name
+  and secret, takes it for its own, and is of another cluster. If the others run, that is before it has served.
+  `a_cluster_of_one_stops_when_another_cluster_takes_its_node_for_its_own`.
+- *A node that is no member* forgot the growth at a restart, and believed the lone leader. It now keeps a note, `grown`, in its data
+  folder. `a_node_that_is_no_member_remembers_the_growth_across_a_restart`. It cannot name the members, so it does not stop that leader.
+
+That costs 1.5 s at each start of a cluster of one. A stray node with its secret and a foreign folder now stops it too, though for no
+longer than it calls.
+
+**What cannot be mended:** the whole machine goes back, and starts while no other node reaches it
+(`grown_first_node_loses_its_whole_machine`: 99 stale reads and 99 lost writes in 8 s). Take two histories. In one a cluster of one is
+restarted; in the other it grew, and was then put back to that moment. The node reads the same bytes in both, and hears the same silence.
+So it acts alike in both, and if it never serves, no cluster of one can restart by itself. Only something off that machine can tell it.
+Listing the five in its `seeds` does so, if the config is not put back as well.
+
+**Held.**
+- Run: the simulation `troubled-growth`, which is `growth` with every fault that loses no data while it grows.
+- Run, with the file deleted and the others up: the first node's old folder after it was drained, and a foreign folder.
+- Run: `stratum up` again in a folder that has a members file. A drain does not shrink a cluster: that of one node of three is refused.
+- Read: only `recover` from the old disk leads back to one voter. Its membership is 10^9 entries further on, so no note or file outranks
+  it. The runbook's restore takes a new `cluster` name, for which the file does not count.
+- The old tests lost no assertion. The simulation's `create` only falls back to the first node, while the others have not joined.

@@ -27,3 +27,7 @@ Each was seen to fail without its fix: `a_replica_that_answers_and_does_not_play
 
 ## Cost
 `/v1/status` has a new field, `pid`. Status warns for the moment in which a node opens a shard.
+
+## Attacked
+Its three scripts were run again, and pass. The rest was only read: `up` against a node of e51ed8b, which names no process; a node
+with several problems; a replica that is behind the trim point while its snapshot comes. Nothing was found.

@@ -22,3 +22,7 @@ five with syncs of 1.5 s, 42 s. A sync of over 3 s still counts as a disk that h
 
 ## Cost
 After a miss, a call that is going to fail takes longer to say so: up to 32 s in place of 2 s, for at most two minutes.
+
+## Attacked
+Its script was run again, and passes. Read only: every stretched call still ends when its callee is seen to be down, and the limits
+shrink again without traffic. Nothing was found. A node's poll of a member keeps its fixed 2 s, but waits for no disk.

@@ -14,3 +14,6 @@ The rest is at most the 200 ms of a turn. A page that really takes longer has gi
 
 ## Cost
 None.
+
+## Attacked
+Its script was run again, and passes. Read only: the branch for a page that outlasts its turn does not rest at all. Nothing was found.

@@ -17,3 +17,16 @@ A node reads the chains linearizably once, before it opens any log. A local segm
 
 ## Cost
 One read of the MetaStore at each start.
+
+## Attacked
+**The cause was still there, and is now mended.** After a restart of all, a watch showed version 25 of a register that had reached 50
+(`a_watch_shows_nothing_older_than_the_restart_of_all`, seen to fail). A follower now counts as current only once it has applied an
+entry of its leader's own ballot, which comes after all that was committed before. No quorum has changed.
+
+The readers of a node's first map were only read:
+- The saved map and the backup's plan took it as it came, so an old map could replace a newer saved one. They gain from the above.
+- Grants, the controller, splits, `no such table`, and the deletion of a store all read afresh first. Routes and health are hints.
+- A watch may still lag by a moment, as through a relay, so the fresh read of the chains stays.
+
+That read does not spin, since each try waits 2 s or more before it fails. Nor does it cost a node any service: with the MetaStore
+down, e51ed8b had no map to open its logs on either.

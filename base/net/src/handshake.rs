@@ -114,7 +114,12 @@ fn check(hello: Hello, caller: &Principal, peers: &Peers) -> io::Result<Hello> {
         )));
     }
     peers.check_secret(&hello.from, &hello.signature).map_err(garbage)?;
-    peers.check_cluster(hello.from.node, hello.cluster).map_err(garbage)?;
+    if let Err(refusal) = peers.check_cluster(hello.from.node, hello.cluster) {
+        if hello.to == me.node {
+            peers.note_stranger(&refusal);
+        }
+        return Err(garbage(refusal));
+    }
     if hello.to != me.node {
         return Err(garbage(format!(
             "{} expects {} at {}, which is {}; check the addresses in its config",

@@ -8,6 +8,7 @@ use std::io;
 
 use aws_lc_rs::hmac;
 use stratum_types::{ClusterId, DataOwner, NodeId, wire};
+use tokio::sync::watch;
 
 use crate::{Identity, Peers};
 
@@ -19,11 +20,17 @@ const ADVICE: &str = "see \"A node that does not belong\" in docs/runbook.md";
 pub struct Affiliation {
     owner: DataOwner,
     key: hmac::Key,
+    /// Why the last caller was refused who had the secret and this node's ID, and another cluster's.
+    stranger: watch::Sender<String>,
 }
 
 impl Affiliation {
     pub fn new(owner: DataOwner, secret: &[u8]) -> Self {
-        Self { owner, key: hmac::Key::new(hmac::HMAC_SHA256, secret) }
+        Self {
+            owner,
+            key: hmac::Key::new(hmac::HMAC_SHA256, secret),
+            stranger: watch::Sender::default(),
+        }
     }
 
     /// Shows that the caller has the secret, as a check of configs: it is TLS that keeps attackers
@@ -46,6 +53,18 @@ impl Peers {
     /// Why `node` turned this one away as a stranger, if it did when it was last dialled.
     pub fn refusal_by(&self, node: NodeId) -> Option<String> {
         self.refusals().lock().get(&node).cloned()
+    }
+
+    /// Waits for a call that is meant for this node, and is refused only for its caller's
+    /// [`ClusterId`]. Returns the refusal.
+    pub async fn next_stranger(&self) -> String {
+        let mut strangers = self.affiliation().stranger.subscribe();
+        strangers.changed().await.expect("`self` holds the sender");
+        strangers.borrow().clone()
+    }
+
+    pub(crate) fn note_stranger(&self, refusal: &str) {
+        self.affiliation().stranger.send_replace(refusal.into());
     }
 
     pub(crate) fn note_dial(&self, node: NodeId, error: Option<&io::Error>) {

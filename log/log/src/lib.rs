@@ -23,7 +23,7 @@ pub use chain::{Chain, Outline, Segment, chain_key};
 pub use errors::{AppendError, Trimmed, Unavailable};
 pub use loglet::{Condition, Loglet};
 pub use memory_meta_store::MemoryMetaStore;
-pub use meta_store::{MetaError, MetaStore, Swap, Version, Versioned};
+pub use meta_store::{MetaError, MetaStore, REGISTER_BYTES_MAX, Swap, Version, Versioned};
 pub use provider::{Change, LogletConfig, LogletProvider};
 pub use record::{AppendId, LogletId, Offset, PAYLOAD_BYTES_MAX, Record, SegmentNumber};
 pub use virtual_log::{Settings, Status, VirtualLog};

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use stratum_types::NodeId;
 use tokio::sync::watch;
 
-use crate::{MetaError, MetaStore, Swap, Version, Versioned};
+use crate::{MetaError, MetaStore, REGISTER_BYTES_MAX, Swap, Version, Versioned};
 
 /// Registers in this process's memory, which several simulated nodes can share.
 #[derive(Default)]
@@ -42,6 +42,9 @@ impl MetaStore for MemoryMetaStore {
 
     async fn swap(&self, key: &str, expected: Version, value: Bytes) -> Result<Swap, MetaError> {
         self.check_up()?;
+        if key.len() + value.len() > REGISTER_BYTES_MAX {
+            return Err(MetaError("that is too much for a register".into()));
+        }
         let (register, written) = (self.register(key), Versioned { version: expected + 1, value });
         let done = register.send_if_modified(|held| {
             let matches = held.version == expected;

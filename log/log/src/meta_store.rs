@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 use stratum_types::{NodeId, sequence_number};
 use tokio::sync::watch;
 
+/// The most that a register's key and value may hold together.
+pub const REGISTER_BYTES_MAX: usize = 1 << 20;
+
 sequence_number! {
     /// Grows with every write to a register. Zero is a register that was never written.
     Version

@@ -3,7 +3,8 @@
 //!
 //! - Its seeds may name others. If they do not, it keeps a [`MembersFile`] apart from that disk,
 //!   and writes it before it lets another member vote. It leads alone only with their consent.
-//! - Should the file be lost too, nodes that know of the growth do not heed it. It stops for good
+//! - Should the file be lost too, it still listens at each start for nodes that miss it.
+//! - If none runs, it goes on alone. Nodes that know of the growth do not heed it. It stops for good
 //!   as soon as it hears from one, since its history is no longer theirs.
 
 use std::fmt::Debug;
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_host::{Disk, Host};
+use stratum_host::{Disk, Host, Instant};
 use stratum_net::Peers;
 use stratum_types::{ClusterId, DataOwner, NodeId};
 use tokio::sync::watch;
@@ -27,6 +28,11 @@ use crate::view::View;
 
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
+/// A cluster calls once a second on a node that it misses.
+const CALLERS_WAIT: Duration = Duration::from_millis(1500);
+
+/// On a node that is no member, and so has no log to tell it: the cluster's ID, and `grown_at`.
+const GROWN_PATH: &str = "grown";
 /// An empty file, whose presence keeps a node from starting.
 const FORKED_PATH: &str = "forked";
 pub const FORKED: &str = "this node has run alone on a data folder from before its cluster grew, \
@@ -74,9 +80,16 @@ fn load(file: &dyn MembersFile, owner: &DataOwner) -> io::Result<Option<KnownMem
     }
 }
 
+/// A note that cannot be read is as none, and is written again.
+fn read_grown_at(disk: &dyn Disk, cluster: ClusterId) -> Option<u64> {
+    let note = disk.read_whole(Path::new(GROWN_PATH)).ok()??;
+    str::from_utf8(&note).ok()?.strip_prefix(&format!("{cluster} "))?.parse().ok()
+}
+
 /// What one node knows of its store's growth.
 pub struct Growth {
     host: Host,
+    started: Instant,
     file: Option<Arc<dyn MembersFile>>,
     /// What the file holds.
     known: Mutex<Option<KnownMembers>>,
@@ -101,13 +114,16 @@ impl Growth {
         for (id, address) in known.iter().flat_map(|it| &it.voters) {
             peers.suggest_address(id.node, address);
         }
+        let (disk, cluster) = (host.disk(), peers.owner().cluster());
+        let grown_at = host.unblock(move || read_grown_at(&*disk, cluster?)).await;
         Ok(Arc::new(Self {
+            started: host.now(),
             host,
             file: settings.members_file.clone(),
             known: Mutex::new(known),
             saving: Arc::default(),
             failure: Mutex::default(),
-            grown_at: Mutex::default(),
+            grown_at: Mutex::new(grown_at),
             is_doubted: AtomicBool::new(false),
             has_forked: watch::Sender::new(false),
         }))
@@ -175,6 +191,40 @@ impl Growth {
                 written = since;
             }
             let Ok(()) = views.changed().await else { return };
+        }
+    }
+
+    /// Sees that a node which is no member still knows of the growth after a restart.
+    pub async fn keep_note(self: Arc<Self>, me: NodeId, mut views: watch::Receiver<View>) {
+        let mut written = *self.grown_at.lock();
+        while views.changed().await.is_ok() {
+            let (view, grown_at) = (views.borrow_and_update().clone(), *self.grown_at.lock());
+            if let Some((cluster, at)) = view.cluster.zip(grown_at)
+                && grown_at > written
+                && !view.nodes().contains(&me)
+            {
+                let (disk, note) = (self.host.disk(), format!("{cluster} {at}"));
+                let writing = move || disk.replace_whole(Path::new(GROWN_PATH), note.as_bytes());
+                if self.host.unblock(writing).await.is_ok() {
+                    written = grown_at;
+                } else {
+                    self.host.sleep(RETRY_PAUSE).await;
+                    views.mark_changed();
+                }
+            }
+        }
+    }
+
+    /// Whether nothing in this node's config, members file or data folder names another member.
+    pub fn knows_no_other(&self) -> bool {
+        self.file.is_some() && self.voters().len() <= 1 && self.grown_at.lock().is_none()
+    }
+
+    /// Such a node may have lost all that did. This gives a cluster that runs the time to call.
+    pub async fn listen_for_callers(&self) {
+        let listened = self.host.now() - self.started;
+        if self.knows_no_other() && listened < CALLERS_WAIT {
+            self.host.sleep(CALLERS_WAIT - listened).await;
         }
     }
 

@@ -37,7 +37,7 @@ pub use errors::AdminError;
 pub use growth::{KnownMembers, MembersFile, check_growth};
 pub use meta::Meta;
 pub use recovery_survey::RecoverySurvey;
-pub use registers::REGISTER_BYTES_MAX;
 pub use settings::{MEMBERS_MAX, Settings};
 pub use status::Status;
 pub use storage::check_format;
+pub use stratum_log::REGISTER_BYTES_MAX;

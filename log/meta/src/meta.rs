@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use stratum_host::Task;
-use stratum_log::{MetaError, MetaStore, Swap, Version, Versioned};
+use stratum_log::{MetaError, MetaStore, REGISTER_BYTES_MAX, Swap, Version, Versioned};
 use stratum_net::{CallError, Handler, Peers, Request};
 use stratum_types::{NodeId, wire};
 use tokio::sync::watch;
@@ -23,7 +23,7 @@ use crate::member::{AskCluster, Enquire, Found, Occupancy};
 use crate::patience::Patience;
 use crate::protocol::{Answer, Operation};
 use crate::recovery_survey::RecoverySurvey;
-use crate::registers::{Keys, REGISTER_BYTES_MAX, Roster, Write};
+use crate::registers::{Keys, Roster, Write};
 use crate::status::{self, Status};
 use crate::storage::Founding;
 use crate::view::Directory;
@@ -40,7 +40,7 @@ pub struct Meta {
     watches: Arc<Watches>,
     slots: Arc<MemberSlots>,
     _relaying: Handler,
-    _tasks: [Task; 3],
+    _tasks: [Task; 4],
 }
 
 impl Meta {
@@ -62,7 +62,8 @@ impl Meta {
         let _tasks = [
             host.spawn(polling),
             host.spawn(slots.clone().keep_healing()),
-            host.spawn(growth.keep_file(client.directory.changes())),
+            host.spawn(growth.clone().keep_file(client.directory.changes())),
+            host.spawn(growth.keep_note(client.peers.me(), client.directory.changes())),
         ];
         Ok(Arc::new(Self { client, watches, slots, _relaying, _tasks }))
     }
@@ -78,6 +79,7 @@ impl Meta {
         let (peers, roster) = (&self.client.peers, self.roster(members)?);
         initial.iter().try_for_each(|(key, value)| check_size(key, value))?;
         let request = xxh3_64(&wire::encode(&(Vec::from_iter(roster.keys()), &initial)));
+        self.growth().listen_for_callers().await;
         // In this order, so that a cluster that an earlier call began shows in its founder's slot.
         let mut joined = self.enquire(&roster, AskCluster).await?;
         joined.push((peers.me(), peers.owner().cluster()));
@@ -178,6 +180,21 @@ impl Meta {
     pub async fn until_forked(&self) -> String {
         self.growth().until_forked().await;
         FORKED.into()
+    }
+
+    /// Says why this node must stop, if ever it is a cluster of one that another cluster misses.
+    /// It cannot tell which of the two its clients mean. Nothing is marked, so it can start again.
+    pub async fn until_claimed(&self) -> String {
+        loop {
+            let refusal = self.client.peers.next_stranger().await;
+            if self.growth().knows_no_other() && self.client.directory.view().voters.len() <= 1 {
+                return format!(
+                    "another cluster with this name and secret takes this node for one of its own, \
+                     so the data folder may be the wrong one; if it is the right one, stop the \
+                     caller, and start this node again: {refusal}"
+                );
+            }
+        }
     }
 
     fn growth(&self) -> &Growth {

@@ -11,9 +11,6 @@ use stratum_types::{NodeId, sequence_number};
 
 use crate::raft::Address;
 
-/// The most that a register's key and value may hold together.
-pub const REGISTER_BYTES_MAX: usize = 1 << 20;
-
 sequence_number! {
     /// How many writes the whole store has taken. Every member counts alike.
     Revision

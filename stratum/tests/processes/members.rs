@@ -136,6 +136,23 @@ fn the_first_node_of_a_grown_cluster_knows_an_old_a_foreign_and_an_empty_folder(
 }
 
 #[test]
+fn a_cluster_of_one_stops_when_another_cluster_takes_its_node_for_its_own() {
+    let (mut cluster, first) = (start(1, &[]), NodeId(1));
+    let joined = join(&cluster, 2, &[]);
+    await_copies(&cluster, 2, 2);
+    drop(joined);
+    cluster.wipe(first).unwrap();
+    fs::remove_file(cluster.folder().join("n1.toml.members")).unwrap();
+    cluster.restart(first).unwrap();
+    eventually(|| cluster.status()).unwrap();
+    printed(&cluster, &["init", "--nodes", "1", "--node", &cluster.node(first).http]);
+
+    let _second = Joined(join_command(&cluster, 2, &[]).spawn().unwrap());
+    crate::await_in_log(&cluster, first, "takes this node for one of its own");
+    assert!(comes_true(|| !cluster.node(first).is_running()));
+}
+
+#[test]
 fn a_node_that_could_not_note_its_clusters_growth_is_not_joined() {
     let mut cluster = start(1, &[]);
     let members_file = Some(cluster.folder().join("missing/members"));

@@ -53,6 +53,8 @@ enum Subject {
     Misreads,
     /// A cluster that grew from one node, which returns on an old, an empty or a foreign disk.
     Growth,
+    /// As `growth`, with faults while it grows.
+    TroubledGrowth,
     /// As `stack`, with twenty replicas of each shard.
     Wide,
     /// As `stack`, while log servers relay records as they do in a flood.
@@ -76,6 +78,7 @@ impl Subject {
             Subject::Stalls => stratum_sim::stack::simulate_stalls,
             Subject::Misreads => stratum_sim::stack::simulate_misreads,
             Subject::Growth => stratum_sim::stack::simulate_growth,
+            Subject::TroubledGrowth => stratum_sim::stack::simulate_troubled_growth,
             Subject::Wide => stratum_sim::stack::simulate_wide,
             Subject::Log => stratum_sim::log::simulate,
             Subject::StackRelayed => stratum_sim::stack::simulate_relayed,

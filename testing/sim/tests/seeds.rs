@@ -56,6 +56,11 @@ fn the_first_node_of_a_grown_cluster_knows_a_wrong_disk() {
 }
 
 #[test]
+fn a_cluster_grows_from_one_node_under_faults() {
+    run(stratum_sim::stack::simulate_troubled_growth, 16);
+}
+
+#[test]
 fn the_meta_store_keeps_its_promises() {
     let report = run(stratum_sim::meta::simulate, 48);
     assert_reached(&report, "fault", FAULTS);

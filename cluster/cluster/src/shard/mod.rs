@@ -109,8 +109,8 @@ impl Node {
                 || hosted.borrow().values().any(Hosted::is_rebuilding)
         });
         self.until_map(|map| self.check_seeds(map).is_ok()).await;
-        // Just after a restart, a watch may be of any age. A local loglet that was sealed since would
-        // take writes again, if its disk has gone back to before the seal.
+        // A watch may lag. A local loglet that was sealed since would take writes again, if its disk
+        // has gone back to before the seal. Each try waits for seconds before it fails.
         while self.meta().catch_up(CHAINS).await.is_err() {}
         let mut changes = self.map_changes();
         let mut running = BTreeMap::new();

@@ -100,7 +100,12 @@ impl Member {
             // The leader may believe that this member holds what it has forgotten.
             self.nudge(report.id, None);
         }
-        let levelling = metrics.wait_until(|it| is_fed && it.last_applied >= report.committed);
+        // Until a leader has committed an entry of its own, it may know of no commit since its last
+        // snapshot.
+        let levelling = metrics.wait_until(|it| {
+            let is_of_this_leader = it.last_applied.is_some_and(|id| id.leader_id >= report.ballot);
+            is_fed && it.last_applied >= report.committed && is_of_this_leader
+        });
         let is_current = self.host().timeout(LAG_MAX, levelling).await.is_ok();
         self.node.stand(Standing::Following { leader, is_current });
         is_current

@@ -23,8 +23,8 @@ use crate::registers::{Command, Roster};
 const CALLERS_CHECK: Duration = Duration::from_secs(1);
 
 impl Member {
-    /// Asks the seeds and the members file's nodes too. It must hear from a large quorum of the
-    /// roster that it was gathering or, if that is only itself, of its first seeds.
+    /// Asks the seeds, the members file's nodes and its callers too. It must hear from a large quorum
+    /// of the roster that it was gathering or, if that is only itself, of its first seeds.
     pub(super) async fn look_for_a_larger_store<R>(
         &self,
         request: &R,
@@ -43,6 +43,10 @@ impl Member {
         }
         let mut nodes = BTreeSet::from_iter(self.growth().nodes());
         nodes.extend(expected.iter().chain(seeds));
+        if !is_gathering {
+            nodes.extend(self.peers().recent_callers());
+            nodes.extend(self.node.directory.view().nodes());
+        }
         let enquiries = nodes.into_iter().map(|node| async move {
             let occupancy = self.peers().call_unless_down(node, Enquire, ROUND_TIME_MAX).await;
             if !is_gathering && matches!(occupancy, Ok(Occupancy::Empty(_))) {

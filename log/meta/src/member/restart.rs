@@ -94,6 +94,7 @@ impl Member {
     pub(super) async fn poll_after_restart(&self) -> bool {
         let mut tries = 0;
         while self.gate.admission() == Admission::None {
+            self.growth().listen_for_callers().await;
             let mut health = self.peers().health_changes();
             match self.rejoin().await {
                 Ok(is_proven) => return is_proven,

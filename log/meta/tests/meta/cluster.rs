@@ -12,7 +12,7 @@ use stratum_host::sim::{Sim, SimMachine};
 use stratum_log::{MetaError, MetaStore, Swap, Versioned};
 use stratum_meta::{AdminError, Meta, Settings, Status};
 use stratum_net::{Identity, Peers};
-use stratum_types::{BootId, DiskId, Incarnation, NodeId};
+use stratum_types::{BootId, ClusterId, DiskId, Incarnation, NodeId};
 use tokio::sync::oneshot;
 
 pub const fn millis(count: u64) -> Duration {
@@ -70,11 +70,17 @@ impl Cluster {
     }
 
     pub async fn boot(&self, node: u32) {
+        self.boot_stamped(node, None).await;
+    }
+
+    /// A whole node learns its cluster from the stamp in its data folder.
+    pub async fn boot_stamped(&self, node: u32, stamp: Option<ClusterId>) {
         let (host, size) = (self.machine(node).boot(), self.size);
         let (settings, address) = (self.settings.clone(), |node| format!("n{node}:1"));
         let starting = run_on(host.clone(), async move {
             let identity = identity(&host, node, address(node));
             let peers = Peers::start(host, identity, &address(node)).await.unwrap();
+            assert!(stamp.is_none_or(|cluster| peers.owner().join(cluster)));
             (1..=size).for_each(|other| peers.set_address(NodeId(other), address(other)));
             (peers.clone(), Meta::start(peers, settings).await.unwrap())
         });

@@ -182,3 +182,50 @@ fn an_operator_goes_on_from_the_old_disk_if_no_other_is_left() {
         assert_eq!(cluster.meta(1).doubt(), None);
     });
 }
+
+/// Returns n1, started again with this disk and no members file, while the others run on.
+async fn lose_first_machine(cluster: &Cluster, disk: &DiskCopy) -> Cluster {
+    cluster.machine(1).lose_power();
+    cluster.sim.sleep(cluster.sim.between(millis(0)..millis(30_000))).await;
+    cluster.machine(1).restore_disk(disk);
+    let first = first(cluster, Some(&Arc::default()));
+    first.boot(1).await;
+    first
+}
+
+#[test]
+fn a_first_member_that_lost_its_file_too_hears_those_that_run_before_it_leads() {
+    for_seeds(0..20, 5, async |cluster| {
+        let old = grow(&first(&cluster, Some(&Arc::default()))).await;
+        let first = lose_first_machine(&cluster, &old).await;
+        assert!(first.read(1, "k").await.ok().is_none_or(|it| it.value == "new"));
+        first.until_caught_up(1..=5).await;
+        assert_eq!(first.read(1, "k").await.unwrap().value, "new");
+        assert_eq!(cluster.sim.marked("meta.forked"), 0);
+    });
+}
+
+#[test]
+fn an_empty_first_node_founds_no_second_store_while_the_first_runs() {
+    for_seeds(0..20, 5, async |cluster| {
+        grow(&first(&cluster, Some(&Arc::default()))).await;
+        let first = lose_first_machine(&cluster, &DiskCopy::default()).await;
+        let initial = vec![("k".into(), "second".into())];
+        first.on(1, async |meta| meta.found(ids([1]), initial).await).await.unwrap_err();
+        first.until_caught_up(1..=5).await;
+        assert_eq!(first.read(1, "k").await.unwrap().value, "new");
+    });
+}
+
+#[test]
+fn a_node_that_is_no_member_remembers_the_growth_across_a_restart() {
+    for_seeds(0..10, 6, async |cluster| {
+        let first = first(&cluster, None);
+        let old = grow(&first).await;
+        cluster.sim.sleep(millis(5000)).await;
+        cluster.machine(6).lose_power();
+        start_first_on(&first, &old).await;
+        first.boot_stamped(6, cluster.peers(6).owner().cluster()).await;
+        cluster.read(6, "k").await.unwrap_err();
+    });
+}

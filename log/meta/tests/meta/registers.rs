@@ -1,5 +1,6 @@
 //! Calls and watches. Node 6 is not a member.
 
+use futures::future::join_all;
 use stratum_log::{MetaStore, Swap, Version, Versioned};
 use stratum_meta::REGISTER_BYTES_MAX;
 
@@ -93,5 +94,25 @@ fn a_thousand_nodes_follow_a_register_through_a_failover() {
         let all_see = || watches.iter().all(|watch| watch.borrow().value == "v");
         let lag = cluster.until("all see it", all_see).await;
         assert!(lag < millis(100), "{lag:?}");
+    });
+}
+
+#[test]
+fn a_watch_shows_nothing_older_than_the_restart_of_all() {
+    for_seeds(0..20, 6, async |cluster| {
+        cluster.found(5).await;
+        for _ in 0..50 {
+            cluster.put(1, "k", "v").await.unwrap();
+        }
+        (1..=6).for_each(|node| cluster.machine(node).lose_power());
+        let mut watches = Vec::new();
+        for node in 1..=6 {
+            cluster.machine(node).set_disk_latency(millis(1)..millis(20));
+            cluster.boot(node).await;
+            watches.push(cluster.meta(node).watch_prefix("k"));
+        }
+        for first in join_all(watches.iter_mut().map(|watch| watch.changed())).await {
+            assert_eq!(first["k"].version, Version(50));
+        }
     });
 }

@@ -12,7 +12,7 @@ use stratum_types::NodeId;
 
 use super::{Hazard, StackSystem};
 use crate::cluster::RECOVERY_TIME_MAX;
-use crate::faults::{HarmedDisks, Nemesis};
+use crate::faults::{Fault, HarmedDisks, Nemesis};
 use crate::meta::site::{GROUP, Site};
 use crate::{Cluster, ms};
 
@@ -34,6 +34,15 @@ impl MembersFile for MemoryFile {
 }
 
 pub fn simulate_growth(sim: &Sim) -> Result<(), String> {
+    grow(sim, &[])
+}
+
+/// The same, with faults while it grows. They lose nothing that was saved, which may have one copy.
+pub fn simulate_troubled_growth(sim: &Sim) -> Result<(), String> {
+    grow(sim, &Fault::without_amnesia())
+}
+
+fn grow(sim: &Sim, faults: &[Fault]) -> Result<(), String> {
     sim.try_run(async {
         let mut site = Site::draw(sim);
         site.settings.seeds = vec![FIRST];
@@ -57,6 +66,9 @@ pub fn simulate_growth(sim: &Sim) -> Result<(), String> {
         let old = first.copy_disk();
 
         cluster.release_all();
+        if !faults.is_empty() {
+            Nemesis::new(&cluster, HarmedDisks::default()).run(faults, ms(4000)).await;
+        }
         cluster.expect_success("the cluster grows", async || system.check_grown().await).await;
         cluster.expect_health("after growing").await;
         sim.sleep(sim.between(ms(0)..ms(2000))).await;

@@ -71,7 +71,7 @@ use stratum_types::NodeId;
 
 use self::calling::{BARRIER_READ, LEASE_READ};
 use self::direct::DirectClients;
-pub use self::growth::simulate_growth;
+pub use self::growth::{simulate_growth, simulate_troubled_growth};
 use self::inspector::Digests;
 use self::kv::EtcdClients;
 use self::namespace::ZooKeeperClients;

@@ -21,9 +21,9 @@ use crate::growth::{FORKED, Growth};
 use crate::healing::MemberSlots;
 use crate::member::{AskCluster, Enquire, Found, Occupancy};
 use crate::patience::Patience;
-use crate::protocol::{Answer, Operation};
+use crate::protocol::{Answer, Changes, Operation};
 use crate::recovery_survey::RecoverySurvey;
-use crate::registers::{Keys, Roster, Write};
+use crate::registers::{Keys, Revision, Roster, Write};
 use crate::status::{self, Status};
 use crate::storage::Founding;
 use crate::view::Directory;
@@ -203,7 +203,9 @@ impl Meta {
 
     /// Every register whose key starts with `prefix`, at one linearizable moment.
     pub async fn list(&self, prefix: &str) -> Result<BTreeMap<String, Versioned>, MetaError> {
-        self.read_keys(Keys::Prefix(prefix.to_owned())).await
+        let found = self.read_since(&Keys::Prefix(prefix.to_owned()), Revision::ZERO).await?;
+        found.registers.iter().for_each(|(key, value)| self.watches.learn(key, value));
+        Ok(found.registers)
     }
 
     pub fn watch_prefix(&self, prefix: &str) -> PrefixWatch {
@@ -215,10 +217,7 @@ impl Meta {
     pub async fn catch_up(&self, prefix: &str) -> Result<(), MetaError> {
         let keys = Keys::Prefix(prefix.to_owned());
         let seen = self.watches.complete_to(&keys);
-        let reading = Operation::ReadSince(keys.clone(), seen);
-        let Answer::Changes(changes) = self.client.ask(reading).await? else {
-            return Err(wrong_answer());
-        };
+        let changes = self.read_since(&keys, seen).await?;
         self.watches.absorb(&[(keys, seen)], changes);
         Ok(())
     }
@@ -229,12 +228,15 @@ impl Meta {
         self.watches.relays.send_if_modified(|old| std::mem::replace(old, relays) != *old);
     }
 
-    async fn read_keys(&self, keys: Keys) -> Result<BTreeMap<String, Versioned>, MetaError> {
-        let Answer::Registers(found) = self.client.ask(Operation::Read(keys)).await? else {
-            return Err(wrong_answer());
-        };
-        found.iter().for_each(|(key, value)| self.watches.learn(key, value));
-        Ok(found)
+    async fn read_since(&self, keys: &Keys, seen: Revision) -> Result<Changes, MetaError> {
+        let mut changes = Changes { revision: seen, has_more: true, ..Changes::default() };
+        while changes.has_more {
+            match self.client.ask(Operation::ReadSince(keys.clone(), changes.revision)).await? {
+                Answer::Changes(page) => changes.extend(page),
+                _ => return Err(wrong_answer()),
+            }
+        }
+        Ok(changes)
     }
 
     fn roster(&self, nodes: Vec<NodeId>) -> Result<Roster, AdminError> {
@@ -266,7 +268,11 @@ impl Meta {
 #[async_trait]
 impl MetaStore for Meta {
     async fn read(&self, key: &str) -> Result<Versioned, MetaError> {
-        Ok(self.read_keys(Keys::One(key.to_owned())).await?.remove(key).unwrap_or_default())
+        let reading = Operation::Read(Keys::One(key.to_owned()));
+        let Answer::Registers(mut found) = self.client.ask(reading).await? else {
+            return Err(wrong_answer());
+        };
+        Ok(found.remove(key).inspect(|value| self.watches.learn(key, value)).unwrap_or_default())
     }
 
     async fn swap(&self, key: &str, expected: Version, value: Bytes) -> Result<Swap, MetaError> {

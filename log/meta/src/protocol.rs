@@ -8,7 +8,7 @@ use stratum_net::{Lane, Message, Request};
 use stratum_types::NodeId;
 
 use crate::raft::MemberId;
-use crate::registers::{Keys, Revision, Roster, Write};
+use crate::registers::{Keys, Registers, Revision, Roster, Write};
 use crate::view::{Recency, View};
 
 /// Gives a request its name on the wire, its reply, and a lane if not the control lane.
@@ -113,9 +113,44 @@ impl Request for PollRelay {
     type Reply = Reply<Changes>;
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Changes {
     pub registers: BTreeMap<String, Versioned>,
     /// Nothing else that was asked for has changed up to here.
     pub revision: Revision,
+    /// The rest did not fit in one message, and is to be asked for from `revision` on.
+    pub has_more: bool,
+}
+
+/// A message holds 64 MiB. The last release cannot read pages, so they begin only close to that.
+pub const PAGE_BYTES_MAX: usize = 56 << 20;
+
+/// No less than a register takes in a message.
+pub fn weight(key: &str, register: &Versioned) -> usize {
+    key.len() + register.value.len() + 32
+}
+
+impl Changes {
+    /// The first page of what has been written after each revision.
+    pub fn page(registers: &Registers, seen: &[(Keys, Revision)]) -> Self {
+        let changed = seen.iter().flat_map(|(keys, seen)| registers.written_after(keys, *seen));
+        let mut changed = Vec::from_iter(changed);
+        changed.sort_unstable_by_key(|&(written_at, ..)| written_at);
+        changed.dedup_by_key(|&mut (written_at, ..)| written_at);
+        let (mut page, mut bytes) = (Self { revision: registers.revision, ..Self::default() }, 0);
+        for (written_at, key, register) in changed {
+            bytes += weight(key, register);
+            if bytes > PAGE_BYTES_MAX {
+                return Self { revision: Revision(written_at.0 - 1), has_more: true, ..page };
+            }
+            page.registers.insert(key.clone(), register.clone());
+        }
+        page
+    }
+
+    /// Adds the next page. Only with the last do they show the store as it ever was.
+    pub fn extend(&mut self, next: Self) {
+        self.registers.extend(next.registers);
+        (self.revision, self.has_more) = (next.revision, next.has_more);
+    }
 }

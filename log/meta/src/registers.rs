@@ -129,8 +129,17 @@ impl Registers {
         keys: &'a Keys,
         seen: Revision,
     ) -> impl Iterator<Item = (String, Versioned)> {
+        self.written_after(keys, seen).map(|(_, key, current)| (key.clone(), current.clone()))
+    }
+
+    /// The same, each with the revision of its last write, which no other has.
+    pub fn written_after<'a>(
+        &'a self,
+        keys: &'a Keys,
+        seen: Revision,
+    ) -> impl Iterator<Item = (Revision, &'a String, &'a Versioned)> {
         let newer = keys.among(&self.by_key).filter(move |(_, it)| it.written_at > seen);
-        newer.map(|(key, register)| (key.clone(), register.current.clone()))
+        newer.map(|(key, register)| (register.written_at, key, &register.current))
     }
 
     /// Takes on `values`, with every counter `leap` ahead, so that all who watch hear of each.

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use super::{Client, Relay, Watches};
 use crate::member::Standing;
-use crate::protocol::{Poll, PollRelay};
+use crate::protocol::{Changes, Poll, PollRelay};
 use crate::reach::Reach;
 
 /// A poll is renewed this often, in case its reply was lost.
@@ -104,10 +104,14 @@ impl Poller {
         let is_local = source == Source::Member(peers.me());
         let limit = if is_local { LOCAL_POLL_TIME } else { REMOTE_POLL_TIME };
         let mut has_answered = false;
+        // What was asked for, and the pages of the answer so far.
+        let mut unfinished = None;
         loop {
-            let seen = watches.interests();
-            let view = directory.view().recency();
-            let poll = Poll { seen: seen.clone(), view, at_once: !has_answered };
+            let (seen, mut changes) =
+                unfinished.take().unwrap_or_else(|| (watches.interests(), Changes::default()));
+            let rest = seen.iter().map(|(keys, seen)| (keys.clone(), changes.revision.max(*seen)));
+            let (view, at_once) = (directory.view().recency(), !has_answered || changes.has_more);
+            let poll = Poll { seen: rest.collect(), view, at_once };
             let asking = async {
                 match source {
                     Source::Relay(node) => {
@@ -123,7 +127,12 @@ impl Poller {
             };
             match reply {
                 Ok(reply) => {
-                    let Some(changes) = directory.hear(reply) else { return };
+                    let Some(page) = directory.hear(reply) else { return };
+                    changes.extend(page);
+                    if changes.has_more {
+                        unfinished = Some((seen, changes));
+                        continue;
+                    }
                     watches.absorb(&seen, changes);
                     watches.is_fed.store(true, Relaxed);
                     relay.pass_on(true);

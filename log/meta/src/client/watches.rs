@@ -9,7 +9,7 @@ use stratum_log::Versioned;
 use stratum_types::NodeId;
 use tokio::sync::{Notify, watch};
 
-use crate::protocol::Changes;
+use crate::protocol::{Changes, PAGE_BYTES_MAX, weight};
 use crate::registers::{Keys, Revision};
 
 #[derive(Default)]
@@ -133,7 +133,8 @@ impl Watches {
     }
 
     /// Answers another node's poll from what this one has heard, unless that asks for more than is
-    /// watched here. The answer may repeat what the other has seen, and may be behind it.
+    /// watched here, or than fits in a message: only a member can cut that into pages. The answer may
+    /// repeat what the other has seen, and may be behind it.
     pub(super) fn changes(&self, asked: &[(Keys, Revision)]) -> Option<Changes> {
         let state = self.state.lock();
         let mut revision = None;
@@ -147,7 +148,9 @@ impl Watches {
         };
         let news = state.news.range((oldest + 1, String::new())..).filter(is_wanted);
         let registers = news.map(|(_, key)| (key.clone(), state.known[key].borrow().clone()));
-        Some(Changes { registers: registers.collect(), revision: revision.unwrap_or_default() })
+        let (registers, revision) = (BTreeMap::from_iter(registers), revision.unwrap_or_default());
+        let bytes: usize = registers.iter().map(|(key, register)| weight(key, register)).sum();
+        (bytes <= PAGE_BYTES_MAX).then_some(Changes { registers, revision, has_more: false })
     }
 
     fn widen(&self, state: &mut State, keys: Keys) {

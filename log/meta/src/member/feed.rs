@@ -117,8 +117,6 @@ impl State {
     }
 
     fn changes(&self, poll: &Poll) -> Option<Changes> {
-        let changed = poll.seen.iter().flat_map(|(keys, seen)| self.registers.changed(keys, *seen));
-        let revision = self.registers.revision;
-        self.is_current.then(|| Changes { registers: changed.collect(), revision })
+        self.is_current.then(|| Changes::page(&self.registers, &poll.seen))
     }
 }

@@ -68,10 +68,7 @@ impl Member {
             }
             Operation::ReadSince(keys, seen) => {
                 self.read_barrier().await?;
-                Some(Answer::Changes(self.node.feed.read(|it| Changes {
-                    registers: it.changed(&keys, seen).collect(),
-                    revision: it.revision,
-                })))
+                Some(Answer::Changes(self.node.feed.read(|it| Changes::page(it, &[(keys, seen)]))))
             }
             Operation::Swap(write) => {
                 let _no_hand_over = self.writes.read().await;

@@ -116,3 +116,24 @@ fn a_watch_shows_nothing_older_than_the_restart_of_all() {
         }
     });
 }
+
+#[test]
+fn registers_that_do_not_fit_in_one_message_are_heard_all_at_once() {
+    for_seeds(0..1, 4, async |cluster| {
+        cluster.found(1).await;
+        let value = bytes::Bytes::from(vec![0; 1_000_000]);
+        for key in (0..70).rev() {
+            cluster.put(1, &format!("k{key}"), value.clone()).await.unwrap();
+        }
+        cluster.meta(3).prefer_relays(crate::cluster::ids([2]));
+        let watches = [2, 3].map(|node| cluster.meta(node).watch_prefix("k"));
+        for mut watch in watches {
+            let first = cluster.sim.host().timeout(millis(20_000), watch.changed()).await;
+            assert_eq!(first.unwrap().len(), 70);
+        }
+        assert_eq!(cluster.on(4, async |meta| meta.list("k").await).await.unwrap().len(), 70);
+        cluster.boot(4).await;
+        cluster.on(4, async |meta| meta.catch_up("k").await).await.unwrap();
+        assert_eq!(cluster.meta(4).watch_prefix("k").take().len(), 70);
+    });
+}

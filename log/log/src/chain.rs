@@ -162,6 +162,12 @@ impl Chain {
         Self { ended: Vec::new(), ..self }
     }
 
+    /// This chain without the part that only people read.
+    pub(crate) fn without_reasons(mut self) -> Self {
+        self.segments.iter_mut().for_each(|segment| segment.reason.clear());
+        self
+    }
+
     pub fn is_doubted(&self) -> bool {
         self.gap.is_some()
     }

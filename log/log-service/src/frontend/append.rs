@@ -9,7 +9,7 @@ use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use stratum_access::{Account, Charge};
-use stratum_log::VirtualLog;
+use stratum_log::{AppendError, VirtualLog};
 use stratum_types::Position;
 use tokio::sync::Notify;
 use tonic::Status;
@@ -118,6 +118,7 @@ impl Appending {
     fn append(&self, entry: Bytes, flight: Arc<InFlight>) {
         let (window, number) = (self.window.clone(), self.window.admit(weight(&entry)));
         let admitted = failure::check_size(&entry).and_then(|()| {
+            self.log.check_room().map_err(AppendError::from)?;
             (self.admit_to_disk)(entry.len() + ENTRY_OVERHEAD_BYTES).map_err(pb::Failure::from)
         });
         match admitted {

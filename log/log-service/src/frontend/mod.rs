@@ -117,12 +117,15 @@ impl Logs for Frontend {
         check(permit_of(&request), Right::Admin, &request.get_ref().log)?;
         let _turn = self.turn_to_change(permit_of(&request)).await?;
         let log = self.open(&request.get_ref().log).await?;
-        let (before, tail) = (Position(request.get_ref().before), self.tail(&log).await?);
-        if before > tail {
-            let why = format!("cannot trim before {before}: the log ends at {tail}");
+        let before = Position(request.get_ref().before);
+        // A log whose chain is full may have no tail to give until it is trimmed.
+        let end = if before <= log.committed() { before } else { self.tail(&log).await? };
+        if before > end {
+            let why = format!("cannot trim before {before}: the log ends at {end}");
             return Err(Status::invalid_argument(why));
         }
         self.patiently(log.trim(before)).await?.map_err(|why| Status::unavailable(why.0))?;
+        let tail = self.tail(&log).await?;
         Ok(bounds(&log, tail))
     }
 }

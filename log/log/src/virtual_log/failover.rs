@@ -7,6 +7,7 @@ use std::time::Duration;
 use stratum_host::Instant;
 use tokio::sync::watch;
 
+use super::reconfigure::CHAIN_BYTES_MAX;
 use super::shared::{Shared, changed};
 use super::view::View;
 use crate::{Change, Condition, SegmentNumber, Unavailable};
@@ -90,6 +91,9 @@ impl Shared {
         let successor = self.prepare(view, &change).await?;
         if !halted && successor.live == live.config {
             return Ok(());
+        }
+        if !halted {
+            self.check_fits(&view.chain, &successor, &change, CHAIN_BYTES_MAX)?;
         }
         self.host.mark("log.failover");
         damper.count_seal(live.number, self.host.now());

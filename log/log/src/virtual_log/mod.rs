@@ -140,6 +140,12 @@ impl VirtualLog {
         self.shared.outage()
     }
 
+    /// Fails once the log has gone untrimmed for so many seals that few more can be recorded. Whoever
+    /// does not trim it by itself should then append no more.
+    pub fn check_room(&self) -> Result<(), Unavailable> {
+        self.shared.check_room()
+    }
+
     /// Gives up the entries below `before`, or as many of them as this node knows are committed.
     pub async fn trim(&self, before: Position) -> Result<(), Unavailable> {
         self.shared.trim(before).await

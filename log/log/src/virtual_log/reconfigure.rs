@@ -4,10 +4,19 @@ use std::sync::Arc;
 
 use super::shared::Shared;
 use super::view::View;
-use crate::{Chain, Change, LogletConfig, Offset, Swap, Unavailable, chain_key};
+use crate::{
+    Chain, Change, LogletConfig, Offset, REGISTER_BYTES_MAX, Swap, Unavailable, chain_key,
+};
 
 /// How often a change is tried while others keep winning the chain.
 const RACES_MAX: usize = 8;
+
+/// A chain grows with each seal until its log is trimmed, and must fit in a register beside its key.
+pub(super) const CHAIN_BYTES_MAX: usize = REGISTER_BYTES_MAX - 64;
+/// A seal that can wait leaves the other half to failovers and repairs.
+const OPTIONAL_SEAL_BYTES_MAX: usize = CHAIN_BYTES_MAX / 2;
+/// Past this a log should take no more entries, since a segment that is empty is not kept.
+const CROWDED_BYTES: usize = CHAIN_BYTES_MAX / 8 * 7;
 
 /// What is to follow the live segment.
 pub(super) struct Successor {
@@ -28,11 +37,39 @@ impl Successor {
 }
 
 impl Shared {
+    /// Fails if the chain, with `successor` after a segment that is not empty, is over `bytes_max`.
+    pub fn check_fits(
+        &self,
+        chain: &Chain,
+        successor: &Successor,
+        change: &Change,
+        bytes_max: usize,
+    ) -> Result<(), Unavailable> {
+        let bytes = successor.after(chain, Offset(u32::MAX.into()), &change.reason).encode().len();
+        if bytes <= bytes_max { Ok(()) } else { Err(self.too_long(chain)) }
+    }
+
+    pub fn check_room(&self) -> Result<(), Unavailable> {
+        let view = self.view();
+        if view.chain_bytes <= CROWDED_BYTES { Ok(()) } else { Err(self.too_long(&view.chain)) }
+    }
+
+    fn too_long(&self, chain: &Chain) -> Unavailable {
+        let (id, count, live) = (self.id, chain.segments().len(), chain.live().start);
+        Unavailable(format!(
+            "the list of the {count} segments of {id} has too little room left; trim the log, \
+             which drops those that end before the trim point (the last begins at {live})"
+        ))
+    }
+
     pub async fn reconfigure(&self, change: &Change) -> Result<(), Unavailable> {
         let mut view = self.refresh().await?;
         for _ in 0..RACES_MAX {
             let replacing = async {
                 let successor = self.prepare(&view, change).await?;
+                let is_needed = change.servers.is_some() || change.accept_loss;
+                let bytes_max = if is_needed { CHAIN_BYTES_MAX } else { OPTIONAL_SEAL_BYTES_MAX };
+                self.check_fits(&view.chain, &successor, change, bytes_max)?;
                 self.replace(&view, successor, change).await
             };
             self.while_live(view.chain.live().number, replacing).await.transpose()?;
@@ -107,8 +144,14 @@ impl Shared {
     ) -> Result<(), Unavailable> {
         let mut view = self.view();
         while let Some(updated) = update(&view.chain) {
-            view = match self.meta.swap(&chain_key(self.id), view.version, updated.encode()).await?
-            {
+            let mut value = updated.encode();
+            if value.len() > CHAIN_BYTES_MAX {
+                value = updated.without_reasons().encode();
+            }
+            if value.len() > CHAIN_BYTES_MAX {
+                return Err(self.too_long(&view.chain));
+            }
+            view = match self.meta.swap(&chain_key(self.id), view.version, value).await? {
                 Swap::Done(register) => self.adopt(&register)?,
                 Swap::Lost(register) => {
                     self.host.mark("log.swap_lost");

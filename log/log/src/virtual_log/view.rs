@@ -14,6 +14,7 @@ use crate::{
 pub(super) struct View {
     pub version: Version,
     pub chain: Arc<Chain>,
+    pub chain_bytes: usize,
     /// The live loglet's.
     pub condition: watch::Receiver<Condition>,
     loglets: BTreeMap<SegmentNumber, Arc<dyn Loglet>>,
@@ -37,7 +38,8 @@ impl View {
             loglets.insert(*number, loglet);
         }
         let condition = loglets[&chain.live().number].condition();
-        let view = Self { version: register.version, chain: Arc::new(chain), condition, loglets };
+        let (version, chain_bytes) = (register.version, register.value.len());
+        let view = Self { version, chain: Arc::new(chain), chain_bytes, condition, loglets };
         provider.adopt(log, view.chain.clone())?;
         Ok(Arc::new(view))
     }

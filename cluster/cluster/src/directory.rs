@@ -1,5 +1,6 @@
 //! The map, as the serving path sees it.
 
+use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Handle, 
 use stratum_types::{LogId, NodeId};
 
 use crate::map::{Key, Map};
+use crate::split::DATASETS_MAX;
 use crate::{Node, Purpose};
 
 /// Each shard costs every one of its replicas a store, so a slip of the finger must not make many.
@@ -23,6 +25,10 @@ impl<D: Database> Directory<D> for Node {
         Directory::<D>::refresh(self).await?;
         if Directory::<D>::find(self, name).is_some() {
             return Ok(false);
+        }
+        if self.map().datasets.values().map(BTreeMap::len).sum::<usize>() >= DATASETS_MAX {
+            let why = format!("a cluster may have {DATASETS_MAX} tables; drop some, or share one");
+            return Err(FailureKind::Invalid.because(why));
         }
         let shards = self.shards_for_dataset(shards)?;
         let created = self.create_dataset(D::NAME, name, shards).await;

@@ -24,3 +24,10 @@ stories!(
     verify_tells_a_move_from_a_loss_and_from_divergence,
     backup_status_has_every_shard_of_the_saved_map,
 );
+
+#[test]
+fn a_table_is_refused_before_a_split_could_not_list_them_all() {
+    use stratum_sim::stack::status::a_table_is_refused_before_a_split_could_not_list_them_all as story;
+    let report = runner::run(story, 0..1, 1, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}

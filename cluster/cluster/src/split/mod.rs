@@ -20,6 +20,7 @@ use std::time::Duration;
 use stratum_types::LogId;
 
 pub(crate) use self::on_replicas::SplitStep;
+pub(crate) use self::plan::DATASETS_MAX;
 use crate::placement::majority;
 use crate::{AdminError, Node};
 

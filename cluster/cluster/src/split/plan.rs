@@ -1,17 +1,23 @@
 //! Deciding a split. Once the plan is in the parent's record, the split only goes forward.
 
 use stratum_layers::split::Fork;
-use stratum_log::{Chain, MetaError, MetaStore, Swap, Version};
+use stratum_log::{Chain, MetaError, MetaStore, REGISTER_BYTES_MAX, Swap, Version};
 use stratum_stack::Slice;
 use stratum_types::{LogId, Position};
 
 use crate::admin::unavailable;
-use crate::map::{Key, Map, ShardRecord, SplitPlan};
+use crate::map::{Key, Map, ShardRecord, SplitPlan, to_json};
 use crate::{AdminError, Node, Purpose};
 
 /// A child's log begins at a multiple of this, at least half of it past its parent's. That leaves
 /// room for the gaps of several recoveries before the fork.
 const GENERATION: u64 = 10_000_000_000_000;
+
+/// A plan lists all of a shard's datasets in its record, at up to 90 bytes each, and one shard has
+/// a part of every dataset.
+pub(crate) const DATASETS_MAX: usize = 10_000;
+/// The rest of a record that has a plan is far less than what this leaves.
+const SLICES_BYTES_MAX: usize = REGISTER_BYTES_MAX - (32 << 10);
 
 impl Node {
     pub(super) async fn plan_split(&self, shard: LogId) -> Result<SplitPlan, AdminError> {
@@ -80,6 +86,8 @@ fn check(shard: LogId, record: &ShardRecord, slices: &[Slice]) -> Result<(), Adm
         format!("{shard} is a bare log, which cannot be split")
     } else if slices.is_empty() {
         format!("{shard} holds no table, and only tables can be split")
+    } else if to_json(&slices).len() > SLICES_BYTES_MAX {
+        format!("{shard} holds {} tables; drop all but {DATASETS_MAX} to split it", slices.len())
     } else {
         return Ok(());
     };
@@ -111,5 +119,19 @@ impl ShardRecord {
                 stratum_loglets::native::founding(servers, sequencer)
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_stack::DatasetId;
+
+    use super::*;
+
+    #[test]
+    fn a_plan_has_room_for_every_dataset_and_for_those_made_in_a_race() {
+        let (dataset, first_hash, last_hash) = (DatasetId(u32::MAX), u64::MAX, u64::MAX);
+        let slices = vec![Slice { dataset, first_hash, last_hash }; DATASETS_MAX + 1000];
+        assert!(to_json(&slices).len() <= SLICES_BYTES_MAX);
     }
 }

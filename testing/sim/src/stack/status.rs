@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::join_all;
 use stratum_cluster::backup::{Backups, Destination, Plan};
 use stratum_cluster::{Node, Verification};
 use stratum_host::Host;
 use stratum_host::sim::{DiskCopy, Sim};
+use stratum_log::{MetaStore, Version};
 use stratum_services::backup::{Archive, MemoryArchive, Schedule};
 use stratum_serving::Directory;
 use stratum_stack::{Fault, Replica};
@@ -44,6 +46,26 @@ pub fn an_idle_shard_serves_with_no_entry(sim: &Sim) -> Result<(), String> {
             scene.assert_serving(true).await;
         }
         assert_eq!(committed(), before);
+    })
+}
+
+pub fn a_table_is_refused_before_a_split_could_not_list_them_all(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, GROUP, async |scene| {
+        let node = scene.node(scene.servers[0]);
+        let create = async |name| Directory::<Table>::create(&node, name, 1).await;
+        create("model").await.expect("there is room");
+        let records = node.meta().list("map/").await.expect("it is up");
+        let (key, model) = records.iter().find(|(key, _)| key.ends_with("/model")).expect("made");
+        for hundred in 0..100 {
+            let copy = async |index| {
+                let key = format!("{key}-{hundred}-{index}");
+                node.meta().swap(&key, Version::ZERO, model.value.clone()).await.expect("it is up")
+            };
+            join_all((0..100).map(copy)).await;
+        }
+        let refusal = create("another").await.expect_err("there are too many");
+        assert!(refusal.message.contains("drop some"), "{refusal:?}");
+        assert_eq!(create("model").await, Ok(false));
     })
 }
 

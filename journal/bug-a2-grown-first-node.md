@@ -54,8 +54,8 @@ from a sound cluster of one. See [below](#attacked).
 - *A node that is no member* forgot the growth at a restart, and believed the lone leader. It now keeps a note, `grown`, in its data
   folder. `a_node_that_is_no_member_remembers_the_growth_across_a_restart`. It cannot name the members, so it does not stop that leader.
 
-That costs 1.5 s at each start of a cluster of one. A stray node with its secret and a foreign folder now stops it too, though for no
-longer than it calls.
+That costs 1.5 s at each start of a cluster of one. A stray node with its secret and a foreign folder now makes it exit too, and it can
+start again once that node has stopped.
 
 **What cannot be mended:** the whole machine goes back, and starts while no other node reaches it
 (`grown_first_node_loses_its_whole_machine`: 99 stale reads and 99 lost writes in 8 s). Take two histories. In one a cluster of one is
@@ -64,7 +64,7 @@ So it acts alike in both, and if it never serves, no cluster of one can restart 
 Listing the five in its `seeds` does so, if the config is not put back as well.
 
 **Held.**
-- Run: the simulation `troubled-growth`, which is `growth` with every fault that loses no data while it grows.
+- Run: the simulation `troubled-growth`, which is `growth` with every fault that loses no data while it grows. 300 seeds passed.
 - Run, with the file deleted and the others up: the first node's old folder after it was drained, and a foreign folder.
 - Run: `stratum up` again in a folder that has a members file. A drain does not shrink a cluster: that of one node of three is refused.
 - Read: only `recover` from the old disk leads back to one voter. Its membership is 10^9 entries further on, so no note or file outranks

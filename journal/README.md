@@ -145,6 +145,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [D5: a watcher waited in silence for room that never came](bug-d5-watch-stuck-at-large-revision.md)
 - [D5: each watcher that was behind read every key's history](bug-d5-watchers-each-read-all-history.md)
 - [D8: no leader on slow disks](bug-d8-slow-disks-no-leader.md)
+- [D10: what outgrew a register or a message](bug-d10-outgrown-registers-and-messages.md)
 - [One slow or small node had a shard refuse writes for want of space](bug-d11-one-node-fills-the-shard.md)
 - [D13: a local log could not be recovered](bug-d13-local-log-cannot-be-recovered.md)
 - [D13: after `recover`, a lock's true holder was fenced out](bug-d13-recover-fences-out-holders.md)

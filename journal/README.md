@@ -147,6 +147,9 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [D8: no leader on slow disks](bug-d8-slow-disks-no-leader.md)
 - [D10: what outgrew a register or a message](bug-d10-outgrown-registers-and-messages.md)
 - [One slow or small node had a shard refuse writes for want of space](bug-d11-one-node-fills-the-shard.md)
+- [D12: a store that could not be opened was never replaced](bug-d12-broken-stores.md)
+- [D12: a new shard was put on silent nodes](bug-d12-new-shard-on-dead-nodes.md)
+- [D12: shards that were down kept every slot for repair](bug-d12-repair-starved.md)
 - [D13: a local log could not be recovered](bug-d13-local-log-cannot-be-recovered.md)
 - [D13: after `recover`, a lock's true holder was fenced out](bug-d13-recover-fences-out-holders.md)
 - [D13: `recover` waited an hour for a replica that had left](bug-d13-recover-waits-for-leaver.md)
@@ -156,9 +159,13 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [E4: a watch on an unreadable node was accepted, and never fired](bug-e4-exists-watch-never-fired.md)
 - [E4: a ZooKeeper quota was accepted, and ignored](bug-e4-quota-ignored.md)
 - [E5: status rested for as long as a pause](bug-e5-rest-after-pause.md)
+- [One hung disk held up a repair](bug-new-hung-disk-holds-up-a-move.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
+- [`recover` emptied a shard whose move no node had saved](bug-new-recover-deletes-stray-stores.md)
+- [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)
 - [TTL nodes took memory with no bound](bug-new-ttl-nodes-filled-memory.md)
+- [Rows' versions and etcd's revisions were given out again after `recover`](bug-new-versions-used-again.md)
 - [`shard split` failed while the split went on](bug-split-fails-while-it-goes-on.md)
 - [The storm's test ran out of time on a busy machine](bug-test-storm-quadratic.md)
 - [Tests that failed on a busy machine](bug-tests-on-a-busy-machine.md)

@@ -240,6 +240,24 @@ fn the_locks_of_a_dataset_go_with_it_also_if_an_old_build_dropped_it_and_the_lay
     });
 }
 
+/// A lock may be named by a number, and its tokens are gone once a dataset of that ID is.
+#[test]
+fn a_lock_whose_name_is_a_dropped_datasets_lets_no_earlier_holder_in() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let shard = TestShard::start(&sim, 1, |parts| stack(parts).serve(Sharded)).await;
+        let numbered = |token| Fence { lock: 1u32.to_be_bytes().to_vec().into(), token };
+        assert_eq!(write_under(&shard, 1, 0, 1).await, Ok(()));
+        assert_eq!(add(&shard, 1, numbered(6)).await, Ok(1));
+        let dropped = Configuration { is_dropped: true, ..Configuration::default() };
+        shard.database::<Sharded>(1).configure(DatasetId(1), dropped).await.unwrap();
+        sim.sleep(Duration::from_secs(10)).await;
+        assert_eq!(add(&shard, 1, numbered(5)).await, Err(FailureKind::Invalid));
+        // The dataset's own late write is still told to look at the map.
+        assert_eq!(write_under(&shard, 1, 0, 1).await, Err(FailureKind::Moved));
+    });
+}
+
 /// The new shard has not seen the later token, and may have applied this very write.
 #[test]
 fn a_shard_does_not_refuse_a_write_that_a_split_has_made_anothers() {

@@ -17,6 +17,7 @@ use crate::sessions::Sessions;
 /// Attached to a command: it applies only if this shard has seen no higher token for this lock.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fence {
+    /// If its first four bytes are a dataset's ID, it is that one's, as from [`Fence::within`].
     pub lock: Bytes,
     /// Grows from each holder of the lock to the next.
     pub token: u64,

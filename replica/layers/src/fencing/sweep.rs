@@ -1,12 +1,12 @@
-//! Deletes the locks of datasets that were dropped. No write can be let in by that, since a dataset
-//! never comes back.
+//! Deletes the locks of datasets that were dropped. No write can be let in by that, since none is
+//! taken under such a lock.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use stratum_stack::{
-    Applied, Context, DatasetId, Direction, Entry, Fault, Format, Freed, LayerTxn, Read, Txn, View,
-    after_prefix,
+    Applied, Context, DatasetId, Direction, Entry, FailureKind, Fault, Format, Freed, LayerTxn,
+    Read, Txn, View, after_prefix,
 };
 
 use super::{Fence, Fencing};
@@ -26,20 +26,22 @@ pub(super) fn is_of_dropped_dataset(txn: &Txn, lock: &[u8]) -> bool {
 
 /// For a lock of a dropped dataset. An entry with no command is a step of the sweep, from that lock on.
 pub(super) fn apply(txn: &mut LayerTxn, lock: &[u8], rest: Entry) -> Applied {
-    if rest.bytes().is_empty() {
-        let until = after_prefix(&lock[..size_of::<DatasetId>()]);
-        let (mut locks, mut bytes) = (Vec::new(), 0);
-        for row in txn.range(lock, until.as_deref(), Direction::Forward).take(LOCKS_MAX) {
-            let (lock, _) = row?;
-            bytes += lock.len();
-            locks.push(lock);
-            if bytes >= BYTES_MAX {
-                break;
-            }
-        }
-        locks.iter().for_each(|lock| txn.delete(lock));
-        txn.ask(Freed(bytes as u64));
+    if !rest.bytes().is_empty() {
+        let why = "the lock's name begins with the ID of a dropped dataset; use another name";
+        return rest.reject(txn, FailureKind::Invalid.because(why));
     }
+    let until = after_prefix(&lock[..size_of::<DatasetId>()]);
+    let (mut locks, mut bytes) = (Vec::new(), 0);
+    for row in txn.range(lock, until.as_deref(), Direction::Forward).take(LOCKS_MAX) {
+        let (lock, _) = row?;
+        bytes += lock.len();
+        locks.push(lock);
+        if bytes >= BYTES_MAX {
+            break;
+        }
+    }
+    locks.iter().for_each(|lock| txn.delete(lock));
+    txn.ask(Freed(bytes as u64));
     rest.apply(txn)
 }
 

@@ -12,8 +12,14 @@ limit for writes. The compactions that would bring that about kept failing for w
 Those limits are set out of reach. Our writes are whole files, and wait for compaction by themselves.
 
 ## Tests
-None in the project: it takes a real disk that is full to within a few megabytes, and a race. With this and C7's slower sweep, which
-makes the race rarer too, it did not come again. That is weak evidence for this change by itself.
+`a_reclaim_does_not_wait_for_compactions_that_fail_for_want_of_space`, whose store writes its next files to `/dev/full`. It was seen to fail
+with RocksDB's own limits: the reclaim still waited after a minute.
 
 ## Cost
 RocksDB adds compaction threads at 12 unmerged files, where it did at 9.
+
+## Attacked
+- Run: the test above, which the fix lacked.
+- Read: can the unmerged files now grow without bound? No more than before. As far as we know RocksDB applies those limits only to writes
+  through a memtable, and we make none. Our own wait at 24 files is as it was. It does end for good once a store has had a background error,
+  until that store is opened again, and that was so before.

@@ -85,10 +85,35 @@ impl RocksEngine {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use rocksdb::properties::ESTIMATE_TABLE_READERS_MEM;
 
     use super::*;
     use crate::{RocksStore, Store};
+
+    #[test]
+    fn a_reclaim_does_not_wait_for_compactions_that_fail_for_want_of_space() {
+        let (folder, engine) = (tempfile::tempdir().unwrap(), RocksEngine::new(1 << 20));
+        let store = RocksStore::open(&engine, &folder.path().join("s1")).unwrap();
+        let current = store.current();
+        current.db().set_options(&[("disable_auto_compactions", "true")]).unwrap();
+        // Just short of where a write would wait.
+        for _ in 0..24 {
+            store.write(&mut [(&b"key"[..], Some(&b"value"[..]))].into_iter()).unwrap();
+        }
+        // Each file that it may write next is on a full disk.
+        current.db().disable_file_deletions().unwrap();
+        for number in 0..1000 {
+            let file = current.db().path().join(format!("{number:06}.sst"));
+            let _may_exist = std::os::unix::fs::symlink("/dev/full", file);
+        }
+        current.db().set_options(&[("disable_auto_compactions", "false")]).unwrap();
+        let (ending, ended) = std::sync::mpsc::channel();
+        let reclaiming = std::thread::spawn(move || ending.send(store.reclaim()));
+        assert!(ended.recv_timeout(Duration::from_secs(60)).is_ok(), "the reclaim still waits");
+        reclaiming.join().unwrap().unwrap();
+    }
 
     #[test]
     fn an_index_of_long_keys_takes_no_memory_beyond_the_cache() {

@@ -6,8 +6,8 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
-use stratum_layers::quota::Quota;
-use stratum_layers::sessions::{SessionId, Sessions, WriteId};
+use stratum_layers::quota::{DiskPressure, Quota};
+use stratum_layers::sessions::{self, SessionId, Sessions, WriteId};
 use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
 use stratum_services::reclaim::Reclaim;
@@ -139,6 +139,51 @@ fn a_retry_gets_its_first_answer_from_full_disks_and_a_refusal_is_not_kept() {
         sim.sleep(SECOND).await;
         assert!(try_at(2, 1).await.is_ok());
         assert_eq!(shard.contents(3).await, shard.contents(1).await);
+    });
+}
+
+#[test]
+fn answers_that_are_never_settled_do_not_use_up_the_reserve() {
+    let settings = sessions::Settings { items_max_when_full: 3000, ..Default::default() };
+    let stack = move |parts| {
+        let below = Stack::over(parts).layer(DiskPressure::new).layer(Time::new);
+        below.layer(Batching::new).layer(Sessions::with(settings)).layer(Quota::new).serve(Blobs)
+    };
+    let sim = Sim::new(1);
+    sim.run(async {
+        let mut shard = TestShard::start(&sim, 2, stack).await;
+        (1..=2).for_each(|node| shard.machine(node).set_disk_size(DISK_BYTES));
+        shard.measure_disks();
+        for key in 0.. {
+            if send(&shard, 1, blob(Data, key)).await.is_err_and(|it| it.kind == DiskFull) {
+                break;
+            }
+            (1..=2).for_each(|node| shard.store(node).flush().unwrap());
+            sim.sleep(SECOND / 10).await;
+        }
+        let open = |client| SessionId::issue_to(client, &sim.host(), b"secret", DatasetId(0));
+        let delete = async |shard: &TestShard, node, session, request, settled_below| {
+            let blobs = shard.database::<Blobs>(node);
+            let sent = blobs.propose(&Put(Cleanup, u64::MAX, Vec::new()));
+            sent.with(WriteId { session, request, settled_below }).await.map_err(|it| it.kind)
+        };
+        let lazy = open("lazy");
+        let first = delete(&shard, 1, lazy, 1, 0).await;
+        for request in 2..3000 {
+            assert!(delete(&shard, 1, lazy, request, 0).await.is_ok());
+        }
+        // A replica that counts them afresh, from rows and pages, must come to the same number.
+        shard.contents(2).await;
+        shard.store(2).flush().unwrap();
+        shard.restart(2).await;
+        assert_eq!(delete(&shard, 1, lazy, 3000, 0).await, Err(DiskFull));
+        assert_eq!(delete(&shard, 1, open("lazy"), 1, 0).await, Err(DiskFull));
+        assert_eq!(delete(&shard, 1, lazy, 1, 0).await, first);
+        assert!(delete(&shard, 1, open("another"), 1, 0).await.is_ok());
+        assert!(delete(&shard, 1, lazy, 3000, 3).await.is_ok());
+        assert!(delete(&shard, 1, lazy, 3001, 3).await.is_ok());
+        assert_eq!(delete(&shard, 1, lazy, 3002, 3).await, Err(DiskFull));
+        shard.assert_same_contents(1, 2).await;
     });
 }
 

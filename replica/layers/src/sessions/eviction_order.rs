@@ -57,6 +57,11 @@ impl<K: Key, V: Default> EvictionOrder<K, V> {
         self.sessions.get(&key).map(|slot| &slot.session)
     }
 
+    /// In no order that replicas share.
+    pub fn iter(&self) -> impl Iterator<Item = (K, &V)> {
+        self.sessions.iter().map(|(&key, slot)| (key, &slot.session))
+    }
+
     /// The first owner with any session, from this one on and then round again.
     pub fn next_owner(&self, from: Owner) -> Option<Owner> {
         self.first_from(from).or(self.by_use.first().copied()).map(|(owner, ..)| owner)

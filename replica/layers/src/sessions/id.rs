@@ -80,6 +80,7 @@ impl SessionId {
         let Some((signed, &signature)) = bytes.split_last_chunk().filter(|(signed, signature)| {
             signed.len() <= SIGNED_BYTES_MAX && signature::verify(secret, signed, signature)
         }) else {
+            // Clients know it by these words.
             let why = "this cluster did not issue that session; open a new one";
             return Err(FailureKind::Invalid.because(why));
         };

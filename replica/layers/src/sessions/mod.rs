@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use stratum_stack::FailureKind::{Expired, Invalid};
+use stratum_stack::FailureKind::{DiskFull, Expired, Invalid};
 use stratum_stack::{
     Applied, Attachment, Context, Entry, Fault, Format, Layer, LayerTxn, Outcome, Proposal, Roles,
     Rule, Txn, View, WallTime,
@@ -74,6 +74,8 @@ pub struct Settings {
     pub session_bytes_max: usize,
     /// The same for all sessions together.
     pub shard_bytes_max: usize,
+    /// How many sessions and answers, together, one client may bring itself up to on full disks.
+    pub items_max_when_full: usize,
     /// Whether a session serves only the [sender](Proposal::sender) that opened it. That is for
     /// names in certificates: an address may change between two tries.
     pub is_for_one_sender: bool,
@@ -86,6 +88,8 @@ impl Default for Settings {
             sessions_max: 250_000,
             session_bytes_max: 4 << 20,
             shard_bytes_max: 256 << 20,
+            // 60,000 services under one name, each with two answers. That is some 10 MB of rows.
+            items_max_when_full: 180_000,
             is_for_one_sender: false,
         }
     }
@@ -225,6 +229,18 @@ impl Sessions {
         }
     }
 
+    /// Full disks still take writes that only delete or check, but what is kept for those is new data.
+    fn lacks_disk_for(&self, table: &SessionTable, txn: &Txn, once: Once) -> bool {
+        let items = || table.items.get(&once.name.owner()).copied().unwrap_or(0);
+        txn.is_disk_full()
+            && txn.format() >= Format::Second
+            && items() >= self.settings.items_max_when_full
+            && !table
+                .windows
+                .get(once.name)
+                .is_some_and(|it| it.has_answer_below(once.settled_below))
+    }
+
     fn apply_once(
         &self,
         table: &mut SessionTable,
@@ -239,6 +255,11 @@ impl Sessions {
         }
         if let Some(outcome) = Self::recall(table, txn, once, digests) {
             return Ok(outcome);
+        }
+        if self.lacks_disk_for(table, txn, once) {
+            let why = "the shard is out of disk space, and keeps no more answers for this client; \
+                       settle an earlier request, or send this with no session";
+            return rest.reject(txn, DiskFull.because(why));
         }
         let outcome = rest.apply(txn)?;
         if let Ok(answer) = &outcome {

@@ -66,6 +66,8 @@ pub(super) struct SessionTable {
     pub windows: EvictionOrder<Name, Window>,
     pub turns: EvictionOrder<u64, Turn>,
     pub totals: Totals,
+    /// Each owner's sessions and answers, counted together.
+    pub items: BTreeMap<Owner, usize>,
     /// The windows that went since the last fold, each with the number of its rows.
     forgotten: Vec<(Name, u32)>,
     /// The entries that have a page, and the size of their records.
@@ -105,17 +107,21 @@ impl SessionTable {
                 // A session from the future ages only once its time has come. Otherwise
                 // forgetting it would raise the floor over every honest one.
                 let sessions = self.windows.len();
+                let items = self.items.entry(name.owner()).or_default();
+                *items -= self.windows.get(name).map_or(0, Window::items);
                 let window = self.windows.touch(name, now.max(name.issued));
                 let (share, before) =
                     (totals.shares.entry(name.owner()).or_default(), window.weight);
                 window.keep(once, digests, answer, room);
+                *items += window.items();
                 share.weight = share.weight + window.weight - before;
                 totals.weight = totals.weight + window.weight - before;
                 share.sessions += self.windows.len() - sessions;
             }
             Record::Turned(session, turn) => *self.turns.touch(session, now) = turn,
             Record::ForgotWindow(name) => {
-                let Window { weight, rows, .. } = self.windows.remove(name);
+                let window @ Window { weight, rows, .. } = self.windows.remove(name);
+                *self.items.entry(name.owner()).or_default() -= window.items();
                 self.forgotten.push((name, rows));
                 let share = totals.shares.entry(name.owner()).or_default();
                 share.sessions -= 1;
@@ -183,6 +189,9 @@ impl SessionTable {
             totals: view.get_value(TOTALS)?.unwrap_or_default(),
             ..Self::default()
         };
+        for (name, window) in table.windows.iter() {
+            *table.items.entry(name.owner()).or_default() += window.items();
+        }
         for row in view.with_prefix(&[PAGE]) {
             let (key, page) = row?;
             let (now, mut records) = wire::decode_prefix(&page)?;

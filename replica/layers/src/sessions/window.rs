@@ -92,6 +92,15 @@ impl Window {
         self.find(request).ok().map(|index| &self.answers[index])
     }
 
+    /// Its answers, and itself.
+    pub fn items(&self) -> usize {
+        self.answers.len() + 1
+    }
+
+    pub fn has_answer_below(&self, request: u64) -> bool {
+        self.answers.front().is_some_and(|lowest| lowest.request < request)
+    }
+
     /// Keeps an answer, then drops the settled ones, and the lowest of the rest down to `room`.
     pub fn keep(&mut self, once: Once, digests: Digests, kept: Kept, room: usize) {
         if self.sender == 0 {

@@ -1,15 +1,15 @@
 //! Calls the nodes' HTTP endpoints. Every call blocks.
 
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, ErrorKind};
 use std::time::Duration;
 
-use anyhow::{anyhow, bail};
+use anyhow::bail;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_tls::{Dialer, Pems};
 use ureq::http::Response;
 use ureq::tls::{ClientCert, PemItem, PrivateKey, TlsConfig, parse_pem};
-use ureq::{Agent, Body};
+use ureq::{Agent, Body, Timeout};
 
 use crate::cluster_file::Target;
 
@@ -18,6 +18,17 @@ const CONNECT_WAIT: Duration = Duration::from_secs(1);
 const GET_WAIT: Duration = Duration::from_secs(2);
 /// A stream of lines ends after this long, so that none can hang its reader for good.
 const STREAM_TIME_MAX: Duration = Duration::from_secs(60);
+
+const IN_DOUBT: &str =
+    "may have got the request and carried it out; see `stratum status` before you repeat it";
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Effect {
+    Reads,
+    /// To do it twice is as good as once, though the second may be refused.
+    Changes,
+    ChangesEachTime,
+}
 
 /// Uses the first of its nodes that answers.
 #[derive(Clone)]
@@ -52,7 +63,7 @@ impl AdminClient {
     }
 
     pub fn get_text(&self, path: &str) -> anyhow::Result<String> {
-        self.send(path, |url| {
+        self.send(path, Effect::Reads, |url| {
             self.agent.get(url).config().timeout_global(Some(GET_WAIT)).build().call()
         })
     }
@@ -63,7 +74,7 @@ impl AdminClient {
         &self,
         path: &str,
     ) -> anyhow::Result<impl Iterator<Item = anyhow::Result<T>> + use<T>> {
-        let body = self.open(path, |url| {
+        let body = self.open(path, Effect::Reads, |url| {
             self.agent.get(url).config().timeout_global(Some(STREAM_TIME_MAX)).build().call()
         })?;
         let lines = BufReader::new(body.into_reader()).lines();
@@ -79,33 +90,69 @@ impl AdminClient {
         path: &str,
         body: &impl Serialize,
     ) -> anyhow::Result<T> {
-        Ok(serde_json::from_str(&self.send(path, |url| self.agent.post(url).send_json(body))?)?)
+        let request = |url| self.agent.post(url).send_json(body);
+        Ok(serde_json::from_str(&self.send(path, Effect::Changes, request)?)?)
+    }
+
+    /// For what would be done twice if it were sent twice. No other node is asked once one may have it.
+    pub fn post_once<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> anyhow::Result<T> {
+        let request = |url| self.agent.post(url).send_json(body);
+        Ok(serde_json::from_str(&self.send(path, Effect::ChangesEachTime, request)?)?)
     }
 
     fn send(
         &self,
         path: &str,
+        effect: Effect,
         request: impl Fn(String) -> Result<Response<Body>, ureq::Error>,
     ) -> anyhow::Result<String> {
-        read_text(self.open(path, request)?)
+        read_text(self.open(path, effect, request)?)
     }
 
     fn open(
         &self,
         path: &str,
+        effect: Effect,
         request: impl Fn(String) -> Result<Response<Body>, ureq::Error>,
     ) -> anyhow::Result<Body> {
-        let mut failure = anyhow!("no node was named");
+        let (mut failure, mut in_doubt) = ("no node was named".to_owned(), None);
         for address in &self.addresses {
             match request(format!("{}://{address}{path}", self.scheme)) {
                 Ok(response) if response.status().is_success() => return Ok(response.into_body()),
-                Ok(response) => bail!("{}", read_text(response.into_body())?.trim()),
+                Ok(response) => {
+                    let said = read_text(response.into_body());
+                    failure = said.map_or_else(|error| error.to_string(), |it| it.trim().into());
+                    break;
+                }
                 Err(error) => {
-                    failure = anyhow!("no node answers; is the cluster up? ({address}: {error})")
+                    if effect != Effect::Reads && may_have_arrived(&error) {
+                        if effect == Effect::ChangesEachTime {
+                            bail!("no answer came ({error}), but {address} {IN_DOUBT}");
+                        }
+                        in_doubt = Some(address);
+                    }
+                    failure = format!("no node answers; is the cluster up? ({address}: {error})");
                 }
             }
         }
-        Err(failure)
+        // A refusal speaks only of its own attempt.
+        match in_doubt {
+            Some(address) => bail!("{failure}\nBut {address} gave no answer, and {IN_DOUBT}"),
+            None => bail!("{failure}"),
+        }
+    }
+}
+
+fn may_have_arrived(error: &ureq::Error) -> bool {
+    match error {
+        ureq::Error::Io(error) => error.kind() != ErrorKind::ConnectionRefused,
+        ureq::Error::Timeout(stage) => !matches!(stage, Timeout::Resolve | Timeout::Connect),
+        ureq::Error::HostNotFound | ureq::Error::ConnectionFailed => false,
+        _ => true,
     }
 }
 
@@ -124,4 +171,45 @@ fn tls_config(pems: &Pems) -> TlsConfig {
     let key = PrivateKey::from_pem(pems.key.as_bytes()).ok();
     let own = key.map(|key| ClientCert::new_with_certs(&certificates(&pems.cert), key));
     TlsConfig::builder().root_certs(certificates(&pems.ca).into()).client_cert(own).build()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::TcpListener;
+
+    use super::*;
+
+    const DOWN: &str = "127.0.0.1:1";
+    const DONE: &str = "HTTP/1.1 200 OK\r\ncontent-length: 1\r\n\r\n7";
+    const REFUSED: &str = "HTTP/1.1 409 Conflict\r\ncontent-length: 7\r\n\r\nrefused";
+
+    /// Takes each request, whose body is `{}`, says this, and hangs up.
+    fn node(response: &'static str) -> String {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        std::thread::spawn(move || {
+            for mut stream in listener.incoming().flatten() {
+                BufReader::new(&stream).skip_until(b'}').unwrap();
+                stream.write_all(response.as_bytes()).unwrap();
+            }
+        });
+        address
+    }
+
+    #[test]
+    fn a_request_whose_answer_was_lost_is_neither_done_twice_nor_said_to_be_refused() {
+        let admin = |first: &str, second| {
+            AdminClient::new(vec![first.into(), node(second)], &Dialer::default())
+        };
+        let (mute, body) = (node(""), serde_json::json!({}));
+        let told =
+            |it: anyhow::Result<u8>| it.map_or_else(|it| it.to_string(), |it| it.to_string());
+
+        assert_eq!(told(admin(DOWN, REFUSED).post("/", &body)), "refused");
+        assert_eq!(told(admin(&mute, DONE).post("/", &body)), "7");
+        assert!(told(admin(&mute, REFUSED).post("/", &body)).contains(IN_DOUBT));
+        assert_eq!(told(admin(DOWN, DONE).post_once("/", &body)), "7");
+        assert!(told(admin(&mute, DONE).post_once("/", &body)).contains(IN_DOUBT));
+    }
 }

@@ -63,7 +63,7 @@ impl Args {
                 admin.post(&format!("/v1/shards/{shard}/seal"), &Seal { sequencer })
             }
             Command::Split { shard } => {
-                let child: LogId = admin.post(&format!("/v1/shards/{shard}/split"), &())?;
+                let child: LogId = admin.post_once(&format!("/v1/shards/{shard}/split"), &())?;
                 println!("{child} now has half of {shard}");
                 Ok(())
             }

@@ -1,0 +1,17 @@
+# The command line sent a request again after a lost answer, and reported only the last node's word
+
+## How it showed
+By reading, while attacking [B2](bug-b2-refused-while-in-doubt.md), and then with a server that takes a request and hangs up. The command said
+what the next node said, such as a refusal of what the first had done. `stratum shard split` could split twice.
+
+## Cause
+`AdminClient` went on to the next node after any failure, whether or not the request had left.
+
+## Fix
+Once a node may have had a request, any failure also says that it may have been carried out. A split is not sent to another node at all.
+
+## Tests
+`a_request_whose_answer_was_lost_is_neither_done_twice_nor_said_to_be_refused`, seen to fail with the fix taken out.
+
+## Cost
+`stratum shard split` fails if its node dies meanwhile, and the operator must look at the status.

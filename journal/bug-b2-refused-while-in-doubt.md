@@ -29,3 +29,9 @@ Two older tests expect a write to fail as invalid or for want of a table. They n
 ## Cost
 No format changes. A write that is simply wrong is reported as "outcome unknown", with the same words, if an earlier try of it got
 no answer. A write with an ID that needs a layer which is off now takes a small entry in the log.
+
+## Attacked
+- Run: the command line's `AdminClient` had the same habit. It is [mended](bug-new-admin-resends.md).
+- Read: every way out of both clients' retry loops, also a session that expires and a client that is closed. None says "nothing changed"
+  after a try in doubt.
+- The two older tests that now ask again still demand the same error, and pass over only "outcome unknown". They are as strict.

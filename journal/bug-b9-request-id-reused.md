@@ -22,3 +22,14 @@ command as their "retry", to show that it was not applied. They now send the tru
 A hash of each command that has an ID, and about 12 bytes in its entry and beside its answer. The header is a new variant, and the
 layer's records and rows have a new field, all only in the second format. An answer from before that has no hash, and matches any write.
 A frontend must build the same command for each try.
+
+## Attacked
+Is a true retry always the same command? We found none that is not.
+- Run, on three processes with TLS: each write was retried through every node, over gRPC with its map and its list of removed columns in
+  another order, and over HTTP. That was with one, two and three nodes upgraded from e51ed8b, after an index and a feed were added, and after
+  a split. Each got its first answer.
+- Read: the frontend sorts columns, a TTL stays a duration until apply, and no setting of the table enters a command. The examples' commands
+  have no hash map. The fence is not hashed, so a retry under a newer token gets the first answer.
+- Run: `a_write_from_before_an_upgrade_keeps_its_answer` fails if an answer with no hash matches nothing.
+- The two changed tests are as strict. Each still shows that the different command is not applied: in the first it would succeed if the
+  rejection had not been kept, and the second still reads the note back. They demand a refusal where they took a false answer.

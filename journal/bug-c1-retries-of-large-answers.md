@@ -23,3 +23,7 @@ node took over 0.1 GB, and the replicas agreed.
 
 ## Cost
 A retry whose answer is over 2 MiB takes a second entry. In a flood of such retries, some are refused as overloaded.
+
+## Attacked
+Only read. A retry that is postponed has written nothing and keeps its ID, so it cannot apply twice, and both clients go on when a write in
+doubt is refused as overloaded. Nothing was found.

@@ -21,3 +21,10 @@ have become a costly one.
 
 ## Cost
 A new kind of key, in the second format. In the first, folds are as they were. Answers may take twice their size on disk.
+
+## Attacked
+- Run, on three processes: replicas of e51ed8b and of this build played one log, with 2,200 sessions, answers of up to 400 KB, and folds for
+  both keys and bytes. Nodes were killed between rounds, and one store was wiped. Their digests agreed, and did so too after the upgrade
+  had ended and after a split.
+- Run: `sessions_with_many_answers_lose_none_and_leave_nothing_behind` fails if a forgotten session's further rows are left.
+- Read: all that decides a fold is rebuilt from the rows and pages, in the same order.

@@ -29,3 +29,17 @@ Ten more bytes in each entry with an ID, in the second format, with TLS. Two cer
 A stranger who knows an ID and whose name shares the ten bits can still write first on a shard where the owner has not. The owner
 is then told that the session has expired, and opens another. Answers that were kept before the second format have only the
 ten bits to guard them, until their owner next writes to that shard.
+
+## Attacked
+- Run: `a_session_is_of_no_use_to_another_client` fails, with a 200, if the node does not tell the layer that it has TLS.
+- Run: sessions that e51ed8b had opened served their owner through a rolling upgrade with TLS.
+- Run, and **still open**: both gaps above are real. `twin382` shares the ten bits of `owner`. After an upgrade from e51ed8b it read the
+  owner's kept answer, and it expired a session that the owner had not used yet. No write is lost or applied twice by that.
+
+We worked three cures through on paper, and built none.
+- An old ID and an old answer hold nothing that tells the two names apart. To refuse the stranger is to refuse the owner's retry too.
+- A window of its own for each sender lets a write apply twice: a replica that has not yet seen the second format names no sender, so its
+  try would go to another window than the other tries.
+- More bits of the name in an ID of the same length need a mark that old IDs lack, and what is left is too little to keep sessions apart.
+
+A longer ID is the cure for new sessions. It takes two releases: one that reads it, and one that issues it.

@@ -29,3 +29,9 @@ or under a known one, it goes on. A stack with fencing now needs the reclaim ser
 
 The locks of a table that stands are still never deleted, since that would let an old holder write. They can use up the room for
 tables, as rows can, and only dropping the table gives that back.
+
+## Attacked
+- Run, and mended: a lock that an outside database names with a number could begin with a dropped dataset's ID. Its token was swept away and
+  never checked again, so **an earlier holder could write**. Now every write under such a lock is refused, in words that say why.
+  `a_lock_whose_name_is_a_dropped_datasets_lets_no_earlier_holder_in` was seen to fail. A table's locks were never affected.
+- Run, and mended: [answers filled the reserve](bug-new-answers-fill-disks.md) as locks had.

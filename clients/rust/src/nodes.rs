@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::pb::call::Request;
-use stratum_table_api::{Link, Stub, stub};
+use stratum_table_api::{Link, Stub, stub, wide_stub};
 use stratum_tls::Dialer;
 
 /// How many calls in a row go to the same one of several equal nodes, to share a batch.
@@ -21,6 +21,8 @@ pub(crate) struct Node {
     large: Link,
     /// For the calls that a pipeline does not carry.
     pub stub: Stub,
+    /// For watches, which may go unread, and so use up what a node allows one connection.
+    pub watches: Stub,
 }
 
 impl Node {
@@ -63,6 +65,7 @@ impl Nodes {
             small: Link::new(address, self.dialer.clone(), self.silence_max),
             large: Link::new(address, self.dialer.clone(), self.silence_max),
             stub: stub(address, self.dialer.clone()),
+            watches: wide_stub(address, self.dialer.clone()),
         };
         self.known.lock().entry(address.into()).or_insert_with(|| Arc::new(open())).clone()
     }

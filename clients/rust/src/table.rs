@@ -208,10 +208,13 @@ impl Table {
             if let Request::Write(write) = &mut request {
                 write.id = Some(number.id());
             }
-            let (node, failure) = match self.attempt(&request, &retry).await {
+            let (node, mut failure) = match self.attempt(&request, &retry).await {
                 Ok(response) => return Ok(response),
                 Err(failed) => failed,
             };
+            if failure.code() == Code::Invalid && failure.message.contains(FOREIGN_SESSION) {
+                failure.set_code(Code::SessionExpired);
+            }
             let has_expired = failure.code() == Code::SessionExpired;
             if has_expired {
                 number.expire_session();
@@ -249,6 +252,8 @@ impl Table {
     }
 }
 
+/// What a cluster says of a session from before its secret was changed, or before it was restored.
+const FOREIGN_SESSION: &str = "did not issue that session";
 const WRONG_KIND: &str = "a node's reply does not fit the request; check that it runs Stratum";
 
 pub(crate) fn rows(messages: Vec<pb::Row>) -> Vec<Row> {

@@ -121,7 +121,7 @@ impl Watcher {
         let (_, responses) = match &mut self.open {
             Some(open) => open,
             closed => {
-                let responses = node.stub.clone().watch(self.request.clone()).await?;
+                let responses = node.watches.clone().watch(self.request.clone()).await?;
                 closed.insert((node.clone(), responses.into_inner()))
             }
         };

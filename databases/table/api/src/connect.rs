@@ -1,6 +1,7 @@
 //! Reaching a node's frontend.
 
 use std::io;
+use std::time::Duration;
 
 use hyper_util::rt::TokioIo;
 use stratum_tls::{Dialer, Stream};
@@ -11,6 +12,10 @@ use crate::limits::{CONNECTION_WINDOW, FRAME_BYTES_MAX, MESSAGE_BYTES_MAX, STREA
 use crate::pb::table_store_client::TableStoreClient;
 
 pub type Stub = TableStoreClient<Channel>;
+
+/// A firewall may forget a connection and tell nobody. One with a call under way is pinged after so
+/// much silence, and is given up after as much again.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 /// Makes connections. A node's own must come from its own address.
 pub trait Dial: Clone + Send + Sync + 'static {
@@ -29,11 +34,24 @@ impl Dial for Dialer {
 
 /// A client with a connection of its own to `host:port`, which it makes when it is first used.
 pub fn stub(address: &str, dial: impl Dial) -> Stub {
+    stub_with_window(address, dial, CONNECTION_WINDOW)
+}
+
+/// For streams that may go unread. Each keeps a part of the connection's window, so that is the
+/// widest that there is.
+pub fn wide_stub(address: &str, dial: impl Dial) -> Stub {
+    stub_with_window(address, dial, i32::MAX as u32)
+}
+
+fn stub_with_window(address: &str, dial: impl Dial, window_bytes: u32) -> Stub {
     // The name only fills the `:authority` header, so one that is no URI is left to fail in `dial`.
     let endpoint = Endpoint::from_shared(format!("http://{address}"))
         .unwrap_or_else(|_| Endpoint::from_static("http://stratum"))
+        .connect_timeout(2 * SILENCE_MAX)
+        .http2_keep_alive_interval(SILENCE_MAX)
+        .keep_alive_timeout(SILENCE_MAX)
         .initial_stream_window_size(STREAM_WINDOW)
-        .initial_connection_window_size(CONNECTION_WINDOW)
+        .initial_connection_window_size(window_bytes)
         .max_frame_size(FRAME_BYTES_MAX);
     let address = address.to_owned();
     let connector = tower::service_fn(move |_| {

@@ -15,7 +15,7 @@ mod routes;
 pub mod shallow;
 
 pub use batch::{Batch, BatchWriter};
-pub use connect::{Dial, Stub, stub};
+pub use connect::{Dial, Stub, stub, wide_stub};
 pub use link::{Link, Lost, Patience};
 
 #[allow(clippy::doc_lazy_continuation)]

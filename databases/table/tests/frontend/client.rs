@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::{join, join_all};
-use stratum_client::{Client, Error, Mutation, Row, Scan, Value};
+use stratum_client::{Client, Error, Mutation, Row, Scan, Value, Watch};
 use stratum_layers::sessions;
 use stratum_types::NodeId;
 
@@ -126,6 +126,38 @@ async fn an_expired_session_is_replaced_without_troubling_the_caller() {
     }
     let refusals: u64 = (1..=3).map(|node| cluster.node(node).count("table_failures")).sum();
     assert!(refusals > 0, "no session expired");
+}
+
+#[tokio::test]
+async fn a_session_that_was_signed_with_an_earlier_secret_is_replaced() {
+    let (before, after) = (Cluster::start().await, Cluster::start().await);
+    let table = before.client(&[1]).table(TABLE);
+    table.put(("p", "s"), [("v", 1)]).await.unwrap();
+    for node in 1..=NO_REPLICA {
+        before.node(node).relay.redirect(&after.node(node).address);
+    }
+    let mut written = table.put(("p", "s"), [("v", 2)]).await;
+    // That is what it must say if its first attempt met a connection that was closing.
+    if matches!(written, Err(Error::OutcomeUnknown(_))) {
+        written = table.put(("p", "s"), [("v", 2)]).await;
+    }
+    assert!(written.is_ok(), "{written:?}");
+}
+
+#[tokio::test]
+async fn a_connection_that_a_firewall_has_forgotten_is_given_up() {
+    let cluster = Cluster::start().await;
+    let writer = cluster.client(&[2]).table(TABLE);
+    writer.configure_feed(Duration::from_hours(1)).await.unwrap();
+    let table = cluster.client(&[1]).table(TABLE).within(Duration::from_secs(120));
+    let mut watcher = table.watch(Watch::table());
+    while !watcher.next().await.unwrap().is_synced {}
+    table.describe().await.unwrap();
+
+    cluster.node(1).relay.forget();
+    writer.put(("p", "s"), [("v", 1)]).await.unwrap();
+    let watching = async { while watcher.next().await.unwrap().changes.is_empty() {} };
+    join(watching, table.describe()).await.1.unwrap();
 }
 
 #[tokio::test]

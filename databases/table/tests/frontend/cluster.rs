@@ -43,6 +43,7 @@ pub struct Cluster {
     pub logs: [FakeLog; 2],
     pub map: Arc<Map>,
     nodes: Vec<Node>,
+    secret: String,
 }
 
 pub struct Node {
@@ -152,7 +153,9 @@ impl Cluster {
 
     pub async fn start_with(sessions: sessions::Settings) -> Self {
         let logs = [FakeLog::new(3), FakeLog::new(3)];
-        let mut cluster = Self { logs, map: Arc::default(), nodes: Vec::new() };
+        static STARTED: AtomicU32 = AtomicU32::new(0);
+        let secret = format!("secret {}", STARTED.fetch_add(1, Relaxed));
+        let mut cluster = Self { logs, map: Arc::default(), nodes: Vec::new(), secret };
         for node in 1..=NO_REPLICA {
             cluster.nodes.push(cluster.start_node(NodeId(node), sessions).await);
         }
@@ -185,7 +188,8 @@ impl Cluster {
         let entrance = Entrance::from(Box::<dyn stratum_host::Listener>::from(listener));
         let budget = entrance.budget.clone();
         let served = Served::start(host.clone(), &peers, directory.clone(), budget.clone());
-        let frontend::Services { grpc: routes, json } = frontend::open(served, b"secret".into());
+        let frontend::Services { grpc: routes, json } =
+            frontend::open(served, self.secret.as_bytes().into());
         let serving = host.spawn(stratum_frontend::serve_grpc(host.clone(), entrance, routes));
         Node {
             relay,

@@ -22,6 +22,8 @@ pub enum Passage {
 pub struct Relay {
     pub address: String,
     passage: watch::Sender<Passage>,
+    frontend: watch::Sender<String>,
+    forgetting: watch::Sender<()>,
     _tasks: JoinSet<()>,
 }
 
@@ -30,27 +32,46 @@ impl Relay {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap().to_string();
         let (passage, watched) = watch::channel(Passage::Open);
+        let (frontend, forgetting) = (watch::Sender::new(frontend), watch::Sender::new(()));
+        let (target, forgotten) = (frontend.clone(), forgetting.clone());
         let mut tasks = JoinSet::new();
         tasks.spawn(async move {
             let mut connections = JoinSet::new();
             while let Ok((client, _)) = listener.accept().await {
-                connections.spawn(relay(client, frontend.clone(), watched.clone()));
+                connections.spawn(relay(
+                    client,
+                    target.subscribe(),
+                    watched.clone(),
+                    forgotten.subscribe(),
+                ));
             }
         });
-        Self { address, passage, _tasks: tasks }
+        Self { address, passage, frontend, forgetting, _tasks: tasks }
     }
 
     pub fn set(&self, passage: Passage) {
         self.passage.send_replace(passage);
     }
+
+    /// Closes its connections, and takes new ones to another frontend.
+    pub fn redirect(&self, frontend: &str) {
+        self.frontend.send_replace(frontend.into());
+    }
+
+    /// Its connections carry nothing more, and nobody is told. New ones work.
+    pub fn forget(&self) {
+        self.forgetting.send_replace(());
+    }
 }
 
 async fn relay(
     mut client: TcpStream,
-    frontend: String,
+    mut target: watch::Receiver<String>,
     passage: watch::Receiver<Passage>,
+    mut forgotten: watch::Receiver<()>,
 ) -> io::Result<()> {
-    let mut frontend = TcpStream::connect(frontend).await?;
+    let address = target.borrow_and_update().clone();
+    let mut frontend = TcpStream::connect(address).await?;
     client.set_nodelay(true)?;
     frontend.set_nodelay(true)?;
     let ((from_client, to_client), (from_frontend, to_frontend)) =
@@ -58,7 +79,9 @@ async fn relay(
     let mut closing = passage.clone();
     tokio::select! {
         biased;
-        _ = closing.wait_for(|&now| now == Passage::Closed) => Ok(()),
+        _ = async { closing.wait_for(|&now| now == Passage::Closed).await.is_ok() } => Ok(()),
+        Ok(()) = target.changed() => Ok(()),
+        Ok(()) = forgotten.changed() => std::future::pending().await,
         ended = copy(from_client, to_frontend, passage.clone(), &[Passage::Open, Passage::InOnly]) => ended,
         ended = copy(from_frontend, to_client, passage, &[Passage::Open]) => ended,
     }

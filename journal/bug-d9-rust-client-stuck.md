@@ -1,0 +1,26 @@
+# D9: the Rust client hung, or failed every write, until it was restarted
+
+## How it showed
+- `rust_client_keeps_dead_connection`: a firewall forgot a connection, and watches and new sessions kept trying on it.
+- `rust_client_after_new_secret`: after the secret was changed, every write was invalid.
+- `patches/rust_client_unread_watchers.patch`: with eight watchers unread, the client could not describe, watch or open a session.
+
+## Cause
+The connection for calls that no pipeline carries was never pinged. A session that the cluster did not know was taken for a bad request,
+and kept. And each unread watcher kept 4 MiB of that one connection's window of 16.
+
+## Fix
+- A connection with a call under way is pinged after 10 s of silence, and given up after 10 more. Connecting may take 20 s.
+- A session that the cluster did not issue counts as expired, as in the Python client.
+- Watches have a connection of their own to each node, and its window is the widest that HTTP/2 has.
+
+## Tests
+Each was seen to fail before the fix.
+- `a_connection_that_a_firewall_has_forgotten_is_given_up`
+- `a_session_that_was_signed_with_an_earlier_secret_is_replaced`
+- `eight_unread_watchers_do_not_stop_their_clients_other_calls`, from the patch. Its calls have the minute that this suite gives all calls,
+  and not 15 s. Without the fix they never end.
+
+## Cost
+One more connection to each node through which a client watches. An unread watcher takes up to 4 MiB of its client's memory, and 512 such
+on one node still hold up further watches there, though nothing else. Calls on a forgotten connection fail for up to 20 s.

@@ -7,7 +7,7 @@ use anyhow::bail;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use stratum_tls::{Dialer, Pems};
-use ureq::http::Response;
+use ureq::http::{Response, StatusCode};
 use ureq::tls::{ClientCert, PemItem, PrivateKey, TlsConfig, parse_pem};
 use ureq::{Agent, Body, Timeout};
 
@@ -29,6 +29,11 @@ enum Effect {
     Changes,
     ChangesEachTime,
 }
+
+/// A refusal that asking again will not change.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct BadRequest(String);
 
 /// Uses the first of its nodes that answers.
 #[derive(Clone)]
@@ -123,6 +128,11 @@ impl AdminClient {
         for address in &self.addresses {
             match request(format!("{}://{address}{path}", self.scheme)) {
                 Ok(response) if response.status().is_success() => return Ok(response.into_body()),
+                Ok(response)
+                    if response.status() == StatusCode::BAD_REQUEST && in_doubt.is_none() =>
+                {
+                    bail!(BadRequest(read_text(response.into_body())?.trim().into()))
+                }
                 Ok(response) => {
                     let said = read_text(response.into_body());
                     failure = said.map_or_else(|error| error.to_string(), |it| it.trim().into());

@@ -13,7 +13,7 @@ While new data is refused, a client that has 180,000 sessions and answers on a s
 earlier one, or has no ID. Retries get their answers, nothing is forgotten early, and other clients are not touched.
 
 ## Tests
-`answers_that_are_never_settled_do_not_use_up_the_reserve`, seen to fail with the fix taken out.
+`answers_that_are_never_settled_do_not_use_up_the_reserve`, seen to fail with the fix taken out. With it, the same flood on the same disk stopped nothing.
 
 ## Cost
 It begins with the second format. On full disks, such a client's deletes in a new session are refused. The bound is for each client and

@@ -145,6 +145,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [D5: a watcher waited in silence for room that never came](bug-d5-watch-stuck-at-large-revision.md)
 - [D5: each watcher that was behind read every key's history](bug-d5-watchers-each-read-all-history.md)
 - [D8: no leader on slow disks](bug-d8-slow-disks-no-leader.md)
+- [D9: the Rust client hung, or failed every write, until it was restarted](bug-d9-rust-client-stuck.md)
 - [D10: what outgrew a register or a message](bug-d10-outgrown-registers-and-messages.md)
 - [One slow or small node had a shard refuse writes for want of space](bug-d11-one-node-fills-the-shard.md)
 - [D12: a store that could not be opened was never replaced](bug-d12-broken-stores.md)
@@ -159,6 +160,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [E4: a watch on an unreadable node was accepted, and never fired](bug-e4-exists-watch-never-fired.md)
 - [E4: a ZooKeeper quota was accepted, and ignored](bug-e4-quota-ignored.md)
 - [E5: status rested for as long as a pause](bug-e5-rest-after-pause.md)
+- [The command line sent a request again after a lost answer, and reported only the last node's word](bug-new-admin-resends.md)
+- [Answers that were never settled used up the disks' reserve](bug-new-answers-fill-disks.md)
 - [One hung disk held up a repair](bug-new-hung-disk-holds-up-a-move.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [`recover` emptied a shard whose move no node had saved](bug-new-recover-deletes-stray-stores.md)

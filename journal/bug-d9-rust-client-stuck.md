@@ -18,8 +18,7 @@ and kept. And each unread watcher kept 4 MiB of that one connection's window of 
 Each was seen to fail before the fix.
 - `a_connection_that_a_firewall_has_forgotten_is_given_up`
 - `a_session_that_was_signed_with_an_earlier_secret_is_replaced`
-- `eight_unread_watchers_do_not_stop_their_clients_other_calls`, from the patch. Its calls have the minute that this suite gives all calls,
-  and not 15 s. Without the fix they never end.
+- `eight_unread_watchers_do_not_stop_their_clients_other_calls`, from the patch.
 
 ## Cost
 One more connection to each node through which a client watches. An unread watcher takes up to 4 MiB of its client's memory, and 512 such

@@ -148,9 +148,12 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [D9: the Rust client hung, or failed every write, until it was restarted](bug-d9-rust-client-stuck.md)
 - [D10: what outgrew a register or a message](bug-d10-outgrown-registers-and-messages.md)
 - [One slow or small node had a shard refuse writes for want of space](bug-d11-one-node-fills-the-shard.md)
+- [A store with a bad sector was never rebuilt](bug-d12-bad-sector.md)
 - [D12: a store that could not be opened was never replaced](bug-d12-broken-stores.md)
+- [A leader whose reads hung kept the lead](bug-d12-hung-reads.md)
 - [D12: a new shard was put on silent nodes](bug-d12-new-shard-on-dead-nodes.md)
 - [D12: shards that were down kept every slot for repair](bug-d12-repair-starved.md)
+- [Replicas on small disks dropped out, and were never replaced](bug-d12-small-disks.md)
 - [D13: a local log could not be recovered](bug-d13-local-log-cannot-be-recovered.md)
 - [D13: after `recover`, a lock's true holder was fenced out](bug-d13-recover-fences-out-holders.md)
 - [D13: `recover` waited an hour for a replica that had left](bug-d13-recover-waits-for-leaver.md)
@@ -160,10 +163,12 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [E4: a watch on an unreadable node was accepted, and never fired](bug-e4-exists-watch-never-fired.md)
 - [E4: a ZooKeeper quota was accepted, and ignored](bug-e4-quota-ignored.md)
 - [E5: status rested for as long as a pause](bug-e5-rest-after-pause.md)
+- [A node with a slow wall clock issued only expired sessions](bug-e6-slow-clock-dead-sessions.md)
 - [The command line sent a request again after a lost answer, and reported only the last node's word](bug-new-admin-resends.md)
 - [Answers that were never settled used up the disks' reserve](bug-new-answers-fill-disks.md)
 - [One hung disk held up a repair](bug-new-hung-disk-holds-up-a-move.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
+- [`recover` copied an empty store over the last full one](bug-new-recover-chose-an-empty-store.md)
 - [`recover` emptied a shard whose move no node had saved](bug-new-recover-deletes-stray-stores.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)

@@ -27,3 +27,11 @@ Seen to fail without the fix: `a_client_with_no_grants_gets_few_connections`,
 ## Cost
 One client can have a 64th of the open files fewer than before. e51ed8b refuses a config with the new setting, so it is written into a
 config only if it has been changed.
+
+## Attacked
+All of this was run.
+- The quota [did not bound memory](bug-new-idle-connections-kept-memory.md). Mended.
+- Two other new settings [shut the old build out](bug-new-settings-refused-by-old-build.md). Mended.
+- The referee's `many-clients.json` lost 8,437 ZooKeeper calls to lost connections at a load average of 110 to 130, and none in another run. With all
+  five nodes on one core, both this build and e51ed8b lose tens of thousands. The nodes' counters then show sessions that were cut off for want
+  of renewals, and clients that left, and no refusal or eviction. So it is the load, and no quota.

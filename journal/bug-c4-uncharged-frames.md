@@ -17,10 +17,10 @@ buffer that it was read into, and keeps all of that. The buffer also grows to fi
 - Frames are 16 KB at most, which is HTTP/2's default, so hyper's buffer stays small.
 - Each pseudo-header in HPACK's table is charged as a block, beyond the 16 that an ordinary client may have there (`header_table.rs`).
 
-Hyper does not name a request's stream, so calls and streams are paired by their order. If it has refused a stream by itself, the calls
-that came with that one are charged for all that they are sent, until they end.
+Hyper does not name a request's stream, so calls and streams are paired by their order. If it has refused a stream by itself, a call
+that came with that one is charged for all that it is sent, until the count of frames that it has taken rules the other streams out.
 
-A connection's fixed cost is still outside the budget, and is bounded only by [the quota](bug-c4-connections.md).
+A connection's fixed cost has [a budget of its own](bug-new-idle-connections-kept-memory.md).
 
 ## Tests
 In `base/frontend/tests/admission.rs`, each seen to fail before its fix: `a_byte_that_waits_is_charged_for_the_buffer_that_it_keeps`,
@@ -30,3 +30,15 @@ In `base/frontend/tests/admission.rs`, each seen to fail before its fix: `a_byte
 ## Cost
 A large gRPC request comes in frames of 16 KB, and not of 256. Each call takes a few more allocations, and its headers are scanned once
 more. Neither was measured.
+
+## Attacked
+All of this was run.
+- One malformed frame [switched the charging off](bug-new-frames-hid-streams.md). Mended.
+- [Idle connections kept 1.5 MB each](bug-new-idle-connections-kept-memory.md), uncharged. Mended.
+- An honest stream that began beside a refused call was charged for all that it ever sent, and was itself refused in the end. Mended, and
+  `calls_that_began_beside_a_refused_one_are_not_charged_for_what_they_have_taken` was seen to fail. Two such streams that have always had
+  equally many frames are still not told apart.
+- 20,000 random runs of frames, cut in different places, gave no panic and the same counts
+  (`hostile_frames_are_followed_alike_however_they_are_cut`). That is no coverage-guided fuzzing.
+- No connection was evicted or refused with `stratum bench` (60,000 calls a second, and values of 200 KB), with grpcio (3,000 calls at once,
+  and eight of a megabyte), or with the kube-apiserver suite.

@@ -1,4 +1,4 @@
-//! How many connections each client has at one port.
+//! How many connections each client has at one port, and the memory that they take at all ports.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -7,10 +7,18 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use stratum_host::{Host, Instant};
 
+use crate::{Account, Budget, Charge, MemoryLimits};
+
 /// All of Kestrel's 60,000 services may share one certificate, and call one node.
 pub const ONE_CLIENT_CONNECTIONS: usize = 100_000;
 /// Enough to ask for health, which is about all that such a client may do.
 const WITHOUT_GRANTS_MAX: usize = 64;
+/// One client is then refused at 3 GiB, beyond Kestrel's 60,000 services, and can have 4 at most.
+pub const CONNECTIONS_BYTES: usize = 5 << 30;
+/// What a connection with TLS and two open calls takes, before its buffers and tables have grown.
+const CONNECTION_BYTES: usize = 48 << 10;
+/// So that those who have filled the memory for connections cannot keep others out.
+const SHORT_OF_MEMORY_MAX: usize = 64;
 const WARNING_PAUSE: Duration = Duration::from_secs(10);
 
 /// What holds a client to so many connections.
@@ -19,6 +27,7 @@ pub(crate) enum Quota {
     Setting(usize),
     WithoutGrants,
     ShortOfFiles(usize),
+    ShortOfMemory,
     /// The port has a limit for all clients together.
     ShareOfPort(usize),
 }
@@ -29,14 +38,40 @@ pub(crate) struct Connections {
     quiet_until: Mutex<Instant>,
 }
 
+/// The budget for what connections keep for as long as they are open. It is apart from that for
+/// requests, since one certificate may stand for very many idle services. Clones share it.
+#[derive(Clone)]
+pub struct ConnectionMemory(Budget);
+
+impl ConnectionMemory {
+    /// A client that overflows its four fifths then loses its own connections, and not others'.
+    pub fn new(node_bytes: usize) -> Self {
+        Self(Budget::new(MemoryLimits { node_bytes, client_bytes: node_bytes / 5 * 4 }))
+    }
+
+    pub(crate) fn open_account(&self, client: &str) -> Account {
+        self.0.open_account(client)
+    }
+}
+
+impl Default for ConnectionMemory {
+    fn default() -> Self {
+        Self::new(CONNECTIONS_BYTES)
+    }
+}
+
 /// A connection counts until this is dropped.
-pub(crate) struct Counted(Arc<Connections>, String);
+pub(crate) struct Counted {
+    connections: Arc<Connections>,
+    pub fixed_cost: Charge,
+}
 
 impl Quota {
     fn count(self) -> usize {
         match self {
             Self::Setting(count) | Self::ShortOfFiles(count) | Self::ShareOfPort(count) => count,
             Self::WithoutGrants => WITHOUT_GRANTS_MAX,
+            Self::ShortOfMemory => SHORT_OF_MEMORY_MAX,
         }
     }
 
@@ -47,6 +82,9 @@ impl Quota {
             Self::ShareOfPort(_) => {
                 "the port is nearly full, so give it the other nodes' addresses"
             }
+            Self::ShortOfMemory => {
+                "raise `connections_memory_mib` under [tuning], if it needs more"
+            }
             Self::ShortOfFiles(_) => "this node is short of open files, so raise its limit on them",
         }
     }
@@ -56,16 +94,17 @@ impl Connections {
     /// Counts one more, or else gives a quota that the client has reached.
     pub fn add(
         self: &Arc<Self>,
-        client: &str,
+        lasting: &Account,
         mut quotas: impl Iterator<Item = Quota>,
     ) -> Result<Counted, Quota> {
-        let mut by_client = self.by_client.lock();
+        let (client, mut by_client) = (lasting.client_name(), self.by_client.lock());
         let count = by_client.get(client).copied().unwrap_or(0);
         if let Some(reached) = quotas.find(|quota| count >= quota.count()) {
             return Err(reached);
         }
         by_client.insert(client.into(), count + 1);
-        Ok(Counted(self.clone(), client.into()))
+        drop(by_client);
+        Ok(Counted { connections: self.clone(), fixed_cost: lasting.hold(CONNECTION_BYTES) })
     }
 
     /// The caller has said nothing yet, so there is no protocol in which to tell it why.
@@ -83,8 +122,8 @@ impl Connections {
 
 impl Drop for Counted {
     fn drop(&mut self) {
-        let Self(connections, client) = self;
-        let mut by_client = connections.by_client.lock();
+        let client = self.fixed_cost.account().client_name();
+        let mut by_client = self.connections.by_client.lock();
         match by_client.get_mut(client) {
             Some(count) if *count > 1 => *count -= 1,
             _ => _ = by_client.remove(client),

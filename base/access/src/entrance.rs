@@ -9,7 +9,9 @@ use stratum_host::{Connection, Host, Listener, assert_not_control};
 use stratum_types::Principal;
 
 use crate::connections::{Connections, Quota};
-use crate::{Budget, Gate, Needs, ONE_CLIENT_CONNECTIONS, Permit, Resource, Right};
+use crate::{
+    Budget, ConnectionMemory, Gate, Needs, ONE_CLIENT_CONNECTIONS, Permit, Resource, Right,
+};
 
 /// A node that has just started, and cannot reach the MetaStore, sends clients elsewhere after
 /// this.
@@ -30,11 +32,13 @@ pub struct Entrance {
     pub needs: Needs,
     pub has_tls: bool,
     pub budget: Budget,
+    pub connection_memory: ConnectionMemory,
 }
 
 impl Entrance {
     pub fn new(host: Host, listener: Box<dyn Listener>, gate: Gate) -> Self {
-        Self { budget: gate.budget(), gate: Some((host, gate)), ..listener.into() }
+        let (budget, connection_memory) = (gate.budget(), gate.connection_memory());
+        Self { budget, connection_memory, gate: Some((host, gate)), ..listener.into() }
     }
 
     /// The next caller, and the address that it came from.
@@ -42,6 +46,7 @@ impl Entrance {
         assert_not_control("accept a client");
         let (handshake, from) = self.listener.accept().await?;
         let (gate, budget) = (self.gate.clone(), self.budget.clone());
+        let memory = self.connection_memory.clone();
         let (connections, ration) = (self.connections.clone(), self.listener.ration());
         let setting = Quota::Setting(self.one_client_connections);
         let share = self.capacity.map(|all| Quota::ShareOfPort(all - all / 64));
@@ -63,9 +68,14 @@ impl Entrance {
                 node => budget.open_account(&node.to_string()),
             };
             let without_grants = (!permit.has_grants()).then_some(Quota::WithoutGrants);
-            let quotas = [Some(setting), share, without_grants, ration.map(Quota::ShortOfFiles)];
+            let lasting = memory.open_account(account.client_name());
+            let (files, memory) = (
+                ration.map(Quota::ShortOfFiles),
+                lasting.is_short().then_some(Quota::ShortOfMemory),
+            );
+            let quotas = [Some(setting), share, without_grants, files, memory];
             let quotas = quotas.into_iter().flatten().filter(|_| !is_administrator);
-            match connections.add(account.client_name(), quotas) {
+            match connections.add(&lasting, quotas) {
                 Ok(counted) => Ok((stream, permit.counted_by(counted).charging(account))),
                 Err(quota) => {
                     if let Some((host, _)) = &gate {
@@ -91,6 +101,7 @@ impl From<Box<dyn Listener>> for Entrance {
             needs: |_| None,
             has_tls: false,
             budget: Budget::default(),
+            connection_memory: ConnectionMemory::default(),
         }
     }
 }

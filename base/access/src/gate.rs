@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use stratum_types::Principal;
 use tokio::sync::{Notify, watch};
 
-use crate::{Budget, Grant, Keys, Permit, Resource, Right};
+use crate::{Budget, ConnectionMemory, Grant, Keys, Permit, Resource, Right};
 
 /// Clones share it. Whoever keeps it up to date need not begin until a client with a name calls.
 #[derive(Clone, Default)]
@@ -18,6 +18,7 @@ pub struct Gate(Arc<Shared>);
 struct Shared {
     holders: Mutex<BTreeMap<Arc<str>, Arc<Holder>>>,
     budget: Mutex<Budget>,
+    connection_memory: Mutex<ConnectionMemory>,
     needed: Notify,
     is_filled: watch::Sender<bool>,
 }
@@ -71,6 +72,15 @@ impl Gate {
     /// For the entrances that are made from now on.
     pub fn set_budget(&self, budget: Budget) {
         *self.0.budget.lock() = budget;
+    }
+
+    pub(crate) fn connection_memory(&self) -> ConnectionMemory {
+        self.0.connection_memory.lock().clone()
+    }
+
+    /// For the entrances that are made from now on.
+    pub fn set_connection_memory(&self, memory: ConnectionMemory) {
+        *self.0.connection_memory.lock() = memory;
     }
 
     pub async fn until_needed(&self) {

@@ -13,7 +13,7 @@ mod grant;
 mod permit;
 
 pub use budget::{Account, Budget, Charge, MemoryLimits, OverBudget, SMALL_BYTES_MAX};
-pub use connections::ONE_CLIENT_CONNECTIONS;
+pub use connections::{CONNECTIONS_BYTES, ConnectionMemory, ONE_CLIENT_CONNECTIONS};
 pub use entrance::{Admission, Entrance};
 pub use gate::Gate;
 pub use grant::{CLUSTER, Grant, Keys, Resource, Right};

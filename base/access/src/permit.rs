@@ -13,7 +13,7 @@ use crate::{Account, Grant, Resource, Right};
 pub struct Permit {
     limits: Option<Limits>,
     account: Account,
-    _connection: Option<Arc<Counted>>,
+    connection: Option<Arc<Counted>>,
 }
 
 #[derive(Clone)]
@@ -46,7 +46,7 @@ pub type Needs = fn(path: &str) -> Option<Need>;
 
 impl Permit {
     pub const UNLIMITED: Self =
-        Self { limits: None, account: Account::UNLIMITED, _connection: None };
+        Self { limits: None, account: Account::UNLIMITED, connection: None };
 
     pub(crate) fn of(holder: Arc<Holder>) -> Self {
         let losses = *holder.losses.borrow();
@@ -59,7 +59,7 @@ impl Permit {
 
     /// The connection counts for as long as this, or any clone, is kept.
     pub(crate) fn counted_by(self, connection: Counted) -> Self {
-        Self { _connection: Some(Arc::new(connection)), ..self }
+        Self { connection: Some(Arc::new(connection)), ..self }
     }
 
     pub(crate) fn has_grants(&self) -> bool {
@@ -68,6 +68,13 @@ impl Permit {
 
     pub fn account(&self) -> &Account {
         &self.account
+    }
+
+    /// For what the connection will keep until it is closed, even when it is idle. It too can be
+    /// evicted.
+    pub fn lasting_account(&self) -> &Account {
+        static UNLIMITED: Account = Account::UNLIMITED;
+        self.connection.as_ref().map_or(&UNLIMITED, |it| it.fixed_cost.account())
     }
 
     #[inline]

@@ -3,6 +3,7 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -24,13 +25,13 @@ use crate::backpressure::{Backpressure, Unanswered};
 use crate::counted_io::CountedIo;
 use crate::replies::{charged_until_sent, with_streamed_replies};
 use crate::requests::Requests;
-use crate::window::{CONNECTION_WINDOW, FRAME_BYTES_MAX, STREAM_WINDOW, Window};
+use crate::window::{CONNECTION_WINDOW, FRAME_BYTES_MAX, Lost, STREAM_WINDOW, Window};
 use crate::{head_bytes, until_evicted};
 
 const STREAMS_MAX: u32 = 1024;
 /// What a call takes in tasks, buffers and HTTP/2's tables, besides its headers and messages.
 const CALL_BYTES: usize = 20 << 10;
-/// So many calls are part of a connection's fixed cost, which its client's quota of them bounds.
+/// So many calls are part of a connection's fixed cost, which is charged to the memory for connections.
 /// One certificate may stand for thousands of services, each with a watch and a lease.
 const CALLS_FREE: usize = 2;
 /// Finds clients that vanished without closing their connections.
@@ -93,7 +94,7 @@ async fn serve_connection(
     needs: Needs,
 ) -> std::io::Result<()> {
     let (stream, permit) = admission.await?;
-    let (window, open_calls) = (Window::new(permit.account()), Arc::new(()));
+    let (window, open_calls) = (Window::new(&permit), Arc::new(()));
     let unanswered = Arc::<Unanswered>::default();
     let backpressure = Backpressure::new(&host, permit.account(), &window, &unanswered);
     let stream = TokioIo::new(CountedIo::new(stream, backpressure));
@@ -107,7 +108,7 @@ async fn serve_connection(
         let overhead = permit.account().hold(fixed_bytes + head_bytes(&head));
         let requests = Requests::new(&host, body, &permit, need, unanswered.begin_call());
         let (account, overhead) =
-            (permit.account().clone(), Arc::new((overhead, open_calls.clone())));
+            (permit.account().clone(), (Arc::new((overhead, open_calls.clone())), window.slot()));
         head.extensions.insert(permit.clone());
         head.extensions.insert(requests.clone());
         let answering =
@@ -129,13 +130,15 @@ async fn serve_connection(
     let mut serving = pin!(http.serve_connection(stream, guarded));
     let serving = poll_fn(|context| {
         let polled = serving.as_mut().poll(context);
-        window.settle();
-        polled
+        match window.settle() {
+            Ok(()) => polled.map_err(std::io::Error::other),
+            Err(Lost) => Poll::Ready(Err(std::io::Error::other("it broke the rules of HTTP/2"))),
+        }
     });
     tokio::select! {
         biased;
         () = until_evicted(&host, &permit) => Err(std::io::Error::other(OverBudget)),
-        served = permit.account().schedule(&host, serving) => served.map_err(std::io::Error::other),
+        served = permit.account().schedule(&host, serving) => served,
         () = permit.until_narrowed() => Ok(()),
     }
 }

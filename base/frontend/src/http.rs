@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::net::Ipv4Addr;
-use std::sync::Arc;
 
 use axum::Router;
 use axum::body::Body;
@@ -71,9 +70,7 @@ async fn attend(host: Host, admission: Admission, needs: Needs, has_tls: bool, r
             Err(refusal) => refusal,
         };
         buffered.lock().set(0);
-        Ok::<_, Infallible>(
-            response.map(|body| charged_until_sent(body, account, Arc::new(()), None)),
-        )
+        Ok::<_, Infallible>(response.map(|body| charged_until_sent(body, account, (), None)))
     });
     let mut http = http1::Builder::new();
     let serving =

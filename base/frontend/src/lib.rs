@@ -39,7 +39,11 @@ fn head_bytes(head: &axum::http::request::Parts) -> usize {
 
 /// Ends when the connection must be closed, because it holds most of a budget that has overflowed.
 async fn until_evicted(host: &Host, permit: &Permit) {
-    permit.account().until_evicted().await;
+    tokio::select! {
+        biased;
+        () = permit.account().until_evicted() => {}
+        () = permit.lasting_account().until_evicted() => {}
+    }
     let help = "Connections closed because their client, or all clients, held too much memory";
     host.metrics().counter("client_evictions", help).inc();
 }

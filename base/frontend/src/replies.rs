@@ -123,7 +123,7 @@ impl<T> Framer<T> {
 struct Unsent<T> {
     bytes: Bytes,
     _charge: Charge,
-    _held: Arc<T>,
+    _held: T,
 }
 
 impl<T> AsRef<[u8]> for Unsent<T> {
@@ -132,13 +132,13 @@ impl<T> AsRef<[u8]> for Unsent<T> {
     }
 }
 
-/// Charges for each part of a body until the connection lets go of it, and keeps `held` as long.
+/// Charges for each part of a body until the connection lets go of it, and keeps a clone of `held` as long.
 /// It keeps the `requests` only until the last part is made: HTTP/2 lets go of a part under its own
 /// lock, which dropping a request's body would take again.
-pub(crate) fn charged_until_sent<T: Send + Sync + 'static>(
+pub(crate) fn charged_until_sent<T: Clone + Send + Unpin + 'static>(
     body: Body,
     account: Account,
-    held: Arc<T>,
+    held: T,
     requests: Option<Requests>,
 ) -> Body {
     Body::new(Charged { body, account, held, _requests: requests })
@@ -148,11 +148,11 @@ pub(crate) fn charged_until_sent<T: Send + Sync + 'static>(
 struct Charged<T> {
     body: Body,
     account: Account,
-    held: Arc<T>,
+    held: T,
     _requests: Option<Requests>,
 }
 
-impl<T: Send + Sync + 'static> HttpBody for Charged<T> {
+impl<T: Clone + Send + Unpin + 'static> HttpBody for Charged<T> {
     type Data = Bytes;
     type Error = axum::Error;
 

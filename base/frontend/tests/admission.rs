@@ -11,7 +11,7 @@ use futures::future::{pending, poll_fn, ready};
 use futures::{FutureExt, StreamExt};
 use h2::client::{ResponseFuture, SendRequest};
 use h2::{RecvStream, SendStream};
-use stratum_access::{Budget, Entrance, Gate, Grant, MemoryLimits, Need, Right};
+use stratum_access::{Budget, ConnectionMemory, Entrance, Gate, Grant, MemoryLimits, Need, Right};
 use stratum_frontend::{
     Caller, Closed, Protocol, Requests, requests_of, send_replies, send_reply, serve_grpc,
     serve_http, serve_tcp,
@@ -68,6 +68,10 @@ impl Server {
     }
 
     fn grpc() -> Self {
+        Self::grpc_with(ConnectionMemory::default())
+    }
+
+    fn grpc_with(memory: ConnectionMemory) -> Self {
         fn requests(request: Request) -> Requests {
             requests_of(&tonic::Request::from_http(request), 8 * MB)
         }
@@ -76,7 +80,8 @@ impl Server {
             let _first = messages.next().await;
             pending().await
         }
-        Self::start(|host, entrance| {
+        Self::start(|host, mut entrance| {
+            entrance.connection_memory = memory;
             let echoing = host.clone();
             let echo = move |request| {
                 ready(send_replies(&echoing, requests(request).boxed(), |it, to| {
@@ -415,4 +420,87 @@ async fn one_client_cannot_fill_a_port_that_has_a_limit_of_its_own() {
         held.extend(pipe.read_u8().await.is_ok().then_some(pipe));
     }
     assert!(held.len() > 120 && server.pipe("modest").read_u8().await.is_ok(), "{}", held.len());
+}
+
+/// Hyper refuses each of these and goes on, with another idea of the streams or of HPACK's table.
+#[tokio::test]
+async fn frames_that_would_hide_what_follows_them_end_the_connection() {
+    const PUSH_PROMISE: u8 = 5;
+    const PRIORITY: u8 = 0x20;
+    const MALFORMED: &[u8] = b"\x00\x0aconnection\x01x";
+    for hiding in [
+        frame(HEADERS, END_HEADERS, (1 << 31) - 2, MALFORMED),
+        frame(HEADERS, END_HEADERS | PRIORITY, 1, &[b"\0\0\0\x01\0", DEAF].concat()),
+        frame(HEADERS, 0, 1, MALFORMED),
+        frame(PUSH_PROMISE, END_HEADERS, 1, &[b"\0\0\0\x02", MALFORMED].concat()),
+    ] {
+        let server = Server::grpc();
+        let mut pipe = server.connect_raw("greedy").await;
+        let call = frame(HEADERS, END_HEADERS, 3, DEAF);
+        pipe.write_all(&[&hiding[..], &call].concat()).await.unwrap();
+        let sent = pipe.write_all(&frame(UNKNOWN, 0, 0, &[0; 8200]).repeat(100)).await;
+        assert!(sent.is_err(), "it goes on after {hiding:?}");
+    }
+}
+
+#[tokio::test]
+async fn calls_that_began_beside_a_refused_one_are_not_charged_for_what_they_have_taken() {
+    let server = Server::grpc();
+    let mut client = server.connect("modest").await;
+    let mut calls = Vec::new();
+    for is_refused in [true, false, false, true, false, true] {
+        let padding = "x".repeat(if is_refused { 17_000 } else { 1 });
+        let request = Request::post("http://node/echo").header("padding", padding).body(());
+        poll_fn(|context| client.calls.poll_ready(context)).await.unwrap();
+        let call = client.calls.send_request(request.unwrap(), false).unwrap();
+        calls.extend((!is_refused).then_some(call));
+    }
+    let message = [&[0], &(MB as u32).to_be_bytes()[..], &[0; MB]].concat();
+    let mut open = Vec::new();
+    for (response, mut body) in calls {
+        let mut answers = response.await.unwrap().into_body();
+        for _ in 0..CLIENT_BYTES / MB {
+            body.send_data(message.clone().into(), false).unwrap();
+            let mut received = 0;
+            while received < message.len() {
+                let chunk = answers.data().await.expect("it was refused").unwrap();
+                answers.flow_control().release_capacity(chunk.len()).unwrap();
+                received += chunk.len();
+            }
+        }
+        open.push((answers, body));
+    }
+    server.until_holding(|bytes| bytes < MB).await;
+}
+
+#[tokio::test]
+async fn connections_are_refused_for_their_memory_but_not_sixty_thousand_nor_a_newcomer() {
+    const SCALE: usize = 100;
+    let server =
+        Server::grpc_with(ConnectionMemory::new(stratum_access::CONNECTIONS_BYTES / SCALE));
+    let mut held = Vec::new();
+    for _ in 0..100_000 / SCALE {
+        let mut pipe = server.pipe("greedy");
+        held.extend(pipe.read_u8().await.is_ok().then_some(pipe));
+    }
+    assert!((60_000..70_000).contains(&(held.len() * SCALE)), "{}", held.len());
+    assert!(server.pipe("modest").read_u8().await.is_ok());
+}
+
+#[tokio::test]
+async fn idle_connections_whose_tables_have_grown_are_closed_when_they_take_too_much() {
+    let server = Server::grpc_with(ConnectionMemory::new(20 * MB));
+    let (mut modest, mut greedy) = (server.connect("modest").await, Vec::new());
+    for _ in 0..20 {
+        // Each byte takes a slot, until its stream is reset.
+        let mut sent = frame(HEADERS, END_HEADERS, 1, DEAF);
+        sent.extend(frame(DATA, 0, 1, &[0]).repeat(5000));
+        sent.extend(frame(3, 0, 1, &[0; 4]));
+        greedy.push(server.connect_raw("greedy").await);
+        greedy.last_mut().unwrap().write_all(&sent).await.unwrap();
+    }
+    let closing = greedy.iter_mut().map(async |pipe| pipe.read_to_end(&mut Vec::new()).await);
+    let closed = futures::stream::FuturesUnordered::from_iter(closing).take(12).count();
+    tokio::time::timeout(Duration::from_secs(30), closed).await.expect("they are all kept");
+    assert!(modest.echo(10).await.is_ok());
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use stratum_access::{MemoryLimits, ONE_CLIENT_CONNECTIONS};
+use stratum_access::{CONNECTIONS_BYTES, MemoryLimits, ONE_CLIENT_CONNECTIONS};
 use stratum_cluster::{ControllerSettings, LayerSettings};
 use stratum_tls::Files;
 use stratum_types::NodeId;
@@ -81,6 +81,8 @@ impl<'de> Deserialize<'de> for Secret {
     }
 }
 
+/// Earlier builds refuse a setting that they do not know, in a file or from the node that they join.
+/// So one that the first release lacked is written only if it is not at its default.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
@@ -93,10 +95,12 @@ pub struct Tuning {
     pub clients_memory_mib: usize,
     /// And of any one: all who show the same name, or without TLS all who call from one address.
     pub one_client_memory_mib: usize,
-    /// How many connections one client may have to each port. It is written only if it is set, since
-    /// earlier builds refuse a setting that they do not know, and a node that joins copies these.
+    /// How many connections one client may have to each port.
     #[serde(skip_serializing_if = "is_default_connections")]
     pub one_client_connections: usize,
+    /// For what all connections keep even when they are idle. One client may have four fifths.
+    #[serde(skip_serializing_if = "is_default_connections_memory")]
+    pub connections_memory_mib: usize,
     /// What tables may not use of the disk, beyond the room that compaction needs. The default is a
     /// fifth of the disk up to 1 GiB, and 2 GiB more for each TiB.
     pub disk_reserve_mib: Option<u64>,
@@ -125,8 +129,10 @@ pub struct Tuning {
     pub kv_history: Duration,
     /// How many etcd leases there may be. Each takes about 180 bytes of every replica's memory. One
     /// client may have a quarter of them.
+    #[serde(skip_serializing_if = "is_default_leases")]
     pub kv_leases_max: u64,
     /// How many TTL nodes the namespace may have. Each takes some of every replica's memory.
+    #[serde(skip_serializing_if = "is_default_ttl_nodes")]
     pub ttl_nodes_max: u64,
     /// How long a node may be down before others take its place. Make it longer than a reboot.
     #[serde(with = "humantime_serde")]
@@ -167,6 +173,7 @@ impl Default for Tuning {
             clients_memory_mib: MemoryLimits::default().node_bytes >> 20,
             one_client_memory_mib: MemoryLimits::default().client_bytes >> 20,
             one_client_connections: ONE_CLIENT_CONNECTIONS,
+            connections_memory_mib: CONNECTIONS_BYTES >> 20,
             disk_reserve_mib: None,
             rollbacks_tolerated: 1,
             lease_term: lease.term,
@@ -189,6 +196,18 @@ impl Default for Tuning {
 
 fn is_default_connections(count: &usize) -> bool {
     *count == ONE_CLIENT_CONNECTIONS
+}
+
+fn is_default_connections_memory(mib: &usize) -> bool {
+    *mib == Tuning::default().connections_memory_mib
+}
+
+fn is_default_leases(count: &u64) -> bool {
+    *count == Tuning::default().kv_leases_max
+}
+
+fn is_default_ttl_nodes(count: &u64) -> bool {
+    *count == Tuning::default().ttl_nodes_max
 }
 
 pub(super) fn cores() -> usize {
@@ -248,6 +267,7 @@ impl Tuning {
         ensure!(self.clients_memory_mib >= 64, "`clients_memory_mib` must be 64 or more");
         ensure!(self.one_client_memory_mib >= 16, "`one_client_memory_mib` must be 16 or more");
         ensure!(self.one_client_connections >= 16, "`one_client_connections` must be 16 or more");
+        ensure!(self.connections_memory_mib >= 64, "`connections_memory_mib` must be 64 or more");
         ensure!(self.lease_term >= brief, "`lease_term` must be {brief:?} or more");
         ensure!(self.flush_every >= brief, "`flush_every` must be {brief:?} or more");
         ensure!(self.replace_after.as_secs() >= 1, "`replace_after` must be 1s or more");

@@ -29,7 +29,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use stratum_access::Budget;
+use stratum_access::{Budget, ConnectionMemory};
 pub use stratum_cluster::Node;
 use stratum_cluster::{LayerSettings, Location, NodeRecord, Settings, standard_layers};
 use stratum_frontend::serve_http;
@@ -145,6 +145,8 @@ async fn serve(
     become_control_thread();
     let (node, _running) = Node::start(host.clone(), settings).await?;
     node.gate().set_budget(Budget::new(config.tuning.memory_limits()));
+    let connections_bytes = config.tuning.connections_memory_mib.saturating_mul(1 << 20);
+    node.gate().set_connection_memory(ConnectionMemory::new(connections_bytes));
     let _purging = host.spawn(free_memory::keep_purging(host.clone(), node.gate().budget()));
     let backups = backups::of(&node);
     let _backing_up = host.spawn(async move { backups.run().await });

@@ -126,6 +126,11 @@ impl Account {
         self.0.as_ref().is_some_and(|it| it.client.holds_much())
     }
 
+    /// Whether its client, or all clients, hold three quarters of their budget.
+    pub(crate) fn is_short(&self) -> bool {
+        self.0.iter().flat_map(|it| it.client.pools()).any(|pool| pool.has_only_its_reserve())
+    }
+
     pub fn is_evicted(&self) -> bool {
         self.0.as_ref().is_some_and(|connection| connection.balance.lock().is_evicted)
     }

@@ -57,6 +57,10 @@ impl Pool {
         self.bytes() + more <= self.bytes_max - self.reserve() || held + more <= fair_share
     }
 
+    pub fn has_only_its_reserve(&self) -> bool {
+        self.bytes() >= self.bytes_max - self.reserve()
+    }
+
     /// A connection that was counted for `before` now counts for `after`.
     pub fn count(&self, before: Counted, after: Counted) {
         self.bytes.fetch_add(after.bytes.wrapping_sub(before.bytes), Relaxed);

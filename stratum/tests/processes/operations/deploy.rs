@@ -89,6 +89,18 @@ fn the_example_config_has_every_setting_with_its_default() {
     }
 }
 
+/// It refuses any other, so it could neither start on a new build's config nor join a new node.
+#[test]
+fn default_configs_have_only_settings_that_the_first_release_knows() {
+    let known = "threads store_memory_mib clients_memory_mib one_client_memory_mib \
+        disk_reserve_mib rollbacks_tolerated lease_term flush_every absence_max \
+        snapshot_mib_per_second relay_above_mib_per_second spread_reads_above kv_history \
+        replace_after balance_after split_above_mib split_above_load log_format";
+    for name in json!(Tuning::default()).as_object().unwrap().keys() {
+        assert!(known.split(' ').any(|it| it == name), "skip `{name}` if it is at its default");
+    }
+}
+
 #[test]
 fn logs_can_be_json() {
     let cluster = start(1, &["--tune", "log_format='json'"]);

@@ -19,8 +19,6 @@ certificate in `ca.pem` for its own, though the guide has everyone put two there
 - A running node or client keeps every revocation that it has ever read. A node warns when the file has lost some.
 - An empty `ca.crl` is an error, as half of one was.
 
-A node that *restarts* on a missing or older file still knows only that file.
-
 ## Tests
 In `base/tls/tests/streams.rs`, each seen to fail before the fix:
 `an_authority_does_not_call_revoked_what_its_list_would_not_shut_out`, `a_running_node_forgets_no_revocation`,
@@ -28,3 +26,8 @@ In `base/tls/tests/streams.rs`, each seen to fail before the fix:
 
 ## Cost
 A node whose `ca.crl` is an empty file does not start, and says to copy or remove it. To take a revocation back needs a restart.
+
+## Attacked
+Run: a restart with `ca.crl` removed revived the key. That is [mended](bug-new-restart-revived-keys.md), and taking a revocation back now
+also needs a file removed. Both scripts were run again, and pass. Only read: the check of open streams after a reload, and two authorities'
+lists in one file. Nothing was found there. No test of the old code was changed.

@@ -1,6 +1,7 @@
 //! One party's certificate and key, and whom it trusts.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicI64, AtomicU64};
@@ -14,6 +15,7 @@ use tokio_rustls::{LazyConfigAcceptor, TlsConnector};
 
 use crate::handshakes::Progress;
 use crate::read_ahead::ReadAhead;
+use crate::revocations::Revocations;
 use crate::trust::Trust;
 use crate::{Files, Pems, Secured, Subject, invalid, unix_seconds};
 
@@ -77,7 +79,27 @@ impl Credentials {
         Ok(true)
     }
 
-    /// How many revocations have gone from the files, so that a restart would forget them.
+    /// Writes down all that it knows to be revoked, for after a restart.
+    pub fn record_revocations(&self, file: &Path) -> io::Result<()> {
+        self.trust().revocations.save(file)
+    }
+
+    /// Adds what was recorded there, if anything. It must not run beside [`reload`](Self::reload).
+    pub fn recall_revocations(&self, file: &Path) -> io::Result<()> {
+        let mut new = Trust::new(self.pems())?;
+        new.unlisted = new.revocations.add(&Revocations::load(file)?);
+        new.unlisted += new.revocations.add(&self.trust().revocations);
+        self.0.trust.store(Arc::new(new));
+        self.0.generation.fetch_add(1, Release);
+        Ok(())
+    }
+
+    /// How many it knows of. That never falls.
+    pub fn revocations(&self) -> usize {
+        self.0.trust.load().revocations.count()
+    }
+
+    /// How many of those have gone from the files.
     pub fn unlisted_revocations(&self) -> usize {
         self.0.trust.load().unlisted
     }

@@ -4,7 +4,9 @@
 //! a list may be lost, or replaced by an older one, and a stolen key must not work again for that.
 
 use std::collections::BTreeSet;
-use std::io;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
 
 use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use x509_parser::{parse_x509_certificate, parse_x509_crl};
@@ -32,6 +34,39 @@ impl Revocations {
         Ok(Self(all))
     }
 
+    pub fn load(file: &Path) -> io::Result<Self> {
+        let parse = |line: &str| {
+            let (issuer, serial) = line.split_once(' ')?;
+            from_hex(issuer).zip(from_hex(serial))
+        };
+        let all = match fs::read_to_string(file) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Some(BTreeSet::new()),
+            text => text.ok().and_then(|text| text.lines().map(parse).collect()),
+        };
+        all.map(Self).ok_or_else(|| {
+            let file = file.display();
+            invalid(format!("cannot read {file}; see that `ca.crl` is whole, and then remove this"))
+        })
+    }
+
+    /// A line for each, in hex.
+    pub fn save(&self, file: &Path) -> io::Result<()> {
+        let hex = |bytes: &[u8]| String::from_iter(bytes.iter().map(|it| format!("{it:02x}")));
+        let lines = self.0.iter().map(|(by, serial)| format!("{} {}\n", hex(by), hex(serial)));
+        let draft = file.with_added_extension("draft");
+        // A file whose sync may have failed is never written to again.
+        let _ = fs::remove_file(&draft);
+        let mut written = File::create_new(&draft)?;
+        written.write_all(String::from_iter(lines).as_bytes())?;
+        written.sync_all()?;
+        fs::rename(draft, file)?;
+        File::open(file.parent().ok_or(ErrorKind::NotFound)?)?.sync_all()
+    }
+
+    pub fn count(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn serials_of(&self, issuer: &[u8]) -> impl Iterator<Item = &[u8]> {
         self.0.iter().filter(move |(by, _)| by == issuer).map(|(_, serial)| &serial[..])
     }
@@ -52,4 +87,11 @@ impl Revocations {
             false => Ok(()),
         }
     }
+}
+
+fn from_hex(text: &str) -> Option<Vec<u8>> {
+    (0..text.len())
+        .step_by(2)
+        .map(|at| u8::from_str_radix(text.get(at..at + 2)?, 16).ok())
+        .collect()
 }

@@ -140,7 +140,8 @@ async fn serve(
     privacy::close_folder(&config.data);
     let host =
         host.serving_clients_on(&real::on_threads(&host, "clients", config.tuning.threads()));
-    let _reloading = credentials.map(|it| host.spawn(network::keep_reloading(host.clone(), it)));
+    let _reloading =
+        credentials.map(|it| network::keep_current(&host, it, &config.data)).transpose()?;
     let settings = settings(&host, &config, config_path, extension.clone())?;
     become_control_thread();
     let (node, _running) = Node::start(host.clone(), settings).await?;

@@ -2,13 +2,14 @@
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::ensure;
 use async_trait::async_trait;
 use rustix::process::{Resource, getrlimit};
 use stratum_host::real::Tcp;
-use stratum_host::{Connection, Handshake, Host, Listener, Network, Spare};
+use stratum_host::{Connection, Handshake, Host, Listener, Network, Spare, Task};
 use stratum_tls::{Credentials, HandshakeLimits, Handshakes, Secured, Source};
 use stratum_types::Principal;
 
@@ -18,6 +19,8 @@ const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// For all ports together. It is room for 12,000 silent callers, or 5,000 who have been answered.
 const HANDSHAKES_BYTES_MAX: usize = 96 << 20;
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
+/// In the data folder: every revocation that the node has read.
+const REVOKED: &str = "revoked";
 
 /// The node's own, if it has TLS. If not, it may listen only on loopback, or when told to.
 pub(super) async fn credentials(
@@ -44,8 +47,47 @@ pub(super) async fn credentials(
     Ok(Some(credentials))
 }
 
+/// Call it before any port is open. No revocation is then forgotten, whatever becomes of its list.
+pub(super) fn keep_current(host: &Host, credentials: Credentials, data: &Path) -> io::Result<Task> {
+    let record = data.join(REVOKED);
+    credentials.recall_revocations(&record)?;
+    warn_of_unlisted(&credentials);
+    let recording = keep_recording(host.clone(), credentials.clone(), record);
+    let reloading = keep_reloading(host.clone(), credentials);
+    Ok(host.spawn(async { _ = futures::future::join(recording, reloading).await }))
+}
+
+/// It goes on beside the reloading, so that a disk that hangs holds up no revocation.
+async fn keep_recording(host: Host, credentials: Credentials, record: PathBuf) {
+    let (mut recorded, mut has_warned) = (0, false);
+    loop {
+        let (count, same, record) =
+            (credentials.revocations(), credentials.clone(), record.clone());
+        if count > recorded {
+            match host.unblock(move || same.record_revocations(&record)).await {
+                Ok(()) => (recorded, has_warned) = (count, false),
+                Err(_) if has_warned => {}
+                Err(why) => {
+                    tracing::warn!("cannot note revocations in the data folder yet: {why}");
+                    has_warned = true;
+                }
+            }
+        }
+        host.sleep(RELOAD_EVERY).await;
+    }
+}
+
+fn warn_of_unlisted(credentials: &Credentials) {
+    if let unlisted @ 1.. = credentials.unlisted_revocations() {
+        tracing::warn!(
+            "the revocation list has lost {unlisted} entries; they hold on this node, but would \
+             not on a new one, so copy the whole list of each authority"
+        );
+    }
+}
+
 /// Picks up new files. Ones that cannot be used leave the old in use.
-pub(super) async fn keep_reloading(host: Host, credentials: Credentials) {
+async fn keep_reloading(host: Host, credentials: Credentials) {
     let expires = host.metrics().gauge("certificate_expiry_seconds", "When it expires, since 1970");
     let mut last_complaint = None;
     loop {
@@ -53,13 +95,11 @@ pub(super) async fn keep_reloading(host: Host, credentials: Credentials) {
         host.sleep(RELOAD_EVERY).await;
         let same = credentials.clone();
         let reloaded = host.unblock(move || same.reload()).await.map_err(|it| it.to_string());
-        let unlisted = credentials.unlisted_revocations();
         match &reloaded {
-            Ok(true) if unlisted > 0 => tracing::warn!(
-                "reloaded the certificates, but the revocation list has lost {unlisted} entries; \
-                 they hold until this node restarts, so copy the whole list of each authority"
-            ),
-            Ok(true) => tracing::info!("reloaded the certificates"),
+            Ok(true) => {
+                tracing::info!("reloaded the certificates");
+                warn_of_unlisted(&credentials);
+            }
             Err(why) if last_complaint.as_ref() != Some(why) => {
                 tracing::warn!("keeping the old certificates: {why}");
             }

@@ -80,6 +80,23 @@ fn no_port_keeps_a_long_unfinished_hello() {
 }
 
 #[test]
+fn a_node_that_restarts_without_its_list_forgets_no_revocation() {
+    let mut cluster = start(1, &["--tls"]);
+    let (folder, node) = (certs(&cluster), config(&cluster, N1));
+    run_certs(&cluster, "client stolen");
+    run_certs(&cluster, &format!("revoke {}/stolen.pem", folder.display()));
+    await_in_log(&cluster, N1, "reloaded the certificates");
+    let is_recorded = comes_true(|| node.data.join("revoked").exists());
+    super::restart_after(&mut cluster, &format!("rm {}/ca.crl", folder.display()));
+    for (port, question) in PORTS {
+        let address = &node.address(port);
+        eventually(|| Ok(ask_as(&cluster.dialer(), address, question)?)).unwrap();
+        assert!(ask_as(&dialer(&cluster, "stolen"), address, question).is_err(), "{is_recorded}");
+    }
+    await_in_log(&cluster, N1, "has lost 1 entries");
+}
+
+#[test]
 fn every_port_refuses_a_missing_expired_foreign_or_revoked_certificate() {
     let cluster = start(1, &["--tls"]);
     let (folder, node) = (certs(&cluster), config(&cluster, N1));

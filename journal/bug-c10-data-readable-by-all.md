@@ -16,3 +16,6 @@ it. What an earlier build wrote in a backup's folder stays as it is, since that 
 ## Cost
 To verify or restore a backup in a folder takes the nodes' user, or a default ACL on that folder. Nodes that share such a folder must run
 as one user.
+
+## Attacked
+The script was run again, and passes. Only read: the umask is set before the node makes any file. Nothing was found.

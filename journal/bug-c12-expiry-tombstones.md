@@ -22,3 +22,7 @@ Runs that were made in the first format stay until the store compacts them.
 ## Cost
 For every 64 changes of a TTL, one entry of about 30 bytes and the row's key stays until the time that it names. What apply writes has
 changed, behind `Format::Second`.
+
+## Attacked
+Only read: the chore starts from where it last ended, an entry that stays cannot expire a row that names another time, and the choice is the same
+on every replica. Nothing was found. [Very many rows that expire at once](costly-inputs.md#what-is-left) were run.

@@ -24,3 +24,7 @@ In `cluster/serving/tests/views.rs`, each seen to fail before the fix: `a_barrie
 ## Cost
 A read that waits that long now fails, and a ZooKeeper client is then disconnected, and keeps its session. Each apply batch passes over
 its changes once more, to count them. `Handle::query`, `query_at_length`, `Pinned::warm` and `read_large` take a `HeldView`.
+
+## Attacked
+The three scripts were run again, and pass. The rest was only read: each wait of a read, a barrier that is answered while the store is replaced
+(the reader checks the position), and the pacer's refund. Nothing was found. A read that has begun keeps its view until its meter ends it.

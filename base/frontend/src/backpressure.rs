@@ -3,10 +3,13 @@
 //! A small request is never refused, so hundreds of connections could otherwise bring in more than
 //! their client's budget. Only whole messages count, whose answers need nothing more to be read. One
 //! may still wait for a later request, as a lock waits for its unlock, so no pause is long.
+//!
+//! An evicted connection's calls take a while to end. Until enough have, nothing of its client's is read,
+//! or new connections could bring calls in faster than that.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -85,6 +88,11 @@ impl ReadCounter for Backpressure {
     }
 
     fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
+        while self.account.client_is_overdrawn() && !self.window.is_in_turn() {
+            let pause = self.pause.get_or_insert_with(|| self.host.sleep(PAUSE_MAX));
+            ready!(pause.poll_unpin(context));
+            self.pause = None;
+        }
         let is_pressed = self.unanswered.are_many() && self.account.client_holds_much();
         if is_pressed && !self.window.is_in_turn() {
             self.unanswered.reader.register(context.waker());

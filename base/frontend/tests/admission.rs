@@ -488,6 +488,19 @@ async fn connections_are_refused_for_their_memory_but_not_sixty_thousand_nor_a_n
 }
 
 #[tokio::test]
+async fn a_client_is_not_read_while_its_evicted_connections_still_hold_much() {
+    let server = Server::grpc();
+    let lingering = server.budget.open_account("greedy").hold(2 * CLIENT_BYTES);
+    assert!(lingering.account().is_evicted());
+    let mut greedy = server.connect("greedy").await;
+    let mut answer = std::pin::pin!(greedy.echo(10));
+    assert!(tokio::time::timeout(Duration::from_millis(300), &mut answer).await.is_err());
+    assert!(server.connect("modest").await.echo(10).await.is_ok());
+    drop(lingering);
+    assert!(answer.await.is_ok());
+}
+
+#[tokio::test]
 async fn idle_connections_whose_tables_have_grown_are_closed_when_they_take_too_much() {
     let server = Server::grpc_with(ConnectionMemory::new(20 * MB));
     let (mut modest, mut greedy) = (server.connect("modest").await, Vec::new());

@@ -126,6 +126,13 @@ impl Account {
         self.0.as_ref().is_some_and(|it| it.client.holds_much())
     }
 
+    /// Whether its client holds well over its budget. The rest is then held for connections that have
+    /// been evicted, and whose calls have yet to end.
+    pub fn client_is_overdrawn(&self) -> bool {
+        let is_overdrawn = |client: &Client| client.pool.bytes() / 3 > client.node.client_bytes / 2;
+        self.0.as_ref().is_some_and(|it| is_overdrawn(&it.client))
+    }
+
     /// Whether its client, or all clients, hold three quarters of their budget.
     pub(crate) fn is_short(&self) -> bool {
         self.0.iter().flat_map(|it| it.client.pools()).any(|pool| pool.has_only_its_reserve())

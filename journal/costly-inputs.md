@@ -24,15 +24,23 @@ list: time by the clock on the frontends, and counts at the store in apply, wher
 ## What is left
 
 A third tester searched again after the frontends moved to the serving path. [Most of those findings were mended](costs-on-the-serving-path.md),
-and [a congestion window](bytes-in-flight.md) cured the floods of 60 KB writes and of a bare log's largest entries. These are left, with 32
-threads, on a machine whose load average was 55 to 170. The time limit could not be judged for the other scripts at that load.
+and [a congestion window](bytes-in-flight.md) cured the floods of 60 KB writes and of a bare log's largest entries.
 
-| the client | cost | why |
+The rest were measured again in the last round, and scaled up. That was **on a loaded machine** (a load average of 60 to 130), with three nodes, TLS,
+18 cores and a build that was less optimized. The scripts were new, so the figures do not compare with the earlier ones. Each is one run, and the
+bystander is served if any node takes its write. One input could end a node, and [is mended](bug-new-evicted-calls-piled-up.md). None held the
+bystander up for 2 s. A quiet machine is still owed: there a client can send faster.
+
+| the client | a node grew by | the bystander waited |
 | --- | --- | --- |
-| floods ZooKeeper multis that are over the budget | 185 to 530 ms | each of 40 entries in flight spends its slack before a costly one; the apply thread also waited for a core |
-| keeps 200 connections to one node busy | 200 to 286 MB | 130 is the data written, and most of the rest is free memory that each thread keeps |
-| leaves 800 answers of a megabyte in JSON unread | 530 to 770 MB | not known; 100 is RocksDB's, in the threads that read cold rows |
-| follows a bare log of tiny entries 5,000 times | 323 MB | not known; it was 978 |
-| grants 160,000 etcd leases, or revokes one of 150,000 keys 1,000 times at once | 335 to 510 MB, 0.7 to 2 s | leases are stored data, each revocation reads every key, and followers fall behind the leader's steps |
-| lets 300,000 rows with 16 indexes expire at once | 2 s | probably the same pace of steps |
-| lists 4,000 times a cluster's very many tables | 376 MB | not looked into |
+| floods ZooKeeper multis that are over the budget, on up to 40, 400 and 2,000 sessions | 456, 418 and 470 MB | 0.4 s |
+| makes 1,000 writes at once on each of 200, 800 and 3,000 connections, before the fix | 875 MB, 1.1 GB and over 3 GB | 0.3 s |
+| the same on up to 3,000 and 8,000, after it | 652 and 732 MB | 0.2 s |
+| leaves up to 4,000 and 14,000 large answers in JSON unread | 799 and 749 MB | 0.3 s |
+| follows a bare log of tiny entries 20,000 and 100,000 times | 274 and 285 MB | 0.2 s |
+| revokes an etcd lease of 600,000 keys, and of 1.5 million, 4,000 times at once | 627 and 392 MB | 0.5 s |
+| lets some 230,000 and 1.26 million rows with 16 indexes expire at once | 366 and 191 MB | 0.9 s |
+| lists 5,000 tables 20,000 times | 216 MB | 0.1 s |
+
+Most of these are still well over a client's budget of 160 MB, for reasons that were not traced. Granting leases was not measured again: it now has
+[a quota](bug-c11-leases-filled-memory.md).

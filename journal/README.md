@@ -166,11 +166,16 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A node with a slow wall clock issued only expired sessions](bug-e6-slow-clock-dead-sessions.md)
 - [The command line sent a request again after a lost answer, and reported only the last node's word](bug-new-admin-resends.md)
 - [Answers that were never settled used up the disks' reserve](bug-new-answers-fill-disks.md)
+- [A client that was evicted again and again filled a node](bug-new-evicted-calls-piled-up.md)
+- [One malformed frame switched off the charging of a connection](bug-new-frames-hid-streams.md)
 - [One hung disk held up a repair](bug-new-hung-disk-holds-up-a-move.md)
+- [Idle connections kept gigabytes](bug-new-idle-connections-kept-memory.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [`recover` copied an empty store over the last full one](bug-new-recover-chose-an-empty-store.md)
 - [`recover` emptied a shard whose move no node had saved](bug-new-recover-deletes-stray-stores.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
+- [A restart revived a revoked key](bug-new-restart-revived-keys.md)
+- [The old build could neither join a new node nor start on its config](bug-new-settings-refused-by-old-build.md)
 - [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)
 - [TTL nodes took memory with no bound](bug-new-ttl-nodes-filled-memory.md)
 - [Rows' versions and etcd's revisions were given out again after `recover`](bug-new-versions-used-again.md)

@@ -176,6 +176,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [A restart revived a revoked key](bug-new-restart-revived-keys.md)
 - [The old build could neither join a new node nor start on its config](bug-new-settings-refused-by-old-build.md)
+- [The control thread read rows after a skip](bug-new-skip-read-on-control-thread.md)
 - [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)
 - [TTL nodes took memory with no bound](bug-new-ttl-nodes-filled-memory.md)
 - [Rows' versions and etcd's revisions were given out again after `recover`](bug-new-versions-used-again.md)

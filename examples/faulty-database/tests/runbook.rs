@@ -105,6 +105,23 @@ fn a_panic_halts_one_shard_until_it_is_skipped_everywhere_and_in_the_backup() {
 }
 
 #[test]
+fn a_second_skip_reads_no_row_on_the_control_thread() {
+    let cluster = start(&[]);
+    let log = || fs::read_to_string(cluster.log_path(NodeId(1))).unwrap();
+    let has_breached = || log().contains("the control thread must not");
+    for _ in 0..2 {
+        send(&cluster, NodeId(1), "panic").unwrap_err();
+        let entry = until_stuck(&cluster, &NODES).skip.position;
+        eventually(|| run(&cluster, &format!("shard skip s1 {entry}"))).unwrap();
+        assert!(comes_true(|| has_breached() || send(&cluster, NodeId(1), "add").is_ok()));
+        assert!(!has_breached(), "{}", log());
+        assert!(comes_true(|| cluster
+            .status()
+            .is_ok_and(|it| it.shards[0].status.stuck.is_empty())));
+    }
+}
+
+#[test]
 fn a_hang_is_named_holds_up_no_shutdown_and_can_be_skipped() {
     let mut cluster = start(&["--shards", "2"]);
     run(&cluster, "table create t --shards 2").unwrap();

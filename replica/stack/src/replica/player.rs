@@ -96,8 +96,11 @@ impl Replica {
             self.note_lag(view.position());
             let known = self.shared.log.skips();
             if known != skips {
-                skip::check_obeyed(&view, &known)?;
-                skips = known;
+                let view = view.clone();
+                let checking = move || skip::check_obeyed(&view, &known).map(|()| known);
+                skips = self.shared.peers.host().unblock(checking).await?;
+                // There may be another by now.
+                continue;
             }
             (view, entries) = self.play_batch(view, entries, &skips).await?;
             self.note_lag(view.position());

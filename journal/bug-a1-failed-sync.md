@@ -36,3 +36,24 @@ and `a_failed_read_of_the_last_commit_does_not_pass_for_a_failed_sync`, each see
 ## Cost
 After a start, the files from before it are removed and made anew, where they were recycled. So zeros are written once more for as
 much log as the node then held. Removing a 32 MB spare can delay a start by 0.16 s. No format has changed.
+
+## Attacked
+By a helper who had no hand in the fix.
+
+- **Broken, and mended: one failed read could cut off an acknowledged commit.** Any reach short of the last commit passed for proof that
+  it was unacknowledged. But a machine's reach is also short after the folder has run on another machine, or under e51ed8b. Now the reach
+  must be just where that commit began. `a_machine_that_missed_a_run_does_not_take_a_failed_read_for_a_failed_sync` was seen to fail before.
+- **Run on thin disks, under tables.** Six times the pools ran out while stores flushed every second, and every other time all nodes were
+  killed. Syncs of RocksDB's MANIFEST, of `meta/log` and of the log failed. Then the log was trimmed to its end, and the power cut. Every
+  row was there, both with the pages kept and with them dropped before each healing (two runs, of over 2,000 rows each).
+- **Run, and still so: blocks that nobody cut off give `EIO` until a remount.** With log files that e51ed8b had left that way, and their
+  pages dropped, all five nodes ended at their start. After a remount they had every entry. A kill between a failed sync and its cut would
+  do the same. Nothing can tell such a block from a bad sector under an acknowledged commit, so the start is still refused. The error now names
+  the file and the cure (`a_file_that_cannot_be_read_at_a_start_is_named_with_what_to_do`), as the runbook does.
+- **A simulation in CI now catches A1.** `disk-errors` (`errors_on_every_disk_at_once_lose_nothing`) fails syncs and reads on all disks
+  at once. Of its 32 seeds, 9 failed when old files were recycled again, and 7 when the last commit was written again in place and not cut.
+  With the fixes, 152 of 152 passed.
+- Only read: `append_durably` cuts at the end of the last synced commit, so it takes nothing acknowledged. The file that loses its zeros is
+  never written again.
+- `crashes.rs` is as strict. Three tests follow a mark's new name. The fourth expects `file_replaced` for `file_recycled`, since a spare from
+  before a start is now removed. No assertion, seed or workload changed.

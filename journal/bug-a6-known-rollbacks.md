@@ -39,3 +39,20 @@ way. They now reboot the machines that go back, and check all that they did.
 - `Contents` and `Report` of the MetaStore have a new field, which is zero except between a known rollback and catching up. In that time
   e51ed8b cannot read that member's file or reports. It takes the log's new `DiskId` for another disk, which is safe for a native log; but a
   lone node that was put back under this build can no longer be downgraded until its log has opened a new segment.
+
+## Attacked
+By a helper who had no hand in the fix.
+
+- **Broken, and mended: a flipped bit was called a rollback.** Damage to the last commit, in the 5 s before the manifest vouches for it, had
+  the whole commit dropped as torn, and the disk was then short of its reach. Now the reach vouches for the commit that ends at it, so the
+  damage is a hole like any other. `damage_to_the_last_commit_that_the_machine_acknowledged_is_neither_a_tear_nor_a_rollback` was seen to fail before.
+- Run on five processes under load: a cluster made by e51ed8b; three nodes each taken to this build and back, twice; then fourteen kills of
+  all five, each node coming back as it was, with an empty `/dev/shm`, or on a fresh copy of its folder. No sound disk was called an older copy.
+  Then all five were put back together, said so, and went on unasked. All 2,089 rows were there.
+- Only read: a kill between a sync and the watermark leaves the reach short, which accuses nobody. Two clusters at one path, and a restored
+  one, have other IDs. The MetaStore's reach can fall when Raft cuts entries off, so a member that had that happen on another machine can be
+  accused on its return. That only has it counted among the rollbacks until it has caught up.
+- Not mended: beyond `rollbacks_tolerated`, the MetaStore goes on once all its voters answer. Waiting for an operator there is a new rule
+  of its quorums, which needs its model first. The guarantees now say what it does.
+- `losses.rs` and `a_node_that_returns_with_writes_that_were_lost…` are as strict. They test the alarm after a loss, and only the way to cause
+  that loss gained a reboot. Every assertion stands, and their old scene is now that of `disks_that_their_machines_saw_go_back…`.

@@ -1,6 +1,6 @@
 //! Rebuilding the state from the disk, and deciding whether the disk is still itself.
 //!
-//! A commit is *vouched for* if the manifest or a later commit says that it was synced.
+//! A commit is *vouched for* if the manifest, a later commit or the machine says that it was synced.
 //!
 //! | flaw                          | vouched for                 | not vouched for |
 //! |-------------------------------|-----------------------------|-----------------|
@@ -119,7 +119,7 @@ impl Recovery {
         let handle = disk.open(&number.path())?;
         let capacity = handle.size()?;
         let mut contents = vec![0; capacity as usize];
-        handle.read_at(0, &mut contents)?;
+        handle.read_at(0, &mut contents).map_err(|error| unreadable(number, error))?;
         let contents = Bytes::from(contents);
         // Zero would match at every byte of an unused file.
         let shown = Salt::at_start_of(&contents).filter(|salt| salt.0 != 0);
@@ -152,6 +152,9 @@ impl Recovery {
         let scanned = self.files.get_mut(&commit.address.file).expect("its file was scanned");
         let (intact, damaged): (Vec<_>, Vec<_>) =
             commit.directory.chunks.iter().partition(|(_, chunk)| commit.holds_intact(chunk));
+        if self.state.reach.get() == Some(commit.end()) {
+            scanned.file.listed.end = scanned.file.listed.end.max(commit.end().byte);
+        }
         if commit.end().byte > scanned.file.listed.end {
             if !damaged.is_empty() {
                 self.host.mark("storage.torn_commit_dropped");
@@ -207,10 +210,24 @@ fn is_durable(host: &Host, commit: &Found, reach: &Reach) -> io::Result<bool> {
     let (start, end) = (commit.address, commit.end());
     match host.disk().read_durable(&start.file.path(), start.byte..end.byte) {
         Ok(saved) => Ok(saved == commit.stored),
-        // The fault may be a passing one, so only the machine can say that nothing is lost.
-        Err(_) if reach.get().is_some_and(|acknowledged| acknowledged < end) => Ok(false),
-        Err(error) => Err(error),
+        // The fault may be a passing one, so only the machine that wrote the commit can say that
+        // nothing is lost. A reach that is further back dates from before a run on another machine,
+        // or of a build that keeps none.
+        Err(_) if [Some(start), Some(commit.directory.previous_end)].contains(&reach.get()) => {
+            Ok(false)
+        }
+        Err(error) => Err(unreadable(start.file, error)),
     }
+}
+
+/// Nothing can tell whether those bytes were acknowledged, so they are not given up.
+fn unreadable(file: FileNumber, error: io::Error) -> io::Error {
+    let advice = "if a write to this disk has failed since it was mounted, mount it afresh; \
+        otherwise check or replace it";
+    io::Error::new(
+        error.kind(),
+        format!("cannot read {}: {error}; {advice}", file.path().display()),
+    )
 }
 
 fn cut_durably(file: &dyn File, size: u64) -> io::Result<()> {

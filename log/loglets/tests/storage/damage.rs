@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use stratum_log::{AppendId, LogletId, Offset, Record};
-use stratum_loglets::storage::{Settings, Write};
+use stratum_loglets::storage::{Settings, Storage, Write};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::model::{loglet, record, records};
@@ -147,6 +147,50 @@ fn a_failed_read_of_the_last_commit_does_not_pass_for_a_failed_sync() {
         try_open(&rig.machine.boot(), &Settings::tiny()).await;
         rig.machine.fail_reads(0);
         rig.restart().await;
+    });
+}
+
+#[test]
+fn a_file_that_cannot_be_read_at_a_start_is_named_with_what_to_do() {
+    with_seeds(&[], async |mut rig| {
+        write_three_commits(&mut rig).await;
+        rig.machine.kill();
+        // The first read is of the manifest.
+        rig.machine.fail_read_after(1);
+        let (host, (tell, told)) = (rig.machine.boot(), tokio::sync::oneshot::channel());
+        let opening = Storage::open(host.clone(), Settings::tiny());
+        host.spawn(async move { drop(tell.send(opening.await.err())) }).detach();
+        let said = told.await.unwrap().expect("it is refused").to_string();
+        assert!(said.contains(".log") && said.contains("mount it afresh"), "{said}");
+    });
+}
+
+/// A run of a build that keeps no reach leaves the machine just as far behind.
+#[test]
+fn a_machine_that_missed_a_run_does_not_take_a_failed_read_for_a_failed_sync() {
+    with_seeds(&["storage.last_commit_checked"], async |mut rig| {
+        rig.write(records(loglet(1, 0), 0..1)).await;
+        let memory = rig.machine.leave_machine();
+        rig.restart().await;
+        write_three_commits(&mut rig).await;
+        rig.machine.return_to_machine(memory);
+        rig.machine.fail_read_after(rig.sim.below(8) as u32);
+        try_open(&rig.machine.boot(), &Settings::tiny()).await;
+        rig.machine.fail_reads(0);
+        rig.restart().await;
+    });
+}
+
+#[test]
+fn damage_to_the_last_commit_that_the_machine_acknowledged_is_neither_a_tear_nor_a_rollback() {
+    with_seeds(&["storage.hole_recovered"], async |mut rig| {
+        write_three_commits(&mut rig).await;
+        let disk_id = rig.storage.disk_id();
+        damage_record(&rig, 5);
+        rig.restart_unchecked().await;
+        assert_eq!(rig.storage.disk_id(), disk_id);
+        assert_eq!(rig.storage.summary(loglet(0, 0)).tail, Offset(6));
+        assert_eq!(missing(&rig), Some(Offset(4)..Offset(6)));
     });
 }
 

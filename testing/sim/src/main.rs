@@ -61,6 +61,8 @@ enum Subject {
     Log,
     /// The same, while log servers relay records as they do in a flood.
     LogRelayed,
+    /// The same, while syncs and reads fail on every disk at once.
+    DiskErrors,
     /// The MetaStore alone.
     Meta,
 }
@@ -80,6 +82,7 @@ impl Subject {
             Subject::Log => stratum_sim::log::simulate,
             Subject::StackRelayed => stratum_sim::stack::simulate_relayed,
             Subject::LogRelayed => stratum_sim::log::simulate_relayed,
+            Subject::DiskErrors => stratum_sim::log::simulate_disk_errors,
             Subject::Meta => stratum_sim::meta::simulate,
         }
     }

@@ -42,6 +42,12 @@ fn the_log_keeps_its_promises() {
 }
 
 #[test]
+fn errors_on_every_disk_at_once_lose_nothing() {
+    let report = run(stratum_sim::log::simulate_disk_errors, 32);
+    assert_reached(&report, "storage", "reopened file_replaced chunk_restored");
+}
+
+#[test]
 fn relays_cost_only_time() {
     for simulation in [stratum_sim::log::simulate_relayed, stratum_sim::stack::simulate_relayed] {
         let report = run(simulation, 24);

@@ -25,8 +25,7 @@ impl Nemesis {
         self.mend_later("fault.full_disk", node).await;
     }
 
-    pub(super) async fn fail_syncs(&self) {
-        let node = self.victim();
+    pub(super) async fn fail_syncs(&self, node: NodeId) {
         self.cluster.machine(node).set_sync_failing(true);
         self.mend_later("fault.failing_sync", node).await;
     }

@@ -18,6 +18,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use stratum_host::Task;
 use stratum_host::sim::Sim;
@@ -56,6 +57,8 @@ pub enum Fault {
     LongIsolation,
     /// It is not among `ALL`, since only a whole node stamps its disk.
     ForeignDisk,
+    /// As when a pool of thin disks runs out. It is not among `ALL`, since it stops everything.
+    FailingSyncsOfAll,
 }
 
 impl Fault {
@@ -85,12 +88,13 @@ impl Fault {
         ]
     };
 
-    /// All but those that lose what was saved, which only a group of five can ride out.
+    /// Whether it loses what was saved, which only a group of five can ride out.
+    pub fn forgets(self) -> bool {
+        matches!(self, Fault::EmptyDisk | Fault::OldDisk | Fault::BitFlips | Fault::Ambush)
+    }
+
     pub fn without_amnesia() -> Vec<Fault> {
-        let forgets = |fault: &_| {
-            [Fault::EmptyDisk, Fault::OldDisk, Fault::BitFlips, Fault::Ambush].contains(fault)
-        };
-        Self::ALL.into_iter().filter(|fault| !forgets(fault)).collect()
+        Self::ALL.into_iter().filter(|fault| !fault.forgets()).collect()
     }
 }
 
@@ -158,7 +162,10 @@ impl Nemesis {
             Fault::SlowDisk => self.slow_disk().await,
             Fault::HungDisk => self.hang_disk().await,
             Fault::FullDisk => self.fill_disk().await,
-            Fault::FailingSync => self.fail_syncs().await,
+            Fault::FailingSync => self.fail_syncs(self.victim()).await,
+            Fault::FailingSyncsOfAll => {
+                join_all(self.cluster.nodes.iter().map(|&node| self.fail_syncs(node))).await;
+            }
             Fault::FailingReads => self.fail_reads(),
             Fault::EmptyDisk => self.empty_disk().await,
             Fault::OldDisk => self.roll_disk_back().await,

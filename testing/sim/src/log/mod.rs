@@ -54,12 +54,17 @@ struct Node {
 }
 
 pub fn simulate(sim: &Sim) -> Result<(), String> {
-    run(sim, Default::default())
+    run(sim, Default::default(), &Fault::ALL)
+}
+
+/// As [`simulate`], with errors on every disk at once, which the other faults would make rare.
+pub fn simulate_disk_errors(sim: &Sim) -> Result<(), String> {
+    run(sim, Default::default(), &[Fault::FailingSyncsOfAll, Fault::FailingReads])
 }
 
 /// As [`simulate`], while log servers relay records.
 pub fn simulate_relayed(sim: &Sim) -> Result<(), String> {
-    run(sim, draw_relaying(sim))
+    run(sim, draw_relaying(sim), &Fault::ALL)
 }
 
 /// Settings by which even a simulated load is a flood: always, or on and off.
@@ -72,7 +77,7 @@ pub(crate) fn draw_relaying(sim: &Sim) -> stratum_loglets::Settings {
     }
 }
 
-fn run(sim: &Sim, loglets: stratum_loglets::Settings) -> Result<(), String> {
+fn run(sim: &Sim, loglets: stratum_loglets::Settings, faults: &[Fault]) -> Result<(), String> {
     sim.try_run(async {
         let harmed_disks = HarmedDisks::default();
         let system = Arc::new(LogSystem::draw(sim, &harmed_disks, loglets));
@@ -81,7 +86,8 @@ fn run(sim: &Sim, loglets: stratum_loglets::Settings) -> Result<(), String> {
         cluster.expect_health("after founding").await;
 
         let nemesis = Nemesis::new(&cluster, harmed_disks);
-        let faults = if system.small_groups { Fault::without_amnesia() } else { Fault::ALL.into() };
+        let mut faults = faults.to_vec();
+        faults.retain(|fault| !(system.small_groups && fault.forgets()));
         nemesis.run(&faults, FAULT_TIME).await;
 
         system.site.dismiss_operators();

@@ -18,3 +18,12 @@ failed for answering while the MetaStore was down; its MetaStore tells of trims 
 
 ## Cost
 `GetBounds` takes one read of the MetaStore longer, and is refused while that has no leader. Appends and follows are as they were.
+
+## Attacked
+By a helper who had no hand in the fix.
+
+- **Broken, and mended: `stratum log follow` failed while the MetaStore was down,** since it begins with `GetBounds`. That call has a new field,
+  `allow_stale_first_kept`, which the command sets. The node then gives the MetaStore a second, and goes on with what it knows. e51ed8b ignores
+  the field, and always does so. `a_log_is_followed_while_the_meta_store_is_down` was seen to fail before.
+- Only read: a caller joins only a read that has yet to begin, so its answer is never older than its call. Trims that follow each other faster
+  than a barrier and a read could keep `GetBounds` starting over until it is refused, after 3 s. That was not tried.

@@ -66,16 +66,25 @@ impl Log {
 
     /// Makes the log, unless it exists.
     pub async fn create(&mut self) -> Result<pb::Location, Failure> {
-        self.call(|mut stub, log| async move { stub.create(pb::Name { log }).await }).await
+        self.call(|mut stub, log| async move { stub.create(named(log)).await }).await
     }
 
     pub async fn locate(&mut self) -> Result<pb::Location, Failure> {
-        self.call(|mut stub, log| async move { stub.locate(pb::Name { log }).await }).await
+        self.call(|mut stub, log| async move { stub.locate(named(log)).await }).await
     }
 
     /// The positions that are kept. They end beyond every entry acknowledged before this call.
     pub async fn bounds(&mut self) -> Result<Range<Position>, Failure> {
-        let asking = |mut stub: Stub, log| async move { stub.get_bounds(pb::Name { log }).await };
+        let asking = |mut stub: Stub, log| async move { stub.get_bounds(named(log)).await };
+        self.call(asking).await.map(kept)
+    }
+
+    /// As [`bounds`](Self::bounds), but it also answers while the MetaStore is down. The start may
+    /// then have been trimmed.
+    pub async fn known_bounds(&mut self) -> Result<Range<Position>, Failure> {
+        let asking = |mut stub: Stub, log| async move {
+            stub.get_bounds(pb::Name { log, allow_stale_first_kept: true }).await
+        };
         self.call(asking).await.map(kept)
     }
 
@@ -155,6 +164,10 @@ impl Log {
             .max_decoding_message_size(MESSAGE_BYTES_MAX);
         Ok(self.connection.insert(stub).clone())
     }
+}
+
+fn named(log: String) -> pb::Name {
+    pb::Name { log, ..Default::default() }
 }
 
 fn kept(bounds: pb::Bounds) -> Range<Position> {

@@ -27,6 +27,7 @@ use crate::{AppendRequest, HOSTS_KEY, MESSAGE_BYTES_MAX, pb};
 
 /// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
 const PATIENCE: Duration = Duration::from_secs(3);
+const TRIM_POINT_WAIT: Duration = Duration::from_secs(1);
 /// How many creations and trims one client may have under way. Each is a few operations of the
 /// MetaStore, which the whole cluster shares, and those for one log make each other start over.
 const CHANGES_MAX: usize = 4;
@@ -109,7 +110,13 @@ impl Logs for Frontend {
     async fn get_bounds(&self, request: Request<pb::Name>) -> Answer<pb::Bounds> {
         check(permit_of(&request), Right::Read, &request.get_ref().log)?;
         let log = self.open(&request.get_ref().log).await?;
-        self.bounds(&log).await
+        if !request.get_ref().allow_stale_first_kept {
+            return self.bounds(&log).await;
+        }
+        // This brings the node's trim point up to date, if the MetaStore answers.
+        drop(self.node.host().timeout(TRIM_POINT_WAIT, log.bounds()).await);
+        let (tail, first_kept) = (self.tail(&log).await?, log.trimmed());
+        Ok(Response::new(pb::Bounds { first_kept: first_kept.0, tail: tail.max(first_kept).0 }))
     }
 
     async fn trim(&self, request: Request<pb::TrimRequest>) -> Answer<pb::Bounds> {

@@ -62,7 +62,7 @@ impl Args {
         to_tail: bool,
     ) -> anyhow::Result<()> {
         let mut log = self.open(log)?;
-        let kept = log.bounds().await?;
+        let kept = log.known_bounds().await?;
         let from = from.map_or(kept.start, Position);
         ensure!(from >= kept.start, "the log is trimmed; it now starts at {}", kept.start);
         let mut follower = log.follow(from..if to_tail { kept.end } else { Position::MAX });

@@ -6,6 +6,7 @@ use std::process::{Output, Stdio};
 use serde_json::{Value, json};
 use stratum_lab::scratch_cluster::{ScratchCluster, comes_true};
 use stratum_log_service::ENTRY_BYTES_MAX;
+use stratum_types::NodeId;
 
 use super::start_with_log;
 use crate::{complaint, printed, start, stratum};
@@ -44,6 +45,18 @@ fn a_log_is_appended_to_sealed_followed_and_trimmed() {
     assert_eq!(printed(&cluster, &["log", "follow", "events", "--to-tail"]), "4\t\\xff\n");
     let too_early = complaint(&cluster, &["log", "follow", "events", "--from", "3"]);
     assert!(too_early.contains("now starts at 4"), "{too_early}");
+}
+
+#[test]
+fn a_log_is_followed_while_the_meta_store_is_down() {
+    let (mut cluster, shard) = start_with_log(8);
+    printed(&cluster, &["log", "append", "events", "a", "b"]);
+    printed(&cluster, &["log", "trim", "events", "1"]);
+    printed(&cluster, &["shard", "move", &shard.to_string(), "n4,n5,n6,n7,n8"]);
+    cluster.await_healthy().unwrap();
+    (1..=3).for_each(|node| cluster.kill(NodeId(node)));
+    let follow = ["log", "follow", "events", "--to-tail"];
+    assert!(comes_true(|| stratum(&cluster, &follow).output().unwrap().stdout == b"1\tb\n"));
 }
 
 #[test]

@@ -100,7 +100,7 @@ fn a_follower_goes_with_its_log_when_that_moves() {
     wait(log_at(&cluster, &[stayer]).trim(Position(1))).unwrap();
     let still_hosts = || {
         let address = format!("http://{}", cluster.node(leaver).table);
-        let name = pb::Name { log: NAME.into() };
+        let name = pb::Name { log: NAME.into(), ..Default::default() };
         let answer =
             wait(async { LogsClient::connect(address).await.unwrap().get_bounds(name).await });
         answer.err().is_none_or(|status| status.code() != tonic::Code::FailedPrecondition)

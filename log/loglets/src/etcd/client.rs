@@ -1,6 +1,7 @@
 //! Calls to one etcd cluster, through one of its members at a time.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -16,11 +17,16 @@ use tonic::{Request, Status};
 use tonic_prost::ProstCodec;
 
 use super::messages::{Keys, Txn, TxnReply, Watch, WatchReply};
+use super::metered::Metered;
 
 const TXN: &str = "/etcdserverpb.KV/Txn";
 const WATCH: &str = "/etcdserverpb.Watch/Watch";
 /// Longer than an election, with etcd's default settings.
-const CALL_TIME_MAX: Duration = Duration::from_secs(5);
+const CALL_TIME: Duration = Duration::from_secs(5);
+/// A call is given as long again while its link carries this much in that time, which polls alone
+/// do not. It may be large, or behind one that is, and asking again would only fill the link.
+const BUSY_BYTES_MIN: u64 = 128 << 10;
+const EXTENSIONS_MAX: u32 = 60;
 
 pub(super) struct Client {
     host: Host,
@@ -33,6 +39,8 @@ pub(super) struct Client {
 struct Link {
     member: String,
     grpc: Grpc<Channel>,
+    /// Both ways.
+    carried_bytes: Arc<AtomicU64>,
 }
 
 impl Client {
@@ -70,13 +78,26 @@ impl Client {
             grpc.ready().await.map_err(|error| Status::from_error(error.into()))?;
             grpc.unary(Request::new(txn), path, ProstCodec::default()).await
         };
-        let why = match self.host.timeout(CALL_TIME_MAX, calling).await {
-            Ok(Ok(reply)) => return Ok(reply.into_inner()),
-            Ok(Err(status)) => root_cause(&status),
-            Err(_) => "it does not answer".into(),
+        let why = tokio::select! {
+            biased;
+            answer = calling => match answer {
+                Ok(reply) => return Ok(reply.into_inner()),
+                Err(status) => root_cause(&status),
+            },
+            () = self.until_overdue(&link) => "it does not answer".into(),
         };
         self.link.lock().take_if(|current| Arc::ptr_eq(current, &link));
         Err(Unavailable(format!("etcd at {}: {why}", link.member)))
+    }
+
+    async fn until_overdue(&self, link: &Link) {
+        for _ in 0..=EXTENSIONS_MAX {
+            let before = link.carried_bytes.load(Relaxed);
+            self.host.sleep(CALL_TIME).await;
+            if link.carried_bytes.load(Relaxed) - before < BUSY_BYTES_MIN {
+                return;
+            }
+        }
     }
 
     fn link(&self) -> Arc<Link> {
@@ -87,13 +108,16 @@ impl Client {
         let mut made = self.links_made.lock();
         let member = self.members[*made % self.members.len()].clone();
         *made += 1;
-        let (host, address) = (self.host.clone(), member.clone());
+        let carried_bytes = Arc::<AtomicU64>::default();
+        let (host, address, bytes) = (self.host.clone(), member.clone(), carried_bytes.clone());
         let dial = tower::service_fn(move |_| {
-            let (host, address) = (host.clone(), address.clone());
-            async move { host.network().connect(&address).await.map(TokioIo::new) }
+            let (host, address, bytes) = (host.clone(), address.clone(), bytes.clone());
+            let metered = |stream| TokioIo::new(Metered { stream, bytes });
+            async move { host.network().connect(&address).await.map(metered) }
         });
         let channel = Endpoint::from_static("http://etcd").connect_with_connector_lazy(dial);
-        Link { member, grpc: Grpc::new(channel).max_decoding_message_size(usize::MAX) }
+        let grpc = Grpc::new(channel).max_decoding_message_size(usize::MAX);
+        Link { member, grpc, carried_bytes }
     }
 }
 

@@ -9,12 +9,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use stratum_host::{Host, Task};
+use stratum_host::{Host, Instant, Task};
 use stratum_log::{Condition, Loglet, Offset, Record, Unavailable};
 use stratum_net::Peers;
 use tokio::sync::{Notify, watch};
 
-use super::segment::{BATCH_BYTES, BATCH_RECORDS_MAX, Head, Segment};
+use super::segment::{BATCH_BYTES, BATCH_RECORDS_MAX, Claim, Head, Segment};
 
 /// A watch brings commits sooner. This finds seals and outages, and covers for a silent watch.
 const POLL_PAUSE: Duration = Duration::from_millis(200);
@@ -23,6 +23,10 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(2);
 /// About how long whoever sealed it is given to finish the job.
 const SEAL_GRACE: Duration = Duration::from_secs(1);
+/// A writer that has lost races for this long claims the next turn.
+const LOSING_TIME_MAX: Duration = Duration::from_millis(250);
+/// The others wait for a claim for this long and twice its writer's last attempt, up to `PATIENCE`.
+const CLAIM_WAIT_MIN: Duration = Duration::from_millis(250);
 const LOST: &str = "etcd has lost the segment, or part of it";
 
 struct Handle {
@@ -66,22 +70,43 @@ impl Shared {
 
     /// Returns once the batch has entered, or never will.
     async fn get_in(&self, writer: u64, batch: &[Record]) {
-        let mut at = *self.committed.borrow();
+        let (mut at, id, first_began) =
+            (*self.committed.borrow(), self.host.random(), self.host.now());
+        // The claim that stands, with when it may be passed; and the one to leave after a loss.
+        let (mut standing, mut claiming) = (None::<(Claim, Instant)>, None);
         while !self.is_halted() {
             let began = self.host.now();
-            let Ok(attempt) = self.segment.append(writer, at, batch).await else {
+            let passing = standing.filter(|(_, due)| *due <= began).map(|(claim, _)| claim);
+            let Ok(attempt) = self.segment.append(writer, at, batch, passing, claiming).await
+            else {
                 self.host.sleep(self.host.jitter(RETRY_PAUSE)).await;
                 continue;
             };
-            self.learn(at, attempt.head);
+            let (now, tail) = (self.host.now(), self.learn(at, attempt.head));
             if attempt.has_entered {
                 if attempt.was_knocked {
                     // A winner hears first, and so would win every time.
-                    self.host.sleep(self.host.jitter(2 * (self.host.now() - began))).await;
+                    self.host.sleep(self.host.jitter(2 * (now - began))).await;
                 }
                 return;
             }
-            at = *self.committed.borrow();
+            if now - first_began > LOSING_TIME_MAX {
+                let wait = PATIENCE.min(CLAIM_WAIT_MIN + 2 * (now - began));
+                claiming = Some(Claim { id, wait_ms: wait.as_millis() as u64 });
+            }
+            if standing.map(|(claim, _)| claim) != attempt.claim {
+                let due = |claim: Claim| if claim.id == id { now } else { now + claim.wait() };
+                standing = attempt.claim.map(|claim| (claim, due(claim)));
+            }
+            if let Some((_, due)) = standing.filter(|(_, due)| *due > now) {
+                let mut committed = self.committed.subscribe();
+                let ended = committed.wait_for(|known| Some(*known) > tail);
+                drop(self.host.timeout(due - now, ended).await);
+            }
+            // While the tail was still `at`, an earlier attempt may yet have entered there.
+            if tail != Some(at) {
+                at = *self.committed.borrow();
+            }
         }
     }
 
@@ -195,7 +220,7 @@ impl Loglet for Handle {
         range: Range<Offset>,
         bytes_max: usize,
     ) -> Result<Vec<Record>, Unavailable> {
-        let mut records = self.shared.segment.read(range).await?;
+        let mut records = self.shared.segment.read(range, bytes_max).await?;
         records.truncate(count_within(records.iter(), bytes_max).max(1));
         Ok(records)
     }

@@ -19,6 +19,8 @@ pub struct Compare {
     target: i32,
     #[prost(bytes = "bytes", tag = "3")]
     key: Bytes,
+    #[prost(int64, optional, tag = "4")]
+    version: Option<i64>,
     #[prost(bytes = "bytes", optional, tag = "7")]
     value: Option<Bytes>,
 }
@@ -110,11 +112,16 @@ impl Txn {
 }
 
 impl Compare {
+    const VERSION: i32 = 0;
     const VALUE: i32 = 3;
 
     /// It does not hold of a key that is missing.
     pub fn equals(key: Bytes, value: Bytes) -> Self {
-        Self { target: Self::VALUE, key, value: Some(value) }
+        Self { target: Self::VALUE, key, version: None, value: Some(value) }
+    }
+
+    pub fn is_missing(key: Bytes) -> Self {
+        Self { target: Self::VERSION, key, version: Some(0), value: None }
     }
 }
 

@@ -8,6 +8,7 @@
 //! batch/END    a run of records, named for the offset after its last
 //! writer/ID    where one handle's last batch ended, which settles an append that got no answer
 //! knock        left by a writer that lost the race for the tail, so that the winner gives way
+//! claim        left by a writer that has gone on losing; the others wait for it, for a while
 //! ```
 //!
 //! Every step is one etcd transaction, so there is no protocol here: [`segment`] has the steps,
@@ -16,6 +17,7 @@
 mod client;
 mod handle;
 mod messages;
+mod metered;
 mod segment;
 pub mod testing;
 

@@ -2,8 +2,11 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use stratum_log::{Offset, PAYLOAD_BYTES_MAX, Record, Unavailable};
 use stratum_types::wire;
 
@@ -15,13 +18,15 @@ pub(super) const BATCH_RECORDS_MAX: usize = 256;
 pub(super) const BATCH_BYTES: usize = 256 << 10;
 /// The largest batch, with room for its keys.
 const REQUEST_BYTES_MAX: usize = PAYLOAD_BYTES_MAX + 2 * BATCH_BYTES;
-const BATCHES_PER_READ_MAX: i64 = 16;
+const BATCHES_PER_READ_MAX: usize = 16;
 
 const YES: Bytes = Bytes::from_static(b"yes");
 
 pub(super) struct Segment {
     client: Arc<Client>,
     folder: Bytes,
+    /// The largest of the last read. etcd limits an answer by its keys, and not by its bytes.
+    batch_bytes: AtomicUsize,
 }
 
 /// A segment at one instant.
@@ -39,11 +44,28 @@ pub(super) struct Attempt {
     pub has_entered: bool,
     /// Another writer has been trying to.
     pub was_knocked: bool,
+    /// The one that stands now.
+    pub claim: Option<Claim>,
+}
+
+/// Keeps other writers from the tail, so that one whose news of it is always late gets a turn.
+/// It serves only fairness: any writer may pass it, and the next batch to enter ends it.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Claim {
+    pub id: u64,
+    pub wait_ms: u64,
+}
+
+impl Claim {
+    /// How long others should wait, before they take its writer for dead.
+    pub fn wait(&self) -> Duration {
+        Duration::from_millis(self.wait_ms)
+    }
 }
 
 impl Segment {
     pub fn new(client: Arc<Client>, folder: Bytes) -> Self {
-        Self { client, folder }
+        Self { client, folder, batch_bytes: BATCH_BYTES.into() }
     }
 
     /// Sends a request as large as any batch, in a branch that is not taken.
@@ -71,41 +93,66 @@ impl Segment {
         Ok(self.look_around(Vec::new(), vec![seal]).await?.0)
     }
 
-    /// Adds `records` if the segment is open and its tail is `at`. Until a writer has an answer it
-    /// must try the same again, and nothing else.
+    /// Adds `records` if the segment is open, its tail is `at`, and the claim that stands is
+    /// `passing`. Otherwise it leaves `claiming`, if none stands. Until a writer is answered with
+    /// another tail it must try the same records at the same place, and nothing else.
     pub async fn append(
         &self,
         writer: u64,
         at: Offset,
         records: &[Record],
+        passing: Option<Claim>,
+        claiming: Option<Claim>,
     ) -> Result<Attempt, Unavailable> {
         let (end, knock) = (at + records.len() as u64, self.key("knock"));
         let receipt = self.key(&format!("writer/{writer:016x}"));
+        let claim = self.key("claim");
+        let claim_is = |wanted: Option<Claim>| match wanted {
+            Some(wanted) => Compare::equals(claim.clone(), wire::encode(&wanted)),
+            None => Compare::is_missing(claim.clone()),
+        };
+        let leave_claim = claiming.map(|own| {
+            let put = Step::put(claim.clone(), wire::encode(&own));
+            Step::nested(Txn { conditions: vec![claim_is(None)], ..Txn::of([put]) })
+        });
         let race = Txn {
-            conditions: vec![Compare::equals(self.key("tail"), wire::encode(&at))],
+            conditions: vec![
+                Compare::equals(self.key("tail"), wire::encode(&at)),
+                claim_is(passing),
+            ],
             then: vec![
                 Step::put(self.batch_key(end), wire::encode(&(at, records))),
                 Step::put(self.key("tail"), wire::encode(&end)),
                 Step::put(receipt.clone(), wire::encode(&end)),
                 Step::delete(Keys::only(knock.clone())),
+                Step::delete(Keys::only(claim.clone())),
             ],
-            otherwise: vec![Step::put(knock.clone(), YES)],
+            otherwise: [Step::put(knock.clone(), YES)].into_iter().chain(leave_claim).collect(),
         };
         let conditions = vec![Compare::equals(self.key("open"), YES)];
         let step = Step::nested(Txn { conditions, ..Txn::of([Step::nested(race)]) });
-        let steps = vec![step, Step::get(Keys::only(receipt))];
+        let steps = vec![step, Step::get(Keys::only(receipt)), Step::get(Keys::only(claim))];
         let (head, found) = self.look_around(vec![knock], steps).await?;
         let has_entered = found[1] == Some(wire::encode(&end));
-        Ok(Attempt { head, has_entered, was_knocked: found[0].is_some() })
+        let claim = found[2].as_deref().map(wire::decode_message).transpose().map_err(foreign)?;
+        Ok(Attempt { head, has_entered, was_knocked: found[0].is_some(), claim })
     }
 
-    /// Some records from the start of `range`, which must be committed.
-    pub async fn read(&self, range: Range<Offset>) -> Result<Vec<Record>, Unavailable> {
+    /// Some records from the start of `range`, which must be committed. They come to about
+    /// `bytes_wanted`, if batches are as large as they were last time.
+    pub async fn read(
+        &self,
+        range: Range<Offset>,
+        bytes_wanted: usize,
+    ) -> Result<Vec<Record>, Unavailable> {
         // etcd counts all keys up to the end, whatever the limit, so the end is kept near.
         let until = self.batch_key(range.start + BATCH_RECORDS_MAX as u64 + 1);
-        let keys =
-            Keys { key: self.batch_key(range.start + 1), until, limit: BATCHES_PER_READ_MAX };
-        let found = self.client.transact(Txn::of([Step::get(keys)])).await?.into_values().flatten();
+        let batches = bytes_wanted.div_ceil(self.batch_bytes.load(Relaxed));
+        let limit = batches.clamp(1, BATCHES_PER_READ_MAX) as i64;
+        let keys = Keys { key: self.batch_key(range.start + 1), until, limit };
+        let reply = self.client.transact(Txn::of([Step::get(keys)])).await?;
+        let found = Vec::from_iter(reply.into_values().flatten());
+        self.batch_bytes.store(found.iter().map(Bytes::len).fold(1, usize::max), Relaxed);
         let (mut records, mut next) = (Vec::new(), range.start);
         for value in found {
             let (first, batch): (Offset, Vec<Record>) = wire::decode(&value).map_err(foreign)?;

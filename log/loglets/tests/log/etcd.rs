@@ -12,12 +12,15 @@ use stratum_log::{
     Chain, Change, Condition, Loglet, LogletConfig, LogletProvider, MemoryMetaStore, MetaStore,
     Offset, PAYLOAD_BYTES_MAX, Record, Unavailable, Version, VirtualLog, chain_key,
 };
+use stratum_loglets::etcd::SCHEME;
 use stratum_loglets::etcd::testing::ScratchEtcd;
 use stratum_loglets::storage::Storage;
 use stratum_loglets::{Loglets, local};
 use stratum_net::{Identity, Peers};
 use stratum_types::{BootId, Incarnation, NodeId, Position};
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 
 use crate::cluster::{LOG, ms, records, segment};
@@ -67,6 +70,38 @@ impl Real {
 async fn plan(loglets: &Loglets, kind: &str) -> Result<LogletConfig, Unavailable> {
     let change = Change { kind: Some(kind.into()), ..Change::default() };
     loglets.plan(LOG, &local::founding(NodeId(1)), &change, None).await
+}
+
+impl Real {
+    /// A handle whose link takes `pause` over every 32 KiB or less that etcd sends.
+    async fn slow_handle(&self, pause: Duration) -> Arc<dyn Loglet> {
+        let (address, etcd) = (unused_address(), self.config.kind[SCHEME.len()..].to_owned());
+        let listener = TcpListener::bind(&address).await.unwrap();
+        let carry = move |mut caller: TcpStream, etcd: String| async move {
+            let mut etcd = TcpStream::connect(etcd).await?;
+            let ((mut requests, mut to_caller), (mut replies, mut to_etcd)) =
+                (caller.split(), etcd.split());
+            let replying = async {
+                let mut piece = vec![0; 32 << 10];
+                while let bytes @ 1.. = replies.read(&mut piece).await? {
+                    tokio::time::sleep(pause).await;
+                    to_caller.write_all(&piece[..bytes]).await?;
+                }
+                Ok(0)
+            };
+            tokio::select! {
+                ended = tokio::io::copy(&mut requests, &mut to_etcd) => ended,
+                ended = replying => ended,
+            }
+        };
+        tokio::spawn(async move {
+            while let Ok((caller, _)) = listener.accept().await {
+                tokio::spawn(carry(caller, etcd.clone()));
+            }
+        });
+        let config = LogletConfig { kind: format!("{SCHEME}{address}"), ..self.config.clone() };
+        Arc::new(Patient(self.loglets.open(segment(0), &config).unwrap()))
+    }
 }
 
 impl World for Real {
@@ -175,6 +210,49 @@ fn a_writer_that_never_rests_does_not_shut_out_another() {
         let mut committed = other.committed();
         let end = *subject.world.soon(committed.wait_for(|it| it.0 % 2 == 1)).await.unwrap();
         assert!(end < Offset(1_000_000));
+    });
+}
+
+#[test]
+fn a_distant_writer_gets_its_turn_among_near_ones_and_all_enter_once() {
+    on_real_etcd(async |Subject { world, handles }| {
+        let far = world.slow_handle(ms(200)).await;
+        let write_on = async |writer| {
+            let near = world.handle();
+            for number in 0.. {
+                let known = *near.committed().borrow();
+                near.append(records(writer, 2 * number..2 * number + 2));
+                near.committed().wait_for(|it| *it > known).await.unwrap();
+            }
+        };
+        // The near ones' batches have an even number of records, so each of these is seen to enter.
+        let write_far = async {
+            let mut committed = handles[0].committed();
+            committed.wait_for(|it| it.0 > 20).await.unwrap();
+            for number in 0..3 {
+                far.append(records(0, number..number + 1));
+                committed.wait_for(|it| it.0 % 2 != number % 2).await.unwrap();
+            }
+        };
+        tokio::select! {
+            _ = futures::future::join_all((1..5).map(write_on)) => unreachable!(),
+            () = world.soon(write_far) => {}
+        }
+        let end = handles[0].seal().await.unwrap();
+        assert_prefixes(&read_in_bulk(&*handles[0], end).await);
+    });
+}
+
+#[test]
+fn a_batch_that_takes_longer_to_arrive_than_a_call_may_be_silent_is_read() {
+    on_real_etcd(async |subject| {
+        let mut large = records(0, 0..1);
+        large[0].payload = vec![1; 4 << 20].into();
+        subject.handles[0].append(large.clone());
+        subject.until_committed(1).await;
+        // It takes over 6 s.
+        let slow = subject.world.slow_handle(ms(50)).await;
+        assert!(slow.read(Offset::ZERO..Offset(1), 1).await == Ok(large));
     });
 }
 

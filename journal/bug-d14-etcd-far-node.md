@@ -1,0 +1,23 @@
+# D14: a log on etcd starved a distant node
+
+## How it showed
+`etcd_log_starves_far_node`. A node 60 ms further from etcd than the others had no write answered while they wrote.
+
+## Cause
+An append enters only if the tail is still what its node last heard. Winners gave way for two of their own round trips, which are shorter
+than the far node's.
+
+## Fix
+A writer that has lost for 250 ms leaves a `claim` in etcd, in the same transaction. While one stands, the others' appends fail and wait, so its
+next try enters, and that ends the claim. If its writer has died, the others pass it after the time that it names, 2 s at most.
+
+An append can now fail with the tail unmoved. A late copy of it might still enter there, so the writer keeps to that place until an answer shows
+another tail.
+
+## Tests
+`a_distant_writer_gets_its_turn_among_near_ones_and_all_enter_once`, seen to fail with no claims made. In the script the far node's slowest write
+now takes 0.6 s. A claim whose writer dies has no test.
+
+## Cost
+Each turn of a far node holds the others up for one of its round trips. A segment has one more key, which e51ed8b ignores, so a far node may
+still starve until all are upgraded.

@@ -5,17 +5,19 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
+use futures::future::{BoxFuture, Fuse};
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt};
+use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use stratum_access::{Account, Charge};
-use stratum_log::VirtualLog;
+use stratum_host::Host;
+use stratum_log::{AppendError, VirtualLog};
 use stratum_types::Position;
 use tokio::sync::Notify;
 use tonic::Status;
 
-use super::AdmitToDisk;
 use super::congestion::{InFlight, SharedWindow};
+use super::{AdmitToDisk, outage};
 use crate::pb::outcome;
 use crate::{AppendRequest, BATCH_ENTRIES_MAX, failure, pb};
 
@@ -32,6 +34,7 @@ const LONE_BYTES_MAX: usize = 4 << 10;
 type Requests = BoxStream<'static, Result<AppendRequest, Status>>;
 
 pub(super) fn outcomes(
+    host: Host,
     log: VirtualLog,
     admit_to_disk: AdmitToDisk,
     congestion: Arc<SharedWindow>,
@@ -39,8 +42,18 @@ pub(super) fn outcomes(
     account: &Account,
 ) -> impl Stream<Item = Result<pb::Outcomes, Status>> + use<> {
     let ((window, waiting, ending), charge) = (Default::default(), account.hold(0));
-    let appending =
-        Appending { log, admit_to_disk, congestion, requests, waiting, ending, window, charge };
+    let outage = outage::until_lasting(host, log.clone()).boxed().fuse();
+    let appending = Appending {
+        log,
+        outage,
+        admit_to_disk,
+        congestion,
+        requests,
+        waiting,
+        ending,
+        window,
+        charge,
+    };
     stream::try_unfold(appending, async |mut appending| {
         Ok(appending.next().await?.map(|outcomes| (outcomes, appending)))
     })
@@ -48,6 +61,7 @@ pub(super) fn outcomes(
 
 struct Appending {
     log: VirtualLog,
+    outage: Fuse<BoxFuture<'static, Status>>,
     admit_to_disk: AdmitToDisk,
     congestion: Arc<SharedWindow>,
     requests: Requests,
@@ -81,11 +95,19 @@ impl Appending {
                 && self.charge.allows(unanswered_bytes + 1);
             tokio::select! {
                 biased;
+                why = &mut self.outage => self.give_up(why),
                 () = self.window.oldest_decided.notified() => {}
                 () = opened, if !self.waiting.is_empty() => {}
                 request = self.requests.next(), if may_read => self.receive(request),
             }
         }
+    }
+
+    /// What is under way cannot be taken back, and may commit once the outage is over.
+    fn give_up(&mut self, why: Status) {
+        self.waiting.clear();
+        self.window.decide_all_as_unknown();
+        self.ending.get_or_insert(Err(why));
     }
 
     fn receive(&mut self, request: Option<Result<AppendRequest, Status>>) {
@@ -162,10 +184,17 @@ impl Window {
 
     fn decide(&self, number: u64, outcome: Result<Position, pb::Failure>) {
         let mut slots = self.slots.lock();
-        let index = (number - slots.oldest) as usize;
-        slots.queue[index].1 = Some(outcome);
+        // Its outcome may have been given as unknown.
+        let Some(index) = number.checked_sub(slots.oldest) else { return };
+        slots.queue[index as usize].1 = Some(outcome);
         if index == 0 {
             self.oldest_decided.notify_one();
+        }
+    }
+
+    fn decide_all_as_unknown(&self) {
+        for (_, outcome) in &mut self.slots.lock().queue {
+            outcome.get_or_insert_with(|| Err(AppendError::OutcomeUnknown.into()));
         }
     }
 

@@ -14,6 +14,7 @@ use stratum_types::Position;
 use tokio::sync::Semaphore;
 use tonic::Status;
 
+use super::outage;
 use crate::{BATCH_BYTES_MAX, pb};
 
 /// How many reads a node does at once for which no room could be reserved.
@@ -39,7 +40,12 @@ impl Follower {
             if first >= until {
                 return Ok(None);
             }
-            let read = follower.read(first).await;
+            let outage = outage::until_lasting(follower.host.clone(), follower.log.clone());
+            let read = tokio::select! {
+                biased;
+                read = follower.read(first) => read,
+                why = outage => return Err(why),
+            };
             let mut entries = read.map_err(|trimmed| Status::out_of_range(trimmed.to_string()))?;
             entries.truncate((until - first).try_into().unwrap_or(usize::MAX));
             let next = first + entries.len() as u64;

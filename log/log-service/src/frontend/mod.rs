@@ -4,6 +4,7 @@ mod append;
 mod congestion;
 mod follow;
 mod node;
+mod outage;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -85,11 +86,17 @@ impl Logs for Frontend {
         let (permit, first) = (permit_of(&request), later.try_next().await?.unwrap_or_default());
         check(permit, Right::Write, &first.log)?;
         let log = self.open(&first.log).await?;
+        // A first message with entries gets their refusals, which say more than a failed call does.
+        if let Some(why) = log.outage().filter(|_| first.entries.is_empty()) {
+            return Err(Status::unavailable(why.0));
+        }
         let requests = stream::iter([Ok(first)]).chain(later).boxed();
         let gone = || Status::unavailable("the log has just left this node; locate it again");
         let (id, admit_to_disk) = (log.id(), self.node.disk_admission(log.id()).ok_or_else(gone)?);
-        let window = self.windows.of(&self.node.host().for_clients(), &log);
-        let outcomes = append::outcomes(log, admit_to_disk, window, requests, permit.account());
+        let host = self.node.host().for_clients();
+        let window = self.windows.of(&host, &log);
+        let outcomes =
+            append::outcomes(host, log, admit_to_disk, window, requests, permit.account());
         Ok(self.while_hosted(id, outcomes))
     }
 

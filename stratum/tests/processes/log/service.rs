@@ -109,3 +109,35 @@ fn a_follower_goes_with_its_log_when_that_moves() {
     append_numbered(log_at(&cluster, &[leaver]), 1..2);
     assert_eq!(wait(follower.next()), Ok(Some((Position(1), vec![entry(1)]))));
 }
+
+async fn ending_of<T>(mut stream: tonic::Streaming<T>) -> Status {
+    loop {
+        match stream.message().await {
+            Ok(message) => assert!(message.is_some(), "it ended with no error"),
+            Err(ending) => return ending,
+        }
+    }
+}
+
+/// To that node, its peers' being paused is the same as being cut off from them.
+#[test]
+fn a_node_that_stays_cut_off_lets_its_clients_go() {
+    let (cluster, _) = start_with_log(3);
+    wait(async {
+        let address = format!("http://{}", cluster.node(N1).table);
+        let mut stub = LogsClient::connect(address).await.unwrap();
+        let with = |entries| AppendRequest { log: NAME.into(), entries };
+        let (requests, sent) = futures::channel::mpsc::unbounded();
+        requests.unbounded_send(with(vec![])).unwrap();
+        let answers = stub.append(sent).await.unwrap().into_inner();
+        let everything = pb::FollowRequest { log: NAME.into(), from: 0, until: None };
+        let entries = stub.follow(everything).await.unwrap().into_inner();
+
+        [2, 3].into_iter().for_each(|node| cluster.pause(NodeId(node)));
+        requests.unbounded_send(with(vec![entry(0)])).unwrap();
+        assert_eq!(ending_of(answers).await.code(), tonic::Code::Unavailable);
+        assert_eq!(ending_of(entries).await.code(), tonic::Code::Unavailable);
+        let another = stub.append(stream::iter([with(vec![])])).await;
+        assert_eq!(another.unwrap_err().code(), tonic::Code::Unavailable);
+    });
+}

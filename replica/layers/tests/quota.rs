@@ -1,13 +1,14 @@
 //! Disks that fill: what is refused, in which order, and what goes on.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stratum_host::sim::Sim;
 use stratum_layers::batching::Batching;
-use stratum_layers::quota::Quota;
-use stratum_layers::sessions::{SessionId, Sessions, WriteId};
+use stratum_layers::quota::{DiskPressure, Quota};
+use stratum_layers::sessions::{self, SessionId, Sessions, WriteId};
 use stratum_layers::split::{Fork, Split};
 use stratum_layers::time::Time;
 use stratum_services::reclaim::Reclaim;
@@ -17,7 +18,8 @@ use stratum_stack::FailureKind::{DiskFull, Moved, Overloaded};
 use stratum_stack::Priority::{Cleanup, Coordination, Data};
 use stratum_stack::testing::TestShard;
 use stratum_stack::{
-    Abort, Database, DatasetId, Failure, Parts, Place, Position, Priority, Slice, Stack, Txn,
+    Abort, Applied, Context, Database, DatasetId, Entry, Failure, Fault, Layer, LayerTxn, Parts,
+    Place, Position, Priority, Roles, Service, Slice, Stack, Txn,
 };
 use stratum_types::{LogId, NodeId};
 
@@ -142,6 +144,51 @@ fn a_retry_gets_its_first_answer_from_full_disks_and_a_refusal_is_not_kept() {
     });
 }
 
+#[test]
+fn answers_that_are_never_settled_do_not_use_up_the_reserve() {
+    let settings = sessions::Settings { items_max_when_full: 3000, ..Default::default() };
+    let stack = move |parts| {
+        let below = Stack::over(parts).layer(DiskPressure::new).layer(Time::new);
+        below.layer(Batching::new).layer(Sessions::with(settings)).layer(Quota::new).serve(Blobs)
+    };
+    let sim = Sim::new(1);
+    sim.run(async {
+        let mut shard = TestShard::start(&sim, 2, stack).await;
+        (1..=2).for_each(|node| shard.machine(node).set_disk_size(DISK_BYTES));
+        shard.measure_disks();
+        for key in 0.. {
+            if send(&shard, 1, blob(Data, key)).await.is_err_and(|it| it.kind == DiskFull) {
+                break;
+            }
+            (1..=2).for_each(|node| shard.store(node).flush().unwrap());
+            sim.sleep(SECOND / 10).await;
+        }
+        let open = |client| SessionId::issue_to(client, &sim.host(), b"secret", DatasetId(0));
+        let delete = async |shard: &TestShard, node, session, request, settled_below| {
+            let blobs = shard.database::<Blobs>(node);
+            let sent = blobs.propose(&Put(Cleanup, u64::MAX, Vec::new()));
+            sent.with(WriteId { session, request, settled_below }).await.map_err(|it| it.kind)
+        };
+        let lazy = open("lazy");
+        let first = delete(&shard, 1, lazy, 1, 0).await;
+        for request in 2..3000 {
+            assert!(delete(&shard, 1, lazy, request, 0).await.is_ok());
+        }
+        // A replica that counts them afresh, from rows and pages, must come to the same number.
+        shard.contents(2).await;
+        shard.store(2).flush().unwrap();
+        shard.restart(2).await;
+        assert_eq!(delete(&shard, 1, lazy, 3000, 0).await, Err(DiskFull));
+        assert_eq!(delete(&shard, 1, open("lazy"), 1, 0).await, Err(DiskFull));
+        assert_eq!(delete(&shard, 1, lazy, 1, 0).await, first);
+        assert!(delete(&shard, 1, open("another"), 1, 0).await.is_ok());
+        assert!(delete(&shard, 1, lazy, 3000, 3).await.is_ok());
+        assert!(delete(&shard, 1, lazy, 3001, 3).await.is_ok());
+        assert_eq!(delete(&shard, 1, lazy, 3002, 3).await, Err(DiskFull));
+        shard.assert_same_contents(1, 2).await;
+    });
+}
+
 /// A command is just the hash that it is for.
 struct Sharded;
 
@@ -249,6 +296,42 @@ fn a_snapshot_is_fetched_only_once_it_fits_and_the_old_store_goes_if_only_one_do
     });
 }
 
+/// Finds its replica's state unfit to be copied.
+struct Doubter;
+
+impl Layer for Doubter {
+    const NAME: &'static str = "doubter";
+    type Header = ();
+
+    fn apply(&self, txn: &mut LayerTxn, (): (), rest: Entry) -> Applied {
+        rest.apply(txn)
+    }
+
+    fn roles(roles: &mut Roles<Self>) {
+        roles.examines(|_| async { Err("a test says so".to_owned()) });
+    }
+}
+
+#[test]
+fn a_store_is_not_emptied_for_a_snapshot_that_its_donor_finds_unsound() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let doubting = |parts| stack(parts).layer(|_| Doubter);
+        let mut shard = TestShard::start(&sim, 5, doubting).await;
+        shard.machine(5).set_disk_size(DISK_BYTES);
+        shard.measure_disks();
+        for key in 0..200 {
+            send(&shard, 1, blob(Data, key)).await.unwrap();
+        }
+        sim.sleep(15 * SECOND).await;
+        let size = shard.store(5).size();
+        shard.database::<Blobs>(5).report(Fault::Damaged("one bad read".into()));
+        sim.sleep(30 * SECOND).await;
+        assert!(sim.marked("snapshot.transfer_failed") > 0 && shard.store(5).size() >= size);
+        assert_eq!(sim.marked("snapshot.chunk_received"), 0, "there is room for only one store");
+    });
+}
+
 #[test]
 fn a_full_disk_refuses_nothing_while_others_are_merely_late() {
     with_small_disks(&[5], async |sim, shard| {
@@ -283,5 +366,55 @@ fn no_more_of_the_log_is_kept_for_a_slow_replica_than_the_disks_have_room_left()
         }
         shard.heal();
         assert_eq!(shard.contents(5).await, shard.contents(1).await);
+    });
+}
+
+#[test]
+fn a_little_of_the_log_is_kept_for_a_slow_replica_though_the_disks_are_in_their_reserve() {
+    with_small_disks(&[1, 2, 3, 4, 5], async |sim, shard| {
+        fill(sim, &shard, Data, 0).await;
+        sim.sleep(5 * SECOND).await;
+        fill(sim, &shard, Data, 10_000).await;
+        for key in 20_000..20_005 {
+            sim.sleep(SECOND).await;
+            send(&shard, 1, blob(Coordination, key)).await.unwrap();
+        }
+        sim.sleep(5 * SECOND).await;
+        assert_eq!(send(&shard, 1, blob(Data, 0)).await.unwrap_err().kind, DiskFull);
+        let needed = shard.log.tail();
+        shard.log.set_cut_off(NodeId(5), true);
+        for _ in 0..8 {
+            send(&shard, 1, Put(Coordination, u64::MAX, vec![1])).await.unwrap();
+            sim.sleep(SECOND / 2).await;
+        }
+        assert!(shard.log.trimmed() <= needed);
+    });
+}
+
+/// Holds the log from its start, as a backup does until its next round.
+struct Archiver(Context<Self>);
+
+impl Service for Archiver {
+    const NAME: &'static str = "archiver";
+
+    async fn run(self: Arc<Self>) {
+        let _pin = self.0.pin(Position::ZERO);
+        std::future::pending().await
+    }
+}
+
+#[test]
+fn short_disks_do_not_cost_a_backup_its_part_of_the_log() {
+    let sim = Sim::new(1);
+    sim.run(async {
+        let mut shard = TestShard::start(&sim, 5, |parts| stack(parts).service(Archiver)).await;
+        (1..=5).for_each(|node| shard.machine(node).set_disk_size(DISK_BYTES));
+        shard.measure_disks();
+        sim.sleep(SECOND).await;
+        for _ in 0..600 {
+            send(&shard, 1, blob(Data, 0)).await.unwrap();
+            sim.sleep(SECOND / 100).await;
+        }
+        assert_eq!(shard.log.trimmed(), Position::ZERO);
     });
 }

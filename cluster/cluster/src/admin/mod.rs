@@ -13,6 +13,7 @@ mod recovery;
 mod room;
 mod skipping;
 mod status;
+mod strays;
 mod switching;
 mod verification;
 
@@ -55,7 +56,9 @@ impl Node {
             self.speak_for_group(),
             self.serve_presence(),
             self.serve_fitness(),
+            self.serve_wall_clock(),
             self.serve_inspections(),
+            self.serve_store_lists(),
         ]
     }
 

@@ -9,7 +9,8 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use prost::Message;
 use stratum_access::Permit;
 use stratum_frontend::{
-    Requests, count_fields, encode_protobuf, permit_of, requests_of, send_replies, send_reply,
+    Lasting, Requests, admit_lasting, count_fields, encode_protobuf, permit_of, requests_of,
+    send_replies, send_reply,
 };
 use stratum_stack::Replica;
 use tonic::service::Routes;
@@ -42,6 +43,9 @@ async fn dispatch(State(frontend): State<Arc<Frontend>>, request: Request) -> Re
     let uri = request.uri().clone();
     let wants_leader = request.headers().get("hasleader").is_some_and(|it| it == "true");
     let request = tonic::Request::from_http(request);
+    if let Some(Err(refusal)) = lasting(uri.path()).map(|kind| admit_lasting(&request, kind)) {
+        return refusal.into_http();
+    }
     let (permit, requests) =
         (&permit_of(&request).clone(), requests_of(&request, MESSAGE_BYTES_MAX));
     drop(request);
@@ -83,6 +87,14 @@ async fn dispatch(State(frontend): State<Arc<Frontend>>, request: Request) -> Re
         path => Err(Status::unimplemented(format!("{path} is not served here; see docs/kv.md"))),
     }
     .unwrap_or_else(Status::into_http)
+}
+
+fn lasting(path: &str) -> Option<Lasting> {
+    match path.rsplit_once('/')?.1 {
+        "Watch" | "Lock" | "Campaign" | "Observe" => Some(Lasting::Wait),
+        "LeaseKeepAlive" => Some(Lasting::Renewal),
+        _ => None,
+    }
 }
 
 struct Call<'a> {
@@ -200,4 +212,39 @@ fn ended_if_leaving<T: Send + 'static>(replica: Replica, responses: Streaming<T>
     let leaving = stream::once(async move { (replica.until_leaving().await, stopped).1 });
     let ending = responses.map(Some).chain(stream::iter([None]));
     stream::select(ending, leaving.map(Some)).scan((), |(), next| future::ready(next)).boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pb::request_op::Request::Txn;
+
+    fn items(txn: &pb::TxnRequest) -> usize {
+        let within =
+            |op: &pb::RequestOp| if let Some(Txn(it)) = &op.request { items(it) } else { 0 };
+        txn.compare.len()
+            + txn.success.iter().chain(&txn.failure).map(|op| 1 + within(op)).sum::<usize>()
+    }
+
+    #[test]
+    fn no_damaged_transaction_decodes_to_more_than_was_counted() {
+        let mut txn = pb::TxnRequest::default();
+        for _ in 0..4 {
+            let success = vec![pb::RequestOp { request: Some(Txn(txn)) }];
+            let (compare, failure) = (vec![Default::default(); 8], vec![Default::default(); 8]);
+            txn = pb::TxnRequest { compare, success, failure };
+        }
+        let (sound, sim) = (txn.encode_to_vec(), stratum_host::sim::Sim::new(0));
+        for _ in 0..200_000 {
+            let mut message = sound.clone();
+            for _ in 0..=sim.below(3) {
+                message[sim.below(sound.len() as u64) as usize] = sim.below(256) as u8;
+            }
+            if let Ok(counted) = count_fields(&message, TXN_FIELDS, FIELDS_MAX) {
+                let mut decoded = pb::TxnRequest::default();
+                let _what_it_has_built_counts = decoded.merge(&message[..]);
+                assert!(items(&decoded) <= counted, "{message:?}");
+            }
+        }
+    }
 }

@@ -140,6 +140,7 @@ impl Appending {
     fn append(&self, entry: Bytes, flight: Arc<InFlight>) {
         let (window, number) = (self.window.clone(), self.window.admit(weight(&entry)));
         let admitted = failure::check_size(&entry).and_then(|()| {
+            self.log.check_room().map_err(AppendError::from)?;
             (self.admit_to_disk)(entry.len() + ENTRY_OVERHEAD_BYTES).map_err(pb::Failure::from)
         });
         match admitted {

@@ -1,5 +1,6 @@
 //! Calls and watches. Node 6 is not a member.
 
+use futures::future::join_all;
 use stratum_log::{MetaStore, Swap, Version, Versioned};
 use stratum_meta::REGISTER_BYTES_MAX;
 
@@ -93,5 +94,46 @@ fn a_thousand_nodes_follow_a_register_through_a_failover() {
         let all_see = || watches.iter().all(|watch| watch.borrow().value == "v");
         let lag = cluster.until("all see it", all_see).await;
         assert!(lag < millis(100), "{lag:?}");
+    });
+}
+
+#[test]
+fn a_watch_shows_nothing_older_than_the_restart_of_all() {
+    for_seeds(0..20, 6, async |cluster| {
+        cluster.found(5).await;
+        for _ in 0..50 {
+            cluster.put(1, "k", "v").await.unwrap();
+        }
+        (1..=6).for_each(|node| cluster.machine(node).lose_power());
+        let mut watches = Vec::new();
+        for node in 1..=6 {
+            cluster.machine(node).set_disk_latency(millis(1)..millis(20));
+            cluster.boot(node).await;
+            watches.push(cluster.meta(node).watch_prefix("k"));
+        }
+        for first in join_all(watches.iter_mut().map(|watch| watch.changed())).await {
+            assert_eq!(first["k"].version, Version(50));
+        }
+    });
+}
+
+#[test]
+fn registers_that_do_not_fit_in_one_message_are_heard_all_at_once() {
+    for_seeds(0..1, 4, async |cluster| {
+        cluster.found(1).await;
+        let value = bytes::Bytes::from(vec![0; 1_000_000]);
+        for key in (0..70).rev() {
+            cluster.put(1, &format!("k{key}"), value.clone()).await.unwrap();
+        }
+        cluster.meta(3).prefer_relays(crate::cluster::ids([2]));
+        let watches = [2, 3].map(|node| cluster.meta(node).watch_prefix("k"));
+        for mut watch in watches {
+            let first = cluster.sim.host().timeout(millis(20_000), watch.changed()).await;
+            assert_eq!(first.unwrap().len(), 70);
+        }
+        assert_eq!(cluster.on(4, async |meta| meta.list("k").await).await.unwrap().len(), 70);
+        cluster.boot(4).await;
+        cluster.on(4, async |meta| meta.catch_up("k").await).await.unwrap();
+        assert_eq!(cluster.meta(4).watch_prefix("k").take().len(), 70);
     });
 }

@@ -16,7 +16,7 @@ another tail.
 
 ## Tests
 `a_distant_writer_gets_its_turn_among_near_ones_and_all_enter_once`, seen to fail with no claims made. In the script the far node's slowest write
-now takes 0.6 s. A claim whose writer dies has no test.
+now takes 0.6 s. `a_claim_holds_others_back_only_for_a_while_if_its_writer_has_died` covers the rest.
 
 ## Cost
 Each turn of a far node holds the others up for one of its round trips. A segment has one more key, which e51ed8b ignores, so a far node may

@@ -253,3 +253,37 @@ impl Loglet for Handle {
         self.shared.condition.subscribe()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stratum_log::AppendId;
+
+    use super::*;
+    use crate::etcd::client::Client;
+    use crate::etcd::testing::ScratchEtcd;
+
+    #[tokio::test]
+    async fn a_claim_holds_others_back_only_for_a_while_if_its_writer_has_died() {
+        let folder = tempfile::tempdir().unwrap();
+        let etcd = ScratchEtcd::start(folder.path()).unwrap();
+        let host = stratum_host::real::host(&folder.path().join("node"), None).unwrap();
+        let member = etcd.kind()[crate::etcd::SCHEME.len()..].into();
+        let segment = Segment::new(Arc::new(Client::new(host.clone(), vec![member])), "/".into());
+        let batch = [Record { id: AppendId { writer: 1, sequence: 0 }, payload: "a".into() }];
+        let (claim, timer) = (Claim { id: 7, wait_ms: 300 }, host.clone());
+        let story = async {
+            while segment.create().await.is_err()
+                || segment.append(1, Offset(9), &batch, None, Some(claim)).await.is_err()
+            {
+                host.sleep(RETRY_PAUSE).await;
+            }
+            let (began, (waiting, appended, committed, condition)) =
+                (host.now(), Default::default());
+            let shared = Shared { host, segment, waiting, appended, committed, condition };
+            shared.get_in(2, &batch).await;
+            assert!(shared.host.now() - began >= claim.wait());
+            assert_eq!(*shared.committed.borrow(), Offset(1));
+        };
+        timer.timeout(Duration::from_secs(120), story).await.expect("it is stuck");
+    }
+}

@@ -145,6 +145,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [D5: a watcher waited in silence for room that never came](bug-d5-watch-stuck-at-large-revision.md)
 - [D5: each watcher that was behind read every key's history](bug-d5-watchers-each-read-all-history.md)
 - [D8: no leader on slow disks](bug-d8-slow-disks-no-leader.md)
+- [D9: a bare log's clients stayed on a node that was cut off](bug-d9-bare-log-cut-off-node.md)
 - [D9: the Rust client hung, or failed every write, until it was restarted](bug-d9-rust-client-stuck.md)
 - [D10: what outgrew a register or a message](bug-d10-outgrown-registers-and-messages.md)
 - [One slow or small node had a shard refuse writes for want of space](bug-d11-one-node-fills-the-shard.md)
@@ -157,6 +158,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [D13: a local log could not be recovered](bug-d13-local-log-cannot-be-recovered.md)
 - [D13: after `recover`, a lock's true holder was fenced out](bug-d13-recover-fences-out-holders.md)
 - [D13: `recover` waited an hour for a replica that had left](bug-d13-recover-waits-for-leaver.md)
+- [D14: a log on etcd never read its backlog](bug-d14-etcd-backlog.md)
+- [D14: a log on etcd starved a distant node](bug-d14-etcd-far-node.md)
 - [A dropped table's space did not come back after a restart](bug-e1-space-not-reclaimed.md)
 - [E2: valid rows could not be imported](bug-e2-import-refuses-valid-rows.md)
 - [E3: a watch died as too old, or could not resume](bug-e3-watch-cannot-go-on.md)

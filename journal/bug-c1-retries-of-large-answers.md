@@ -25,5 +25,12 @@ node took over 0.1 GB, and the replicas agreed.
 A retry whose answer is over 2 MiB takes a second entry. In a flood of such retries, some are refused as overloaded.
 
 ## Attacked
-Only read. A retry that is postponed has written nothing and keeps its ID, so it cannot apply twice, and both clients go on when a write in
-doubt is refused as overloaded. Nothing was found.
+Nothing was found.
+- Read: a retry that is postponed has written nothing and keeps its ID, so it cannot apply twice, and both clients go on when a write in
+  doubt is refused as overloaded.
+- Run, on three processes, through all of them at once: 240,000 retries of an answer of 9 KB, which is just small enough never to be postponed.
+  120,000 of 100 KB. 2,000 of 1 MB on each of 48 and of 450 connections that read nothing.
+- Run: tiny commands that return or copy 1 MB each, by the thousand. Those were adds without an ID, also with a feed, etcd's `Txn` of a put and
+  seven reads, its put that keeps the value and returns the last one, and ZooKeeper's multis of checks.
+
+No node took over 1.2 GB, and no bystander waited over 0.6 s. The sender was often refused or disconnected, for holding too much.

@@ -15,3 +15,10 @@ Once a node may have had a request, any failure also says that it may have been 
 
 ## Cost
 `stratum shard split` fails if its node dies meanwhile, and the operator must look at the status.
+
+## Attacked
+Nothing was found that is done twice, or wrongly said to be refused.
+- Read: every other `post` of the command line. Each names the state that it wants, or is refused the second time. A node that joins again
+  is known by its address.
+- Run: it errs the other way. If a node's network is unreachable or its name is unknown, a split says that it may have been carried out, and
+  tries no other node. Name another with `--node`. We left that, since a connection that did carry the request can end as unreachable too.

@@ -18,3 +18,11 @@ earlier one, or has no ID. Retries get their answers, nothing is forgotten early
 ## Cost
 It begins with the second format. On full disks, such a client's deletes in a new session are refused. The bound is for each client and
 shard, so many names together can still keep the 256 MiB that a shard allows.
+
+## Attacked
+Nothing was found.
+- Run: the count is in no row, yet decides what is applied. `a_replica_that_restarts_at_any_point_refuses_the_same_answers_and_no_retry` restarts one
+  replica at random points, flushed or not, through folds, evictions and overfull windows, with a client at its bound. The replicas agree.
+  No retry of a write that took effect is refused for want of disk.
+- Read: a snapshot and a split load the table as a restart does. What is subtracted is what the same window added, so it cannot underflow.
+  A retry is answered before the bound is asked, and the refusal gives way to `Moved`. A write that only checks or deletes has a tiny answer.

@@ -187,6 +187,72 @@ fn answers_that_are_never_settled_do_not_use_up_the_reserve() {
     });
 }
 
+/// The count of a client's answers is in no row, yet it decides what is applied.
+#[test]
+fn a_replica_that_restarts_at_any_point_refuses_the_same_answers_and_no_retry() {
+    let settings = sessions::Settings {
+        items_max_when_full: 400,
+        sessions_max: 12,
+        session_bytes_max: 100 * 64,
+        idle_max: SECOND * 20,
+        ..Default::default()
+    };
+    let stack = move |parts| {
+        let below = Stack::over(parts).layer(DiskPressure::new).layer(Time::new);
+        below.layer(Batching::new).layer(Sessions::with(settings)).layer(Quota::new).serve(Blobs)
+    };
+    let sim = Sim::new(1);
+    sim.run(async {
+        let mut shard = TestShard::start(&sim, 2, stack).await;
+        shard.machine(1).set_disk_size(DISK_BYTES);
+        shard.measure_disks();
+        for key in 0.. {
+            if send(&shard, 1, blob(Data, key)).await.is_err_and(|it| it.kind == DiskFull) {
+                break;
+            }
+            shard.store(1).flush().unwrap();
+            sim.sleep(SECOND / 10).await;
+        }
+        let open = || SessionId::issue(&sim.host(), b"secret");
+        let delete = async |shard: &TestShard, id: WriteId| {
+            let blobs = shard.database::<Blobs>(1);
+            blobs.propose(&Put(Cleanup, u64::MAX, Vec::new())).with(id).await.map_err(|it| it.kind)
+        };
+        let (mut sessions, mut applied, mut refusals) = ([(); 8].map(|()| open()), Vec::new(), 0);
+        for request in 1..12_000 {
+            let session = &mut sessions[sim.below(8) as usize];
+            if sim.below(200) == 0 {
+                *session = open();
+            }
+            let settled_below = if sim.below(40) == 0 { sim.below(request + 2) } else { 0 };
+            let id = WriteId { session: *session, request, settled_below };
+            match delete(&shard, id).await {
+                Ok(_) => applied.push(id),
+                Err(DiskFull) => {
+                    refusals += 1;
+                    let earlier = applied[applied.len() - 1 - sim.below(300) as usize];
+                    assert_ne!(delete(&shard, earlier).await, Err(DiskFull));
+                }
+                Err(_) => *session = open(),
+            }
+            if sim.below(150) == 0 {
+                shard.assert_same_contents(1, 2).await;
+                if sim.below(3) > 0 {
+                    shard.store(2).flush().unwrap();
+                }
+                shard.restart(2).await;
+                sim.sleep(SECOND * sim.below(4) as u32).await;
+            }
+        }
+        shard.assert_same_contents(1, 2).await;
+        assert!(
+            refusals > 100 && applied.len() > 3000,
+            "{refusals} refused, {} not",
+            applied.len()
+        );
+    });
+}
+
 /// A command is just the hash that it is for.
 struct Sharded;
 

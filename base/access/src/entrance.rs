@@ -54,6 +54,7 @@ impl Entrance {
                 None => None,
             };
             let permit = permit.ok_or(ErrorKind::PermissionDenied)?;
+            let permit = permit.certified(principal != Principal::Anyone);
             // Without TLS everyone has every right, and so nobody is known for an administrator.
             let is_administrator =
                 principal != Principal::Anyone && permit.allows(Right::Admin, Resource::CLUSTER);

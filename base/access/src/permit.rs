@@ -13,6 +13,7 @@ use crate::{Account, Grant, Resource, Right};
 pub struct Permit {
     limits: Option<Limits>,
     account: Account,
+    has_certificate: bool,
     _connection: Option<Arc<Counted>>,
 }
 
@@ -45,8 +46,12 @@ pub enum Need {
 pub type Needs = fn(path: &str) -> Option<Need>;
 
 impl Permit {
-    pub const UNLIMITED: Self =
-        Self { limits: None, account: Account::UNLIMITED, _connection: None };
+    pub const UNLIMITED: Self = Self {
+        limits: None,
+        account: Account::UNLIMITED,
+        has_certificate: false,
+        _connection: None,
+    };
 
     pub(crate) fn of(holder: Arc<Holder>) -> Self {
         let losses = *holder.losses.borrow();
@@ -62,8 +67,17 @@ impl Permit {
         Self { _connection: Some(Arc::new(connection)), ..self }
     }
 
+    pub(crate) fn certified(self, has_certificate: bool) -> Self {
+        Self { has_certificate, ..self }
+    }
+
     pub(crate) fn has_grants(&self) -> bool {
         self.limits.as_ref().is_none_or(|limits| limits.holder.has_grants())
+    }
+
+    /// Whether the client's name is from a certificate, and so is the same on every connection.
+    pub fn has_certificate(&self) -> bool {
+        self.has_certificate
     }
 
     pub fn account(&self) -> &Account {

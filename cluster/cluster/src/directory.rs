@@ -9,7 +9,9 @@ use stratum_host::Host;
 use stratum_layers::lease::Lease;
 use stratum_log::MetaError;
 use stratum_serving::{Directory, Hosts, Served};
-use stratum_stack::{Database, Dataset, DatasetId, Failure, FailureKind, Handle, Layer, Notes};
+use stratum_stack::{
+    Database, Dataset, DatasetId, Failure, FailureKind, Format, Handle, Layer, Notes,
+};
 use stratum_types::{LogId, NodeId};
 
 use crate::map::{Key, Map};
@@ -101,6 +103,10 @@ impl<D: Database> Directory<D> for Node {
 
     fn frontend_of(&self, node: NodeId) -> Option<String> {
         self.map().nodes.get(&node)?.frontends.get(D::NAME).cloned()
+    }
+
+    fn common_format(&self) -> Format {
+        self.map().common_format()
     }
 }
 

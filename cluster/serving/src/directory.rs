@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use stratum_stack::{Database, Dataset, DatasetId, Failure, Handle, Notes};
+use stratum_stack::{Database, Dataset, DatasetId, Failure, Format, Handle, Notes};
 use stratum_types::{LogId, NodeId};
 
 /// Says where a database's datasets (tables, say) are, as one node sees it.
@@ -49,6 +49,11 @@ pub trait Directory<D: Database>: Send + Sync {
 
     /// Where a node has said that clients reach this database.
     fn frontend_of(&self, node: NodeId) -> Option<String>;
+
+    /// The newest format that every node's build has, as far as this node has heard.
+    fn common_format(&self) -> Format {
+        Format::NEWEST
+    }
 }
 
 /// The nodes with a replica of one shard, best first.

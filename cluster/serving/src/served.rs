@@ -8,7 +8,7 @@ use futures::FutureExt;
 use stratum_access::{Account, Budget};
 use stratum_host::Host;
 use stratum_net::Peers;
-use stratum_stack::{ClientId, Database, Failure, Handle, Place};
+use stratum_stack::{ClientId, Database, Failure, Format, Handle, Place};
 use stratum_types::{ClusterId, LogId};
 
 use crate::admission::{CostlyCalls, RunQueue};
@@ -110,6 +110,12 @@ impl<D: Database> Served<D> {
 
     pub fn account(&self) -> &Account {
         &self.account
+    }
+
+    /// The newest format that every node's build has. It decides what to give clients, who may take
+    /// it to any node. It is only a hint, since a node that was lost may return with an older build.
+    pub fn common_format(&self) -> Format {
+        self.shared.directory.common_format()
     }
 
     /// Says why this node is not caught up and serving, if it is not.

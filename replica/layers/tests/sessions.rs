@@ -286,13 +286,13 @@ fn only_an_issued_session_parses() {
     let sim = Sim::new(0);
     let session = SessionId::issue(&sim.host(), SECRET);
     let bytes = session.to_bytes();
-    assert_eq!(SessionId::parse(&bytes, SECRET), Ok(session));
-    assert!(SessionId::parse(&bytes, b"another secret").is_err());
+    assert_eq!(SessionId::parse(&bytes, SECRET, ""), Ok(session));
+    assert!(SessionId::parse(&bytes, b"another secret", "").is_err());
     for index in 0..bytes.len() {
         let mut forged = bytes.clone();
         forged[index] ^= 1;
-        assert!(SessionId::parse(&forged, SECRET).is_err());
-        assert!(SessionId::parse(&bytes[..index], SECRET).is_err());
+        assert!(SessionId::parse(&forged, SECRET, "").is_err());
+        assert!(SessionId::parse(&bytes[..index], SECRET, "").is_err());
     }
 }
 

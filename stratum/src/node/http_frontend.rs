@@ -20,7 +20,7 @@ use stratum_access::Permit;
 use stratum_cluster::Node;
 use stratum_layers::sessions::{SessionId, WriteId};
 use stratum_serving::Served;
-use stratum_stack::{Answer, Database, Failure, FailureKind};
+use stratum_stack::{Answer, Database, Failure, FailureKind, Format};
 
 use super::config::{Config, Port};
 use super::listen;
@@ -54,10 +54,15 @@ struct Secret(Arc<[u8]>);
 
 async fn open_session<D: Database>(
     caller: Caller<D>,
+    Extension(permit): Extension<Permit>,
     Extension(Secret(secret)): Extension<Secret>,
 ) -> Json<String> {
     let (client, newest) = (caller.account().client_name(), caller.newest_dataset());
-    Json(hex::encode(SessionId::issue_to(client, caller.host(), &secret, newest).to_bytes()))
+    let mut session = SessionId::issue_to(client, caller.host(), &secret, newest);
+    if permit.has_certificate() && caller.common_format() >= Format::Second {
+        session = session.bound_to(client, &secret);
+    }
+    Json(hex::encode(session.to_bytes()))
 }
 
 /// The database, for the client that sent a request. It has every method of [`Served`].
@@ -121,7 +126,8 @@ impl<S: Sync> FromRequestParts<S> for RequestId {
             Given { session: None, request: None, settled_below: None } => Ok(Self(None)),
             Given { session: Some(session), request: Some(request), settled_below } => {
                 let session = hex::decode(session).map_err(|_| invalid())?;
-                let session = SessionId::parse(&session, &provided::<Secret>(parts)?.0)?;
+                let sender = provided::<Permit>(parts)?.account().client_name();
+                let session = SessionId::parse(&session, &provided::<Secret>(parts)?.0, sender)?;
                 let settled_below = settled_below.unwrap_or(request);
                 Ok(Self(Some(WriteId { session, request, settled_below })))
             }

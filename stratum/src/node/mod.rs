@@ -203,7 +203,7 @@ fn settings(
         cluster: config.cluster.clone(),
         secret: config.secret.0.clone().into(),
         id: config.node,
-        record: record(config),
+        record: record(config).of_this_build(),
         listen: config.listen_address(Port::Peer),
         seeds: config.seeds.clone(),
         storage: Default::default(),

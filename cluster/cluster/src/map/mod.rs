@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use stratum_log::{Chain, Versioned};
-use stratum_stack::{Dataset, DatasetId, WallTime};
+use stratum_stack::{Dataset, DatasetId, Format, WallTime};
 use stratum_types::{LogId, NodeId};
 
 pub(crate) use self::dropped::{Dropped, DroppedDataset};
@@ -129,6 +129,12 @@ impl Map {
         self.datasets.iter().map(|(database, all)| (database.clone(), ids(all))).collect()
     }
 
+    /// The newest that the builds of all nodes have. One that is lost must not hold the others back.
+    pub fn common_format(&self) -> Format {
+        let present = self.nodes.iter().filter(|(node, _)| !self.roll.lost.contains(node));
+        present.map(|(_, record)| record.format()).min().unwrap_or(Format::NEWEST)
+    }
+
     pub fn sequencer(&self, shard: LogId) -> Option<NodeId> {
         self.chains.get(&shard)?.live().config.sequencer
     }
@@ -141,5 +147,20 @@ impl Map {
     /// The shard whose purpose this is.
     pub fn find_shard(&self, purpose: &Purpose) -> Option<LogId> {
         self.shards.iter().find(|(_, record)| record.purpose == *purpose).map(|(&id, _)| id)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_node_of_an_earlier_build_holds_the_common_format_back_until_it_is_lost() {
+        let old: NodeRecord = from_json(br#"{"peer_address":"a:1","frontends":{}}"#).unwrap();
+        let new = old.clone().of_this_build();
+        let mut map = Map { nodes: [(NodeId(1), new), (NodeId(2), old)].into(), ..Map::default() };
+        assert_eq!(map.common_format(), Format::First);
+        map.roll.lost.insert(NodeId(2));
+        assert_eq!(map.common_format(), Format::NEWEST);
     }
 }

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use stratum_log::chain_key;
-use stratum_stack::Skip;
+use stratum_stack::{Format, Skip};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::{Lineage, Move};
@@ -29,6 +29,25 @@ pub struct NodeRecord {
     pub frontends: BTreeMap<String, String>,
     #[serde(default)]
     pub location: Location,
+}
+
+impl NodeRecord {
+    /// It stands among the frontends, since the first build cannot read a record with a new field.
+    const SECOND_FORMAT: &str = "format 2";
+
+    /// Says which formats the node has. An earlier build writes its record without that.
+    pub fn of_this_build(mut self) -> Self {
+        self.frontends.insert(Self::SECOND_FORMAT.into(), String::new());
+        self
+    }
+
+    pub(crate) fn format(&self) -> Format {
+        if self.frontends.contains_key(Self::SECOND_FORMAT) {
+            Format::Second
+        } else {
+            Format::First
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,12 +19,13 @@ const RESPONSE_ROW: u32 = 3;
 /// The request must have passed [`checks::request`].
 pub(super) fn prepare(
     frontend: &Frontend,
+    sender: &str,
     dataset: &Dataset,
     write: pb::WriteRequest,
 ) -> Result<(Command, Attachments), pb::Failure> {
     let (table, mut attachments) = (dataset.id, Attachments::default());
     if let Some(id) = &write.id {
-        attachments.attach(write_id(frontend, dataset, id)?);
+        attachments.attach(write_id(frontend, sender, dataset, id)?);
     }
     if let Some(lock) = &write.fence {
         attachments.attach(fence(table, lock));
@@ -37,10 +38,11 @@ pub(super) fn prepare(
 
 fn write_id(
     frontend: &Frontend,
+    sender: &str,
     table: &Dataset,
     id: &pb::WriteId,
 ) -> Result<WriteId, pb::Failure> {
-    let session = SessionId::parse(&id.session, &frontend.secret).map_err(translate)?;
+    let session = SessionId::parse(&id.session, &frontend.secret, sender).map_err(translate)?;
     session.check_fit_for(table).map_err(translate)?;
     Ok(WriteId { session, request: id.request, settled_below: id.settled_below })
 }

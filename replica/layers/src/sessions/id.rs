@@ -1,22 +1,31 @@
 //! A session's name, which any node can issue and any node can check, and a request's.
 
+use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use stratum_host::{Host, WallTime};
 use stratum_stack::{Dataset, DatasetId, Failure, FailureKind};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::FOREIGN;
 use super::signature::{self, Signature};
 
 /// Bounds the hashing that a made-up ID can cause.
 const SIGNED_BYTES_MAX: usize = 240;
+/// A name and a dataset's ID.
+const UNBOUND_BYTES: usize = 20;
 
 /// Issuing one writes nothing, and it is good on every shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SessionId {
     pub(super) name: Name,
     newest_dataset: DatasetId,
+    /// Of the one client that may use it, if it is [bound](Self::bound_to).
+    client: Option<Fingerprint>,
     signature: Signature,
 }
+
+/// Of a client's name. Unlike a digest, it does not let anyone make up a name that matches.
+type Fingerprint = [u8; 16];
 
 /// Stands for the client that opened a session. Clients are hashed onto a fixed number of these, so
 /// that what is kept for each is bounded too.
@@ -55,8 +64,22 @@ impl SessionId {
         let owner = Owner::of(digest_of(client));
         let random = host.random() / Owner::COUNT * Owner::COUNT + u64::from(owner.0);
         let name = Name { issued: host.logical_time(), random };
-        let signature = signature::sign(secret, &fields(name, newest_dataset));
-        Self { name, newest_dataset, signature }
+        Self { name, newest_dataset, client: None, signature: Signature::default() }.signed(secret)
+    }
+
+    /// Makes it [parse](Self::parse) only for this client. That is for names in certificates, and
+    /// for when every node has the second format, since earlier builds send such an ID away.
+    pub fn bound_to(self, client: &str, secret: &[u8]) -> Self {
+        Self { client: Some(fingerprint_of(client)), ..self }.signed(secret)
+    }
+
+    fn signed(self, secret: &[u8]) -> Self {
+        Self { signature: signature::sign(secret, &self.fields()), ..self }
+    }
+
+    fn fields(&self) -> Vec<u8> {
+        let client = self.client.as_slice().as_flattened();
+        [&self.name.to_bytes()[..], &self.newest_dataset.0.to_be_bytes(), client].concat()
     }
 
     /// Refuses a session that may have written to an earlier dataset of the same name. The answers
@@ -72,11 +95,11 @@ impl SessionId {
 
     /// Its fields, and then their signature. A later format may put more fields before that.
     pub fn to_bytes(&self) -> Vec<u8> {
-        [&fields(self.name, self.newest_dataset)[..], &self.signature].concat()
+        [&self.fields()[..], &self.signature].concat()
     }
 
-    /// Refuses whatever was not issued with this `secret`.
-    pub fn parse(bytes: &[u8], secret: &[u8]) -> Result<Self, Failure> {
+    /// Refuses whatever was not issued with this `secret`, or is bound to another than `sender`.
+    pub fn parse(bytes: &[u8], secret: &[u8], sender: &str) -> Result<Self, Failure> {
         let Some((signed, &signature)) = bytes.split_last_chunk().filter(|(signed, signature)| {
             signed.len() <= SIGNED_BYTES_MAX && signature::verify(secret, signed, signature)
         }) else {
@@ -84,12 +107,19 @@ impl SessionId {
             let why = "this cluster did not issue that session; open a new one";
             return Err(FailureKind::Invalid.because(why));
         };
-        let (&[name], &[a, b, c, d]) = signed.as_chunks() else {
+        let (short, more) = signed.split_at(signed.len().min(UNBOUND_BYTES));
+        let ((&[name], &[a, b, c, d]), (client @ ([] | [_]), [])) =
+            (short.as_chunks(), more.as_chunks())
+        else {
             let why = "a newer build issued that session; call another node, or upgrade this one";
             return Err(FailureKind::Unavailable.because(why));
         };
+        let client = client.first().copied();
+        if client.is_some_and(|client| client != fingerprint_of(sender)) {
+            return Err(FailureKind::Expired.because(FOREIGN));
+        }
         let newest_dataset = DatasetId(u32::from_be_bytes([a, b, c, d]));
-        Ok(Self { name: Name::from_bytes(name), newest_dataset, signature })
+        Ok(Self { name: Name::from_bytes(name), newest_dataset, client, signature })
     }
 }
 
@@ -98,8 +128,8 @@ pub(super) fn digest_of(client: &str) -> u64 {
     xxh3_64(client.as_bytes())
 }
 
-fn fields(name: Name, newest_dataset: DatasetId) -> Vec<u8> {
-    [&name.to_bytes()[..], &newest_dataset.0.to_be_bytes()].concat()
+fn fingerprint_of(client: &str) -> Fingerprint {
+    *digest(&SHA256, client.as_bytes()).as_ref().first_chunk().expect("SHA-256 gives 32 bytes")
 }
 
 impl Name {

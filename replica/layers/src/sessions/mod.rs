@@ -142,8 +142,8 @@ impl Sessions {
         move |context| Self { context, settings, table: Mutex::default() }
     }
 
-    /// Gives false for a write in another client's session. An ID has only ten bits of its client's
-    /// digest, so a window keeps all of that, to tell apart those who share them.
+    /// Gives false for a write in another client's session. An ID that is not bound has only ten bits
+    /// of its client's digest, so a window keeps all of that, to tell apart those who share them.
     fn try_wrap(&self, proposal: &mut Proposal, format: Format) -> bool {
         let Some(mut header) = proposal.detach::<Self>() else { return true };
         if let Header::Once(once) = header {

@@ -16,7 +16,7 @@ pub(super) type Signature = [u8; 16];
 const LABEL: &[u8] = b"stratum session\0";
 const REMEMBERED_MAX: usize = 4096;
 
-type Signed = SmallVec<[u8; 24]>;
+type Signed = SmallVec<[u8; 36]>;
 
 struct Signer {
     secret: Vec<u8>,
@@ -82,11 +82,30 @@ mod tests {
     fn a_golden_session_is_good_and_a_longer_one_is_refused_as_newer() {
         let signed = Vec::from_iter(1..=20);
         let golden = [&signed[..], &0x249a147786241bf9c5fcdfcc8a60af68_u128.to_be_bytes()].concat();
-        assert_eq!(SessionId::parse(&golden, b"secret").unwrap().to_bytes(), golden);
+        assert_eq!(SessionId::parse(&golden, b"secret", "").unwrap().to_bytes(), golden);
 
         let signed = Vec::from_iter(1..=21);
         let newer = [&signed[..], &sign(b"secret", &signed)].concat();
-        assert_eq!(SessionId::parse(&newer, b"secret").unwrap_err().kind, FailureKind::Unavailable);
+        assert_eq!(
+            SessionId::parse(&newer, b"secret", "").unwrap_err().kind,
+            FailureKind::Unavailable
+        );
+    }
+
+    /// The name's hash is from `sha256sum`.
+    #[test]
+    fn a_golden_bound_session_is_good_only_for_its_client() {
+        let ada = 0xfdee430d40bd57deeac186cd9790033d_u128.to_be_bytes();
+        let signed = Vec::from_iter((1..=20).chain(ada));
+        let golden = [&signed[..], &sign(b"secret", &signed)].concat();
+        let parse =
+            |bytes, sender| SessionId::parse(bytes, b"secret", sender).map_err(|it| it.kind);
+        let session = parse(&golden, "ada").unwrap();
+        assert_eq!(session.bound_to("ada", b"secret").to_bytes(), golden);
+        assert_eq!([parse(&golden, "bob"), parse(&golden, "")], [Err(FailureKind::Expired); 2]);
+
+        let stripped = [&golden[..20], &golden[36..]].concat();
+        assert_eq!(parse(&stripped, "bob"), Err(FailureKind::Invalid));
     }
 
     #[test]

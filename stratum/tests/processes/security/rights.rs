@@ -242,7 +242,8 @@ fn every_table_call_is_refused_to_whoever_has_only_the_right_below_it() {
 #[test]
 fn a_session_is_of_no_use_to_another_client() {
     let cluster = &start(1, &["--tls"]);
-    let [owner, stranger] = ["owner", "stranger"].map(|name| {
+    // The hashes of the first and the last name end in the same ten bits.
+    let [owner, stranger, twin] = ["owner", "stranger", "twin382"].map(|name| {
         Curl::new(cluster, "root").ok(&format!("PUT tables/{name}"));
         enrol(cluster, name, &[&format!("write table {name}")]);
         Curl::new(cluster, name)
@@ -254,6 +255,7 @@ fn a_session_is_of_no_use_to_another_client() {
     };
     for request in 1..=2 {
         stranger.fails(&add("stranger", request), 410, "another client");
+        twin.fails(&add("twin382", request), 410, "another client");
         assert_eq!(owner.ok(&add("owner", request))["rows"][0]["columns"]["n"], request);
         stranger.fails(&add("stranger", request), 410, "another client");
     }

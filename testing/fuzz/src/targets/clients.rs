@@ -41,7 +41,7 @@ pub(super) const TABLE: Target = Target {
         for item in Batch::from(Bytes::copy_from_slice(input)).flatten() {
             let _ = (pb::Call::decode(item.clone()), pb::Reply::decode(item));
         }
-        assert!(SessionId::parse(input, b"a secret that no input knows").is_err());
+        assert!(SessionId::parse(input, b"a secret that no input knows", "").is_err());
     },
     rounds: 300_000,
 };

@@ -23,3 +23,13 @@ Each was seen to fail before the fix.
 ## Cost
 One more connection to each node through which a client watches. An unread watcher takes up to 4 MiB of its client's memory, and 512 such
 on one node still hold up further watches there, though nothing else. Calls on a forgotten connection fail for up to 20 s.
+
+## Attacked
+- Run: a watching client was stopped for 25 s, and then its node for 15 s. The connection was kept both times. With the node stopped for 25 s
+  it dialled again. Each change came once.
+- Read: a node's backpressure still reads a turn's worth every 100 ms. A ping that waits over 10 s behind a large upload, or whose answer comes
+  while the client's own runtime is blocked that long, does end a sound connection. Its calls are then tried again, writes under the same ID.
+- Run, with the Python client: it goes on after a new secret, beside 8 and 57 unread watchers, and 62 s after a firewall forgot its connection.
+- Run, and mended: **1,280 watches on one node stopped all other calls of a Python client**, which waited for a stream on the same connection.
+  So would any gRPC client. A node now refuses a connection's 1,025th table watch, as it does etcd's, and says why. e51ed8b had no more streams than that.
+  `watches_leave_their_connection_streams_for_other_calls` was seen to fail with the fix taken out.

@@ -44,8 +44,8 @@ pub fn admit_lasting<T>(request: &tonic::Request<T>, kind: Lasting) -> Result<()
         |_: &_| kind == Lasting::Renewal || free.available_permits() >= KEPT_FOR_RENEWALS;
     let place = free.clone().try_acquire_owned().ok().filter(has_room).ok_or_else(|| {
         Status::resource_exhausted(format!(
-            "this connection has {WAITS_MAX} streams and waiting calls open; put many watches or \
-             leases on one stream, or open another connection"
+            "this connection has {WAITS_MAX} streams and waiting calls open; open another \
+             connection, or put many of etcd's watches or leases on one stream"
         ))
     })?;
     requests.keep(place);

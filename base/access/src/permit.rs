@@ -14,7 +14,7 @@ pub struct Permit {
     limits: Option<Limits>,
     account: Account,
     has_certificate: bool,
-    _connection: Option<Arc<Counted>>,
+    connection: Option<Arc<Counted>>,
 }
 
 #[derive(Clone)]
@@ -50,7 +50,7 @@ impl Permit {
         limits: None,
         account: Account::UNLIMITED,
         has_certificate: false,
-        _connection: None,
+        connection: None,
     };
 
     pub(crate) fn of(holder: Arc<Holder>) -> Self {
@@ -64,7 +64,7 @@ impl Permit {
 
     /// The connection counts for as long as this, or any clone, is kept.
     pub(crate) fn counted_by(self, connection: Counted) -> Self {
-        Self { _connection: Some(Arc::new(connection)), ..self }
+        Self { connection: Some(Arc::new(connection)), ..self }
     }
 
     pub(crate) fn certified(self, has_certificate: bool) -> Self {
@@ -82,6 +82,13 @@ impl Permit {
 
     pub fn account(&self) -> &Account {
         &self.account
+    }
+
+    /// For what the connection will keep until it is closed, even when it is idle. It too can be
+    /// evicted.
+    pub fn lasting_account(&self) -> &Account {
+        static UNLIMITED: Account = Account::UNLIMITED;
+        self.connection.as_ref().map_or(&UNLIMITED, |it| it.fixed_cost.account())
     }
 
     #[inline]

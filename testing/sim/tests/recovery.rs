@@ -15,6 +15,7 @@ macro_rules! stories {
 stories!(
     recover_finds_a_shard_that_moved_unknown_to_the_members,
     recover_finds_a_shard_that_split_unknown_to_the_members,
+    recover_does_not_choose_an_empty_store_over_one_that_is_out_of_order,
     recover_finds_the_stores_that_no_map_knows_of,
     recover_revives_no_revoked_right_and_no_dropped_table,
     recover_gives_no_shard_id_out_again,
@@ -25,4 +26,5 @@ stories!(
     a_repair_does_not_wait_for_a_disk_that_hangs,
     a_new_shard_keeps_off_nodes_that_are_silent,
     a_store_that_cannot_be_opened_is_replaced,
+    a_replica_with_no_room_for_its_store_is_replaced,
 );

@@ -56,6 +56,7 @@ impl Node {
             self.speak_for_group(),
             self.serve_presence(),
             self.serve_fitness(),
+            self.serve_wall_clock(),
             self.serve_inspections(),
             self.serve_store_lists(),
         ]

@@ -12,6 +12,7 @@ use rocksdb::{DB, ErrorKind, IteratorMode, Options, ReadOptions, ReadTier};
 
 use super::RocksEngine;
 use super::fetch_times::{FetchTimes, RISKS};
+use super::read_watch::ReadWatch;
 use crate::contract::PASSED_AT_ONCE_MAX;
 use crate::{ColdRows, Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
 use stratum_host::assert_not_control;
@@ -27,6 +28,7 @@ pub(super) struct Generation {
     db: Option<DB>,
     retired: AtomicBool,
     fetch_times: FetchTimes,
+    pub reads: ReadWatch,
 }
 
 impl Generation {
@@ -45,11 +47,15 @@ impl Generation {
                 {
                     std::thread::sleep(CLOSE_CHECK);
                 }
+                // It may pass, and a store that is too damaged to open would be set aside.
+                Err(error) if is_bad_sector(error.as_ref()) => {
+                    return Err(StoreError::Disk(error.into_string()));
+                }
                 opened => break opened?,
             }
         };
-        let (retired, fetch_times) = Default::default();
-        Ok(Arc::new(Self { number, db: Some(db), retired, fetch_times }))
+        let (retired, fetch_times, reads) = Default::default();
+        Ok(Arc::new(Self { number, db: Some(db), retired, fetch_times, reads }))
     }
 
     pub fn db(&self) -> &DB {
@@ -106,7 +112,8 @@ self_cell::self_cell! {
 
 impl Snapshot for Frozen {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        Ok(self.borrow_dependent().get_pinned(key)?.map(|value| Bytes::copy_from_slice(&value)))
+        let value = self.borrow_owner().reads.watch(|| self.borrow_dependent().get_pinned(key))?;
+        Ok(value.map(|value| Bytes::copy_from_slice(&value)))
     }
 
     /// Its cache of blocks is not asked, since that costs nearly as much as the whole read.
@@ -127,7 +134,7 @@ impl Snapshot for Frozen {
     ) -> Rows<'_> {
         let mut options = ReadOptions::default();
         options.set_max_skippable_internal_keys(PASSED_AT_ONCE_MAX as u64);
-        let times = &self.borrow_owner().fetch_times;
+        let (times, reads) = (&self.borrow_owner().fetch_times, &self.borrow_owner().reads);
         let fetch = match cold {
             ColdRows::GiveUp => None,
             ColdRows::FetchIfQuick => times.risk(&RISKS),
@@ -137,8 +144,9 @@ impl Snapshot for Frozen {
             options.set_read_tier(ReadTier::BlockCache);
             return self.range_with(options, from, until, direction);
         };
-        let mut rows = fetch.time(|| self.range_with(options, from, until, direction));
-        Box::new(std::iter::from_fn(move || fetch.time(|| rows.next())))
+        let mut rows =
+            reads.watch(|| fetch.time(|| self.range_with(options, from, until, direction)));
+        Box::new(std::iter::from_fn(move || reads.watch(|| fetch.time(|| rows.next()))))
     }
 }
 
@@ -166,12 +174,37 @@ impl Frozen {
 
 impl From<rocksdb::Error> for StoreError {
     fn from(error: rocksdb::Error) -> Self {
-        let is_missing = error.as_ref().contains("No such file");
-        match error.kind() {
-            ErrorKind::IOError if !is_missing => Self::Disk(error.into_string()),
-            ErrorKind::Incomplete if error.as_ref().contains("skipped") => Self::Slow,
-            ErrorKind::Incomplete if error.as_ref().contains("no blocking io") => Self::Cold,
-            _ => Self::Damaged(error.into_string()),
+        classify(error.kind(), error.into_string())
+    }
+}
+
+fn classify(kind: ErrorKind, message: String) -> StoreError {
+    match kind {
+        ErrorKind::IOError if !message.contains("No such file") && !is_bad_sector(&message) => {
+            StoreError::Disk(message)
         }
+        ErrorKind::Incomplete if message.contains("skipped") => StoreError::Slow,
+        ErrorKind::Incomplete if message.contains("no blocking io") => StoreError::Cold,
+        _ => StoreError::Damaged(message),
+    }
+}
+
+/// To wait until the disk takes writes would not mend that, and another replica's files do.
+fn is_bad_sector(message: &str) -> bool {
+    message.contains("While pread") && message.ends_with("Input/output error")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_that_cannot_be_read_is_damage_and_a_failed_write_is_not() {
+        let is_damage = |what: &str| {
+            matches!(classify(ErrorKind::IOError, what.to_owned()), StoreError::Damaged(_))
+        };
+        assert!(is_damage("IO error: While pread offset 9 len 5: 7.sst: Input/output error"));
+        assert!(!is_damage("IO error: While pread offset 9 len 5: 7.sst: Cannot allocate memory"));
+        assert!(!is_damage("IO error: While fdatasync: 7.sst: Input/output error"));
     }
 }

@@ -7,7 +7,7 @@ use stratum_access::{Grant, Right};
 use stratum_cluster::{Node, Purpose};
 use stratum_host::sim::{DiskCopy, Sim};
 use stratum_serving::Directory;
-use stratum_stack::FailureKind;
+use stratum_stack::{FailureKind, Fault};
 use stratum_table::{Partition, Table};
 use stratum_types::{LogId, NodeId};
 
@@ -89,6 +89,29 @@ pub fn recover_finds_a_shard_that_split_unknown_to_the_members(sim: &Sim) -> Res
     Scene::play(sim, 10, async |scene| {
         scene.fill_shards_on(SECOND_FIVE).await;
         scene.recover_after(async |node| node.split_shard(SHARD).await).await;
+        scene.assert_rows().await;
+    })
+}
+
+/// One that has met damage is tried again by itself. One that has halted needs a restart first.
+pub fn recover_does_not_choose_an_empty_store_over_one_that_is_out_of_order(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let (last, halts) = (SECOND_FIVE[0], sim.seed().is_multiple_of(2));
+        SECOND_FIVE[1..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        let fault = if halts { Fault::Fatal } else { Fault::Damaged };
+        let inspector = scene.replica(last).layer::<Inspector>().expect("every stack has it");
+        inspector.context.report(fault("a test says so".into()));
+        drop(inspector);
+        if halts {
+            sim.sleep(ms(5000)).await;
+            let refusal = scene.node(MEMBERS[0]).recover().await.expect_err("it must wait");
+            assert!(refusal.to_string().contains("may be the last copy"), "{refusal}");
+            scene.cluster.machine(last).kill();
+        }
+        scene.recover().await;
         scene.assert_rows().await;
     })
 }
@@ -201,6 +224,22 @@ pub fn a_store_that_cannot_be_opened_is_replaced(sim: &Sim) -> Result<(), String
         let playing = Vec::from_iter(shard.replicas.iter().map(|it| it.node));
         assert_eq!(playing, [&MEMBERS[..4], &[spare]].concat(), "{shard:?}");
         assert_eq!(shard.log_servers, playing);
+    })
+}
+
+/// Its disk has room for the log, so the node is never lost.
+pub fn a_replica_with_no_room_for_its_store_is_replaced(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 6, async |scene| {
+        scene.fill_shards_on(MEMBERS).await;
+        let (small, spare) = (scene.cluster.machine(MEMBERS[4]), SECOND_FIVE[0]);
+        let used = small.files().iter().map(|(_, bytes)| bytes).sum();
+        scene.replace_file(MEMBERS[4], "store-s1", &DiskCopy::default());
+        small.set_disk_size(used);
+        sim.sleep(ms(150_000)).await;
+        assert!(sim.marked("snapshot.no_room") > 0 && sim.marked("controller.node_lost") == 0);
+        let shard = scene.node(MEMBERS[0]).overview().await.shards.remove(0);
+        let playing = Vec::from_iter(shard.replicas.iter().map(|it| it.node));
+        assert_eq!(playing, [&MEMBERS[..4], &[spare]].concat(), "{shard:?}");
     })
 }
 

@@ -70,3 +70,8 @@ Listing the five in its `seeds` does so, if the config is not put back as well.
 - Read: only `recover` from the old disk leads back to one voter. Its membership is 10^9 entries further on, so no note or file outranks
   it. The runbook's restore takes a new `cluster` name, for which the file does not count.
 - The old tests lost no assertion. The simulation's `create` only falls back to the first node, while the others have not joined.
+
+**The exit of a cluster of one was attacked in turn,** and [struck in ordinary use](bug-new-join-ends-cluster-of-one.md), which is
+mended. The rest was only read. `stratum up` and `restore --dir` draw a new name and secret, the runbook's restore takes a new name,
+and a blank node has no cluster's ID, so none of them is taken for a claim. The secret is checked first. Without TLS a greeting can
+be recorded and played back with another ID, but whoever can do that may already do anything. With TLS it takes a node's certificate.

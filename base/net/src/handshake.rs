@@ -116,7 +116,7 @@ fn check(hello: Hello, caller: &Principal, peers: &Peers) -> io::Result<Hello> {
     peers.check_secret(&hello.from, &hello.signature).map_err(garbage)?;
     if let Err(refusal) = peers.check_cluster(hello.from.node, hello.cluster) {
         if hello.to == me.node {
-            peers.note_stranger(&refusal);
+            peers.note_stranger(hello.from.node, &refusal);
         }
         return Err(garbage(refusal));
     }

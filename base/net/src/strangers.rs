@@ -20,8 +20,8 @@ const ADVICE: &str = "see \"A node that does not belong\" in docs/runbook.md";
 pub struct Affiliation {
     owner: DataOwner,
     key: hmac::Key,
-    /// Why the last caller was refused who had the secret and this node's ID, and another cluster's.
-    stranger: watch::Sender<String>,
+    /// The last caller who had the secret and this node's ID, and another cluster's, with its refusal.
+    stranger: watch::Sender<(NodeId, String)>,
 }
 
 impl Affiliation {
@@ -29,7 +29,7 @@ impl Affiliation {
         Self {
             owner,
             key: hmac::Key::new(hmac::HMAC_SHA256, secret),
-            stranger: watch::Sender::default(),
+            stranger: watch::Sender::new((NodeId(0), String::new())),
         }
     }
 
@@ -56,15 +56,15 @@ impl Peers {
     }
 
     /// Waits for a call that is meant for this node, and is refused only for its caller's
-    /// [`ClusterId`]. Returns the refusal.
-    pub async fn next_stranger(&self) -> String {
+    /// [`ClusterId`]. Returns the caller and the refusal.
+    pub async fn next_stranger(&self) -> (NodeId, String) {
         let mut strangers = self.affiliation().stranger.subscribe();
         strangers.changed().await.expect("`self` holds the sender");
         strangers.borrow().clone()
     }
 
-    pub(crate) fn note_stranger(&self, refusal: &str) {
-        self.affiliation().stranger.send_replace(refusal.into());
+    pub(crate) fn note_stranger(&self, caller: NodeId, refusal: &str) {
+        self.affiliation().stranger.send_replace((caller, refusal.into()));
     }
 
     pub(crate) fn note_dial(&self, node: NodeId, error: Option<&io::Error>) {

@@ -22,7 +22,7 @@ impl Node {
         tokio::select! {
             biased;
             why = self.meta().until_forked() => why,
-            why = self.meta().until_claimed() => why,
+            why = self.meta().until_claimed(|caller| self.map().nodes.contains_key(&caller)) => why,
             why = refusal.wait_for(Option::is_some) => {
                 why.expect("the node holds the sender").clone().unwrap_or_default()
             }

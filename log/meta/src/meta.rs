@@ -184,10 +184,15 @@ impl Meta {
 
     /// Says why this node must stop, if ever it is a cluster of one that another cluster misses.
     /// It cannot tell which of the two its clients mean. Nothing is marked, so it can start again.
-    pub async fn until_claimed(&self) -> String {
+    ///
+    /// A caller that `was_admitted` here got the name and secret from this very cluster, so it is
+    /// the one with the wrong folder.
+    pub async fn until_claimed(&self, was_admitted: impl Fn(NodeId) -> bool) -> String {
         loop {
-            let refusal = self.client.peers.next_stranger().await;
-            if self.growth().knows_no_other() && self.client.directory.view().voters.len() <= 1 {
+            let (caller, refusal) = self.client.peers.next_stranger().await;
+            let is_alone =
+                self.growth().knows_no_other() && self.client.directory.view().voters.len() <= 1;
+            if is_alone && !was_admitted(caller) {
                 return format!(
                     "another cluster with this name and secret takes this node for one of its own, \
                      so the data folder may be the wrong one; if it is the right one, stop the \

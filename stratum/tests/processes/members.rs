@@ -153,6 +153,23 @@ fn a_cluster_of_one_stops_when_another_cluster_takes_its_node_for_its_own() {
 }
 
 #[test]
+fn a_cluster_of_one_outlives_a_node_that_joins_it_with_a_used_folder() {
+    let earlier = start(1, &[]);
+    let joined = join(&earlier, 2, &[]);
+    await_copies(&earlier, 2, 2);
+    drop(joined);
+
+    let cluster = start(1, &[]);
+    fs::rename(earlier.folder().join("m2"), cluster.folder().join("m2")).unwrap();
+    let (mut stray, first) = (join(&cluster, 2, &[]), cluster.node(NodeId(1)));
+    assert!(comes_true(|| !first.is_running() || stray.0.try_wait().unwrap().is_some()));
+    assert!(first.is_running());
+    let said = fs::read_to_string(cluster.folder().join("m2.log")).unwrap();
+    assert!(said.contains("has the data folder of cluster"), "{said}");
+    cluster.status().unwrap();
+}
+
+#[test]
 fn a_node_that_could_not_note_its_clusters_growth_is_not_joined() {
     let mut cluster = start(1, &[]);
     let members_file = Some(cluster.folder().join("missing/members"));

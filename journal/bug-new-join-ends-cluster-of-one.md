@@ -1,0 +1,20 @@
+# A node that joined with a used folder ended a cluster of one
+
+## How it showed
+By attacking the fix of [A2](bug-a2-grown-first-node.md). `stratum node join` was given a data folder that an earlier cluster had
+left. The sound cluster of one exited, and the joining node waited for it for ever.
+
+## Cause
+`join` hands out the name and the secret. With another cluster's ID from its folder, the node's first call looked like that of a
+cluster that misses its first node.
+
+## Fix
+A caller that is on the node's own map was admitted by it, so it is the caller that has the wrong folder. It is turned away, and exits.
+A foreign or second cluster of one has none of the callers on its map, and stops as before.
+
+## Tests
+`a_cluster_of_one_outlives_a_node_that_joins_it_with_a_used_folder`. Without the fix, the first node was seen to exit, and the test
+hung. It now looks for that exit too.
+
+## Cost
+None. Still as before: if the stray node calls while the first is starting, and has no map yet, the first exits and says why.

@@ -25,11 +25,25 @@ full chain said to trim it, and served again after the trim. A shard with over 1
 ## Tests
 Each was seen to fail without its fix: `a_seal_that_can_wait_is_refused_while_there_is_room_for_failovers`,
 `a_full_chain_makes_room_for_a_failover`, `registers_that_do_not_fit_in_one_message_are_heard_all_at_once`, and
-`a_table_is_refused_before_a_split_could_not_list_them_all`. A bare log's refusal of entries, and its trim while it is down, were
-only seen by hand.
+`a_table_is_refused_before_a_split_could_not_list_them_all`. So were the two in `log/log-service/src/frontend/full_chain.rs`: a bare
+log's refusal of entries, and its trim while it is down.
 
 ## Cost
 - The limits above. A bare log that has over about 6,000 segments already takes no entries until it is trimmed.
 - An answer that has more pages has a new field, which e51ed8b cannot read. So a node of that build cannot start on a map of 56 to
   64 MiB once the members are upgraded. Smaller answers are as they were.
 - Not mended: `stratum recover` still asks each node for its whole map in one message, so it fails on a map of over about 30 MiB.
+
+## Attacked
+**Broken, and not mended.** `recover_large_map` (run): with 40 MB of chains and three disks lost, `recover` says that no node holds
+any of the MetaStore. It changes nothing, and with 4 MB it works. Both its probe and the state that it hands out would need pages.
+
+**Held.**
+- Read: no two registers share a revision. Founding, a swap and a rebuild all write through `put`, which counts each, as it did in
+  e51ed8b. A restore founds a new store. So a page ends between two writes, and a register that is written again meanwhile comes
+  again in a later one. The pages of a poll are dropped together if its member changes.
+- Run: a crowded bare log outlives its failovers, and one that is down is trimmed (the two new tests). That trim's answer may be an
+  error until the failover has come. The client asks again.
+- Read: only a halted segment is sealed without a check of room. A shard is never refused entries for its chain. But one that went
+  untrimmed for all of its 7,000 seals would be down, and nothing here could trim it. Nor is a loglet's config bounded: one of
+  hundreds of kilobytes fills a chain in a few failovers. Neither was run.

@@ -30,3 +30,7 @@ The readers of a node's first map were only read:
 
 That read does not spin, since each try waits 2 s or more before it fails. Nor does it cost a node any service: with the MetaStore
 down, e51ed8b had no map to open its logs on either.
+
+The rule about followers was then attacked by another. Nothing hung in 400 new seeds of `meta`, 300 of `stack` and 300 of `upkeep`.
+On real processes, each follower of an idle leader of e51ed8b was restarted on the new build, and the cluster was healthy again
+within 0.3 s. Three restarts of that whole mixed cluster took under 0.6 s each, with a leader of either build.

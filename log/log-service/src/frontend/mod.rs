@@ -3,6 +3,8 @@
 mod append;
 mod congestion;
 mod follow;
+#[cfg(test)]
+mod full_chain;
 mod node;
 
 use std::sync::Arc;

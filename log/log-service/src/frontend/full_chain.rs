@@ -1,0 +1,219 @@
+//! Tests of a bare log that nobody trims, whose chain fills its register.
+
+use std::future::pending;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use stratum_access::{Budget, Permit};
+use stratum_host::Host;
+use stratum_host::sim::Sim;
+use stratum_log::{
+    Chain, Change, Condition, Loglet, LogletConfig, LogletId, LogletProvider, MemoryMetaStore,
+    MetaStore, Offset, Record, Settings, Unavailable, Version, VirtualLog, chain_key,
+};
+use stratum_types::{LogId, NodeId};
+use tokio::sync::watch;
+use tonic::{Request, Status};
+
+use super::{AdmitToDisk, Frontend, LogNode, append};
+use crate::AppendRequest;
+use crate::pb::logs_server::Logs;
+use crate::pb::{self, outcome};
+
+const LOG: LogId = LogId(1);
+
+/// Commits whatever it is given, until it is halted.
+#[derive(Default)]
+struct InMemory {
+    records: Mutex<Vec<Record>>,
+    committed: watch::Sender<Offset>,
+    condition: watch::Sender<Condition>,
+}
+
+#[tonic::async_trait]
+impl Loglet for InMemory {
+    fn append(&self, records: Vec<Record>) {
+        self.records.lock().extend(records);
+        self.committed.send_replace(Offset(self.records.lock().len() as u64));
+    }
+
+    fn committed(&self) -> watch::Receiver<Offset> {
+        self.committed.subscribe()
+    }
+
+    async fn read(&self, range: Range<Offset>, _: usize) -> Result<Vec<Record>, Unavailable> {
+        Ok(self.records.lock()[range.start.0 as usize..range.end.0 as usize].to_vec())
+    }
+
+    async fn check_tail(&self) -> Result<Offset, Unavailable> {
+        let is_sound = *self.condition.borrow() == Condition::Sound;
+        is_sound.then(|| *self.committed.borrow()).ok_or(Unavailable("it has halted".into()))
+    }
+
+    fn trim(&self, _: Offset) {}
+
+    async fn check_sealable(&self) -> Result<(), Unavailable> {
+        Ok(())
+    }
+
+    async fn seal(&self) -> Result<Offset, Unavailable> {
+        Ok(*self.committed.borrow())
+    }
+
+    fn condition(&self) -> watch::Receiver<Condition> {
+        self.condition.subscribe()
+    }
+}
+
+/// Holds the loglet that was last opened.
+#[derive(Default)]
+struct Provider(Mutex<Arc<InMemory>>);
+
+#[tonic::async_trait]
+impl LogletProvider for Provider {
+    fn open(&self, _: LogletId, _: &LogletConfig) -> Result<Arc<dyn Loglet>, Unavailable> {
+        *self.0.lock() = Arc::default();
+        Ok(self.0.lock().clone())
+    }
+
+    async fn plan(
+        &self,
+        _: LogId,
+        current: &LogletConfig,
+        _: &Change,
+        _: Option<NodeId>,
+    ) -> Result<LogletConfig, Unavailable> {
+        Ok(current.clone())
+    }
+
+    fn adopt(&self, _: LogId, _: Arc<Chain>) -> Result<(), Unavailable> {
+        Ok(())
+    }
+
+    fn backlog(&self, _: LogId) -> Option<String> {
+        None
+    }
+}
+
+#[derive(Clone)]
+struct OneLog {
+    host: Host,
+    log: VirtualLog,
+    provider: Arc<Provider>,
+}
+
+impl OneLog {
+    /// Four segments crowd its chain, and five do not fit.
+    async fn crowded(host: Host) -> Self {
+        let (meta, provider) = (Arc::<MemoryMetaStore>::default(), Arc::<Provider>::default());
+        let (kind, details) = ("memory".into(), vec![1; 240_000].into());
+        let chain = Chain::new(LogletConfig { kind, servers: vec![], sequencer: None, details });
+        meta.swap(&chain_key(LOG), Version(0), chain.encode()).await.unwrap();
+        let log = VirtualLog::open(host.clone(), LOG, meta, provider.clone(), Settings::default());
+        let node = Self { host, log: log.await, provider };
+        for position in 0..3 {
+            assert_eq!(node.append().await, Ok(position));
+            node.halt_live_loglet().await;
+        }
+        node
+    }
+
+    async fn halt_live_loglet(&self) {
+        let halted = Condition::Halted { why: "it has halted".into(), turn: Duration::ZERO };
+        self.provider.0.lock().condition.send_replace(halted);
+        self.host.sleep(Duration::from_secs(10)).await;
+    }
+
+    /// One entry, as a client's stream brings it.
+    async fn append(&self) -> Result<u64, String> {
+        let request = AppendRequest { log: String::new(), entries: vec![Bytes::from("entry")] };
+        let (requests, budget) = (stream::iter([Ok(request)]).boxed(), Budget::default());
+        let window = Frontend::new(self.clone()).windows.of(&self.host, &self.log);
+        let (admit, account) = (self.disk_admission(LOG).unwrap(), budget.open_account("client"));
+        let outcomes = append::outcomes(self.log.clone(), admit, window, requests, &account);
+        match Box::pin(outcomes).next().await.unwrap().unwrap().outcomes.remove(0).result.unwrap() {
+            outcome::Result::Position(position) => Ok(position),
+            outcome::Result::Failure(failure) => Err(format!("{failure:?}")),
+        }
+    }
+
+    async fn trim(&self, before: u64) -> Result<Range<u64>, String> {
+        let mut request = Request::new(pb::TrimRequest { log: String::new(), before });
+        request.extensions_mut().insert(Permit::UNLIMITED);
+        let bounds = Frontend::new(self.clone()).trim(request).await;
+        let bounds = bounds.map_err(|status| status.message().to_owned())?.into_inner();
+        Ok(bounds.first_kept..bounds.tail)
+    }
+}
+
+#[tonic::async_trait]
+impl LogNode for OneLog {
+    fn id(&self) -> NodeId {
+        NodeId(1)
+    }
+
+    fn host(&self) -> &Host {
+        &self.host
+    }
+
+    async fn create(&self, _: &str) -> Result<LogId, Status> {
+        Ok(LOG)
+    }
+
+    async fn find(&self, _: &str) -> Result<LogId, Status> {
+        Ok(LOG)
+    }
+
+    fn open(&self, _: LogId) -> Option<VirtualLog> {
+        Some(self.log.clone())
+    }
+
+    fn disk_admission(&self, _: LogId) -> Option<AdmitToDisk> {
+        Some(Box::new(|_| Ok(())))
+    }
+
+    fn hosts_of(&self, _: LogId) -> Vec<(NodeId, String)> {
+        Vec::new()
+    }
+
+    async fn until_not_hosting(&self, _: LogId) {
+        pending().await
+    }
+}
+
+#[test]
+fn a_crowded_log_takes_no_entries_and_so_outlives_any_number_of_failovers() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let node = OneLog::crowded(sim.host()).await;
+        for _ in 0..5 {
+            assert!(node.append().await.unwrap_err().contains("trim the log"));
+            node.halt_live_loglet().await;
+            assert_eq!(node.log.outage(), None);
+        }
+        assert_eq!(node.trim(1).await, Ok(1..3));
+        assert_eq!(node.append().await, Ok(3));
+    });
+}
+
+#[test]
+fn a_log_that_is_down_with_a_full_chain_is_trimmed_and_serves_again() {
+    let sim = Sim::new(0);
+    sim.run(async {
+        let node = OneLog::crowded(sim.host()).await;
+        // An earlier release took entries however long the chain was.
+        node.log.append_async("entry".into()).await.unwrap();
+        node.halt_live_loglet().await;
+        assert!(node.log.outage().unwrap().0.contains("trim the log"));
+        // The answer needs the tail, so it may fail until the failover. A client then asks again.
+        let _ = node.trim(3).await;
+        assert_eq!(node.log.trimmed().0, 3);
+        sim.sleep(Duration::from_secs(1)).await;
+        assert_eq!(node.trim(3).await, Ok(3..4));
+        assert_eq!(node.append().await, Ok(4));
+    });
+}

@@ -1,11 +1,16 @@
 //! Byte streams between machines.
 
 use std::io;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use stratum_types::Principal;
 use tokio::io::{AsyncRead, AsyncWrite};
+
+/// A dialled connection fails as timed out once the other machine has taken nothing for this long,
+/// be it data or probes. TCP would try for a quarter of an hour, though a new one may well work.
+pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(10);
 
 /// TCP, with or without TLS, or a simulation of it. Addresses are `host:port`.
 #[async_trait]

@@ -4,6 +4,7 @@ mod disk;
 mod event_loop;
 mod idle;
 mod isolated;
+mod names;
 mod network;
 mod threads;
 mod watermark;

@@ -5,19 +5,25 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use async_trait::async_trait;
+use rustix::net::sockopt;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use super::names::NAMES;
 use crate::control::is_control_thread;
+use crate::network::SILENCE_MAX;
 use crate::{Connection, Handshake, Listener, Network, Spare, without_handshake};
 
 /// Room for a reconnect storm. The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
 /// In a storm, the thread sees to its other sockets after this many.
 const ACCEPTS_PER_TURN: u64 = 16;
+/// A dialled connection that is idle is probed this often, so that no firewall forgets it.
+const PROBE_PERIOD: Duration = Duration::from_secs(5);
 
 pub struct Tcp {
     /// The address to dial from, if it matters.
@@ -25,11 +31,25 @@ pub struct Tcp {
 }
 
 async fn socket_for(address: &str) -> io::Result<(TcpSocket, SocketAddr)> {
-    let resolved = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
+    let resolved = NAMES.resolve(address).await?;
     let socket = if resolved.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_nodelay(true)?; // accepted sockets inherit it
     socket.set_reuseaddr(true)?;
     Ok((socket, resolved))
+}
+
+impl Tcp {
+    async fn dial(&self, address: &str) -> io::Result<TcpStream> {
+        let (socket, resolved) = socket_for(address).await?;
+        if let Some(source) = self.source {
+            socket.bind(SocketAddr::new(source, 0))?;
+        }
+        sockopt::set_socket_keepalive(&socket, true)?;
+        sockopt::set_tcp_keepidle(&socket, PROBE_PERIOD)?;
+        sockopt::set_tcp_keepintvl(&socket, PROBE_PERIOD / 5)?;
+        sockopt::set_tcp_user_timeout(&socket, SILENCE_MAX.as_millis() as u32)?;
+        socket.connect(resolved).await
+    }
 }
 
 #[async_trait]
@@ -48,11 +68,7 @@ impl Network for Tcp {
     }
 
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Connection>> {
-        let (socket, resolved) = socket_for(address).await?;
-        if let Some(source) = self.source {
-            socket.bind(SocketAddr::new(source, 0))?;
-        }
-        Ok(Box::new(socket.connect(resolved).await?))
+        Ok(Box::new(self.dial(address).await?))
     }
 }
 
@@ -180,4 +196,20 @@ impl AsyncWrite for Accepted {
 pub fn unused_address() -> String {
     let [_, second, third, fourth] = rand::random::<u32>().to_be_bytes();
     format!("127.{}.{third}.{}:19999", second | 0xc0, fourth.clamp(1, 254))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Dropping its packets would take root, so this asks the kernel what it would do.
+    #[tokio::test]
+    async fn a_connection_is_probed_while_idle_and_given_up_when_nothing_gets_through() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let stream = Tcp { source: None }.dial(&address).await.unwrap();
+        assert!(sockopt::socket_keepalive(&stream).unwrap());
+        assert!(sockopt::tcp_keepidle(&stream).unwrap() <= Duration::from_secs(10));
+        assert!((1..=10_000).contains(&sockopt::tcp_user_timeout(&stream).unwrap()));
+    }
 }

@@ -1,0 +1,108 @@
+//! Host names. A look-up cannot be cancelled, and takes a minute if the name servers are silent. So
+//! each name has one at a time, on a thread that nothing else needs.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+/// After this, the last address that a name had is tried. It leaves most of a handshake's second.
+const PATIENCE: Duration = Duration::from_millis(300);
+
+pub(super) static NAMES: Names = Names::new(|name| {
+    name.to_socket_addrs()?.next().ok_or_else(|| io::ErrorKind::AddrNotAvailable.into())
+});
+
+pub(super) struct Names {
+    look_up: fn(&str) -> io::Result<SocketAddr>,
+    known: Mutex<BTreeMap<String, Name>>,
+}
+
+#[derive(Default)]
+struct Name {
+    last_address: Option<SocketAddr>,
+    /// A look-up is under way if there are any.
+    waiting: Vec<oneshot::Sender<io::Result<SocketAddr>>>,
+}
+
+impl Names {
+    const fn new(look_up: fn(&str) -> io::Result<SocketAddr>) -> Self {
+        Self { look_up, known: Mutex::new(BTreeMap::new()) }
+    }
+
+    /// For `host:port`.
+    pub async fn resolve(&'static self, name: &str) -> io::Result<SocketAddr> {
+        if let Ok(address) = name.parse() {
+            return Ok(address);
+        }
+        let (tell, answer) = oneshot::channel();
+        let answer = async { answer.await.map_err(io::Error::other)? };
+        match self.ask(name, tell)? {
+            Some(last) => tokio::time::timeout(PATIENCE, answer).await.unwrap_or(Ok(last)),
+            None => answer.await,
+        }
+    }
+
+    /// Returns the last address that the name had.
+    fn ask(
+        &'static self,
+        name: &str,
+        tell: oneshot::Sender<io::Result<SocketAddr>>,
+    ) -> io::Result<Option<SocketAddr>> {
+        let mut known = self.known.lock();
+        let entry = known.entry(name.into()).or_default();
+        if entry.waiting.is_empty() {
+            let name = name.to_owned();
+            std::thread::Builder::new().name("look-up".into()).spawn(move || self.answer(name))?;
+        }
+        entry.waiting.retain(|it| !it.is_closed());
+        entry.waiting.push(tell);
+        Ok(entry.last_address)
+    }
+
+    fn answer(&self, name: String) {
+        let found = (self.look_up)(&name);
+        let mut known = self.known.lock();
+        let entry = known.entry(name).or_default();
+        entry.last_address = found.as_ref().ok().copied().or(entry.last_address);
+        for tell in entry.waiting.drain(..) {
+            let copy = |error: &io::Error| io::Error::new(error.kind(), error.to_string());
+            let _ = tell.send(found.as_ref().copied().map_err(copy));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn silent_name_servers_cost_one_look_up_and_leave_the_last_address() {
+        static LOOK_UPS: AtomicU16 = AtomicU16::new(0);
+        static SILENCE: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+        // Each answer has the look-up's number as its port.
+        static NAMES: Names = Names::new(|_| {
+            let number = LOOK_UPS.fetch_add(1, Relaxed) + 1;
+            drop(SILENCE.blocking_lock());
+            Ok(([127, 0, 0, 1], number).into())
+        });
+        assert_eq!(NAMES.resolve("db1:7000").await.unwrap().port(), 1);
+
+        let silence = SILENCE.lock().await;
+        (0..100).for_each(|_| assert!(NAMES.resolve("db1:7000").now_or_never().is_none()));
+        assert_eq!(NAMES.resolve("db1:7000").await.unwrap().port(), 1);
+        let (tell, answer) = oneshot::channel();
+        NAMES.ask("db1:7000", tell).unwrap();
+        drop(silence);
+        assert_eq!(answer.await.unwrap().unwrap().port(), 2);
+        assert_eq!(LOOK_UPS.load(Relaxed), 2);
+        assert_eq!(NAMES.known.lock()["db1:7000"].last_address.unwrap().port(), 2);
+    }
+}

@@ -8,6 +8,7 @@ use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
 
+use stratum_host::Instant;
 use stratum_types::{Incarnation, NodeId};
 
 use crate::link::Link;
@@ -24,6 +25,8 @@ const IDLE_TICKS_WATCHED: u32 = 15;
 /// With this many left, whoever waits for news is woken, and renews the watch by asking again.
 const IDLE_TICKS_OF_NOTICE: u32 = 2;
 const IDLE_TICKS_AFTER_ROUTINE: u32 = 3;
+/// A way that stays blocked, and is used, times out again well within this.
+const BLOCKAGE_MEMORY: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Health {
@@ -52,6 +55,8 @@ pub(crate) struct Vitals {
     health: Health,
     incarnation: Option<Incarnation>,
     has_bad_disk: bool,
+    /// When a connection to it last timed out, though it answered pings.
+    blocked_at: Option<Instant>,
     ticks_unanswered: u32,
     /// How many more ticks the link counts as busy, after its last message.
     ticks_busy: u32,
@@ -115,6 +120,23 @@ impl Peers {
     /// Whether `node` is up, and says that its disk hangs or refuses writes.
     pub fn has_bad_disk(&self, node: NodeId) -> bool {
         if node == self.me() { self.host().has_bad_disk() } else { self.watch(node).2 }
+    }
+
+    /// Whether `node` has lately taken nothing on some connection for seconds, while it answered
+    /// pings. So it is when only large packets are lost, and not when the way is merely slow.
+    pub fn is_blocked(&self, node: NodeId) -> bool {
+        let blocked_at = self.existing_link(node).and_then(|link| link.vitals.lock().blocked_at);
+        blocked_at.is_some_and(|then| self.host().now() - then < BLOCKAGE_MEMORY)
+    }
+
+    pub(crate) fn found_blocked(&self, link: &Link) {
+        if link.seems_up() {
+            tracing::warn!(
+                "{} answers pings but takes no data; check the MTU and firewalls",
+                link.node
+            );
+            link.vitals.lock().blocked_at = Some(self.host().now());
+        }
     }
 
     fn watch(&self, node: NodeId) -> (Health, Option<Incarnation>, bool) {

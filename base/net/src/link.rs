@@ -153,7 +153,10 @@ impl Link {
         let dialled = dial::dial(peers, self.node, strand).await?;
         tokio::select! {
             biased;
-            () = outbox.pour_into(peers, dialled) => {
+            ending = outbox.pour_into(peers, dialled) => {
+                if ending.is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+                    peers.found_blocked(self);
+                }
                 self.drop_queue(peers, strand);
                 // If the node died, dialling again will say so at once.
                 self.ping();
@@ -202,11 +205,12 @@ impl Outbox {
     }
 
     /// Writes until the connection is closed, broken or reset.
-    async fn pour_into(&self, peers: &Peers, (stream, mut announced): Dialled) {
+    async fn pour_into(&self, peers: &Peers, (stream, mut announced): Dialled) -> io::Result<()> {
         let (mut from_peer, mut to_peer) = tokio::io::split(stream);
         let writing = async {
             let mut batch = Vec::new();
-            while to_peer.write_all(&batch).await.is_ok() {
+            loop {
+                to_peer.write_all(&batch).await?;
                 self.take(&mut batch).await;
                 // This must come before all that was sent since the node joined.
                 if let (None, Some(cluster)) = (announced, peers.owner().cluster()) {
@@ -223,9 +227,9 @@ impl Outbox {
         };
         tokio::select! {
             biased;
-            () = reset => {}
-            _ = from_peer.read_u8() => {} // the peer never writes, so this is the close
-            () = writing => {}
+            () = reset => Ok(()),
+            read = from_peer.read_u8() => read.map(drop), // the peer never writes, so this is the close
+            failure = writing => failure,
         }
     }
 

@@ -197,6 +197,11 @@ impl SimMachine {
         self.world.lock().machines[self.id].isolated_work_hangs = hung;
     }
 
+    /// From now on it loses the packets of over 1,400 bytes that it sends, as with a wrong MTU.
+    pub fn lose_large_packets(&self) {
+        self.world.lock().network.losing_large_packets.insert(self.id);
+    }
+
     /// How long work given to [`Host::unblock`] takes. The default is 0.1 to 2 ms.
     pub fn set_disk_latency(&self, latency: Range<Duration>) {
         self.drive().latency = latency;

@@ -12,7 +12,7 @@ use stratum_net::{Handler, Peers, Request, Responder};
 use stratum_types::{Incarnation, LogId, NodeId};
 
 use super::forwarder::FORWARD_TIME_MAX;
-use super::membership::{Membership, Witness};
+use super::membership::{Membership, Witness, majority};
 use super::messages::*;
 use super::sequencer::{Event, Inbox, Sequencer};
 use crate::Settings;
@@ -141,11 +141,16 @@ impl Service {
 
     fn survey(&self, Survey(nodes): Survey, responder: Responder<Survey>) {
         if !self.copies.storage.has_failed() {
+            let needed = majority(nodes.len());
             let reached = nodes.into_iter().filter(|node| !self.peers().health(*node).is_down());
+            // Nobody else can see this, since the pings pass.
+            let (blocked, clear): (Vec<_>, Vec<_>) =
+                reached.clone().partition(|node| self.peers().is_blocked(*node));
+            let cannot_commit = !blocked.is_empty() && clear.len() < needed;
             let bad_disks =
                 reached.clone().filter(|node| self.peers().has_bad_disk(*node)).collect();
             let reaches = reached.map(|node| (node, self.peers().incarnation(node))).collect();
-            let is_busy = self.is_busy.get().is_some_and(|is_busy| is_busy());
+            let is_busy = cannot_commit || self.is_busy.get().is_some_and(|is_busy| is_busy());
             let (witness, is_write_overdue) =
                 (self.witness(), self.peers().host().is_write_overdue());
             responder.reply(&Outlook { is_busy, is_write_overdue, witness, reaches, bad_disks });

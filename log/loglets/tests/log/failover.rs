@@ -196,6 +196,19 @@ fn without_a_sequencer_or_a_metastore_appends_are_refused_with_both_reasons() {
 }
 
 #[test]
+fn a_sequencer_that_loses_its_large_packets_is_replaced() {
+    simulate(&["log.failover"], async |cluster| {
+        cluster.found_five().await;
+        cluster.append(2, 3).await;
+        cluster.machine(1).lose_large_packets();
+        let began = cluster.sim.elapsed();
+        cluster.append_paced(2, 3, 4000, ms(1)).await;
+        assert!(cluster.sim.elapsed() - began < ms(15_000), "{:?}", cluster.sim.elapsed() - began);
+        cluster.check(&[2, 3, 4, 5]).await;
+    });
+}
+
+#[test]
 fn a_log_that_is_only_slow_is_left_to_finish() {
     simulate(&[], async |cluster| {
         cluster.found_five().await;

@@ -36,6 +36,7 @@ pub(in crate::sim) struct Fabric {
     pub delays: BTreeMap<Route, Duration>,
     /// The probability of a spike, and the longest.
     pub spikes: (f64, Duration),
+    pub losing_large_packets: BTreeSet<MachineId>,
     cuts: BTreeSet<Route>,
     pub(super) ports: BTreeMap<(MachineId, u16), Backlog>,
     /// Both ends stay until both are closed.
@@ -81,6 +82,7 @@ impl Default for Fabric {
             latency: Duration::from_micros(50)..Duration::from_micros(250),
             delays: BTreeMap::new(),
             spikes: (0.0, Duration::ZERO),
+            losing_large_packets: BTreeSet::new(),
             cuts: BTreeSet::new(),
             ports: BTreeMap::new(),
             sockets: BTreeMap::new(),

@@ -86,7 +86,7 @@ impl Process {
         let backlog = world.network.ports.get_mut(&(server, port)).expect("checked above");
         backlog.waiting.push_back(socket.peer());
         wake(&mut backlog.acceptor);
-        Ok(Stream { process: self.clone(), socket })
+        Ok(Stream::new(self.clone(), socket))
     }
 }
 
@@ -124,7 +124,7 @@ impl Listener for Port {
             };
             let client = world.network.socket(socket.peer()).machine;
             let from = format!("{}:{}", world.machines[client].name, socket.port());
-            let stream = Box::new(Stream { process: process.clone(), socket });
+            let stream = Box::new(Stream::new(process.clone(), socket));
             Poll::Ready(Ok((without_handshake(stream), from)))
         })
         .await

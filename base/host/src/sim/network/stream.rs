@@ -8,24 +8,51 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use super::fabric::{Packet, SocketId};
 use super::wake;
+use crate::network::SILENCE_MAX;
+use crate::sim::clock::Sleep;
 use crate::sim::process::Process;
 
 /// The most that can be written and not yet read: both kernels' buffers together.
 const WINDOW_BYTES: usize = 256 << 10;
 /// A larger write arrives in parts, and a loss of power can cut it short.
 const PACKET_BYTES_MAX: usize = 16 << 10;
+const SMALL_PACKET_BYTES_MAX: usize = 1400;
 
 pub(super) struct Stream {
-    pub process: Process,
-    pub socket: SocketId,
+    process: Process,
+    socket: SocketId,
+    /// Once a packet is lost for good, nothing gets past it, and the connection times out.
+    giving_up: Option<Sleep>,
+}
+
+impl Stream {
+    pub fn new(process: Process, socket: SocketId) -> Self {
+        Self { process, socket, giving_up: None }
+    }
+
+    /// Whether a write of this size goes nowhere.
+    fn loses(&mut self, bytes: usize) -> bool {
+        let (world, machine) = (&self.process.world, self.process.id.machine);
+        if self.giving_up.is_none()
+            && bytes > SMALL_PACKET_BYTES_MAX
+            && world.lock().network.losing_large_packets.contains(&machine)
+        {
+            self.giving_up = Some(Sleep::for_true_time(world, SILENCE_MAX));
+            wake(&mut world.lock().network.socket(self.socket).reader);
+        }
+        self.giving_up.is_some()
+    }
 }
 
 impl AsyncRead for Stream {
     fn poll_read(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        if self.giving_up.as_mut().is_some_and(|it| Pin::new(it).poll(context).is_ready()) {
+            return Poll::Ready(Err(ErrorKind::TimedOut.into()));
+        }
         let mut world = self.process.world.lock();
         if !world.is_alive(self.process.id) {
             return Poll::Ready(Err(ErrorKind::ConnectionAborted.into()));
@@ -50,10 +77,13 @@ impl AsyncRead for Stream {
 
 impl AsyncWrite for Stream {
     fn poll_write(
-        self: Pin<&mut Self>,
+        mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        if self.loses(bytes.len()) {
+            return Poll::Ready(Ok(bytes.len()));
+        }
         let mut world = self.process.world.lock();
         if !world.is_alive(self.process.id) || world.network.socket(self.socket).reset {
             return Poll::Ready(Err(ErrorKind::BrokenPipe.into()));

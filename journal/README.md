@@ -145,8 +145,15 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [D5: a watcher waited in silence for room that never came](bug-d5-watch-stuck-at-large-revision.md)
 - [D5: each watcher that was behind read every key's history](bug-d5-watchers-each-read-all-history.md)
 - [D8: no leader on slow disks](bug-d8-slow-disks-no-leader.md)
+- [D9: the Rust client hung, or failed every write, until it was restarted](bug-d9-rust-client-stuck.md)
 - [D10: what outgrew a register or a message](bug-d10-outgrown-registers-and-messages.md)
 - [One slow or small node had a shard refuse writes for want of space](bug-d11-one-node-fills-the-shard.md)
+- [A store with a bad sector was never rebuilt](bug-d12-bad-sector.md)
+- [D12: a store that could not be opened was never replaced](bug-d12-broken-stores.md)
+- [A leader whose reads hung kept the lead](bug-d12-hung-reads.md)
+- [D12: a new shard was put on silent nodes](bug-d12-new-shard-on-dead-nodes.md)
+- [D12: shards that were down kept every slot for repair](bug-d12-repair-starved.md)
+- [Replicas on small disks dropped out, and were never replaced](bug-d12-small-disks.md)
 - [D13: a local log could not be recovered](bug-d13-local-log-cannot-be-recovered.md)
 - [D13: after `recover`, a lock's true holder was fenced out](bug-d13-recover-fences-out-holders.md)
 - [D13: `recover` waited an hour for a replica that had left](bug-d13-recover-waits-for-leaver.md)
@@ -156,9 +163,22 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [E4: a watch on an unreadable node was accepted, and never fired](bug-e4-exists-watch-never-fired.md)
 - [E4: a ZooKeeper quota was accepted, and ignored](bug-e4-quota-ignored.md)
 - [E5: status rested for as long as a pause](bug-e5-rest-after-pause.md)
+- [A node with a slow wall clock issued only expired sessions](bug-e6-slow-clock-dead-sessions.md)
+- [The command line sent a request again after a lost answer, and reported only the last node's word](bug-new-admin-resends.md)
+- [Answers that were never settled used up the disks' reserve](bug-new-answers-fill-disks.md)
+- [A client that was evicted again and again filled a node](bug-new-evicted-calls-piled-up.md)
+- [One malformed frame switched off the charging of a connection](bug-new-frames-hid-streams.md)
+- [One hung disk held up a repair](bug-new-hung-disk-holds-up-a-move.md)
+- [Idle connections kept gigabytes](bug-new-idle-connections-kept-memory.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
+- [`recover` copied an empty store over the last full one](bug-new-recover-chose-an-empty-store.md)
+- [`recover` emptied a shard whose move no node had saved](bug-new-recover-deletes-stray-stores.md)
+- [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
+- [A restart revived a revoked key](bug-new-restart-revived-keys.md)
+- [The old build could neither join a new node nor start on its config](bug-new-settings-refused-by-old-build.md)
 - [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)
 - [TTL nodes took memory with no bound](bug-new-ttl-nodes-filled-memory.md)
+- [Rows' versions and etcd's revisions were given out again after `recover`](bug-new-versions-used-again.md)
 - [`shard split` failed while the split went on](bug-split-fails-while-it-goes-on.md)
 - [The storm's test ran out of time on a busy machine](bug-test-storm-quadratic.md)
 - [Tests that failed on a busy machine](bug-tests-on-a-busy-machine.md)

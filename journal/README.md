@@ -139,6 +139,8 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [The stores' indexes took memory with no bound](bug-c11-long-keys.md)
 - [C12: each expiry passed millions of deleted entries](bug-c12-expiry-tombstones.md)
 - [C12: folding the sessions stalled a shard](bug-c12-session-folds-stall.md)
+- [D3: a forgotten connection, and silent name servers](bug-d3-idle-connections-and-silent-dns.md)
+- [D3: a sequencer that lost its large packets kept its place](bug-d3-sequencer-loses-large-packets.md)
 - [D4: a dead client's lock was never freed](bug-d4-dead-lock-never-freed.md)
 - [D5: a large deletion never ended while keys were added after it](bug-d5-deletion-never-ended.md)
 - [D5: with 1,024 watches open, every other call hung](bug-d5-stream-limit-hung-calls.md)
@@ -173,6 +175,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [One malformed frame switched off the charging of a connection](bug-new-frames-hid-streams.md)
 - [One hung disk held up a repair](bug-new-hung-disk-holds-up-a-move.md)
 - [Idle connections kept gigabytes](bug-new-idle-connections-kept-memory.md)
+- [A node that joined with a used folder ended a cluster of one](bug-new-join-ends-cluster-of-one.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [`recover` copied an empty store over the last full one](bug-new-recover-chose-an-empty-store.md)
 - [`recover` emptied a shard whose move no node had saved](bug-new-recover-deletes-stray-stores.md)

@@ -20,7 +20,7 @@ after it was expired.
 We took out each of the seven in turn, and each time a test failed. For the fifth that was true
 only once we had written a test for it.
 
-Since [D4](bug-d4-dead-lock-never-freed.md), only the first short break in a silence gives a full timeout.
+Since [D4](bug-d4-dead-lock-never-freed.md), a break that slow commits explain is no outage, and mostly adds only its length.
 
 ## Options not taken
 Reasoned, not measured.

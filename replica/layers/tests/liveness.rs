@@ -208,19 +208,85 @@ fn a_log_whose_barriers_are_slow_too_expires_the_silent_and_nobody_else() {
     });
 }
 
+async fn cut_all_off(sim: &Sim, shard: &TestShard, period: Duration) {
+    (1..=5).for_each(|node| shard.log.set_cut_off(NodeId(node), true));
+    sim.sleep(period).await;
+    shard.heal();
+}
+
+/// The client needs most of its timeout to find a node again, and the next spell comes first.
 #[test]
-fn brief_spells_that_recur_grant_one_full_timeout_and_then_only_the_time_that_they_took() {
+fn each_of_several_short_spells_grants_a_full_timeout() {
     with_client(async |sim, shard| {
-        send(&shard, 2, Start { id: 8, timeout: TIMEOUT }).await;
-        for round in 0..6 {
-            ping(sim, &shard, 3, 2).await;
-            // Since the first spell it has been heard for four seconds at most.
-            assert!(round > 2 || rings(&shard, 3, 8).is_empty());
-            (1..=5).for_each(|node| shard.log.set_cut_off(NodeId(node), true));
-            sim.sleep(SECOND / 2).await;
-            shard.heal();
+        for _ in 0..4 {
+            sim.sleep(TIMEOUT - SECOND).await;
+            match sim.seed() % 3 {
+                0 => cut_all_off(sim, &shard, SECOND / 2).await,
+                1 => {
+                    (1..=5).for_each(|node| shard.machine(node).pause());
+                    sim.sleep(SECOND * 3 / 4).await;
+                    (1..=5).for_each(|node| shard.machine(node).resume());
+                }
+                _ => {
+                    shard.log.hold_barriers(true);
+                    sim.sleep(SECOND * 3 / 4).await;
+                    shard.log.hold_barriers(false);
+                }
+            }
         }
-        assert_eq!((rings(&shard, 3, 8).len(), expiries(&shard, 3)), (1, 0));
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+    });
+}
+
+/// It is noticed only when something is due, so the expiry leader sees little of it.
+#[test]
+fn a_spell_in_which_nothing_commits_grants_a_full_timeout_also_if_it_is_the_second() {
+    with_client(async |sim, shard| {
+        shard.log.hold_barriers(true);
+        sim.sleep(SECOND * 3 / 4).await;
+        shard.log.hold_barriers(false);
+        let spell = TIMEOUT + SECOND * (20 + 3 * sim.seed() as u32) / 10;
+        commit_slowly(sim, &shard, spell, spell).await;
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+    });
+}
+
+#[test]
+fn each_outage_of_a_slow_log_grants_a_full_timeout() {
+    with_client(async |sim, shard| {
+        let outages = async {
+            for _ in 0..10 {
+                sim.sleep(TIMEOUT - SECOND).await;
+                cut_all_off(sim, &shard, SECOND / 2).await;
+            }
+        };
+        futures::join!(commit_slowly(sim, &shard, SECOND, SECOND * 35), outages);
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+    });
+}
+
+/// The others have learnt to wait long for it, and meanwhile it would count their clients' silence.
+#[test]
+fn an_expiry_leader_that_is_cut_from_the_others_after_a_slow_spell_is_replaced_in_time() {
+    with_client(async |sim, shard| {
+        let slowing = async {
+            for _ in 0..20 {
+                shard.log.hold_barriers(true);
+                sim.sleep(SECOND * 3 / 2).await;
+                shard.log.hold_barriers(false);
+                sim.sleep(SECOND / 1000).await;
+            }
+            sim.sleep(SECOND).await;
+        };
+        futures::join!(slowing, ping(sim, &shard, 3, 31));
+        for other in ["n2", "n3", "n4", "n5"] {
+            match sim.seed() % 2 {
+                0 => sim.cut(other, "n1"),
+                _ => sim.cut("n1", other),
+            }
+        }
+        ping(sim, &shard, 3, 15).await;
+        assert_eq!(expiries(&shard, 3), 0);
     });
 }
 

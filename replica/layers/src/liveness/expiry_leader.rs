@@ -3,6 +3,7 @@
 //! An expiry leader counts silence only while it knows that it could hear and commit, and it
 //! confirms a renewal only after a barrier has shown that no successor has begun to count.
 
+use std::mem::{replace, take};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,10 @@ pub(super) const GAP_MAX: Duration = Duration::from_millis(700);
 /// A longer break is an outage, after which every watch gets its full timeout anew. A slow log may
 /// take this long over a commit.
 const OUTAGE: Duration = Duration::from_secs(5);
+/// So is a break that lasted for as long as this many commits take. Slowness does not explain it.
+const OUTAGE_COMMITS: u32 = 8;
+/// A log that stalls again and again must not pass for quick by two commits in one instant.
+const TRIAL_PAUSE: Duration = Duration::from_millis(50);
 /// How long a replica that does not lead goes unconfirmed before it claims to be expiry leader.
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// A report takes up to this long on a sound shard.
@@ -118,17 +123,18 @@ impl Liveness {
     /// Returns when the term is over, or an expiry's fate is unknown. Only a new term voids that.
     async fn preside(&self, term: u64) {
         let host = self.context.host();
-        let mut count = Count::from(host.now());
-        // A barrier may pass while nothing can commit. So an expiry with no keys is tried first.
-        let (mut trial, mut has_committed) = (None::<BoxFuture<bool>>, false);
+        let log = self.context.log();
+        let mut count = Count::new(log.members().leader, host.now());
+        let mut trial = None::<BoxFuture<Option<Duration>>>;
         loop {
-            let (tick, waiting) =
-                (host.now(), std::mem::take(&mut *self.pending_reports.waiting.lock()));
+            let (tick, waiting) = (host.now(), take(&mut *self.pending_reports.waiting.lock()));
             let (position, now) = (self.barrier().await, host.now());
             if self.state.lock().term.number != term {
                 return;
             }
-            let is_writable = position.is_some() && self.context.log().check().is_ok();
+            let is_refused = log.check().is_err();
+            count.is_outage |= is_refused;
+            let is_writable = position.is_some() && !is_refused;
             if !is_writable || now - count.last_tick > GAP_MAX {
                 host.mark("liveness.gap");
                 count.is_broken = true;
@@ -136,7 +142,8 @@ impl Liveness {
             count.last_tick = tick;
             let is_counting = is_writable && trial.is_none();
             if is_counting {
-                count.go_on(&mut self.state.lock(), now);
+                let leader = log.members().leader;
+                count.go_on(&mut self.state.lock(), leader, now);
             }
             let mut pause = CHECK_INTERVAL;
             if let Some(position) = position {
@@ -149,10 +156,10 @@ impl Liveness {
             if let Some(as_of) = position.filter(|_| is_counting) {
                 let keys = self.state.lock().overdue(count.alert_since, now);
                 if keys.is_empty() {
-                    has_committed = false;
-                } else if !has_committed {
-                    let keys = Vec::new();
-                    trial = Some(self.holds(&Header::Expire { term, as_of, keys }).boxed());
+                    count.trials.clear();
+                } else if count.needs_trial() {
+                    let pause = TRIAL_PAUSE * count.trials.len() as u32;
+                    trial = Some(self.trial(term, as_of, tick, pause).boxed());
                 } else if !self.holds(&Header::Expire { term, as_of, keys }).await {
                     return;
                 }
@@ -164,13 +171,29 @@ impl Liveness {
             // Renewals are confirmed during a trial, or a slow one would cost this node its term.
             tokio::select! {
                 biased;
-                Some(held) = OptionFuture::from(trial.as_mut()) => match held {
-                    true => (trial, has_committed) = (None, true),
-                    false => return,
-                },
+                Some(took) = OptionFuture::from(trial.as_mut()) => {
+                    let Some(took) = took else { return };
+                    count.trials.push(took);
+                    trial = None;
+                }
                 _ = host.timeout(pause, self.pending_reports.urgent.notified()) => {}
             }
         }
+    }
+
+    /// A barrier may pass while nothing can commit. So an expiry with no keys is tried first. This
+    /// says how long after the `tick` it was committed.
+    async fn trial(
+        &self,
+        term: u64,
+        as_of: Position,
+        tick: Instant,
+        pause: Duration,
+    ) -> Option<Duration> {
+        let host = self.context.host();
+        host.sleep(pause).await;
+        let held = self.holds(&Header::Expire { term, as_of, keys: Vec::new() }).await;
+        held.then(|| host.now() - tick)
     }
 
     async fn barrier(&self) -> Option<Position> {
@@ -181,28 +204,60 @@ impl Liveness {
 }
 
 /// For how long an expiry leader has been able to hear and to commit.
+///
+/// A break is an outage, or else the log is slow. Often only a trial can tell which, so it is
+/// excused at once, and taken for an outage later, but before anything expires.
 struct Count {
     /// The start of its term, or the end of the last outage.
     alert_since: Instant,
     counted_until: Instant,
     last_tick: Instant,
+    log_leader: NodeId,
     /// There has been a break since `counted_until`.
     is_broken: bool,
+    /// And the log has refused work, which a slow one does not.
+    is_outage: bool,
+    /// The length of the longest break since `alert_since`, and the end of the last.
+    breaks: Option<(Duration, Instant)>,
+    /// How long each has taken, since something became overdue.
+    trials: Vec<Duration>,
 }
 
 impl Count {
-    fn from(now: Instant) -> Self {
-        Self { alert_since: now, counted_until: now, last_tick: now, is_broken: false }
+    fn new(log_leader: NodeId, now: Instant) -> Self {
+        Self {
+            alert_since: now,
+            counted_until: now,
+            last_tick: now,
+            log_leader,
+            is_broken: false,
+            is_outage: false,
+            breaks: None,
+            trials: Vec::new(),
+        }
     }
 
-    fn go_on(&mut self, state: &mut State, now: Instant) {
-        let uncounted = now - std::mem::replace(&mut self.counted_until, now);
-        let was_broken = std::mem::take(&mut self.is_broken);
-        if uncounted > OUTAGE {
-            self.alert_since = now;
-        } else if was_broken || uncounted > GAP_MAX {
+    fn go_on(&mut self, state: &mut State, log_leader: NodeId, now: Instant) {
+        let uncounted = now - replace(&mut self.counted_until, now);
+        let was_broken = take(&mut self.is_broken) || uncounted > GAP_MAX;
+        let was_failover = replace(&mut self.log_leader, log_leader) != log_leader && was_broken;
+        if take(&mut self.is_outage) || was_failover || uncounted > OUTAGE {
+            (self.alert_since, self.breaks) = (now, None);
+        } else if was_broken {
             state.excuse(uncounted.saturating_sub(CHECK_INTERVAL), self.alert_since, now);
+            let longest = self.breaks.map_or(GAP_MAX, |(longest, _)| longest);
+            self.breaks = Some((longest.max(uncounted), now));
         }
+        if let Some(&commit) = self.trials.iter().min()
+            && let Some((_, end)) = self.breaks.take_if(|it| it.0 > OUTAGE_COMMITS * commit)
+        {
+            self.alert_since = end;
+        }
+    }
+
+    /// One slow trial may have met an outage. Only two show that the log is slow.
+    fn needs_trial(&self) -> bool {
+        self.trials.len() < if self.breaks.is_some() { 2 } else { 1 }
     }
 }
 
@@ -265,7 +320,7 @@ impl State {
         }
         for (end, key) in put_off {
             self.watched.entry(key).and_modify(|watched| {
-                self.checks.remove(&(std::mem::replace(&mut watched.check_at, end), key));
+                self.checks.remove(&(replace(&mut watched.check_at, end), key));
                 self.checks.insert((end, key));
             });
         }

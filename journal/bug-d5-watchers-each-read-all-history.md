@@ -17,3 +17,10 @@ more of them than a page's worth. Otherwise it reads that page of the history, a
 ## Cost
 A watcher of a wide range reads up to a page's worth of versions in vain for each page. One whose range has over 7,000 versions or so still reads
 every key's changes, so a crowd of those is as slow as before. Nothing that is stored has changed.
+
+## Attacked
+Nothing broke.
+- Run: `watchers_that_resume_amid_leases_transactions_and_compaction_get_just_their_events`. Watches begin in the past, some at the compacted
+  revision, amid random transactions, sweeps, large deletions, and leases that end in steps. Each must get just what a running watcher of all keys got.
+- Read: no client can reach `Change::at`'s fault. A sweep forgets only changes before the compacted revision, which is read from the same view. Every
+  version is written together with its change. A negative revision and an empty range are refused when the watch is made.

@@ -34,7 +34,7 @@ pub async fn put_many(rig: &Rig, keys: u32, lease: i64) {
     }
 }
 
-fn all_of(requests: impl IntoIterator<Item = Request>) -> pb::TxnRequest {
+pub fn all_of(requests: impl IntoIterator<Item = Request>) -> pb::TxnRequest {
     let success = requests.into_iter().map(|it| pb::RequestOp { request: Some(it) }).collect();
     pb::TxnRequest { success, ..Default::default() }
 }

@@ -1,7 +1,9 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use stratum_access::{Budget, MemoryLimits, Permit};
 use stratum_kv::Kv;
 use stratum_kv::frontend::Streaming;
@@ -11,7 +13,7 @@ use stratum_serving::Batch;
 use stratum_serving::testing::serve_alone;
 use stratum_stack::FailureKind;
 
-use crate::limits::put_many;
+use crate::limits::{all_of, put_many};
 use crate::{Rig, ZERO, delete_everything, put, simulate};
 
 type Responses = Streaming<pb::WatchResponse>;
@@ -342,6 +344,98 @@ fn a_watcher_of_few_keys_finds_in_the_past_just_what_a_watcher_of_all_was_sent()
                 });
                 let found = events_until(&mut watch(key.clone(), end.clone(), first), last).await;
                 assert!(found.iter().eq(kept), "{key:?} to {end:?} from {first}");
+            }
+        }
+    });
+}
+
+/// Watches begin in the past while all of this goes on, so some meet a sweep or a large deletion.
+#[test]
+fn watchers_that_resume_amid_leases_transactions_and_compaction_get_just_their_events() {
+    use pb::request_op::Request::{Delete, Put, Txn};
+    const KEYS: [&[u8]; 8] = [b"\0", b"a", b"a\0", b"a\0\x01", b"b", b"k17", b"k18", b"z"];
+    simulate(async |rig| {
+        let watch = |key, range_end, start_revision| {
+            let create = pb::WatchCreate { key, range_end, start_revision, ..Default::default() };
+            let create = pb::WatchCreate { progress_notify: true, ..create };
+            let mut responses = rig.frontend.clone().watch(creating([create].into_iter()), false);
+            let seen = Arc::new(Mutex::new((Vec::new(), false)));
+            let seeing = seen.clone();
+            let task = rig.sim.host().spawn(async move {
+                while let Some(response) = responses.next().await {
+                    let (response, (events, is_cancelled)) =
+                        (response.unwrap(), &mut *seeing.lock());
+                    assert!(!response.canceled || response.compact_revision > start_revision);
+                    events.extend(response.events);
+                    *is_cancelled |= response.canceled;
+                }
+            });
+            (seen, task)
+        };
+        let any_key = || Bytes::from_static(KEYS[rig.sim.below(8) as usize]);
+        let any_end = || [Bytes::new(), Bytes::new(), any_key()][rig.sim.below(3) as usize].clone();
+        let any_lease = || rig.sim.below(3) as i64;
+        let any_put = || pb::PutRequest { lease: any_lease(), ..put(any_key(), any_key()) };
+        let any_delete =
+            || pb::DeleteRequest { key: any_key(), range_end: any_end(), prev_kv: false };
+        let any_step = || match rig.sim.below(3) {
+            0 => Put(any_put()),
+            1 => Delete(any_delete()),
+            _ => Txn(all_of([Delete(any_delete())])),
+        };
+        let (all, _watching) = watch(ZERO, ZERO, 1);
+        let (mut watchers, mut compacted) = (Vec::new(), 1);
+        for step in 1..=600 {
+            let id = 1 + rig.sim.below(2) as i64;
+            if step % 100 == 0 {
+                _ = rig.frontend.grant(pb::GrantRequest { ttl: 600, id }).await;
+                put_many(&rig, 4500, id * (step / 100 % 2)).await;
+            }
+            // Many of these are refused, which changes nothing.
+            let writing = async {
+                match rig.sim.below(8) {
+                    _ if step % 200 == 0 => drop(rig.frontend.delete(delete_everything()).await),
+                    _ if step % 100 == 0 => drop(rig.frontend.revoke(pb::LeaseId { id }).await),
+                    0 => drop(rig.frontend.revoke(pb::LeaseId { id }).await),
+                    1 | 2 => drop(rig.frontend.grant(pb::GrantRequest { ttl: 2, id }).await),
+                    3 => rig.sim.sleep(Duration::from_millis(500)).await,
+                    _ => drop(rig.frontend.txn(all_of([any_step(), any_step(), any_step()])).await),
+                }
+            };
+            let resuming = async {
+                for _ in 0..if step % 100 == 0 { 10 } else { 1 } {
+                    let done = rig.frontend.put(put(any_key(), "")).await.unwrap();
+                    let span = done.header.unwrap().revision - compacted;
+                    let any_revision = compacted + rig.sim.below(span as u64 + 1) as i64;
+                    if rig.sim.below(20) == 0 {
+                        compacted = any_revision.min(compacted + span / 2);
+                        _ = rig.frontend.compact(pb::CompactRequest { revision: compacted }).await;
+                    }
+                    let (key, end) = (any_key(), any_end());
+                    let first = if rig.sim.below(4) == 0 { compacted } else { any_revision };
+                    if end.is_empty() || end > key {
+                        watchers.push((watch(key.clone(), end.clone(), first), key, end, first));
+                    }
+                }
+            };
+            futures::join!(writing, resuming);
+            if step % 50 != 10 {
+                continue;
+            }
+            // By then every lease has ended, and every watcher has caught up.
+            rig.sim.sleep(Duration::from_secs(10)).await;
+            let (all, is_cancelled) = &*all.lock();
+            assert!(!is_cancelled);
+            for ((seen, _), key, end, first) in watchers.drain(..) {
+                let is_watched = |it: &pb::KeyValue| match end[..] {
+                    [] => it.key == key,
+                    _ => (&key..&end).contains(&&it.key),
+                };
+                let is_wanted = |it: &pb::KeyValue| it.mod_revision >= first && is_watched(it);
+                let wanted = all.iter().filter(|it| it.kv.as_ref().is_some_and(is_wanted));
+                let (seen, is_cancelled) = &*seen.lock();
+                let wanted = wanted.take(if *is_cancelled { seen.len() } else { usize::MAX });
+                assert!(seen.iter().eq(wanted), "{key:?} to {end:?} from {first}");
             }
         }
     });

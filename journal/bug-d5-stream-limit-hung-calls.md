@@ -15,4 +15,8 @@ RESOURCE_EXHAUSTED, and words that say what to do. So an `Unlock` always gets th
 Only the script shows that the etcd port calls it.
 
 ## Cost
-More than 1,024 `Lock` calls at once on one connection are refused, where they queued. The table port does not count its watches so yet.
+More than 1,024 `Lock` calls at once on one connection are refused, where they queued.
+
+## Attacked
+The table port had the same bug, and now counts its watches too: `watches_leave_a_connection_streams_for_other_calls`, seen to fail before.
+Its pipelines and health watches, and the log port's streams, are still not counted.

@@ -8,7 +8,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use prost::Message;
 use stratum_access::{Keys, Right};
-use stratum_frontend::{encode_protobuf, permit_of, stream_replies};
+use stratum_frontend::{Lasting, admit_lasting, encode_protobuf, permit_of, stream_replies};
 use stratum_layers::sessions::SessionId;
 use stratum_serving::{Frontends, Replies};
 use stratum_table_api::Batch;
@@ -183,6 +183,7 @@ impl TableStore for Service {
     type WatchStream = BoxStream<'static, Result<shallow::WatchResponse, Status>>;
 
     async fn watch(&self, request: Request<pb::WatchRequest>) -> Answer<Self::WatchStream> {
+        admit_lasting(&request, Lasting::Wait)?;
         Ok(stream_replies(&self.0.host, self.changes(request).await?, encode_protobuf))
     }
 }

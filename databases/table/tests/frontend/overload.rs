@@ -196,3 +196,24 @@ async fn an_answer_in_json_is_charged_before_its_connection_has_taken_it() {
     until(|| node.budget.bytes() > 900_000).await;
     assert!(answering.await.unwrap().status().is_success());
 }
+
+/// A client waits for a free stream, and a watch never frees its own.
+#[tokio::test]
+async fn watches_leave_a_connection_streams_for_other_calls() {
+    let cluster = Cluster::start().await;
+    let (mut stub, mut watches) = (cluster.stub(1).await, Vec::new());
+    let feed = pb::ConfigureFeedRequest { table: TABLE.into(), retention_ms: 3_600_000 };
+    stub.configure_feed(feed).await.unwrap();
+    let watch =
+        pb::WatchRequest { table: TABLE.into(), partition: "p".into(), ..Default::default() };
+    // On a busy machine any call may be shed, which says nothing about streams.
+    loop {
+        match stub.watch(watch.clone()).await.map(tonic::Response::into_inner) {
+            Ok(mut changes) => watches.extend(changes.message().await.is_ok().then_some(changes)),
+            Err(refusal) if refusal.message().contains("open another connection") => break,
+            Err(shed) => assert_eq!(shed.code(), tonic::Code::ResourceExhausted),
+        }
+        assert!(watches.len() < 1280, "they have all of the streams");
+    }
+    while stub.get(get("p", "s")).await.is_err() {}
+}

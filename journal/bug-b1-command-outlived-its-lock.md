@@ -34,3 +34,7 @@ This replaces the last sentence of the fix. Only a daemon, which has a session o
 itself. A signal goes to every group below the program. The cost is that `nohup server &` in a command keeps the lock.
 `a_lock_is_held_until_the_steps_that_outlast_their_command_have_ended` and
 `a_step_in_a_session_of_its_own_gets_a_signal_and_a_daemon_does_not_keep_the_lock` were both seen to fail before.
+
+Attacked again, by another. The lock was given up while a step ran, in two more ways, each seen in its test:
+- To say for whom it waits made the program panic if its standard error was gone, as after a hangup: `a_holder_whose_errors_go_nowhere_still_waits_for_a_step`.
+- A step whose first thread had ended passed for dead: `a_lock_is_held_for_a_step_whose_first_thread_has_ended`.

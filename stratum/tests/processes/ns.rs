@@ -230,6 +230,30 @@ fn a_lock_is_held_until_the_steps_that_outlast_their_command_have_ended() {
     }
 }
 
+/// As after a terminal's hangup, it cannot say for whom it waits.
+#[test]
+fn a_holder_whose_errors_go_nowhere_still_waits_for_a_step() {
+    let cluster = start(1, &[]);
+    let (_, unread) = std::io::pipe().unwrap();
+    let mut holder = stratum(&cluster, &["ns", "lock", "/lock", "--", "sh", "-c", "sleep 4 &"]);
+    assert_eq!(holder.stderr(unread).status().unwrap().code(), Some(0));
+}
+
+/// The system shows such a process as ended.
+#[test]
+fn a_lock_is_held_for_a_step_whose_first_thread_has_ended() {
+    let cluster = start(1, &[]);
+    let step = "import ctypes, os, threading
+threading.Thread(target=lambda: (os.write(1, b'begun\\n'), os.read(3, 1), os._exit(0))).start()
+ctypes.CDLL(None).pthread_exit(0)";
+    let lock = ["ns", "lock", "/lock", "--", "sh", "-c", "exec 3<&0; python3 -c \"$0\" &", step];
+    let mut holder = Running::start(&cluster, &[&lock]);
+    assert_eq!(holder.line(), "begun");
+    let rival = ["ns", "lock", "/lock", "--wait", "2", "--", "true"];
+    assert!(complaint(&cluster, &rival).contains("still held"));
+    assert_eq!(holder.release(), Some(0));
+}
+
 #[test]
 fn a_step_in_a_session_of_its_own_gets_a_signal_and_a_daemon_does_not_keep_the_lock() {
     let cluster = start(1, &[]);

@@ -1,6 +1,6 @@
 //! The command that runs under a lock, with every process that it starts.
 
-use std::io::{IsTerminal, stdin};
+use std::io::{IsTerminal, Write, stderr, stdin};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::Duration;
@@ -64,7 +64,9 @@ impl Job {
                 (quiet_looks, pauses) = (0, pauses + 1);
                 if pauses == 10 {
                     let pid = step.pid;
-                    eprintln!(
+                    // After a hangup this fails, and `eprintln!` would give the lock up by a panic.
+                    let _ = writeln!(
+                        stderr(),
                         "the command has ended, and the lock is kept until its process {pid} has"
                     );
                 }
@@ -145,7 +147,9 @@ impl Process {
         // They follow its name, which is in brackets and may have any bytes.
         let stat = String::from_utf8_lossy(&stat);
         let mut fields = stat.rsplit_once(')')?.1.split_whitespace();
-        let is_running = fields.next()? != "Z";
+        // The state is only its first thread's, which may end before the others.
+        let has_more_threads = fields.clone().nth(17)?.parse::<u32>().ok()? > 1;
+        let is_running = fields.next()? != "Z" || has_more_threads;
         let mut next_pid = || Pid::from_raw(fields.next()?.parse().ok()?);
         Some(Self { pid, parent: next_pid(), group: next_pid(), session: next_pid(), is_running })
     }

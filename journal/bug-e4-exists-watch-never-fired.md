@@ -15,3 +15,10 @@ this one request: we must refuse it exactly when ZooKeeper refuses `getData` of 
 
 ## Cost
 Such a call now fails. As in ZooKeeper, a watch that was set before its node became unreadable is told nothing.
+
+## Attacked
+Nothing broke.
+- Read, by one who did not write it: the changed differential test is as strict. It has the same seeds and calls. ZooKeeper, and not our own code, says
+  when to refuse, and both outcomes are asserted. A watch that a refused call left behind would show as an event that ZooKeeper lacks.
+- Run: that test, Curator's recipes and kazoo's suite. kazoo's lock works if its contenders may read each other's nodes. If not, it fails at once with
+  `NoAuth`, as it did on e51ed8b.

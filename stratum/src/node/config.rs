@@ -126,7 +126,8 @@ pub struct Tuning {
     /// How many etcd leases there may be. Each takes about 180 bytes of every replica's memory. One
     /// client may have a quarter of them.
     pub kv_leases_max: u64,
-    /// How many TTL nodes the namespace may have. Each takes some of every replica's memory.
+    /// How many TTL nodes the namespace may have. Each takes some of every replica's memory. One
+    /// client may have a quarter of them.
     pub ttl_nodes_max: u64,
     /// How long a node may be down before others take its place. Make it longer than a reboot.
     #[serde(with = "humantime_serde")]

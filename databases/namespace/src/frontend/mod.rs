@@ -47,7 +47,7 @@ pub struct Settings {
     pub connections_max: usize,
     /// A client that is owed more notifications than this is disconnected.
     pub notification_bytes_max: usize,
-    /// Each takes some of every replica's memory.
+    /// Each takes some of every replica's memory. One client may have a quarter of them.
     pub ttl_nodes_max: u64,
 }
 

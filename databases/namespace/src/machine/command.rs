@@ -17,8 +17,8 @@ pub enum Command {
         epoch: ConnectionEpoch,
         credentials: Credentials,
         steps: Vec<Step>,
-        /// A node's setting, for steps that make TTL nodes. There is none in the first format.
-        ttl_nodes_max: Option<u64>,
+        /// For steps that make TTL nodes. There is none in the first format, and those are not counted.
+        ttl_quota: Option<TtlQuota>,
     },
     Close(ConnectionEpoch),
     /// From the liveness layer: the session's client has been silent for too long.
@@ -30,6 +30,14 @@ pub enum Command {
         session: SessionId,
         from: String,
     },
+}
+
+/// The limits are a node's settings, so they come with the command.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TtlQuota {
+    pub client: String,
+    pub client_nodes_max: u64,
+    pub nodes_max: u64,
 }
 
 /// Gives a connection a new session, or takes one over from its last connection.

@@ -11,7 +11,9 @@ mod steps;
 
 use std::sync::{Arc, LazyLock};
 
-pub use command::{Command, Connect, Create, Effect, Event, Notice, Rejection, Reply, Step};
+pub use command::{
+    Command, Connect, Create, Effect, Event, Notice, Rejection, Reply, Step, TtlQuota,
+};
 use foldhash::HashSet;
 pub(crate) use roots::planted_children;
 use stratum_layers::liveness::Liveness;
@@ -20,7 +22,7 @@ use stratum_layers::time::Time;
 use stratum_stack::{Abort, Database, Fault, Layer, Priority, Txn};
 
 use crate::model::acl::Acl;
-use crate::model::{Change, Checked, Code, Zxid};
+use crate::model::{Change, Checked, Zxid};
 use crate::tree::{Session, Totals};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -98,13 +100,15 @@ impl Edit<'_> {
         }
         match command {
             Command::Connect(connect) => self.connect(connect),
-            Command::Write { epoch, credentials, steps, ttl_nodes_max } => {
+            Command::Write { epoch, credentials, steps, ttl_quota } => {
                 Session::check(self.txn, epoch)?;
                 for step in steps {
-                    let ttl_nodes = self.totals.ttl_nodes;
+                    let has_ttl = step.has_ttl();
                     let effect = self.take_step(step, epoch.session, &credentials)?;
-                    if ttl_nodes_max.is_some_and(|max| self.totals.ttl_nodes > max.max(ttl_nodes)) {
-                        return Err(Code::QuotaExceeded.into());
+                    if has_ttl
+                        && let (Effect::Created(path, _), Some(quota)) = (&effect, &ttl_quota)
+                    {
+                        self.count_ttl_node(path, quota)?;
                     }
                     self.effects.push(effect);
                 }

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use stratum_stack::{Format, Read};
 
-use super::{Create, Edit, Effect, Step, roots};
+use super::{Create, Edit, Effect, Step, TtlQuota, roots};
 use crate::model::acl::permission::{ADMIN, CREATE, DELETE, READ, WRITE};
 use crate::model::acl::{Acl, Credentials};
 use crate::model::{Change, Checked, Code, Data, SessionId, path};
-use crate::tree::{Lifetime, Node, children, ephemerals};
+use crate::tree::{Lifetime, Node, children, ephemerals, ttl_counts};
 
 /// ZooKeeper keeps a TTL in 40 bits.
 const TTL_MILLISECONDS_MAX: i64 = (1 << 40) - 1;
@@ -59,15 +59,20 @@ impl Edit<'_> {
             ephemerals::add(self.txn, owner, &path);
             self.totals.ephemerals += 1;
         }
-        if matches!(lifetime, Lifetime::Ttl(_)) && self.txn.format() >= Format::Second {
-            self.totals.ttl_nodes += ttl_weight(&path);
-        }
         self.schedule_reaping(&path, &node);
         let stat = node.stat();
         self.announce(Change::Created, &path, node.acl);
         parent.children_made = parent.children_made.wrapping_add(1);
         self.save_parent(parent_path, parent);
         Ok(Effect::Created(path, stat))
+    }
+
+    pub(super) fn count_ttl_node(&mut self, path: &str, quota: &TtlQuota) -> Checked {
+        let own = ttl_counts::add(self.txn, &mut self.totals, path, &quota.client)?;
+        if own > quota.client_nodes_max || self.totals.ttl_nodes > quota.nodes_max {
+            return Err(Code::QuotaExceeded.into());
+        }
+        Ok(())
     }
 
     fn resolve(&self, acl: Acl, who: &Credentials) -> Checked<Acl> {
@@ -109,7 +114,9 @@ impl Edit<'_> {
             Lifetime::Container => self.cancel_reaping(path),
             Lifetime::Ttl(_) => {
                 self.cancel_reaping(path);
-                self.totals.ttl_nodes = self.totals.ttl_nodes.saturating_sub(ttl_weight(path));
+                if self.txn.format() >= Format::Second {
+                    ttl_counts::remove(self.txn, &mut self.totals, path)?;
+                }
             }
         }
         self.announce(Change::Deleted, path, node.acl);
@@ -163,13 +170,14 @@ impl Edit<'_> {
     }
 }
 
-/// For how many a TTL node counts. Its timer keeps its path in memory.
-fn ttl_weight(path: &str) -> u64 {
-    path.len().div_ceil(256) as u64
-}
-
 fn check_version(current: i32, expected: i32) -> Result<(), Code> {
     if expected == -1 || expected == current { Ok(()) } else { Err(Code::BadVersion) }
+}
+
+impl Step {
+    pub(crate) fn has_ttl(&self) -> bool {
+        matches!(self, Self::Create(create) if create.ttl >= 0)
+    }
 }
 
 impl Create {

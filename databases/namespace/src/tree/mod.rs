@@ -8,6 +8,8 @@
 //! | `s` session          | a [`Session`]                                     |
 //! | `e` session path     | nothing: the session owns that ephemeral node     |
 //! | `x` session          | nothing: it has ended, and still owns some nodes  |
+//! | `o` path             | the client whose share that TTL node takes        |
+//! | `q` client           | how much of its share is taken                    |
 //! | `g` zxid             | the zxid from which a recovery leapt to this one  |
 //! | `t`                  | the [`Totals`]                                    |
 //!
@@ -16,6 +18,7 @@
 pub mod children;
 mod node;
 mod session;
+pub mod ttl_counts;
 
 use bytes::Bytes;
 pub use node::{Lifetime, Node};

@@ -6,8 +6,8 @@ use stratum_namespace::frontend::Settings;
 use stratum_namespace::model::{Change, Code};
 
 use crate::support::calls::*;
-use crate::support::client::{Client, Message, event, refused};
-use crate::support::cluster::{Cluster, simulate, simulate_with};
+use crate::support::client::{Client, Message, Session, event, refused};
+use crate::support::cluster::{Cluster, address, simulate, simulate_with};
 
 const PROMPT: Duration = Duration::from_millis(100);
 const SECOND: Duration = Duration::from_secs(1);
@@ -62,7 +62,7 @@ fn a_node_does_not_inherit_the_end_of_an_earlier_one_with_its_name() {
 
 #[test]
 fn ttl_nodes_have_a_quota_and_their_end_gives_it_back() {
-    simulate_with(Settings { ttl_nodes_max: 2, ..Settings::default() }, async |cluster| {
+    simulate_with(Settings { ttl_nodes_max: 8, ..Settings::default() }, async |cluster| {
         let mut client = cluster.client(2).await;
         client.ok(create_with_ttl("/brief", 1000)).await;
         client.ok(create_with_ttl("/a", 600_000)).await;
@@ -75,10 +75,29 @@ fn ttl_nodes_have_a_quota_and_their_end_gives_it_back() {
     });
 }
 
+#[test]
+fn a_client_has_a_quarter_of_the_ttl_nodes_and_gets_back_what_anyone_deletes() {
+    simulate_with(Settings { ttl_nodes_max: 4, ..Settings::default() }, async |cluster| {
+        let (full, mut clients) = (refused(Code::QuotaExceeded), Vec::new());
+        for name in ["a", "b", "c", "d", "e"] {
+            let (host, session) = (cluster.sim.machine(name).boot(), Duration::from_secs(10));
+            let mut client =
+                Client::connect(&host, &address(2), Session::new(session)).await.unwrap();
+            let first = client.ask(create_with_ttl(&format!("/{name}"), 600_000)).await;
+            assert_eq!(first == full, name == "e");
+            assert_eq!(client.ask(create_with_ttl("/more", 600_000)).await, full);
+            clients.push(client);
+        }
+        clients[1].ok(delete("/a")).await;
+        assert_eq!(clients[1].ask(create_with_ttl("/more", 600_000)).await, full);
+        clients[0].ok(create_with_ttl("/more", 600_000)).await;
+    });
+}
+
 /// A timer keeps its node's path in memory.
 #[test]
 fn a_ttl_node_with_a_long_path_counts_for_many() {
-    simulate_with(Settings { ttl_nodes_max: 200, ..Settings::default() }, async |cluster| {
+    simulate_with(Settings { ttl_nodes_max: 800, ..Settings::default() }, async |cluster| {
         let mut client = cluster.client(2).await;
         let [a, b] = ["a", "b"].map(|letter| format!("/{}", letter.repeat(32_000)));
         client.ok(create_with_ttl(&a, 600_000)).await;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stratum_namespace::Namespace;
-use stratum_namespace::machine::{Command, Connect, Create, Reply, Step};
+use stratum_namespace::machine::{Command, Connect, Create, Reply, Step, TtlQuota};
 use stratum_namespace::model::acl::Acl;
 use stratum_sim::kit::{Kit, Sim};
 
@@ -29,7 +29,9 @@ fn command(sim: &Sim, replies: &[Reply]) -> Command {
         3 => Command::Close(epoch),
         _ => {
             let steps = (0..=sim.below(2)).map(|_| step(sim)).collect();
-            Command::Write { epoch, credentials: Default::default(), steps, ttl_nodes_max: Some(3) }
+            let client = epoch.session.number().rem_euclid(2).to_string();
+            let ttl_quota = Some(TtlQuota { client, client_nodes_max: 2, nodes_max: 3 });
+            Command::Write { epoch, credentials: Default::default(), steps, ttl_quota }
         }
     }
 }

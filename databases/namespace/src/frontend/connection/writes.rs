@@ -19,10 +19,12 @@ use stratum_stack::{Answer, Failure, FailureKind, Format};
 use super::{Connection, ITEM_BYTES};
 use crate::Namespace;
 use crate::frontend::hangup::Hangup;
-use crate::machine::{Command, Rejection, Reply, Step};
+use crate::machine::{Command, Rejection, Reply, Step, TtlQuota};
 use crate::model::acl::Credentials;
 use crate::model::{Code, Zxid};
 use crate::protocol::{Request, Shape, Tagged, opcode, reply};
+
+const CLIENTS_TO_FILL_QUOTA: u64 = 4;
 
 const IN_FLIGHT_MAX: usize = 1024;
 const IN_FLIGHT_BYTES_MAX: usize = 2 << 20;
@@ -176,12 +178,16 @@ impl Connection<'_> {
             Command::Close(self.epoch)
         } else {
             let steps = steps.unwrap_or_else(|| write.decode());
-            let has_ttl = |step: &Step| matches!(step, Step::Create(create) if create.ttl >= 0);
-            let is_limited = steps.iter().any(has_ttl)
+            let is_limited = steps.iter().any(Step::has_ttl)
                 && self.frontend.handle.replica().format() >= Format::Second;
-            let ttl_nodes_max = is_limited.then_some(self.frontend.settings.ttl_nodes_max);
+            let nodes_max = self.frontend.settings.ttl_nodes_max;
+            let ttl_quota = is_limited.then(|| TtlQuota {
+                client: self.socket.account().client_name().into(),
+                client_nodes_max: nodes_max.div_ceil(CLIENTS_TO_FILL_QUOTA),
+                nodes_max,
+            });
             let credentials = write.credentials.clone();
-            Command::Write { epoch: self.epoch, credentials, steps, ttl_nodes_max }
+            Command::Write { epoch: self.epoch, credentials, steps, ttl_quota }
         };
         (self.pinned.propose(&command))
             .giving_way_above(if write.is_large() { 0 } else { usize::MAX })

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use stratum_host::Task;
-use stratum_log::{MetaError, MetaStore, Swap, Version, Versioned};
+use stratum_log::{MetaError, MetaStore, REGISTER_BYTES_MAX, Swap, Version, Versioned};
 use stratum_net::{CallError, Handler, Peers, Request};
 use stratum_types::{NodeId, wire};
 use tokio::sync::watch;
@@ -21,9 +21,9 @@ use crate::growth::{FORKED, Growth};
 use crate::healing::MemberSlots;
 use crate::member::{AskCluster, Enquire, Found, Occupancy};
 use crate::patience::Patience;
-use crate::protocol::{Answer, Operation};
+use crate::protocol::{Answer, Changes, Operation};
 use crate::recovery_survey::RecoverySurvey;
-use crate::registers::{Keys, REGISTER_BYTES_MAX, Roster, Write};
+use crate::registers::{Keys, Revision, Roster, Write};
 use crate::status::{self, Status};
 use crate::storage::Founding;
 use crate::view::Directory;
@@ -40,7 +40,7 @@ pub struct Meta {
     watches: Arc<Watches>,
     slots: Arc<MemberSlots>,
     _relaying: Handler,
-    _tasks: [Task; 3],
+    _tasks: [Task; 4],
 }
 
 impl Meta {
@@ -62,7 +62,8 @@ impl Meta {
         let _tasks = [
             host.spawn(polling),
             host.spawn(slots.clone().keep_healing()),
-            host.spawn(growth.keep_file(client.directory.changes())),
+            host.spawn(growth.clone().keep_file(client.directory.changes())),
+            host.spawn(growth.keep_note(client.peers.me(), client.directory.changes())),
         ];
         Ok(Arc::new(Self { client, watches, slots, _relaying, _tasks }))
     }
@@ -78,6 +79,7 @@ impl Meta {
         let (peers, roster) = (&self.client.peers, self.roster(members)?);
         initial.iter().try_for_each(|(key, value)| check_size(key, value))?;
         let request = xxh3_64(&wire::encode(&(Vec::from_iter(roster.keys()), &initial)));
+        self.growth().listen_for_callers().await;
         // In this order, so that a cluster that an earlier call began shows in its founder's slot.
         let mut joined = self.enquire(&roster, AskCluster).await?;
         joined.push((peers.me(), peers.owner().cluster()));
@@ -180,13 +182,30 @@ impl Meta {
         FORKED.into()
     }
 
+    /// Says why this node must stop, if ever it is a cluster of one that another cluster misses.
+    /// It cannot tell which of the two its clients mean. Nothing is marked, so it can start again.
+    pub async fn until_claimed(&self) -> String {
+        loop {
+            let refusal = self.client.peers.next_stranger().await;
+            if self.growth().knows_no_other() && self.client.directory.view().voters.len() <= 1 {
+                return format!(
+                    "another cluster with this name and secret takes this node for one of its own, \
+                     so the data folder may be the wrong one; if it is the right one, stop the \
+                     caller, and start this node again: {refusal}"
+                );
+            }
+        }
+    }
+
     fn growth(&self) -> &Growth {
         self.client.directory.growth()
     }
 
     /// Every register whose key starts with `prefix`, at one linearizable moment.
     pub async fn list(&self, prefix: &str) -> Result<BTreeMap<String, Versioned>, MetaError> {
-        self.read_keys(Keys::Prefix(prefix.to_owned())).await
+        let found = self.read_since(&Keys::Prefix(prefix.to_owned()), Revision::ZERO).await?;
+        found.registers.iter().for_each(|(key, value)| self.watches.learn(key, value));
+        Ok(found.registers)
     }
 
     pub fn watch_prefix(&self, prefix: &str) -> PrefixWatch {
@@ -198,10 +217,7 @@ impl Meta {
     pub async fn catch_up(&self, prefix: &str) -> Result<(), MetaError> {
         let keys = Keys::Prefix(prefix.to_owned());
         let seen = self.watches.complete_to(&keys);
-        let reading = Operation::ReadSince(keys.clone(), seen);
-        let Answer::Changes(changes) = self.client.ask(reading).await? else {
-            return Err(wrong_answer());
-        };
+        let changes = self.read_since(&keys, seen).await?;
         self.watches.absorb(&[(keys, seen)], changes);
         Ok(())
     }
@@ -212,12 +228,15 @@ impl Meta {
         self.watches.relays.send_if_modified(|old| std::mem::replace(old, relays) != *old);
     }
 
-    async fn read_keys(&self, keys: Keys) -> Result<BTreeMap<String, Versioned>, MetaError> {
-        let Answer::Registers(found) = self.client.ask(Operation::Read(keys)).await? else {
-            return Err(wrong_answer());
-        };
-        found.iter().for_each(|(key, value)| self.watches.learn(key, value));
-        Ok(found)
+    async fn read_since(&self, keys: &Keys, seen: Revision) -> Result<Changes, MetaError> {
+        let mut changes = Changes { revision: seen, has_more: true, ..Changes::default() };
+        while changes.has_more {
+            match self.client.ask(Operation::ReadSince(keys.clone(), changes.revision)).await? {
+                Answer::Changes(page) => changes.extend(page),
+                _ => return Err(wrong_answer()),
+            }
+        }
+        Ok(changes)
     }
 
     fn roster(&self, nodes: Vec<NodeId>) -> Result<Roster, AdminError> {
@@ -249,7 +268,11 @@ impl Meta {
 #[async_trait]
 impl MetaStore for Meta {
     async fn read(&self, key: &str) -> Result<Versioned, MetaError> {
-        Ok(self.read_keys(Keys::One(key.to_owned())).await?.remove(key).unwrap_or_default())
+        let reading = Operation::Read(Keys::One(key.to_owned()));
+        let Answer::Registers(mut found) = self.client.ask(reading).await? else {
+            return Err(wrong_answer());
+        };
+        Ok(found.remove(key).inspect(|value| self.watches.learn(key, value)).unwrap_or_default())
     }
 
     async fn swap(&self, key: &str, expected: Version, value: Bytes) -> Result<Swap, MetaError> {

@@ -44,7 +44,8 @@ which nothing fails, on a log that needs over an eighth of that for a commit. It
 a test of the first fix that demanded the narrower promise. Both scripts still pass. With four writers, a dead lease of 4 s ended after 6, 6, 13, 16
 and 24 s with syncs of 0.15, 0.25, 0.4, 0.8 and 1.2 s, and ten live ones were kept.
 
-- Run, and held: a leader that is cut from the others after a slow spell, when they are at their most patient (now a test).
+- Run, and held: a leader that is cut from the others after a slow spell, when they are at their most patient (now a test). Five kills of the
+  sequencer in a row, also with two of the five nodes on e51ed8b. New seeds of the simulations: 1,500 of `stack`, 1,500 of `kv` and 200 of `stalls`.
 - Read: a confirmed renewal still sets the deadline before it is answered, and nobody is answered while an expiry is in flight. A node that
   another has named, old or new, claims a term of its own before it counts.
 - Read, and not changed: after a slow spell a node may answer a renewal up to 5 s after the leader heard it, where 1.4 s was the most.

@@ -29,7 +29,7 @@ fn command(sim: &Sim, replies: &[Reply]) -> Command {
         3 => Command::Close(epoch),
         _ => {
             let steps = (0..=sim.below(2)).map(|_| step(sim)).collect();
-            let client = epoch.session.number().rem_euclid(2).to_string();
+            let client = format!("{:?}", epoch.session);
             let ttl_quota = Some(TtlQuota { client, client_nodes_max: 2, nodes_max: 3 });
             Command::Write { epoch, credentials: Default::default(), steps, ttl_quota }
         }

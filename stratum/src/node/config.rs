@@ -131,7 +131,8 @@ pub struct Tuning {
     /// client may have a quarter of them.
     #[serde(skip_serializing_if = "is_default_leases")]
     pub kv_leases_max: u64,
-    /// How many TTL nodes the namespace may have. Each takes some of every replica's memory.
+    /// How many TTL nodes the namespace may have. Each takes some of every replica's memory. One
+    /// client may have a quarter of them.
     #[serde(skip_serializing_if = "is_default_ttl_nodes")]
     pub ttl_nodes_max: u64,
     /// How long a node may be down before others take its place. Make it longer than a reboot.

@@ -13,6 +13,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stratum_host::WallTime;
 use stratum_net::{Handler, Message, Request};
+use stratum_types::NodeId;
 
 use crate::Node;
 use crate::fleet::relays_for;
@@ -41,23 +42,31 @@ impl Node {
         self.peers().serve(move |_, ReadWallClock, responder| responder.reply(&host.wall_time()))
     }
 
-    /// Goes by the lower middle one, which a minority cannot push forward. It asks nodes that it
-    /// hears the map from, so that a large cluster needs few further connections.
+    /// What one node learns here it passes to all, for good, so it takes most of the MetaStore's
+    /// members. Its relays are asked first, so that a large cluster needs few further connections.
     async fn compare_wall_clocks(&self) {
-        let mut others = relays_for(self.id(), &self.map().nodes);
-        if others.len() < 2 {
-            others = self.meta().status().members;
+        let relays = relays_for(self.id(), &self.map().nodes);
+        if !relays.is_empty() && self.wall_clocks_ahead(relays).await.is_empty() {
+            return;
         }
-        others.retain(|&node| node != self.id());
+        let members = self.meta().status().members;
+        // One clock alone is no more to be trusted than this node's own.
+        let needed = (members.len() / 2 + 1).max(2);
+        let ahead = self.wall_clocks_ahead(members).await;
+        if let Some(&time) = ahead.get(needed - 1) {
+            self.host().advance_logical_time(time);
+        }
+    }
+
+    /// The times of those `nodes` that answer, and are well ahead of this one. The latest is first.
+    async fn wall_clocks_ahead(&self, mut nodes: Vec<NodeId>) -> Vec<WallTime> {
+        nodes.retain(|&node| node != self.id());
         let read = |node| self.peers().call(node, &ReadWallClock, ANSWER_WAIT);
-        let (answers, own) =
-            (join_all(others.into_iter().map(read)).await, self.host().wall_time());
-        let mut times = Vec::from_iter(answers.into_iter().flatten().chain([own]));
-        times.sort();
-        let middle = times[(times.len() - 1) / 2];
-        if middle - own > LAG_TOLERATED {
-            self.host().advance_logical_time(middle);
-        }
+        let answers = join_all(nodes.into_iter().map(read)).await.into_iter().flatten();
+        let own = self.host().wall_time();
+        let mut times = Vec::from_iter(answers.filter(|&time| time - own > LAG_TOLERATED));
+        times.sort_by(|a, b| b.cmp(a));
+        times
     }
 
     pub(crate) async fn share_logical_time(&self) {

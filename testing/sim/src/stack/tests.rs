@@ -39,3 +39,32 @@ fn a_node_whose_wall_clock_is_behind_learns_the_time_and_one_that_is_ahead_moves
         }
     });
 }
+
+/// The time that one node learns is passed to all, and never goes back.
+#[test]
+fn two_fast_wall_clocks_move_nobody_though_the_right_ones_are_silent() {
+    let sim = &Sim::new(0);
+    sim.run(async {
+        let system = Arc::new(StackSystem::draw_on(Site::draw(sim).grown_to(7)));
+        let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
+        system.found(&cluster).await;
+        sim.sleep(ms(30_000)).await;
+        let node = system.stage.node(NodeId(1)).expect("it runs");
+        let members = node.meta().status().members;
+        let [right, fast, also_fast, silent, also_silent] = members[..] else {
+            panic!("{members:?}")
+        };
+        // No shard may take the wrong time from a majority of its own.
+        let others = system.site.nodes.iter().filter(|it| !members.contains(it));
+        for &node in others.chain([&silent, &also_silent]) {
+            sim.isolate(&node.to_string());
+        }
+        sim.sleep(ms(2000)).await;
+        for node in [fast, also_fast] {
+            cluster.machine(node).step_wall_clock(86_400_000);
+        }
+        sim.sleep(ms(20_000)).await;
+        let time = system.stage.node(right).expect("it runs").host().logical_time();
+        assert!(time - sim.host().wall_time() < ms(3_600_000), "{right} has gone ahead");
+    });
+}

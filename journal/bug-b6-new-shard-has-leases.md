@@ -17,6 +17,14 @@ Switching on a layer that is on already no longer needs every replica to answer,
 `a_layer_that_is_switched_off_everywhere_is_off_in_a_later_shard_too`. It failed without the fix.
 
 ## Cost
-Creating a table reads one more record. Once a layer has been switched, it also waits for its new shards to start. A node of e51ed8b
-ignores the record and lacks the route, so give the command once more after the upgrade. A backup does not hold the record: restored
-shards keep their switches, but give the command again for later ones.
+Creating a table reads one more record. Once a layer has been switched, it also waits for its new shards to start. A table that needs
+a new shard is made only while the home shard serves.
+
+## Attacked
+**Broken (run): a switch that was given under e51ed8b, or before a backup, left no record,** so five later shards had leases on, after a rolling
+upgrade and after a restore. Now a layer that the record does not name is off on a new shard if it is off on the home shard. That is read from
+the replicas' reports, which e51ed8b gives too. `a_layer_that_is_off_on_the_home_shard_with_no_record_is_off_in_a_later_shard_too` failed
+without that, and both cases now pass on real processes.
+
+So `--shard s1` reaches later shards too, until the layer has been switched everywhere once. What is left: a shard that a node of e51ed8b made
+after the switch has leases on until the command is given again, as `stratum layer list` shows. A layer that starts off is not inherited.

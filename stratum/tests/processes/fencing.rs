@@ -90,3 +90,17 @@ fn a_layer_that_is_switched_off_everywhere_is_off_in_a_later_shard_too() {
         assert!(complaint(&cluster, &Vec::from_iter(put.split(' '))).contains("switched off"));
     }
 }
+
+/// That is all that the first release's command left behind, and all that a backup holds.
+#[test]
+fn a_layer_that_is_off_on_the_home_shard_with_no_record_is_off_in_a_later_shard_too() {
+    let cluster = start(1, &[]);
+    let words = |line: &'static str| Vec::from_iter(line.split(' '));
+    printed(&cluster, &words("table --timeout 120 create first"));
+    printed(&cluster, &words("layer disable fencing --shard s1"));
+    printed(&cluster, &words("table --timeout 120 create jobs --shards 3"));
+    for partition in 0..12 {
+        let put = format!("table --timeout 120 put jobs {partition} s a=b --fence job --token 1");
+        assert!(complaint(&cluster, &Vec::from_iter(put.split(' '))).contains("switched off"));
+    }
+}

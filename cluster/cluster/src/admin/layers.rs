@@ -2,6 +2,8 @@
 //!
 //! Each shard's log decides what is on there, and a split's child starts as a copy of its parent.
 //! Any other new shard takes its switches from a record in the map, before it gets a dataset.
+//! A backup has no such record, nor had the first release, so where that is silent a layer is off if
+//! it is off on the home shard.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,10 +13,14 @@ use stratum_types::LogId;
 
 use super::{AdminError, unavailable};
 use crate::Node;
+use crate::fleet::Census;
 use crate::map::{Key, Purpose};
 
 /// For a new shard's replicas to start.
 const START_WAIT: Duration = Duration::from_secs(5);
+/// For the home shard to start, or to get over a failure.
+const HOME_WAIT: Duration = Duration::from_secs(30);
+const ANSWER_WAIT: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// Whether each layer is on, of those that an operator has switched everywhere.
@@ -63,19 +69,39 @@ impl Node {
     /// Gives the cluster's switches to those of `shards` that hold nothing yet. The others have had
     /// them, and an operator may have switched one of those by itself since.
     pub(crate) async fn switch_unused_shards(&self, shards: &[LogId]) -> Result<(), AdminError> {
-        let mut given = None;
+        if self.unused_among(shards).is_empty() {
+            return Ok(());
+        }
+        let inherited = self.retry_for(HOME_WAIT, || self.switches_of_home()).await?;
+        let mut given = Switches::new();
         loop {
-            let switches =
+            let recorded =
                 self.read_record::<Switches>(Key::Switches).await.map_err(unavailable)?;
+            let mut switches = inherited.clone();
+            switches.extend(recorded.into_iter().flatten());
             if switches == given {
                 return Ok(());
             }
             let unused = self.unused_among(shards);
-            for (layer, &on) in switches.iter().flatten() {
+            for (layer, &on) in &switches {
                 try_join_all(unused.iter().map(|&it| self.switch_once_up(it, layer, on))).await?;
             }
             given = switches;
         }
+    }
+
+    /// The layers that are off there. It goes by reports, since the first release gives those too.
+    async fn switches_of_home(&self) -> Result<Switches, AdminError> {
+        let Some(home) = self.map().find_shard(&Purpose::HOME) else { return Ok(Switches::new()) };
+        let mut nodes = self.replicas_of(home).await?;
+        nodes.retain(|&node| !self.peers().health_if_watched(node).is_down());
+        let census = Census::take_directly(self.peers(), &nodes, ANSWER_WAIT).await;
+        let reports = census.reports().remove(&home).unwrap_or_default();
+        let serving = reports.into_values().filter(|it| it.is_serving(true));
+        let foremost = serving.filter_map(|it| it.playing.as_ref()).max_by_key(|it| it.applied);
+        let why = || format!("a new shard takes its layers from {home}, which does not serve now");
+        let off = &foremost.ok_or_else(|| unavailable(why()))?.layers_off;
+        Ok(off.iter().map(|layer| (layer.clone(), false)).collect())
     }
 
     fn unused_among(&self, shards: &[LogId]) -> BTreeSet<LogId> {

@@ -315,7 +315,7 @@ impl Node {
         }
     }
 
-    async fn retry_for<T, E, F: Future<Output = Result<T, E>>>(
+    pub(super) async fn retry_for<T, E, F: Future<Output = Result<T, E>>>(
         &self,
         patience: Duration,
         attempt: impl Fn() -> F,

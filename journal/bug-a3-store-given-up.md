@@ -45,4 +45,4 @@ Run:
   `a_store_is_not_emptied_for_a_snapshot_that_its_donor_finds_unsound`, and
   `a_store_that_an_earlier_build_condemned_is_tried_again_unless_it_had_diverged` (with marks worded as e51ed8b's).
 
-Only read: a store that is tried again when most have none is not audited at once, so damage that it does not meet again waits for the next audit.
+- **Broken, later: [a store that was tried again spread its damage](bug-new-retried-store-spread-its-damage.md).**

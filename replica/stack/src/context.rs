@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use stratum_host::Host;
+use stratum_host::{Host, Instant};
 use stratum_net::Peers;
 use stratum_store::{Incoming, Store};
 use stratum_types::{LogId, NodeId, Position};
@@ -55,6 +55,11 @@ impl<T> Context<T> {
     /// Changes with every apply batch that is played, and when the replica stops or resumes.
     pub fn condition(&self) -> watch::Receiver<Condition> {
         self.shared.condition.subscribe()
+    }
+
+    /// When this replica last tried its store again after [damage](Fault::Damaged), if it ever has.
+    pub fn store_retried(&self) -> watch::Receiver<Option<Instant>> {
+        self.shared.store_retried.subscribe()
     }
 
     /// Whether this replica has [stepped down](crate::Replica::set_stepped_down).

@@ -41,6 +41,9 @@ const AUDITED: &[u8] = b"audited";
 const HISTORY_MAX: usize = 4096;
 const PROPOSAL_WAIT_MAX: Duration = Duration::from_secs(10);
 const DIGEST_CHECK: Duration = Duration::from_millis(20);
+const AUDIT_RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// An audit that meets lasting damage has the store tried again, and must not keep it from serving.
+const RETRIED_AUDIT_GAP: Duration = Duration::from_secs(600);
 const COVERS: &str = "it would not notice a replica that diverges in what that layer writes";
 
 #[derive(Clone, Copy, Debug)]
@@ -202,6 +205,19 @@ impl Checksum {
             }
         }
     }
+
+    /// The damage may be real. Each replica that comes back asks, so the last audit has them all.
+    async fn audit_retried_stores(&self) {
+        let host = self.digests.context.host();
+        let (mut retried, mut audited) = (self.digests.context.store_retried(), None);
+        while let Ok(latest) = retried.wait_for(|&at| at != audited).await.map(|at| *at) {
+            while self.begin_audit().await.is_none() {
+                host.sleep(AUDIT_RETRY_PAUSE).await;
+            }
+            audited = latest;
+            host.sleep(RETRIED_AUDIT_GAP).await;
+        }
+    }
 }
 
 impl Layer for Checksum {
@@ -291,6 +307,6 @@ impl Checksum {
     }
 
     async fn run(self: Arc<Self>) {
-        futures::join!(self.keep_comparing(), self.keep_verifying());
+        futures::join!(self.keep_comparing(), self.keep_verifying(), self.audit_retried_stores());
     }
 }

@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use super::messages::{
     Borrow, CheckpointHandleId, IsSound, Manifest, NO_ROOM, NO_STORE, ReadChunk,
 };
+use super::receiver::OWN_STORE_PAUSE;
 use super::{Settings, Snapshot};
 
 /// Further receivers are turned away, and try another donor or wait. If all were served at once,
@@ -90,6 +91,11 @@ impl Donor {
         let position = self.context.view().map_err(refusal)?.position();
         if position < at_least {
             return Err(format!("{NO_STORE}: it is behind the trim point itself"));
+        }
+        // Else the first store to be tried again would replace all the others, with its damage.
+        let retried = *self.context.store_retried().borrow();
+        if retried.is_some_and(|at| host.now() - at < 3 * OWN_STORE_PAUSE) {
+            return Err(format!("{NO_STORE}: it has met damage too, so try your own"));
         }
         let lending = self.lending.try_lock().ok();
         let Some(_lending) = lending.filter(|_| self.transfers_besides(receiver) < TRANSFERS_MAX)

@@ -22,7 +22,7 @@ const QUIET_WAIT: Duration = Duration::from_secs(2);
 /// A donor must flush before it can lend, which may wait for its compactions.
 const BORROW_WAIT: Duration = Duration::from_secs(60);
 /// How long a replica that has met damage looks for a donor before each new try of its own store.
-const OWN_STORE_PAUSE: Duration = Duration::from_secs(2);
+pub(super) const OWN_STORE_PAUSE: Duration = Duration::from_secs(2);
 
 struct NoSnapshot {
     why: String,

@@ -107,6 +107,7 @@ impl Replica {
         let (shard, store) = (self.shared.shard, self.shared.store.clone());
         tracing::warn!(%shard, "no other replica has a store, so this one tries its own again");
         self.shared.peers.host().mark("stack.store_retried");
+        self.shared.store_retried.send_replace(Some(self.shared.peers.host().now()));
         // After one bad read in a compaction, RocksDB takes no writes until it is opened again.
         let unmarked = self.shared.rescue(move || set_mark(&*store, None)).await;
         unmarked.map_err(|fault| Fault::Disk(fault.to_string()))

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use stratum_host::{Counter, Metrics, Rounds};
+use stratum_host::{Counter, Instant, Metrics, Rounds};
 use stratum_net::Peers;
 use stratum_store::{Store, StoreError};
 use stratum_types::{LogId, Position};
@@ -88,6 +88,8 @@ pub(crate) struct Shared {
     pub disk_failed: Notify,
     /// No other replica has a store to give.
     pub no_donor: Notify,
+    /// When a store that had met damage was last tried again.
+    pub store_retried: watch::Sender<Option<Instant>>,
     /// A fault found outside the player, until the player has stopped for it.
     fault: Mutex<Option<Fault>>,
     reported: Notify,
@@ -124,6 +126,7 @@ impl Shared {
             is_stepped_down: AtomicBool::new(false),
             disk_failed: Notify::new(),
             no_donor: Notify::new(),
+            store_retried: watch::Sender::new(None),
             fault: Mutex::default(),
             reported: Notify::new(),
             replacing_store: Default::default(),

@@ -23,8 +23,8 @@ It now sends those rows again, up to five times. `filling_sits_out_a_pause_that_
 
 ## `bench::overload_is_shed…`: the surge spilt into the last phase
 `stratum bench` counted an operation in the phase in which it *ended*. A starved client learns late that its surge has failed, and those
-failures were put down to the quiet phase after it. A miss is now counted in the phase that sent it. The test is unchanged.
-`a_miss_is_counted_in_the_phase_that_sent_it` failed without that.
+failures were put down to the quiet phase after it. A miss is now counted in the phase in which it came by its thread's own time, which
+stands still while the thread is behind or kept from running. The test is unchanged. See `a_starved_thread_does_not_count_a_miss_in_a_later_phase`.
 
 ## `stratum-sim upkeep --seed 77000380`: the test was wrong
 The seed throttles snapshots to 20 KB/s, and then asked for four rounds of them, 1 MB in all, within 55 s. The system was copying
@@ -40,5 +40,6 @@ By a helper who did not write these.
 - **The lane** (read). What it refuses was never ticketed, and an empty batch appends nothing. Nothing was broken.
 - **The upkeep check** (run) would have let snapshots that fail and begin again use the longer limit. It now also asks that none has failed.
 - **The kit's check** (read) catches all that it did, since keys that are written eight times are among those written three times.
-- **The bench** (read) loses no miss: late ones are added after its threads have ended. But a call of the surge that fails more than 10 s after
-  it now counts against the surge, where the test allows failures. That cannot be told from a starved client, and was left.
+- **The bench** (read) loses no miss: late ones are added after its threads have ended. But the first fix counted a miss in the phase
+  that *sent* it, so a call that failed over 10 s after the surge no longer failed the test. With the thread's own time it does again.
+  `a_miss_is_counted_in_the_phase_in_which_it_came` failed with the first fix.

@@ -28,6 +28,8 @@ const BURST_MAX: usize = 1024;
 const RATE_A_THREAD: u64 = 125_000;
 /// How long after the end an operation that is late may still be sent.
 const GRACE: Duration = Duration::from_millis(250);
+/// How long a thread waits at a time for its last operations.
+const LAST_WAIT: Duration = Duration::from_millis(20);
 
 #[allow(async_fn_in_trait, reason = "its futures stay on one thread")]
 pub trait Workload: Sync {
@@ -120,7 +122,7 @@ struct Span {
     phase: Phase,
     time: Range<Instant>,
     unsent: AtomicU64,
-    /// Its operations that came to nothing after its end, which are no fault of a later phase.
+    /// Its misses that a starved thread learnt of after its end, and that are no later phase's fault.
     late_misses: Mutex<Tally>,
 }
 
@@ -219,7 +221,8 @@ impl<'a, W: Workload> Run<'a, W> {
     async fn offer(&self, thread: usize) -> anyhow::Result<()> {
         let (client, alarm) = (&self.workload.connect()?, Alarm::new()?);
         let tick = Duration::from_micros(self.options.tick.into());
-        let mut recorder = Recorder::new(&self.tallies[thread], self.timed.start);
+        let phases = self.spans.iter().map(|span| (span.time.end, &span.late_misses)).collect();
+        let mut recorder = Recorder::new(&self.tallies[thread], self.timed.start, phases);
         let mut in_flight = FuturesUnordered::new();
         let mut schedules = self.spans.iter().map(|span| (span, self.schedule(span, thread)));
         let mut current = schedules.next();
@@ -227,7 +230,7 @@ impl<'a, W: Workload> Run<'a, W> {
             let (now, room) = (Instant::now(), BURST_MAX.min(IN_FLIGHT_MAX - in_flight.len()));
             for due in std::iter::from_fn(|| schedule.take_due(now)).take(room) {
                 let kind = self.workload.draw_kind();
-                let begun = recorder.begin(kind, due).in_phase(span.time.end, &span.late_misses);
+                let begun = recorder.begin(kind, due);
                 in_flight.push(async move { (begun, self.workload.operate(client, kind).await) });
             }
             let Some(next_due) = schedule.next_due().filter(|_| now < span.time.end + GRACE) else {
@@ -236,6 +239,10 @@ impl<'a, W: Workload> Run<'a, W> {
                 continue;
             };
             let is_behind = next_due <= now && room == BURST_MAX;
+            let wake = if is_behind { now } else { next_due.max(now + tick) };
+            if span.time.start >= self.spans[0].time.end {
+                recorder.note_wait(now..wake);
+            }
             let recording = future::poll_fn(|context| {
                 while let Poll::Ready(Some((begun, outcome))) = in_flight.poll_next_unpin(context) {
                     recorder.end(begun, outcome, Instant::now());
@@ -245,11 +252,22 @@ impl<'a, W: Workload> Run<'a, W> {
             tokio::select! {
                 biased;
                 () = recording => {}
-                rung = alarm.sleep_until(if is_behind { now } else { next_due.max(now + tick) }) => rung?,
+                rung = alarm.sleep_until(wake) => rung?,
             }
         }
-        while let Some((begun, outcome)) = in_flight.next().await {
-            recorder.end(begun, outcome, Instant::now());
+        while !in_flight.is_empty() {
+            let now = Instant::now();
+            recorder.note_wait(now..now + LAST_WAIT);
+            let recording = async {
+                while let Some((begun, outcome)) = in_flight.next().await {
+                    recorder.end(begun, outcome, Instant::now());
+                }
+            };
+            tokio::select! {
+                biased;
+                () = recording => {}
+                rung = alarm.sleep_until(now + LAST_WAIT) => rung?,
+            }
         }
         Ok(())
     }

@@ -1,10 +1,14 @@
 //! Times one thread's operations, and its stalls.
 
+use std::ops::Range;
 use std::time::Instant;
 
 use parking_lot::Mutex;
 
 use super::tally::{Miss, Tally};
+
+/// When a phase ends, and where its misses go that are learnt of after that.
+pub type PhaseEnd<'a> = (Instant, &'a Mutex<Tally>);
 
 pub struct Recorder<'a> {
     tally: &'a Mutex<Tally>,
@@ -12,6 +16,11 @@ pub struct Recorder<'a> {
     timed_from: Instant,
     /// One for each kind.
     flows: Vec<Flow>,
+    phases: Vec<PhaseEnd<'a>>,
+    /// As of the start of `wait`. It runs from the first phase's end, and only while the thread
+    /// means to wait. So a starved thread, which learns late of a miss, does not blame a later phase.
+    own_time: Instant,
+    wait: Range<Instant>,
 }
 
 #[derive(Clone, Default)]
@@ -21,37 +30,48 @@ struct Flow {
     waiting_since: Option<Instant>,
 }
 
-pub struct Begun<'a> {
+pub struct Begun {
     kind: usize,
     due: Instant,
-    phase: Option<(Instant, &'a Mutex<Tally>)>,
-}
-
-impl<'a> Begun<'a> {
-    /// If it comes to nothing after `end`, that is counted in `late_misses`.
-    pub fn in_phase(self, end: Instant, late_misses: &'a Mutex<Tally>) -> Self {
-        Self { phase: Some((end, late_misses)), ..self }
-    }
 }
 
 impl<'a> Recorder<'a> {
-    pub fn new(tally: &'a Mutex<Tally>, timed_from: Instant) -> Self {
-        Self { flows: vec![Flow::default(); tally.lock().kinds.len()], tally, timed_from }
+    pub fn new(tally: &'a Mutex<Tally>, timed_from: Instant, phases: Vec<PhaseEnd<'a>>) -> Self {
+        let flows = vec![Flow::default(); tally.lock().kinds.len()];
+        let own_time = phases.first().map_or(timed_from, |&(end, _)| end);
+        Self { tally, timed_from, flows, phases, own_time, wait: timed_from..timed_from }
     }
 
-    pub fn begin(&mut self, kind: usize, due: Instant) -> Begun<'a> {
+    pub fn begin(&mut self, kind: usize, due: Instant) -> Begun {
         self.flows[kind].in_flight += 1;
         self.flows[kind].waiting_since.get_or_insert_with(Instant::now);
-        Begun { kind, due, phase: None }
+        Begun { kind, due }
     }
 
-    pub fn end(&mut self, begun: Begun, outcome: Result<(), Miss>, now: Instant) {
-        let Begun { kind, due, phase } = begun;
+    /// Says that the thread, which is past the first phase, means to wait for this time.
+    pub fn note_wait(&mut self, wait: Range<Instant>) {
+        (self.own_time, self.wait) = (self.own_time_at(wait.start), wait);
+    }
+
+    fn own_time_at(&self, now: Instant) -> Instant {
+        self.own_time + (now.min(self.wait.end) - self.wait.start)
+    }
+
+    /// A miss counts in the phase in which it came, by the thread's own time. Gives the tally of that
+    /// phase if it is over.
+    fn late_misses(&self, due: Instant, now: Instant) -> Option<&'a Mutex<Tally>> {
+        let came = self.own_time_at(now);
+        let phase = self.phases.iter().find(|&&(end, _)| due < end && came <= end);
+        phase.filter(|&&(end, _)| now > end).map(|&(_, misses)| misses)
+    }
+
+    pub fn end(&mut self, Begun { kind, due }: Begun, outcome: Result<(), Miss>, now: Instant) {
+        let late_misses = outcome.as_ref().err().and_then(|_| self.late_misses(due, now));
         let (flow, mut tally) = (&mut self.flows[kind], self.tally.lock());
         flow.in_flight -= 1;
         let stall = now - flow.waiting_since.unwrap_or(now).max(self.timed_from);
         tally.kinds[kind].stall = tally.kinds[kind].stall.max(stall);
-        if let Some((_, late_misses)) = phase.filter(|(end, _)| outcome.is_err() && now > *end) {
+        if let Some(late_misses) = late_misses {
             tally = late_misses.lock();
         }
         match outcome {
@@ -77,7 +97,7 @@ mod tests {
     fn a_stall_shows_even_if_a_new_operation_is_the_first_to_be_done_after_it() {
         let (tally, start) = (Mutex::new(Tally::new(1)), Instant::now());
         let at = |seconds| start + Duration::from_secs(seconds);
-        let mut recorder = Recorder::new(&tally, start);
+        let mut recorder = Recorder::new(&tally, start, Vec::new());
         let [first, stuck, fresh] = [0, 0, 799].map(|due| recorder.begin(0, at(due)));
         recorder.end(first, Ok(()), at(100));
         recorder.end(fresh, Ok(()), at(800));
@@ -85,18 +105,27 @@ mod tests {
         assert_eq!(tally.lock().kinds[0].stall, Duration::from_secs(700));
     }
 
-    #[test]
-    fn a_miss_is_counted_in_the_phase_that_sent_it() {
-        let ([tally, first, second], start) =
-            ([(); 3].map(|()| Mutex::new(Tally::new(1))), Instant::now());
+    /// The phases end at 4, 14 and 16 s. Gives the one that counts a call which fails at 15 s.
+    fn phase_of_miss(due: u64, wait: Range<u64>) -> usize {
+        let ([first, second, third, current], start) =
+            ([(); 4].map(|()| Mutex::new(Tally::new(1))), Instant::now());
         let at = |seconds| start + Duration::from_secs(seconds);
-        let mut recorder = Recorder::new(&tally, start);
-        let straggler = recorder.begin(0, at(1)).in_phase(at(4), &first);
-        let own = recorder.begin(0, at(15)).in_phase(at(16), &second);
-        recorder.end(straggler, Err(Miss::Failed("late".into())), at(15));
-        recorder.end(own, Err(Miss::Shed), at(15));
-        let misses = |of: Mutex<Tally>| of.into_inner();
-        let counts = [tally, first, second].map(misses).map(|it| (it.failed.count, it.shed.done()));
-        assert_eq!(counts, [(0, 1), (1, 0), (0, 0)]);
+        let phases = vec![(at(4), &first), (at(14), &second), (at(16), &third)];
+        let mut recorder = Recorder::new(&current, start, phases);
+        let call = recorder.begin(0, at(due));
+        recorder.note_wait(at(wait.start)..at(wait.end));
+        recorder.end(call, Err(Miss::Failed("late".into())), at(15));
+        [first, second, current].iter().position(|it| it.lock().failed.count == 1).unwrap()
+    }
+
+    #[test]
+    fn a_miss_is_counted_in_the_phase_in_which_it_came() {
+        assert_eq!([1, 5, 14].map(|due| phase_of_miss(due, 4..16)), [2, 2, 2]);
+    }
+
+    #[test]
+    fn a_starved_thread_does_not_count_a_miss_in_a_later_phase() {
+        assert_eq!([1, 5, 14].map(|due| phase_of_miss(due, 4..6)), [1, 1, 2]);
+        assert_eq!(phase_of_miss(1, 15..16), 0);
     }
 }

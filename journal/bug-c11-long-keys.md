@@ -19,3 +19,12 @@ Indexes and filters are in the cache of blocks, in parts of 128 KiB, and nothing
 A read from the disk also looks its filter and index up in the cache, and reads them if they were evicted. That was not measured.
 With keys of 32 KiB, a file's list of parts is itself large, and reads of that file are slow if it does not fit in the cache.
 The new files are in a form that e51ed8b's RocksDB knows, and old files are read as they are.
+
+## Attacked
+Nothing was broken.
+- Run, on three processes with 120,000 rows, some with keys of 2 KB, and `store_memory_mib = 16`: each build opened the other's stores, a new replica
+  and an old one were each filled from a snapshot, the sampled rows read rightly, and the audits agreed. The median cold read over HTTP took 0.64 to 0.86 ms
+  on e51ed8b and 0.73 to 0.83 ms on ours, on a busy machine. That rules out only a large cost.
+- Read: an old file's index and filter are one block each, and are read anew each time if larger than a thirty-second of `store_memory_mib`.
+  That takes a small setting or long keys, and ends when the file is compacted.
+- The sample config still gave the caches five eighths. It now says three quarters.

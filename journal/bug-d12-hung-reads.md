@@ -16,3 +16,9 @@ steps down if a peer is doing better, and comes back once the read returns. Long
 
 ## Cost
 Two atomic additions for each read that reaches RocksDB, which was not measured. No format or message changes.
+
+## Attacked
+Nothing was broken.
+- Run: reads hang on every replica, at once or up to 4 s apart, and one always stays in service. That is the new guard
+  `reads_that_hang_everywhere_never_step_every_replica_down`.
+- Read: many slow reads are no stall, since the count starts again when the oldest return. A replica that steps down is not moved.

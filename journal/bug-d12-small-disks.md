@@ -15,3 +15,8 @@ The simulation `a_replica_with_no_room_for_its_store_is_replaced`. It failed wit
 
 ## Cost
 None.
+
+## Attacked
+Only read. A slow disk is never taken for a small one, a store is replaced only while its shard serves, and a node that was relieved gets nothing for ten
+times `replace_after`, so moves do not run on. One flaw is left: a replica that has found room at last still counts as lacking it during that
+transfer, so it may be replaced needlessly, once.

@@ -16,3 +16,7 @@ A replica that starts with that file compacts. A crash in the moment before the 
 
 ## Cost
 One more file in the data folder, for a few seconds. e51ed8b ignores it.
+
+## Attacked
+Only read, and nothing was broken. The marker cannot make a replica compact and fail for ever, since RocksDB does not report a failed compaction
+to its caller, so the marker is removed. For the same reason such a debt is forgotten, as before, until the disk is short.

@@ -18,3 +18,8 @@ The simulation `recover_does_not_choose_an_empty_store_over_one_that_is_out_of_o
 ## Cost
 To give up a last store that is broken for good, an operator must move it away. A store that is past the trim point is still chosen over
 an unusable one that may be further on, which loses only what the log has lost too. No format or message changes.
+
+## Attacked
+Nothing was broken. Run: the first case again on real processes, now that a store which is tried again waits 6 s before it gives snapshots. All rows were there.
+Read: a node that does not answer, or cannot open its store, fails the command and is not passed over. A store that is not empty, but behind a trim that only a lost chain
+knew of, is still chosen over an unusable one.

@@ -188,4 +188,26 @@ mod tests {
             cluster.expect_health("once reads return").await;
         });
     }
+
+    /// As on a storage array that all share, with any delay from one node to the next.
+    #[test]
+    fn reads_that_hang_everywhere_never_step_every_replica_down() {
+        for delay in [0, 400, 1100, 2900, 4000] {
+            let sim = &Sim::new(0);
+            sim.run(async {
+                let system =
+                    Arc::new(StackSystem { hazard: Hazard::Stall, ..StackSystem::draw(sim) });
+                let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
+                system.found(&cluster).await;
+                let replicas = system.home_replica(NodeId(1)).members().replicas;
+                for node in &replicas {
+                    system.read_hangs.lock()[node].store(true, Relaxed);
+                    sim.sleep(Duration::from_millis(delay)).await;
+                }
+                sim.sleep(LONG).await;
+                let serves = |&node| system.home_replica(node).check_in_service().is_ok();
+                assert!(replicas.iter().any(serves), "with a delay of {delay} ms");
+            });
+        }
+    }
 }

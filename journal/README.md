@@ -181,6 +181,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [`recover` emptied a shard whose move no node had saved](bug-new-recover-deletes-stray-stores.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [A restart revived a revoked key](bug-new-restart-revived-keys.md)
+- [A store that was tried again was not audited, and could replace sound ones](bug-new-retried-store-spread-its-damage.md)
 - [The old build could neither join a new node nor start on its config](bug-new-settings-refused-by-old-build.md)
 - [The control thread read rows after a skip](bug-new-skip-read-on-control-thread.md)
 - [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)

@@ -21,6 +21,4 @@ One passing read error costs a snapshot. No format or message changes.
 Run on three processes, with a bad sector on every replica, first under a row and then in a file's footer. No store was emptied or set aside, and
 every row was there once the disks read again.
 
-**Broken, and not mended:** while such a sector lasts on *every* replica, or on the only one, the shard does not serve at all. An idle shard of e51ed8b went on
-serving its other rows. The mark of damage cannot be taken off, since the store takes no writes, probably because writing the mark set off a
-compaction that met the sector. Under writes e51ed8b would come to that compaction too. A real cure is to serve reads from a store that cannot be written.
+**Broken: [with such a sector on every replica, the shard did not serve at all](bug-new-bad-sector-on-every-replica.md).**

@@ -58,8 +58,13 @@ impl<T> Context<T> {
     }
 
     /// When this replica last tried its store again after [damage](Fault::Damaged), if it ever has.
-    pub fn store_retried(&self) -> watch::Receiver<Option<Instant>> {
-        self.shared.store_retried.subscribe()
+    pub fn store_retried(&self) -> Option<Instant> {
+        *self.shared.store_retried.lock()
+    }
+
+    /// The same, but only after damage that may have left wrong rows. A bad sector leaves none.
+    pub fn suspect_store_retried(&self) -> watch::Receiver<Option<Instant>> {
+        self.shared.suspect_store_retried.subscribe()
     }
 
     /// Whether this replica has [stepped down](crate::Replica::set_stepped_down).

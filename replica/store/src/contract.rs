@@ -27,6 +27,12 @@ impl From<std::io::Error> for StoreError {
     }
 }
 
+/// Whether an error's message says that a block could not be read at all. To wait until the disk
+/// takes writes would not mend that, and another replica's files do, so it counts as damage.
+pub fn is_bad_sector(message: &str) -> bool {
+    message.contains("While pread") && message.ends_with("Input/output error")
+}
+
 /// One bad read must not pass for damage, so a store is given up only if it fails three times.
 pub(crate) fn retry_if_damaged<T>(
     open: impl Fn() -> Result<T, StoreError>,

@@ -23,7 +23,7 @@ pub use buffered::Buffered;
 pub use cached::{Cached, RowCache};
 pub use contract::{
     COMPACTION_BYTES_MAX, Change, Checkpoint, CheckpointFile, ColdRows, Direction, END_OF_KEYS,
-    Footprint, Incoming, Lookup, Rows, Snapshot, Store, StoreError,
+    Footprint, Incoming, Lookup, Rows, Snapshot, Store, StoreError, is_bad_sector,
 };
 pub use memory::MemoryStore;
 pub use merge::merge;

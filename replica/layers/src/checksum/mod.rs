@@ -209,7 +209,7 @@ impl Checksum {
     /// The damage may be real. Each replica that comes back asks, so the last audit has them all.
     async fn audit_retried_stores(&self) {
         let host = self.digests.context.host();
-        let (mut retried, mut audited) = (self.digests.context.store_retried(), None);
+        let (mut retried, mut audited) = (self.digests.context.suspect_store_retried(), None);
         while let Ok(latest) = retried.wait_for(|&at| at != audited).await.map(|at| *at) {
             while self.begin_audit().await.is_none() {
                 host.sleep(AUDIT_RETRY_PAUSE).await;

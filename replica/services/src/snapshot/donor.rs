@@ -93,7 +93,7 @@ impl Donor {
             return Err(format!("{NO_STORE}: it is behind the trim point itself"));
         }
         // Else the first store to be tried again would replace all the others, with its damage.
-        let retried = *self.context.store_retried().borrow();
+        let retried = self.context.store_retried();
         if retried.is_some_and(|at| host.now() - at < 3 * OWN_STORE_PAUSE) {
             return Err(format!("{NO_STORE}: it has met damage too, so try your own"));
         }

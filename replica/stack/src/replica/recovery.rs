@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use stratum_store::{Store, StoreError};
+use stratum_store::{Store, StoreError, is_bad_sector};
 use stratum_types::Position;
 
 use super::player::Stop;
@@ -85,14 +85,20 @@ impl Replica {
             host.sleep(REPLAY_PAUSE).await;
             return Ok(());
         }
-        let prefix = if has_diverged && !is_divergence(&why) { DIVERGENCES[0] } else { "" };
-        let mark = format!("{prefix}{why}");
-        let _shows_its_damage_again = host.unblock(move || set_mark(&*store, Some(&mark))).await;
+        // A bad sector gives no wrong bytes, so it needs neither a mark nor an audit. Their writes
+        // could set off a compaction that meets it, after which the store takes no more.
+        let is_suspect = has_diverged || !is_bad_sector(&why);
+        if is_suspect {
+            let prefix = if has_diverged && !is_divergence(&why) { DIVERGENCES[0] } else { "" };
+            let mark = format!("{prefix}{why}");
+            let _shows_its_damage_again =
+                host.unblock(move || set_mark(&*store, Some(&mark))).await;
+        }
         drop(alone);
         tokio::select! {
             biased;
             () = self.until_rescued(why) => Ok(()),
-            () = self.shared.no_donor.notified(), if !has_diverged => self.retry_store().await,
+            () = self.shared.no_donor.notified(), if !has_diverged => self.retry_store(is_suspect).await,
         }
     }
 
@@ -103,14 +109,18 @@ impl Replica {
         let _ = condition.wait_for(|condition| matches!(condition, Condition::Loading)).await;
     }
 
-    async fn retry_store(&self) -> Result<(), Fault> {
+    async fn retry_store(&self, is_suspect: bool) -> Result<(), Fault> {
         let (shard, store) = (self.shared.shard, self.shared.store.clone());
         tracing::warn!(%shard, "no other replica has a store, so this one tries its own again");
         self.shared.peers.host().mark("stack.store_retried");
-        self.shared.store_retried.send_replace(Some(self.shared.peers.host().now()));
+        let now = Some(self.shared.peers.host().now());
+        *self.shared.store_retried.lock() = now;
+        if is_suspect {
+            self.shared.suspect_store_retried.send_replace(now);
+        }
         // After one bad read in a compaction, RocksDB takes no writes until it is opened again.
-        let unmarked = self.shared.rescue(move || set_mark(&*store, None)).await;
-        unmarked.map_err(|fault| Fault::Disk(fault.to_string()))
+        let readying = move || if is_suspect { set_mark(&*store, None) } else { store.flush() };
+        self.shared.rescue(readying).await.map_err(|fault| Fault::Disk(fault.to_string()))
     }
 }
 

@@ -89,7 +89,9 @@ pub(crate) struct Shared {
     /// No other replica has a store to give.
     pub no_donor: Notify,
     /// When a store that had met damage was last tried again.
-    pub store_retried: watch::Sender<Option<Instant>>,
+    pub store_retried: Mutex<Option<Instant>>,
+    /// The same, but not after a mere bad sector.
+    pub suspect_store_retried: watch::Sender<Option<Instant>>,
     /// A fault found outside the player, until the player has stopped for it.
     fault: Mutex<Option<Fault>>,
     reported: Notify,
@@ -126,7 +128,8 @@ impl Shared {
             is_stepped_down: AtomicBool::new(false),
             disk_failed: Notify::new(),
             no_donor: Notify::new(),
-            store_retried: watch::Sender::new(None),
+            store_retried: Mutex::default(),
+            suspect_store_retried: watch::Sender::new(None),
             fault: Mutex::default(),
             reported: Notify::new(),
             replacing_store: Default::default(),

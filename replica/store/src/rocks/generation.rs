@@ -14,7 +14,7 @@ use super::RocksEngine;
 use super::fetch_times::{FetchTimes, RISKS};
 use super::read_watch::ReadWatch;
 use crate::contract::PASSED_AT_ONCE_MAX;
-use crate::{ColdRows, Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
+use crate::{ColdRows, Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError, is_bad_sector};
 use stratum_host::assert_not_control;
 
 /// A store that was just dropped is closed on another thread, so opening it again waits for that.
@@ -187,11 +187,6 @@ fn classify(kind: ErrorKind, message: String) -> StoreError {
         ErrorKind::Incomplete if message.contains("no blocking io") => StoreError::Cold,
         _ => StoreError::Damaged(message),
     }
-}
-
-/// To wait until the disk takes writes would not mend that, and another replica's files do.
-fn is_bad_sector(message: &str) -> bool {
-    message.contains("While pread") && message.ends_with("Input/output error")
 }
 
 #[cfg(test)]

@@ -19,3 +19,14 @@ test of its own. The script passes, with 240 MB sent.
 ## Cost
 A member that falls silent on a busy link is given up after up to 10 s, and not 5. The first read after small batches can still
 bring sixteen large ones.
+
+## Attacked
+Read: which batches a read asks for, and what keeps a call waiting. No lost data or wrong answer was found. The polls of many shards on one
+connection may well add up to 128 KiB, but they stop when the member falls silent, so it is still given up.
+
+Run, on a real etcd, in the other direction (a large append on a slow link):
+- 4 MiB through a proxy that passes 2.6 Mbit/s entered in 13 s.
+- 2 MiB on a link shaped to 700 kbit/s entered in 51 s, twice what its bytes need.
+- **Still open:** 2 MiB through a proxy on the same machine that passes 650 kbit/s had not entered after 60 s, and held up the append behind it.
+  The likely cause is that bytes count as carried once the socket takes them. So if buffers hold more than 5 to 10 s of the link, the call
+  seems silent, and is given up and made again, each time. No fix was tried: it needs a limit that grows with each try of one call.

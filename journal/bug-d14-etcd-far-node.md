@@ -21,3 +21,11 @@ now takes 0.6 s. `a_claim_holds_others_back_only_for_a_while_if_its_writer_has_d
 ## Cost
 Each turn of a far node holds the others up for one of its round trips. A segment has one more key, which e51ed8b ignores, so a far node may
 still starve until all are upgraded.
+
+## Attacked
+Run, on a real etcd: 4 to 16 writers that never rest, 30 to 60 ms from etcd and back, against one at 120 to 800 ms. In one run every connection
+lost its answers after a random time. Each record entered once and in order, and all 40 of the far writer's appends got in. They took 0.5 to
+4.8 s, since near writers in a crowd leave claims too, and claims form no queue. So a turn is likely, but has no fixed bound.
+
+Only read: late copies of an append, a seal while a claim stands, and writers of e51ed8b beside new ones. A late copy can leave a claim after its
+batch has entered, which holds the others up once, for 2 s at most. Nothing was found that loses or doubles a record.

@@ -15,3 +15,8 @@ The check runs on a thread that may wait for the disk.
 
 ## Cost
 None.
+
+## Attacked
+Only read, apart from one run of the faulty database's six runbook tests, which passed. The fix adds a wait between reading the skips and
+applying. After it the loop starts again, so a skip, a fault or a hold that came meanwhile is seen before any entry is applied, and the entries
+already read are kept. The stack's other reads of the era and of the stored skips are off the control thread too. Nothing was found.

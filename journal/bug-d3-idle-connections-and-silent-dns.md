@@ -24,3 +24,24 @@ Both were seen to fail with their fix taken out.
 One empty packet each way in 5 s on an idle connection. A connection whose reader takes nothing at all for 10 s is now broken off.
 The first attempts to reach a name that has moved may go to its old address, while the name servers are slow. A name that was never
 resolved waits for the look-up under way, even if the name servers have come back since that began.
+
+## Attacked
+**Broken, and mended.** The last address helped only while the name servers were silent. If they failed at once, nodes that had met could
+not connect again, and after a short pause of three log servers the shard stayed down (run, on nine processes; e51ed8b keeps no address
+either). A temporary failure now gives the last address too. A name that the servers deny still fails. The two are told apart by glibc's
+message, so with another C library nothing changes. `failing_name_servers_leave_the_last_address_but_a_deleted_name_fails` was seen to
+fail, and the same run now passes.
+
+**Run,** once each, on seven processes with small and 200 KB writes through every node. Each of these was stopped for 25 s: a follower,
+the sequencer, three of five log servers, the etcd under a log, the client threads of all replicas (so that pings pass and windows
+fill), and the client threads of a replica that was fetching a snapshot. No acknowledged row was lost, no refused row existed, no living
+node was called gone, and the replicas agreed. Every node took writes within 0.2 s of the end. Only the sequencer's pause changed the
+sequencer. The fetching replica's run had three fetches in all, and ended healthy.
+
+The new limit fired only with all replicas' client threads stopped, twice. No write was refused in that run, but each timeout gave a
+warning that wrongly points to the MTU. A wholly paused node's connections are reset long before, by its pings.
+
+**Only read.** Only peers and the etcd loglet dial through `Network`. The Rust client, the command line, import and S3 have sockets of
+their own, without the limit. A timeout ends a connection as a reset does, and neither forwarder takes that for a refusal. `names.rs` has no race
+that was found: one lock covers the start of a look-up and its answer, and the list of waiters is never empty in between. Links that are
+slow, but never stop, were not tried.

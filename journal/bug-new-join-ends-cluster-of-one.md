@@ -18,3 +18,13 @@ hung. It now looks for that exit too.
 
 ## Cost
 None. Still as before: if the stray node calls while the first is starting, and has no map yet, the first exits and says why.
+
+## Attacked
+**Run.** The stray node was started again whenever it exited, as by systemd, for 22 s and with `replace_after` at 3 s. The first node
+stayed. Then the first was restarted while the stray went on calling, and it exited four times of four. So the case under *Cost* is no
+rare race: the cluster of one cannot start until the stray is stopped, which its last words advise. That is left so, since a node without
+a map cannot tell which of the two is wrong.
+
+**Only read.** The fix opens A2 again only if every caller from the true cluster is on the wrong folder's map, while that folder's
+MetaStore never grew. An operator would have had to join those very IDs to it. One caller that is not on the map still stops the node,
+and it keeps calling, so an admitted one cannot hide it for good.

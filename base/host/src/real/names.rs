@@ -67,12 +67,22 @@ impl Names {
         let found = (self.look_up)(&name);
         let mut known = self.known.lock();
         let entry = known.entry(name).or_default();
+        let found = match (found, entry.last_address) {
+            (Err(error), Some(last)) if is_temporary(&error) => Ok(last),
+            (found, _) => found,
+        };
         entry.last_address = found.as_ref().ok().copied().or(entry.last_address);
         for tell in entry.waiting.drain(..) {
             let copy = |error: &io::Error| io::Error::new(error.kind(), error.to_string());
             let _ = tell.send(found.as_ref().copied().map_err(copy));
         }
     }
+}
+
+/// Whether the name servers failed, as against denying the name, whose address may be another's by
+/// now. Of `EAI_AGAIN`, only glibc's words for it reach us.
+fn is_temporary(error: &io::Error) -> bool {
+    error.to_string().ends_with("Temporary failure in name resolution")
 }
 
 #[cfg(test)]
@@ -104,5 +114,26 @@ mod tests {
         assert_eq!(answer.await.unwrap().unwrap().port(), 2);
         assert_eq!(LOOK_UPS.load(Relaxed), 2);
         assert_eq!(NAMES.known.lock()["db1:7000"].last_address.unwrap().port(), 2);
+    }
+
+    #[tokio::test]
+    async fn failing_name_servers_leave_the_last_address_but_a_deleted_name_fails() {
+        static FAILURE: Mutex<Option<&str>> = Mutex::new(None);
+        static NAMES: Names = Names::new(|_| match *FAILURE.lock() {
+            Some(why) => Err(io::Error::other(format!("failed to lookup address: {why}"))),
+            None => Ok(([127, 0, 0, 1], 1).into()),
+        });
+        // Not through `resolve`, which would not wait for a thread that is slow to run.
+        let look_up = async |name, failure| {
+            *FAILURE.lock() = failure;
+            let (tell, answer) = oneshot::channel();
+            NAMES.ask(name, tell).unwrap();
+            answer.await.unwrap().ok().map(|address| address.port())
+        };
+        let failing = Some("Temporary failure in name resolution");
+        assert_eq!(look_up("db1:7000", failing).await, None);
+        assert_eq!(look_up("db1:7000", None).await, Some(1));
+        assert_eq!(look_up("db1:7000", failing).await, Some(1));
+        assert_eq!(look_up("db1:7000", Some("Name or service not known")).await, None);
     }
 }

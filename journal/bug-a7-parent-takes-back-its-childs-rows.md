@@ -22,4 +22,4 @@ None. No entry is applied differently.
 ## Attacked
 Only read. Tables made after the split never have a part on a child, and a child's heirs hold one run of hashes, so what is ceded is right.
 If both halves of an unfinished split are down, and the parent goes back to before the fork while the child's store is past it, a write that
-the parent takes for the child's rows during `recover` can be lost. That is not mended, and was not reproduced.
+the parent takes for the child's rows during `recover` can be lost. That was reproduced later, and [mended](bug-new-recover-parent-takes-childs-write.md).

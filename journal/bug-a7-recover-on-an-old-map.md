@@ -38,7 +38,7 @@ be in no copy; then the shard loses the end of its log, or the table is lost, as
 ## Attacked
 Run:
 - **The disaster befalls e51ed8b, and the upgrade comes before `recover`.** A shard that had moved was emptied, and its stores deleted.
-  [Mended](bug-new-recover-deletes-stray-stores.md), but not for a split or a bare log.
+  [Mended](bug-new-recover-deletes-stray-stores.md), and later for [a split](bug-new-recover-loses-a-split.md) and [a log](bug-new-recover-loses-a-moved-log.md).
 - **A revoked right came back.** [Mended](bug-new-recover-revives-rights.md). A table that was dropped stayed dropped, since a drop is saved.
 - **A repair beside a disk that is full to the last byte** ends, as at e51ed8b: it needs only a majority to save the map. Beside a disk that
   hangs it ended in neither build. [Mended](bug-new-hung-disk-holds-up-a-move.md).

@@ -16,3 +16,11 @@ the idlest, and chosen again. Its store is deleted only as after any move.
 
 ## Cost
 A node that was mended may wait ten minutes for new work. No message has a new field; a controller of e51ed8b does nothing about it.
+
+## Attacked
+Run on eight real nodes. With all five stores shut for three times `replace_after`, nothing moved. With four shut, the three spares were
+filled, there were never fewer than five stores on the disks, and no row was lost. A broken store that is left behind
+[held up `recover`](bug-new-recover-deletes-stray-stores.md), which now names it.
+
+Only read: a store is deleted only once every replica has just flushed. A slow start is no error, so it does not count as broken. One broken
+store closes its node to all shards, so with a single spare another repair may wait ten minutes.

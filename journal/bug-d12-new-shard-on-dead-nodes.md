@@ -15,3 +15,6 @@ Nodes that die between that and the shard's first write are a lost majority, as 
 
 ## Cost
 Making shards takes one census, which lasts one or two seconds while a node is silent. A table on shards that exist takes none.
+
+## Attacked
+Only read, and nothing found. If the maker itself is cut off, all others seem unfit, and the shard is placed as it was before the fix.

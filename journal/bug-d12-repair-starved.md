@@ -14,3 +14,6 @@ Shards that serve are planned first, and only their own moves count against them
 
 ## Cost
 When such shards return, up to twice the usual number of moves may run for a while.
+
+## Attacked
+Only read, and nothing found. A shard that is down for one census only loses its place in that round.

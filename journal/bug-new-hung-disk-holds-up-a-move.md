@@ -14,3 +14,6 @@ A round waits 5 s, and twice as long after each that some node did not answer in
 
 ## Cost
 A node whose flush takes over 5 s is asked again.
+
+## Attacked
+Only read, and nothing found. A late answer is dropped, and never counts as ready.

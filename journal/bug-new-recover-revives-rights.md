@@ -15,3 +15,6 @@ may be in no copy.
 
 ## Cost
 A node follows the grants even if no client with a certificate calls it. A change of one has each node save its map, at the same bounded pace.
+
+## Attacked
+Only read, and nothing found. The newest version of each register wins, whichever node has it.

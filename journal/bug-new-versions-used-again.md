@@ -15,3 +15,9 @@ trace of it.
 
 ## Cost
 No entry is applied differently, and no row is new. After `recover`, versions are above 10<sup>12</sup>, and a feed begins afresh.
+
+## Attacked
+Only read. `floor` is at least 10<sup>12</sup> past the last leap, so it is above every lost number unless a shard took that many commands
+since, however many share an entry. A child's log begins 5 × 10<sup>12</sup> or more past its parent's, and a restored log past the backup's end,
+so both are above what they inherit. A restore itself gives versions out again, as its documents say. If the map has lost an earlier `recover` too,
+which takes members that missed it and no saved map, the second leap is to about the same place.

@@ -128,6 +128,11 @@ impl Peers {
         self.shared.addresses.read().get(&node).cloned()
     }
 
+    /// Every node that this one has been told of, or been called by.
+    pub fn addresses(&self) -> Vec<(NodeId, String)> {
+        self.shared.addresses.read().iter().map(|(&node, at)| (node, at.clone())).collect()
+    }
+
     /// The last few nodes that opened a connection to this one, newest first.
     pub fn recent_callers(&self) -> Vec<NodeId> {
         self.shared.recent_callers.lock().clone()

@@ -80,7 +80,7 @@ impl Node {
         self.first_seeds().filter_map(|seed| self.peers().refusal_by(seed))
     }
 
-    fn first_seeds(&self) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn first_seeds(&self) -> impl Iterator<Item = NodeId> {
         self.settings().seeds.keys().copied().take(MEMBERS_MAX)
     }
 

@@ -173,7 +173,7 @@ impl Chain {
     }
 
     /// This chain with the live segment ended at `end`, and a new one after it.
-    pub(crate) fn extended(&self, end: Offset, config: LogletConfig, reason: &str) -> Self {
+    pub fn extended(&self, end: Offset, config: LogletConfig, reason: &str) -> Self {
         let (ended, end) = (self.live(), end + self.gap.unwrap_or(0));
         let step = if self.is_doubted() { SEGMENTS_SKIPPED } else { 1 };
         let mut segments = self.segments.clone();
@@ -191,7 +191,7 @@ impl Chain {
     }
 
     /// This chain without the positions below `before`, which must be committed.
-    pub(crate) fn trimmed_to(mut self, before: Position) -> Self {
+    pub fn trimmed_to(mut self, before: Position) -> Self {
         self.trimmed = self.trimmed.max(before);
         let begun = self.segments.partition_point(|segment| segment.start <= self.trimmed);
         self.segments.drain(..begun - 1);

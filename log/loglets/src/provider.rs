@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use stratum_host::Task;
-use stratum_log::{Chain, Change, Loglet, LogletConfig, LogletId, LogletProvider, Unavailable};
+use stratum_log::{
+    Chain, Change, Loglet, LogletConfig, LogletId, LogletProvider, SegmentNumber, Unavailable,
+};
 use stratum_net::{Handler, Peers};
 use stratum_types::{LogId, NodeId};
 use tokio::sync::watch;
 
 use crate::copies::Copies;
-use crate::storage::{Loss, Storage};
+use crate::storage::{Loss, Storage, Summary};
 use crate::{etcd, local, native};
 
 #[derive(Clone, Debug)]
@@ -75,6 +77,11 @@ impl Loglets {
     /// open is audited anyway, so this is for those that have left the node while it was away.
     pub fn audit(&self, log: LogId, chain: &Chain) {
         let _ = self.copies.audit(log, chain);
+    }
+
+    /// What this node's disk has had of each segment of `log`, from that one on.
+    pub fn summaries(&self, log: LogId, segment: SegmentNumber) -> Vec<(SegmentNumber, Summary)> {
+        self.copies.storage.summaries(LogletId { log, segment })
     }
 
     /// The logs that are quarantined here, and why. None ever leaves this.

@@ -140,6 +140,12 @@ impl Ownership {
         self.ceded.iter().find(|(slice, _)| slice.contains(place)).map(|&(_, child)| child)
     }
 
+    /// What each child took, oldest first.
+    pub fn ceded(&self) -> Vec<(LogId, Vec<Slice>)> {
+        let splits = self.ceded.chunk_by(|one, next| one.1 == next.1);
+        splits.map(|split| (split[0].1, split.iter().map(|&(slice, _)| slice).collect())).collect()
+    }
+
     pub fn has_child(&self, shard: LogId) -> bool {
         self.ceded.iter().any(|&(_, child)| child == shard)
     }

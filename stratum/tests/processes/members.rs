@@ -262,3 +262,38 @@ fn a_shard_that_outgrows_its_limit_is_split_and_the_halves_part() {
     .unwrap();
     assert!(printed(&cluster, &["table", "get", "t", "p7", "s"]).contains("v"));
 }
+
+/// Two members missed all of that, and the folders are as those of a build that saved no map.
+#[test]
+fn recover_finds_a_shard_that_moved_to_nodes_that_no_map_knows_of() {
+    let tuning = ["replace_after='1h'", "balance_after='1h'"];
+    let mut cluster = start(5, &Vec::from_iter(tuning.into_iter().flat_map(|it| ["--tune", it])));
+    printed(&cluster, &["table", "create", "t"]);
+    [4, 5].into_iter().for_each(|node| cluster.kill(NodeId(node)));
+    printed(&cluster, &["table", "--timeout", "60", "put", "t", "p", "new", "a=b"]);
+    let joined = [1, 2].map(|machine| join(&cluster, machine, &[]));
+    assert!(comes_true(|| cluster.status().is_ok_and(|it| it.nodes.len() == 7)));
+    let moving = ["shard", "move", "s1", "n1,n2,n3,n6,n7"];
+    assert!(comes_true(|| stratum(&cluster, &moving).output().unwrap().status.success()));
+
+    drop(joined);
+    cluster.ids().into_iter().for_each(|node| cluster.kill(node));
+    (1..=3).for_each(|node| cluster.wipe(NodeId(node)).unwrap());
+    let joiners = ["m1", "m2"].map(|it| cluster.folder().join(it));
+    for data in [4, 5].map(|it| cluster.node(NodeId(it)).data.clone()).iter().chain(&joiners) {
+        let _may_have_none = fs::remove_file(data.join("map"));
+    }
+    let _joined = [1, 2].map(|machine| join(&cluster, machine, &[]));
+    cluster.ids().into_iter().for_each(|node| cluster.restart(node).unwrap());
+    // To say this, a node must have called every member.
+    for host in [first_config(&cluster).host, spare_host(&cluster, 1), spare_host(&cluster, 2)] {
+        let node = format!("{host}:{}", first_config(&cluster).port);
+        let status = || stratum(&cluster, &["status", "--node", &node]).output().unwrap().stdout;
+        let is_down = |it: &str| it.contains("MetaStore awaits the disks that n1, n2, n3 had");
+        assert!(comes_true(|| is_down(&String::from_utf8_lossy(&status()))));
+    }
+    printed(&cluster, &["recover", "--accept-loss"]);
+    assert!(
+        printed(&cluster, &["table", "--timeout", "60", "get", "t", "p", "new"]).contains("a=b")
+    );
+}

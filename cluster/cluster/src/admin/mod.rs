@@ -6,6 +6,8 @@ mod health;
 mod inspection;
 mod layers;
 mod leaving;
+mod lost_segments;
+mod lost_splits;
 mod membership;
 mod moves;
 mod orders;
@@ -58,7 +60,10 @@ impl Node {
             self.serve_fitness(),
             self.serve_wall_clock(),
             self.serve_inspections(),
+            self.serve_address_lists(),
             self.serve_store_lists(),
+            self.serve_store_descriptions(),
+            self.serve_segment_lists(),
         ]
     }
 

@@ -15,6 +15,7 @@
 //! If this is cut short the shard is still down, and the same command starts it over.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -44,6 +45,7 @@ const SERVE_WAIT: Duration = Duration::from_secs(20);
 const RECOVERY_SURVEY_WAIT: Duration = Duration::from_secs(5);
 /// For nodes to open their logs and stores, once there is a MetaStore again.
 const START_WAIT: Duration = Duration::from_secs(60);
+const FORK_CHECK: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -84,17 +86,24 @@ impl Node {
         // No replica could play such a shard out, and skipping its entry loses far less.
         let is_stuck = |it: &&ShardStatus| !it.stuck.is_empty() && it.replicas.is_empty();
         shards.iter().filter(is_stuck).for_each(|stuck| _ = gaps.remove(&stuck.id));
-        self.adopt_stray_stores(&Vec::from_iter(gaps.keys().copied())).await?;
-        let (children, others): (Vec<_>, Vec<_>) =
-            gaps.into_iter().partition(|&(shard, _)| self.map().split_making(shard).is_some());
         let mut shards = BTreeMap::new();
-        for generation in [others, children] {
-            let recoveries = generation.into_iter().map(async |(shard, gap)| {
-                let recovered = self.recover_shard(shard, gap).await;
-                Ok((shard, recovered.map_err(|why| unavailable(format!("{shard}: {why}")))?))
-            });
-            let recovered = join_all(recoveries).await.into_iter();
-            shards.extend(recovered.collect::<Result<Vec<_>, AdminError>>()?);
+        while !gaps.is_empty() {
+            self.adopt_stray_stores(&Vec::from_iter(gaps.keys().copied())).await?;
+            let (children, others): (Vec<_>, Vec<_>) = std::mem::take(&mut gaps)
+                .into_iter()
+                .partition(|&(shard, _)| self.map().split_making(shard).is_some());
+            for generation in [others, children] {
+                let recoveries = generation.into_iter().map(async |(shard, gap)| {
+                    let mut found = BTreeSet::new();
+                    (shard, self.recover_shard(shard, gap, &mut found).await, found)
+                });
+                for (shard, source, found) in join_all(recoveries).await {
+                    let source = source.map_err(|why| unavailable(format!("{shard}: {why}")))?;
+                    shards.insert(shard, source);
+                    gaps.extend(found.into_iter().map(|child| (child, GAP)));
+                }
+            }
+            gaps.retain(|shard, _| !shards.contains_key(shard));
         }
         self.until_all_serve().await?;
         Ok(Recovered { meta_store: meta_store_down.is_some(), shards })
@@ -166,8 +175,9 @@ impl Node {
     async fn rebuild_meta_store(&self, gaps: &BTreeMap<LogId, u64>) -> Result<(), AdminError> {
         let recovery_survey = self.survey_all_nodes().await;
         // No shard of such a map has been assessed.
-        self.check_seeds(&self.map_of(&recovery_survey.registers())).map_err(unavailable)?;
         let mut registers = recovery_survey.registers();
+        self.check_seeds(&self.map_of(&registers)).map_err(unavailable)?;
+        self.add_lost_segments(&mut registers, gaps.keys().copied().collect()).await;
         for (&shard, &gap) in gaps {
             if let Some(register) = registers.get_mut(&Key::Chain(shard).to_string()) {
                 register.value = doubted(register, gap)?.encode();
@@ -182,10 +192,12 @@ impl Node {
         self.retry_for(START_WAIT, || self.refresh_map()).await.map_err(unavailable)
     }
 
+    /// `found` gets its children that the map had lost, which are yet to be recovered.
     async fn recover_shard(
         &self,
         shard: LogId,
         gap: u64,
+        found: &mut BTreeSet<LogId>,
     ) -> Result<Option<(NodeId, Position)>, AdminError> {
         self.doubt_chain(shard, gap).await?;
         let change = Change { accept_loss: true, ..Change::because("an operator accepted a loss") };
@@ -204,8 +216,16 @@ impl Node {
             forking.retain(|node| replicas.contains(node));
             self.retry_for(START_WAIT, || self.fork_everywhere(&plan, &forking)).await?;
         }
-        let (node, position) =
-            self.retry_for(START_WAIT, || self.furthest_store(shard, &replicas)).await?;
+        // A replica that comes to a fork stands there until the child is on the map.
+        let mut playing =
+            pin!(self.retry_for(START_WAIT, || self.furthest_store(shard, &replicas)));
+        let (node, position) = loop {
+            match self.host().timeout(FORK_CHECK, &mut playing).await {
+                Ok(best) => break best?,
+                Err(_) => _ = self.record_lost_children(shard, &replicas, found).await,
+            }
+        };
+        self.record_lost_children(shard, &[node], found).await?;
         tracing::warn!("{shard} goes on from the store of {node}, at {position}");
         self.order(node, Order(shard, Task::SkipGap)).await?;
         self.until_settled(shard, &replicas).await?;
@@ -250,14 +270,31 @@ impl Node {
             let children = lineage.children.into_iter().filter(is_finished);
             (Vec::from_iter(children.map(|child| (child, map.inheritance_of(child)))), unfinished)
         };
-        // A child that does not serve may yet need the parent to fork into it.
-        if let Some(Fork { child, slices, .. }) = unfinished
+        // A child that has no store needs the parent to fork into it.
+        if let Some(Fork { child, start, slices }) = unfinished
             && let Ok(nodes) = self.replicas_of(child).await
-            && self.probe_through(child, &nodes, PROBE_WAIT).await.is_ok()
+            && (self.probe_through(child, &nodes, PROBE_WAIT).await.is_ok()
+                || self.retry_for(START_WAIT, || self.has_store(child, &nodes, start)).await?)
         {
             given.push((child, slices));
         }
         Ok(given)
+    }
+
+    /// Whether one of `nodes` has a store of `child` that has begun. The fork passes such a store by.
+    async fn has_store(
+        &self,
+        child: LogId,
+        nodes: &[NodeId],
+        start: Position,
+    ) -> Result<bool, AdminError> {
+        let mut nodes = nodes.to_vec();
+        nodes.retain(|&node| !self.peers().health(node).is_down());
+        let stores = self.describe_stores(child, &nodes).await;
+        if stores.iter().flatten().flatten().any(|&(position, _)| position >= start) {
+            return Ok(true);
+        }
+        stores.into_iter().try_for_each(|store| store.map(drop)).map(|()| false)
     }
 
     /// Has them replaced, and no longer waited for, until they answer again.
@@ -315,7 +352,7 @@ impl Node {
         }
     }
 
-    async fn retry_for<T, E, F: Future<Output = Result<T, E>>>(
+    pub(super) async fn retry_for<T, E, F: Future<Output = Result<T, E>>>(
         &self,
         patience: Duration,
         attempt: impl Fn() -> F,

@@ -135,7 +135,7 @@ impl Node {
     }
 
     /// Whether this node keeps its copies of a shard as evidence of a loss, and runs none of it.
-    fn is_quarantined(&self, shard: LogId) -> bool {
+    pub(crate) fn is_quarantined(&self, shard: LogId) -> bool {
         self.loglets().losses().borrow().contains_key(&shard)
     }
 

@@ -33,7 +33,7 @@ impl Node {
         check(shard, &record, &slices)?;
         self.survey_rooms().await.check_split(shard, &record.replicas)?;
 
-        let start = Position((chain.live().start.0 + GENERATION / 2).next_multiple_of(GENERATION));
+        let start = child_start(chain.live().start);
         let child = self.claim_log(Chain::starting_at(start, record.child_loglet(&chain))).await?;
         let plan = SplitPlan { parent: shard, fork: Fork { child, start, slices } };
         let mut planned = record.clone();
@@ -76,6 +76,11 @@ impl Node {
         }
         unreachable!("IDs do not run out")
     }
+}
+
+/// Where the log of a child begins, if its parent's is at about this position.
+pub(crate) fn child_start(parent: Position) -> Position {
+    Position((parent.0 + GENERATION / 2).next_multiple_of(GENERATION))
 }
 
 fn check(shard: LogId, record: &ShardRecord, slices: &[Slice]) -> Result<(), AdminError> {

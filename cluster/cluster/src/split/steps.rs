@@ -53,20 +53,18 @@ impl Node {
         let Some(parent) = parent.filter(|it| it.lineage.split.as_ref() == Some(plan)) else {
             return Ok(None);
         };
-        let (child, split) = (plan.fork.child, Some(plan.clone()));
-        let record = ShardRecord {
-            purpose: Purpose::Databases(FIRST_CHILD_INDEX + child.0),
-            lineage: Lineage { parent: Some(plan.parent), children: Vec::new(), split },
-            skips: Vec::new(),
-            ..parent
-        };
+        let child = plan.fork.child;
+        let record = parent.child_record(plan.parent, child, Some(plan.clone()));
         self.update(Key::Shard(child), |taken| taken.is_none().then(|| record.clone())).await?;
         let record = self.map().shards.get(&child).cloned();
         Ok(record.filter(|it| it.lineage.split.as_ref() == Some(plan)))
     }
 
     /// Datasets are matched by ID, so one that was dropped or made meanwhile is left alone.
-    async fn reroute(&self, SplitPlan { parent, fork }: &SplitPlan) -> Result<(), MetaError> {
+    pub(crate) async fn reroute(
+        &self,
+        SplitPlan { parent, fork }: &SplitPlan,
+    ) -> Result<(), MetaError> {
         let mut names = Vec::new();
         for (database, datasets) in &self.map().datasets {
             let is_split = |it: &Dataset| fork.slices.iter().any(|slice| slice.dataset == it.id);
@@ -112,5 +110,22 @@ impl Node {
         }
         let _ = self.host().timeout(linger, answers.count()).await;
         Ok(())
+    }
+}
+
+impl ShardRecord {
+    /// The first record of `child`, if this is that of `parent`.
+    pub(crate) fn child_record(
+        &self,
+        parent: LogId,
+        child: LogId,
+        split: Option<SplitPlan>,
+    ) -> Self {
+        Self {
+            purpose: Purpose::Databases(FIRST_CHILD_INDEX + child.0),
+            lineage: Lineage { parent: Some(parent), children: Vec::new(), split },
+            skips: Vec::new(),
+            ..self.clone()
+        }
     }
 }

@@ -77,7 +77,7 @@ impl std::fmt::Display for Loss {
 }
 
 /// What is durable of one loglet. No field goes back while the [`DiskId`] stays the same.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     /// Past every record ever stored, and at least `committed`. A record that is missing below
     /// it may have been stored and lost, so it must not be taken for absent.
@@ -185,6 +185,11 @@ impl Storage {
 
     pub fn summary(&self, loglet: LogletId) -> Summary {
         self.shared.state.lock().loglet_states.summary(loglet)
+    }
+
+    /// Of the segments of `from`'s log, from that one on, that have ever had a record here.
+    pub fn summaries(&self, from: LogletId) -> Vec<(SegmentNumber, Summary)> {
+        self.shared.state.lock().loglet_states.summaries(from)
     }
 
     pub fn fingerprint(&self, loglet: LogletId) -> Option<u32> {

@@ -8,7 +8,7 @@ use stratum_types::{LogId, Position, wire};
 
 use super::{Condition, Replica};
 use crate::state::{CURSOR, ERA, PLAYER};
-use crate::{DatasetId, Era, Fault, LayerTxn, Slice};
+use crate::{DatasetId, Era, Fault, LayerTxn, Ownership, Slice};
 
 /// An entry that no server supplies in this time is taken to be lost.
 const ENTRY_WAIT: Duration = Duration::from_secs(3);
@@ -29,6 +29,13 @@ impl Replica {
                 _ => {}
             }
         }
+    }
+
+    /// Where the store is and what it owns there, even while this replica cannot play.
+    pub async fn stored_ownership(&self) -> Result<(Position, Ownership), Fault> {
+        let replica = self.clone();
+        let reading = move || replica.stored().map(|it| (it.position(), it.ownership().clone()));
+        self.shared.peers.host().unblock(reading).await
     }
 
     /// Once the log is trimmed past this replica, has it play on from `position` as if nothing lay

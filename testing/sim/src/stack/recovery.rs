@@ -4,12 +4,13 @@
 use std::path::Path;
 
 use stratum_access::{Grant, Right};
-use stratum_cluster::{Node, Purpose};
+use stratum_cluster::{AdminError, Node, Purpose};
 use stratum_host::sim::{DiskCopy, Sim};
+use stratum_log::VirtualLog;
 use stratum_serving::Directory;
-use stratum_stack::{FailureKind, Fault};
+use stratum_stack::{FailureKind, Fault, Replica};
 use stratum_table::{Partition, Table};
-use stratum_types::{LogId, NodeId};
+use stratum_types::{LogId, NodeId, Position};
 
 use super::inspector::Inspector;
 use super::status::{SHARD, Scene};
@@ -48,10 +49,7 @@ pub fn recover_finds_the_stores_that_no_map_knows_of(sim: &Sim) -> Result<(), St
         let moving = async |node: &Node| {
             let moved = node.move_shard(SHARD, THIRD_FIVE.into()).await;
             sim.sleep(ms(10_000)).await;
-            scene.cluster.nodes.iter().for_each(|&it| scene.kill(it));
-            for &node in scene.cluster.nodes.iter() {
-                scene.replace_file(node, "map", &DiskCopy::default());
-            }
+            scene.lose_saved_maps();
             moved
         };
         scene.recover_after(moving).await;
@@ -60,6 +58,227 @@ pub fn recover_finds_the_stores_that_no_map_knows_of(sim: &Sim) -> Result<(), St
         sim.sleep(ms(20_000)).await;
         let holders = scene.cluster.nodes.iter().filter_map(|&it| scene.node(it).replica(SHARD));
         assert_eq!(holders.count(), 5);
+        scene.assert_rows().await;
+    })
+}
+
+/// The old servers have freed their copies. Entries go on being appended during the move.
+pub fn recover_finds_the_entries_of_a_log_that_moved_unknown_to_any_map(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        let node = scene.node(MEMBERS[0]);
+        let id = node.create_bare_log("events").await.expect("all is well");
+        sim.sleep(ms(1000)).await;
+        node.move_shard(id, SECOND_FIVE.into()).await.expect("all is well");
+        let log = || scene.cluster.nodes.iter().rev().find_map(|&it| scene.node(it).log(id));
+        let append = async |log: VirtualLog, text: String| {
+            let (tell, told) = tokio::sync::oneshot::channel();
+            log.append(text.clone().into(), |outcome| _ = tell.send(outcome));
+            Some((told.await.ok()?.ok()?, text))
+        };
+        let log_on = |node| scene.node(node).log(id).expect("it is there");
+        let mut acknowledged = Vec::new();
+        for index in 0..5 {
+            acknowledged.extend(append(log_on(SECOND_FIVE[0]), format!("old {index}")).await);
+        }
+        log_on(SECOND_FIVE[0]).trim(Position(2)).await.expect("all is well");
+        let moving = async |node: &Node| {
+            let (old, mut during) = (log_on(SECOND_FIVE[0]), Vec::new());
+            let appending = async {
+                for index in 0.. {
+                    during.extend(append(old.clone(), format!("during {index}")).await);
+                    sim.sleep(ms(1)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                moved = node.move_shard(id, THIRD_FIVE.into()) => moved?,
+                () = appending => {}
+            }
+            drop(old);
+            sim.sleep(ms(5000)).await;
+            during.extend(append(log_on(THIRD_FIVE[0]), "new".into()).await);
+            scene.lose_saved_maps();
+            Ok::<_, AdminError>(during)
+        };
+        acknowledged.extend(scene.recover_after(moving).await);
+        assert_eq!(acknowledged.last().expect("some are").1, "new");
+        sim.sleep(ms(20_000)).await;
+        let log = log().expect("it serves");
+        let kept = log.bounds().await.expect("it serves");
+        assert_eq!(kept.start, Position(2));
+        for (position, text) in acknowledged.split_off(2) {
+            assert!(kept.contains(&position), "{text} is lost: the log has {kept:?}");
+            assert_eq!(log.read(position, 1).await.expect("it is kept")[0], text, "at {position}");
+        }
+    })
+}
+
+/// The child has split too, and has gone elsewhere.
+pub fn recover_finds_the_splits_that_no_map_knows_of(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let splitting = async |node: &Node| {
+            let child = node.split_shard(SHARD).await?;
+            node.split_shard(child).await?;
+            node.move_shard(child, THIRD_FIVE.into()).await?;
+            node.split_shard(SHARD).await?;
+            sim.sleep(ms(10_000)).await;
+            scene.lose_saved_maps();
+            Ok::<_, AdminError>(())
+        };
+        scene.recover_after(splitting).await;
+        scene.assert_rows().await;
+    })
+}
+
+/// The rows are written a moment before the power fails, so they are only in the logs.
+pub fn recover_finds_the_unflushed_rows_of_shards_that_no_map_knows_of(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        let (node, stage) = (scene.node(MEMBERS[0]), &scene.system.stage);
+        node.move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
+        let changing = async |node: &Node| {
+            node.move_shard(SHARD, THIRD_FIVE.into()).await?;
+            node.split_shard(SHARD).await?;
+            sim.sleep(ms(10_000)).await;
+            let served = stage.served::<Table>(THIRD_FIVE[0]).expect("it is up");
+            for name in partitions() {
+                let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
+                written.expect("a majority runs").expect("a plain put");
+            }
+            scene.lose_saved_maps();
+            Ok::<_, AdminError>(())
+        };
+        scene.recover_after(changing).await;
+        scene.assert_rows().await;
+    })
+}
+
+/// The parent's replicas come to the fork again, and stand there until the child is on the map.
+pub fn recover_finishes_a_split_that_no_map_knows_of(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let splitting = async |_: &Node| {
+            scene.split_until_forked().await;
+            scene.lose_saved_maps();
+            Ok::<_, AdminError>(())
+        };
+        scene.recover_after(splitting).await;
+        sim.sleep(ms(10_000)).await;
+        assert!(!scene.node(MEMBERS[0]).is_splitting(SHARD));
+        scene.assert_rows().await;
+    })
+}
+
+/// One node is left. Its store of the child is from after the fork, and all else from before.
+pub fn a_parent_takes_no_write_that_its_unfinished_child_would_lack(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let (stage, kept) = (&scene.system.stage, scene.cluster.machine(SECOND_FIVE[0]));
+        let before = kept.copy_disk();
+        let child = scene.split_until_forked().await;
+        child.flush().await.expect("its disk is sound");
+        let is_childs = |path: &Path| path.to_string_lossy().ends_with(&child.shard().to_string());
+        let disk = before.with_files_of(&kept.copy_disk(), is_childs);
+        let view = child.database::<Table>().and_then(|it| it.read_stale().ok()).expect("it plays");
+        let is_given = |name: &String| view.ownership().owns(table::place_of(name.as_bytes()));
+        let name = partitions().find(is_given).expect("each half has some");
+        drop((child, view));
+        SECOND_FIVE[1..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        kept.restore_disk(&disk);
+        scene.cluster.release_all();
+        assert!(scene.node(MEMBERS[1]).is_splitting(SHARD));
+
+        let writing = async {
+            loop {
+                let parent = stage.replica(SECOND_FIVE[0], SHARD);
+                if let Some(parent) = parent.and_then(|it| it.database::<Table>()) {
+                    let put = table::ballast(name.clone());
+                    let proposing = parent.propose(&put).into_future();
+                    let outcome = sim.host().timeout(ms(100), proposing).await;
+                    assert!(!matches!(outcome, Ok(Ok(_))), "the parent took a row of the child's");
+                }
+                sim.sleep(ms(2)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = scene.recover() => {}
+            () = writing => {}
+        }
+        sim.sleep(ms(10_000)).await;
+        scene.assert_rows().await;
+    })
+}
+
+/// It may be the newest copy, or be left from a replica that was replaced for that very fault.
+pub fn recover_names_a_stray_store_that_cannot_be_opened(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let (node, stray) = (scene.node(MEMBERS[0]), MEMBERS[4]);
+        SECOND_FIVE[..3].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        scene.replace_file(stray, "stamp-s1", &DiskCopy::default());
+        scene.replace_file(stray, "store-s1", &scene.cluster.machine(SECOND_FIVE[4]).copy_disk());
+        sim.sleep(ms(5000)).await;
+        let why = node.recover().await.expect_err("a store is in doubt").to_string();
+        assert!(why.contains("n5") && why.contains("is missing"), "{why}");
+        scene.replace_file(stray, "store-s1", &DiskCopy::default());
+        scene.recover().await;
+        scene.assert_rows().await;
+    })
+}
+
+/// Four disks went back while the fifth node was away, so it keeps its store only as evidence.
+pub fn recover_does_not_wait_for_a_store_in_quarantine(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        // So that no trim shows how far the log got.
+        MEMBERS.iter().for_each(|&it| scene.kill(it));
+        let old = SECOND_FIVE.map(|it| scene.cluster.machine(it).copy_disk());
+        let (witness, table) = (SECOND_FIVE[0], scene.replica(SECOND_FIVE[0]).database::<Table>());
+        for name in partitions() {
+            let table = table.as_ref().expect("it has it");
+            table.propose(&table::ballast(name)).await.expect("all run").expect("a plain put");
+        }
+        drop(table);
+        sim.sleep(ms(100)).await;
+        scene.cluster.release_all();
+        scene.kill(witness);
+        for (&it, disk) in SECOND_FIVE.iter().zip(&old).skip(1) {
+            scene.cluster.machine(it).lose_power();
+            scene.cluster.machine(it).restore_disk(disk);
+        }
+        sim.sleep(ms(20_000)).await;
+        let node = scene.node(MEMBERS[0]);
+        node.move_shard(SHARD, THIRD_FIVE.into()).await.expect("four run");
+        scene.cluster.release_all();
+        THIRD_FIVE[..3].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        sim.sleep(ms(5000)).await;
+        let overview = format!("{:?}", node.overview().await);
+        assert!(overview.contains("s1 has lost entries"), "{overview}");
+        node.recover().await.expect("every node runs");
+    })
+}
+
+/// What it has would be deleted afterwards.
+pub fn recover_passes_over_no_node_that_is_slow_to_list_its_stores(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let (node, slow) = (scene.node(MEMBERS[0]), scene.cluster.machine(MEMBERS[4]));
+        SECOND_FIVE[..3].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+        sim.sleep(ms(5000)).await;
+        slow.set_disk_hung(true);
+        let why = node.recover().await.expect_err("it may have a store").to_string();
+        assert!(why.contains("n5"), "{why}");
+        slow.set_disk_hung(false);
+        scene.recover().await;
         scene.assert_rows().await;
     })
 }
@@ -290,6 +509,36 @@ impl Scene {
         outcome
     }
 
+    /// As if the nodes had run a build that saves none.
+    fn lose_saved_maps(&self) {
+        self.cluster.nodes.iter().for_each(|&it| self.kill(it));
+        for &node in self.cluster.nodes.iter() {
+            self.replace_file(node, "map", &DiskCopy::default());
+        }
+    }
+
+    /// Returns the child's replica on one node, as soon as that has forked. The split is left there.
+    async fn split_until_forked(&self) -> Replica {
+        let (driver, node) = (self.node(MEMBERS[0]), self.node(SECOND_FIVE[0]));
+        let child = LogId(self.system.stage.shards.len() as u32 + 1);
+        let forked = async {
+            loop {
+                match node
+                    .replica(child)
+                    .filter(|it| it.condition().borrow().view().is_ok_and(|it| it.position().0 > 0))
+                {
+                    Some(replica) => return replica,
+                    None => self.cluster.sim.sleep(ms(1) / 10).await,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            replica = forked => replica,
+            outcome = driver.split_shard(SHARD) => panic!("the split has ended: {outcome:?}"),
+        }
+    }
+
     /// Restarts the node with that file as `source` has it, or else without it.
     fn replace_file(&self, node: NodeId, name: &str, source: &DiskCopy) {
         let machine = self.cluster.machine(node);
@@ -323,8 +572,14 @@ impl Scene {
         };
         for name in partitions() {
             let place = table::place_of(name.as_bytes());
-            let replica = replica_of(dataset.shard_of(place.hash));
-            replica.catch_up().await.expect("it is healthy");
+            let shard = dataset.shard_of(place.hash);
+            let mut replica = replica_of(shard);
+            while let Err(why) = replica.catch_up().await {
+                // The controller takes off the replicas that `recover` added.
+                assert!(why.message.contains("it was shut down"), "{why}");
+                stage.sim.sleep(ms(100)).await;
+                replica = replica_of(shard);
+            }
             let view = replica.database::<Table>().and_then(|it| it.read_stale().ok());
             let view = view.expect("it is healthy");
             assert!(view.ownership().owns(place), "{name} is routed to a shard that refuses it");

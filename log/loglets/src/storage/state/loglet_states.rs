@@ -122,6 +122,12 @@ impl LogletStates {
         Summary { tail, committed, sealed, trimmed: bounds.trimmed(loglet.segment) }
     }
 
+    pub fn summaries(&self, from: LogletId) -> Vec<(SegmentNumber, Summary)> {
+        let of_log = self.loglets.range(from..).take_while(|(loglet, _)| loglet.log == from.log);
+        let used = of_log.filter(|(_, progress)| progress.tail > Offset::ZERO);
+        used.map(|(&loglet, _)| (loglet.segment, self.summary(loglet))).collect()
+    }
+
     pub fn trimmed(&self, loglet: LogletId) -> Offset {
         self.bounds(loglet.log).trimmed(loglet.segment)
     }

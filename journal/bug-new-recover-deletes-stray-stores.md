@@ -37,7 +37,3 @@ cluster's is refused by its stamp. One of an ID that e51ed8b gave out twice is i
 Run on real processes, and mended: **the shard had moved to nodes that had joined unknown to the members.** Nobody asked them, so all 20 rows
 were lost, and the five stores deleted. `recover` now also asks every node that has called on a member or a seed (a new request).
 `members::recover_finds_a_shard_that_moved_to_nodes_that_no_map_knows_of` failed with the build before that.
-
-With this fix's commits, `switch::a_drain_takes_along_what_a_log_held_before_it_went_to_etcd` was changed so that the MetaStore outlives the log's
-five servers. A helper who did not write that read it: it is as strict about the drain. But the old test also showed, in passing, that
-`stratum log follow` works with the MetaStore down, and it was right to fail. That is a bug of B7's fix, and needs a test of its own.

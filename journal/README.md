@@ -179,6 +179,9 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [`recover` copied an empty store over the last full one](bug-new-recover-chose-an-empty-store.md)
 - [`recover` emptied a shard whose move no node had saved](bug-new-recover-deletes-stray-stores.md)
+- [`recover` left out the entries of a log whose move no node had saved](bug-new-recover-loses-a-moved-log.md)
+- [`recover` left out the child of a split that no node had saved](bug-new-recover-loses-a-split.md)
+- [During `recover`, a parent took writes that its child never got](bug-new-recover-parent-takes-childs-write.md)
 - [`recover` gave back a right that had been revoked](bug-new-recover-revives-rights.md)
 - [A restart revived a revoked key](bug-new-restart-revived-keys.md)
 - [A store that was tried again was not audited, and could replace sound ones](bug-new-retried-store-spread-its-damage.md)

@@ -134,7 +134,8 @@ impl OneLog {
         let (requests, budget) = (stream::iter([Ok(request)]).boxed(), Budget::default());
         let window = Frontend::new(self.clone()).windows.of(&self.host, &self.log);
         let (admit, account) = (self.disk_admission(LOG).unwrap(), budget.open_account("client"));
-        let outcomes = append::outcomes(self.log.clone(), admit, window, requests, &account);
+        let (host, log) = (self.host.clone(), self.log.clone());
+        let outcomes = append::outcomes(host, log, admit, window, requests, &account);
         match Box::pin(outcomes).next().await.unwrap().unwrap().outcomes.remove(0).result.unwrap() {
             outcome::Result::Position(position) => Ok(position),
             outcome::Result::Failure(failure) => Err(format!("{failure:?}")),

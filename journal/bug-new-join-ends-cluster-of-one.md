@@ -17,13 +17,13 @@ A foreign or second cluster of one has none of the callers on its map, and stops
 hung. It now looks for that exit too.
 
 ## Cost
-None. Still as before: if the stray node calls while the first is starting, and has no map yet, the first exits and says why.
+A node that is called before it has a map waits for one, for up to 10 s, before it stops. It serves nothing meanwhile.
 
 ## Attacked
 **Run.** The stray node was started again whenever it exited, as by systemd, for 22 s and with `replace_after` at 3 s. The first node
-stayed. Then the first was restarted while the stray went on calling, and it exited four times of four. So the case under *Cost* is no
-rare race: the cluster of one cannot start until the stray is stopped, which its last words advise. That is left so, since a node without
-a map cannot tell which of the two is wrong.
+stayed. Then the first was restarted while the stray went on calling, and it exited four times of four. It had no map yet.
+**Mended:** it now waits for its map before it judges. `a_cluster_of_one_starts_again_while_a_node_with_a_used_folder_calls_on_it` was seen
+to fail before. Nobody has attacked that wait.
 
 **Only read.** The fix opens A2 again only if every caller from the true cluster is on the wrong folder's map, while that folder's
 MetaStore never grew. An operator would have had to join those very IDs to it. One caller that is not on the map still stops the node,

@@ -14,6 +14,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Seeds may be out of date, and their addresses another cluster's. This is long enough for the
 /// node's own to call on it.
 const STRANGERS_DOUBT: Duration = Duration::from_secs(3);
+const FIRST_MAP_WAIT: Duration = Duration::from_secs(10);
 
 impl Node {
     /// Says why this node must stop, if ever the cluster turns it away.
@@ -22,11 +23,18 @@ impl Node {
         tokio::select! {
             biased;
             why = self.meta().until_forked() => why,
-            why = self.meta().until_claimed(|caller| self.map().nodes.contains_key(&caller)) => why,
+            why = self.meta().until_claimed(async |caller| self.has_admitted(caller).await) => why,
             why = refusal.wait_for(Option::is_some) => {
                 why.expect("the node holds the sender").clone().unwrap_or_default()
             }
         }
+    }
+
+    /// A node that is starting cannot tell yet. It serves nothing until it has a map, so it may wait.
+    async fn has_admitted(&self, node: NodeId) -> bool {
+        let _ =
+            self.host().timeout(FIRST_MAP_WAIT, self.until_map(|it| !it.nodes.is_empty())).await;
+        self.map().nodes.contains_key(&node)
     }
 
     /// A node that has once registered is never refused, so a newcomer cannot oust it.

@@ -187,12 +187,12 @@ impl Meta {
     ///
     /// A caller that `was_admitted` here got the name and secret from this very cluster, so it is
     /// the one with the wrong folder.
-    pub async fn until_claimed(&self, was_admitted: impl Fn(NodeId) -> bool) -> String {
+    pub async fn until_claimed(&self, was_admitted: impl AsyncFn(NodeId) -> bool) -> String {
         loop {
             let (caller, refusal) = self.client.peers.next_stranger().await;
             let is_alone =
                 self.growth().knows_no_other() && self.client.directory.view().voters.len() <= 1;
-            if is_alone && !was_admitted(caller) {
+            if is_alone && !was_admitted(caller).await {
                 return format!(
                     "another cluster with this name and secret takes this node for one of its own, \
                      so the data folder may be the wrong one; if it is the right one, stop the \

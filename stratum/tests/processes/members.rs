@@ -152,8 +152,8 @@ fn a_cluster_of_one_stops_when_another_cluster_takes_its_node_for_its_own() {
     assert!(comes_true(|| !cluster.node(first).is_running()));
 }
 
-#[test]
-fn a_cluster_of_one_outlives_a_node_that_joins_it_with_a_used_folder() {
+/// A cluster of one, whose second machine has a folder that another cluster left.
+fn start_beside_a_used_folder() -> ScratchCluster {
     let earlier = start(1, &[]);
     let joined = join(&earlier, 2, &[]);
     await_copies(&earlier, 2, 2);
@@ -161,6 +161,24 @@ fn a_cluster_of_one_outlives_a_node_that_joins_it_with_a_used_folder() {
 
     let cluster = start(1, &[]);
     fs::rename(earlier.folder().join("m2"), cluster.folder().join("m2")).unwrap();
+    cluster
+}
+
+#[test]
+fn a_cluster_of_one_starts_again_while_a_node_with_a_used_folder_calls_on_it() {
+    let mut cluster = start_beside_a_used_folder();
+    let _stray = join(&cluster, 2, &[]);
+    assert!(comes_true(|| members(&cluster).is_ok_and(|it| it.len() == 2)));
+    let log = cluster.folder().join("m2.log");
+    assert!(comes_true(|| fs::read_to_string(&log).unwrap().contains("has the data folder of")));
+    cluster.restart(NodeId(1)).unwrap();
+    eventually(|| members(&cluster)).unwrap();
+    printed(&cluster, &["ns", "set", "/still", "here"]);
+}
+
+#[test]
+fn a_cluster_of_one_outlives_a_node_that_joins_it_with_a_used_folder() {
+    let cluster = start_beside_a_used_folder();
     let (mut stray, first) = (join(&cluster, 2, &[]), cluster.node(NodeId(1)));
     assert!(comes_true(|| !first.is_running() || stray.0.try_wait().unwrap().is_some()));
     assert!(first.is_running());

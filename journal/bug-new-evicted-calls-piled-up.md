@@ -17,3 +17,7 @@ While a client holds one and a half times its budget, counting what is evicted, 
 
 ## Cost
 After large evictions, that client's other gRPC connections wait until the memory is free, and up to 100 ms more.
+
+## Attacked
+Run, without TLS: floods of waiting locks, of unread answers and of unread watches, also with no quorum. None stopped the client for good, since
+nothing that an evicted connection holds waits for a later request. But the locks [starved its modest connections](bug-new-overdrawn-client-starved.md).

@@ -4,8 +4,9 @@
 //! their client's budget. Only whole messages count, whose answers need nothing more to be read. One
 //! may still wait for a later request, as a lock waits for its unlock, so no pause is long.
 //!
-//! An evicted connection's calls take a while to end. Until enough have, nothing of its client's is read,
-//! or new connections could bring calls in faster than that.
+//! An evicted connection's calls take a while to end. Until enough have, its client's other connections
+//! are read a few calls at a time, and only while they hold little, or they could bring calls in faster
+//! than that. They are not simply stopped, since some are other services' that renew their leases.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
@@ -23,6 +24,8 @@ use crate::window::Window;
 
 /// A connection that is held back still reads one turn's worth this often.
 const PAUSE_MAX: Duration = Duration::from_millis(100);
+/// A turn's worth, while the client is overdrawn. It is enough for only a few calls.
+const SHORT_TURN_BYTES: usize = 128;
 
 /// The whole messages of a connection's calls that have not begun to be answered.
 #[derive(Default)]
@@ -87,8 +90,8 @@ impl ReadCounter for Backpressure {
         self.window.count(bytes);
     }
 
-    fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
-        while self.account.client_is_overdrawn() && !self.window.is_in_turn() {
+    fn poll_turn(&mut self, context: &mut Context) -> Poll<usize> {
+        while self.account.must_wait_for_evicted() && !self.window.is_in_turn() {
             let pause = self.pause.get_or_insert_with(|| self.host.sleep(PAUSE_MAX));
             ready!(pause.poll_unpin(context));
             self.pause = None;
@@ -102,6 +105,9 @@ impl ReadCounter for Backpressure {
             }
         }
         self.pause = None;
+        if self.account.client_is_overdrawn() {
+            return self.window.poll_turn_of(SHORT_TURN_BYTES, context).map(|()| SHORT_TURN_BYTES);
+        }
         self.window.poll_turn(context)
     }
 }

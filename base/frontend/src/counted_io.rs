@@ -15,9 +15,9 @@ pub(crate) struct CountedIo<F> {
 pub(crate) trait ReadCounter: Unpin {
     fn count(&self, bytes: &[u8]);
 
-    /// Waits until the connection may read more.
-    fn poll_turn(&mut self, _: &mut Context) -> Poll<()> {
-        Poll::Ready(())
+    /// Waits until the connection may read more, and says how much at most.
+    fn poll_turn(&mut self, _: &mut Context) -> Poll<usize> {
+        Poll::Ready(usize::MAX)
     }
 }
 
@@ -35,9 +35,15 @@ impl<F: ReadCounter> CountedIo<F> {
 
 impl<F: ReadCounter> AsyncRead for CountedIo<F> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, to: &mut ReadBuf) -> Poll<Result<()>> {
-        ready!(self.counter.poll_turn(cx));
-        let before = to.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(cx, to))?;
+        let (bytes_max, before) = (ready!(self.counter.poll_turn(cx)), to.filled().len());
+        if bytes_max < to.remaining() {
+            let mut part = ReadBuf::new(to.initialize_unfilled_to(bytes_max));
+            ready!(Pin::new(&mut self.stream).poll_read(cx, &mut part))?;
+            let bytes = part.filled().len();
+            to.advance(bytes);
+        } else {
+            ready!(Pin::new(&mut self.stream).poll_read(cx, to))?;
+        }
         self.counter.count(&to.filled()[before..]);
         Poll::Ready(Ok(()))
     }

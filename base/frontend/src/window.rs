@@ -146,6 +146,17 @@ impl Window {
         self.0.lock().arrived > 0
     }
 
+    /// Call it whenever hyper asks for more. The connection yields once it has read `bytes_max`.
+    pub fn poll_turn_of(&self, bytes_max: usize, context: &mut Context) -> Poll<()> {
+        let mut tally = self.0.lock();
+        tally.is_level = true;
+        if tally.arrived < bytes_max {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
     /// Call it for every request that hyper gives, in that order.
     pub fn track(&self, body: Incoming) -> Tracked {
         let call = Arc::<Mutex<Call>>::default();
@@ -170,14 +181,8 @@ impl ReadCounter for Window {
         tally.count_slots();
     }
 
-    fn poll_turn(&mut self, context: &mut Context) -> Poll<()> {
-        let mut tally = self.0.lock();
-        tally.is_level = true;
-        if tally.arrived < TURN_BYTES_MAX {
-            return Poll::Ready(());
-        }
-        context.waker().wake_by_ref();
-        Poll::Pending
+    fn poll_turn(&mut self, context: &mut Context) -> Poll<usize> {
+        self.poll_turn_of(TURN_BYTES_MAX, context).map(|()| usize::MAX)
     }
 }
 

@@ -554,6 +554,24 @@ async fn a_client_is_not_read_while_its_evicted_connections_still_hold_much() {
 }
 
 #[tokio::test]
+async fn an_overdrawn_clients_modest_connections_are_served_and_its_floods_are_not_read() {
+    let server = Server::grpc();
+    let _lingering = server.budget.open_account("greedy").hold(CLIENT_BYTES / 8 * 11);
+    let before = server.budget.bytes();
+    // Too few to be evicted, which would free them.
+    let calls = (0..500).flat_map(|call| frame(HEADERS, END_HEADERS, 2 * call + 1, DEAF));
+    let mut flooding = server.connect_raw("greedy").await;
+    flooding.write_all(&Vec::from_iter(calls)).await.unwrap();
+    let mut modest = server.connect("greedy").await;
+    for _ in 0..20 {
+        let answer = tokio::time::timeout(Duration::from_secs(30), modest.echo(2000));
+        assert!(answer.await.expect("it is not read").is_ok());
+    }
+    let grown = server.budget.bytes() - before;
+    assert!(grown < MB / 2, "{grown}");
+}
+
+#[tokio::test]
 async fn idle_connections_whose_tables_have_grown_are_closed_when_they_take_too_much() {
     let server = Server::grpc_with(CLIENT_BYTES, ConnectionMemory::new(20 * MB));
     let (mut modest, mut greedy) = (server.connect("modest").await, Vec::new());

@@ -129,8 +129,17 @@ impl Account {
     /// Whether its client holds well over its budget. The rest is then held for connections that have
     /// been evicted, and whose calls have yet to end.
     pub fn client_is_overdrawn(&self) -> bool {
-        let is_overdrawn = |client: &Client| client.pool.bytes() / 3 > client.node.client_bytes / 2;
+        let is_overdrawn = |client: &Client| client.pool.bytes() / 5 > client.node.client_bytes / 4;
         self.0.as_ref().is_some_and(|it| is_overdrawn(&it.client))
+    }
+
+    /// Whether this connection may take in nothing now: its client is overdrawn, and either it holds
+    /// more than a little, or the client holds one and a half times its budget.
+    pub fn must_wait_for_evicted(&self) -> bool {
+        self.0.as_ref().filter(|_| self.client_is_overdrawn()).is_some_and(|it| {
+            it.counted().bytes > SMALL_BYTES_MAX
+                || it.client.pool.bytes() / 3 > it.client.node.client_bytes / 2
+        })
     }
 
     /// Whether its client, or all clients, hold three quarters of their budget.

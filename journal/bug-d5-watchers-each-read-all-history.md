@@ -15,5 +15,5 @@ more of them than a page's worth. Otherwise it reads that page of the history, a
 `a_watcher_of_few_keys_finds_in_the_past_just_what_a_watcher_of_all_was_sent` holds the two ways to the same events, also after a compaction.
 
 ## Cost
-A watcher of a wide range reads up to a page's worth of versions in vain for each page. One whose range has over 7,000 versions or so still reads
+A watcher of a wide range reads up to a page's worth of versions in vain for each page. One whose range has over [1,000 versions or so](bug-new-watch-passed-tombstones.md) still reads
 every key's changes, so a crowd of those is as slow as before. Nothing that is stored has changed.

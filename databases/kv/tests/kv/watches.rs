@@ -289,6 +289,24 @@ fn watchers_of_few_keys_do_not_each_read_what_happened_to_the_others() {
     }
 }
 
+/// A simulated store keeps no tombstones, but a brief read gives up at many rows in the same way.
+#[test]
+fn a_watcher_whose_versions_are_slow_to_find_reads_the_history_instead() {
+    const KEYS: u32 = 5000;
+    simulate(async |rig| {
+        put_many(&rig, KEYS, 0).await;
+        let create =
+            pb::WatchCreate { key: ZERO, range_end: ZERO, start_revision: 1, ..Default::default() };
+        let mut responses = rig.frontend.clone().watch(creating([create].into_iter()), false);
+        let mut told = 0;
+        while told < KEYS {
+            told += next(&mut responses).await.events.len() as u32;
+        }
+        assert_eq!(told, KEYS);
+        assert!(rig.sim.marked("kv.versions_were_slow") > 0);
+    });
+}
+
 #[test]
 fn a_watcher_of_few_keys_finds_in_the_past_just_what_a_watcher_of_all_was_sent() {
     const KEYS: [&[u8]; 7] = [b"a", b"a\0", b"a\0\0", b"a\x01", b"b", b"k17", b"z"];

@@ -246,7 +246,8 @@ impl Stream {
         {
             (Ok(None), self.heard)
         } else if watcher.next >= totals.compacted {
-            (Page::of_history(watcher, &view, &totals, page_bytes).map(Some), totals.revision)
+            let page = Page::of_history(&self.frontend.host, watcher, &view, &totals, page_bytes);
+            (page.map(Some), totals.revision)
         } else {
             self.cancel(
                 id,

@@ -3,7 +3,8 @@
 
 use bytes::Bytes;
 use prost::Message;
-use stratum_stack::{Fault, View};
+use stratum_host::Host;
+use stratum_stack::{BriefReader, Fault, View};
 
 use super::Watcher;
 use crate::frontend::grpc::MESSAGE_BYTES_MAX;
@@ -23,6 +24,7 @@ impl Page {
     /// A watcher of a few keys finds its changes by their versions. If each of a crowd read every
     /// key's changes, the history could grow faster than they catch up.
     pub fn of_history(
+        host: &Host,
         watcher: &Watcher,
         view: &View,
         totals: &Totals,
@@ -32,7 +34,13 @@ impl Page {
             return Ok(Self::default());
         }
         let mut work_left = work_max;
-        let page = match stamps_in(view, &watcher.span, watcher.next, &mut work_left)? {
+        // Keys that were deleted weigh nothing, and a range may have millions. A brief read gives up
+        // at those. It must wait for the disk, or a watcher of a cold key would never find it.
+        let mut stamps = Ok(None);
+        BriefReader::new(view.clone())
+            .warm(|view| stamps = stamps_in(view, &watcher.span, watcher.next, &mut work_left));
+        let stamps = stamps.inspect_err(|_| host.mark("kv.versions_were_slow"));
+        let page = match stamps.ok().flatten() {
             Some(stamps) => {
                 let changes = stamps.into_iter().map(|it| Ok((Change::at(view, it)?, None)));
                 Self::fill(watcher, view, changes, work_max)?

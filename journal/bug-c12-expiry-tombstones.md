@@ -26,3 +26,6 @@ changed, behind `Format::Second`.
 ## Attacked
 Only read: the chore starts from where it last ended, an entry that stays cannot expire a row that names another time, and the choice is the same
 on every replica. Nothing was found. [Very many rows that expire at once](costly-inputs.md#what-is-left) were run.
+
+Run later: its script, but with 300 rows that each get a TTL and lose it in the same write, by a delete, an update or a plain put. After 10 million
+changes a bystander waited 0.2 s at most.

@@ -28,3 +28,6 @@ its changes once more, to count them. `Handle::query`, `query_at_length`, `Pinne
 ## Attacked
 The three scripts were run again, and pass. The rest was only read: each wait of a read, a barrier that is answered while the store is replaced
 (the reader checks the position), and the pacer's refund. Nothing was found. A read that has begun keeps its view until its meter ends it.
+
+Run later: `slow_reader_pins_all_writes` with every other kind of read stalled, at every node. Those were a table's watches, scans, queries and batches,
+etcd's watches, ranges, transactions, locks, observers and renewals, and large ZooKeeper reads. While 2.7 GB were written, no node took over 0.3 GB.

@@ -19,3 +19,7 @@ No client may send any of the four, so each closes the connection. So does any c
 
 ## Cost
 None.
+
+## Attacked
+Run, with and without TLS: 278,000 calls in random mixes and cuts of all that a client may send. They had trailers, CONTINUATION, padding, priorities
+(also of idle streams), unknown frames, resets before the call was given, and a GOAWAY. No connection was closed, and every whole call was answered.

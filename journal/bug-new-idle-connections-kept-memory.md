@@ -29,3 +29,7 @@ take the room of busy ones. With 1,024 MiB set, the last two attacks took 0.46 G
 ## Cost
 One client gets about 65,000 connections to a node, at all ports together, and about half as many if all have long used many methods. Beyond
 that the setting must be raised. Each frame and each part of a reply counts one more reference.
+
+## Attacked
+Only read: every frontend closes a connection that this budget evicts, and the 64 are counted for each port, so an address that has filled
+the budget elsewhere still reaches the HTTP port. Without TLS, though, an operator who shares an address with 64 callers at that port is refused with them.

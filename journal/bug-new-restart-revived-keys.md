@@ -15,3 +15,7 @@ and warns if `ca.crl` has fewer. A disk that is full or hangs delays only the no
 
 ## Cost
 A new file, which e51ed8b ignores. A node does not start if it cannot read it, and says what to do. To take a revocation back, remove it too.
+
+## Attacked
+Run: a node was killed eight times about when it noted a revocation, and four times found half a draft. Then it started on a blank folder, and on
+one with only `revoked`. It always came back, and refused the key. e51ed8b started beside that file too. Only read: a restore never lists the top of a data folder.

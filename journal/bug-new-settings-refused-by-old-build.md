@@ -15,3 +15,6 @@ failure was seen with the two programs.
 
 ## Cost
 None.
+
+## Attacked
+Run: e51ed8b started on the three configs of this build's `stratum up --tls`, in folders that held only `revoked`, and founded a cluster that served.

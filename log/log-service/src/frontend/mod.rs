@@ -3,7 +3,10 @@
 mod append;
 mod congestion;
 mod follow;
+#[cfg(test)]
+mod full_chain;
 mod node;
+mod outage;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +30,7 @@ use crate::{AppendRequest, HOSTS_KEY, MESSAGE_BYTES_MAX, pb};
 
 /// How long a call waits for the cluster before it is failed, so that its client tries elsewhere.
 const PATIENCE: Duration = Duration::from_secs(3);
+const TRIM_POINT_WAIT: Duration = Duration::from_secs(1);
 /// How many creations and trims one client may have under way. Each is a few operations of the
 /// MetaStore, which the whole cluster shares, and those for one log make each other start over.
 const CHANGES_MAX: usize = 4;
@@ -84,11 +88,17 @@ impl Logs for Frontend {
         let (permit, first) = (permit_of(&request), later.try_next().await?.unwrap_or_default());
         check(permit, Right::Write, &first.log)?;
         let log = self.open(&first.log).await?;
+        // A first message with entries gets their refusals, which say more than a failed call does.
+        if let Some(why) = log.outage().filter(|_| first.entries.is_empty()) {
+            return Err(Status::unavailable(why.0));
+        }
         let requests = stream::iter([Ok(first)]).chain(later).boxed();
         let gone = || Status::unavailable("the log has just left this node; locate it again");
         let (id, admit_to_disk) = (log.id(), self.node.disk_admission(log.id()).ok_or_else(gone)?);
-        let window = self.windows.of(&self.node.host().for_clients(), &log);
-        let outcomes = append::outcomes(log, admit_to_disk, window, requests, permit.account());
+        let host = self.node.host().for_clients();
+        let window = self.windows.of(&host, &log);
+        let outcomes =
+            append::outcomes(host, log, admit_to_disk, window, requests, permit.account());
         Ok(self.while_hosted(id, outcomes))
     }
 
@@ -109,7 +119,13 @@ impl Logs for Frontend {
     async fn get_bounds(&self, request: Request<pb::Name>) -> Answer<pb::Bounds> {
         check(permit_of(&request), Right::Read, &request.get_ref().log)?;
         let log = self.open(&request.get_ref().log).await?;
-        self.bounds(&log).await
+        if !request.get_ref().allow_stale_first_kept {
+            return self.bounds(&log).await;
+        }
+        // This brings the node's trim point up to date, if the MetaStore answers.
+        drop(self.node.host().timeout(TRIM_POINT_WAIT, log.bounds()).await);
+        let (tail, first_kept) = (self.tail(&log).await?, log.trimmed());
+        Ok(Response::new(pb::Bounds { first_kept: first_kept.0, tail: tail.max(first_kept).0 }))
     }
 
     async fn trim(&self, request: Request<pb::TrimRequest>) -> Answer<pb::Bounds> {

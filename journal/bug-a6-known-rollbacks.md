@@ -54,5 +54,6 @@ By a helper who had no hand in the fix.
   accused on its return. That only has it counted among the rollbacks until it has caught up.
 - Not mended: beyond `rollbacks_tolerated`, the MetaStore goes on once all its voters answer. Waiting for an operator there is a new rule
   of its quorums, which needs its model first. The guarantees now say what it does.
+  `three_disks_that_their_machines_saw_go_back_wait_for_an_operator` shows it losing a write, and is expected to fail.
 - `losses.rs` and `a_node_that_returns_with_writes_that_were_lost…` are as strict. They test the alarm after a loss, and only the way to cause
   that loss gained a reboot. Every assertion stands, and their old scene is now that of `disks_that_their_machines_saw_go_back…`.

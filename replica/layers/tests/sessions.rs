@@ -302,6 +302,11 @@ fn has_same_owner(one: SessionId, other: SessionId) -> bool {
     owner(one) == owner(other)
 }
 
+fn twin_of(session: SessionId, shard: &TestShard) -> String {
+    let mut names = (0..).map(|number| format!("mallory-{number}"));
+    names.find(|name| has_same_owner(open_as(name, shard), session)).unwrap()
+}
+
 #[test]
 fn a_session_serves_only_the_client_that_opened_it() {
     with_shard(Settings { is_for_one_sender: true, ..brief() }, async |sim, mut shard| {
@@ -313,8 +318,7 @@ fn a_session_serves_only_the_client_that_opened_it() {
         assert_eq!(write(&shard, "mallory", id(session, 1)).await, Err(Expired));
         assert_eq!(write(&shard, "ada", id(session, 1)).await, Ok(Ok(1)));
 
-        let mut names = (0..).map(|number| format!("mallory-{number}"));
-        let twin = names.find(|name| has_same_owner(open_as(name, &shard), session)).unwrap();
+        let twin = twin_of(session, &shard);
         // From a page, and then from a row.
         for next in [2, 3] {
             flush_and_restart(&mut shard, 2).await;
@@ -327,6 +331,24 @@ fn a_session_serves_only_the_client_that_opened_it() {
             assert_eq!(write(&shard, "ada", id(session, next)).await, Ok(Ok(next)));
             fold(sim, &shard).await;
         }
+    });
+}
+
+/// An open bug: see `journal/bug-c2-session-of-another-client.md`.
+#[test]
+#[should_panic = "the stranger has taken the session"]
+fn an_unbound_session_is_not_taken_by_a_similar_name_that_writes_first() {
+    with_shard(Settings { is_for_one_sender: true, ..brief() }, async |_, shard| {
+        let session = open_as("ada", &shard);
+        let write = async |sender: &str| {
+            // As the node that takes a write does.
+            let session = SessionId::parse(&session.to_bytes(), SECRET, sender)?;
+            shard.database::<Counters>(2).propose(&ONE).sent_by(sender).with(id(session, 1)).await
+        };
+        write(&twin_of(session, &shard)).await.ok();
+        let told = write("ada").await.map_err(|it| it.kind);
+        assert_ne!(told, Err(Expired), "the stranger has taken the session");
+        assert_eq!(told, Ok(Ok(1)));
     });
 }
 

@@ -94,6 +94,28 @@ fn two_disks_that_their_machines_saw_go_back_wait_for_the_last_witness() {
     });
 }
 
+/// An open bug: see `journal/bug-a6-known-rollbacks.md`.
+#[test]
+#[should_panic = "it goes on without the acknowledged write"]
+fn three_disks_that_their_machines_saw_go_back_wait_for_an_operator() {
+    for_seeds(0..1, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [a, b, c, d] = cluster.others(&[leader]);
+        let old_disks = [leader, a, b].map(|node| (node, cluster.machine(node).copy_disk()));
+        [c, d].into_iter().for_each(|node| cluster.machine(node).kill());
+        cluster.put(leader, "k", "acknowledged").await.unwrap();
+        old_disks.iter().for_each(|(node, disk)| cluster.machine(*node).restore_disk(disk));
+        cluster.sim.sleep(millis(1_000)).await;
+        for node in 1..=5 {
+            cluster.boot(node).await;
+        }
+        cluster.sim.sleep(millis(5_000)).await;
+        let read = cluster.read(c, "k").await;
+        let is_lost = read.is_ok_and(|it| it.version == Version::ZERO);
+        assert!(!is_lost, "it goes on without the acknowledged write");
+    });
+}
+
 #[test]
 fn an_operator_may_go_on_without_the_absent_and_lose_that_write() {
     for_seeds(0..5, 5, async |cluster| {

@@ -40,6 +40,7 @@ its frontends, where e51ed8b ignores it. A lost node that returns with the old b
 A stranger who knows such an ID and whose name shares the ten bits can still write first on a shard where the owner has not. The owner
 is then told that the session has expired, and opens another. Answers that were kept before the second format have only the
 ten bits to guard them, until their owner next writes to that shard.
+`an_unbound_session_is_not_taken_by_a_similar_name_that_writes_first` shows the first of these, and is expected to fail.
 
 ## Attacked
 - Run: `a_session_is_of_no_use_to_another_client` fails, with a 200, if the node does not tell the layer that it has TLS.
@@ -53,7 +54,19 @@ For those we worked three cures through on paper, and built none.
   try would go to another window than the other tries.
 - More bits of the name in an ID of the same length need a mark that old IDs lack, and what is left is too little to keep sessions apart.
 
-The longer ID came of this attack, and nobody else has attacked it yet. On three processes, with TLS, we ran:
+The longer ID came of this attack. On three processes, with TLS, we ran:
 - A rolling upgrade from e51ed8b. IDs stayed short, and good at every node, until the last node had the new build or was lost.
 - After it, the twin was refused at every node, in root's session too. So was an ID with the name cut out.
 - A lost node that came back with e51ed8b said to call another node, and IDs were short again until it was upgraded.
+
+Another helper, who had no hand in the longer ID, then attacked that.
+- **Broken, and mended: a joining node made IDs short again.** `stratum node join` put it on the map without `format 2`, so it counted as
+  e51ed8b until it had started, or was lost. Sessions opened meanwhile stayed unbound for good, in a cluster that never had the old build.
+  `sessions_are_bound_also_while_a_node_has_joined_and_not_yet_started` was seen to fail before. Nobody else has attacked this mend.
+- Run, on four processes with TLS, over HTTP: at every node the owner's retries applied once, also after its certificate was renewed, and the
+  twin and root were refused. So was the owner in root's session, and an ID spliced from two. The command line, which uses the Rust client, wrote
+  with a client's certificate and with a node's.
+- Only read: a write is checked where it comes in, and is forwarded with its sender's name. The fingerprint never reaches the log.
+  Both clients treat an ID as opaque, and open another on this refusal, and on that of a restored cluster. A node compares its whole record
+  only with its own, and nothing lists the frontends' keys. `stratum certs` cannot give a client the name under which a node's certificate
+  counts (`node n1`), though another authority could.

@@ -15,4 +15,4 @@ RESOURCE_EXHAUSTED, and words that say what to do. So an `Unlock` always gets th
 Only the script shows that the etcd port calls it.
 
 ## Cost
-More than 1,024 `Lock` calls at once on one connection are refused, where they queued. The table port does not count its watches so yet.
+More than 1,024 `Lock` calls at once on one connection are refused, where they queued. The table port counts its watches so [too](bug-d9-rust-client-stuck.md).

@@ -33,3 +33,10 @@ on one node still hold up further watches there, though nothing else. Calls on a
 - Run, and mended: **1,280 watches on one node stopped all other calls of a Python client**, which waited for a stream on the same connection.
   So would any gRPC client. A node now refuses a connection's 1,025th table watch, as it does etcd's, and says why. e51ed8b had no more streams than that.
   `watches_leave_their_connection_streams_for_other_calls` was seen to fail with the fix taken out.
+
+Another helper then attacked that limit, and did not break it.
+- Run, with the Rust client: 1,500 watches that failed left no place taken, and a dropped watcher's place went to the next. Refused by one node,
+  the client goes to the others that it knows. With 3,072 watches on three nodes, each got its change, and a write and `describe` were served.
+- Run, and left: 1,500 more watchers at once all failed. Most said `Refused` with the node's words, which speak of etcd. But those beyond
+  `backing_off_max` said `Overloaded`, which does not name the limit. No setting raises it.
+- Only read: the Python client takes the refusal for overload too, and tries other nodes until its time is up. A watch over HTTP has a connection to itself.

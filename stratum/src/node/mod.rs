@@ -206,7 +206,7 @@ fn settings(
         cluster: config.cluster.clone(),
         secret: config.secret.0.clone().into(),
         id: config.node,
-        record: record(config).of_this_build(),
+        record: record(config),
         listen: config.listen_address(Port::Peer),
         seeds: config.seeds.clone(),
         storage: Default::default(),
@@ -246,6 +246,7 @@ pub(crate) fn record(config: &Config) -> NodeRecord {
         frontends: frontends::addresses(config),
         location: Location { zone: config.zone.clone(), rack: config.rack.clone() },
     }
+    .of_this_build()
 }
 
 /// SIGTERM has the node hand over first. SIGINT, or a second signal, stops it at once.

@@ -26,12 +26,12 @@ fn first_config(cluster: &ScratchCluster) -> Config {
 }
 
 /// The cluster's addresses end in the nodes' numbers, and the rest of that subnet is its own too.
-fn spare_host(cluster: &ScratchCluster, machine: u8) -> String {
+pub fn spare_host(cluster: &ScratchCluster, machine: u8) -> String {
     let host = first_config(cluster).host;
     format!("{}.{}", host.rsplit_once('.').unwrap().0, 100 + machine)
 }
 
-fn join_command(cluster: &ScratchCluster, machine: u8, options: &[&str]) -> Command {
+pub fn join_command(cluster: &ScratchCluster, machine: u8, options: &[&str]) -> Command {
     let seed = &cluster.node(NodeId(1)).http;
     let mut command =
         stratum(cluster, &["node", "join", seed, "--host", &spare_host(cluster, machine)]);

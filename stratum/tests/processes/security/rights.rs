@@ -8,8 +8,9 @@ use stratum_lab::scratch_cluster::{ScratchCluster, comes_true, eventually};
 use stratum_table_api::pb::{GetRequest, Key};
 use stratum_table_api::stub;
 
-use super::{N1, attempt, block_on, dialer, run_certs};
+use super::{N1, attempt, block_on, certs, dialer, run_certs};
 use crate::json::Curl;
+use crate::members::{join_command, spare_host};
 use crate::{start, stratum};
 
 /// Makes a client, and waits until every node knows of its rights.
@@ -259,4 +260,19 @@ fn a_session_is_of_no_use_to_another_client() {
         assert_eq!(owner.ok(&add("owner", request))["rows"][0]["columns"]["n"], request);
         stranger.fails(&add("stranger", request), 410, "another client");
     }
+}
+
+#[test]
+fn sessions_are_bound_also_while_a_node_has_joined_and_not_yet_started() {
+    let cluster = &start(1, &["--tls"]);
+    run_certs(cluster, &format!("node n2 {}", spare_host(cluster, 2)));
+    // It is admitted, and then cannot write its config.
+    let mut join = join_command(cluster, 2, &["--id", "n2", "--config", "/dev/null/n2.toml"]);
+    join.arg("--certs").arg(certs(cluster));
+    assert!(comes_true(|| {
+        assert!(!join.output().unwrap().status.success());
+        allowed(cluster, "root", "node list").contains(&spare_host(cluster, 2))
+    }));
+    let session = Curl::new(cluster, "root").token("POST sessions", "session");
+    assert_eq!(session.len(), 2 * 52, "it is not bound to its client");
 }

@@ -89,7 +89,7 @@ pub struct Tuning {
     /// The most threads that serve clients. They start as the load needs them. The default is one
     /// for each core. Control work and each busy shard have their own.
     pub threads: Option<usize>,
-    /// Five eighths go to caches that all shards share. Each busy shard may buffer a quarter more.
+    /// Three quarters go to caches that shards share. Each busy shard may buffer a quarter more.
     pub store_memory_mib: usize,
     /// For the requests, replies and watches of all clients, at all ports.
     pub clients_memory_mib: usize,
@@ -131,7 +131,8 @@ pub struct Tuning {
     /// client may have a quarter of them.
     #[serde(skip_serializing_if = "is_default_leases")]
     pub kv_leases_max: u64,
-    /// How many TTL nodes the namespace may have. Each takes some of every replica's memory.
+    /// How many TTL nodes the namespace may have. Each takes some of every replica's memory. One
+    /// client may have a quarter of them.
     #[serde(skip_serializing_if = "is_default_ttl_nodes")]
     pub ttl_nodes_max: u64,
     /// How long a node may be down before others take its place. Make it longer than a reboot.

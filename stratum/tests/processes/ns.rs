@@ -239,6 +239,22 @@ fn a_holder_whose_errors_go_nowhere_still_waits_for_a_step() {
     assert_eq!(holder.stderr(unread).status().unwrap().code(), Some(0));
 }
 
+/// As behind a pager, it would wait for ever to say for whom it waits.
+#[test]
+fn a_holder_whose_errors_are_not_read_still_kills_a_step_when_its_lock_is_lost() {
+    let cluster = start(1, &[]);
+    let (_unread, errors) = std::io::pipe().unwrap();
+    let lock = ["ns", "lock", "/lock", "--", "sh", "-c", "yes >&2 & echo $!"];
+    let mut child = stratum(&cluster, &lock).stdout(Stdio::piped()).stderr(errors).spawn().unwrap();
+    let mut holder = Running { lines: BufReader::new(child.stdout.take().unwrap()).lines(), child };
+    let words = format!("/proc/{}/cmdline", holder.line());
+    let rival = ["ns", "lock", "/lock", "--wait", "3", "--", "true"];
+    assert!(complaint(&cluster, &rival).contains("still held"));
+    printed(&cluster, &["ns", "rm", "-r", "/lock"]);
+    let has_ended = || std::fs::read(&words).unwrap_or_default().is_empty();
+    eventually(|| has_ended().then_some(()).context("the step still runs")).unwrap();
+}
+
 /// The system shows such a process as ended.
 #[test]
 fn a_lock_is_held_for_a_step_whose_first_thread_has_ended() {

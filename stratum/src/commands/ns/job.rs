@@ -63,12 +63,7 @@ impl Job {
             if let Some(step) = descendants(&self.others)?.into_iter().find(is_awaited) {
                 (quiet_looks, pauses) = (0, pauses + 1);
                 if pauses == 10 {
-                    let pid = step.pid;
-                    // After a hangup this fails, and `eprintln!` would give the lock up by a panic.
-                    let _ = writeln!(
-                        stderr(),
-                        "the command has ended, and the lock is kept until its process {pid} has"
-                    );
+                    tell_of(step.pid);
                 }
                 tokio::time::sleep(LOOK_PAUSE).await;
             }
@@ -129,6 +124,12 @@ impl Job {
         let Some(pid) = survivor else { return Ok(()) };
         bail!("the command's process {pid} is another user's, and still runs; stop it now")
     }
+}
+
+/// The write fails after a hangup, and blocks behind a pager. The lock must be watched all the same.
+fn tell_of(pid: Pid) {
+    let words = format!("the command has ended, and the lock is kept until its process {pid} has");
+    let _ = std::thread::Builder::new().spawn(move || writeln!(stderr(), "{words}"));
 }
 
 #[derive(Clone, Copy)]

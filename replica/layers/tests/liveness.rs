@@ -265,6 +265,23 @@ fn each_outage_of_a_slow_log_grants_a_full_timeout() {
     });
 }
 
+/// Something is overdue at every tick, so no new trial shows that the log is quick again.
+#[test]
+fn short_spells_after_a_slow_one_grant_a_full_timeout_while_others_keep_expiring() {
+    with_client(async |sim, shard| {
+        let start = |id| send(&shard, 2, Start { id, timeout: SECOND * id as u32 / 20 });
+        join_all((20..800).map(start)).await;
+        futures::join!(commit_slowly(sim, &shard, SECOND, SECOND * 20), ping(sim, &shard, 3, 22));
+        for _ in 0..4 {
+            sim.sleep(TIMEOUT - SECOND).await;
+            shard.log.hold_barriers(true);
+            sim.sleep(SECOND * 3 / 4).await;
+            shard.log.hold_barriers(false);
+        }
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+    });
+}
+
 /// The others have learnt to wait long for it, and meanwhile it would count their clients' silence.
 #[test]
 fn an_expiry_leader_that_is_cut_from_the_others_after_a_slow_spell_is_replaced_in_time() {

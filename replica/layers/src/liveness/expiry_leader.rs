@@ -162,6 +162,9 @@ impl Liveness {
                     trial = Some(self.trial(term, as_of, tick, pause).boxed());
                 } else if !self.holds(&Header::Expire { term, as_of, keys }).await {
                     return;
+                } else if let Some(took) = count.trials.last_mut() {
+                    // While every tick has an expiry, only these show that the log is quick again.
+                    *took = (*took).min(host.now() - tick);
                 }
                 let is_due = self.state.lock().checks.first().is_some_and(|&(at, _)| at <= now);
                 if is_due && trial.is_none() {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use stratum_namespace::frontend::Settings;
 use stratum_namespace::model::{Change, Code};
+use stratum_namespace::protocol::opcode::{CREATE_TTL, MULTI};
 
 use crate::support::calls::*;
 use crate::support::client::{Client, Message, Session, event, refused};
@@ -91,6 +92,31 @@ fn a_client_has_a_quarter_of_the_ttl_nodes_and_gets_back_what_anyone_deletes() {
         clients[1].ok(delete("/a")).await;
         assert_eq!(clients[1].ask(create_with_ttl("/more", 600_000)).await, full);
         clients[0].ok(create_with_ttl("/more", 600_000)).await;
+    });
+}
+
+#[test]
+fn failed_multis_and_numbered_ttl_nodes_leave_a_clients_share_whole() {
+    simulate_with(Settings { ttl_nodes_max: 8, ..Settings::default() }, async |cluster| {
+        let mut client = cluster.client(2).await;
+        let lasting = |path: &str| create_with_ttl(path, 600_000);
+        let (full, fine) = (Code::QuotaExceeded as i32, 0);
+        for (steps, codes) in [
+            (["/a", "/b", "/c"].map(lasting), [fine, fine, full]),
+            ([lasting("/a"), lasting("/b"), delete("/c")], [fine, fine, Code::NoNode as i32]),
+            ([lasting("/a"), delete("/a"), create("/a", PERSISTENT)], [fine; 3]),
+        ] {
+            let parts = client.ok(multi(MULTI, steps)).await.parts;
+            assert_eq!(Vec::from_iter(parts.iter().map(|(_, code, _)| *code)), codes);
+        }
+        // Only with its number does its path count for two.
+        let name = format!("/a/{}", "n".repeat(250));
+        client.ok(call(CREATE_TTL, (name.as_str(), "", open_acl(), TTL + 1, 1000_i64))).await;
+        assert_eq!(client.ask(lasting("/b")).await, refused(Code::QuotaExceeded));
+        time_until_gone(cluster, &mut client, &format!("{name}0000000000")).await;
+        client.ok(lasting("/b")).await;
+        client.ok(lasting("/c")).await;
+        assert_eq!(client.ask(lasting("/d")).await, refused(Code::QuotaExceeded));
     });
 }
 

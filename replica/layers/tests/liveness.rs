@@ -265,6 +265,23 @@ fn each_outage_of_a_slow_log_grants_a_full_timeout() {
     });
 }
 
+#[test]
+fn each_failover_of_a_slow_log_grants_a_full_timeout() {
+    with_client(async |sim, shard| {
+        let failovers = async {
+            for round in 0..10 {
+                sim.sleep(TIMEOUT - SECOND).await;
+                shard.log.hold_barriers(true);
+                sim.sleep(SECOND * 3 / 4).await;
+                shard.log.set_leader(NodeId(2 + round % 2));
+                shard.log.hold_barriers(false);
+            }
+        };
+        futures::join!(commit_slowly(sim, &shard, SECOND, SECOND * 37), failovers);
+        assert_it_lives_only_while_it_pings(sim, &shard, 3).await;
+    });
+}
+
 /// Something is overdue at every tick, so no new trial shows that the log is quick again.
 #[test]
 fn short_spells_after_a_slow_one_grant_a_full_timeout_while_others_keep_expiring() {

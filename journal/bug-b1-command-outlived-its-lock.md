@@ -38,3 +38,7 @@ itself. A signal goes to every group below the program. The cost is that `nohup 
 Attacked again, by another. The lock was given up while a step ran, in two more ways, each seen in its test:
 - To say for whom it waits made the program panic if its standard error was gone, as after a hangup: `a_holder_whose_errors_go_nowhere_still_waits_for_a_step`.
 - A step whose first thread had ended passed for dead: `a_lock_is_held_for_a_step_whose_first_thread_has_ended`.
+
+Attacked a third time. Run: with its standard error full, as behind a pager, the program blocked when it said for whom it waits. It then no longer
+watched its lock, and a step ran on after the lock was lost. Now a thread of its own says it.
+`a_holder_whose_errors_are_not_read_still_kills_a_step_when_its_lock_is_lost` was seen to fail before. The count of threads was only read, and is right.

@@ -50,3 +50,14 @@ and 24 s with syncs of 0.15, 0.25, 0.4, 0.8 and 1.2 s, and ten live ones were ke
   another has named, old or new, claims a term of its own before it counts.
 - Read, and not changed: after a slow spell a node may answer a renewal up to 5 s after the leader heard it, where 1.4 s was the most.
   The TTL counts from the request, so a client must count from there too.
+
+**Attacked again, by another. Broken once, and mended.** Trials were forgotten only in a tick with nothing overdue. While other clients kept expiring,
+the log passed for slow long after a slow spell, so short outages gave no full timeout. Now each expiry's own commit is measured too.
+`short_spells_after_a_slow_one_grant_a_full_timeout_while_others_keep_expiring` was seen to fail before. Both scripts still pass.
+
+- Run, and held: a dead watch always ended, and a live one never, with a commit every 0.3 to 4.1 s in the simulator (before this fix). On real
+  processes dead locks ended after 23 to 34 s with syncs of 1.4 to 1.8 s, two of three runs with four writers. At 2.4 s too few writes succeeded for the script to judge.
+- Run: the three tests that replaced `brief_spells_that_recur_…` (which was not one of e51ed8b's) demand a full timeout after every outage, as docs/kv.md did
+  at e51ed8b, and then an expiry. No line of that build's liveness tests is changed. Trap 23 was planted, and is caught. So is the removal of the rule of refusals,
+  of eight commits, or of two trials. No test caught that of failovers: now `each_failover_of_a_slow_log_grants_a_full_timeout` does. None catches that of 5 s.
+- Read: a trial and the barrier after it are one break. So where barriers are as slow as commits, expiry may stop from 2.5 s a commit, and not only from 5 s.

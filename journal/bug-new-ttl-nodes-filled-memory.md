@@ -23,3 +23,8 @@ have no words, so `QuotaExceeded` cannot name the setting.
 - Run: one client could use the quota up. Now it has a quarter, as with leases.
   `a_client_has_a_quarter_of_the_ttl_nodes_and_gets_back_what_anyone_deletes` was seen to fail without that check. The two tests above have four
   times the quota, so their one client has what it had.
+
+Attacked again, by another, and it held.
+- Run: multis that fail or that delete their own node, and a numbered node that is reaped: `failed_multis_and_numbered_ttl_nodes_leave_a_clients_share_whole`.
+- Read: no other row or scan meets the keys `o` and `q`. In the first format neither is read or written, and a node from then gives nothing back.
+- Read: the changed tests are as strict, and the whole quota is now tested with five clients. They, and the line that left `golden.txt`, are younger than e51ed8b.

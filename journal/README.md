@@ -176,6 +176,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [One hung disk held up a repair](bug-new-hung-disk-holds-up-a-move.md)
 - [Idle connections kept gigabytes](bug-new-idle-connections-kept-memory.md)
 - [A node that joined with a used folder ended a cluster of one](bug-new-join-ends-cluster-of-one.md)
+- [One service's flood stopped all that share its name or address](bug-new-overdrawn-client-starved.md)
 - [A reclaim on a disk too full to compact kept the replica from starting over](bug-new-reclaim-holds-store.md)
 - [`recover` copied an empty store over the last full one](bug-new-recover-chose-an-empty-store.md)
 - [`recover` emptied a shard whose move no node had saved](bug-new-recover-deletes-stray-stores.md)
@@ -190,6 +191,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A node opened its logs on an old chain](bug-new-stale-chain-at-start.md)
 - [TTL nodes took memory with no bound](bug-new-ttl-nodes-filled-memory.md)
 - [Rows' versions and etcd's revisions were given out again after `recover`](bug-new-versions-used-again.md)
+- [A watch passed millions of deleted keys on a thread that others need](bug-new-watch-passed-tombstones.md)
 - [`shard split` failed while the split went on](bug-split-fails-while-it-goes-on.md)
 - [The storm's test ran out of time on a busy machine](bug-test-storm-quadratic.md)
 - [Tests that failed on a busy machine](bug-tests-on-a-busy-machine.md)

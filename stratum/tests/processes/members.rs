@@ -26,12 +26,12 @@ fn first_config(cluster: &ScratchCluster) -> Config {
 }
 
 /// The cluster's addresses end in the nodes' numbers, and the rest of that subnet is its own too.
-fn spare_host(cluster: &ScratchCluster, machine: u8) -> String {
+pub fn spare_host(cluster: &ScratchCluster, machine: u8) -> String {
     let host = first_config(cluster).host;
     format!("{}.{}", host.rsplit_once('.').unwrap().0, 100 + machine)
 }
 
-fn join_command(cluster: &ScratchCluster, machine: u8, options: &[&str]) -> Command {
+pub fn join_command(cluster: &ScratchCluster, machine: u8, options: &[&str]) -> Command {
     let seed = &cluster.node(NodeId(1)).http;
     let mut command =
         stratum(cluster, &["node", "join", seed, "--host", &spare_host(cluster, machine)]);
@@ -152,8 +152,8 @@ fn a_cluster_of_one_stops_when_another_cluster_takes_its_node_for_its_own() {
     assert!(comes_true(|| !cluster.node(first).is_running()));
 }
 
-#[test]
-fn a_cluster_of_one_outlives_a_node_that_joins_it_with_a_used_folder() {
+/// A cluster of one, whose second machine has a folder that another cluster left.
+fn start_beside_a_used_folder() -> ScratchCluster {
     let earlier = start(1, &[]);
     let joined = join(&earlier, 2, &[]);
     await_copies(&earlier, 2, 2);
@@ -161,6 +161,24 @@ fn a_cluster_of_one_outlives_a_node_that_joins_it_with_a_used_folder() {
 
     let cluster = start(1, &[]);
     fs::rename(earlier.folder().join("m2"), cluster.folder().join("m2")).unwrap();
+    cluster
+}
+
+#[test]
+fn a_cluster_of_one_starts_again_while_a_node_with_a_used_folder_calls_on_it() {
+    let mut cluster = start_beside_a_used_folder();
+    let _stray = join(&cluster, 2, &[]);
+    assert!(comes_true(|| members(&cluster).is_ok_and(|it| it.len() == 2)));
+    let log = cluster.folder().join("m2.log");
+    assert!(comes_true(|| fs::read_to_string(&log).unwrap().contains("has the data folder of")));
+    cluster.restart(NodeId(1)).unwrap();
+    eventually(|| members(&cluster)).unwrap();
+    printed(&cluster, &["ns", "set", "/still", "here"]);
+}
+
+#[test]
+fn a_cluster_of_one_outlives_a_node_that_joins_it_with_a_used_folder() {
+    let cluster = start_beside_a_used_folder();
     let (mut stray, first) = (join(&cluster, 2, &[]), cluster.node(NodeId(1)));
     assert!(comes_true(|| !first.is_running() || stray.0.try_wait().unwrap().is_some()));
     assert!(first.is_running());
@@ -278,4 +296,39 @@ fn a_shard_that_outgrows_its_limit_is_split_and_the_halves_part() {
     })
     .unwrap();
     assert!(printed(&cluster, &["table", "get", "t", "p7", "s"]).contains("v"));
+}
+
+/// Two members missed all of that, and the folders are as those of a build that saved no map.
+#[test]
+fn recover_finds_a_shard_that_moved_to_nodes_that_no_map_knows_of() {
+    let tuning = ["replace_after='1h'", "balance_after='1h'"];
+    let mut cluster = start(5, &Vec::from_iter(tuning.into_iter().flat_map(|it| ["--tune", it])));
+    printed(&cluster, &["table", "create", "t"]);
+    [4, 5].into_iter().for_each(|node| cluster.kill(NodeId(node)));
+    printed(&cluster, &["table", "--timeout", "60", "put", "t", "p", "new", "a=b"]);
+    let joined = [1, 2].map(|machine| join(&cluster, machine, &[]));
+    assert!(comes_true(|| cluster.status().is_ok_and(|it| it.nodes.len() == 7)));
+    let moving = ["shard", "move", "s1", "n1,n2,n3,n6,n7"];
+    assert!(comes_true(|| stratum(&cluster, &moving).output().unwrap().status.success()));
+
+    drop(joined);
+    cluster.ids().into_iter().for_each(|node| cluster.kill(node));
+    (1..=3).for_each(|node| cluster.wipe(NodeId(node)).unwrap());
+    let joiners = ["m1", "m2"].map(|it| cluster.folder().join(it));
+    for data in [4, 5].map(|it| cluster.node(NodeId(it)).data.clone()).iter().chain(&joiners) {
+        let _may_have_none = fs::remove_file(data.join("map"));
+    }
+    let _joined = [1, 2].map(|machine| join(&cluster, machine, &[]));
+    cluster.ids().into_iter().for_each(|node| cluster.restart(node).unwrap());
+    // To say this, a node must have called every member.
+    for host in [first_config(&cluster).host, spare_host(&cluster, 1), spare_host(&cluster, 2)] {
+        let node = format!("{host}:{}", first_config(&cluster).port);
+        let status = || stratum(&cluster, &["status", "--node", &node]).output().unwrap().stdout;
+        let is_down = |it: &str| it.contains("MetaStore awaits the disks that n1, n2, n3 had");
+        assert!(comes_true(|| is_down(&String::from_utf8_lossy(&status()))));
+    }
+    printed(&cluster, &["recover", "--accept-loss"]);
+    assert!(
+        printed(&cluster, &["table", "--timeout", "60", "get", "t", "p", "new"]).contains("a=b")
+    );
 }

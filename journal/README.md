@@ -171,6 +171,7 @@ guessed wrong. [Bugs found](bugs-found.md) lists every bug, and what found it.
 - [A node with a slow wall clock issued only expired sessions](bug-e6-slow-clock-dead-sessions.md)
 - [The command line sent a request again after a lost answer, and reported only the last node's word](bug-new-admin-resends.md)
 - [Answers that were never settled used up the disks' reserve](bug-new-answers-fill-disks.md)
+- [A bad sector on every replica took the whole shard down](bug-new-bad-sector-on-every-replica.md)
 - [A client that was evicted again and again filled a node](bug-new-evicted-calls-piled-up.md)
 - [One malformed frame switched off the charging of a connection](bug-new-frames-hid-streams.md)
 - [One hung disk held up a repair](bug-new-hung-disk-holds-up-a-move.md)

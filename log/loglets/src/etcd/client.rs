@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use prost::Message;
 use stratum_host::Host;
 use stratum_log::Unavailable;
 use tonic::client::Grpc;
@@ -51,12 +52,24 @@ impl Client {
     /// Tries each member once, so the transaction must be safe to repeat. After an error it may
     /// have taken effect, or may yet.
     pub async fn transact(&self, txn: Txn) -> Result<TxnReply, Unavailable> {
+        self.transact_with_grace(txn, Duration::ZERO).await
+    }
+
+    /// Each try may be silent for `grace` longer, since bytes count as carried while they still
+    /// wait in buffers. It is cut to what the request needs on the slowest link that counts as busy.
+    pub async fn transact_with_grace(
+        &self,
+        txn: Txn,
+        grace: Duration,
+    ) -> Result<TxnReply, Unavailable> {
+        let periods = (txn.encoded_len() as u64 / BUSY_BYTES_MIN) as u32;
+        let grace = grace.min(CALL_TIME * periods);
         for _ in 1..self.members.len() {
-            if let Ok(reply) = self.transact_once(txn.clone()).await {
+            if let Ok(reply) = self.call(txn.clone(), grace).await {
                 return Ok(reply);
             }
         }
-        self.transact_once(txn).await
+        self.call(txn, grace).await
     }
 
     /// Some of the values that a key is given from now on. It may end, or fall silent, at any time.
@@ -72,6 +85,10 @@ impl Client {
     }
 
     pub async fn transact_once(&self, txn: Txn) -> Result<TxnReply, Unavailable> {
+        self.call(txn, Duration::ZERO).await
+    }
+
+    async fn call(&self, txn: Txn, grace: Duration) -> Result<TxnReply, Unavailable> {
         let link = self.link();
         let calling = async {
             let (mut grpc, path) = (link.grpc.clone(), PathAndQuery::from_static(TXN));
@@ -84,20 +101,21 @@ impl Client {
                 Ok(reply) => return Ok(reply.into_inner()),
                 Err(status) => root_cause(&status),
             },
-            () = self.until_overdue(&link) => "it does not answer".into(),
+            () = self.until_overdue(&link, grace) => "it does not answer".into(),
         };
         self.link.lock().take_if(|current| Arc::ptr_eq(current, &link));
         Err(Unavailable(format!("etcd at {}: {why}", link.member)))
     }
 
-    async fn until_overdue(&self, link: &Link) {
+    async fn until_overdue(&self, link: &Link, grace: Duration) {
         for _ in 0..=EXTENSIONS_MAX {
             let before = link.carried_bytes.load(Relaxed);
             self.host.sleep(CALL_TIME).await;
             if link.carried_bytes.load(Relaxed) - before < BUSY_BYTES_MIN {
-                return;
+                break;
             }
         }
+        self.host.sleep(grace).await;
     }
 
     fn link(&self) -> Arc<Link> {

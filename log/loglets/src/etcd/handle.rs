@@ -74,11 +74,15 @@ impl Shared {
             (*self.committed.borrow(), self.host.random(), self.host.now());
         // The claim that stands, with when it may be passed; and the one to leave after a loss.
         let (mut standing, mut claiming) = (None::<(Claim, Instant)>, None);
+        let mut grace = Duration::ZERO;
         while !self.is_halted() {
             let began = self.host.now();
             let passing = standing.filter(|(_, due)| *due <= began).map(|(claim, _)| claim);
-            let Ok(attempt) = self.segment.append(writer, at, batch, passing, claiming).await
+            let Ok(attempt) =
+                self.segment.append(writer, at, batch, passing, claiming, grace).await
             else {
+                // The link may be too slow for the time that it was given.
+                grace = grace.max(2 * (self.host.now() - began));
                 self.host.sleep(self.host.jitter(RETRY_PAUSE)).await;
                 continue;
             };
@@ -273,7 +277,10 @@ mod tests {
         let (claim, timer) = (Claim { id: 7, wait_ms: 300 }, host.clone());
         let story = async {
             while segment.create().await.is_err()
-                || segment.append(1, Offset(9), &batch, None, Some(claim)).await.is_err()
+                || segment
+                    .append(1, Offset(9), &batch, None, Some(claim), Duration::ZERO)
+                    .await
+                    .is_err()
             {
                 host.sleep(RETRY_PAUSE).await;
             }

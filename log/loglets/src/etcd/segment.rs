@@ -84,18 +84,19 @@ impl Segment {
     }
 
     pub async fn head(&self) -> Result<Head, Unavailable> {
-        Ok(self.look_around(Vec::new(), Vec::new()).await?.0)
+        Ok(self.look_around(Vec::new(), Vec::new(), Duration::ZERO).await?.0)
     }
 
     /// It only deletes, which etcd allows even when it is full.
     pub async fn seal(&self) -> Result<Head, Unavailable> {
         let seal = Step::delete(Keys::only(self.key("open")));
-        Ok(self.look_around(Vec::new(), vec![seal]).await?.0)
+        Ok(self.look_around(Vec::new(), vec![seal], Duration::ZERO).await?.0)
     }
 
     /// Adds `records` if the segment is open, its tail is `at`, and the claim that stands is
     /// `passing`. Otherwise it leaves `claiming`, if none stands. Until a writer is answered with
-    /// another tail it must try the same records at the same place, and nothing else.
+    /// another tail it must try the same records at the same place, and nothing else. A large
+    /// batch is waited for up to `grace` longer than other calls are.
     pub async fn append(
         &self,
         writer: u64,
@@ -103,6 +104,7 @@ impl Segment {
         records: &[Record],
         passing: Option<Claim>,
         claiming: Option<Claim>,
+        grace: Duration,
     ) -> Result<Attempt, Unavailable> {
         let (end, knock) = (at + records.len() as u64, self.key("knock"));
         let receipt = self.key(&format!("writer/{writer:016x}"));
@@ -132,7 +134,7 @@ impl Segment {
         let conditions = vec![Compare::equals(self.key("open"), YES)];
         let step = Step::nested(Txn { conditions, ..Txn::of([Step::nested(race)]) });
         let steps = vec![step, Step::get(Keys::only(receipt)), Step::get(Keys::only(claim))];
-        let (head, found) = self.look_around(vec![knock], steps).await?;
+        let (head, found) = self.look_around(vec![knock], steps, grace).await?;
         let has_entered = found[1] == Some(wire::encode(&end));
         let claim = found[2].as_deref().map(wire::decode_message).transpose().map_err(foreign)?;
         Ok(Attempt { head, has_entered, was_knocked: found[0].is_some(), claim })
@@ -192,12 +194,13 @@ impl Segment {
         &self,
         before: Vec<Bytes>,
         steps: Vec<Step>,
+        grace: Duration,
     ) -> Result<(Head, Vec<Option<Bytes>>), Unavailable> {
         let get = |key| Step::get(Keys::only(key));
         let head = [self.key("open"), self.key("tail")].map(get);
         let steps = Vec::from_iter(before.into_iter().map(get).chain(steps).chain(head));
         let gets = steps.iter().filter(|step| step.is_get()).count();
-        let reply = self.client.transact(Txn::of(steps)).await?;
+        let reply = self.client.transact_with_grace(Txn::of(steps), grace).await?;
         let found = Vec::from_iter(reply.into_values().map(|mut values| values.pop()));
         let Some([open, tail]) = found.get(gets - 2..) else { return Err(foreign("too short")) };
         let tail = tail.as_deref().map(wire::decode).transpose().map_err(foreign)?;

@@ -75,10 +75,7 @@ async fn plan(loglets: &Loglets, kind: &str) -> Result<LogletConfig, Unavailable
 impl Real {
     /// A handle whose link takes `pause` over every 32 KiB or less that etcd sends.
     async fn slow_handle(&self, pause: Duration) -> Arc<dyn Loglet> {
-        let (address, etcd) = (unused_address(), self.config.kind[SCHEME.len()..].to_owned());
-        let listener = TcpListener::bind(&address).await.unwrap();
-        let carry = move |mut caller: TcpStream, etcd: String| async move {
-            let mut etcd = TcpStream::connect(etcd).await?;
+        self.handle_through(move |mut caller, mut etcd| async move {
             let ((mut requests, mut to_caller), (mut replies, mut to_etcd)) =
                 (caller.split(), etcd.split());
             let replying = async {
@@ -93,10 +90,46 @@ impl Real {
                 ended = tokio::io::copy(&mut requests, &mut to_etcd) => ended,
                 ended = replying => ended,
             }
-        };
+        })
+        .await
+    }
+
+    /// A handle whose every connection stalls once for `pause`, 256 KiB into what it sends. So it
+    /// seems to a sender whose bytes wait in a deep buffer.
+    async fn stalling_handle(&self, pause: Duration) -> Arc<dyn Loglet> {
+        self.handle_through(move |mut caller, mut etcd| async move {
+            let ((mut requests, mut to_caller), (mut replies, mut to_etcd)) =
+                (caller.split(), etcd.split());
+            let requesting = async {
+                tokio::io::copy(&mut (&mut requests).take(256 << 10), &mut to_etcd).await?;
+                let mut held = Vec::new();
+                // What a caller leaves behind when it hangs up is lost.
+                if tokio::time::timeout(pause, requests.read_to_end(&mut held)).await.is_ok() {
+                    return Ok(0);
+                }
+                to_etcd.write_all(&held).await?;
+                tokio::io::copy(&mut requests, &mut to_etcd).await
+            };
+            tokio::select! {
+                ended = requesting => ended,
+                ended = tokio::io::copy(&mut replies, &mut to_caller) => ended,
+            }
+        })
+        .await
+    }
+
+    /// `carry` is given the caller's end and etcd's end of each connection.
+    async fn handle_through<F: Future<Output = std::io::Result<u64>> + Send + 'static>(
+        &self,
+        carry: impl Fn(TcpStream, TcpStream) -> F + Send + 'static,
+    ) -> Arc<dyn Loglet> {
+        let (address, etcd) = (unused_address(), self.config.kind[SCHEME.len()..].to_owned());
+        let listener = TcpListener::bind(&address).await.unwrap();
         tokio::spawn(async move {
             while let Ok((caller, _)) = listener.accept().await {
-                tokio::spawn(carry(caller, etcd.clone()));
+                if let Ok(etcd) = TcpStream::connect(&etcd).await {
+                    tokio::spawn(carry(caller, etcd));
+                }
             }
         });
         let config = LogletConfig { kind: format!("{SCHEME}{address}"), ..self.config.clone() };
@@ -253,6 +286,19 @@ fn a_batch_that_takes_longer_to_arrive_than_a_call_may_be_silent_is_read() {
         // It takes over 6 s.
         let slow = subject.world.slow_handle(ms(50)).await;
         assert!(slow.read(Offset::ZERO..Offset(1), 1).await == Ok(large));
+    });
+}
+
+#[test]
+fn a_batch_that_waits_in_buffers_for_longer_than_a_call_may_be_silent_enters_once() {
+    on_real_etcd(async |subject| {
+        let mut large = records(0, 0..1);
+        large[0].payload = vec![1; 2 << 20].into();
+        let stalling = subject.world.stalling_handle(ms(13_000)).await;
+        stalling.append(large.clone());
+        subject.until_committed(1).await;
+        assert_eq!(subject.handles[0].seal().await, Ok(Offset(1)));
+        assert!(read(&*subject.handles[0], 0, Offset(1)).await == large);
     });
 }
 

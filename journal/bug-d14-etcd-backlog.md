@@ -27,6 +27,19 @@ connection may well add up to 128 KiB, but they stop when the member falls silen
 Run, on a real etcd, in the other direction (a large append on a slow link):
 - 4 MiB through a proxy that passes 2.6 Mbit/s entered in 13 s.
 - 2 MiB on a link shaped to 700 kbit/s entered in 51 s, twice what its bytes need.
-- **Still open:** 2 MiB through a proxy on the same machine that passes 650 kbit/s had not entered after 60 s, and held up the append behind it.
-  The likely cause is that bytes count as carried once the socket takes them. So if buffers hold more than 5 to 10 s of the link, the call
-  seems silent, and is given up and made again, each time. No fix was tried: it needs a limit that grows with each try of one call.
+- 2 MiB through a proxy on the same machine that passes 650 kbit/s had not entered after 60 s, and held up the append behind it. See below.
+
+## A large append behind deep buffers
+**Cause.** Bytes count as carried once the socket takes them. If buffers hold more than 5 to 10 s of the link, the call seems silent, and was
+given up and made again, each time. A try that was given up might still enter, but its writer never heard so, and sent nothing else.
+
+**Fix.** After a failed try of a batch, the next may be silent for longer, by twice the time that the failed one took. This grace is at most
+5 s for each whole 128 KiB of the request. So a batch's first try, and every small call, is given up as soon as before.
+
+**Tests.** `a_batch_that_waits_in_buffers_for_longer_than_a_call_may_be_silent_enters_once` takes 23 s; without the fix it failed after 120 s.
+In the case above, the second try is now answered, at 51 s, and the next append enters at once. Without the grace, both tries were given up,
+and the next append had not entered after 65 s.
+
+**Cost.** Each large batch on such a link wastes a try or more. After a large batch has failed slowly on every member, a silent member can hold
+it up for longer: by at most 80 s for 2 MiB, and about 5 minutes for the largest. The probe of 8.5 MiB that precedes a move to etcd gets no
+grace, so on such a link the move fails with an error.

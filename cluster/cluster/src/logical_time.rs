@@ -45,26 +45,27 @@ impl Node {
     /// What one node learns here it passes to all, for good, so it takes most of the MetaStore's
     /// members. Its relays are asked first, so that a large cluster needs few further connections.
     async fn compare_wall_clocks(&self) {
+        let is_ahead = |time: WallTime| time - self.host().wall_time() > LAG_TOLERATED;
         let relays = relays_for(self.id(), &self.map().nodes);
-        if !relays.is_empty() && self.wall_clocks_ahead(relays).await.is_empty() {
+        let of_relays = self.wall_clocks(relays).await;
+        if of_relays.first().is_some_and(|&latest| !is_ahead(latest)) {
             return;
         }
         let members = self.meta().status().members;
         // One clock alone is no more to be trusted than this node's own.
         let needed = (members.len() / 2 + 1).max(2);
-        let ahead = self.wall_clocks_ahead(members).await;
-        if let Some(&time) = ahead.get(needed - 1) {
+        let times = self.wall_clocks(members).await;
+        if let Some(&time) = times.get(needed - 1).filter(|&&time| is_ahead(time)) {
             self.host().advance_logical_time(time);
         }
     }
 
-    /// The times of those `nodes` that answer, and are well ahead of this one. The latest is first.
-    async fn wall_clocks_ahead(&self, mut nodes: Vec<NodeId>) -> Vec<WallTime> {
+    /// The times of those `nodes` that answer. The latest is first.
+    async fn wall_clocks(&self, mut nodes: Vec<NodeId>) -> Vec<WallTime> {
         nodes.retain(|&node| node != self.id());
         let read = |node| self.peers().call(node, &ReadWallClock, ANSWER_WAIT);
-        let answers = join_all(nodes.into_iter().map(read)).await.into_iter().flatten();
-        let own = self.host().wall_time();
-        let mut times = Vec::from_iter(answers.filter(|&time| time - own > LAG_TOLERATED));
+        let answers = join_all(nodes.into_iter().map(read)).await;
+        let mut times = Vec::from_iter(answers.into_iter().flatten());
         times.sort_by(|a, b| b.cmp(a));
         times
     }

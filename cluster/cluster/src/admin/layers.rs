@@ -84,7 +84,14 @@ impl Node {
             }
             let unused = self.unused_among(shards);
             for (layer, &on) in &switches {
-                try_join_all(unused.iter().map(|&it| self.switch_once_up(it, layer, on))).await?;
+                let switch = |shard| async move {
+                    match self.switch_once_up(shard, layer, on).await {
+                        // That node's build lacks the layer, as in an upgrade that brings or removes it.
+                        Err(AdminError::Invalid(_)) if !on => Ok(()),
+                        result => result,
+                    }
+                };
+                try_join_all(unused.iter().copied().map(switch)).await?;
             }
             given = switches;
         }

@@ -68,3 +68,41 @@ fn two_fast_wall_clocks_move_nobody_though_the_right_ones_are_silent() {
         assert!(time - sim.host().wall_time() < ms(3_600_000), "{right} has gone ahead");
     });
 }
+
+#[test]
+fn a_slow_wall_clock_is_noticed_though_the_nodes_relays_are_silent() {
+    let sim = &Sim::new(0);
+    sim.run(async {
+        let system = Arc::new(StackSystem::draw_on(Site::draw(sim).grown_to(34)));
+        let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
+        system.found(&cluster).await;
+        let (relay, slow) = (NodeId(33), NodeId(34));
+        sim.isolate(&relay.to_string());
+        for &node in system.site.nodes.iter().filter(|&&it| it != slow) {
+            cluster.machine(node).step_wall_clock(86_400_000);
+        }
+        sim.sleep(ms(15_000)).await;
+        let time = system.stage.node(slow).expect("it runs").host().logical_time();
+        assert!(time - sim.host().wall_time() > ms(82_800_000), "{slow} is still behind");
+    });
+}
+
+/// As in a rolling upgrade that brings a layer which starts off, or after one that takes a layer away.
+#[test]
+fn a_new_shard_need_not_have_a_layer_that_is_to_be_off() {
+    use stratum_serving::Directory;
+    use stratum_table::Table;
+
+    let sim = &Sim::new(0);
+    sim.run(async {
+        let system = Arc::new(StackSystem::draw(sim));
+        let cluster = Cluster::start(sim, &system.site.nodes, system.clone());
+        system.found(&cluster).await;
+        let node = system.stage.node(NodeId(1)).expect("it runs");
+        let (key, off) = ("map/switches", r#"{"novelty":false}"#);
+        let version = node.meta().read(key).await.unwrap().version;
+        node.meta().swap(key, version, off.into()).await.unwrap();
+        let shards = system.stage.shards.len() as u32 + 1;
+        assert_eq!(Directory::<Table>::create(&node, "later", shards).await, Ok(true));
+    });
+}

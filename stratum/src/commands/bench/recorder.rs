@@ -105,17 +105,21 @@ mod tests {
         assert_eq!(tally.lock().kinds[0].stall, Duration::from_secs(700));
     }
 
-    /// The phases end at 4, 14 and 16 s. Gives the one that counts a call which fails at 15 s.
+    /// The phases end at 4, 14 and 16 s. Gives the one that counts two calls which miss at 15 s.
     fn phase_of_miss(due: u64, wait: Range<u64>) -> usize {
         let ([first, second, third, current], start) =
             ([(); 4].map(|()| Mutex::new(Tally::new(1))), Instant::now());
         let at = |seconds| start + Duration::from_secs(seconds);
         let phases = vec![(at(4), &first), (at(14), &second), (at(16), &third)];
         let mut recorder = Recorder::new(&current, start, phases);
-        let call = recorder.begin(0, at(due));
+        let [failing, shed] = [(); 2].map(|()| recorder.begin(0, at(due)));
         recorder.note_wait(at(wait.start)..at(wait.end));
-        recorder.end(call, Err(Miss::Failed("late".into())), at(15));
-        [first, second, current].iter().position(|it| it.lock().failed.count == 1).unwrap()
+        recorder.end(failing, Err(Miss::Failed("late".into())), at(15));
+        recorder.end(shed, Err(Miss::Shed), at(15));
+        let tallies = [first, second, current, third].map(Mutex::into_inner);
+        let counts = tallies.map(|it| (it.failed.count, it.shed.done()));
+        assert_eq!(counts.iter().filter(|&&it| it == (0, 0)).count(), 3, "{counts:?}");
+        counts.iter().position(|&it| it == (1, 1)).unwrap()
     }
 
     #[test]

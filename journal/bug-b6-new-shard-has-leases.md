@@ -28,3 +28,12 @@ without that, and both cases now pass on real processes.
 
 So `--shard s1` reaches later shards too, until the layer has been switched everywhere once. What is left: a shard that a node of e51ed8b made
 after the switch has leases on until the command is given again, as `stratum layer list` shows. A layer that starts off is not inherited.
+
+That change was attacked in turn, by a helper who did not write it.
+- **Broken (run): no table could get a new shard whose node lacked a layer that was to be off.** The home shard reports a layer that starts off as
+  off, so the rolling upgrade that brings one would have met this. Such a node's refusal is now passed over.
+  `a_new_shard_need_not_have_a_layer_that_is_to_be_off` failed without that. It names the layer in the record; two builds were not run.
+- **Held (run, ten processes):** tables made during a move of the home shard, as it returned, after a restart of all, and after `recover`.
+  While it is down, the creation fails after 30 s as "not confirmed", and succeeds once it is back.
+- **Only read:** founding and restores, where nothing was found. A report is not a linearizable read, so a lagging replica that alone answers may
+  miss a fresh `--shard s1`. A record that says *on* for a layer which a later build has dropped still stops new shards.

@@ -18,3 +18,11 @@ Nothing audited a store that was tried again. And the first to be back became th
 ## Cost
 An empty replica waits 6 s longer for such a donor. No format or message changes. The damaged store still answers until the audit is done,
 as one that has diverged does. With no majority of sound stores, nothing is outvoted.
+
+## Attacked
+By a helper who did not write it, at bcfc762. **Only read: nothing was run or mended.** These gaps seem to be left.
+- The time of the retry is kept only in memory, and the store's mark is taken off first. A node that restarts before its audit asks for none,
+  and lends its store at once.
+- If one damaged and one sound store are back, and the third replica comes over 6 s later, both offer it a store and then refuse to vouch for it.
+  It counts them as donors, so it never tries its own. No majority forms, and the damaged store goes on answering.
+- A second retry within ten minutes answers unaudited until those have passed.

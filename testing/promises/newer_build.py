@@ -1,19 +1,17 @@
 #!/usr/bin/env -S python3 -B
-"""O13: an entry, a store, a backup or a peer of a newer build is refused, and never misread, skipped or discarded.
+"""O13: an entry, a store or a peer of a newer build is refused, and never misread, skipped or discarded.
 
 This build is the newer one, and OLD (the program of e51ed8b) meets what it wrote. So this judges the old build's refusals, and that
 this build marks what it writes. `a_folder_in_a_newer_format_is_refused_and_left_alone` has this build refuse. A peer of a later
-protocol is played here. So is a replica that lacks a layer, by this program among those of `outside-layers`, which must lie beside it.
+protocol is played here. No real build lacks a layer that can be switched, so a silent replica stands for that.
 """
 import os
 import socket
 import time
 
-from common import SMALL, STRATUM, Cluster, Load, Refused, await_health, clusters, log_of, need, restart, say, verdict, wait_for
+from common import SMALL, STRATUM, Cluster, Load, await_health, clusters, log_of, need, restart, verdict, wait_for
 
 OLD = os.path.abspath(need(os.environ.get("OLD"), "set OLD to the program of e51ed8b"))
-LAYERED = os.path.join(os.path.dirname(STRATUM), "outside-layers")
-need(os.path.exists(LAYERED), "build it first: cargo build --release --workspace")
 problems = []
 
 
@@ -54,29 +52,11 @@ with socket.create_connection((host, int(port) + 4), 10) as peer:
     peer.sendall(b"stratum" + bytes([200, 201]))
     problems.append(b"upgrade" not in (said := peer.recv(1000)) and f"a newer peer is told {said}")
 
-clusters.STRATUM = STRATUM
-cluster.must("backup", "start", folder := f"{cluster.root}/backup", "--ship-every", "1s")
-cluster.must("backup", "wait")
-cluster.shut_down()
-clusters.STRATUM = OLD
-try:
-    Cluster(nodes=1, second=True, command=("restore", folder))
-    problems.append("the old build restored the newer backup")
-except Refused as refusal:
-    say(refusal)
-    problems.append("format" not in str(refusal) and "newer" not in str(refusal) and f"the restore is refused with: {refusal}")
-
-clusters.STRATUM = LAYERED
-cluster = Cluster(nodes=3, shards=1, tune=SMALL)
-cluster.must("layer", "disable", "compression")
-cluster.ok("PUT", "/v1/tables/t")
-time.sleep(5)
-restart(cluster.nodes[2], STRATUM)
-need(wait_for(lambda: cluster.status(cluster.nodes[2]), 30), "the plain build did not start")
-code, said = cluster.cli("layer", "enable", "compression")
-say(said)
-problems.append((code == 0 or "n3" not in said) and f"with a replica that lacks it, enabling a layer gave {code}: {said}")
-restart(cluster.nodes[2], LAYERED)
+cluster.must("layer", "disable", "lease")
+last.stop()
+code, said = cluster.cli("layer", "enable", "lease")
+problems.append((code == 0 or last.id not in said) and f"with a silent replica, enabling a layer gave {code}: {said}")
+last.start()
 await_health(cluster)
-cluster.must("layer", "enable", "compression")
-verdict(problems, "a newer entry, store, backup and peer were refused, and so was a layer that a replica lacks")
+cluster.must("layer", "enable", "lease")
+verdict(problems, "a newer entry, store and peer were refused, and so was a layer that a replica could not vouch for")

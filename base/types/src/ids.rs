@@ -73,6 +73,20 @@ lettered_id! {
 )]
 pub struct BootId(pub u64);
 
+impl BootId {
+    const LINEAGE_BITS: u32 = 32;
+
+    /// The part that a log server's boots share for as long as each proves that it lost nothing.
+    pub fn lineage(self) -> u64 {
+        self.0 % (1 << Self::LINEAGE_BITS)
+    }
+
+    /// Another ID, of the same lineage.
+    pub fn successor(self, random: u64) -> Self {
+        Self(self.0 ^ ((random >> Self::LINEAGE_BITS).max(1) << Self::LINEAGE_BITS))
+    }
+}
+
 /// Drawn at random when a node finds its disk empty, or knows that the disk has lost something.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DiskId(pub u64);

@@ -1,5 +1,7 @@
 //! The MetaStore as one node sees it, for people and for `/healthz`.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use stratum_types::NodeId;
 
@@ -20,6 +22,10 @@ pub struct Status {
     pub awaiting: Option<String>,
 }
 
+fn list(nodes: &BTreeSet<NodeId>) -> String {
+    Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(", ")
+}
+
 /// What a node is waiting for, in words.
 pub fn awaiting(
     standing: &Standing,
@@ -34,9 +40,12 @@ pub fn awaiting(
         Standing::Outside => "a member that has a leader, or the founding of the cluster".into(),
         Standing::Polling { awaited } if awaited.is_empty() => "the other members' answers".into(),
         Standing::Polling { awaited } => {
-            let names = awaited.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
-            format!("more of {names}: this node restarted, and its disk may be an older copy")
+            format!("more of {}: this node restarted, and its disk may be an older copy", list(awaited))
         }
+        Standing::MajorityWentBack { nodes } => format!(
+            "`stratum recover`: the disks of {} are older copies, and what only they held is lost",
+            list(nodes)
+        ),
         Standing::Leaderless => "a majority of the members, to elect a leader".into(),
         _ if standing.is_current() && voting && is_fed => return None,
         Standing::Following { leader, .. } => format!("entries from the leader, {leader}"),

@@ -20,6 +20,7 @@ pub mod log;
 pub mod meta_store;
 mod quorum;
 mod set;
+pub mod tokens;
 
 pub use check::{Counterexample, Outcome, check};
 

@@ -32,6 +32,24 @@ impl Set {
         self.0 & other.0 == other.0
     }
 
+    pub fn common(self, other: Self) -> Self {
+        Self(self.0 & other.0)
+    }
+
+    /// The numbers below `limit` that it lacks.
+    pub fn others(self, limit: usize) -> Self {
+        Self(!self.0).below(limit as u8)
+    }
+
+    pub fn count(self) -> usize {
+        self.0.count_ones() as usize
+    }
+
+    /// Every set of the numbers below `limit`.
+    pub fn subsets(limit: usize) -> impl Iterator<Item = Self> {
+        (0..1 << limit).map(Self)
+    }
+
     pub fn highest(self) -> Option<u8> {
         self.0.checked_ilog2().map(|bit| bit as u8)
     }

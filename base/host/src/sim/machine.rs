@@ -170,7 +170,8 @@ impl SimMachine {
 
     /// A failed sync gives up on some of the file's unsynced writes. They can still be read, but no
     /// later sync saves them, and they are gone after a loss of power. Where they had made the file
-    /// longer, no later write to the same place is saved either, as on ext4.
+    /// longer, no later write to the same place is saved either, as on ext4. On a disk that is
+    /// full too, the error says so, as that of a thin-provisioned one does.
     pub fn set_sync_failing(&self, failing: bool) {
         self.drive().sync_failing = failing;
     }

@@ -92,8 +92,10 @@ impl Membership {
     }
 
     fn standing_in_a_seal(&self, node: NodeId, witness: &Witness) -> Standing {
-        let is_proven =
-            self.recorded(node).is_some_and(|it| witness.intact_since.contains(&it.boot));
+        let is_proven = self.recorded(node).is_some_and(|Incarnation { boot, .. }| {
+            boot.lineage() == witness.incarnation.boot.lineage()
+                || witness.intact_since.contains(&boot)
+        });
         match self.standing(node, witness.incarnation) {
             Standing::Suspect if is_proven => Standing::Intact,
             standing => standing,

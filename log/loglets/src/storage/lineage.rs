@@ -14,7 +14,8 @@ use stratum_types::{BootId, DiskId};
 use super::format::{Address, FileNumber, Listed};
 use super::state::Files;
 
-/// A server that is back opens a new segment, so only its last few boots are named by live ones.
+/// The list is for e51ed8b, and for the boots that it began. This build's show their
+/// [lineage](BootId::lineage), however many there have been.
 const BOOTS_MAX: usize = 16;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -40,14 +41,15 @@ impl Lineage {
             last.watermark == Some(*value)
                 || files.any(|file| last.value_at_end_of(file).wrapping_sub(*value) <= file.end)
         });
-        let intact_since = if let Some((last, _)) = proven {
+        let (boot, intact_since) = if let Some((last, _)) = proven {
             host.mark("storage.proven_intact");
-            [last.boot].into_iter().chain(last.intact_since).take(BOOTS_MAX).collect()
+            let earlier = [last.boot].into_iter().chain(last.intact_since).take(BOOTS_MAX);
+            (last.boot.successor(host.random()), earlier.collect())
         } else {
             watermark.set(host.random());
-            Vec::new()
+            (BootId(host.random()), Vec::new())
         };
-        Self { boot: BootId(host.random()), intact_since, watermark: None }
+        Self { boot, intact_since, watermark: None }
     }
 
     /// What to set the watermark to when a commit has been synced at the end of `file`.

@@ -4,7 +4,7 @@ use std::io;
 use std::mem::take;
 
 use parking_lot::Mutex;
-use stratum_host::{Counter, Gauge, Histogram, Host};
+use stratum_host::{Counter, Gauge, Histogram, Host, is_out_of_room};
 use stratum_types::{DataOwner, DiskId};
 use tokio::sync::{Notify, watch};
 
@@ -88,10 +88,13 @@ impl Shared {
 
     /// Stops acknowledging: a sync that succeeds after one has failed proves nothing.
     pub fn fail(&self, error: io::Error) -> Failed {
+        // What a failing disk shows after this proves nothing. One that is only full has harmed
+        // nothing that was acknowledged, and the watermark names no more than that.
+        if !is_out_of_room(&error) {
+            self.state.lock().watermark.clear();
+        }
         self.check_health().err().unwrap_or_else(|| {
             let failed = Failed::from(error);
-            // What a failing disk shows after this proves nothing.
-            self.state.lock().watermark.clear();
             self.host.mark("storage.failed");
             tracing::error!("{failed}");
             self.failure.send_replace(Some(failed.clone()));

@@ -154,6 +154,21 @@ fn a_server_that_was_only_killed_does_not_wait_for_the_newly_dead() {
 }
 
 #[test]
+fn a_server_that_is_killed_again_and_again_does_not_wait_for_the_newly_dead() {
+    simulate(&[], async |cluster| {
+        cluster.settings.lock().seal_out_after = ms(1_000_000);
+        found_and_lose(cluster, &FIVE, 2).await;
+        for _ in 0..20 {
+            cluster.boot(&[3]).await;
+        }
+        cluster.start(&[3]).await;
+        cluster.settle(&[3, 4, 5]).await;
+        cluster.append(3, 5).await;
+        cluster.check(&[3, 4, 5]).await;
+    });
+}
+
+#[test]
 fn not_even_an_old_disk_waits_for_the_long_dead() {
     for (servers, dead) in BARE_MAJORITIES {
         simulate(&[], async |cluster| {

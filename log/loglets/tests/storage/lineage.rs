@@ -39,6 +39,27 @@ fn a_loss_of_power_or_a_failed_sync_ends_the_proof() {
     });
 }
 
+/// On a thin disk it is the sync that fails, and the commit may stay in the page cache.
+#[test]
+fn a_full_disk_keeps_the_proof_and_what_it_refused_is_not_trusted() {
+    with_seeds(&["storage.failed"], async |mut rig| {
+        rig.churn(20).await;
+        let first = boot(&rig);
+        rig.machine.set_disk_full(true);
+        rig.machine.set_sync_failing(rig.sim.chance(0.5));
+        while !rig.storage.has_failed() {
+            rig.churn(1).await;
+        }
+        rig.machine.set_disk_full(false);
+        rig.machine.set_sync_failing(false);
+        rig.restart().await;
+        assert_eq!(rig.storage.intact_since(), [first]);
+        rig.machine.lose_power();
+        rig.restart().await;
+        assert_ne!(boot(&rig).lineage(), first.lineage());
+    });
+}
+
 #[test]
 fn whichever_files_are_put_back_a_proof_is_true() {
     with_seeds(&["storage.proven_intact"], async |mut rig| {
@@ -50,7 +71,9 @@ fn whichever_files_are_put_back_a_proof_is_true() {
         for (path, _) in rig.machine.files().iter().filter(|_| rig.sim.chance(share)) {
             rig.machine.restore_file(&copy, path);
         }
+        let before = boot(&rig);
         let possible = rig.restart_unchecked().await;
+        assert!(boot(&rig).lineage() != before.lineage() || possible.contains(&rig.model));
         assert!(rig.storage.intact_since().is_empty() || possible.contains(&rig.model));
     });
 }

@@ -27,6 +27,19 @@ pub(super) fn large_quorum(voters: usize, forgetful: usize) -> usize {
     voters.min(voters + 1 - majority + forgetful)
 }
 
+/// Whether answers from these members could ever have let `poller` rejoin under `membership`.
+pub(super) fn could_admit(
+    membership: &Membership,
+    poller: MemberId,
+    tolerated: usize,
+    answers: impl Fn(MemberId) -> bool,
+) -> bool {
+    membership.get_joint_config().iter().all(|voters| {
+        let forgetful = tolerated.saturating_sub(usize::from(!voters.contains(&poller)));
+        voters.iter().filter(|&&id| answers(id)).count() >= large_quorum(voters.len(), forgetful)
+    })
+}
+
 /// The membership in the best log that answered. The asker's own may be long out of date.
 pub(super) fn best_membership<'a>(
     reports: impl IntoIterator<Item = &'a Report>,

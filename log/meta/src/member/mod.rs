@@ -65,6 +65,10 @@ pub enum Standing {
     Polling {
         awaited: BTreeSet<NodeId>,
     },
+    /// These nodes' disks are older copies, and may have been the only ones to hold a write.
+    MajorityWentBack {
+        nodes: BTreeSet<NodeId>,
+    },
     Leaderless,
     Following {
         leader: NodeId,
@@ -91,6 +95,7 @@ struct Shared {
     standing: watch::Sender<Standing>,
     /// Drawn each time that the member's file is loaded, which may be more than once in a process.
     boot: BootId,
+    voided: Arc<proof::Voided>,
 }
 
 impl Shared {
@@ -156,8 +161,7 @@ impl Member {
             let spreading = self.node.feed.spread_view();
             let catching_up = async {
                 self.reach_floor(is_proven).await;
-                self.storage.note_caught_up();
-                self.collect_tokens().await;
+                tokio::join!(biased; self.note_caught_up(), self.collect_tokens());
             };
             tokio::join!(biased; self.keep_a_leader(), catching_up, self.keep_roster(), spreading)
         };
@@ -181,6 +185,8 @@ impl Member {
             self.serve(|it, piece| async move { it.receive_snapshot(piece).await }),
             self.serve(|it, survey| async move { it.answer_survey(survey).await }),
             self.serve(|it, fence| async move { it.answer_fence(fence).await }),
+            self.serve(|it, align| async move { it.align_token(align).await }),
+            self.serve(|it, proof::ListMemberships| async move { Some(it.storage.memberships()) }),
             self.serve(|it, pre_vote| async move { it.answer_pre_vote(pre_vote).await }),
             self.serve(|it, report::Probe| async move { it.report().await }),
             self.serve(|it, nudge| async move { it.answer_nudge(nudge) }),

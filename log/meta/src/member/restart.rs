@@ -11,21 +11,25 @@
 //! That best log is the member's *floor*. Until its own log gets there, it elects nobody below.
 //!
 //! Only if too few answer either round, or its floor is out of reach, does it fall back on a
-//! [proof](super::proof). The survey decides whether it has one, since the fence changes the
-//! tokens.
+//! [proof](super::proof). The survey decides whether it has one. Without one, its fence has the
+//! others draw new tokens for it.
+//!
+//! If a majority of the voters are known to have gone back, no poll can find what only they held,
+//! and it waits for an operator.
 //!
 //! [`Stamp`]: super::Stamp
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 
 use stratum_types::{BootId, NodeId};
 
 use super::gate::Admission;
-use super::large_quorum::Awaited;
-use super::report::Report;
+use super::large_quorum::{Awaited, ROUND_TIME_MAX, best_membership};
+use super::report::{Probe, Report};
 use super::{Member, Standing};
 use crate::protocol::request;
 use crate::raft::{Ballot, LogId, fence};
@@ -45,6 +49,9 @@ request!(Survey, "meta.survey", Report);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Fence(NodeId, Ballot);
 request!(Fence, "meta.fence", Report);
+
+/// A fence voids the tokens for the node that it names. One that need void none names this.
+const NO_NODE: NodeId = NodeId(u32::MAX);
 
 /// The best log among those that can lead. A learner's may be better, but only by entries that
 /// were never committed, and no election could reach a floor that was set there.
@@ -66,6 +73,23 @@ fn fence_for(surveyed: &[Report]) -> Result<(Ballot, Option<&Report>), Awaited> 
     Ok((if leader.is_some() { highest } else { fence(highest) }, leader))
 }
 
+/// Those that are known to have gone back, if they are a majority. If all have, an operator has put
+/// the whole cluster back, and it goes on.
+fn forgetful_majority(reports: &[Report]) -> Option<Awaited> {
+    // While the voters change, every commit has a majority of the new ones.
+    let voters = best_membership(reports).ok()?.get_joint_config().last()?;
+    let back = reports.iter().filter(|it| it.is_rolled_back && voters.contains(&it.id));
+    let back = Awaited::from_iter(back.map(|report| report.id.node));
+    let is_everyone = back.len() == voters.len() && reports.iter().all(|it| it.is_rolled_back);
+    (back.len() > voters.len() / 2 && !is_everyone).then_some(back)
+}
+
+impl From<Awaited> for Standing {
+    fn from(awaited: Awaited) -> Self {
+        Self::Polling { awaited }
+    }
+}
+
 impl Member {
     /// Only a member that can write answers. Else the asker would begin a fence that cannot end,
     /// and have no proof for its next restart until it had collected the tokens again.
@@ -83,7 +107,7 @@ impl Member {
     }
 
     pub(super) async fn answer_fence(&self, Fence(node, ballot): Fence) -> Option<Report> {
-        self.storage.change(Change::Issue(node, self.host().random()));
+        self.redraw_token(node);
         self.adopt(ballot).await?;
         self.storage.flush().await.ok()?;
         self.check_tokens.notify_one();
@@ -98,7 +122,7 @@ impl Member {
             let mut health = self.peers().health_changes();
             match self.rejoin().await {
                 Ok(is_proven) => return is_proven,
-                Err(awaited) => self.node.stand(Standing::Polling { awaited }),
+                Err(standing) => self.node.stand(standing),
             }
             self.growth().set_doubted(self.is_only_voter());
             self.host().mark("meta.restart_awaits_quorum");
@@ -109,12 +133,12 @@ impl Member {
         false
     }
 
-    async fn rejoin(&self) -> Result<bool, Awaited> {
+    async fn rejoin(&self) -> Result<bool, Standing> {
         let surveyed = self.survey().await?;
-        let is_proven = self.is_proven_by(&surveyed);
-        match self.fence_off(&surveyed, is_proven).await {
+        let is_proven = self.is_proven_by(&surveyed).await;
+        match self.fence_off(&surveyed, !is_proven).await {
             Ok(()) => return Ok(is_proven),
-            Err(awaited) if !is_proven => return Err(awaited),
+            Err(standing) if !is_proven => return Err(standing),
             Err(_) => {}
         }
         // An incarnation elsewhere may have answered another member's fence, though it took no
@@ -131,7 +155,7 @@ impl Member {
             let mut metrics = self.raft.data_metrics();
             let reaching = metrics.wait_until(|metrics| metrics.last_log >= floor);
             if let Ok(Ok(_)) = self.host().timeout(RETRY_MAX, reaching).await {
-                if self.storage.flush().await.is_ok() {
+                if self.storage.flush().await.is_ok() && self.save_first_tokens().await.is_some() {
                     self.gate.admit(Admission::Full);
                     self.check_leader.notify_one();
                 }
@@ -143,7 +167,7 @@ impl Member {
                 && let Ok(surveyed) = self.survey().await
                 && best_log(&surveyed) < floor
             {
-                if self.fence_off(&surveyed, is_proven).await.is_ok() {
+                if self.fence_off(&surveyed, false).await.is_ok() {
                     self.host().mark("meta.floor_lowered");
                 } else if is_proven {
                     self.host().mark("meta.floor_waived");
@@ -158,17 +182,48 @@ impl Member {
         self.poll(Survey { node: self.id.node, boot: self.node.boot }).await
     }
 
-    async fn fence_off(&self, surveyed: &[Report], is_proven: bool) -> Result<(), Awaited> {
-        self.check_large_quorum(surveyed)?;
+    async fn fence_off(&self, surveyed: &[Report], voids_tokens: bool) -> Result<(), Standing> {
+        self.check_answers(surveyed)?;
         let (ballot, leader) = fence_for(surveyed)?;
-        if !is_proven {
-            // Its own answer to the fence makes this durable.
-            self.storage.change(Change::ResetTokens(self.host().random()));
-        }
-        let fenced = self.poll(Fence(self.id.node, ballot)).await?;
-        self.check_large_quorum(&fenced).inspect_err(|_| self.host().mark("meta.fence_failed"))?;
+        let fenced = match voids_tokens {
+            true => self.fence_anew(ballot).await?,
+            false => self.fence(Fence(NO_NODE, ballot)).await?,
+        };
         self.host().mark(if leader.is_some() { "meta.leader_spared" } else { "meta.fenced" });
         self.gate.admit(Admission::Above { floor: best_log(fenced.iter().chain(leader)) });
         Ok(())
+    }
+
+    /// A member may answer the fence, roll back, and take its old token back from others that the
+    /// fence has yet to reach. So only those count that still have their new ones when it is over.
+    async fn fence_anew(&self, ballot: Ballot) -> Result<Vec<Report>, Standing> {
+        self.void_tokens();
+        let mut fenced = self.fence(Fence(self.id.node, ballot)).await?;
+        let later = join_all(fenced.iter().map(|it| self.call(it.id, Probe, ROUND_TIME_MAX))).await;
+        let token_in = |report: &Report| (report.id, report.tokens.of(self.id.node));
+        fenced.retain(|it| later.iter().flatten().any(|later| token_in(later) == token_in(it)));
+        self.check_answers(&fenced)?;
+        self.keep_tokens(&fenced).await;
+        Ok(fenced)
+    }
+
+    async fn fence(&self, fence: Fence) -> Result<Vec<Report>, Standing> {
+        let fenced = self.poll(fence).await?;
+        self.check_answers(&fenced).inspect_err(|_| self.host().mark("meta.fence_failed"))?;
+        Ok(fenced)
+    }
+
+    fn check_answers(&self, reports: &[Report]) -> Result<(), Standing> {
+        self.check_large_quorum(reports)?;
+        forgetful_majority(reports).map_or(Ok(()), |nodes| Err(Standing::MajorityWentBack { nodes }))
+    }
+
+    /// Stops saying that it went back, but only once a majority has rejoined. If all went back,
+    /// those that came later would otherwise find a forgetful majority that is not everyone.
+    pub(super) async fn note_caught_up(&self) {
+        if self.storage.read(|contents| contents.is_rolled_back) {
+            let _ = self.node.standing.subscribe().wait_for(Standing::is_current).await;
+            self.storage.note_caught_up();
+        }
     }
 }

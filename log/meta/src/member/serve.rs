@@ -29,7 +29,7 @@ impl Member {
                 }
                 // It may have won a moment ago, which a follower can be the first to know.
                 Standing::Leaderless | Standing::Following { .. } => None,
-                Standing::Outside | Standing::Polling { .. } | Standing::Failed(_) => return None,
+                Standing::Outside | Standing::Polling { .. } | Standing::MajorityWentBack { .. } | Standing::Failed(_) => return None,
             };
             if answer.is_some() || (standing == Standing::Leading && !changes.has_changed().ok()?) {
                 return answer;

@@ -12,6 +12,7 @@ use stratum_types::{BootId, DataStamp};
 use tokio::sync::{Notify, Semaphore, mpsc, watch};
 
 use super::gate::{Admission, Gate};
+use super::proof::Voided;
 use super::slot_messages::{
     AskCluster, Enlist, Enquire, Found, Occupancy, ReplaceState, first_log,
 };
@@ -19,7 +20,7 @@ use super::{Feed, Member, Shared, Standing};
 use crate::Settings;
 use crate::protocol::{Ask, Reply};
 use crate::raft::MemberId;
-use crate::storage::{self, Change, Contents, Founding, Loaded, Storage};
+use crate::storage::{self, Change, Contents, Founding, Loaded, Storage, Tokens};
 use crate::view::Directory;
 
 /// Clients' operations in progress on one member. More are turned away.
@@ -53,12 +54,13 @@ impl MemberSlot {
         directory: Directory,
         standing: watch::Sender<Standing>,
     ) -> io::Result<Arc<Self>> {
-        let contents = load(&peers).await?;
+        let (contents, issued) = load(&peers).await?.unzip();
+        let voided = Arc::new(Voided::new(issued.unwrap_or_default()));
         let fresh = MemberId::new(peers.me(), peers.host().random());
         let boot = BootId(peers.host().random());
         let feed = Arc::new(Feed::new(directory.clone()));
         let slot = Arc::new(Self {
-            node: Shared { peers, settings, directory, feed, standing, boot },
+            node: Shared { peers, settings, directory, feed, standing, boot, voided },
             fresh,
             taken: OnceLock::new(),
             member: Mutex::default(),
@@ -249,8 +251,8 @@ impl MemberSlot {
     }
 }
 
-/// What the disk holds, if that makes this node a member.
-async fn load(peers: &Peers) -> io::Result<Option<Contents>> {
+/// What the disk holds, if that makes this node a member, and the tokens that it had issued.
+async fn load(peers: &Peers) -> io::Result<Option<(Contents, Tokens)>> {
     let (host, disk) = (peers.host(), peers.host().disk());
     match host.unblock(move || storage::load(&*disk)).await? {
         Loaded::Missing => Ok(None),
@@ -264,6 +266,7 @@ async fn load(peers: &Peers) -> io::Result<Option<Contents>> {
         Loaded::Found { mut contents, torn_tail, is_intact } => {
             let (cluster, node) = (contents.founding.cluster(), contents.me.node);
             peers.owner().check("meta/log", DataStamp { cluster, node })?;
+            let issued = contents.issued.clone();
             if !is_intact {
                 contents.apply(Change::ResetTokens(host.random()));
             }
@@ -275,7 +278,7 @@ async fn load(peers: &Peers) -> io::Result<Option<Contents>> {
                 host.mark("meta.torn_tail");
             }
             // Without a log it would not know whom to poll, so it starts over as a new member.
-            Ok((!contents.is_blank()).then_some(*contents))
+            Ok((!contents.is_blank()).then_some((*contents, issued)))
         }
     }
 }

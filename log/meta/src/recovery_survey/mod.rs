@@ -92,7 +92,12 @@ impl RecoverySurvey {
         let is_replaced =
             |node: &NodeId| self.member_on(*node).is_some_and(|id| !best.has_voter(id));
         let (absent, emptied) = (list(self.absent()), list(self.members().filter(is_replaced)));
+        let went_back = Vec::from_iter(self.members().filter(|&node| self.has_gone_back(node)));
         Some(match (absent.as_str(), emptied.as_str()) {
+            ("", _) if went_back.len() > self.members().count() / 2 => format!(
+                "most of the MetaStore's disks are older copies: those of {}",
+                list(went_back.into_iter())
+            ),
             ("", "") => "the MetaStore has no leader yet".into(),
             (_, "") => format!("the MetaStore awaits more of {absent}"),
             ("", _) => format!("the MetaStore awaits the disks that {emptied} had"),
@@ -135,6 +140,11 @@ impl RecoverySurvey {
 
     fn absent(&self) -> impl Iterator<Item = NodeId> {
         self.needed().into_iter().filter(|&node| self.member_on(node).is_none())
+    }
+
+    fn has_gone_back(&self, node: NodeId) -> bool {
+        let state = self.replies.get(&node).and_then(|it| it.as_ref()?.surviving_state.as_ref());
+        state.is_some_and(|state| state.is_rolled_back)
     }
 
     fn answers(&self) -> impl Iterator<Item = &ProbeReply> {

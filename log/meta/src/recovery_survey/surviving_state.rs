@@ -17,6 +17,7 @@ pub struct SurvivingState {
     pub last_log: LogId,
     pub voters: Vec<MemberId>,
     pub registers: Registers,
+    pub is_rolled_back: bool,
 }
 
 impl SurvivingState {
@@ -39,8 +40,8 @@ impl SurvivingState {
                 EntryPayload::Normal(command) => _ = registers.apply(command),
             }
         }
-        let surviving_state =
-            Self { founding: contents.founding, last_log: last_log?, voters, registers };
+        let Contents { founding, is_rolled_back, .. } = contents;
+        let surviving_state = Self { founding, last_log: last_log?, voters, registers, is_rolled_back };
         surviving_state.registers.is_open.then_some(surviving_state)
     }
 

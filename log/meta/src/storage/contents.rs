@@ -102,11 +102,18 @@ impl Contents {
 
     /// The newest, committed or not.
     pub fn membership(&self) -> Option<Membership> {
-        let logged = self.entries.values().rev().find_map(|entry| match &entry.payload {
+        self.memberships().pop()
+    }
+
+    /// That of the snapshot, and each one after it.
+    pub fn memberships(&self) -> Vec<Membership> {
+        let meta = self.snapshot.as_ref().map(|snapshot| &snapshot.meta);
+        let later = self.entries.range(meta.and_then(|it| it.last_log_id).next_index()..);
+        let logged = later.filter_map(|(_, entry)| match &entry.payload {
             EntryPayload::Membership(it) => Some(Membership::new(Some(entry.log_id), it.clone())),
             _ => None,
         });
-        logged.or_else(|| Some(self.snapshot.as_ref()?.meta.last_membership.clone()))
+        meta.map(|it| it.last_membership.clone()).into_iter().chain(logged).collect()
     }
 
     pub fn apply(&mut self, change: Change) {

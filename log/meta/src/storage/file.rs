@@ -20,7 +20,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
 use serde::Serialize;
-use stratum_host::{Disk, File, Watermark};
+use stratum_host::{Disk, File, Watermark, is_out_of_room};
 use stratum_types::wire::{self, Malformed};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -182,9 +182,13 @@ impl LogFile {
         self.reach.set(reach);
     }
 
-    /// What a failing disk shows later proves nothing, so a failure clears the watermark.
+    /// What a failing disk shows later proves nothing, so a failure clears the watermark. A disk
+    /// that is only full has harmed nothing that was synced.
     fn finish(mut self, synced: io::Result<Arc<dyn File>>, length: u64) -> io::Result<Self> {
-        self.open = Some((synced.inspect_err(|_| self.watermark.clear())?, length));
+        if synced.as_ref().is_err_and(|error| !is_out_of_room(error)) {
+            self.watermark.clear();
+        }
+        self.open = Some((synced?, length));
         self.watermark.set(self.salt.wrapping_add(length));
         Ok(self)
     }

@@ -13,6 +13,10 @@ use stratum_host::Host;
 use tokio::sync::{Notify, oneshot};
 
 use self::file::LogFile;
+use crate::raft::Membership;
+
+/// Of those that compaction has taken out of the log.
+const PAST_MEMBERSHIPS_MAX: usize = 1024;
 
 type Waiter = Box<dyn FnOnce(io::Result<()>) + Send>;
 
@@ -25,6 +29,8 @@ pub struct Storage {
 
 struct State {
     contents: Contents,
+    /// Those just before the snapshot's, as far as this process has seen them.
+    past_memberships: Vec<Membership>,
     unwritten: Vec<Change>,
     /// The next write replaces the file, in place of adding `unwritten` to it.
     rewrite: bool,
@@ -36,13 +42,19 @@ impl Storage {
     /// The first write replaces the file. That drops a torn tail, and makes durable whatever the
     /// last process left in the page cache.
     pub fn new(contents: Contents) -> Self {
-        let waiters = Some(Vec::new());
-        let state = State { contents, unwritten: Vec::new(), rewrite: true, waiters };
+        let (past_memberships, unwritten, waiters) = (Vec::new(), Vec::new(), Some(Vec::new()));
+        let state = State { contents, past_memberships, unwritten, rewrite: true, waiters };
         Self { state: Arc::new(Mutex::new(state)), awaited: Arc::default() }
     }
 
     pub fn read<T>(&self, look: impl FnOnce(&Contents) -> T) -> T {
         look(&self.state.lock().contents)
+    }
+
+    /// The last few, oldest first, with none left out.
+    pub fn memberships(&self) -> Vec<Membership> {
+        let state = self.state.lock();
+        [&state.past_memberships[..], &state.contents.memberships()].concat()
     }
 
     pub fn change(&self, change: Change) {
@@ -54,6 +66,7 @@ impl Storage {
     pub fn replace(&self, contents: Contents) {
         let mut state = self.state.lock();
         (state.contents, state.rewrite) = (contents, true);
+        state.past_memberships.clear();
     }
 
     /// It replaces the file, so that builds that do not know of rollbacks can read it again.
@@ -68,9 +81,14 @@ impl Storage {
     /// Keeps `snapshot` unless a newer one is kept. This is when the file is compacted.
     pub async fn save_snapshot(&self, snapshot: Snapshot) -> io::Result<()> {
         {
-            let State { contents, rewrite, .. } = &mut *self.state.lock();
+            let State { contents, past_memberships: past, rewrite, .. } = &mut *self.state.lock();
             let kept = contents.snapshot.as_ref().and_then(|kept| kept.meta.last_log_id);
             if snapshot.meta.last_log_id > kept {
+                past.extend(contents.memberships());
+                // A snapshot from the leader may pass over some that this member never saw.
+                let newest = snapshot.meta.last_membership.log_id();
+                let before = past.iter().position(|it| it.log_id() == newest).unwrap_or(0);
+                *past = past[before.saturating_sub(PAST_MEMBERSHIPS_MAX)..before].to_vec();
                 (contents.snapshot, *rewrite) = (Some(snapshot), true);
             }
         }

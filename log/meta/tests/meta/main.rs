@@ -8,6 +8,7 @@ mod founding;
 mod growth;
 mod history;
 mod membership;
+mod proofs;
 mod random_faults;
 mod registers;
 mod relays;

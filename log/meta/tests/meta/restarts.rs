@@ -94,11 +94,9 @@ fn two_disks_that_their_machines_saw_go_back_wait_for_the_last_witness() {
     });
 }
 
-/// An open bug: see `journal/bug-a6-known-rollbacks.md`.
 #[test]
-#[should_panic = "it goes on without the acknowledged write"]
 fn three_disks_that_their_machines_saw_go_back_wait_for_an_operator() {
-    for_seeds(0..1, 5, async |cluster| {
+    for_seeds(0..10, 5, async |cluster| {
         let leader = cluster.found(5).await;
         let [a, b, c, d] = cluster.others(&[leader]);
         let old_disks = [leader, a, b].map(|node| (node, cluster.machine(node).copy_disk()));
@@ -113,7 +111,37 @@ fn three_disks_that_their_machines_saw_go_back_wait_for_an_operator() {
         let read = cluster.read(c, "k").await;
         let is_lost = read.is_ok_and(|it| it.version == Version::ZERO);
         assert!(!is_lost, "it goes on without the acknowledged write");
+
+        let awaiting = cluster.status(a).awaiting.unwrap();
+        assert!(awaiting.contains("stratum recover") && awaiting.contains(&name(b)), "{awaiting}");
+        cluster.rebuild(c).await.unwrap();
+        cluster.until_caught_up(1..=5).await;
+        cluster.put(a, "k", "anew").await.unwrap();
+        cluster.boot(a).await;
+        cluster.until_caught_up(1..=5).await;
     });
+}
+
+#[test]
+fn a_store_whose_disks_were_all_put_back_goes_on_unasked() {
+    for size in [1, 3, 5] {
+        for_seeds(0..20, size, async |cluster| {
+            cluster.found(size).await;
+            cluster.put(1, "k", "copied").await.unwrap();
+            cluster.sim.sleep(millis(100)).await;
+            let copies = Vec::from_iter((1..=size).map(|node| cluster.machine(node).copy_disk()));
+            cluster.put(1, "k", "later").await.unwrap();
+            cluster.sim.sleep(millis(100)).await;
+            (1..).zip(&copies).for_each(|(node, copy)| cluster.machine(node).restore_disk(copy));
+            for node in 1..=size {
+                cluster.boot(node).await;
+                cluster.sim.sleep(cluster.sim.between(millis(0)..millis(500))).await;
+            }
+            cluster.until_caught_up(1..=size).await;
+            assert_eq!(cluster.sim.marked("meta.rollback_found"), u64::from(size));
+            assert_eq!(cluster.read(1, "k").await.unwrap().value, "copied");
+        });
+    }
 }
 
 #[test]

@@ -95,6 +95,8 @@ pub enum Weakening {
     OnlySuspectsCount,
     /// A round allows for M rollbacks, even when more of its answers say that they went back.
     KnownRollbackCounts,
+    /// A round is over once all have answered, even if a majority say that they went back.
+    ForgetfulMajorityGoesOn,
     /// A restarted leader carries on with its ballot.
     LeaderResumes,
     /// A member with an empty disk polls and carries on under its old name.

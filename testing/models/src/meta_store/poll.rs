@@ -44,7 +44,9 @@ impl MetaStore {
         state.members[member].has_new_token |=
             !is_survey && state.members[poller].left_behind.is_some();
         state.members[poller].role = Role::Polling(poll);
-        if self.is_large_quorum(state, poller, poll) {
+        let needs_operator =
+            usize::from(poll.rolled_back) >= MAJORITY && !self.has(ForgetfulMajorityGoesOn);
+        if self.is_large_quorum(state, poller, poll) && !needs_operator {
             self.finish_round(state, poller, poll);
         }
         Some(())

@@ -53,6 +53,10 @@ cases! { MetaStore:
     rollbacks_with_no_reboot = Bounds { rollbacks: 2, no_reboots: true, ..BASE } => {
         known_rollback_counts: KnownRollbackCounts breaks ONE_LEADER | COMMITS_SURVIVE,
     }
+    three_rollbacks_with_no_reboot =
+        Bounds { rollbacks: 3, no_reboots: true, whole_fences: true, ..BASE } => {
+        forgetful_majority_goes_on: ForgetfulMajorityGoesOn breaks ONE_LEADER | COMMITS_SURVIVE,
+    }
     two_rollbacks_at_once = Bounds { rollbacks: 2, tolerated: 2, ..BASE } => {
         only_suspects_count: OnlySuspectsCount breaks ONE_LEADER | COMMITS_SURVIVE,
     }

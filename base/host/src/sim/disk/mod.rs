@@ -234,7 +234,7 @@ impl File for OpenFile {
             let inode = drive.files.inode(self.id);
             if drive.sync_failing {
                 inode.save_some(random);
-                return Err(device_error());
+                return Err(if drive.full { ErrorKind::StorageFull.into() } else { device_error() });
             }
             inode.save_all();
             Ok(())

@@ -1,0 +1,135 @@
+//! A member whose machine stayed up keeps its proof, whatever it missed. One that ran elsewhere
+//! does not.
+
+use crate::cluster::{Cluster, for_seeds, millis};
+
+/// Founds the store, writes to it, and returns its members in any order.
+async fn found(cluster: &Cluster) -> [u32; 5] {
+    cluster.found(5).await;
+    cluster.put(1, "k", "before").await.unwrap();
+    cluster.sim.sleep(millis(100)).await;
+    cluster.others(&[])
+}
+
+async fn reboot(cluster: &Cluster, node: u32) {
+    cluster.machine(node).lose_power();
+    cluster.boot(node).await;
+    cluster.until_caught_up([node]).await;
+}
+
+/// Two die, and `killed` is started beside the other two.
+async fn check_three_serve(cluster: &Cluster, killed: u32, others: [u32; 2]) {
+    let dead: [u32; 2] = cluster.others(&[killed, others[0], others[1]]);
+    dead.iter().for_each(|&node| cluster.machine(node).lose_power());
+    cluster.boot(killed).await;
+    cluster.until_caught_up([killed, others[0], others[1]]).await;
+    assert_eq!(cluster.read(killed, "k").await.unwrap().value, "before");
+}
+
+#[test]
+fn a_proof_outlasts_a_sealing_out_and_a_taking_back() {
+    for_seeds(0..20, 5, async |cluster| {
+        let [killed, returning, running, ..] = found(&cluster).await;
+        [killed, returning].iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.sim.sleep(millis(15_000)).await;
+        cluster.boot(returning).await;
+        cluster.sim.sleep(millis(6_000)).await;
+        // Enough, in some runs, to have those changes compacted away.
+        for _ in 0..*cluster.sim.pick(&[0, 100]) {
+            cluster.put(running, "j", "v").await.unwrap();
+        }
+        check_three_serve(&cluster, killed, [returning, running]).await;
+    });
+}
+
+#[test]
+fn a_proof_outlasts_a_reboot_of_each_of_the_others() {
+    for_seeds(0..20, 5, async |cluster| {
+        let [killed, a, b, c, d] = found(&cluster).await;
+        if cluster.sim.chance(0.5) {
+            reboot(&cluster, killed).await;
+            cluster.sim.sleep(millis(100)).await;
+        }
+        cluster.machine(killed).kill();
+        for node in [a, c, b, d] {
+            cluster.machine(node).lose_power();
+            cluster.sim.sleep(millis(*cluster.sim.pick(&[0, 15_000]))).await;
+            reboot(&cluster, node).await;
+            cluster.sim.sleep(millis(6_000)).await;
+        }
+        check_three_serve(&cluster, killed, [a, b]).await;
+    });
+}
+
+#[test]
+fn a_member_has_a_proof_as_soon_as_it_is_healthy() {
+    for_seeds(0..20, 5, async |cluster| {
+        let [killed, a, b, ..] = found(&cluster).await;
+        cluster.machine(killed).set_disk_latency(millis(20)..millis(21));
+        reboot(&cluster, killed).await;
+        cluster.machine(killed).kill();
+        check_three_serve(&cluster, killed, [a, b]).await;
+    });
+}
+
+#[test]
+fn a_proof_outlasts_a_kill_at_any_moment_of_a_restart() {
+    for_seeds(0..40, 5, async |cluster| {
+        let [killed, a, b, ..] = found(&cluster).await;
+        cluster.machine(killed).set_disk_latency(millis(5)..millis(6));
+        cluster.boot(killed).await;
+        cluster.sim.sleep(cluster.sim.between(millis(0)..millis(100))).await;
+        cluster.machine(killed).kill();
+        check_three_serve(&cluster, killed, [a, b]).await;
+    });
+}
+
+#[test]
+fn a_proof_outlasts_a_full_disk() {
+    for_seeds(0..20, 5, async |cluster| {
+        let [full, a, b, c, d] = found(&cluster).await;
+        cluster.machine(full).set_disk_full(true);
+        cluster.machine(full).set_sync_failing(cluster.sim.chance(0.5));
+        while cluster.sim.marked("meta.member_failed") == 0 {
+            let _ = cluster.put(a, "j", "v").await;
+        }
+        [c, d].iter().for_each(|&node| cluster.machine(node).lose_power());
+        cluster.machine(full).set_disk_full(false);
+        cluster.machine(full).set_sync_failing(false);
+        cluster.until_caught_up([full, a, b]).await;
+        assert_eq!(cluster.read(full, "k").await.unwrap().value, "before");
+    });
+}
+
+/// The one witness of the move that is left has gone back to before it, and to its old token.
+#[test]
+fn a_member_that_rolls_back_does_not_keep_the_token_of_one_that_has_moved() {
+    for_seeds(0..20, 5, async |cluster| {
+        let leader = cluster.found(5).await;
+        let [moved, witness, forgetful, unaware] = cluster.others(&[leader]);
+        cluster.sim.sleep(millis(100)).await;
+        let (machine, old_disk) = (cluster.machine(moved), cluster.machine(forgetful).copy_disk());
+        let (memory, left_behind) = (machine.leave_machine(), machine.copy_disk());
+        cluster.cut_both_ways(moved, unaware);
+        cluster.boot(moved).await;
+        cluster.until_caught_up([moved]).await;
+        cluster.cut_both_ways(moved, forgetful);
+        cluster.machine(forgetful).restore_disk(&old_disk);
+        reboot(&cluster, forgetful).await;
+        [forgetful, unaware].iter().for_each(|&node| cluster.machine(node).kill());
+        cluster.put(leader, "k", "acknowledged").await.unwrap();
+
+        [leader, witness].iter().for_each(|&node| cluster.machine(node).lose_power());
+        machine.return_to_machine(memory);
+        machine.restore_disk(&left_behind);
+        cluster.sim.heal_all();
+        for node in [moved, forgetful, unaware] {
+            cluster.boot(node).await;
+        }
+        cluster.sim.sleep(millis(10_000)).await;
+        assert!(cluster.read(unaware, "k").await.is_err());
+        cluster.boot(witness).await;
+        cluster.until_caught_up([moved, witness]).await;
+        assert_eq!(cluster.read(moved, "k").await.unwrap().value, "acknowledged");
+    });
+}

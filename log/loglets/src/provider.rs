@@ -26,6 +26,8 @@ pub struct Settings {
     /// How long so many servers may be down that a restart of another would have to wait for them,
     /// before the log opens a segment without them.
     pub seal_out_after: Duration,
+    /// The same if two are down. One alone, or bad disks, are more often back in a moment.
+    pub seal_out_two_after: Duration,
     /// How fast this node fetches the copies that it lacks, for all its logs together.
     pub backfill_bytes_per_second: u64,
     /// While a log grows faster than this, its servers pass its records on to each other. That
@@ -40,6 +42,7 @@ impl Default for Settings {
         Self {
             rollbacks_tolerated: 1,
             seal_out_after: Duration::from_secs(10),
+            seal_out_two_after: Duration::from_secs(2),
             backfill_bytes_per_second: 128 << 20,
             relay_above_bytes_per_second: 40 << 20,
             relay_above_lag: Duration::from_millis(10),

@@ -136,7 +136,8 @@ impl Meta {
     /// Never waits.
     pub fn status(&self) -> Status {
         let (view, slot) = (self.client.directory.view(), self.slots.current());
-        let (members, voting) = (Vec::from_iter(view.nodes()), slot.is_full_voter());
+        let members = Vec::from_iter(view.nodes());
+        let voting = slot.is_full_voter() && !view.sealed_out.contains(&self.client.peers.me());
         let is_listed = members.contains(&self.client.peers.me());
         let (standing, is_fed) = (slot.standing(), self.watches.is_fed.load(Relaxed));
         let awaiting = status::awaiting(&standing.borrow(), is_listed, voting, is_fed);

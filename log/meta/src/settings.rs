@@ -20,8 +20,10 @@ pub struct Settings {
     /// five recover from a total loss of power. With 2, a restarted member waits for all five.
     pub rollbacks_tolerated: usize,
     /// How long so many members may be silent that a restart of another would have to wait for
-    /// them, before one of them loses its vote until it is back.
+    /// them, before they are sealed out until one is back.
     pub seal_out_after: Duration,
+    /// The same, if two are down and nobody was sealed out in the last minute.
+    pub seal_out_two_after: Duration,
     /// How long the log grows before it is compacted.
     pub entries_per_snapshot: u64,
 }
@@ -33,6 +35,7 @@ impl Default for Settings {
             members_file: None,
             rollbacks_tolerated: 1,
             seal_out_after: Duration::from_secs(10),
+            seal_out_two_after: Duration::from_secs(2),
             entries_per_snapshot: 4096,
         }
     }

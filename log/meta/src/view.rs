@@ -11,7 +11,7 @@ use tokio::sync::watch;
 
 use crate::growth::Growth;
 use crate::protocol::Reply;
-use crate::raft::{Address, Ballot, MemberId, Membership, sealed_out};
+use crate::raft::{Address, Ballot, MemberId, Membership, Narrowing, demoted};
 use crate::reach::Reach;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,13 +34,16 @@ pub type Recency = (Option<Ballot>, Option<u64>);
 impl View {
     pub fn of(cluster: Option<ClusterId>, winner: Ballot, committed: &Membership) -> Self {
         let with_address = |id| Some((id, committed.get_node(&id)?.clone()));
+        let narrowing = Narrowing::of(committed.membership());
+        let sealed_out = narrowing.into_iter().flat_map(Narrowing::sealed_out);
         Self {
             cluster,
             winner: Some(winner),
             voters: committed.voter_ids().filter_map(with_address).collect(),
             voters_since: committed.log_id().map(|id| id.index),
-            sealed_out: sealed_out(committed).map(|id| id.node).collect(),
-            is_changing: committed.get_joint_config().len() > 1,
+            sealed_out: sealed_out.chain(demoted(committed)).map(|id| id.node).collect(),
+            is_changing: committed.get_joint_config().len() > 1
+                && narrowing.is_none_or(|it| !it.is_settled),
         }
     }
 

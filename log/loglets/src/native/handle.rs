@@ -67,7 +67,10 @@ pub(crate) fn open(
     }
     if native.membership.sequencer == native.peers().me() {
         let patience = service.settings.seal_out_after;
-        tasks.push(native.until_ended(|it| async move { it.watch_for_deaths(patience).await }));
+        let for_two = service.settings.seal_out_two_after.min(patience);
+        let watching =
+            move |it: Arc<Native>| async move { it.watch_for_deaths(patience, for_two).await };
+        tasks.push(native.until_ended(watching));
     }
     let way_in =
         service.sequencer(id, &native.membership).map(WayIn::Sequencer).unwrap_or_else(|| {

@@ -55,7 +55,7 @@ impl Native {
     }
 
     /// A new segment does not await the servers that were down, or had bad disks, when it opened.
-    pub async fn watch_for_deaths(&self, patience: Duration) {
+    pub async fn watch_for_deaths(&self, patience: Duration, patience_for_two: Duration) {
         let until_short = async |wanted: bool| {
             let mut health = self.peers().health_changes();
             let is_lost = |node| self.is_down(node) || self.peers().has_bad_disk(node);
@@ -63,9 +63,13 @@ impl Native {
                 let _ = health.changed().await;
             }
         };
+        let lasts = async |time| self.host().timeout(time, until_short(false)).await.is_err();
+        let down = || self.membership.members().filter(|(node, _)| self.is_down(*node)).count();
         loop {
             until_short(true).await;
-            if self.host().timeout(patience, until_short(false)).await.is_err() {
+            if lasts(patience_for_two).await
+                && (down() >= 2 || lasts(patience - patience_for_two).await)
+            {
                 self.symptoms.send_modify(|it| it.short_handed = true);
                 until_short(false).await;
                 self.symptoms.send_modify(|it| it.short_handed = false);

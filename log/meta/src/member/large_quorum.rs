@@ -10,7 +10,7 @@ use stratum_types::NodeId;
 
 use super::Member;
 use super::report::Report;
-use crate::raft::{MemberId, Membership};
+use crate::raft::{MemberId, Membership, Narrowing, Voters};
 
 pub(super) const ROUND_TIME_MAX: Duration = Duration::from_secs(2);
 
@@ -25,6 +25,44 @@ pub(super) type Answers = BTreeMap<MemberId, Option<Report>>;
 pub(super) fn large_quorum(voters: usize, forgetful: usize) -> usize {
     let majority = voters / 2 + 1;
     voters.min(voters + 1 - majority + forgetful)
+}
+
+/// Whether every quorum that has a majority of `core` has a member there that has not forgotten.
+/// No rule survives the forgetting of a majority of `voters`, so more than that is not asked.
+pub(super) fn is_core_enough(core: &Voters, voters: &Voters, tolerated: usize) -> bool {
+    core.len() / 2 >= tolerated.min(voters.len() / 2)
+}
+
+/// Whether those that answer let `poller` go on. Some of them may be known to have gone back.
+pub(super) fn is_large_quorum(
+    membership: &Membership,
+    poller: MemberId,
+    tolerated: usize,
+    answers: impl Fn(MemberId) -> bool,
+    went_back: impl Fn(MemberId) -> bool,
+) -> bool {
+    let is_enough_of = |voters| is_enough_of(voters, poller, tolerated, &answers, &went_back);
+    let Some(Narrowing { voters, core, is_settled }) = Narrowing::of(membership.membership())
+    else {
+        return membership.get_joint_config().iter().all(is_enough_of);
+    };
+    let is_core_heard = is_settled && core.contains(&poller) && core.iter().all(|&id| answers(id));
+    let known = core.iter().filter(|&&id| went_back(id)).count();
+    is_enough_of(voters)
+        || (is_core_heard && is_core_enough(core, voters, tolerated) && known <= core.len() / 2)
+}
+
+fn is_enough_of(
+    voters: &Voters,
+    poller: MemberId,
+    tolerated: usize,
+    answers: impl Fn(MemberId) -> bool,
+    went_back: impl Fn(MemberId) -> bool,
+) -> bool {
+    // The poll matters only if the poller is one of those that rolled back.
+    let forgetful = tolerated.saturating_sub(usize::from(!voters.contains(&poller)));
+    let forgetful = forgetful.max(voters.iter().filter(|&&id| went_back(id)).count());
+    voters.iter().filter(|&&id| answers(id)).count() >= large_quorum(voters.len(), forgetful)
 }
 
 /// The membership in the best log that answered. The asker's own may be long out of date.
@@ -51,22 +89,22 @@ impl Member {
     }
 
     pub(super) fn check_large_quorum(&self, reports: &[Report]) -> Result<(), Awaited> {
-        let report_of = |id: &MemberId| reports.iter().find(|report| report.id == *id);
-        report_of(&self.id).ok_or_else(Awaited::new)?;
+        let report_of = |id| reports.iter().find(|report| report.id == id);
+        report_of(self.id).ok_or_else(Awaited::new)?;
+        let answers = |id| report_of(id).is_some();
+        let went_back = |id| report_of(id).is_some_and(|report| report.is_rolled_back);
+        let absent =
+            |voters: Voters| voters.into_iter().filter(|&id| !answers(id)).map(|id| id.node);
         let tolerated = self.node.settings.rollbacks_tolerated;
         let membership = best_membership(reports)?;
-        let is_lone = membership.voter_ids().count() == 1;
+        let voters = Voters::from_iter(membership.voter_ids());
+        if !is_large_quorum(membership, self.id, tolerated, answers, went_back) {
+            return Err(absent(voters).collect());
+        }
         // The members file is a change of members that no rollback takes out of the log.
-        let remembered = Some(BTreeSet::from_iter(self.growth().voters())).filter(|_| is_lone);
-        for voters in membership.get_joint_config().iter().chain(&remembered) {
-            // The poll matters only if this member is one of those that rolled back.
-            let forgetful = tolerated.saturating_sub(usize::from(!voters.contains(&self.id)));
-            let known = voters.iter().filter_map(report_of).filter(|it| it.is_rolled_back).count();
-            let forgetful = forgetful.max(known);
-            if voters.iter().filter_map(report_of).count() < large_quorum(voters.len(), forgetful) {
-                let absent = voters.iter().filter(|id| report_of(id).is_none());
-                return Err(absent.map(|id| id.node).collect());
-            }
+        let remembered = Voters::from_iter(self.growth().voters());
+        if voters.len() == 1 && !is_enough_of(&remembered, self.id, tolerated, answers, went_back) {
+            return Err(absent(remembered).collect());
         }
         Ok(())
     }

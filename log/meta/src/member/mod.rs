@@ -6,7 +6,8 @@
 //!   A [`lone_voter`] has more to ask.
 //! - [`gate`]: Raft's requests pass here, and are refused until then.
 //! - [`supervisor`]: decides between [`leading`] and [`following`], which may call an [`election`].
-//! - [`voters`]: the leader brings the membership in line with the nodes and disks that exist.
+//! - [`voters`]: the leader brings the membership in line with the nodes and disks that exist,
+//!   and sees to the [`sealing_out`] of the dead.
 //! - [`serve`] and [`feed`]: clients' calls and watches.
 
 mod election;
@@ -19,6 +20,7 @@ mod lone_voter;
 mod proof;
 mod report;
 mod restart;
+mod sealing_out;
 mod serve;
 mod slot;
 mod slot_messages;
@@ -38,12 +40,13 @@ use openraft::metrics::RaftServerMetrics;
 use parking_lot::Mutex;
 pub use slot::MemberSlot;
 pub use slot_messages::{AskCluster, Enquire, Found, Occupancy, ReplaceState};
-use stratum_host::{Host, Instant};
+use stratum_host::Host;
 use stratum_net::{Handler, Peers, Request};
 use stratum_types::{BootId, NodeId};
 use tokio::sync::{Notify, RwLock, Semaphore, watch};
 
 use self::gate::Gate;
+use self::sealing_out::Shortage;
 use crate::Settings;
 use crate::growth::{FORKED, Growth};
 use crate::patience::Patience;
@@ -113,8 +116,7 @@ pub struct Member {
     patience: Patience,
     /// The ballot of a leader that has asked this member to take over.
     invitation: Mutex<Option<Ballot>>,
-    /// Since when so many voters have seemed lost from here that one should be sealed out.
-    short_since: Mutex<Option<Instant>>,
+    shortage: Mutex<Shortage>,
     /// Writes hold this to read, and a hand-over to write.
     writes: RwLock<()>,
     check_leader: Notify,
@@ -140,7 +142,7 @@ impl Member {
             candidacy,
             patience,
             invitation: Mutex::default(),
-            short_since: Mutex::default(),
+            shortage: Mutex::default(),
             writes: RwLock::default(),
             check_leader: Notify::new(),
             check_roster: Notify::new(),

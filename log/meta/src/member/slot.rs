@@ -217,7 +217,7 @@ impl MemberSlot {
         }
     }
 
-    /// Runs a member, and another after each rebuilding, until one fails.
+    /// Runs a member, and another after each rebuilding or loss of the core, until one fails.
     async fn serve(
         &self,
         storage: &Storage,
@@ -235,6 +235,13 @@ impl MemberSlot {
                 biased;
                 why = member.run() => return Err(why),
                 Some(replacement) = replacements.recv() => replacement,
+                core = member.until_core_is_lost() => {
+                    drop(handlers);
+                    member.give_up(&core).await;
+                    flush().await?;
+                    admission = member.gate.admission();
+                    continue;
+                }
             };
             tracing::warn!("MetaStore: starting again from what an operator has rebuilt");
             drop(handlers);

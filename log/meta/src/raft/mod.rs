@@ -2,6 +2,7 @@
 
 mod channels;
 mod log_store;
+mod narrowing;
 mod network;
 mod runtime;
 mod state_machine;
@@ -9,6 +10,7 @@ mod state_machine;
 use std::fmt;
 use std::sync::Arc;
 
+pub use narrowing::{Narrowing, Voters};
 pub use network::{Append, AppendRefusal, Network, RequestVote, SnapshotPiece};
 use openraft::{Config, SnapshotPolicy, StepDownPolicy, alias};
 use serde::{Deserialize, Serialize};
@@ -35,6 +37,8 @@ pub type Ballot = alias::LeaderIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type Entry = alias::EntryOf<Types>;
+pub type Members = openraft::Membership<MemberId, Address>;
+/// [`Members`], and the entry that holds them.
 pub type Membership = alias::StoredMembershipOf<Types>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 
@@ -74,9 +78,9 @@ pub fn fence(ballot: Ballot) -> Ballot {
     Ballot { node_id: MemberId { disk: MemberId::NO_DISK, ..ballot.node_id }, ..ballot }
 }
 
-/// The members that have lost their votes while they are away. That leaves an even number of
-/// voters. A newcomer to such a group, until it votes, is treated alike.
-pub fn sealed_out(membership: &Membership) -> impl Iterator<Item = MemberId> {
+/// The members whose votes e51ed8b took while they are away. That left an even number of voters.
+/// A newcomer to such a group, until it votes, is treated alike.
+pub fn demoted(membership: &Membership) -> impl Iterator<Item = MemberId> {
     let is_even = matches!(&membership.get_joint_config()[..], [voters] if voters.len() % 2 == 0);
     membership.membership().non_write_voter_ids().filter(move |_| is_even)
 }

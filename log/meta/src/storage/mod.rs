@@ -52,8 +52,14 @@ impl Storage {
     }
 
     pub fn replace(&self, contents: Contents) {
+        self.rewrite(|old| *old = contents);
+    }
+
+    /// For what no [`Change`] can say. The next write replaces the file.
+    pub fn rewrite(&self, edit: impl FnOnce(&mut Contents)) {
         let mut state = self.state.lock();
-        (state.contents, state.rewrite) = (contents, true);
+        edit(&mut state.contents);
+        state.rewrite = true;
     }
 
     /// It replaces the file, so that builds that do not know of rollbacks can read it again.

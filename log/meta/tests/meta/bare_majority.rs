@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use stratum_host::sim::SimMachine;
 use stratum_log::{MetaStore, Version};
-use stratum_meta::Meta;
+use stratum_meta::{Meta, Settings};
 use stratum_types::NodeId;
 
-use crate::cluster::{Cluster, for_seeds, ids, millis, name};
+use crate::cluster::{Cluster, for_seeds, for_seeds_with, ids, millis, name};
 
 /// Founds the store on `size` nodes, writes to it, and kills a minority. Returns the dead and the
 /// rest.
@@ -149,10 +149,15 @@ fn a_member_that_lost_power_does_not_wait_for_disks_long_bad_and_they_vote_again
     }
 }
 
+/// Ten seconds for two as for one, which leaves time for a story within the wait.
+fn long_wait() -> Settings {
+    Settings { seal_out_two_after: millis(10_000), ..Settings::default() }
+}
+
 #[test]
 fn a_change_of_leader_does_not_put_off_sealing_out() {
     for size in [3, 5] {
-        for_seeds(0..10, size, async |cluster| {
+        for_seeds_with(long_wait(), 0..10, size, async |cluster| {
             let (_, left) = lose_a_minority(&cluster, size).await;
             for &successor in &left[..2] {
                 cluster.sim.sleep(millis(4000)).await;
@@ -171,7 +176,7 @@ fn a_change_of_leader_does_not_put_off_sealing_out() {
 
 #[test]
 fn the_first_majority_to_meet_after_a_long_partition_seals_nobody_out_at_once() {
-    for_seeds(0..10, 5, async |cluster| {
+    for_seeds_with(long_wait(), 0..10, 5, async |cluster| {
         cluster.found(5).await;
         (1..=5).for_each(|node| cluster.sim.isolate(&name(node)));
         cluster.sim.sleep(millis(15_000)).await;

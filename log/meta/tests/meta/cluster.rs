@@ -34,9 +34,18 @@ pub fn identity(host: &Host, node: u32, address: String) -> Identity {
 
 /// Tells one story for each seed, on a new cluster of `size` empty nodes.
 pub fn for_seeds(seeds: Range<u64>, size: u32, story: impl AsyncFn(Cluster)) {
+    for_seeds_with(Settings::default(), seeds, size, story);
+}
+
+pub fn for_seeds_with(
+    settings: Settings,
+    seeds: Range<u64>,
+    size: u32,
+    story: impl AsyncFn(Cluster),
+) {
     for seed in seeds {
         let sim = Sim::new(seed);
-        let settings = Settings { entries_per_snapshot: 32, ..Settings::default() };
+        let settings = Settings { entries_per_snapshot: 32, ..settings.clone() };
         sim.run(async { story(Cluster::start(&sim, size, settings).await).await });
     }
 }

@@ -12,5 +12,6 @@ mod random_faults;
 mod registers;
 mod relays;
 mod restarts;
+mod sealing_out;
 mod sockets;
 mod strangers;

@@ -10,8 +10,8 @@
 //!
 //! The best log seen becomes the member's *floor*: it supports no candidate behind it.
 //!
-//! Two things let it go on with fewer answers. The leader may have [sealed out](membership) a dead
-//! voter. Or the member has a [proof] that its disk is as it left it, which a majority confirms.
+//! Two things let it go on with fewer answers. The leader may have [sealed out](membership) the
+//! dead. Or the member has a [proof] that its disk is as it left it, which a majority confirms.
 
 mod membership;
 mod poll;
@@ -113,6 +113,14 @@ pub enum Weakening {
     SealedOutCounts,
     /// A round needs only three answers as soon as the change to four voters has begun.
     JointCountsAsFour,
+    /// Four voters become five in one entry, as plain Raft allows and as e51ed8b did.
+    GrowsAtOnce,
+    /// The core is enough for a round as soon as narrowing has begun.
+    NarrowingCountsAsNarrow,
+    /// Narrowing ends in one entry.
+    WidensAtOnce,
+    /// The core is given up though it may only be silent.
+    SilentCoreGivenUp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -125,10 +133,13 @@ pub enum Step {
     Move { member: usize },
     MoveBack { member: usize },
     ChangeVoters { leader: usize },
+    Settle { leader: usize },
+    GiveUpCore { member: usize },
     RollBack { member: usize, entry: Entry },
     Wipe { member: usize },
     Answer { member: usize, poller: usize },
     AllAnswer { last: usize, poller: usize },
+    CoreAnswers { poller: usize },
 }
 
 pub struct MetaStore {
@@ -177,6 +188,8 @@ impl Model for MetaStore {
             steps.extend([Step::Move { member }, Step::MoveBack { member }]);
             steps
                 .extend([Step::RestartWithProof { member }, Step::ChangeVoters { leader: member }]);
+            steps.extend([Step::Settle { leader: member }, Step::GiveUpCore { member }]);
+            steps.push(Step::CoreAnswers { poller: member });
             steps.push(Step::RollBack { member, entry: 0 });
             for ballot in state::owned_ballots(self.bounds.ballots) {
                 steps.push(Step::Campaign { member, ballot });
@@ -198,10 +211,13 @@ impl Model for MetaStore {
             Step::Move { member } => self.move_away(&mut next, member),
             Step::MoveBack { member } => self.move_back(&mut next, member),
             Step::ChangeVoters { leader } => self.change_voters(&mut next, leader),
+            Step::Settle { leader } => self.settle(&mut next, leader),
+            Step::GiveUpCore { member } => self.give_up_core(&mut next, member),
             Step::RollBack { member, entry } => self.roll_back(&mut next, member, entry),
             Step::Wipe { member } => self.wipe(&mut next, member),
             Step::Answer { member, poller } => self.answer(&mut next, member, poller),
             Step::AllAnswer { last, poller } => self.all_answer(&mut next, last, poller),
+            Step::CoreAnswers { poller } => self.core_answers(&mut next, poller),
         }?;
         next.members.iter_mut().for_each(|member| member.has_forgotten &= !member.is_caught_up());
         Some(next)

@@ -59,8 +59,10 @@ pub struct Member {
     pub counted_by: Set,
     /// The polls whose present round it has answered.
     pub answered: Set,
-    /// The one member that leaders may seal out.
+    /// Leaders may seal it out.
     pub is_dispensable: bool,
+    /// Its own ballots need no majority of the core.
+    pub has_given_up_core: bool,
     /// The ballot and the log that it left on its first machine.
     pub left_behind: Option<(Ballot, Log)>,
     /// Its token for the member that moved is no longer the one on the disk left behind.
@@ -118,7 +120,8 @@ impl State {
         assert!(usize::from(ballots) < BALLOTS / 2, "the model holds no more than 3 ballots");
         let mut state =
             Self { restarts, rollbacks, wipes, proofs, may_move: moves, ..Self::default() };
-        state.members[0].is_dispensable = voters.is_some();
+        let dispensable = voters.map_or(0, |voters| voters.dispensable(bounds.tolerated));
+        state.members[..dispensable].iter_mut().for_each(|member| member.is_dispensable = true);
         state.history.voters[0] = voters.unwrap_or_default();
         state
     }

@@ -48,6 +48,14 @@ cases! { MetaStore:
     }
     taking_back = Bounds { voters: Some(Voters::Four), whole_fences: true, ..BASE } => {
         sealed_out_counts: SealedOutCounts breaks ONE_LEADER | COMMITS_SURVIVE,
+        grows_at_once: GrowsAtOnce breaks ONE_LEADER | COMMITS_SURVIVE,
+    }
+    narrowing = Bounds { voters: Some(Voters::Wide), whole_fences: true, ..BASE } => {
+        narrowing_counts_as_narrow: NarrowingCountsAsNarrow breaks ONE_LEADER | COMMITS_SURVIVE,
+    }
+    widening = Bounds { voters: Some(Voters::Narrow), whole_fences: true, ..BASE } => {
+        widens_at_once: WidensAtOnce breaks ONE_LEADER | COMMITS_SURVIVE,
+        silent_core_given_up: SilentCoreGivenUp breaks ONE_LEADER | COMMITS_SURVIVE,
     }
     two_rollbacks_in_turn = Bounds { rollbacks: 2, ..BASE } => {}
     rollbacks_with_no_reboot = Bounds { rollbacks: 2, no_reboots: true, ..BASE } => {

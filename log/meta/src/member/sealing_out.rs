@@ -1,0 +1,133 @@
+//! When so many members have long been silent that a restart of another would have to wait for
+//! them, the leader seals them out by [narrowing](Narrowing) the quorums. It widens them again as
+//! soon as one answers. A node with a bad disk counts as silent.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use openraft::EntryPayload;
+use stratum_host::Instant;
+
+use super::large_quorum::{ROUND_TIME_MAX, is_core_enough, large_quorum};
+use super::{Enquire, Member, Occupancy, Standing};
+use crate::raft::{MemberId, Members, Membership, Narrowing, Voters};
+use crate::reach::Reach;
+use crate::registers::Registers;
+
+/// For so long after members were taken back, nobody is sealed out early. So members that come and
+/// go, as on a busy machine, do not keep changing the quorums.
+const CALM: Duration = Duration::from_secs(60);
+/// How often a member that has no leader asks whether the core still has its disks.
+const CORE_CHECK: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Shortage {
+    /// Since when so many voters have seemed lost from here that they should be sealed out.
+    pub since: Option<Instant>,
+    last_narrow: Option<Instant>,
+}
+
+impl Member {
+    /// Every member times the wait for sealing out, so that a new leader does not begin it anew.
+    /// Time in which this member saw no majority does not count: it may be the one that was cut off.
+    pub(super) fn time_shortage(&self) {
+        let (membership, now) = (self.server().membership_config, self.host().now());
+        let is_short = self.core_for(&membership, |id| !self.is_lost(id.node)).is_some();
+        let mut shortage = self.shortage.lock();
+        shortage.since = is_short.then(|| shortage.since.unwrap_or(now));
+        if Narrowing::of(membership.membership()).is_some() {
+            shortage.last_narrow = Some(now);
+        }
+    }
+
+    /// The voters that answer, if they are too few for a restart, and would be enough as a core.
+    pub(super) fn core_for(
+        &self,
+        membership: &Membership,
+        answers: impl Fn(&MemberId) -> bool,
+    ) -> Option<Voters> {
+        let [voters] = &membership.get_joint_config()[..] else { return None };
+        let core: Voters = voters.iter().copied().filter(answers).collect();
+        let tolerated = self.node.settings.rollbacks_tolerated;
+        let is_short =
+            (voters.len() / 2 + 1..large_quorum(voters.len(), tolerated)).contains(&core.len());
+        (is_short && is_core_enough(&core, voters, tolerated)).then_some(core)
+    }
+
+    /// Sealing out one member takes every quorum that it would have completed, so that waits long.
+    /// Sealing out two takes only those that need both.
+    pub(super) fn wait_to_seal_out(&self, membership: &Membership) -> Duration {
+        let (settings, now) = (&self.node.settings, self.host().now());
+        let down = membership.voter_ids().filter(|id| self.peers().health(id.node).is_down());
+        let is_calm = self.shortage.lock().last_narrow.is_none_or(|last| now - last >= CALM);
+        match down.count() >= 2 && is_calm {
+            true => settings.seal_out_two_after.min(settings.seal_out_after),
+            false => settings.seal_out_after,
+        }
+    }
+
+    /// Returns the core once so many of its nodes answer from other disks that it can never have a
+    /// majority again. No leader can then be elected to widen the quorums.
+    pub(super) async fn until_core_is_lost(&self) -> Voters {
+        let mut standing = self.node.standing.subscribe();
+        loop {
+            let is_stuck =
+                |it: &Standing| matches!(it, Standing::Leaderless | Standing::Polling { .. });
+            let _ = standing.wait_for(is_stuck).await;
+            let membership = self.server().membership_config;
+            if let Some(Narrowing { core, .. }) = Narrowing::of(membership.membership()) {
+                let replaced = join_all(core.iter().map(|&id| self.is_replaced(id))).await;
+                if replaced.into_iter().filter(|is_replaced| !is_replaced).count() <= core.len() / 2
+                {
+                    return core.clone();
+                }
+            }
+            self.host().sleep(CORE_CHECK).await;
+        }
+    }
+
+    async fn is_replaced(&self, member: MemberId) -> bool {
+        let ours = self.storage.read(|contents| contents.founding);
+        match self.peers().call_unless_down(member.node, Enquire, ROUND_TIME_MAX).await {
+            Ok(Occupancy::Empty(_)) => true,
+            Ok(Occupancy::Taken(founding, id)) => founding == ours && id != member,
+            Err(_) => false,
+        }
+    }
+
+    /// Stops Raft, and takes `core` out of the memberships on this disk, for a new Raft to start on.
+    ///
+    /// Members need not agree on this. Every quorum is a majority of the same voters either way, and
+    /// the narrow ones served only a poll of the whole core, which can never be answered again.
+    pub(super) async fn give_up(&self, core: &Voters) {
+        tracing::warn!(
+            "MetaStore: {core:?} have lost disks, so any majority of the members will do"
+        );
+        self.host().mark("meta.core_given_up");
+        let _ = self.raft.shutdown().await;
+        let widen = |members: &Members| match Narrowing::of(members) {
+            Some(it) if it.core == core => with_configs(members, vec![it.voters.clone()]),
+            _ => members.clone(),
+        };
+        self.storage.rewrite(|contents| {
+            for entry in contents.entries.values_mut() {
+                if let EntryPayload::Membership(members) = &mut entry.payload {
+                    *members = widen(members);
+                }
+            }
+            if let Some(snapshot) = &mut contents.snapshot {
+                let last = &mut snapshot.meta.last_membership;
+                *last = Membership::new(*last.log_id(), widen(last.membership()));
+            }
+        });
+        // The new Raft applies its log from the start.
+        self.node.feed.replace(Registers::default());
+    }
+}
+
+/// The same nodes, which must include these voters.
+pub(super) fn with_configs(members: &Members, configs: Vec<Voters>) -> Members {
+    let nodes = members.nodes().map(|(&id, address)| (id, address.clone()));
+    Members::new(configs, BTreeMap::from_iter(nodes)).expect("voters are nodes")
+}

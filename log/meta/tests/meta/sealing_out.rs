@@ -1,0 +1,205 @@
+//! What sealing out may cost, and what it may not.
+
+use std::cell::Cell;
+
+use stratum_log::{MetaStore, Swap, Version};
+use stratum_meta::Settings;
+
+use crate::cluster::{Cluster, for_seeds, for_seeds_with, ids, millis};
+
+/// Pauses `away` until they are sealed out, and writes without them.
+async fn seal_out(cluster: &Cluster, away: &[u32], writer: u32) {
+    away.iter().for_each(|&node| cluster.machine(node).pause());
+    cluster.sim.sleep(millis(15_000)).await;
+    assert_eq!(cluster.sim.marked("meta.sealing_out"), 1);
+    // In half of the runs, a snapshot then holds the membership.
+    for _ in 0..*cluster.sim.pick(&[1, 50]) {
+        cluster.put(writer, "k", "acknowledged").await.unwrap();
+    }
+}
+
+async fn check_that_it_serves(cluster: &Cluster, nodes: &[u32]) {
+    cluster.sim.sleep(millis(5_000)).await;
+    cluster.put(nodes[0], "j", "v").await.unwrap();
+    cluster.until_caught_up(nodes.to_vec()).await;
+    assert_eq!(cluster.read(nodes[0], "k").await.unwrap().value, "acknowledged");
+}
+
+#[test]
+fn either_of_two_that_were_sealed_out_can_stand_in_for_a_third() {
+    for_seeds(0..20, 5, async |cluster| {
+        cluster.found(5).await;
+        let [a, b, dying, back, away] = cluster.others(&[]);
+        seal_out(&cluster, &[back, away], a).await;
+        cluster.machine(dying).lose_power();
+        cluster.machine(back).resume();
+        check_that_it_serves(&cluster, &[a, b, back]).await;
+
+        // These three are the core in turn.
+        cluster.sim.sleep(millis(10_000)).await;
+        cluster.machine(back).lose_power();
+        cluster.boot(back).await;
+        check_that_it_serves(&cluster, &[a, b, back]).await;
+    });
+}
+
+#[test]
+fn any_two_disks_may_be_lost_while_two_members_are_sealed_out() {
+    let cores_lost = Cell::new(0);
+    for_seeds(0..40, 5, async |cluster| {
+        cluster.found(5).await;
+        let [writer, _, _, d, e] = cluster.others(&[]);
+        seal_out(&cluster, &[d, e], writer).await;
+        let [first, second, ..]: [u32; 5] = cluster.others(&[]);
+        [first, second].iter().for_each(|&node| cluster.machine(node).wipe());
+        for node in [d, e].into_iter().filter(|node| ![first, second].contains(node)) {
+            cluster.machine(node).resume();
+        }
+        for node in [first, second] {
+            cluster.boot(node).await;
+        }
+        check_that_it_serves(&cluster, &[1, 2, 3, 4, 5]).await;
+        cores_lost.update(|it| it + cluster.sim.marked("meta.core_given_up"));
+
+        (1..=5).for_each(|node| cluster.machine(node).lose_power());
+        for node in 1..=5 {
+            cluster.boot(node).await;
+        }
+        check_that_it_serves(&cluster, &[1, 2, 3, 4, 5]).await;
+    });
+    assert!(cores_lost.get() > 0);
+}
+
+#[test]
+fn one_disk_of_three_may_be_lost_while_another_member_is_sealed_out() {
+    for_seeds(0..20, 3, async |cluster| {
+        cluster.found(3).await;
+        let [kept, lost, away] = cluster.others(&[4, 5]);
+        seal_out(&cluster, &[away], kept).await;
+        cluster.machine(lost).wipe();
+        cluster.machine(away).resume();
+        cluster.boot(lost).await;
+        check_that_it_serves(&cluster, &[1, 2, 3]).await;
+    });
+}
+
+#[test]
+fn a_reboot_four_seconds_after_two_deaths_waits_for_nobody() {
+    for_seeds(0..20, 5, async |cluster| {
+        cluster.found(5).await;
+        let [a, b, rebooted, d, e] = cluster.others(&[]);
+        cluster.put(a, "k", "acknowledged").await.unwrap();
+        [d, e].iter().for_each(|&node| cluster.machine(node).lose_power());
+        cluster.sim.sleep(millis(4_000)).await;
+        cluster.machine(rebooted).lose_power();
+        cluster.boot(rebooted).await;
+        check_that_it_serves(&cluster, &[a, b, rebooted]).await;
+    });
+}
+
+#[test]
+fn members_that_come_and_go_are_sealed_out_early_only_once() {
+    for_seeds(0..10, 5, async |cluster| {
+        cluster.found(5).await;
+        for _ in 0..10 {
+            let [d, e, ..]: [u32; 5] = cluster.others(&[]);
+            [d, e].iter().for_each(|&node| cluster.machine(node).pause());
+            cluster.sim.sleep(millis(4_000)).await;
+            [d, e].iter().for_each(|&node| cluster.machine(node).resume());
+            cluster.sim.sleep(millis(1_000)).await;
+        }
+        assert_eq!(cluster.sim.marked("meta.sealing_out"), 1);
+    });
+}
+
+#[test]
+fn disks_that_stall_for_seconds_are_not_sealed_out_early() {
+    for_seeds(0..10, 5, async |cluster| {
+        cluster.found(5).await;
+        let [d, e, ..]: [u32; 5] = cluster.others(&[]);
+        [d, e].iter().for_each(|&node| cluster.machine(node).set_disk_hung(true));
+        cluster.sim.sleep(millis(10_000)).await;
+        assert_eq!(cluster.sim.marked("meta.sealing_out"), 0);
+    });
+}
+
+/// The leader takes the two back, and loses the rest of the core at any moment of that. Whatever it
+/// then commits with those two, it may forget.
+#[test]
+fn a_core_that_never_heard_of_its_end_does_not_forget_a_write() {
+    let written = Cell::new(0);
+    for_seeds(0..100, 5, async |cluster| {
+        let (sim, leader) = (&cluster.sim, cluster.found(5).await);
+        let [b, c, d, e] = cluster.others(&[leader]);
+        seal_out(&cluster, &[d, e], leader).await;
+        let old_disk = cluster.machine(leader).copy_disk();
+        [d, e].iter().for_each(|&node| cluster.machine(node).resume());
+        sim.sleep(sim.between(millis(0)..millis(20))).await;
+        for node in [leader, d, e] {
+            [b, c].iter().for_each(|&other| cluster.cut_both_ways(node, other));
+        }
+        let swap = cluster.on(leader, async |meta| meta.swap("j", Version::ZERO, "v".into()).await);
+        let is_written = matches!(swap.await, Ok(Swap::Done(_)));
+        written.update(|it| it + u32::from(is_written));
+
+        [leader, d, e].iter().for_each(|&node| cluster.machine(node).lose_power());
+        cluster.machine(leader).restore_disk(&old_disk);
+        sim.heal_all();
+        cluster.boot(leader).await;
+        sim.sleep(millis(5_000)).await;
+        let is_missing = cluster.read(b, "j").await.is_ok_and(|it| it.version == Version::ZERO);
+        assert!(!(is_written && is_missing), "an acknowledged write is lost");
+    });
+    assert!((1..100).contains(&written.get()), "the cut comes both before the end and after");
+}
+
+/// A core of three is no witness to two rollbacks, unless each of them is needed for every write.
+#[test]
+fn with_two_rollbacks_tolerated_one_is_sealed_out_and_any_four_serve() {
+    let settings = Settings { rollbacks_tolerated: 2, ..Settings::default() };
+    for_seeds_with(settings, 0..10, 5, async |cluster| {
+        cluster.found(5).await;
+        let [a, b, c, d, away] = cluster.others(&[]);
+        seal_out(&cluster, &[away], a).await;
+        for node in [a, b] {
+            cluster.machine(node).lose_power();
+            cluster.boot(node).await;
+        }
+        check_that_it_serves(&cluster, &[a, b, c, d]).await;
+        cluster.machine(d).lose_power();
+        check_that_it_serves(&cluster, &[a, b, c]).await;
+        cluster.machine(a).lose_power();
+        cluster.machine(away).resume();
+        cluster.boot(a).await;
+        cluster.boot(d).await;
+        check_that_it_serves(&cluster, &[a, b, c, d, away]).await;
+    });
+}
+
+/// Four voters and a learner is how e51ed8b sealed a member out.
+#[test]
+fn a_member_whose_vote_an_older_build_took_gets_it_back() {
+    for_seeds(0..10, 5, async |cluster| {
+        cluster.found(4).await;
+        cluster.put(1, "k", "acknowledged").await.unwrap();
+        let added = cluster.sim.marked("meta.learners_added");
+        cluster.machine(5).set_disk_latency(millis(500)..millis(501));
+        let growing = cluster.on(1, async |meta| meta.set_members(ids(1..=5)).await);
+        let dying = async {
+            cluster.until("it learns", || cluster.sim.marked("meta.learners_added") > added).await;
+            cluster.machine(5).lose_power();
+        };
+        let _ = tokio::join!(biased; growing, dying);
+        for node in 1..=4 {
+            cluster.machine(node).lose_power();
+        }
+        for node in 1..=3 {
+            cluster.boot(node).await;
+        }
+        check_that_it_serves(&cluster, &[1, 2, 3]).await;
+        assert_eq!(cluster.status(1).members, ids(1..=5));
+        cluster.machine(5).set_disk_latency(millis(1)..millis(2));
+        cluster.boot(5).await;
+        cluster.until("it votes", || cluster.status(5).voting).await;
+    });
+}

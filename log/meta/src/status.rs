@@ -40,7 +40,10 @@ pub fn awaiting(
         Standing::Outside => "a member that has a leader, or the founding of the cluster".into(),
         Standing::Polling { awaited } if awaited.is_empty() => "the other members' answers".into(),
         Standing::Polling { awaited } => {
-            format!("more of {}: this node restarted, and its disk may be an older copy", list(awaited))
+            format!(
+                "more of {}: this node restarted, and its disk may be an older copy",
+                list(awaited)
+            )
         }
         Standing::MajorityWentBack { nodes } => format!(
             "`stratum recover`: the disks of {} are older copies, and what only they held is lost",

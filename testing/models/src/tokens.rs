@@ -135,7 +135,9 @@ impl Member {
 impl State {
     fn all(&self, matches: impl Fn(&Member) -> bool) -> Set {
         let mut set = Set::default();
-        (0..SERVERS).filter(|&it| matches(&self.members[it])).for_each(|it| _ = set.insert(it as u8));
+        (0..SERVERS)
+            .filter(|&it| matches(&self.members[it]))
+            .for_each(|it| _ = set.insert(it as u8));
         set
     }
 
@@ -159,7 +161,8 @@ impl State {
 
     fn is_large_quorum(&self, membership: u8, poller: usize, members: Set) -> bool {
         let is_settled = self.form(membership) == Form::Settled;
-        members.count() > MAJORITY || (is_settled && self.is_whole_core(membership, poller, members))
+        members.count() > MAJORITY
+            || (is_settled && self.is_whole_core(membership, poller, members))
     }
 
     fn takes_part(&self, member: usize) -> bool {
@@ -196,7 +199,9 @@ impl Tokens {
         require(state.is_newest_committed && known == state.newest && state.takes_part(leader))?;
         let core = match (state.form(known), to) {
             (Form::Wide, Form::Unsettled) => core,
-            (Form::Unsettled, Form::Settled) | (Form::Settled, Form::Unsettled) => state.core(known),
+            (Form::Unsettled, Form::Settled) | (Form::Settled, Form::Unsettled) => {
+                state.core(known)
+            }
             (Form::Unsettled, Form::Wide) => Set::default(),
             _ => return None,
         };
@@ -266,7 +271,8 @@ impl Tokens {
     fn could_admit(&self, state: &State, mut missed: RangeInclusive<u8>, unsure: Set) -> bool {
         missed.any(|membership| {
             state.is_large_quorum(membership, MOVER, unsure)
-                || (state.is_whole_core(membership, MOVER, unsure) && !self.has(OnlySettledCoresCount))
+                || (state.is_whole_core(membership, MOVER, unsure)
+                    && !self.has(OnlySettledCoresCount))
         })
     }
 
@@ -284,7 +290,8 @@ impl Tokens {
         let keeps = (agree || self.has(TokenAlwaysKept))
             && (!has_missed || !self.could_admit(state, to..=best, unsure));
         let back = &mut state.members[member];
-        (back.known, back.old_token_until) = (best, (!keeps).then(|| old_token_until.unwrap_or(known)));
+        (back.known, back.old_token_until) =
+            (best, (!keeps).then(|| old_token_until.unwrap_or(known)));
         back.reported.take_if(|_| !back.is_checked && !self.has(FenceUnchecked));
         state.has_kept_a_token |= keeps;
         Some(())
@@ -300,7 +307,8 @@ impl Tokens {
     fn check_token(&self, state: &mut State, member: usize) -> Option<()> {
         state.members[member].reported?;
         (state.members[member].is_checked, state.mover) = (true, Stage::Checks);
-        let best = state.members.iter().filter(|it| it.is_checked).filter_map(|it| it.reported).max()?;
+        let best =
+            state.members.iter().filter(|it| it.is_checked).filter_map(|it| it.reported).max()?;
         if state.is_large_quorum(best, MOVER, state.all(|it| it.is_checked)) {
             (state.members[MOVER].known, state.mover) = (best, Stage::TakesPart);
             state.members.iter_mut().for_each(|it| (it.reported, it.is_checked) = (None, false));

@@ -19,7 +19,7 @@ use stratum_types::NodeId;
 
 use super::election::PROBE_TIME_MAX;
 use super::gate::Admission;
-use super::large_quorum::{ROUND_TIME_MAX, could_admit};
+use super::large_quorum::{ROUND_TIME_MAX, is_large_quorum};
 use super::report::{Probe, Report};
 use super::supervisor::IDLE_CHECK;
 use super::{Member, majority};
@@ -84,7 +84,14 @@ impl Member {
         is_unsure: impl Fn(MemberId) -> bool,
     ) -> bool {
         let tolerated = self.node.settings.rollbacks_tolerated;
-        missed.iter().any(|it| could_admit(it, member, tolerated, |id| id == member || is_unsure(id)))
+        let answers = |id| id == member || is_unsure(id);
+        // A core may have been settled on by an entry that was never committed.
+        let is_core =
+            |it: Narrowing| it.core.contains(&member) && it.core.iter().copied().all(answers);
+        missed.iter().any(|it| {
+            is_large_quorum(it, member, tolerated, answers, |_| false)
+                || Narrowing::of(it.membership()).is_some_and(is_core)
+        })
     }
 
     /// Those that may have held while this member was away, unless its own is still the best.
@@ -161,7 +168,10 @@ impl Member {
         Some(())
     }
 
-    pub(super) async fn align_token(&self, AlignToken { node, from, to }: AlignToken) -> Option<()> {
+    pub(super) async fn align_token(
+        &self,
+        AlignToken { node, from, to }: AlignToken,
+    ) -> Option<()> {
         self.storage.read(|contents| contents.issued.of(node) == from).then_some(())?;
         self.storage.change(Change::Issue(node, to));
         self.storage.flush().await.ok()

@@ -215,7 +215,8 @@ impl Member {
 
     fn check_answers(&self, reports: &[Report]) -> Result<(), Standing> {
         self.check_large_quorum(reports)?;
-        forgetful_majority(reports).map_or(Ok(()), |nodes| Err(Standing::MajorityWentBack { nodes }))
+        forgetful_majority(reports)
+            .map_or(Ok(()), |nodes| Err(Standing::MajorityWentBack { nodes }))
     }
 
     /// Stops saying that it went back, but only once a majority has rejoined. If all went back,

@@ -41,7 +41,8 @@ impl SurvivingState {
             }
         }
         let Contents { founding, is_rolled_back, .. } = contents;
-        let surviving_state = Self { founding, last_log: last_log?, voters, registers, is_rolled_back };
+        let surviving_state =
+            Self { founding, last_log: last_log?, voters, registers, is_rolled_back };
         surviving_state.registers.is_open.then_some(surviving_state)
     }
 

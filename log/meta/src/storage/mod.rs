@@ -64,8 +64,14 @@ impl Storage {
     }
 
     pub fn replace(&self, contents: Contents) {
+        self.rewrite(|old| *old = contents);
+    }
+
+    /// For what no [`Change`] can say. The next write replaces the file.
+    pub fn rewrite(&self, edit: impl FnOnce(&mut Contents)) {
         let mut state = self.state.lock();
-        (state.contents, state.rewrite) = (contents, true);
+        edit(&mut state.contents);
+        state.rewrite = true;
         state.past_memberships.clear();
     }
 

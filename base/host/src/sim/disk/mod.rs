@@ -234,7 +234,11 @@ impl File for OpenFile {
             let inode = drive.files.inode(self.id);
             if drive.sync_failing {
                 inode.save_some(random);
-                return Err(if drive.full { ErrorKind::StorageFull.into() } else { device_error() });
+                return Err(if drive.full {
+                    ErrorKind::StorageFull.into()
+                } else {
+                    device_error()
+                });
             }
             inode.save_all();
             Ok(())

@@ -30,6 +30,9 @@ pub struct Bounds {
     /// Let each change reach all at once, which leaves room for more of them.
     #[arg(long)]
     pub whole_changes: bool,
+    /// Begin with a settled core that has the mover in it.
+    #[arg(long)]
+    pub begins_narrow: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -59,7 +62,7 @@ pub enum Step {
     MoveBack { confirmers: Set },
     RollBack { member: usize, to: u8, answers: Set },
     AnswerFence { member: usize },
-    CheckToken { member: usize },
+    CheckTokens,
     Align { member: usize },
 }
 
@@ -83,7 +86,7 @@ pub struct State {
     left_behind: Option<u8>,
     /// That disk has one more, which was never committed.
     has_lost_membership: bool,
-    mover: Stage,
+    is_mover_polling: bool,
     has_kept_a_token: bool,
     /// Once it is back and confirmed, this is all that is left of the state.
     confirmed: Option<Confirmed>,
@@ -109,16 +112,6 @@ struct Member {
     old_token_until: Option<u8>,
     /// The membership in its answer to the mover's fence.
     reported: Option<u8>,
-    is_checked: bool,
-}
-
-/// The survey shows nothing of the tokens, so it is left out.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-enum Stage {
-    #[default]
-    TakesPart,
-    Fences,
-    Checks,
 }
 
 impl Member {
@@ -165,8 +158,21 @@ impl State {
             || (is_settled && self.is_whole_core(membership, poller, members))
     }
 
+    /// Forgets what can no longer matter, so that states which differ only in that count as one.
+    fn merge_with_its_like(&mut self) {
+        let best = self.members.iter().filter_map(|member| member.reported).max();
+        for (index, member) in self.members.iter_mut().enumerate() {
+            if self.rollbacks == 0 || index == MOVER {
+                member.old_token_until = member.old_token_until.and(Some(0));
+            }
+            if self.rollbacks == 0 {
+                member.reported = member.reported.and(best);
+            }
+        }
+    }
+
     fn takes_part(&self, member: usize) -> bool {
-        member != MOVER || self.mover == Stage::TakesPart
+        member != MOVER || !self.is_mover_polling
     }
 
     fn best_among(&self, members: Set) -> u8 {
@@ -246,7 +252,7 @@ impl Tokens {
         require(state.left_behind.is_none())?;
         state.left_behind = Some(std::mem::take(&mut state.members[MOVER].known));
         state.members[MOVER].answer_fence();
-        (state.members[MOVER].is_checked, state.mover) = (true, Stage::Fences);
+        state.is_mover_polling = true;
         Some(())
     }
 
@@ -259,7 +265,7 @@ impl Tokens {
         let has_missed = (best > own || state.has_lost_membership) && !self.has(ProofIgnoresMissed);
         require(!has_missed || !self.could_admit(state, first..=best, unsure))?;
         let confirmed = Some(Confirmed {
-            was_admitted_elsewhere: state.mover == Stage::TakesPart,
+            was_admitted_elsewhere: !state.is_mover_polling,
             has_missed_a_change: best > own,
             has_kept_a_token: state.has_kept_a_token,
         });
@@ -292,27 +298,24 @@ impl Tokens {
         let back = &mut state.members[member];
         (back.known, back.old_token_until) =
             (best, (!keeps).then(|| old_token_until.unwrap_or(known)));
-        back.reported.take_if(|_| !back.is_checked && !self.has(FenceUnchecked));
+        back.reported.take_if(|_| !self.has(FenceUnchecked));
         state.has_kept_a_token |= keeps;
         Some(())
     }
 
+    /// The survey shows nothing of the tokens, so it is left out.
     fn answer_fence(&self, state: &mut State, member: usize) -> Option<()> {
-        require(state.mover == Stage::Fences)?;
+        require(state.is_mover_polling && state.members[member].reported.is_none())?;
         state.members[member].answer_fence();
         Some(())
     }
 
-    /// Only the answers that pass the check count towards the large quorum.
-    fn check_token(&self, state: &mut State, member: usize) -> Option<()> {
-        state.members[member].reported?;
-        (state.members[member].is_checked, state.mover) = (true, Stage::Checks);
-        let best =
-            state.members.iter().filter(|it| it.is_checked).filter_map(|it| it.reported).max()?;
-        if state.is_large_quorum(best, MOVER, state.all(|it| it.is_checked)) {
-            (state.members[MOVER].known, state.mover) = (best, Stage::TakesPart);
-            state.members.iter_mut().for_each(|it| (it.reported, it.is_checked) = (None, false));
-        }
+    /// Only the answers of those that have not rolled back since count towards the large quorum.
+    fn check_tokens(&self, state: &mut State) -> Option<()> {
+        let best = state.members.iter().filter_map(|member| member.reported).max()?;
+        require(state.is_large_quorum(best, MOVER, state.all(|it| it.reported.is_some())))?;
+        (state.members[MOVER].known, state.is_mover_polling) = (best, false);
+        state.members.iter_mut().for_each(|member| member.reported = None);
         Some(())
     }
 }
@@ -324,14 +327,19 @@ impl Model for Tokens {
     fn init_states(&self) -> Vec<State> {
         let Bounds { changes, rollbacks, .. } = self.bounds;
         assert!(usize::from(changes) < MEMBERSHIPS_MAX, "the model holds no more than 7 changes");
-        vec![State { changes, rollbacks, is_newest_committed: true, ..State::default() }]
+        let mut state = State { changes, rollbacks, is_newest_committed: true, ..State::default() };
+        if self.bounds.begins_narrow {
+            state.forms[0] = Form::Settled;
+            state.members[..MAJORITY].iter_mut().for_each(|member| _ = member.cores.insert(0));
+        }
+        vec![state]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         if state.confirmed.is_some() {
             return;
         }
-        steps.extend([Step::Truncate, Step::Move]);
+        steps.extend([Step::Truncate, Step::Move, Step::CheckTokens]);
         steps.extend(Set::subsets(SERVERS).map(|confirmers| Step::MoveBack { confirmers }));
         for member in 0..SERVERS {
             let change = |to, core| Step::Change { leader: member, to, core };
@@ -341,8 +349,7 @@ impl Model for Tokens {
             steps.push(Step::Append { member });
         }
         for member in MOVER + 1..SERVERS {
-            steps.extend([Step::AnswerFence { member }, Step::CheckToken { member }]);
-            steps.push(Step::Align { member });
+            steps.extend([Step::AnswerFence { member }, Step::Align { member }]);
             for to in (0..=state.newest).filter(|_| state.rollbacks > 0) {
                 let roll_back = |answers| Step::RollBack { member, to, answers };
                 steps.extend(Set::subsets(SERVERS).map(roll_back));
@@ -361,12 +368,13 @@ impl Model for Tokens {
             Step::MoveBack { confirmers } => self.move_back(state, confirmers),
             Step::RollBack { member, to, answers } => self.roll_back(state, member, to, answers),
             Step::AnswerFence { member } => self.answer_fence(state, member),
-            Step::CheckToken { member } => self.check_token(state, member),
+            Step::CheckTokens => self.check_tokens(state),
             Step::Align { member } => {
                 state.members[member].old_token_until = None;
                 require(self.has(AlignsBlindly))
             }
         }?;
+        next.merge_with_its_like();
         Some(next)
     }
 

@@ -73,6 +73,20 @@ fn a_member_has_a_proof_as_soon_as_it_is_healthy() {
 }
 
 #[test]
+fn a_new_member_has_a_proof_as_soon_as_it_is_healthy() {
+    for_seeds(0..20, 5, async |cluster| {
+        let [killed, a, b, ..] = found(&cluster).await;
+        cluster.machine(killed).wipe();
+        cluster.machine(killed).set_disk_latency(millis(20)..millis(21));
+        cluster.boot(killed).await;
+        cluster.until("it votes", || cluster.status(killed).voting).await;
+        cluster.until_caught_up(1..=5).await;
+        cluster.machine(killed).kill();
+        check_three_serve(&cluster, killed, [a, b]).await;
+    });
+}
+
+#[test]
 fn a_proof_outlasts_a_kill_at_any_moment_of_a_restart() {
     for_seeds(0..40, 5, async |cluster| {
         let [killed, a, b, ..] = found(&cluster).await;

@@ -149,7 +149,9 @@ impl MetaStore {
         let forgetful = self.bounds.tolerated - u8::from(state.members[poller].is_dispensable);
         let five_agree = of_five >= self.quorum(poll);
         let four_agree = of_rest >= SERVERS - MAJORITY + usize::from(forgetful);
-        let core_agrees = of_rest == state.core_size() && !state.members[poller].is_dispensable;
+        let core_agrees = of_rest == state.core_size()
+            && !state.members[poller].is_dispensable
+            && (usize::from(poll.rolled_back) <= of_rest / 2 || self.has(ForgetfulCoreGoesOn));
         match voters {
             Voters::Five | Voters::Wide => five_agree,
             Voters::Narrowing => five_agree || (core_agrees && self.has(NarrowingCountsAsNarrow)),

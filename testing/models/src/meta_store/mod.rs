@@ -97,6 +97,8 @@ pub enum Weakening {
     KnownRollbackCounts,
     /// A round is over once all have answered, even if a majority say that they went back.
     ForgetfulMajorityGoesOn,
+    /// The core is enough, even if most of it says that it went back.
+    ForgetfulCoreGoesOn,
     /// A restarted leader carries on with its ballot.
     LeaderResumes,
     /// A member with an empty disk polls and carries on under its old name.
@@ -229,8 +231,8 @@ impl Model for MetaStore {
         vec![
             Property::always(ONE_LEADER, |_, state: &State| !state.history.ballot_won_twice),
             Property::always(COMMITS_SURVIVE, |_, state: &State| state.history.commits_survive()),
-            Property::sometimes("two leaders commit", |_, state: &State| {
-                state.history.committed.iter().flatten().count() >= 2
+            Property::sometimes("two leaders commit", |model: &Self, state: &State| {
+                state.history.committed.iter().flatten().count() >= 2 || model.bounds.ballots < 2
             }),
             Property::sometimes("a member rejoins behind its floor", |_, state: &State| {
                 state.count(|member| member.role.takes_part() && member.is_below_floor()) > 0

@@ -17,11 +17,11 @@ impl MetaStore {
         let Role::Polling(mut poll) = state.members[poller].role else { return None };
         let answer = state.members[member];
         require(answer.role != Role::Gone && state.members[member].answered.insert(poll.id))?;
-        if poll.round == Round::Confirm {
-            return self.confirm(state, member, poller, poll.id);
-        }
         if self.bounds.voters.is_some() {
             poll.best = poll.best.max(answer.log);
+        }
+        if poll.round == Round::Confirm {
+            return self.confirm(state, member, poller, poll);
         }
         if self.has(OnlySuspectsCount) && !answer.is_caught_up() {
             poll.suspects = self.bounds.tolerated.min(poll.suspects + 1);
@@ -67,6 +67,7 @@ impl MetaStore {
 
     fn finish_round(&self, state: &mut State, poller: usize, poll: Poll) {
         let Round::Survey { highest, leader_log } = poll.round else {
+            self.keep_token(state, poller, poll);
             return state.assume(poller, Role::Follower);
         };
         let is_spared = leader_log.is_some() || self.has(FenceSparesSilentLeader);

@@ -4,12 +4,14 @@
 //! The member may have run on another machine since. It had no proof there, so it fenced a large
 //! quorum, each of which then drew a new *token* for it. So a proof counts once a majority still
 //! has the tokens that the disk holds. A member collects tokens only when it has caught up.
+//! The rules for kept tokens and missed memberships take longer runs to break than fit here, so
+//! their weakenings are in [`tokens`](crate::tokens).
 //!
 //! Even an incarnation that fenced nobody may have answered another's fence. So the member also
 //! adopts the highest ballot of that majority.
 
-use super::state::{Log, Member, Role, Round, State};
-use super::{MetaStore, Weakening::*};
+use super::state::{Log, Member, Poll, Role, Round, State};
+use super::{MetaStore, Voters, Weakening::*};
 use crate::{require, spend};
 
 impl MetaStore {
@@ -45,19 +47,57 @@ impl MetaStore {
         state: &mut State,
         member: usize,
         poller: usize,
-        id: u8,
+        poll: Poll,
     ) -> Option<()> {
-        let (witness, own) = (state.members[member], state.members[poller].log);
+        let witness = state.members[member];
         require(!witness.has_new_token)?;
-        let last_change = |log: Log| (1..8).step_by(2).filter(|&entry| log.contains(entry)).max();
-        let has_news = witness.log > own && last_change(witness.log) != last_change(own);
-        require(!has_news)?;
         if !self.has(ProofKeepsOwnBallot) {
             state.raise(poller, witness.ballot);
         }
-        if self.is_majority(state, own, |other| other.answered.contains(id)) {
+        state.members[poller].role = Role::Polling(poll);
+        if self.is_majority(state, poll.best, |other| other.answered.contains(poll.id))
+            && !self.may_have_rejoined_unseen(state, poller, poll)
+        {
             state.assume(poller, Role::Follower);
         }
         Some(())
+    }
+
+    /// Takes back a voided token. That is safe only if the mover checks its fence, as a whole one
+    /// need not.
+    pub(super) fn keep_token(&self, state: &mut State, poller: usize, poll: Poll) {
+        let disagree = state.count(|it| it.answered.contains(poll.id) && it.has_new_token);
+        if self.bounds.whole_fences
+            && state.members[poller].left_behind.is_none()
+            && disagree == usize::from(state.members[poller].has_new_token)
+            && !self.may_have_rejoined_unseen(state, poller, poll)
+        {
+            state.members[poller].has_new_token = false;
+        }
+    }
+
+    /// Whether the mover and those that did not answer were a large quorum in a membership that the
+    /// poller missed.
+    fn may_have_rejoined_unseen(&self, state: &State, poller: usize, poll: Poll) -> bool {
+        let own = state.members[poller].log;
+        let last_change = |log: Log| (1..8).step_by(2).filter(|&entry| log.contains(entry)).max();
+        if last_change(own) == last_change(poll.best) {
+            return false;
+        }
+        let mover = state.members.iter().position(|it| it.left_behind.is_some()).unwrap_or(poller);
+        let mut unseen = *state;
+        for (index, member) in unseen.members.iter_mut().enumerate() {
+            if !member.answered.insert(poll.id) && index != mover && index != poller {
+                member.answered.remove(poll.id);
+            }
+        }
+        let voters = &mut unseen.history.voters;
+        voters
+            .iter_mut()
+            .filter(|it| **it == Voters::Narrowing)
+            .for_each(|it| *it = Voters::Narrow);
+        let since = own.common(poll.best).highest().unwrap_or(0);
+        let mut missed = (since..8).flat_map(|entry| [own.up_to(entry), poll.best.up_to(entry)]);
+        missed.any(|best| self.is_large_quorum(&unseen, mover, Poll { best, ..poll }))
     }
 }

@@ -37,3 +37,4 @@ mod growth;
 mod lease;
 mod log;
 mod meta_store;
+mod tokens;

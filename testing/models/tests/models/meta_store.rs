@@ -65,6 +65,11 @@ cases! { MetaStore:
         Bounds { rollbacks: 3, no_reboots: true, whole_fences: true, ..BASE } => {
         forgetful_majority_goes_on: ForgetfulMajorityGoesOn breaks ONE_LEADER | COMMITS_SURVIVE,
     }
+    rollbacks_in_the_core = Bounds {
+        ballots: 1, rollbacks: 2, no_reboots: true, voters: Some(Voters::Narrow), ..BASE
+    } => {
+        forgetful_core_goes_on: ForgetfulCoreGoesOn breaks ONE_LEADER | COMMITS_SURVIVE,
+    }
     two_rollbacks_at_once = Bounds { rollbacks: 2, tolerated: 2, ..BASE } => {
         only_suspects_count: OnlySuspectsCount breaks ONE_LEADER | COMMITS_SURVIVE,
     }

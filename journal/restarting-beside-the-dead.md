@@ -41,6 +41,8 @@ The node may have run on another machine in between, and then be put back to the
 
 ## Sealing out
 
+The MetaStore's part, and the ten seconds, have [since been changed](bug-d6-sealing-out-took-a-vote.md).
+
 After ten seconds in which too few answer for a restart:
 
 - **The log's** sequencer opens a new segment. The dead are absent from it, and absent servers have always counted for free.

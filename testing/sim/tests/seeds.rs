@@ -72,7 +72,12 @@ fn the_meta_store_keeps_its_promises() {
     assert_reached(&report, "fault", FAULTS);
     assert_reached(&report, "meta", "fenced leader_spared restart_awaits_quorum stepped_aside");
     assert_reached(&report, "meta", "compacted snapshot_received corrupt_file member_failed");
-    assert_reached(&report, "meta", "proof_confirmed sealing_out");
+    assert_reached(&report, "meta", "proof_confirmed sealing_out widening");
+    assert_reached(
+        &report,
+        "fault",
+        "sealed_out_node_stands_in two_disks_lost_beside_the_sealed_out",
+    );
 }
 
 #[test]

@@ -142,6 +142,7 @@ fn a_server_that_was_only_killed_does_not_wait_for_the_newly_dead() {
     for (servers, dead) in BARE_MAJORITIES {
         simulate(&[], async |cluster| {
             cluster.settings.lock().seal_out_after = ms(1_000_000);
+            cluster.settings.lock().seal_out_two_after = ms(1_000_000);
             found_and_lose(cluster, servers, dead).await;
             let left = &servers[dead..];
             cluster.boot(&left[..1]).await;
@@ -170,6 +171,24 @@ fn not_even_an_old_disk_waits_for_the_long_dead() {
             cluster.settle(servers).await;
             cluster.check(servers).await;
         });
+    }
+}
+
+#[test]
+fn a_reboot_four_seconds_after_two_deaths_waits_for_nobody() {
+    for (servers, dead) in &BARE_MAJORITIES[..2] {
+        let left = &servers[*dead..];
+        for &rebooted in left {
+            simulate(&[], async |cluster| {
+                found_and_lose(cluster, servers, *dead).await;
+                cluster.sim.sleep(ms(4000)).await;
+                cluster.machine(rebooted).lose_power();
+                cluster.start(&[rebooted]).await;
+                cluster.settle(left).await;
+                cluster.append(rebooted, 5).await;
+                cluster.check(left).await;
+            });
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 //! soon as one answers. A node with a bad disk counts as silent.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -26,6 +27,7 @@ pub struct Shortage {
     /// Since when so many voters have seemed lost from here that they should be sealed out.
     pub since: Option<Instant>,
     last_narrow: Option<Instant>,
+    last_seen: Arc<Membership>,
 }
 
 impl Member {
@@ -36,7 +38,10 @@ impl Member {
         let is_short = self.core_for(&membership, |id| !self.is_lost(id.node)).is_some();
         let mut shortage = self.shortage.lock();
         shortage.since = is_short.then(|| shortage.since.unwrap_or(now));
-        if Narrowing::of(membership.membership()).is_some() {
+        // One that was away itself finds only the same members again, in a later entry.
+        let before = std::mem::replace(&mut shortage.last_seen, membership.clone());
+        let has_missed_it = before != membership && before.membership() == membership.membership();
+        if has_missed_it || Narrowing::of(membership.membership()).is_some() {
             shortage.last_narrow = Some(now);
         }
     }

@@ -29,6 +29,7 @@ mod voters;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 pub use election::Candidacy;
@@ -45,7 +46,7 @@ use stratum_net::{Handler, Peers, Request};
 use stratum_types::{BootId, NodeId};
 use tokio::sync::{Notify, RwLock, Semaphore, watch};
 
-use self::gate::Gate;
+use self::gate::{Admission, Gate};
 use self::sealing_out::Shortage;
 use crate::Settings;
 use crate::growth::{FORKED, Growth};
@@ -122,6 +123,8 @@ pub struct Member {
     /// The ballot of a leader that has asked this member to take over.
     invitation: Mutex<Option<Ballot>>,
     shortage: Mutex<Shortage>,
+    /// It is new, and has yet to store the others' tokens. A kill would leave it with no proof.
+    awaits_tokens: AtomicBool,
     /// Writes hold this to read, and a hand-over to write.
     writes: RwLock<()>,
     check_leader: Notify,
@@ -143,6 +146,7 @@ impl Member {
             node,
             raft,
             storage,
+            awaits_tokens: AtomicBool::new(gate.admission() == Admission::Full),
             gate,
             candidacy,
             patience,
@@ -189,6 +193,7 @@ impl Member {
             self.serve(|it, fence| async move { it.answer_fence(fence).await }),
             self.serve(|it, align| async move { it.align_token(align).await }),
             self.serve(|it, proof::ListMemberships| async move { Some(it.storage.memberships()) }),
+            self.serve(|it, proof::ListTokens| async move { Some(it.list_tokens()) }),
             self.serve(|it, pre_vote| async move { it.answer_pre_vote(pre_vote).await }),
             self.serve(|it, report::Probe| async move { it.report().await }),
             self.serve(|it, nudge| async move { it.answer_nudge(nudge) }),

@@ -11,6 +11,7 @@
 //! *same* token for it, and one that voided its own takes it back if those that it fenced have it.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -41,6 +42,11 @@ request!(AlignToken, "meta.align_token", ());
 #[derive(Serialize, Deserialize)]
 pub struct ListMemberships;
 request!(ListMemberships, "meta.list_memberships", Vec<Membership>);
+
+/// Asks for the tokens that a member has issued, or that its file had if it is still polling.
+#[derive(Serialize, Deserialize)]
+pub struct ListTokens;
+request!(ListTokens, "meta.list_tokens", Tokens);
 
 /// What a member needs in order to get its tokens back after a restart with no proof.
 #[derive(Default)]
@@ -84,7 +90,8 @@ impl Member {
         is_unsure: impl Fn(MemberId) -> bool,
     ) -> bool {
         let tolerated = self.node.settings.rollbacks_tolerated;
-        let answers = |id| id == member || is_unsure(id);
+        // A node runs one member at a time, so none is answered by the one that it replaces.
+        let answers = |id: MemberId| id == member || (id.node != member.node && is_unsure(id));
         // A core may have been settled on by an entry that was never committed.
         let is_core =
             |it: Narrowing| it.core.contains(&member) && it.core.iter().copied().all(answers);
@@ -145,16 +152,30 @@ impl Member {
         let Some(missed) = self.memberships_missed(fenced).await else { return };
         let Some(best) = fenced.iter().max_by_key(|report| report.last_log) else { return };
         let others = || fenced.iter().filter(|report| report.id != self.id);
+        let list = async |it: &Report| {
+            let listed = self.call(it.id, ListTokens, PROBE_TIME_MAX).await;
+            listed.unwrap_or_else(|| it.tokens.clone())
+        };
+        let theirs = join_all(others().map(list)).await;
         let issued = self.node.voided.issued.lock();
         for member in best.membership.voter_ids().filter(|id| id.node != self.id.node) {
             let token = issued.of(member.node);
             let is_unsure = |id| others().all(|report| report.id != id);
-            if others().all(|report| report.tokens.of(member.node) == token)
+            if theirs.iter().all(|tokens| tokens.of(member.node) == token)
                 && !self.could_have_rejoined(member, &missed, is_unsure)
             {
                 self.host().mark("meta.token_kept");
                 self.storage.change(Change::Issue(member.node, token));
             }
+        }
+    }
+
+    /// A file in doubt will do for that, so members that reboot together keep their tokens too. To keep
+    /// one can be wrong only if the asker has rolled back, and then the others have not.
+    pub(super) fn list_tokens(&self) -> Tokens {
+        match self.gate.admission() {
+            Admission::None => self.node.voided.issued.lock().clone(),
+            _ => self.storage.read(|contents| contents.issued.clone()),
         }
     }
 
@@ -199,6 +220,9 @@ impl Member {
             if tokens != known {
                 self.storage.change(Change::Collect(tokens));
                 let Ok(()) = self.storage.flush().await else { return };
+            }
+            if membership.get_node(&self.id).is_some() {
+                self.awaits_tokens.store(false, Relaxed);
             }
             join_all(alignments).await;
             tokio::select! {

@@ -3,6 +3,7 @@
 
 use std::convert::Infallible;
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -102,10 +103,11 @@ impl MemberSlot {
         Some(self.taken.get()?.storage.read(Contents::clone))
     }
 
-    /// Whether this node votes, and its disk holds all that it ever promised to.
+    /// Whether this node votes, and its disk holds all that it ever promised to, and can prove it.
     pub fn is_full_voter(&self) -> bool {
         self.member().is_some_and(|member| {
             member.gate.admission() == Admission::Full
+                && !member.awaits_tokens.load(Relaxed)
                 && self.node.directory.view().voters.contains_key(&member.id)
         })
     }

@@ -62,6 +62,35 @@ fn a_proof_outlasts_a_reboot_of_each_of_the_others() {
 }
 
 #[test]
+fn a_proof_outlasts_a_reboot_of_all_the_others_at_once() {
+    for_seeds(0..20, 5, async |cluster| {
+        let [killed, others @ ..] = found(&cluster).await;
+        cluster.machine(killed).kill();
+        others.iter().for_each(|&node| cluster.machine(node).lose_power());
+        for node in others {
+            cluster.boot(node).await;
+        }
+        cluster.until_caught_up(others).await;
+        check_three_serve(&cluster, killed, [others[0], others[1]]).await;
+    });
+}
+
+/// An open bug: see `journal/bug-d7-proofs-voided.md`.
+#[test]
+#[should_panic = "waited in vain until all are caught up"]
+fn a_proof_outlasts_the_replacement_of_another_members_disk() {
+    for_seeds(0..1, 5, async |cluster| {
+        let [killed, replaced, running, ..] = found(&cluster).await;
+        cluster.machine(killed).kill();
+        cluster.machine(replaced).wipe();
+        cluster.boot(replaced).await;
+        cluster.until("it votes", || cluster.status(replaced).voting).await;
+        cluster.sim.sleep(millis(6_000)).await;
+        check_three_serve(&cluster, killed, [replaced, running]).await;
+    });
+}
+
+#[test]
 fn a_member_has_a_proof_as_soon_as_it_is_healthy() {
     for_seeds(0..20, 5, async |cluster| {
         let [killed, a, b, ..] = found(&cluster).await;
@@ -75,12 +104,14 @@ fn a_member_has_a_proof_as_soon_as_it_is_healthy() {
 #[test]
 fn a_new_member_has_a_proof_as_soon_as_it_is_healthy() {
     for_seeds(0..20, 5, async |cluster| {
-        let [killed, a, b, ..] = found(&cluster).await;
+        found(&cluster).await;
+        let a = cluster.leader(1);
+        let [killed, b, silent, _] = cluster.others(&[a]);
         cluster.machine(killed).wipe();
-        cluster.machine(killed).set_disk_latency(millis(20)..millis(21));
+        cluster.cut_both_ways(killed, silent);
         cluster.boot(killed).await;
         cluster.until("it votes", || cluster.status(killed).voting).await;
-        cluster.until_caught_up(1..=5).await;
+        cluster.until_caught_up([killed, a, b]).await;
         cluster.machine(killed).kill();
         check_three_serve(&cluster, killed, [a, b]).await;
     });

@@ -1,0 +1,21 @@
+# New: a voter was added in one step, and one old disk lost a write
+
+## How it showed
+By reading openraft for [D6](bug-d6-sealing-out-took-a-vote.md), and then in the simulation. Two members come back from being sealed
+out, and the leader loses touch with the other two just then. It commits a write with the two that are back. Its disk then goes back
+as those two die. It and the other two go on, without the write.
+
+## Cause
+The model had every change of voters go through a joint membership, and the code was believed to. But openraft skips that whenever the
+two sides' majorities meet, as between five and four, or three and two. That is sound for Raft, and not for the restart rule: the
+entry for five was committed on three nodes, of which the poll of the four met only the one that had forgotten. An operator's change
+by one member went the same way.
+
+## Fix
+The leader writes each membership itself, and always the joint one first. While a node of e51ed8b leads, it still does not.
+
+## Tests
+`a_core_that_never_heard_of_its_end_does_not_forget_a_write` lost the write without the fix. The model's `GrowsAtOnce` is the old code.
+
+## Cost
+One more entry for such a change.

@@ -22,7 +22,7 @@ folder's path, so it is found even if the folder itself was replaced. A disk tha
 Both rules were modelled first (`rollbacks_with_no_reboot`, with the weakening `KnownRollbackCounts`).
 
 What is left, beyond `rollbacks_tolerated`: the MetaStore's rule is shown for disks that go back before any of them has polled, and not
-for one that goes back in the middle of another's poll. And once all its voters answer it goes on, however many went back.
+for one that goes back in the middle of another's poll.
 
 ## Tests
 Seen to fail without the fix: `disks_that_their_machines_saw_go_back_do_not_testify_even_after_a_reboot`,
@@ -52,8 +52,6 @@ By a helper who had no hand in the fix.
 - Only read: a kill between a sync and the watermark leaves the reach short, which accuses nobody. Two clusters at one path, and a restored
   one, have other IDs. The MetaStore's reach can fall when Raft cuts entries off, so a member that had that happen on another machine can be
   accused on its return. That only has it counted among the rollbacks until it has caught up.
-- Not mended: beyond `rollbacks_tolerated`, the MetaStore goes on once all its voters answer. Waiting for an operator there is a new rule
-  of its quorums, which needs its model first. The guarantees now say what it does.
-  `three_disks_that_their_machines_saw_go_back_wait_for_an_operator` shows it losing a write, and is expected to fail.
+- Broken, and [mended later](bug-a6-metastore-majority-went-back.md): with three disks put back, the MetaStore went on once all its voters answered.
 - `losses.rs` and `a_node_that_returns_with_writes_that_were_lost…` are as strict. They test the alarm after a loss, and only the way to cause
   that loss gained a reboot. Every assertion stands, and their old scene is now that of `disks_that_their_machines_saw_go_back…`.

@@ -30,7 +30,7 @@ again within 20 s is left alone for twice as long, up to 8 s, since each recover
   recovery from a full disk was not used: it covers some errors only, and cannot be simulated.
 
 A failed write also clears the watermark by which a restart on the same boot proves that it lost nothing. So a healed
-server or member counts as one whose disk may have gone back.
+server or member counts as one whose disk may have gone back. A disk that was only full [no longer does](bug-d7-proofs-voided.md).
 
 A node that starts on a full disk waits before it opens any port. Recovery may have to draw a new disk ID or write the
 last commit again, so it can show nothing before it has written. Starting without storage would let status say why the

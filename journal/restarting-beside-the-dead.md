@@ -59,7 +59,7 @@ After ten seconds in which too few answer for a restart:
    that one and the two dead must not be able to commit alone, so some majority has to lose its power. Ten seconds keeps short
    partitions clear of it. With three nodes, a disk lost in that state takes `stratum recover`.
 3. **A MetaStore member that is killed before it has the others' tokens**, or that missed a change of voters, has no proof. It collects them
-   within a round trip of catching up, and checks them every five seconds.
+   within a round trip of catching up, and checks them every five seconds. This was [mostly mended later](bug-d7-proofs-voided.md).
 
 ## The models
 

@@ -30,6 +30,7 @@ for node in cluster.nodes:
             except OSError:
                 unreadable.append(path.removeprefix(cluster.dir))
 say(f"{len(acked)} entries are acknowledged; unreadable: {unreadable}")
+need(unreadable, "this kernel reads such blocks, so it cannot show the bug")
 for node in cluster.nodes:
     if os.environ.get("REMOUNT"):
         sh("umount", node.data), sh("mount", "-o", "loop", f"{cluster.root}/images/{node}", node.data)

@@ -1,7 +1,7 @@
 //! A member whose machine stayed up keeps its proof, whatever it missed. One that ran elsewhere
 //! does not.
 
-use crate::cluster::{Cluster, for_seeds, millis};
+use crate::cluster::{Cluster, for_seeds, millis, name};
 
 /// Founds the store, writes to it, and returns its members in any order.
 async fn found(cluster: &Cluster) -> [u32; 5] {
@@ -161,15 +161,16 @@ fn a_member_that_rolls_back_does_not_keep_the_token_of_one_that_has_moved() {
         cluster.cut_both_ways(moved, forgetful);
         cluster.machine(forgetful).restore_disk(&old_disk);
         reboot(&cluster, forgetful).await;
-        [forgetful, unaware].iter().for_each(|&node| cluster.machine(node).kill());
+        [forgetful, unaware].iter().for_each(|&node| cluster.cut_both_ways(leader, node));
         cluster.put(leader, "k", "acknowledged").await.unwrap();
 
         [leader, witness].iter().for_each(|&node| cluster.machine(node).lose_power());
         machine.return_to_machine(memory);
         machine.restore_disk(&left_behind);
-        cluster.sim.heal_all();
-        for node in [moved, forgetful, unaware] {
-            cluster.boot(node).await;
+        cluster.boot(moved).await;
+        for node in [forgetful, unaware] {
+            cluster.sim.heal(&name(moved), &name(node));
+            cluster.sim.heal(&name(node), &name(moved));
         }
         cluster.sim.sleep(millis(10_000)).await;
         assert!(cluster.read(unaware, "k").await.is_err());

@@ -6,7 +6,8 @@
 //!   A [`lone_voter`] has more to ask.
 //! - [`gate`]: Raft's requests pass here, and are refused until then.
 //! - [`supervisor`]: decides between [`leading`] and [`following`], which may call an [`election`].
-//! - [`voters`]: the leader brings the membership in line with the nodes and disks that exist.
+//! - [`voters`]: the leader brings the membership in line with the nodes and disks that exist,
+//!   and sees to the [`sealing_out`] of the dead.
 //! - [`serve`] and [`feed`]: clients' calls and watches.
 
 mod election;
@@ -19,6 +20,7 @@ mod lone_voter;
 mod proof;
 mod report;
 mod restart;
+mod sealing_out;
 mod serve;
 mod slot;
 mod slot_messages;
@@ -27,6 +29,7 @@ mod voters;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 pub use election::Candidacy;
@@ -38,12 +41,13 @@ use openraft::metrics::RaftServerMetrics;
 use parking_lot::Mutex;
 pub use slot::MemberSlot;
 pub use slot_messages::{AskCluster, Enquire, Found, Occupancy, ReplaceState};
-use stratum_host::{Host, Instant};
+use stratum_host::Host;
 use stratum_net::{Handler, Peers, Request};
 use stratum_types::{BootId, NodeId};
 use tokio::sync::{Notify, RwLock, Semaphore, watch};
 
-use self::gate::Gate;
+use self::gate::{Admission, Gate};
+use self::sealing_out::Shortage;
 use crate::Settings;
 use crate::growth::{FORKED, Growth};
 use crate::patience::Patience;
@@ -64,6 +68,10 @@ pub enum Standing {
     /// It has restarted, and the restart rule needs answers from these nodes.
     Polling {
         awaited: BTreeSet<NodeId>,
+    },
+    /// These nodes' disks are older copies, and may have been the only ones to hold a write.
+    MajorityWentBack {
+        nodes: BTreeSet<NodeId>,
     },
     Leaderless,
     Following {
@@ -91,6 +99,7 @@ struct Shared {
     standing: watch::Sender<Standing>,
     /// Drawn each time that the member's file is loaded, which may be more than once in a process.
     boot: BootId,
+    voided: Arc<proof::Voided>,
 }
 
 impl Shared {
@@ -113,8 +122,9 @@ pub struct Member {
     patience: Patience,
     /// The ballot of a leader that has asked this member to take over.
     invitation: Mutex<Option<Ballot>>,
-    /// Since when so many voters have seemed lost from here that one should be sealed out.
-    short_since: Mutex<Option<Instant>>,
+    shortage: Mutex<Shortage>,
+    /// It is new, and has yet to store the others' tokens. A kill would leave it with no proof.
+    awaits_tokens: AtomicBool,
     /// Writes hold this to read, and a hand-over to write.
     writes: RwLock<()>,
     check_leader: Notify,
@@ -136,11 +146,12 @@ impl Member {
             node,
             raft,
             storage,
+            awaits_tokens: AtomicBool::new(gate.admission() == Admission::Full),
             gate,
             candidacy,
             patience,
             invitation: Mutex::default(),
-            short_since: Mutex::default(),
+            shortage: Mutex::default(),
             writes: RwLock::default(),
             check_leader: Notify::new(),
             check_roster: Notify::new(),
@@ -156,8 +167,7 @@ impl Member {
             let spreading = self.node.feed.spread_view();
             let catching_up = async {
                 self.reach_floor(is_proven).await;
-                self.storage.note_caught_up();
-                self.collect_tokens().await;
+                tokio::join!(biased; self.note_caught_up(), self.collect_tokens());
             };
             tokio::join!(biased; self.keep_a_leader(), catching_up, self.keep_roster(), spreading)
         };
@@ -181,6 +191,9 @@ impl Member {
             self.serve(|it, piece| async move { it.receive_snapshot(piece).await }),
             self.serve(|it, survey| async move { it.answer_survey(survey).await }),
             self.serve(|it, fence| async move { it.answer_fence(fence).await }),
+            self.serve(|it, align| async move { it.align_token(align).await }),
+            self.serve(|it, proof::ListMemberships| async move { Some(it.storage.memberships()) }),
+            self.serve(|it, proof::ListTokens| async move { Some(it.list_tokens()) }),
             self.serve(|it, pre_vote| async move { it.answer_pre_vote(pre_vote).await }),
             self.serve(|it, report::Probe| async move { it.report().await }),
             self.serve(|it, nudge| async move { it.answer_nudge(nudge) }),

@@ -46,6 +46,8 @@ back and then carried the cluster. And in a mixed cluster, an old leader took ov
 - **The first wait above now begins after 3 s**, and not after 10. In those seconds any three used to serve. It takes four nodes out
   at once, where the reboot took three.
 - Two members that are killed for over 2 s miss a change of members. Their proofs must outlast that, which is D7.
+- To replace a member that is sealed out, the leader first widens the quorums. For the three or four commits that this takes, a reboot
+  of one of the core waits for a fourth old disk (reasoned, not seen).
 - Two servers that are down for 2 s cost each of their logs a seal.
 - The MetaStore's log may hold memberships of three sets. e51ed8b reads them, and counts their quorums rightly. But such a node fails
   `/healthz` meanwhile, and after a restart with no proof it waits for the whole core and a fourth. As a leader it widens at once, with

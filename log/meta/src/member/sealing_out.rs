@@ -106,9 +106,7 @@ impl Member {
     /// Members need not agree on this. Every quorum is a majority of the same voters either way, and
     /// the narrow ones served only a poll of the whole core, which can never be answered again.
     pub(super) async fn give_up(&self, core: &Voters) {
-        tracing::warn!(
-            "MetaStore: {core:?} have lost disks, so any majority of the members will do"
-        );
+        tracing::warn!("MetaStore: the members that were sealed out make up for lost disks");
         self.host().mark("meta.core_given_up");
         let _ = self.raft.shutdown().await;
         let widen = |members: &Members| match Narrowing::of(members) {

@@ -29,6 +29,9 @@ was too dear to do soon.
 ## Tests
 The model came first. `narrowing` and `widening` have a counterexample for each of `NarrowingCountsAsNarrow`, `WidensAtOnce` and
 `SilentCoreGivenUp`. At first they had none: the model's whole rounds always asked four members, so its clean result said nothing.
+By hand, from `--voters narrow`, no promise broke with `--wipes 2` (14.1 million states), with two rollbacks tolerated (10.1), or
+with surveys that are not whole (5.7). The model has five members and one core, so three members, and one core after another, rest on
+the same arithmetic and on the tests below.
 
 Seen to fail without the fix, in `log/meta/tests/meta/sealing_out.rs`: `either_of_two_that_were_sealed_out_can_stand_in_for_a_third`,
 `any_two_disks_may_be_lost_while_two_members_are_sealed_out`, `one_disk_of_three_may_be_lost_while_another_member_is_sealed_out`, and

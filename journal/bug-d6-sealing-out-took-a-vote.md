@@ -29,6 +29,9 @@ was too dear to do soon.
 ## Tests
 The model came first. `narrowing` and `widening` have a counterexample for each of `NarrowingCountsAsNarrow`, `WidensAtOnce` and
 `SilentCoreGivenUp`. At first they had none: the model's whole rounds always asked four members, so its clean result said nothing.
+By hand, from `--voters narrow`, no promise broke with `--wipes 2` (14.1 million states), with two rollbacks tolerated (10.1), or
+with surveys that are not whole (5.7). The model has five members and one core, so three members, and one core after another, rest on
+the same arithmetic and on the tests below.
 
 Seen to fail without the fix, in `log/meta/tests/meta/sealing_out.rs`: `either_of_two_that_were_sealed_out_can_stand_in_for_a_third`,
 `any_two_disks_may_be_lost_while_two_members_are_sealed_out`, `one_disk_of_three_may_be_lost_while_another_member_is_sealed_out`, and
@@ -46,6 +49,8 @@ back and then carried the cluster. And in a mixed cluster, an old leader took ov
 - **The first wait above now begins after 3 s**, and not after 10. In those seconds any three used to serve. It takes four nodes out
   at once, where the reboot took three.
 - Two members that are killed for over 2 s miss a change of members. Their proofs must outlast that, which is D7.
+- To replace a member that is sealed out, the leader first widens the quorums. For the three or four commits that this takes, a reboot
+  of one of the core waits for a fourth old disk (reasoned, not seen).
 - Two servers that are down for 2 s cost each of their logs a seal.
 - The MetaStore's log may hold memberships of three sets. e51ed8b reads them, and counts their quorums rightly. But such a node fails
   `/healthz` meanwhile, and after a restart with no proof it waits for the whole core and a fourth. As a leader it widens at once, with

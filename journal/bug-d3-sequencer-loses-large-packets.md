@@ -20,7 +20,7 @@ None: no message and no rule of seals has changed. The shard is still down for o
 through it go on failing. After 30 s without a timeout it may be picked at a later failover, which costs that stall again.
 
 ## Attacked
-**Still open: the other direction.** If the sequencer loses only the large packets that are sent *to* it, it goes on committing its own
+**The other direction, [since mended](bug-d3-sequencer-gets-no-large-packets.md).** If the sequencer loses only the large packets that are sent *to* it, it goes on committing its own
 writes, so nobody sees a stall. Each other replica that has forwarded one large write then takes no write at all, for as long as the fault
 lasts (run twice, for 35 s). Nothing was lost, they log the warning, and they serve again within 4 s of the repair. It was not mended.
 One node's word must not depose a sequencer, or a follower with a bad MTU would depose each in turn. So a majority would have to say in

@@ -202,6 +202,11 @@ impl SimMachine {
         self.world.lock().network.losing_large_packets.insert(self.id);
     }
 
+    /// The same for those that are sent to it.
+    pub fn miss_large_packets(&self) {
+        self.world.lock().network.missing_large_packets.insert(self.id);
+    }
+
     /// How long work given to [`Host::unblock`] takes. The default is 0.1 to 2 ms.
     pub fn set_disk_latency(&self, latency: Range<Duration>) {
         self.drive().latency = latency;

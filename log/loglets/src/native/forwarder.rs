@@ -10,7 +10,7 @@ use stratum_types::NodeId;
 use tokio::sync::mpsc;
 
 use super::handle::Native;
-use super::messages::{Forward, Forwarded};
+use super::messages::{Forward, Forwarded, TryWay};
 use super::stream::measure_batch;
 
 /// A call's time limit grows each time that it runs out, so that a slow link is not filled with
@@ -49,7 +49,13 @@ impl Native {
                             waiting.drain(..(now - taken) as usize);
                             (taken, sent) = (now, sent.max(now));
                         }
-                        Err(CallError::TimedOut(_)) => limit = FORWARD_TIME_MAX.min(limit * 4),
+                        Err(CallError::TimedOut(_)) => {
+                            limit = FORWARD_TIME_MAX.min(limit * 4);
+                            self.have_ways_tried();
+                        }
+                        Err(_) if self.peers().is_blocked(self.membership.sequencer) => {
+                            self.have_ways_tried();
+                        }
                         Ok(Forwarded::Taken(_)) | Err(_) => {}
                     }
                     if taken < offered {
@@ -64,6 +70,14 @@ impl Native {
                     None => return,
                 },
             }
+        }
+    }
+
+    /// See [`blockage`](super::blockage).
+    fn have_ways_tried(&self) {
+        let sequencer = self.membership.sequencer;
+        for server in self.membership.nodes().filter(|&node| node != sequencer) {
+            self.peers().send(server, &TryWay(sequencer));
         }
     }
 

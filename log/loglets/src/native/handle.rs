@@ -66,8 +66,10 @@ pub(crate) fn open(
         tasks.push(native.until_ended(probing));
     }
     if native.membership.sequencer == native.peers().me() {
-        let patience = service.settings.seal_out_after;
-        tasks.push(native.until_ended(|it| async move { it.watch_for_deaths(patience).await }));
+        let (patience, blockage) = (service.settings.seal_out_after, service.blockage.clone());
+        tasks.push(native.until_ended(|it| async move {
+            futures::join!(it.watch_for_deaths(patience), it.watch_for_deafness(&blockage));
+        }));
     }
     let way_in =
         service.sequencer(id, &native.membership).map(WayIn::Sequencer).unwrap_or_else(|| {

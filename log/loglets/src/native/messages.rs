@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use stratum_log::{LogletId, Offset, Record};
 use stratum_net::{Lane, Message, Request};
@@ -31,6 +32,9 @@ message!(CheckTail, "native.check_tail", Control, replied with (Incarnation, Opt
 message!(Survey, "native.survey", Control, replied with Outlook);
 message!(Seal, "native.seal", Control, replied with (Witness, Progress));
 message!(Repair, "native.repair", Data, replied with ());
+message!(TryWay, "native.try_way", Control);
+message!(Padding, "native.padding", Data, replied with ());
+message!(Blocked, "native.blocked", Control);
 
 /// Records on their way to the sequencer.
 #[derive(Serialize, Deserialize)]
@@ -134,6 +138,17 @@ pub(super) struct Outlook {
     /// Those of them whose disks hang or refuse writes.
     pub bad_disks: Vec<NodeId>,
 }
+
+/// Asks a server to find out whether its large packets get to this node, a sequencer.
+#[derive(Serialize, Deserialize)]
+pub(super) struct TryWay(pub NodeId);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Padding(pub Bytes);
+
+/// Tells that node that they do not.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Blocked;
 
 /// Is in force when it arrives, and answered when it is durable.
 #[derive(Serialize, Deserialize)]

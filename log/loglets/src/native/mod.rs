@@ -13,6 +13,7 @@
 //! log [seals](seal) the loglet and opens one that [plan] proposes. Begin with [membership], which
 //! says whose word counts, then [sequencer] and [server].
 
+mod blockage;
 mod fanout;
 mod follow;
 mod forwarder;

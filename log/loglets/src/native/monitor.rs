@@ -5,6 +5,7 @@ use std::time::Duration;
 use stratum_log::{Condition, Unavailable};
 use stratum_types::NodeId;
 
+use super::blockage::Blockage;
 use super::handle::Native;
 use super::survey::Outlooks;
 use crate::copies::Phase;
@@ -30,6 +31,8 @@ pub(super) struct Symptoms {
     stalled: bool,
     /// So many servers have long been down, or had bad disks, that a restart of another would wait.
     short_handed: bool,
+    /// This node is the sequencer, and the others' large packets do not get to it.
+    deaf: bool,
 }
 
 impl Native {
@@ -69,6 +72,18 @@ impl Native {
                 self.symptoms.send_modify(|it| it.short_handed = true);
                 until_short(false).await;
                 self.symptoms.send_modify(|it| it.short_handed = false);
+            }
+        }
+    }
+
+    pub async fn watch_for_deafness(&self, blockage: &Blockage) {
+        let mut complaints = blockage.complaints.subscribe();
+        loop {
+            let deaf = blockage.is_deaf_to(self.membership.nodes());
+            self.symptoms.send_if_modified(|it| std::mem::replace(&mut it.deaf, deaf) != deaf);
+            match deaf {
+                true => self.host().sleep(STALL_TICK).await,
+                false => _ = complaints.changed().await,
             }
         }
     }
@@ -138,6 +153,7 @@ impl Native {
             || self.is_in_another_incarnation(self.membership.sequencer)
             || self.symptoms.borrow().stalled
             || self.symptoms.borrow().short_handed
+            || self.symptoms.borrow().deaf
             || self.copies.storage.has_failed()
     }
 
@@ -162,6 +178,8 @@ impl Native {
         } else if me == sequencer && self.copies.storage.has_failed() {
             // Nobody else knows, so there is no turn to wait for.
             impaired(format!("the disk of {me} failed"), Duration::ZERO)
+        } else if self.symptoms.borrow().deaf {
+            impaired(format!("{me} gets no large packets; check the MTU"), Duration::ZERO)
         } else if self.symptoms.borrow().stalled {
             // Not halted: if it is merely slow, the same servers in a new segment would be no
             // faster, and would have to begin again.

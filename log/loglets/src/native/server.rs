@@ -11,6 +11,7 @@ use stratum_log::{LogletId, SegmentNumber};
 use stratum_net::{Handler, Peers, Request, Responder};
 use stratum_types::{Incarnation, LogId, NodeId};
 
+use super::blockage::Blockage;
 use super::forwarder::FORWARD_TIME_MAX;
 use super::membership::{Membership, Witness, majority};
 use super::messages::*;
@@ -28,6 +29,7 @@ pub(super) const AWAIT_TIME_MAX: Duration = Duration::from_secs(5);
 pub(crate) struct Service {
     pub(super) copies: Arc<Copies>,
     pub(super) settings: Settings,
+    pub(super) blockage: Arc<Blockage>,
     pub is_busy: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     /// The latest sequencer of each log. It stays when it stops, so that it never starts again.
     sequencers: Mutex<BTreeMap<LogId, (SegmentNumber, Inbox)>>,
@@ -35,12 +37,14 @@ pub(crate) struct Service {
 
 impl Service {
     pub fn new(copies: Arc<Copies>, settings: Settings) -> Arc<Self> {
-        Arc::new(Self { copies, settings, is_busy: OnceLock::new(), sequencers: Mutex::default() })
+        let (blockage, (is_busy, sequencers)) =
+            (Blockage::new(copies.peers.clone()), Default::default());
+        Arc::new(Self { copies, settings, blockage, is_busy, sequencers })
     }
 
-    pub fn serve(self: &Arc<Self>) -> [Handler; 9] {
+    pub fn serve(self: &Arc<Self>) -> Vec<Handler> {
         let (storing, relaying, acking) = (self.copies.clone(), self.copies.clone(), self.clone());
-        [
+        let own = [
             self.peers().on(move |sequencer, message: Store| {
                 store(&storing, &storing.of(message.loglet), sequencer, message);
             }),
@@ -52,7 +56,8 @@ impl Service {
             self.answer(Self::survey),
             self.answer(Self::seal),
             self.answer(Self::repair),
-        ]
+        ];
+        own.into_iter().chain(self.blockage.serve()).collect()
     }
 
     fn answer<R: Request>(self: &Arc<Self>, handle: fn(&Self, R, Responder<R>)) -> Handler {
@@ -142,6 +147,7 @@ impl Service {
     fn survey(&self, Survey(nodes): Survey, responder: Responder<Survey>) {
         if !self.copies.storage.has_failed() {
             let needed = majority(nodes.len());
+            let is_deaf = self.blockage.is_deaf_to(nodes.iter().copied());
             let reached = nodes.into_iter().filter(|node| !self.peers().health(*node).is_down());
             // Nobody else can see this, since the pings pass.
             let (blocked, clear): (Vec<_>, Vec<_>) =
@@ -150,7 +156,8 @@ impl Service {
             let bad_disks =
                 reached.clone().filter(|node| self.peers().has_bad_disk(*node)).collect();
             let reaches = reached.map(|node| (node, self.peers().incarnation(node))).collect();
-            let is_busy = cannot_commit || self.is_busy.get().is_some_and(|is_busy| is_busy());
+            let is_busy =
+                cannot_commit || is_deaf || self.is_busy.get().is_some_and(|is_busy| is_busy());
             let (witness, is_write_overdue) =
                 (self.witness(), self.peers().host().is_write_overdue());
             responder.reply(&Outlook { is_busy, is_write_overdue, witness, reaches, bad_disks });

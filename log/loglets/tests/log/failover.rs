@@ -209,6 +209,34 @@ fn a_sequencer_that_loses_its_large_packets_is_replaced() {
 }
 
 #[test]
+fn a_sequencer_that_gets_no_large_packets_is_replaced() {
+    simulate(&["log.failover"], async |cluster| {
+        cluster.found_five().await;
+        cluster.append(2, 3).await;
+        cluster.machine(1).miss_large_packets();
+        let appending = cluster.append_paced(2, 3, 4000, ms(1));
+        assert!(cluster.sim.host().timeout(ms(15_000), appending).await.is_ok());
+        cluster.sim.sleep(ms(60_000)).await;
+        cluster.append_paced(3, 3, 4000, ms(1)).await;
+        assert_eq!(cluster.log(2).status().segment.0, 1);
+        cluster.check(&[2, 3, 4, 5]).await;
+    });
+}
+
+#[test]
+fn senders_that_lose_their_large_packets_depose_no_sequencer() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        cluster.append(2, 3).await;
+        [2, 3].into_iter().for_each(|node| cluster.machine(node).lose_large_packets());
+        let _stuck = [2, 3].map(|node| cluster.log(node).append_async(vec![0; 4000].into()));
+        cluster.sim.sleep(ms(100_000)).await;
+        cluster.append_paced(4, 3, 4000, ms(1)).await;
+        assert_eq!(cluster.log(4).status().segment.0, 0);
+    });
+}
+
+#[test]
 fn a_log_that_is_only_slow_is_left_to_finish() {
     simulate(&[], async |cluster| {
         cluster.found_five().await;

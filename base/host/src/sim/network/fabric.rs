@@ -37,6 +37,7 @@ pub(in crate::sim) struct Fabric {
     /// The probability of a spike, and the longest.
     pub spikes: (f64, Duration),
     pub losing_large_packets: BTreeSet<MachineId>,
+    pub missing_large_packets: BTreeSet<MachineId>,
     cuts: BTreeSet<Route>,
     pub(super) ports: BTreeMap<(MachineId, u16), Backlog>,
     /// Both ends stay until both are closed.
@@ -83,6 +84,7 @@ impl Default for Fabric {
             delays: BTreeMap::new(),
             spikes: (0.0, Duration::ZERO),
             losing_large_packets: BTreeSet::new(),
+            missing_large_packets: BTreeSet::new(),
             cuts: BTreeSet::new(),
             ports: BTreeMap::new(),
             sockets: BTreeMap::new(),
@@ -121,6 +123,12 @@ impl Fabric {
 
     fn route_to(&self, id: SocketId) -> Route {
         (self.sockets[&id.peer()].machine, self.sockets[&id].machine)
+    }
+
+    pub(super) fn loses_large_packets(&self, from: SocketId) -> bool {
+        let (receiver, sender) = self.route_to(from);
+        self.losing_large_packets.contains(&sender)
+            || self.missing_large_packets.contains(&receiver)
     }
 
     fn sockets_on(&self, machine: MachineId, state: State) -> Vec<SocketId> {

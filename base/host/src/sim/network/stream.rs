@@ -32,10 +32,10 @@ impl Stream {
 
     /// Whether a write of this size goes nowhere.
     fn loses(&mut self, bytes: usize) -> bool {
-        let (world, machine) = (&self.process.world, self.process.id.machine);
+        let world = &self.process.world;
         if self.giving_up.is_none()
             && bytes > SMALL_PACKET_BYTES_MAX
-            && world.lock().network.losing_large_packets.contains(&machine)
+            && world.lock().network.loses_large_packets(self.socket)
         {
             self.giving_up = Some(Sleep::for_true_time(world, SILENCE_MAX));
             wake(&mut world.lock().network.socket(self.socket).reader);

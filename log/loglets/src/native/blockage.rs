@@ -1,0 +1,72 @@
+//! Finds a sequencer that answers pings, and commits its own records, but gets no large packets.
+//!
+//! One node cannot tell that from a fault of its own link, or from overload. So one whose records are
+//! not taken has every server try its own way there. Only a connection that then takes nothing at all
+//! for seconds counts, and the sequencer gives way only if most of the servers that are up say so.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use stratum_host::Instant;
+use stratum_net::{Handler, Peers};
+use stratum_types::NodeId;
+use tokio::sync::watch;
+
+use super::messages::{Blocked, Padding, TryWay};
+
+/// More than a jumbo frame.
+const PADDING: &[u8] = &[0; 16 << 10];
+/// A connection that takes nothing is given up well within this.
+const TRY_TIME_MAX: Duration = Duration::from_secs(20);
+const COMPLAINT_MEMORY: Duration = Duration::from_secs(30);
+
+pub(super) struct Blockage {
+    peers: Peers,
+    trying: Mutex<BTreeSet<NodeId>>,
+    /// When each node last said that its way here is blocked.
+    pub complaints: watch::Sender<BTreeMap<NodeId, Instant>>,
+}
+
+impl Blockage {
+    pub fn new(peers: Peers) -> Arc<Self> {
+        Arc::new(Self { peers, trying: Mutex::default(), complaints: watch::Sender::default() })
+    }
+
+    pub fn serve(self: &Arc<Self>) -> [Handler; 3] {
+        let (trying, noting) = (self.clone(), self.clone());
+        [
+            self.peers.on(move |_, TryWay(node)| {
+                if trying.trying.lock().insert(node) {
+                    trying.peers.host().spawn(trying.clone().try_way_to(node)).detach();
+                }
+            }),
+            self.peers.serve(|_, Padding(_), responder| responder.reply(&())),
+            self.peers.on(move |node, Blocked| {
+                let now = noting.peers.host().now();
+                noting.complaints.send_modify(|all| _ = all.insert(node, now));
+            }),
+        ]
+    }
+
+    async fn try_way_to(self: Arc<Self>, node: NodeId) {
+        let padding = Padding(Bytes::from_static(PADDING));
+        let has_passed = self.peers.call(node, &padding, TRY_TIME_MAX).await.is_ok();
+        if !has_passed && self.peers.is_blocked(node) {
+            self.peers.send(node, &Blocked);
+        }
+        self.trying.lock().remove(&node);
+    }
+
+    /// Whether most of those `servers` that are up cannot get large packets to this node.
+    pub fn is_deaf_to(&self, servers: impl Iterator<Item = NodeId>) -> bool {
+        let (now, complaints) = (self.peers.host().now(), self.complaints.borrow());
+        let complains =
+            |node: &NodeId| complaints.get(node).is_some_and(|&at| now - at < COMPLAINT_MEMORY);
+        let up = servers.filter(|&node| !self.peers.health(node).is_down());
+        let (blocked, clear): (Vec<_>, Vec<_>) = up.partition(complains);
+        blocked.len() > clear.len()
+    }
+}

@@ -208,6 +208,23 @@ fn a_log_whose_barriers_are_slow_too_expires_the_silent_and_nobody_else() {
     });
 }
 
+#[test]
+fn the_silent_expire_while_a_commit_and_a_barrier_together_last_as_long_as_an_outage() {
+    with_client(async |sim, shard| {
+        send(&shard, 2, Start { id: 8, timeout: TIMEOUT }).await;
+        let pace = SECOND * (10 + sim.seed() as u32) / 4;
+        let slowing = async {
+            shard.log.hold_barriers(true);
+            for _ in 0..(SECOND * 300).div_duration_f32(pace) as u32 {
+                commit_slowly(sim, &shard, pace, pace).await;
+                shard.log.pass_held_barriers();
+            }
+        };
+        futures::join!(slowing, ping(sim, &shard, 3, 300));
+        assert_eq!((rings(&shard, 3, 8).len(), expiries(&shard, 3)), (1, 0), "{pace:?}");
+    });
+}
+
 async fn cut_all_off(sim: &Sim, shard: &TestShard, period: Duration) {
     (1..=5).for_each(|node| shard.log.set_cut_off(NodeId(node), true));
     sim.sleep(period).await;

@@ -1,7 +1,7 @@
 //! What a layer may do outside `apply`, and what a service may do.
 
 use std::marker::PhantomData;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -62,14 +62,15 @@ impl<T> Context<T> {
         *self.shared.store_retried.lock()
     }
 
-    /// The same, but only after damage that may have left wrong rows. A bad sector leaves none.
-    pub fn suspect_store_retried(&self) -> watch::Receiver<Option<Instant>> {
-        self.shared.suspect_store_retried.subscribe()
+    /// Whether that damage may have left wrong rows, and the layers have yet to
+    /// [examine](crate::Roles::examines) the store. Until then it plays, and nobody gets a view.
+    pub fn is_unaudited(&self) -> bool {
+        self.shared.is_unaudited.load(SeqCst)
     }
 
     /// Whether this replica has [stepped down](crate::Replica::set_stepped_down).
     pub fn is_stepped_down(&self) -> bool {
-        self.shared.check_in_service().is_err()
+        self.shared.is_stepped_down.load(Relaxed)
     }
 
     /// Makes the player ask again whether to [hold](crate::Roles::holds_apply) apply back.
@@ -141,16 +142,16 @@ impl<S: Service> Context<S> {
     /// Has every layer that is on [examine](crate::Roles::examines) this replica's state.
     pub async fn examine(&self) -> Result<(), String> {
         let levels = self.shared.levels.get().and_then(Weak::upgrade).ok_or("it is not running")?;
-        for examine in levels.switched_on(&levels.hooks.examine) {
-            examine().await?;
-        }
-        Ok(())
+        levels.examine().await
     }
 
     /// Replaces the state of a replica that [needs a snapshot](Condition::NeedsSnapshot), which
     /// then plays on.
     pub async fn install(&self, checkpoint: Box<dyn Incoming>) -> Result<(), Fault> {
-        self.shared.rescue(|| checkpoint.install()).await
+        let shared = self.shared.clone();
+        let installing =
+            move || checkpoint.install().map(|()| shared.is_unaudited.store(false, SeqCst));
+        self.shared.rescue(installing).await
     }
 
     /// Says that no other replica has a store to give. One that [needs a

@@ -1,6 +1,7 @@
 //! A database's events, for whoever serves watches.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -47,16 +48,20 @@ impl<E> Feed<E> {
 }
 
 /// The open feeds of one database.
-pub(crate) struct Feeds<E>(Mutex<Vec<Weak<Queue<E>>>>);
+pub(crate) struct Feeds<E> {
+    open: Mutex<Vec<Weak<Queue<E>>>>,
+    /// The store awaits an audit, so its events and views may be wrong.
+    pub is_muted: AtomicBool,
+}
 
 impl<E> Feeds<E> {
     pub fn new() -> Self {
-        Self(Mutex::default())
+        Self { open: Mutex::default(), is_muted: AtomicBool::new(false) }
     }
 
     pub fn open(&self) -> Feed<E> {
         let queue = Arc::new(Queue { batches: Mutex::default(), filled: Notify::new() });
-        self.0.lock().push(Arc::downgrade(&queue));
+        self.open.lock().push(Arc::downgrade(&queue));
         Feed(queue)
     }
 
@@ -67,7 +72,10 @@ impl<E> Feeds<E> {
         logged_keys: Arc<[Bytes]>,
         after_gap: bool,
     ) {
-        self.0.lock().retain(|queue| {
+        if self.is_muted.load(SeqCst) {
+            return;
+        }
+        self.open.lock().retain(|queue| {
             let Some(queue) = queue.upgrade() else { return false };
             let mut batches = queue.batches.lock();
             let overflows = batches.len() == BATCHES_MAX;

@@ -147,8 +147,8 @@ impl<L: Layer> Roles<'_, L> {
         self
     }
 
-    /// Says why this replica's state should not be copied to another, if it should not. It may take
-    /// long.
+    /// Says why this replica's state should not be copied to another, or be served after
+    /// [damage](crate::Context::is_unaudited), if it should not. It may take long.
     pub fn examines<F: Future<Output = Result<(), String>> + Send + 'static>(
         &mut self,
         examine: fn(Arc<L>) -> F,

@@ -16,7 +16,7 @@ use super::Checksum;
 /// How long a replica is waited for that is silent or behind. One at work is waited for.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long others are waited for before a replica's state is copied on its own word.
-const LONE_PATIENCE: Duration = Duration::from_secs(30);
+pub(super) const LONE_PATIENCE: Duration = Duration::from_secs(30);
 const ASK_PAUSE_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

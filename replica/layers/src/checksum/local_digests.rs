@@ -37,6 +37,9 @@ pub(super) struct State {
     pub unaudited: VecDeque<View>,
     /// When the part that is being digested was begun.
     pub part_began: Option<Instant>,
+    /// It is a store that was tried again, and no audit has read all of it yet. To stop it for that
+    /// would keep it from serving what it can, though there may be no better one.
+    pub may_be_unreadable: bool,
 }
 
 impl LocalDigests {
@@ -123,6 +126,7 @@ impl LocalDigests {
             self.state.lock().audits.entry(position).and_modify(|audit| *audit = reply);
             match digest {
                 Ok(digest) => _ = digested.try_send((store, position, digest)),
+                Err(Fault::Damaged(_)) if self.state.lock().may_be_unreadable => {}
                 Err(fault) => self.report(store, fault),
             }
         }

@@ -25,7 +25,7 @@ use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use self::comparison::{DigestReply, Question};
+use self::comparison::{DigestReply, LONE_PATIENCE, Question};
 use self::local_digests::{AUDITS_MAX, LocalDigests, State};
 use crate::batching::Batching;
 use crate::liveness::Liveness;
@@ -42,8 +42,7 @@ const HISTORY_MAX: usize = 4096;
 const PROPOSAL_WAIT_MAX: Duration = Duration::from_secs(10);
 const DIGEST_CHECK: Duration = Duration::from_millis(20);
 const AUDIT_RETRY_PAUSE: Duration = Duration::from_secs(1);
-/// An audit that meets lasting damage has the store tried again, and must not keep it from serving.
-const RETRIED_AUDIT_GAP: Duration = Duration::from_secs(600);
+const AUDIT_RETRY_PAUSE_MAX: Duration = Duration::from_secs(8);
 const COVERS: &str = "it would not notice a replica that diverges in what that layer writes";
 
 #[derive(Clone, Copy, Debug)]
@@ -140,7 +139,13 @@ impl Checksum {
     /// out the one that is under way and then share the next, on however many replicas they are.
     async fn begin_audit(&self) -> Option<Position> {
         let (context, host) = (&self.digests.context, self.digests.context.host());
-        let after = host.timeout(PROPOSAL_WAIT_MAX, context.barrier()).await.ok()?.ok()?.position();
+        let barrier = async {
+            match context.is_unaudited() {
+                true => context.log().barrier().await,
+                false => context.barrier().await.map(|view| view.position()),
+            }
+        };
+        let after = host.timeout(PROPOSAL_WAIT_MAX, barrier).await.ok()?.ok()?;
         while self.digests.is_digesting_up_to(after) {
             host.sleep(DIGEST_CHECK).await;
         }
@@ -206,17 +211,32 @@ impl Checksum {
         }
     }
 
-    /// The damage may be real. Each replica that comes back asks, so the last audit has them all.
-    async fn audit_retried_stores(&self) {
-        let host = self.digests.context.host();
-        let (mut retried, mut audited) = (self.digests.context.suspect_store_retried(), None);
-        while let Ok(latest) = retried.wait_for(|&at| at != audited).await.map(|at| *at) {
-            while self.begin_audit().await.is_none() {
-                host.sleep(AUDIT_RETRY_PAUSE).await;
+    /// Passes a store that was tried again, once another replica has the same. The others may be
+    /// about to try theirs, so it passes on its own word only if none has had a digest for a while.
+    async fn examine_retried(&self) -> Result<(), String> {
+        let (context, host) = (&self.digests.context, self.digests.context.host());
+        let (began, mut pause, mut is_disputed) = (host.now(), AUDIT_RETRY_PAUSE, false);
+        self.digests.state.lock().may_be_unreadable = true;
+        while context.log().members().replicas != [context.me()] {
+            let has_waited = host.now() - began >= LONE_PATIENCE;
+            if let Some(position) = self.begin_audit().await {
+                let mut digests = comparison::gather(context, Question::Whole(position)).await;
+                let mine = digests.remove(&context.me()).flatten();
+                let others = Vec::from_iter(digests.into_values().flatten());
+                self.digests.state.lock().may_be_unreadable = mine.is_none();
+                is_disputed |= !others.is_empty();
+                match mine {
+                    Some(mine) if others.contains(&mine) => return Ok(()),
+                    None if !others.is_empty() => return Err("its audit has failed".into()),
+                    _ if has_waited && !is_disputed => return Ok(()),
+                    _ => {}
+                }
             }
-            audited = latest;
-            host.sleep(RETRIED_AUDIT_GAP).await;
+            host.sleep(pause).await;
+            pause = (pause * 2).min(AUDIT_RETRY_PAUSE_MAX);
         }
+        self.digests.state.lock().may_be_unreadable = false;
+        Ok(())
     }
 }
 
@@ -289,6 +309,9 @@ impl Checksum {
 
     async fn examine(self: Arc<Self>) -> Result<(), String> {
         let (context, store) = (&self.digests.context, self.digests.state.lock().store);
+        if context.is_unaudited() {
+            return self.examine_retried().await;
+        }
         let check_store = || match self.digests.state.lock().store == store {
             true => Ok(()),
             false => Err("it has rebuilt meanwhile".to_owned()),
@@ -302,11 +325,14 @@ impl Checksum {
             }
             // Faster replicas' audits crowded it out. Any later one serves, and saves the transfer.
             check_store()?;
+            if self.digests.state.lock().may_be_unreadable {
+                return Err("it cannot read all of its own store".into());
+            }
             context.host().mark("checksum.audit_repeated");
         }
     }
 
     async fn run(self: Arc<Self>) {
-        futures::join!(self.keep_comparing(), self.keep_verifying(), self.audit_retried_stores());
+        futures::join!(self.keep_comparing(), self.keep_verifying());
     }
 }

@@ -23,8 +23,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A longer break between two ticks is [excused](State::excuse). Every timeout is this much longer,
 /// which covers the shorter breaks.
 pub(super) const GAP_MAX: Duration = Duration::from_millis(700);
-/// A longer break is an outage, after which every watch gets its full timeout anew. A slow log may
-/// take this long over a commit.
+/// A longer time with no answer from the log is an outage, after which every watch gets its full
+/// timeout anew. A slow log may take this long over a commit, and as long again over a barrier.
 const OUTAGE: Duration = Duration::from_secs(5);
 /// So is a break that lasted for as long as this many commits take. Slowness does not explain it.
 const OUTAGE_COMMITS: u32 = 8;
@@ -34,7 +34,9 @@ const TRIAL_PAUSE: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// A report takes up to this long on a sound shard.
 const LAG_USUAL: Duration = Duration::from_millis(300);
-const LAG_MAX: Duration = Duration::from_secs(2);
+/// A report waits for two barriers, and a replica goes unconfirmed for two reports. So the
+/// [slack](State::slack) must reach four of the slowest barriers.
+const LAG_MAX: Duration = OUTAGE;
 const EXPIRIES_PER_TICK_MAX: usize = 256;
 const CHECKS_PER_TICK_MAX: usize = 4096;
 const WAITING_MAX: usize = 65_536;
@@ -54,7 +56,7 @@ impl Liveness {
                 state.inherited_term = Some(state.term.number);
             }
             if let Some((over, by, support)) = self.claim()
-                && self.holds(&Header::Claim { over, by, support }).await
+                && self.holds_claim(&Header::Claim { over, by, support }).await
                 && by == self.context.me()
             {
                 let expiry_leader = self.clone();
@@ -81,7 +83,8 @@ impl Liveness {
             unheard = unheard.saturating_sub(state.slack());
         }
         let is_vacant = term.expiry_leader.is_none() || unheard > GAP_MAX;
-        if watched.is_empty() || self.context.is_stepped_down() || inherited_term.is_none() {
+        let is_unfit = self.context.is_stepped_down() || self.context.is_unaudited();
+        if watched.is_empty() || is_unfit || inherited_term.is_none() {
             None
         } else if term.expiry_leader == Some(me) && Some(term.number) == *inherited_term {
             let may_lead = |&node: &NodeId| node != me && !is_down(node);
@@ -101,6 +104,18 @@ impl Liveness {
             let outcome = host.timeout(OUTAGE, proposing).await;
             matches!(outcome, Ok(Ok(answer)) if wire::decode(&answer) == Ok(true))
         }
+    }
+
+    /// On a very slow log no report is answered in time, and no term is soon over. Then only this
+    /// shows the lag.
+    async fn holds_claim(&self, claim: &Header) -> bool {
+        let (host, proposing) = (self.context.host(), self.holds(claim));
+        let began = host.now();
+        let (holds, took) = (proposing.await, host.now() - began);
+        if (PATIENCE..OUTAGE).contains(&took) {
+            self.state.lock().note_lag(took);
+        }
+        holds
     }
 
     fn hear(&self, report: Report, responder: Responder<Report>) {
@@ -134,6 +149,9 @@ impl Liveness {
             }
             let is_refused = log.check().is_err();
             count.is_outage |= is_refused;
+            if position.is_some() {
+                count.note_answer(now);
+            }
             let is_writable = position.is_some() && !is_refused;
             if !is_writable || now - count.last_tick > GAP_MAX {
                 host.mark("liveness.gap");
@@ -162,9 +180,8 @@ impl Liveness {
                     trial = Some(self.trial(term, as_of, tick, pause).boxed());
                 } else if !self.holds(&Header::Expire { term, as_of, keys }).await {
                     return;
-                } else if let Some(took) = count.trials.last_mut() {
-                    // While every tick has an expiry, only these show that the log is quick again.
-                    *took = (*took).min(host.now() - tick);
+                } else {
+                    count.note_expiry(tick, host.now());
                 }
                 let is_due = self.state.lock().checks.first().is_some_and(|&(at, _)| at <= now);
                 if is_due && trial.is_none() {
@@ -215,10 +232,11 @@ struct Count {
     alert_since: Instant,
     counted_until: Instant,
     last_tick: Instant,
+    last_answer: Instant,
     log_leader: NodeId,
     /// There has been a break since `counted_until`.
     is_broken: bool,
-    /// And the log has refused work, which a slow one does not.
+    /// And the log has refused work, which a slow one does not, or has long been silent.
     is_outage: bool,
     /// The length of the longest break since `alert_since`, and the end of the last.
     breaks: Option<(Duration, Instant)>,
@@ -232,6 +250,7 @@ impl Count {
             alert_since: now,
             counted_until: now,
             last_tick: now,
+            last_answer: now,
             log_leader,
             is_broken: false,
             is_outage: false,
@@ -240,11 +259,23 @@ impl Count {
         }
     }
 
+    fn note_answer(&mut self, now: Instant) {
+        self.is_outage |= now - replace(&mut self.last_answer, now) > OUTAGE;
+    }
+
+    fn note_expiry(&mut self, tick: Instant, now: Instant) {
+        self.note_answer(now);
+        // While every tick has an expiry, only these show that the log is quick again.
+        if let Some(took) = self.trials.last_mut() {
+            *took = (*took).min(now - tick);
+        }
+    }
+
     fn go_on(&mut self, state: &mut State, log_leader: NodeId, now: Instant) {
         let uncounted = now - replace(&mut self.counted_until, now);
         let was_broken = take(&mut self.is_broken) || uncounted > GAP_MAX;
         let was_failover = replace(&mut self.log_leader, log_leader) != log_leader && was_broken;
-        if take(&mut self.is_outage) || was_failover || uncounted > OUTAGE {
+        if take(&mut self.is_outage) || was_failover {
             (self.alert_since, self.breaks) = (now, None);
         } else if was_broken {
             state.excuse(uncounted.saturating_sub(CHECK_INTERVAL), self.alert_since, now);

@@ -83,6 +83,9 @@ impl Donor {
         Borrow(at_least, room): Borrow,
     ) -> Result<Manifest, String> {
         let (host, store) = (self.context.host(), self.context.store());
+        if self.context.is_unaudited() {
+            return Err(format!("{NO_STORE}: its own has met damage, and is being audited"));
+        }
         // One that is loading, or that has stepped down, has a store all the same.
         let refusal = |why| match *self.context.condition().borrow() {
             Condition::NeedsSnapshot(_) | Condition::Halted(_) => format!("{NO_STORE}: {why}"),

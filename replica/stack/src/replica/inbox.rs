@@ -12,6 +12,7 @@ use tokio::sync::{Notify, oneshot};
 use super::batch_size::{self, BatchSize};
 use super::costly::{Costly, Turn};
 use super::lane::Lane;
+use super::slack::Slack;
 use crate::{Failure, FailureKind, Format, Outcome, Proposal, ReplyTo};
 
 /// While this many entries are in the log and not yet applied, commands gather for the next
@@ -57,6 +58,8 @@ pub(super) enum Backlog {
     None,
     /// There is no room in flight for them, or only bulky or costly ones wait.
     Blocked,
+    /// They wait a moment, to leave [slack](super::slack).
+    Paced,
     /// Less than a batch, and whether an earlier batch is in flight.
     Partial {
         overlaps: bool,
@@ -81,6 +84,7 @@ struct Queues {
     costly: Costly,
     others_about_until: Instant,
     batch_size: BatchSize,
+    slack: Slack,
     /// For each class by itself, so that a large command leaves room for small ones.
     window: CongestionWindow,
     /// Where the window was measured to.
@@ -118,6 +122,10 @@ impl Queues {
         self.in_flight(class) < entries_max && self.in_flight_bytes[class as usize] < bytes_max
     }
 
+    fn is_due(&self, class: Class, now: Instant) -> bool {
+        self.slack.may_send(class, self.in_flight_bytes.iter().sum(), now)
+    }
+
     fn in_flight(&self, class: Class) -> usize {
         self.in_flight_counts[class as usize]
     }
@@ -141,16 +149,20 @@ impl Inbox {
 
     pub(super) fn push_to(&self, class: Class, proposal: Proposal, now: Instant) {
         let mut queues = self.queues.lock();
-        let Queues { common, bulky, costly, batch_size, closing, .. } = &mut *queues;
+        let Queues { common, bulky, costly, batch_size, slack, closing, .. } = &mut *queues;
         let (lane, batch_weight) = match class {
             Class::Common => (common, batch_size.weight_max()),
             Class::Bulky => (bulky, batch_size::WEIGHT_MAX),
             Class::Costly => (&mut costly.lane, batch_size::WEIGHT_MAX),
             Class::Urgent => unreachable!("a layer's own entries wait in no lane"),
         };
+        let must_refuse = match slack.is_pacing(now) {
+            true => lane.must_refuse_while_paced(&proposal, batch_weight),
+            false => lane.must_refuse(proposal.client, batch_weight, now),
+        };
         let refusal = if *closing {
             stopped()
-        } else if lane.must_refuse(proposal.client, batch_weight, now) {
+        } else if must_refuse {
             overloaded()
         } else {
             if lane.is_empty() {
@@ -183,10 +195,14 @@ impl Inbox {
     }
 
     pub(super) fn backlog(&self) -> Backlog {
-        let queues = self.queues.lock();
+        let (queues, now) = (self.queues.lock(), self.host.now());
         let in_flight = queues.in_flight(Class::Common);
         if !queues.has_waiting() {
             Backlog::None
+        } else if queues.slack.is_pacing(now)
+            && (queues.common.is_empty() || !queues.is_due(Class::Common, now))
+        {
+            Backlog::Paced
         } else if queues.common.is_empty()
             || !queues.has_room_in_flight(Class::Common, ENTRIES_IN_FLIGHT_MAX)
         {
@@ -216,7 +232,9 @@ impl Inbox {
         let mut queues = self.queues.lock();
         let is_shared = now < queues.others_about_until;
         let most = if is_shared { BULKY_IN_FLIGHT_AMONG_OTHERS_MAX } else { ENTRIES_IN_FLIGHT_MAX };
-        let may_go = !queues.bulky.is_empty() && queues.has_room_in_flight(Class::Bulky, most);
+        let may_go = !queues.bulky.is_empty()
+            && queues.has_room_in_flight(Class::Bulky, most)
+            && queues.is_due(Class::Bulky, now);
         let weight_max = batch_size::WEIGHT_MAX.min(queues.window.bytes() / 2);
         queues.is_wrapping = may_go;
         let (stale, batch) = may_go
@@ -252,8 +270,14 @@ impl Inbox {
         change(&mut self.queues.lock().costly);
     }
 
+    pub(super) fn with_slack(&self, change: impl FnOnce(&mut Slack)) {
+        change(&mut self.queues.lock().slack);
+    }
+
     pub(super) fn note_applied(&self, commands: usize, bytes: usize, took: Duration) {
-        self.queues.lock().batch_size.note_applied(batch_size::weight(commands, bytes), took);
+        let mut queues = self.queues.lock();
+        queues.batch_size.note_applied(batch_size::weight(commands, bytes), took);
+        queues.slack.note_applied(bytes, self.host.now());
     }
 
     pub(super) fn note_leader(&self, leader: NodeId) {
@@ -289,7 +313,9 @@ impl Inbox {
         queues.in_flight_bytes[class as usize] += entry.len();
         queues.in_flight_counts[class as usize] += 1;
         let in_flight_bytes = queues.in_flight_bytes[class as usize];
-        let flight = queues.window.begin(entry.len(), in_flight_bytes, self.host.now());
+        let now = self.host.now();
+        queues.slack.note_sent(class, entry.len(), now);
+        let flight = queues.window.begin(entry.len(), in_flight_bytes, now);
         queues.in_flight.insert(ticket.number, InFlight { class, flight, reply_to });
         (ticket, entry)
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use stratum_host::{Congestion, Instant, Wait};
 
 use super::batch_size;
-use crate::{ClientId, Proposal};
+use crate::{ClientId, Priority, Proposal};
 
 const WAIT_TOLERATED: Duration = Duration::from_millis(20);
 /// A batch that began so promptly found no queue. Behind a slow disk or network some batches are
@@ -68,11 +68,24 @@ impl Lane {
     /// It is the newcomer that is refused, since nothing has been spent on it yet. A client is
     /// spared if the queue is the doing of a few others.
     pub fn must_refuse(&mut self, client: ClientId, batch_weight: usize, now: Instant) -> bool {
-        let is_long = self.weight() >= OVERLOADED_BATCHES_MAX * batch_weight;
-        let must_shed = is_long && self.congestion.is_overloaded();
+        let must_shed = self.is_long(batch_weight) && self.congestion.is_overloaded();
         if must_shed {
             self.shedding_until = now + SHEDDING_LASTS;
         }
+        self.refuses(client, must_shed)
+    }
+
+    /// The queue is then no sign of overload. Only data is shed for it, and before it fills the lane.
+    pub fn must_refuse_while_paced(&self, proposal: &Proposal, batch_weight: usize) -> bool {
+        let must_shed = proposal.priority == Priority::Data && self.is_long(batch_weight);
+        self.refuses(proposal.client, must_shed)
+    }
+
+    fn is_long(&self, batch_weight: usize) -> bool {
+        self.weight() >= OVERLOADED_BATCHES_MAX * batch_weight
+    }
+
+    fn refuses(&self, client: ClientId, must_shed: bool) -> bool {
         let is_full = self.commands.len() >= WAITING_MAX || self.bytes >= WAITING_BYTES_MAX;
         let is_greedy = |served_by: &u64| *served_by >= self.virtual_now + MODEST_WEIGHT_MAX;
         (must_shed || is_full)

@@ -4,7 +4,10 @@ use std::any::Any;
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicBool,
+    Ordering::{Relaxed, SeqCst},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -74,6 +77,13 @@ impl Levels {
         hooks.iter().filter(|(level, _)| self[*level].is_on()).map(|(_, hook)| hook)
     }
 
+    pub async fn examine(&self) -> Result<(), String> {
+        for examine in self.switched_on(&self.hooks.examine) {
+            examine().await?;
+        }
+        Ok(())
+    }
+
     /// Does the background work at this index of the hooks whenever its level is switched on.
     pub async fn run(&self, index: usize) {
         let (level, run) = &self.hooks.run[index];
@@ -136,6 +146,9 @@ pub(crate) trait Machine: Any + Send + Sync {
     fn load(&self, view: &View) -> Result<(), Fault>;
     /// An apply batch is in the store, and is about to be shown.
     fn announce(&self, view: &View) {}
+    /// While muted it drops its events.
+    fn set_muted(&self, is_muted: bool) {}
+    fn announce_gap(&self, view: &View) {}
     fn wrap(&self, proposals: &mut Vec<Proposal>) {}
     fn save(&self, txn: &mut LayerTxn) {}
     fn add_roles(self: Arc<Self>, level: usize, hooks: &mut Hooks) {}
@@ -282,7 +295,7 @@ impl<D: Database> Machine for Served<D> {
         wire::declare_stored::<ResponseOf<D>>();
         self.events.lock().clear();
         self.logged_keys.lock().clear();
-        self.feeds.publish(view, Arc::default(), Arc::default(), true);
+        self.announce_gap(view);
         Ok(())
     }
 
@@ -307,5 +320,13 @@ impl<D: Database> Machine for Served<D> {
         if !events.is_empty() || !keys.is_empty() {
             self.feeds.publish(view, events.drain(..).collect(), keys.drain(..).collect(), false);
         }
+    }
+
+    fn set_muted(&self, is_muted: bool) {
+        self.feeds.is_muted.store(is_muted, SeqCst);
+    }
+
+    fn announce_gap(&self, view: &View) {
+        self.feeds.publish(view, Arc::default(), Arc::default(), true);
     }
 }

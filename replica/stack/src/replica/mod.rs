@@ -18,6 +18,7 @@ mod rebuild;
 mod recovery;
 mod salvage;
 mod shared;
+mod slack;
 mod step_down;
 mod stuck;
 mod sweep;
@@ -68,12 +69,14 @@ impl Replica {
             host.for_clients().spawn(replica.clone().keep_proposing_commands()),
             host.spawn(replica.clone().keep_passing_barriers()),
             host.spawn(replica.clone().note_tail_at_start()),
+            host.spawn(replica.clone().ask_for_slack_when_behind()),
         ];
         tasks.extend((0..replica.levels.hooks.run.len()).map(|index| {
             let levels = replica.levels.clone();
             host.spawn(async move { levels.run(index).await })
         }));
-        let (shared, serving) = (replica.shared.clone(), replica.serve_layer_checks());
+        let serving = (replica.serve_layer_checks(), replica.leave_slack_when_asked());
+        let shared = replica.shared.clone();
         let running = Task::stopped_by(move || {
             drop((tasks, serving));
             shared.stop(Condition::Halted("it was shut down".into()));

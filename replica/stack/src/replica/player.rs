@@ -6,12 +6,13 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use stratum_host::{Instant, assert_not_control};
 use stratum_types::{Position, wire};
+use tokio::sync::Notify;
 
 use super::Replica;
 use super::inbox::Ticket;
@@ -58,7 +59,7 @@ impl Replica {
         let snapshot = self.shared.store.snapshot();
         let unplaced = View::new(snapshot.clone(), Position::ZERO, PLAYER);
         let format = self.stored_format(&unplaced)?;
-        super::recovery::check_not_condemned(&unplaced)?;
+        super::recovery::check_not_condemned(&unplaced, self.shared.is_unaudited.load(SeqCst))?;
         let mut view = View::new(snapshot, unplaced.get_value(CURSOR)?.unwrap_or_default(), PLAYER);
         view.format = format;
         view.ownership = unplaced.get_value(OWNERSHIP)?.map(Arc::new);
@@ -77,13 +78,18 @@ impl Replica {
         *self.shared.range_cache.lock() = RangeCache::default();
         skip::check_obeyed(&view, &self.shared.log.skips())?;
         for level in self.levels.iter() {
+            level.machine.set_muted(self.shared.is_unaudited.load(SeqCst));
             level.machine.load(&view.clone().of(level.tag))?;
         }
         self.follow_switches(&view)?;
         Ok(view)
     }
 
-    pub(super) async fn play(&self, mut view: View) -> Result<Infallible, Stop> {
+    pub(super) async fn play(
+        &self,
+        mut view: View,
+        audit_passed: &Notify,
+    ) -> Result<Infallible, Stop> {
         let (mut entries, mut skips) = (VecDeque::new(), Vec::new());
         // A snapshot may have caught it up, and an idle log gives no later occasion to say so.
         self.note_lag(view.position());
@@ -91,6 +97,10 @@ impl Replica {
             tokio::select! {
                 biased;
                 fault = self.shared.until_reported() => return Err(fault.into()),
+                () = audit_passed.notified() => {
+                    self.trust_store(&view).await?;
+                    continue;
+                }
                 ready = self.until_playable(view.position(), &mut entries) => ready?,
             }
             self.note_lag(view.position());

@@ -15,6 +15,7 @@ use crate::{Failure, FailureKind, Proposal, ReplyTo, Urgency};
 
 /// How soon commands that wait for room in flight learn of an outage.
 const OUTAGE_CHECK: Duration = Duration::from_millis(50);
+const SLACK_CHECK: Duration = Duration::from_millis(2);
 /// How long commands wait for the layers of a replica that has just started, and how often they
 /// ask.
 const READY_WAIT_MAX: Duration = Duration::from_secs(3);
@@ -63,6 +64,7 @@ impl Replica {
             let look_again = match inbox.backlog() {
                 Backlog::None => None,
                 Backlog::Blocked => Some(now + OUTAGE_CHECK),
+                Backlog::Paced => Some(now + SLACK_CHECK),
                 Backlog::Partial { overlaps } if let Some(due) = pace.wait_until(now, overlaps) => {
                     Some(due)
                 }

@@ -1,18 +1,19 @@
 //! What a replica does when it cannot play on. Recovery itself is only "load the store and play";
 //! the question is where a usable store comes from.
 
+use std::convert::Infallible;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use stratum_store::{Store, StoreError, is_bad_sector};
 use stratum_types::Position;
+use tokio::sync::Notify;
 
 use super::player::Stop;
 use super::{Condition, Replica};
-use crate::state::PLAYER;
+use crate::state::{CONDEMNED, PLAYER};
 use crate::{Fault, Read, View};
 
-/// In the player's keyspace: why this store is to be replaced, even after a restart.
-const CONDEMNED: &[u8] = b"condemned";
 /// How that begins if the store has diverged. Earlier builds wrote all but the first.
 const DIVERGENCES: [&str; 3] = ["it has diverged: ", "its digest for ", "it applied entry "];
 /// Keeps a fault that recurs from spinning.
@@ -24,7 +25,7 @@ impl Replica {
         loaded = self.read_marker().await.and(loaded);
         loop {
             let Err(stop) = match loaded {
-                Ok(view) => self.play(view).await,
+                Ok(view) => self.play_and_audit(view).await,
                 Err(fault) => Err(fault.into()),
             };
             let recovered = self.recover(stop).await;
@@ -97,8 +98,8 @@ impl Replica {
         drop(alone);
         tokio::select! {
             biased;
-            () = self.until_rescued(why) => Ok(()),
-            () = self.shared.no_donor.notified(), if !has_diverged => self.retry_store(is_suspect).await,
+            () = self.until_rescued(why.clone()) => Ok(()),
+            () = self.shared.no_donor.notified(), if !has_diverged => self.retry_store(why).await,
         }
     }
 
@@ -109,18 +110,49 @@ impl Replica {
         let _ = condition.wait_for(|condition| matches!(condition, Condition::Loading)).await;
     }
 
-    async fn retry_store(&self, is_suspect: bool) -> Result<(), Fault> {
+    /// A suspect store keeps its mark until it is audited, so a restart does not skip that.
+    async fn retry_store(&self, why: String) -> Result<(), Fault> {
         let (shard, store) = (self.shared.shard, self.shared.store.clone());
         tracing::warn!(%shard, "no other replica has a store, so this one tries its own again");
         self.shared.peers.host().mark("stack.store_retried");
-        let now = Some(self.shared.peers.host().now());
-        *self.shared.store_retried.lock() = now;
-        if is_suspect {
-            self.shared.suspect_store_retried.send_replace(now);
-        }
+        *self.shared.store_retried.lock() = Some(self.shared.peers.host().now());
+        let is_suspect = !is_bad_sector(&why);
+        self.shared.is_unaudited.fetch_or(is_suspect, SeqCst);
         // After one bad read in a compaction, RocksDB takes no writes until it is opened again.
-        let readying = move || if is_suspect { set_mark(&*store, None) } else { store.flush() };
+        let readying =
+            move || if is_suspect { set_mark(&*store, Some(&why)) } else { store.flush() };
         self.shared.rescue(readying).await.map_err(|fault| Fault::Disk(fault.to_string()))
+    }
+
+    async fn play_and_audit(&self, view: View) -> Result<Infallible, Stop> {
+        let audit_passed = Notify::new();
+        let auditing = async {
+            if self.shared.is_unaudited.load(SeqCst) {
+                match self.levels.examine().await {
+                    Ok(()) => audit_passed.notify_one(),
+                    Err(why) => self.shared.report(Fault::Damaged(why)),
+                }
+            }
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            stop = self.play(view, &audit_passed) => stop,
+            never = auditing => never,
+        }
+    }
+
+    /// For the player, since only it may write to the store.
+    pub(super) async fn trust_store(&self, view: &View) -> Result<(), Fault> {
+        let (host, store) = (self.shared.peers.host(), self.shared.store.clone());
+        host.unblock(move || set_mark(&*store, None)).await?;
+        for level in self.levels.iter() {
+            level.machine.set_muted(false);
+            level.machine.announce_gap(&view.clone().of(level.tag));
+        }
+        tracing::info!(shard = %self.shared.shard, "the store has passed its audit, and serves again");
+        self.shared.is_unaudited.store(false, SeqCst);
+        Ok(())
     }
 }
 
@@ -140,8 +172,12 @@ fn is_divergence(mark: &str) -> bool {
     DIVERGENCES.iter().any(|start| mark.starts_with(start))
 }
 
-pub(super) fn check_not_condemned(player: &View) -> Result<(), Fault> {
+pub(super) fn check_not_condemned(player: &View, is_retried: bool) -> Result<(), Fault> {
     let Some(mark) = player.get(CONDEMNED)? else { return Ok(()) };
     let why = String::from_utf8_lossy(&mark).into_owned();
-    Err(if is_divergence(&why) { Fault::Diverged(why) } else { Fault::Damaged(why) })
+    match is_divergence(&why) {
+        true => Err(Fault::Diverged(why)),
+        false if is_retried => Ok(()),
+        false => Err(Fault::Damaged(why)),
+    }
 }

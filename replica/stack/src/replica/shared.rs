@@ -90,8 +90,8 @@ pub(crate) struct Shared {
     pub no_donor: Notify,
     /// When a store that had met damage was last tried again.
     pub store_retried: Mutex<Option<Instant>>,
-    /// The same, but not after a mere bad sector.
-    pub suspect_store_retried: watch::Sender<Option<Instant>>,
+    /// That damage may have left wrong rows. So it plays, and serves nobody, until it is audited.
+    pub is_unaudited: AtomicBool,
     /// A fault found outside the player, until the player has stopped for it.
     fault: Mutex<Option<Fault>>,
     reported: Notify,
@@ -129,7 +129,7 @@ impl Shared {
             disk_failed: Notify::new(),
             no_donor: Notify::new(),
             store_retried: Mutex::default(),
-            suspect_store_retried: watch::Sender::new(None),
+            is_unaudited: AtomicBool::new(false),
             fault: Mutex::default(),
             reported: Notify::new(),
             replacing_store: Default::default(),

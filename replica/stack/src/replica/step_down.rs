@@ -1,6 +1,6 @@
 //! A replica that seems to play but gets nowhere, while others could serve its clients.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use super::{Replica, Shared};
 use crate::{Failure, FailureKind};
@@ -20,7 +20,7 @@ impl Replica {
         self.shared.store.is_read_overdue()
     }
 
-    /// Fails while it is stepped down.
+    /// Fails while it is stepped down, or its store awaits an audit.
     pub fn check_in_service(&self) -> Result<(), Failure> {
         self.shared.check_in_service()
     }
@@ -30,6 +30,11 @@ impl Shared {
     pub(crate) fn check_in_service(&self) -> Result<(), Failure> {
         if self.is_stepped_down.load(Relaxed) {
             let why = "this replica is stuck, or its disk hangs; try another node";
+            return Err(FailureKind::Unavailable.because(why));
+        }
+        if self.is_unaudited.load(SeqCst) {
+            let why = "this replica has met damage, and serves once another replica is seen to \
+                       have the same rows; try another node";
             return Err(FailureKind::Unavailable.because(why));
         }
         Ok(())

@@ -27,3 +27,5 @@ pub(crate) const FORMAT: &[u8] = b"format";
 pub(crate) const ERA: &[u8] = b"era";
 pub(crate) const OWNERSHIP: &[u8] = b"ownership";
 pub(crate) const COSTLY_TURN: &[u8] = b"costly";
+/// Why this store is to be replaced, or else audited, even after a restart.
+pub(crate) const CONDEMNED: &[u8] = b"condemned";

@@ -8,7 +8,7 @@ use stratum_store::{Direction, END_OF_KEYS, Lookup, Rows, Snapshot, StoreError};
 use stratum_types::{ClusterId, Position, wire};
 
 use super::read::{open_range, store_key, untag};
-use super::{ERA, PLAYER, ReadMeter, work};
+use super::{CONDEMNED, ERA, PLAYER, ReadMeter, work};
 use crate::ownership::UNDIVIDED;
 use crate::{Fault, Format, Ownership, Read, Tag, Work};
 
@@ -79,7 +79,10 @@ impl View {
     }
 
     pub fn everything_from(&self, key: &[u8]) -> Rows<'_> {
-        self.snapshot.range(key, END_OF_KEYS, Direction::Forward)
+        // That row is the store's own, and no part of the state.
+        let is_mark = |key: &Bytes| key.strip_prefix(&PLAYER.bytes()) == Some(CONDEMNED);
+        let rows = self.snapshot.range(key, END_OF_KEYS, Direction::Forward);
+        Box::new(rows.filter(move |row| !row.as_ref().is_ok_and(|(key, _)| is_mark(key))))
     }
 
     pub(crate) fn of(self, owner: Tag) -> Self {

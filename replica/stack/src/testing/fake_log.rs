@@ -23,6 +23,7 @@ struct State {
     delayed: BTreeMap<NodeId, Vec<Bytes>>,
     barriers: u64,
     barriers_held: bool,
+    barriers_passed: u64,
     skips: Vec<Skip>,
     skips_closed_below: Position,
     confirmations_held: bool,
@@ -49,6 +50,7 @@ impl FakeLog {
             delayed: BTreeMap::new(),
             barriers: 0,
             barriers_held: false,
+            barriers_passed: 0,
             skips: Vec::new(),
             skips_closed_below: Position::ZERO,
             confirmations_held: false,
@@ -91,6 +93,11 @@ impl FakeLog {
     /// While they are held, barriers do not return.
     pub fn hold_barriers(&self, held: bool) {
         self.0.send_modify(|state| state.barriers_held = held);
+    }
+
+    /// Lets those return that are held now, and no later ones.
+    pub fn pass_held_barriers(&self) {
+        self.0.send_modify(|state| state.barriers_passed = state.barriers);
     }
 
     pub fn trim(&self, before: Position) {
@@ -181,7 +188,9 @@ impl Log for Access {
             state.barriers += 1;
             false
         });
-        let _ = self.state.subscribe().wait_for(|state| !state.barriers_held).await;
+        let number = self.state.borrow().barriers;
+        let may_pass = |state: &State| !state.barriers_held || state.barriers_passed >= number;
+        let _ = self.state.subscribe().wait_for(may_pass).await;
         Ok(self.committed())
     }
 

@@ -1,0 +1,22 @@
+# D4: nothing expired while commits and barriers took over 2.5 s
+
+## How it showed
+It was suspected in [the attack on D4](bug-d4-dead-lock-never-freed.md#attacked). In the simulator, with a commit and a barrier every 2.5 to 4.75 s, a dead
+client's watch was still there after five minutes.
+
+## Cause
+Three limits, each of which was enough.
+- A break of over 5 s was an outage, and a commit with the barrier after it is one break.
+- A replica goes unconfirmed for up to four barriers, and deposed the expiry leader after 8.3 s at most.
+- Patience grew only with reports that were answered, and with terms of under 5 s. On such a log there are neither.
+
+## Fix
+An outage is now 5 s with no answer from the log. Patience may grow to four times that. A claim that takes over 1.5 s to commit makes it grow.
+
+## Tests
+`the_silent_expire_while_a_commit_and_a_barrier_together_last_as_long_as_an_outage`, which has a live client too. It was seen to fail without the fix.
+The dead watch, of 4 s, now ends after 97 to 153 s. It was not run on real processes.
+
+## Cost
+After a spell in which reports or claims took over 2 s, a leader that is up but stuck is replaced after up to 20 s, where 8.3 s was the most. One that
+is down is replaced as soon as before. Nothing expires while one commit takes over 5 s, which is an outage.

@@ -12,6 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use quick_cache::sync::Cache;
 use quick_cache::{Equivalent, Weighter};
 
+use crate::row_sum::row_sum;
 use crate::{
     Change, Checkpoint, ColdRows, Direction, Footprint, Incoming, Key, Lookup, Rows, Snapshot,
     Store, StoreError,
@@ -58,6 +59,7 @@ impl Equivalent<Name> for Wanted<'_> {
 #[derive(Clone)]
 struct Row {
     since: u64,
+    sum: u32,
     /// Unlike `Bytes`, it has its count of owners in the same cache line as its start.
     value: Option<Arc<[u8]>>,
 }
@@ -114,7 +116,12 @@ impl Cached {
 impl CachedSnapshot {
     fn cached(&self, key: &[u8]) -> Option<Row> {
         let Contents { cache, number, .. } = &*self.contents;
-        cache.rows.get(&Wanted(*number, key)).filter(|row| row.since <= self.writes)
+        // One that has changed in memory is read from below again.
+        let is_intact = |row: &Row| row.sum == row_sum((key, row.value.as_deref()));
+        cache
+            .rows
+            .get(&Wanted(*number, key))
+            .filter(|row| row.since <= self.writes && is_intact(row))
     }
 
     /// Keeps what was read below, if this is still the newest snapshot.
@@ -135,7 +142,9 @@ impl CachedSnapshot {
 impl Contents {
     fn keep(&self, (key, value): Change, since: u64) {
         let name = Name(self.number, Key::from_slice(key));
-        self.cache.rows.insert(name, Row { since, value: value.map(Arc::from) });
+        self.cache
+            .rows
+            .insert(name, Row { since, sum: row_sum((key, value)), value: value.map(Arc::from) });
     }
 }
 
@@ -225,5 +234,24 @@ impl Snapshot for CachedSnapshot {
         cold: ColdRows,
     ) -> Rows<'_> {
         self.below.range_briefly(from, until, direction, cold)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_host::sim::Sim;
+
+    use super::*;
+    use crate::MemoryStore;
+
+    #[test]
+    fn a_row_that_has_changed_in_the_cache_is_read_from_below() {
+        let (sim, cache) = (Sim::new(0), RowCache::new(1 << 20));
+        let below = MemoryStore::open(sim.machine("n1").boot().disk(), "store").unwrap();
+        let store = Cached::new(&cache, below);
+        store.write(&mut [(&b"key"[..], Some(&b"right"[..]))].into_iter()).unwrap();
+        let (name, row) = cache.rows.iter().next().unwrap();
+        cache.rows.insert(name, Row { value: Some(Arc::from(&b"wrong"[..])), ..row });
+        assert_eq!(store.snapshot().get(b"key"), Ok(Some("right".into())));
     }
 }

@@ -18,6 +18,7 @@ mod merge;
 mod relay;
 #[cfg(feature = "rocksdb")]
 mod rocks;
+mod row_sum;
 
 pub use buffered::Buffered;
 pub use cached::{Cached, RowCache};

@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::ops::Bound;
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use foldhash::fast::{FixedState, RandomState};
@@ -16,7 +16,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use super::chunks::SpareChunks;
 use super::stripe::{Serial, Stripe, Version};
-use crate::{Change, Direction, Key};
+use crate::{Change, Direction, Key, StoreError};
 
 /// What a key costs besides its bytes and its versions: its places in both indexes.
 const KEY_OVERHEAD: usize = 128;
@@ -38,6 +38,7 @@ pub(super) struct Buffer {
     spares: SpareChunks,
     len: AtomicUsize,
     bytes: AtomicUsize,
+    is_damaged: AtomicBool,
 }
 
 #[derive(Default)]
@@ -119,7 +120,27 @@ impl Buffer {
     pub fn get(&self, serial: Serial, key: &[u8]) -> Option<Option<Bytes>> {
         let (stripe, hash) = locate(key);
         let stripe = self.stripes[stripe].0.read();
-        Some(stripe.owned_value(&stripe.visible(hash, key, serial)?))
+        let version = stripe.visible(hash, key, serial)?;
+        if !stripe.is_intact(&version) {
+            self.is_damaged.store(true, Relaxed);
+        }
+        Some(stripe.owned_value(&version))
+    }
+
+    /// Fails once a row has been found to have changed in memory. Ask after reading.
+    pub fn check(&self) -> Result<(), StoreError> {
+        match self.is_damaged.load(Relaxed) {
+            true => Err(StoreError::Damaged("a row has changed in memory; test the RAM".into())),
+            false => Ok(()),
+        }
+    }
+
+    /// The same, after a look at each key's newest row. *Slow.*
+    pub fn check_all(&self) -> Result<(), StoreError> {
+        if !self.stripes.iter().all(|stripe| stripe.0.read().are_newest_intact()) {
+            self.is_damaged.store(true, Relaxed);
+        }
+        self.check()
     }
 
     /// The first `count` changes made by `serial` to keys within `bounds`.
@@ -168,6 +189,12 @@ mod tests {
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
     use super::*;
+
+    impl Buffer {
+        pub fn spoil(&self, bytes: &[u8]) {
+            self.stripes.iter().for_each(|stripe| stripe.0.write().spoil(bytes));
+        }
+    }
 
     #[test]
     fn readers_of_any_age_see_their_own_versions_while_rooms_are_used_again() {

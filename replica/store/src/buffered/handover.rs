@@ -80,6 +80,7 @@ impl Work {
             // Copied, since the origin's writer needs the lock.
             let all = (Unbounded, Unbounded);
             let recent = shared.buffer.range(self.cut.serial, all, Direction::Forward, usize::MAX);
+            shared.buffer.check()?;
             self.child.write(&mut borrowed(&recent))?;
         }
         self.child.write(&mut borrowed(&self.changes))?;

@@ -87,6 +87,8 @@ impl Buffered {
             return Ok(());
         };
         self.finish_handover()?;
+        // Beforehand, since the store below must get all of the changes or none.
+        draining.buffer.check_all()?;
         draining.buffer.with_changes(serial, |changes| self.0.below.write(changes))?;
         let below = Arc::new(DroppedAside::new(&self.0.host, self.0.below.snapshot()));
         self.measure_below();
@@ -225,5 +227,37 @@ impl Store for Buffered {
     fn receive(&self) -> Result<Box<dyn Incoming>, StoreError> {
         let store = self.clone();
         Ok(crate::relay(self.0.below.receive()?, move |files| store.start_over(|| files.install())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stratum_host::sim::Sim;
+
+    use super::*;
+    use crate::{Direction, END_OF_KEYS, MemoryStore};
+
+    #[test]
+    fn a_row_that_has_changed_in_the_buffer_is_neither_served_nor_flushed() {
+        let uses: [fn(&Buffered) -> Result<(), StoreError>; 3] = [
+            |store| store.snapshot().get(b"key").map(drop),
+            |store| {
+                store
+                    .snapshot()
+                    .range(&[], END_OF_KEYS, Direction::Forward)
+                    .try_for_each(|it| it.map(drop))
+            },
+            |store| store.flush(),
+        ];
+        for using in uses {
+            let sim = Sim::new(0);
+            let host = sim.machine("n1").boot();
+            let below = MemoryStore::open(host.disk(), "store").unwrap();
+            let store = Buffered::new(host, below, 1 << 20);
+            store.write(&mut [(&b"key"[..], Some(&b"right"[..]))].into_iter()).unwrap();
+            store.0.state.lock().now.filling.buffer.spoil(b"right");
+            assert!(matches!(using(&store), Err(StoreError::Damaged(_))));
+            assert_eq!(store.0.below.snapshot().get(b"key"), Ok(None));
+        }
     }
 }

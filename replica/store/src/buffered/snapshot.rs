@@ -75,9 +75,14 @@ pub(super) struct Strata {
 }
 
 impl Strata {
-    fn changed(&self, key: &[u8]) -> Option<Option<Bytes>> {
+    fn changed(&self, key: &[u8]) -> Result<Option<Option<Bytes>>, StoreError> {
         assert_not_control("read rows");
-        self.buffers().find_map(|shared| shared.buffer.get(self.serial, key))
+        let change = self.buffers().find_map(|shared| shared.buffer.get(self.serial, key));
+        self.check_buffers().map(|()| change)
+    }
+
+    fn check_buffers(&self) -> Result<(), StoreError> {
+        self.buffers().try_for_each(|shared| shared.buffer.check())
     }
 
     /// Lays the buffers' changes over the rows from `below`.
@@ -92,10 +97,16 @@ impl Strata {
         if from >= until {
             return Box::new(std::iter::empty());
         }
-        self.buffers().rev().fold(below, |older, shared| {
+        let mut rows = self.buffers().rev().fold(below, |older, shared| {
             let changes = shared.changes(self.serial, (from, until), direction);
             merge_passing(passed_max, older, changes, direction)
-        })
+        });
+        let mut has_failed = false;
+        Box::new(std::iter::from_fn(move || {
+            let row = (!has_failed).then(|| rows.next())?;
+            let checked = self.check_buffers().inspect_err(|_| has_failed = true);
+            checked.err().map(Err).or(row)
+        }))
     }
 
     /// Newest first.
@@ -106,11 +117,11 @@ impl Strata {
 
 impl Snapshot for Strata {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StoreError> {
-        self.changed(key).map_or_else(|| self.below.get(key), Ok)
+        self.changed(key)?.map_or_else(|| self.below.get(key), Ok)
     }
 
     fn get_at_once(&self, key: &[u8]) -> Result<Lookup<Bytes>, StoreError> {
-        self.changed(key).map_or_else(|| self.below.get_at_once(key), |it| Ok(Lookup::Known(it)))
+        self.changed(key)?.map_or_else(|| self.below.get_at_once(key), |it| Ok(Lookup::Known(it)))
     }
 
     fn range(&self, from: &[u8], until: &[u8], direction: Direction) -> Rows<'_> {

@@ -8,12 +8,13 @@ use bytes::{Buf, BufMut, Bytes};
 use hashbrown::HashTable;
 
 use super::chunks::{CHUNK_BYTES, SpareChunks};
+use crate::row_sum::row_sum;
 
 /// A longer value is kept apart and shared, since to copy it for each reader would cost more.
 const PACKED_BYTES_MAX: usize = 4 << 10;
 /// A version's room is a multiple of this, so that it fits others of about its size.
 const GRAIN_BYTES: usize = 32;
-const HEAD_BYTES: usize = 36;
+const HEAD_BYTES: usize = 40;
 /// So many writes make an epoch. A reader passes all of a key's versions in a later one in one step.
 const EPOCH_WRITES: u64 = 64;
 
@@ -57,6 +58,7 @@ pub(super) struct Version {
     before_epoch: Place,
     key_bytes: u32,
     value: Value,
+    sum: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -77,11 +79,11 @@ impl Version {
             (1, bytes) => Value::Packed { bytes },
             (_, index) => Value::Apart { index },
         };
-        Self { place, written, previous, before_epoch, key_bytes, value }
+        Self { place, written, previous, before_epoch, key_bytes, value, sum: head.get_u32_le() }
     }
 
     fn write(&self, room: &mut &mut [u8]) {
-        let Self { written, previous, before_epoch: before, key_bytes, value, .. } = *self;
+        let Self { written, previous, before_epoch: before, key_bytes, value, sum, .. } = *self;
         let (kind, number) = match value {
             Value::Deleted => (0, 0),
             Value::Packed { bytes } => (1, bytes),
@@ -91,7 +93,7 @@ impl Version {
         for word in [previous.chunk, previous.offset, before.chunk, before.offset] {
             room.put_u32_le(word);
         }
-        [key_bytes, kind, number].into_iter().for_each(|word| room.put_u32_le(word));
+        [key_bytes, kind, number, sum].into_iter().for_each(|word| room.put_u32_le(word));
     }
 
     fn grains(&self) -> usize {
@@ -136,6 +138,14 @@ impl Stripe {
         }
     }
 
+    pub fn is_intact(&self, version: &Version) -> bool {
+        version.sum == row_sum((self.contents(version).0, self.value(version)))
+    }
+
+    pub fn are_newest_intact(&self) -> bool {
+        self.newest.iter().all(|&(_, place)| self.is_intact(&self.version(place)))
+    }
+
     pub fn owned_value(&self, version: &Version) -> Option<Bytes> {
         match version.value {
             Value::Apart { index } => Some(self.apart[index as usize].clone()),
@@ -174,6 +184,7 @@ impl Stripe {
         written: Serial,
         value: Option<&[u8]>,
     ) -> usize {
+        let sum = row_sum((key, value));
         let (value, packed, apart_bytes) = match value {
             None => (Value::Deleted, &[][..], 0),
             Some(short) if short.len() <= PACKED_BYTES_MAX => {
@@ -190,7 +201,7 @@ impl Stripe {
         let before_epoch = in_epoch.map_or(previous, |it| it.before_epoch);
         let key_bytes = narrow(key.len());
         let mut version =
-            Version { place: NOWHERE, written, previous, before_epoch, key_bytes, value };
+            Version { place: NOWHERE, written, previous, before_epoch, key_bytes, value, sum };
 
         let used_again = self.free.get_mut(version.grains()).and_then(Vec::pop);
         let new_bytes = if used_again.is_some() { 0 } else { version.grains() * GRAIN_BYTES };
@@ -226,5 +237,17 @@ impl Stripe {
         let offset = self.chunks[chunk].len();
         self.chunks[chunk].resize(offset + bytes, 0);
         Place { chunk: narrow(chunk), offset: narrow(offset) }
+    }
+}
+
+#[cfg(test)]
+impl Stripe {
+    /// Flips a bit wherever these bytes are.
+    pub fn spoil(&mut self, bytes: &[u8]) {
+        for chunk in &mut self.chunks {
+            if let Some(at) = chunk.windows(bytes.len()).position(|it| it == bytes) {
+                chunk[at] ^= 1;
+            }
+        }
     }
 }

@@ -50,8 +50,10 @@ impl RocksEngine {
         table.set_index_block_restart_interval(16);
 
         // Else each file that is being written takes 70 MB, however little it will hold.
-        let options = Options::default().get_options_from_string("allow_fallocate=false");
-        let mut options = options.expect("RocksDB has that option");
+        // And a block's checksum is checked only as it is read, so cached rows need their own.
+        let named = "allow_fallocate=false;block_protection_bytes_per_key=4";
+        let options = Options::default().get_options_from_string(named);
+        let mut options = options.expect("RocksDB has those options");
         options.set_block_based_table_factory(&table);
         options.set_compression_type(DBCompressionType::None);
 

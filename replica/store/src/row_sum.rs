@@ -1,0 +1,11 @@
+//! A row may stay in memory for long, where no file's checksum covers it, and no other replica
+//! compares it. So it carries a checksum of its own, which is checked whenever it is used.
+
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::Change;
+
+pub(crate) fn row_sum((key, value): Change) -> u32 {
+    // A seed makes hashing a long value dear, so only the key gets one.
+    xxh3_64_with_seed(key, value.map_or(0, xxh3_64)) as u32
+}

@@ -7,7 +7,7 @@ use stratum_host::sim::Sim;
 use stratum_layers::checksum::{Checksum, DigestComparison, Settings};
 use stratum_services::snapshot::{self, Snapshot};
 use stratum_stack::testing::{Add, Counters, Overflow, TestShard};
-use stratum_stack::{Abort, Database, Parts, Stack, Txn};
+use stratum_stack::{Abort, Database, Fault, Parts, Stack, Txn};
 use stratum_types::NodeId;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -235,6 +235,28 @@ fn a_large_state_is_digested_in_parts_that_leave_out_no_row() {
             assert_ne!(sim.marked("checksum.rested"), 0);
         });
     }
+}
+
+/// With small rows the digests take longer than the files, and the log grows meanwhile.
+#[test]
+fn the_digests_that_a_snapshot_waits_for_are_made_without_rests() {
+    let sim = Sim::new(0);
+    let stack = |parts| {
+        let snapshot = Snapshot::with(snapshot::Settings::default());
+        Stack::over(parts).service(snapshot).layer(Checksum::new).serve(Counters)
+    };
+    sim.run(async {
+        let shard = TestShard::start(&sim, 3, stack).await;
+        let value = vec![0; 1 << 20];
+        for (node, row) in (1..=3).flat_map(|node| (0..10).map(move |row| (node, row))) {
+            let change = (&[b'x', row][..], Some(&value[..]));
+            shard.store(node).write(&mut [change].into_iter()).unwrap();
+            shard.machine(node).set_disk_latency(SECOND / 10..SECOND / 9);
+        }
+        shard.database::<Counters>(3).report(Fault::Damaged("a test says so".into()));
+        sim.sleep(SECOND * 30).await;
+    });
+    assert_eq!(["snapshot.installed", "checksum.rested"].map(|it| sim.marked(it)), [1, 0]);
 }
 
 /// Each donor has its state audited, and a replica keeps only a few audits.

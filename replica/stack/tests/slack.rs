@@ -205,7 +205,11 @@ fn a_replica_that_is_hopelessly_slow_holds_nobody_back() {
 #[test]
 fn a_replica_that_is_somewhat_slow_for_good_does_not_set_the_pace_for_good() {
     after_an_absence(&[1], 80, async |flood| {
-        while flood.go_on_for(2).await > 0 && flood.is_n3_behind() {}
+        flood.go_on_for(2).await;
+        while flood.is_n3_behind() {
+            assert!(flood.sim.elapsed() < 150 * SECOND, "it does not catch up");
+            flood.go_on_for(2).await;
+        }
         flood.go_on_for(4).await;
         assert!(flood.go_on_for(60).await >= 85);
     });

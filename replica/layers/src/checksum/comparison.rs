@@ -8,7 +8,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use stratum_net::{Message, Request};
-use stratum_stack::{Context, Position};
+use stratum_stack::{Context, Members, Position};
 use stratum_types::NodeId;
 
 use super::Checksum;
@@ -43,6 +43,24 @@ impl Message for Question {
 
 impl Request for Question {
     type Reply = DigestReply;
+}
+
+/// A replica is out of service until there are two digests of the state before this position, and
+/// what it must then catch up grows meanwhile.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Hurry(pub Position);
+
+impl Message for Hurry {
+    const NAME: &'static str = "checksum.hurry";
+}
+
+/// The leader is spared, since it is the busiest.
+pub(super) fn hurry(context: &Context<Checksum>, position: Position) {
+    let Members { replicas, leader, .. } = context.log().members();
+    let is_spared = |node| node == leader && node != context.me() && replicas.len() > 3;
+    for &node in replicas.iter().filter(|&&node| !is_spared(node)) {
+        context.peers().send(node, &Hurry(position));
+    }
 }
 
 pub(super) async fn own_digest(context: &Context<Checksum>, question: Question) -> Option<u128> {

@@ -35,6 +35,8 @@ pub(super) struct State {
     pub audit_at: Option<Position>,
     pub audits: BTreeMap<Position, DigestReply>,
     pub unaudited: VecDeque<View>,
+    /// A replica is out of service until the digests up to this position are made.
+    pub urgent_until: Position,
     /// When the part that is being digested was begun.
     pub part_began: Option<Instant>,
     /// It is a store that was tried again, and no audit has read all of it yet. To stop it for that
@@ -120,7 +122,8 @@ impl LocalDigests {
             let position = view.position();
             let host = self.context.host();
             let note_progress = || self.state.lock().part_began = Some(host.now());
-            let digest = whole::digest(host, view, note_progress).await;
+            let is_urgent = || position <= self.state.lock().urgent_until;
+            let digest = whole::digest(host, view, note_progress, is_urgent).await;
             self.state.lock().part_began = None;
             let reply = digest.clone().map_or(DigestReply::Unknown, DigestReply::Digest);
             self.state.lock().audits.entry(position).and_modify(|audit| *audit = reply);

@@ -25,7 +25,7 @@ use stratum_types::{NodeId, wire};
 use tokio::sync::Notify;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use self::comparison::{DigestReply, LONE_PATIENCE, Question};
+use self::comparison::{DigestReply, Hurry, LONE_PATIENCE, Question};
 use self::local_digests::{AUDITS_MAX, LocalDigests, State};
 use crate::batching::Batching;
 use crate::liveness::Liveness;
@@ -86,8 +86,9 @@ pub struct Checksum {
     digests: Arc<LocalDigests>,
     settings: Settings,
     rolled: Notify,
-    // These two work while the layer is switched off, too.
+    // These three work while the layer is switched off, too.
     _replying: Handler,
+    _hurrying: Handler,
     _auditing: Task,
 }
 
@@ -104,10 +105,14 @@ impl Checksum {
                 state: Mutex::default(),
                 audit_waits: Notify::new(),
             });
-            let asked = digests.clone();
+            let (asked, hurried) = (digests.clone(), digests.clone());
             Self {
                 _replying: peers.serve(move |_, question, responder| {
                     responder.reply(&asked.reply_to(question))
+                }),
+                _hurrying: peers.on(move |_, Hurry(position)| {
+                    let mut state = hurried.state.lock();
+                    state.urgent_until = state.urgent_until.max(position);
                 }),
                 _auditing: host.spawn(digests.clone().keep_auditing()),
                 digests,
@@ -220,6 +225,7 @@ impl Checksum {
         while context.log().members().replicas != [context.me()] {
             let has_waited = host.now() - began >= LONE_PATIENCE;
             if let Some(position) = self.begin_audit().await {
+                comparison::hurry(context, position);
                 let mut digests = comparison::gather(context, Question::Whole(position)).await;
                 let mine = digests.remove(&context.me()).flatten();
                 let others = Vec::from_iter(digests.into_values().flatten());
@@ -319,6 +325,7 @@ impl Checksum {
         loop {
             let position = self.begin_audit().await.ok_or("it could not begin an audit")?;
             let question = Question::Whole(position);
+            comparison::hurry(context, position);
             if let Some(mine) = comparison::own_digest(context, question).await {
                 comparison::seek_second_opinion(context, question, mine).await?;
                 return check_store();

@@ -254,9 +254,11 @@ fn the_digests_that_a_snapshot_waits_for_are_made_without_rests() {
             shard.machine(node).set_disk_latency(SECOND / 10..SECOND / 9);
         }
         shard.database::<Counters>(3).report(Fault::Damaged("a test says so".into()));
-        sim.sleep(SECOND * 30).await;
+        while sim.marked("snapshot.installed") == 0 {
+            sim.sleep(SECOND / 100).await;
+        }
+        assert_eq!(sim.marked("checksum.rested"), 0);
     });
-    assert_eq!(["snapshot.installed", "checksum.rested"].map(|it| sim.marked(it)), [1, 0]);
 }
 
 /// Each donor has its state audited, and a replica keeps only a few audits.

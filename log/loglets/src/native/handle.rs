@@ -66,11 +66,11 @@ pub(crate) fn open(
         tasks.push(native.until_ended(probing));
     }
     if native.membership.sequencer == native.peers().me() {
-        let patience = service.settings.seal_out_after;
+        let (patience, blockage) = (service.settings.seal_out_after, service.blockage.clone());
         let for_two = service.settings.seal_out_two_after.min(patience);
-        let watching =
-            move |it: Arc<Native>| async move { it.watch_for_deaths(patience, for_two).await };
-        tasks.push(native.until_ended(watching));
+        tasks.push(native.until_ended(|it| async move {
+            futures::join!(it.watch_for_deaths(patience, for_two), it.watch_for_deafness(&blockage));
+        }));
     }
     let way_in =
         service.sequencer(id, &native.membership).map(WayIn::Sequencer).unwrap_or_else(|| {

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use stratum_net::{Message, Request};
-use stratum_stack::{Context, Position};
+use stratum_stack::{Context, Members, Position};
 use stratum_types::NodeId;
 
 use super::Checksum;
@@ -16,7 +16,7 @@ use super::Checksum;
 /// How long a replica is waited for that is silent or behind. One at work is waited for.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long others are waited for before a replica's state is copied on its own word.
-const LONE_PATIENCE: Duration = Duration::from_secs(30);
+pub(super) const LONE_PATIENCE: Duration = Duration::from_secs(30);
 const ASK_PAUSE_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -43,6 +43,24 @@ impl Message for Question {
 
 impl Request for Question {
     type Reply = DigestReply;
+}
+
+/// A replica is out of service until there are two digests of the state before this position, and
+/// what it must then catch up grows meanwhile.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Hurry(pub Position);
+
+impl Message for Hurry {
+    const NAME: &'static str = "checksum.hurry";
+}
+
+/// The leader is spared, since it is the busiest.
+pub(super) fn hurry(context: &Context<Checksum>, position: Position) {
+    let Members { replicas, leader, .. } = context.log().members();
+    let is_spared = |node| node == leader && node != context.me() && replicas.len() > 3;
+    for &node in replicas.iter().filter(|&&node| !is_spared(node)) {
+        context.peers().send(node, &Hurry(position));
+    }
 }
 
 pub(super) async fn own_digest(context: &Context<Checksum>, question: Question) -> Option<u128> {

@@ -17,6 +17,8 @@ use crate::strand::Strand;
 /// attempts start this far apart, and the first to get any answer decides.
 const ATTEMPT_GAP: Duration = Duration::from_millis(200);
 const ATTEMPTS: u32 = 5;
+/// For the other machine to take the connection, which it does however busy the node on it is.
+pub(crate) const CONNECT_TIME_MAX: Duration = ATTEMPT_GAP.saturating_mul(ATTEMPTS);
 
 /// With the cluster that this node said it was in.
 pub(crate) type Dialled = (Box<dyn Connection>, Option<ClusterId>);
@@ -37,7 +39,8 @@ pub(crate) async fn dial_at(
     let (from, cluster) = (Arc::unwrap_or_clone(peers.identity()), peers.owner().cluster());
     let hello = Hello { signature: peers.affiliation().sign(&from), from, cluster, to, strand };
     let dialling = async {
-        let (mut stream, callee) = connect(peers.host(), address).await?.await?;
+        let connecting = peers.host().timeout(CONNECT_TIME_MAX, connect(peers.host(), address));
+        let (mut stream, callee) = connecting.await.map_err(|_| ErrorKind::TimedOut)??.await?;
         if !callee.may_be(to) {
             return Err(garbage(format!("the certificate at {address} is that of {callee}")));
         }
@@ -48,7 +51,7 @@ pub(crate) async fn dial_at(
     match peers.host().timeout(HANDSHAKE_TIME_MAX, dialling).await {
         Ok(Ok(stream)) => Ok((stream, cluster)),
         // A late failure says nothing about the node: if we were paused, it gave up on us.
-        Ok(Err(error)) if peers.host().now() - start < HANDSHAKE_TIME_MAX * 9 / 10 => Err(error),
+        Ok(Err(error)) if peers.host().now() - start < CONNECT_TIME_MAX * 9 / 10 => Err(error),
         Ok(Err(_)) | Err(_) => Err(ErrorKind::TimedOut.into()),
     }
 }

@@ -13,13 +13,14 @@ pub(crate) const DUPLICATE_ID: &str =
 
 /// A peer may take a moment to notice that the first process has died.
 const DOUBT: Duration = Duration::from_secs(3);
-/// Each takes a second. A process that is only starved or paused should not lose its place.
-const SILENT_DIALS: u32 = 15;
+/// A process that is only starved or paused should not lose its place.
+const SILENCE_MAX: Duration = Duration::from_secs(15);
 
 impl Peers {
     /// Whether a process with this node's ID, other than this one, answers at `address`.
     pub async fn has_duplicate_at(&self, address: &str) -> bool {
-        for _ in 0..SILENT_DIALS {
+        let began = self.host().now();
+        while self.host().now() - began < SILENCE_MAX {
             match dial_at(self, self.me(), address, Strand::first_of(Lane::Control)).await {
                 Err(error) if error.kind() == io::ErrorKind::TimedOut => {}
                 dialled => return dialled.is_err_and(|error| is_about_duplicate(&error)),

@@ -21,7 +21,9 @@ const PROTOCOLS: RangeInclusive<u8> = 5..=5;
 /// The caller's last word. A node that was paused finds many hellos whose callers have given up.
 const STILL_HERE: u8 = 1;
 const HANDSHAKE_BYTES_MAX: usize = 4096;
-pub(crate) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(1);
+/// Long enough for a busy node to get through its queue of callers. If they gave up sooner, and
+/// called again, it would meet only those that have left.
+pub(crate) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(5);
 
 /// Who a node is.
 #[derive(Clone, Debug, Serialize, Deserialize)]

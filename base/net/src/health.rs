@@ -60,6 +60,8 @@ pub(crate) struct Vitals {
     ticks_unanswered: u32,
     /// How many more ticks the link counts as busy, after its last message.
     ticks_busy: u32,
+    /// Whether the next tick is to ping it, however quiet the link is.
+    is_probed: bool,
     /// How many more idle ticks it is watched for, since somebody asked about the node.
     idle_ticks_watched: u32,
     /// How many more it is pinged for, after a routine message.
@@ -80,7 +82,9 @@ impl Vitals {
     }
 
     fn needs_every_tick(&self) -> bool {
-        self.ticks_busy > 0 || (self.ticks_unanswered > 0 && !self.health.is_down())
+        self.ticks_busy > 0
+            || self.is_probed
+            || (self.ticks_unanswered > 0 && !self.health.is_down())
     }
 }
 
@@ -150,10 +154,18 @@ impl Peers {
         let known = vitals.known();
         drop(vitals);
         if is_new {
-            self.note_use(&link);
+            self.probe(node);
             link.ping();
         }
         known
+    }
+
+    /// Has `node` pinged at the next tick, and then until it answers or is found silent. It is for
+    /// whoever misses the reply to a [routine](crate::Message::IS_ROUTINE) request.
+    pub fn probe(&self, node: NodeId) {
+        let link = self.link(node);
+        link.vitals.lock().is_probed = true;
+        self.hasten(&link);
     }
 
     pub(crate) fn note_routine_use(&self, link: &Arc<Link>) {
@@ -262,6 +274,7 @@ impl Peers {
             if !(vitals.needs_every_tick() || (idle_tick && vitals.needs_idle_ticks())) {
                 return;
             }
+            vitals.is_probed = false;
             if vitals.ticks_unanswered < TICKS_TO_SILENT {
                 vitals.ticks_unanswered += 1;
             } else {

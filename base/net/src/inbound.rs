@@ -152,6 +152,7 @@ impl Peers {
         match envelope {
             Envelope::Joined(joined) => *cluster = Some(joined),
             Envelope::Ping => {
+                self.host().mark("net.pinged");
                 let link = self.link(from);
                 let in_doubt = link.callee.lock().map(|callee| callee.last_in_doubt);
                 link.post(

@@ -27,6 +27,9 @@ use crate::{Peers, dial};
 const QUEUE_BYTES_MAX: usize = 16 << 20;
 /// A connection this new is not reset: a distant node may not have had time to answer on it.
 const YOUTH: Duration = Duration::from_millis(1500);
+/// If one connection after another is reset, the node is more likely slow than cut off, and each new
+/// one adds to its work. So their youth doubles, this many times at most.
+const YOUTH_DOUBLINGS_MAX: u32 = 2;
 const REDIAL_PAUSE: Duration = Duration::from_millis(40);
 /// A dormant link's connection is closed after carrying nothing for once or twice this long.
 const DISUSE: Duration = Duration::from_secs(4);
@@ -121,11 +124,11 @@ impl Link {
         if self.node == peers.me() {
             return Box::pin(outbox.loop_back(&peers, strand)).await;
         }
-        let (host, mut last_complaint) = (peers.host(), String::new());
+        let (host, mut last_complaint, mut resets) = (peers.host(), String::new(), 0);
         loop {
             outbox.until_filled().await;
             // Boxed, since most strands of most links wait above for ever.
-            let error = match Box::pin(self.connect_and_pour(&peers, strand)).await {
+            let error = match Box::pin(self.connect_and_pour(&peers, strand, &mut resets)).await {
                 Ok(()) => continue,
                 // The node came back just as the dial ran out. Nothing was sent, so nothing is
                 // lost.
@@ -147,13 +150,29 @@ impl Link {
         }
     }
 
-    /// Fails if it cannot connect.
-    async fn connect_and_pour(&self, peers: &Peers, strand: Strand) -> io::Result<()> {
+    /// Fails if it cannot connect. `resets` counts the connections in a row that were soon reset.
+    async fn connect_and_pour(
+        &self,
+        peers: &Peers,
+        strand: Strand,
+        resets: &mut u32,
+    ) -> io::Result<()> {
         let outbox = &self.outboxes[strand.index()];
-        let dialled = dial::dial(peers, self.node, strand).await?;
+        let dialled = tokio::select! {
+            biased;
+            dialled = dial::dial(peers, self.node, strand) => dialled?,
+            () = self.outwait_dial(peers, strand) => return Ok(()),
+        };
+        let pouring = async {
+            tokio::select! {
+                biased;
+                () = self.until_reset(peers, strand, resets) => Ok(()),
+                ending = outbox.pour_into(peers, dialled) => ending,
+            }
+        };
         tokio::select! {
             biased;
-            ending = outbox.pour_into(peers, dialled) => {
+            ending = pouring => {
                 if ending.is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
                     peers.found_blocked(self);
                 }
@@ -164,6 +183,37 @@ impl Link {
             () = self.until_disused(peers.host(), outbox) => outbox.frames.lock().shrink_to_fit(),
         }
         Ok(())
+    }
+
+    /// A dial keeps its place in a slow node's queue, but messages and calls do not wait with it.
+    /// Returns if the node has moved.
+    async fn outwait_dial(&self, peers: &Peers, strand: Strand) {
+        let address = peers.address(self.node);
+        while peers.address(self.node) == address {
+            peers.host().sleep(dial::CONNECT_TIME_MAX).await;
+            if self.seems_up() {
+                peers.note_use(&peers.link(self.node)); // so that pings find out if it is not
+            } else {
+                self.drop_queue(peers, strand);
+                self.ping();
+            }
+        }
+    }
+
+    async fn until_reset(&self, peers: &Peers, strand: Strand, resets: &mut u32) {
+        let (host, began) = (peers.host(), peers.host().now());
+        let earlier = std::mem::take(resets).min(YOUTH_DOUBLINGS_MAX);
+        let youth = YOUTH * (1 << earlier);
+        host.sleep(YOUTH).await;
+        loop {
+            self.outboxes[strand.index()].reset.notified().await;
+            let age = host.now() - began;
+            if age >= youth {
+                *resets = if age < 2 * youth { earlier + 1 } else { 0 };
+                return host.mark("net.reset");
+            }
+            peers.calls().abandon(self.node, strand);
+        }
     }
 
     async fn until_disused(&self, host: &Host, outbox: &Outbox) {
@@ -204,7 +254,7 @@ impl Outbox {
         std::mem::swap(batch, &mut self.frames.lock());
     }
 
-    /// Writes until the connection is closed, broken or reset.
+    /// Writes until the connection is closed or broken.
     async fn pour_into(&self, peers: &Peers, (stream, mut announced): Dialled) -> io::Result<()> {
         let (mut from_peer, mut to_peer) = tokio::io::split(stream);
         let writing = async {
@@ -221,13 +271,8 @@ impl Outbox {
                 }
             }
         };
-        let reset = async {
-            peers.host().sleep(YOUTH).await;
-            self.reset.notified().await;
-        };
         tokio::select! {
             biased;
-            () = reset => Ok(()),
             read = from_peer.read_u8() => read.map(drop), // the peer never writes, so this is the close
             failure = writing => failure,
         }

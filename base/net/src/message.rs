@@ -25,8 +25,8 @@ pub trait Message: Wire {
     /// Tells this type from every other on the wire, so it never changes: `"native.store"`.
     const NAME: &'static str;
     const LANE: Lane = Lane::Control;
-    /// Sent every few seconds with no client waiting, so that neither it nor a reply to it makes a
-    /// link count as busy.
+    /// Neither it nor a reply to it makes a link count as busy, which takes ten pings each way. It
+    /// is for what no client waits for, or whose sender [probes](crate::Peers::probe) by itself.
     const IS_ROUTINE: bool = false;
     /// Whether a node that has joined no cluster takes this from one that has. Its handler must
     /// then keep nothing, or have the node join the sender's cluster first.

@@ -251,9 +251,14 @@ impl Peers {
 
     pub(crate) fn note_use(&self, link: &Arc<Link>) {
         if link.mark_use() {
-            self.rouse(link);
-            self.shared.link_used.notify_one();
+            self.hasten(link);
         }
+    }
+
+    /// Must follow whatever makes a link need every tick.
+    pub(crate) fn hasten(&self, link: &Arc<Link>) {
+        self.rouse(link);
+        self.shared.link_used.notify_one();
     }
 
     /// Must follow whatever ends a link's dormancy, with its vitals unlocked.

@@ -6,13 +6,22 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
 use stratum_table_api::limits::SMALL_BYTES_MAX;
 use stratum_table_api::pb::call::Request;
 use stratum_table_api::{Link, Stub, stub, wide_stub};
 use stratum_tls::Dialer;
+use tokio::time::Instant;
+
+use crate::retry::TRIED_MAX;
 
 /// How many calls in a row go to the same one of several equal nodes, to share a batch.
 const CALLS_A_TURN: usize = 32;
+/// What no route places goes to one of so many nodes. If a client in trouble tried every node, each
+/// would have to serve every client, and to forward to every shard.
+const CONTACTS_MAX: usize = TRIED_MAX;
+/// At most one contact is replaced in this time.
+const REPLACEMENT_GAP: Duration = Duration::from_millis(250);
 
 pub(crate) struct Node {
     pub address: String,
@@ -44,17 +53,26 @@ pub(crate) struct Nodes {
     seeds: Vec<Arc<Node>>,
     /// Those, and the ones that routes have named.
     known: Mutex<BTreeMap<String, Arc<Node>>>,
+    contacts: Mutex<Contacts>,
     dialer: Dialer,
     silence_max: Duration,
     calls: AtomicUsize,
 }
 
+#[derive(Default)]
+struct Contacts {
+    nodes: Vec<Arc<Node>>,
+    replaced: Option<Instant>,
+}
+
 impl Nodes {
     pub fn new(seeds: &[String], dialer: Dialer, silence_max: Duration) -> Self {
         let calls = AtomicUsize::new(rand::random::<u16>().into());
-        let mut nodes =
-            Self { seeds: Vec::new(), known: Mutex::default(), dialer, silence_max, calls };
+        let (known, contacts) = Default::default();
+        let mut nodes = Self { seeds: Vec::new(), known, contacts, dialer, silence_max, calls };
         nodes.seeds = seeds.iter().map(|address| nodes.at(address)).collect();
+        nodes.contacts.get_mut().nodes =
+            nodes.seeds.choose_multiple(&mut rand::rng(), CONTACTS_MAX).cloned().collect();
         nodes
     }
 
@@ -75,15 +93,39 @@ impl Nodes {
         self.calls.fetch_add(1, Relaxed) / CALLS_A_TURN
     }
 
-    /// A node at random, since any node serves any call. It is a usable one if there is one.
+    /// A contact at random, since any node serves any call. It is a usable one if there is one.
     pub fn any(&self, tried: &[Arc<Node>]) -> Arc<Node> {
-        let start = rand::random_range(0..self.seeds.len());
-        let routed =
-            || first_usable(&Vec::from_iter(self.known.lock().values().cloned()), start, tried);
-        first_usable(&self.seeds, start, tried)
-            .or_else(routed)
-            .or_else(|| first_usable(&self.seeds, start, &[]))
-            .unwrap_or_else(|| self.seeds[start].clone())
+        let contacts = &mut *self.contacts.lock();
+        if contacts.replaced.is_none_or(|then| then.elapsed() >= REPLACEMENT_GAP)
+            && self.replace_one(&mut contacts.nodes, tried)
+        {
+            contacts.replaced = Some(Instant::now());
+        }
+        let start = rand::random_range(0..contacts.nodes.len());
+        first_usable(&contacts.nodes, start, tried)
+            .or_else(|| first_usable(&contacts.nodes, start, &[]))
+            .unwrap_or_else(|| contacts.nodes[start].clone())
+    }
+
+    /// Looks for a node to replace the oldest contact that is not usable, if there is such a one.
+    /// Only the seeds are known to be within the client's reach, so they come first.
+    fn replace_one(&self, contacts: &mut Vec<Arc<Node>>, tried: &[Arc<Node>]) -> bool {
+        let Some(failed) = contacts.iter().position(|it| !is_usable(it, tried)) else {
+            return false;
+        };
+        let (start, passed) = (rand::random::<u32>() as usize, [tried, contacts].concat());
+        let routed = || {
+            let is_needed = first_usable(contacts, 0, tried).is_none();
+            let known = Vec::from_iter(self.known.lock().values().filter(|_| is_needed).cloned());
+            first_usable(&known, start, &passed)
+        };
+        let found = first_usable(&self.seeds, start, &passed).or_else(routed);
+        contacts.extend(found);
+        let contacts_min = if is_among(&contacts[failed], &self.seeds) { CONTACTS_MAX } else { 1 };
+        if contacts.len() > contacts_min {
+            contacts.remove(failed);
+        }
+        true
     }
 }
 
@@ -94,8 +136,13 @@ pub(crate) fn first_usable(
     tried: &[Arc<Node>],
 ) -> Option<Arc<Node>> {
     let (before, after) = nodes.split_at(start % nodes.len().max(1));
-    let is_usable = |node: &&Arc<Node>| {
-        !tried.iter().any(|other| Arc::ptr_eq(node, other)) && !node.is_suspect()
-    };
-    after.iter().chain(before).find(is_usable).cloned()
+    after.iter().chain(before).find(|node| is_usable(node, tried)).cloned()
+}
+
+fn is_usable(node: &Arc<Node>, tried: &[Arc<Node>]) -> bool {
+    !is_among(node, tried) && !node.is_suspect()
+}
+
+fn is_among(node: &Arc<Node>, nodes: &[Arc<Node>]) -> bool {
+    nodes.iter().any(|other| Arc::ptr_eq(node, other))
 }

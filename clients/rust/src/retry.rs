@@ -17,7 +17,7 @@ const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// Stands for any longer time, which a clock might not be able to add.
 const FOR_EVER: Duration = Duration::from_hours(24 * 365);
 /// So many failed nodes are avoided. After that, the first is worth another try.
-const TRIED_MAX: usize = 4;
+pub(crate) const TRIED_MAX: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Effect {

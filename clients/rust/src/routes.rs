@@ -9,10 +9,11 @@ use stratum_table_api::{partition_hash, pb};
 use tokio::time::Instant;
 
 use crate::nodes::{Node, first_usable};
-use crate::retry::{Effect, Retry};
+use crate::retry::{Effect, Retry, TRIED_MAX};
 use crate::{Client, Error};
 
-/// Routes that are in use are fetched again at this age, or at the lesser one if calls are failing.
+/// Routes that are in use are fetched again at this age, or at a lesser one if calls are failing.
+/// That doubles for as long as they go on failing.
 const AGE_MAX: Duration = Duration::from_secs(1);
 const AGE_MAX_IN_TROUBLE: Duration = Duration::from_millis(50);
 const FETCH_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -30,6 +31,8 @@ struct State {
     known: Arc<[pb::Route]>,
     fetched: Option<Instant>,
     is_fetching: bool,
+    /// How many fetches in a row were made for a call that had failed.
+    fetches_in_trouble: u32,
 }
 
 struct Route {
@@ -51,17 +54,26 @@ impl Routes {
         tried: &[Arc<Node>],
     ) -> Arc<Node> {
         let mut state = self.state.lock();
-        let age_max = if tried.is_empty() { AGE_MAX } else { AGE_MAX_IN_TROUBLE };
+        let sooner = AGE_MAX.min(AGE_MAX_IN_TROUBLE * (1 << state.fetches_in_trouble.min(8)));
+        let age_max = if tried.is_empty() { AGE_MAX } else { sooner };
         if !state.is_fetching && state.fetched.is_none_or(|fetched| fetched.elapsed() > age_max) {
             state.is_fetching = true;
+            state.fetches_in_trouble =
+                if tried.is_empty() { 0 } else { state.fetches_in_trouble + 1 };
             tokio::spawn(self.clone().fetch(client.clone()));
         }
         let hash = partition_hash(request.partition());
         let route = state.routes.get(state.routes.partition_point(|route| route.last_hash < hash));
         let hinted = route.and_then(|route| {
             let readers = if request.is_write() { &[][..] } else { &route.readers };
+            // Any other node could only pass the call on to these, so it is seldom worth asking.
+            let again = || {
+                let start = rand::random::<u32>() as usize;
+                first_usable(&route.writers, start, &[]).filter(|_| tried.len() < TRIED_MAX)
+            };
             first_usable(readers, client.nodes().turn(), tried)
                 .or_else(|| first_usable(&route.writers, 0, tried))
+                .or_else(again)
         });
         hinted.unwrap_or_else(|| client.nodes().any(tried))
     }
@@ -92,5 +104,42 @@ impl Routes {
             }));
             state.known = routes.into();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use stratum_table_api::pb::Code;
+
+    use super::*;
+
+    /// The nodes that a hundred calls try, if each is refused four times.
+    async fn nodes_tried(replicas: usize) -> Vec<usize> {
+        let address = |node| format!("127.0.0.1:{node}");
+        let client = Client::new((0..200).map(address)).unwrap();
+        let writers = Vec::from_iter((0..replicas).map(|it| client.nodes().at(&address(it))));
+        let routes = Arc::new(Routes::new("hosts".into()));
+        let route = Route { last_hash: u64::MAX, readers: Vec::new(), writers };
+        *routes.state.lock() = State { routes: vec![route], is_fetching: true, ..State::default() };
+        let (get, mut nodes) = (Request::Get(Default::default()), BTreeSet::new());
+        let calls = (0..100).map(async |_| {
+            let (mut retry, mut ports) = (Retry::within(AGE_MAX * 10, Effect::Reads), Vec::new());
+            for _ in 0..4 {
+                let node = routes.pick(&client, &get, &retry.tried);
+                ports.push(node.address.rsplit(':').next().unwrap().parse::<usize>().unwrap());
+                retry.after(&client, node, Code::Refused.because("busy")).await.unwrap();
+            }
+            ports
+        });
+        nodes.extend(futures::future::join_all(calls).await.concat());
+        Vec::from_iter(nodes)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refused_calls_stay_with_the_replicas_or_else_with_a_few_nodes() {
+        assert_eq!(nodes_tried(3).await, [0, 1, 2]);
+        assert!(nodes_tried(0).await.len() <= 5);
     }
 }

@@ -123,6 +123,27 @@ fn when_replies_are_lost_a_write_is_unknown_and_a_read_tries_the_next_node() {
 }
 
 #[test]
+fn a_call_a_second_brings_no_more_than_a_ping_a_second_each_way() {
+    with_cluster(&[1, 2, 3], async |cluster| {
+        let pings_in_a_minute = async |is_forwarded| {
+            let before = cluster.sim.marked("net.pinged");
+            for _ in 0..60 {
+                if is_forwarded {
+                    assert!(cluster.add().await.is_ok());
+                } else {
+                    assert!(cluster.shard.database::<Counters>(1).propose(&ONE).await.is_ok());
+                }
+                cluster.sim.sleep(Duration::from_secs(1)).await;
+            }
+            cluster.sim.marked("net.pinged") - before
+        };
+        // The replicas ping each other either way.
+        let (direct, forwarded) = (pings_in_a_minute(false).await, pings_in_a_minute(true).await);
+        assert!(forwarded < direct + 3 * 60, "{forwarded} pings, against {direct}");
+    });
+}
+
+#[test]
 fn at_the_deadline_a_write_is_unknown_and_a_read_is_refused_and_both_are_let_go() {
     with_cluster(&[1, 2, 3], async |cluster| {
         cluster.shard.log.delay_appends(NodeId(1));

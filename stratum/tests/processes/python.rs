@@ -76,6 +76,11 @@ fn a_write_in_doubt_is_never_said_to_have_changed_nothing() {
     run(python().arg("tests/doubt.py"));
 }
 
+#[test]
+fn failing_calls_reach_other_nodes_only_slowly() {
+    run(python().arg("tests/contacts.py"));
+}
+
 /// The script says what is to be done to which node, and waits for an answer.
 #[test]
 fn it_counts_and_watches_exactly_while_nodes_are_killed_and_paused() {

@@ -166,3 +166,39 @@ fn a_long_call_fails_soon_after_its_callee_does_though_nobody_watches() {
         assert!(sim.elapsed() - paused < ms(2000));
     });
 }
+
+/// As a seed is that hundreds of nodes call at once: it gets to each caller after two seconds.
+#[test]
+fn a_node_that_is_slow_to_take_a_connection_is_waited_for() {
+    pair(async |sim, n1, _n2| {
+        let _n3 = Node::boot(sim, N3).await;
+        sim.delay("n3", "n1", ms(700));
+        assert!(sim.host().timeout(ms(10_000), n1.until(N3, Up)).await.is_ok());
+    });
+}
+
+#[test]
+fn a_node_that_is_slow_again_and_again_is_not_dialled_anew_each_time() {
+    pair(async |sim, n1, _n2| {
+        n1.keep_busy(N2);
+        for _ in 0..30 {
+            sim.machine("n2").pause();
+            sim.sleep(ms(800)).await;
+            sim.machine("n2").resume();
+            sim.sleep(ms(200)).await;
+        }
+        // Of the connection for pings, and of that for parcels.
+        assert!(sim.marked("net.reset") <= 2 * 8, "{}", sim.marked("net.reset"));
+    });
+}
+
+#[test]
+fn a_call_to_a_paused_node_does_not_wait_as_long_as_the_dial() {
+    pair(async |sim, n1, _n2| {
+        let _n3 = Node::boot(sim, N3).await;
+        sim.machine("n3").pause();
+        let began = sim.elapsed();
+        assert_eq!(n1.echo(N3).await, Err(CallError::Unreachable(N3)));
+        assert!(sim.elapsed() - began < ms(1100));
+    });
+}

@@ -3,7 +3,7 @@
 import random
 import threading
 import time
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
@@ -14,6 +14,11 @@ from ._errors import Invalid
 
 SERVICE = "/stratum.table.v1.TableStore/"
 _AVOID_SECONDS = 5.0
+# What no route places goes to one of so many nodes. If a client in trouble tried every node, each
+# would have to serve every client, and to forward to every shard.
+_CONTACTS_MAX = 4
+# At most one contact is replaced in this time.
+_REPLACEMENT_SECONDS = 0.25
 _OPTIONS = [
     ("grpc.max_receive_message_length", 32 << 20),
     ("grpc.enable_http_proxy", 0),
@@ -71,13 +76,15 @@ class Nodes:
         self._lock = threading.Lock()
         self._is_closed = False
         self._known: dict[str, Node | None] = {it: Node(it, tls) for it in self._seeds}
+        self._contacts = random.sample(list(self._known), min(len(self._known), _CONTACTS_MAX))
+        self._next_replacement = 0.0
 
     def learn(self, addresses: Iterable[str]) -> None:
         with self._lock:
             self._known = dict.fromkeys(addresses) | self._known
 
     def pick(self, tried: Collection[str], hinted: Iterable[str] = ()) -> Node:
-        """The first good one of `hinted`, or else any, since any node serves any call."""
+        """The first good one of `hinted`, or else a contact, since any node serves any call."""
         with self._lock:
             if self._is_closed:
                 raise Invalid("the client is closed; make a new one")
@@ -86,14 +93,31 @@ class Nodes:
                 node = self._known.get(address)
                 return address not in tried and not (node and node.is_avoided())
 
-            address = next(filter(is_good, hinted), None) or random.choice(
-                list(filter(is_good, self._seeds))
-                or list(filter(is_good, self._known))
-                or [it for it in self._known if it not in tried]
-                or self._seeds
-            )
+            hinted = list(hinted)
+            address = next(filter(is_good, hinted), None)
+            if address is None:
+                self._replace_a_contact(is_good)
+                address = random.choice(
+                    list(filter(is_good, self._contacts))
+                    or [it for it in hinted + self._contacts if it not in tried]
+                    or self._contacts
+                )
             node = self._known[address] = self._known.get(address) or Node(address, self._tls)
             return node
+
+    def _replace_a_contact(self, is_good: Callable[[str], bool]) -> None:
+        """Only the seeds are known to be within the client's reach, so they come first."""
+        failed = next((it for it in self._contacts if not is_good(it)), None)
+        if failed is None or time.monotonic() < self._next_replacement:
+            return
+        self._next_replacement = time.monotonic() + _REPLACEMENT_SECONDS
+        others = [it for it in self._seeds if it not in self._contacts and is_good(it)]
+        if not others and not any(map(is_good, self._contacts)):
+            others = list(filter(is_good, self._known))
+        if others:
+            self._contacts.append(random.choice(others))
+        if len(self._contacts) > (_CONTACTS_MAX if failed in self._seeds else 1):
+            self._contacts.remove(failed)
 
     def close(self) -> None:
         with self._lock:

@@ -1,5 +1,8 @@
 //! What nodes send each other. The jobs and their outcomes are encoded inside, by the threads that
 //! work for clients, so the network's thread only ever copies them.
+//!
+//! They count as routine. Any node may forward to any other, and if a lone call brought a second of
+//! pings, calls that are spread over many pairs of nodes would cost twenty times their own work.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -38,6 +41,7 @@ pub(super) const fn lane(is_large: bool) -> Lane {
 impl<const IS_LARGE: bool> Message for Batch<IS_LARGE> {
     const NAME: &'static str = if IS_LARGE { "serving.large_batch" } else { "serving.batch" };
     const LANE: Lane = lane(IS_LARGE);
+    const IS_ROUTINE: bool = true;
 }
 
 impl<const IS_LARGE: bool> Request for Batch<IS_LARGE> {
@@ -47,4 +51,5 @@ impl<const IS_LARGE: bool> Request for Batch<IS_LARGE> {
 impl<const IS_LARGE: bool> Message for Outcomes<IS_LARGE> {
     const NAME: &'static str = if IS_LARGE { "serving.large_outcomes" } else { "serving.outcomes" };
     const LANE: Lane = lane(IS_LARGE);
+    const IS_ROUTINE: bool = true;
 }

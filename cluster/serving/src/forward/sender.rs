@@ -28,6 +28,8 @@ use crate::limits::{PATIENCE, TURN_BYTES_MAX, TURN_REPLIES_MAX, over_budget};
 
 /// The receiver begins all of a batch in one turn, and each of these may read many rows at once.
 const LARGE_JOBS_MAX: usize = 32;
+/// Most batches are answered well within this, and so cost no ping.
+const PROBE_PAUSE_MIN: Duration = Duration::from_millis(50);
 
 /// A node, and whether the way is for large jobs.
 type Way = (NodeId, bool);
@@ -167,7 +169,7 @@ impl<T: Wire> Sender<T> {
         reply: impl Future<Output = Result<Bytes, CallError>>,
     ) {
         let mut reply = pin!(reply);
-        let mut lost = pin!(self.until_health(node, Health::is_down));
+        let mut lost = pin!(self.until_lost(node));
         loop {
             tokio::select! {
                 biased;
@@ -194,6 +196,15 @@ impl<T: Wire> Sender<T> {
         self.until_health(node, |health| health != Health::Unknown).await;
         until_room(&self.peers, (node, lane(is_large)), TURN_BYTES_MAX).await;
         !self.peers.health(node).is_down()
+    }
+
+    /// Has a node that owes a reply pinged, ever more seldom, until it is down.
+    async fn until_lost(&self, node: NodeId) {
+        let mut pause = PROBE_PAUSE_MIN;
+        while self.host.timeout(pause, self.until_health(node, Health::is_down)).await.is_err() {
+            self.peers.probe(node);
+            pause *= 2;
+        }
     }
 
     async fn until_health(&self, node: NodeId, holds: fn(Health) -> bool) {

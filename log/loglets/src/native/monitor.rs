@@ -19,6 +19,9 @@ const RESURVEY_PERIOD: Duration = Duration::from_millis(200);
 /// A server that returns calls on the other servers, and on nobody else. Any other node has to find
 /// out by dialling, which may first have to time out, so it is slower to believe in an outage.
 const OUTSIDERS_DOUBT: Duration = Duration::from_millis(1500);
+/// How long a server waits that alone cannot reach the sequencer. One of them may only be busy, and
+/// a seal would add to their work. If the sequencer has stopped, a second server soon finds so too.
+const LONE_DOUBT: Duration = Duration::from_secs(1);
 /// A stall is counted in ticks, so that a node that was itself paused does not see one.
 const STALL_TICK: Duration = Duration::from_millis(250);
 const TICKS_TO_STALL: u32 = 8;
@@ -169,6 +172,8 @@ impl Native {
         } else if self.membership.contains(me) && self.is_down(sequencer) && outlooks.has_hub() {
             // Others reach it, and will relay. A change is worth making only if it can suit
             // everybody, or else the next node to be left out would undo it.
+            let is_alone = outlooks.doubters_of(sequencer).all(|node| node == me);
+            let turn = if is_alone { LONE_DOUBT + turn } else { turn };
             impaired(format!("{me} cannot reach the sequencer {sequencer}"), turn)
         } else if self.symptoms.borrow().short_handed && self.is_short_without(is_lost) {
             self.host().mark("native.sealing_out");

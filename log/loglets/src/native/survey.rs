@@ -86,6 +86,11 @@ impl Outlooks {
         self.0.get(&node).into_iter().flat_map(|outlook| &outlook.reaches).map(|(node, _)| *node)
     }
 
+    /// Those that answered, and cannot reach this node.
+    pub fn doubters_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        self.0.keys().copied().filter(move |&other| self.reached_by(other).all(|it| it != node))
+    }
+
     /// Whether one of those that answered reaches every node that any of them does.
     pub fn has_hub(&self) -> bool {
         let reached: BTreeSet<NodeId> = self.sightings().map(|(node, _)| node).collect();

@@ -146,6 +146,22 @@ fn one_cut_link_moves_the_sequencer_once() {
 }
 
 #[test]
+fn one_servers_brief_doubt_of_the_sequencer_seals_nothing() {
+    simulate(&[], async |cluster| {
+        cluster.found_five().await;
+        let doubting = async {
+            cluster.sim.sleep(ms(2000)).await;
+            cluster.cut(&[1], &[2]);
+            cluster.sim.sleep(ms(1000)).await;
+            cluster.sim.heal_all();
+        };
+        tokio::join!(biased; doubting, cluster.append_paced(1, 500, 16, ms(10)));
+        assert_eq!(cluster.log(1).status().segment.0, 0);
+        cluster.check(&FIVE).await;
+    });
+}
+
+#[test]
 fn in_a_ring_every_node_works_through_its_neighbours() {
     simulate(&["native.forward_relayed", "native.commit_polled"], async |cluster| {
         cluster.found_five().await;

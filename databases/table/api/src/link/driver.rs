@@ -19,6 +19,10 @@ const TICK: Duration = Duration::from_millis(25);
 /// it may only be carrying something large over a slow network.
 const QUIET_DIVISOR: u32 = 5;
 const REDIAL_PAUSE: Duration = Duration::from_millis(50);
+/// With no call to carry, the pause doubles after each failure, up to this.
+const PROBE_PAUSE_MAX: Duration = Duration::from_secs(2);
+/// A busy node may need longer to get to a new connection than it is given at first.
+const SILENCE_DOUBLINGS_MAX: u32 = 2;
 const IDLE_MAX: Duration = Duration::from_secs(60);
 
 type Broken = Box<dyn Error + Send + Sync>;
@@ -32,24 +36,49 @@ pub(super) struct Driver<D> {
 
 impl<D: Dial> Driver<D> {
     pub async fn run(self) {
+        // Of streams, since the node was last heard.
+        let mut failures = 0;
         loop {
-            self.shared.needed.notified().await;
-            let heard = AtomicBool::new(false);
+            self.until_wanted(failures).await;
+            let (heard, has_answered) = (AtomicBool::new(false), AtomicBool::new(false));
+            let first_silence_max =
+                self.silence_max.saturating_mul(1 << failures.min(SILENCE_DOUBLINGS_MAX));
             let ended = tokio::select! {
                 biased;
-                Err(broken) = self.converse(&heard) => Err(broken),
-                ended = self.watch(&heard) => ended,
+                Err(broken) = self.converse(&heard, &has_answered) => Err(broken),
+                ended = self.watch(&heard, first_silence_max) => ended,
             };
+            if has_answered.into_inner() {
+                failures = 0;
+            }
             if let Err(broken) = ended {
                 self.shared.suspect.store(true, Relaxed);
                 let why = root_cause(&*broken);
                 self.shared.calls.lock().end_stream(why.into());
-                sleep(REDIAL_PAUSE).await;
+                failures += 1;
+                sleep(jitter(REDIAL_PAUSE)).await;
             }
         }
     }
 
-    async fn converse(&self, heard: &AtomicBool) -> Result<Infallible, Broken> {
+    async fn until_wanted(&self, failures: u32) {
+        let probe = async {
+            let pause = REDIAL_PAUSE * ((1 << failures.min(8)) - 1);
+            sleep(jitter(pause.min(PROBE_PAUSE_MAX))).await;
+            self.shared.asked.notified().await;
+        };
+        tokio::select! {
+            biased;
+            () = self.shared.needed.notified() => {}
+            () = probe, if failures > 0 => {}
+        }
+    }
+
+    async fn converse(
+        &self,
+        heard: &AtomicBool,
+        has_answered: &AtomicBool,
+    ) -> Result<Infallible, Broken> {
         let shared = self.shared.clone();
         let stream = shared.calls.lock().stream();
         shared.calls.lock().ping();
@@ -59,6 +88,7 @@ impl<D: Dial> Driver<D> {
         let mut replies = stub.pipeline(request).await?.into_inner();
         while let Some(batch) = replies.message().await? {
             heard.store(true, Relaxed);
+            has_answered.store(true, Relaxed);
             self.shared.suspect.store(false, Relaxed);
             self.hand_out(batch)?;
         }
@@ -76,9 +106,9 @@ impl<D: Dial> Driver<D> {
     }
 
     /// Ends the stream once it has long been idle, and fails if the node falls silent.
-    async fn watch(&self, heard: &AtomicBool) -> Result<(), Broken> {
+    async fn watch(&self, heard: &AtomicBool, mut silence_max: Duration) -> Result<(), Broken> {
         loop {
-            self.watch_until_settled(heard).await?;
+            self.watch_until_settled(heard, &mut silence_max).await?;
             let is_idle = timeout(IDLE_MAX, self.shared.needed.notified()).await.is_err();
             let mut calls = self.shared.calls.lock();
             if is_idle && calls.is_settled() {
@@ -88,7 +118,11 @@ impl<D: Dial> Driver<D> {
         }
     }
 
-    async fn watch_until_settled(&self, heard: &AtomicBool) -> Result<(), Broken> {
+    async fn watch_until_settled(
+        &self,
+        heard: &AtomicBool,
+        silence_max: &mut Duration,
+    ) -> Result<(), Broken> {
         // Counted in ticks, so that a pause of this process is not taken for the node's silence.
         let mut silence = Duration::ZERO;
         loop {
@@ -98,15 +132,85 @@ impl<D: Dial> Driver<D> {
             let is_quiet = silence >= self.silence_max / QUIET_DIVISOR;
             self.shared.suspect.fetch_or(is_quiet, Relaxed);
             calls.expire(Instant::now(), is_quiet);
-            if silence >= self.silence_max {
+            if silence.is_zero() {
+                *silence_max = self.silence_max;
+            } else if silence >= *silence_max {
                 return Err(format!("the node said nothing for {silence:?}").into());
             }
             if calls.is_settled() && silence.is_zero() {
                 return Ok(());
             }
-            if !silence.is_zero() {
+            // One is enough, since a stream loses nothing. More would only burden a slow node.
+            if silence == TICK {
                 calls.ping();
             }
         }
+    }
+}
+
+/// So that clients which failed together do not come back together.
+fn jitter(pause: Duration) -> Duration {
+    rand::random_range(pause / 2..=pause)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use parking_lot::Mutex;
+    use tokio::io::{DuplexStream, duplex};
+
+    use super::*;
+    use crate::Link;
+    use crate::pb::call::Request;
+
+    /// Notes when it is dialled. It refuses, or else takes the connection and says nothing.
+    #[derive(Clone, Default)]
+    struct Node {
+        is_mute: bool,
+        dials: Arc<Mutex<Vec<(Instant, DuplexStream)>>>,
+    }
+
+    impl Dial for Node {
+        type Connection = DuplexStream;
+
+        async fn dial(&self, _: &str) -> io::Result<DuplexStream> {
+            let (ours, theirs) = duplex(1 << 20);
+            self.dials.lock().push((Instant::now(), ours));
+            if self.is_mute { Ok(theirs) } else { Err(io::ErrorKind::ConnectionRefused.into()) }
+        }
+    }
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Makes one call, and then keeps asking whether the node is back.
+    async fn ask_for_a_minute(node: &Node) -> Link {
+        let link = Link::new("n1:1", node.clone(), SECOND);
+        let get = Request::Get(Default::default());
+        assert!(link.call(&get, Instant::now() + SECOND).await.is_err());
+        for _ in 0..6000 {
+            sleep(SECOND / 100).await;
+            assert!(link.is_suspect());
+        }
+        link
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_is_down_is_probed_ever_more_seldom_but_a_call_does_not_wait_for_that() {
+        let node = Node::default();
+        let link = ask_for_a_minute(&node).await;
+        let dials = node.dials.lock().len();
+        assert!((30..70).contains(&dials), "{dials}");
+        let (began, get) = (Instant::now(), Request::Get(Default::default()));
+        assert!(link.call(&get, began + SECOND).await.is_err());
+        assert!(began.elapsed() <= 2 * REDIAL_PAUSE);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_is_slow_to_answer_a_new_connection_is_given_longer() {
+        let node = Node { is_mute: true, ..Node::default() };
+        ask_for_a_minute(&node).await;
+        let dials = node.dials.lock();
+        assert!(dials.len() > 5 && dials[2..].windows(2).all(|it| it[1].0 - it[0].0 >= 4 * SECOND));
     }
 }

@@ -31,8 +31,10 @@ struct Shared {
     calls: Mutex<PendingCalls>,
     /// The last stream broke or this one is quiet, and the node has not been heard from since.
     suspect: AtomicBool,
-    /// There is a call to watch over, or somebody wants to know whether the node is back.
+    /// There is a call to watch over.
     needed: Notify,
+    /// Somebody wants to know whether the node is back.
+    asked: Notify,
 }
 
 /// A call that got no reply.
@@ -62,7 +64,7 @@ impl Patience {
 
 impl Link {
     /// A node that owes replies, and for `silence_max` answers not even a ping, is given up on.
-    /// It is suspect after a fifth of that.
+    /// It is suspect after a fifth of that. The next connections get up to four times as long.
     pub fn new(address: &str, dial: impl Dial, silence_max: Duration) -> Self {
         let shared = Arc::<Shared>::default();
         let driver = Driver { shared: shared.clone(), address: address.into(), dial, silence_max };
@@ -96,11 +98,12 @@ impl Link {
         }
     }
 
-    /// Whether the node is better avoided. While it is, asking has the link try the node again.
+    /// Whether the node is better avoided. While it is, asking has the link try the node again,
+    /// ever more seldom.
     pub fn is_suspect(&self) -> bool {
         let suspect = self.shared.suspect.load(Relaxed);
         if suspect {
-            self.shared.needed.notify_one();
+            self.shared.asked.notify_one();
         }
         suspect
     }

@@ -12,6 +12,7 @@ use stratum_host::Instant;
 use stratum_types::{Incarnation, NodeId};
 
 use crate::link::Link;
+use crate::pace::{Pace, TICKS_TO_LATE};
 use crate::{Identity, Peers};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -34,7 +35,8 @@ pub enum Health {
     #[default]
     Unknown,
     Up,
-    /// It has not answered for half a second: paused, cut off, or without power.
+    /// It has not answered for half a second, or for longer while many peers are late: it is
+    /// paused, cut off, or without power.
     Silent,
     /// Nothing listens at its address, or it hung up on us as a dying process does.
     Gone,
@@ -58,6 +60,8 @@ pub(crate) struct Vitals {
     /// When a connection to it last timed out, though it answered pings.
     blocked_at: Option<Instant>,
     ticks_unanswered: u32,
+    /// Whether it has answered late, though in time, since the last idle tick.
+    was_late: bool,
     /// How many more ticks the link counts as busy, after its last message.
     ticks_busy: u32,
     /// Whether the next tick is to ping it, however quiet the link is.
@@ -190,6 +194,7 @@ impl Peers {
 
     pub(crate) fn found_up(&self, link: &Link, incarnation: Incarnation, has_bad_disk: bool) {
         self.update(link, |vitals| {
+            vitals.was_late |= !vitals.health.is_down() && vitals.ticks_unanswered >= TICKS_TO_LATE;
             vitals.health = Health::Up;
             vitals.incarnation = Some(incarnation);
             vitals.has_bad_disk = has_bad_disk;
@@ -231,6 +236,7 @@ impl Peers {
 
     pub(crate) async fn watch_health(self) {
         let (mut next_idle_tick, mut had_bad_disk) = (self.host().now(), false);
+        let (mut pace, mut idle_ticks) = (Pace::default(), 0_u32);
         loop {
             if replace(&mut had_bad_disk, self.host().has_bad_disk()) != had_bad_disk {
                 self.announce_health_change();
@@ -238,12 +244,16 @@ impl Peers {
             let idle_tick = self.host().now() >= next_idle_tick;
             if idle_tick {
                 next_idle_tick = self.host().now() + IDLE_TICK;
+                idle_ticks = idle_ticks.wrapping_add(1);
+                let was_late = |link: &&Arc<Link>| replace(&mut link.vitals.lock().was_late, false);
+                pace.adjust(self.active_links().iter().filter(was_late).count());
             }
-            self.active_links().iter().for_each(|link| self.tick(link, idle_tick));
+            let pings_idle = idle_tick && idle_ticks % pace.stretch() == 0;
+            self.active_links().iter().for_each(|link| self.tick(link, pings_idle));
             if idle_tick {
                 self.age_watches();
             }
-            self.host().sleep(TICK).await;
+            self.host().sleep(TICK * pace.stretch()).await;
             if !self.active_links().iter().any(|link| link.vitals.lock().needs_every_tick()) {
                 let rest = next_idle_tick - self.host().now();
                 let _ = self.host().timeout(rest, self.until_used()).await;
@@ -267,11 +277,11 @@ impl Peers {
         self.set_dormant_links_aside();
     }
 
-    fn tick(&self, link: &Link, idle_tick: bool) {
+    fn tick(&self, link: &Link, pings_idle: bool) {
         self.update(link, |vitals| {
             let busy = if link.take_use() { TICKS_TO_IDLE } else { vitals.ticks_busy };
             vitals.ticks_busy = busy.saturating_sub(1);
-            if !(vitals.needs_every_tick() || (idle_tick && vitals.needs_idle_ticks())) {
+            if !(vitals.needs_every_tick() || (pings_idle && vitals.needs_idle_ticks())) {
                 return;
             }
             vitals.is_probed = false;

@@ -13,6 +13,7 @@ mod health;
 mod inbound;
 mod link;
 mod message;
+mod pace;
 mod peers;
 mod strand;
 mod strangers;

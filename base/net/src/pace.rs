@@ -27,7 +27,8 @@ impl Pace {
     pub fn adjust(&mut self, late_peers: usize) {
         self.calm_seconds += 1;
         if late_peers >= LATE_PEERS_MIN {
-            *self = Self { doublings: STRETCH_MAX.ilog2().min(self.doublings + 1), calm_seconds: 0 };
+            *self =
+                Self { doublings: STRETCH_MAX.ilog2().min(self.doublings + 1), calm_seconds: 0 };
         } else if self.calm_seconds >= CALM_SECONDS_TO_HALVE {
             *self = Self { doublings: self.doublings.saturating_sub(1), calm_seconds: 0 };
         }

@@ -16,7 +16,7 @@ class Contacts(unittest.TestCase):
                 node = nodes.pick((), addresses[:5])
                 node.avoid()
             called.add(node.address)
-        self.assertIn(len(called), range(9, 14))
+        self.assertIn(len(called), range(9, 12))
 
 
 unittest.main()

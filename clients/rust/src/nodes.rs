@@ -21,7 +21,11 @@ const CALLS_A_TURN: usize = 32;
 /// would have to serve every client, and to forward to every shard.
 const CONTACTS_MAX: usize = TRIED_MAX;
 /// At most one contact is replaced in this time.
-const REPLACEMENT_GAP: Duration = Duration::from_millis(250);
+const REPLACEMENT_GAP: Duration = Duration::from_millis(500);
+/// So many nodes may be dialled at once because better ones fail, and then one in each gap. That is
+/// enough for a few dead nodes. If all fail, more connections would not help, and cost much.
+const DETOURS_AT_ONCE: u32 = 8;
+const DETOUR_GAP: Duration = Duration::from_secs(1);
 
 pub(crate) struct Node {
     pub address: String,
@@ -43,6 +47,14 @@ impl Node {
         }
     }
 
+    pub fn is_open(&self) -> bool {
+        self.small.is_open() || self.large.is_open()
+    }
+
+    pub fn was_heard(&self) -> bool {
+        self.small.was_heard() || self.large.was_heard()
+    }
+
     fn is_suspect(&self) -> bool {
         self.small.is_suspect() | self.large.is_suspect()
     }
@@ -54,6 +66,8 @@ pub(crate) struct Nodes {
     /// Those, and the ones that routes have named.
     known: Mutex<BTreeMap<String, Arc<Node>>>,
     contacts: Mutex<Contacts>,
+    /// When the detours that were opened will have been paid for, at one in each gap.
+    detours_paid: Mutex<Instant>,
     dialer: Dialer,
     silence_max: Duration,
     calls: AtomicUsize,
@@ -69,7 +83,9 @@ impl Nodes {
     pub fn new(seeds: &[String], dialer: Dialer, silence_max: Duration) -> Self {
         let calls = AtomicUsize::new(rand::random::<u16>().into());
         let (known, contacts) = Default::default();
-        let mut nodes = Self { seeds: Vec::new(), known, contacts, dialer, silence_max, calls };
+        let detours_paid = Mutex::new(Instant::now());
+        let mut nodes =
+            Self { seeds: Vec::new(), known, contacts, detours_paid, dialer, silence_max, calls };
         nodes.seeds = seeds.iter().map(|address| nodes.at(address)).collect();
         nodes.contacts.get_mut().nodes =
             nodes.seeds.choose_multiple(&mut rand::rng(), CONTACTS_MAX).cloned().collect();
@@ -91,6 +107,16 @@ impl Nodes {
     /// Where to start in a list of equals, so that calls spread over all of them.
     pub fn turn(&self) -> usize {
         self.calls.fetch_add(1, Relaxed) / CALLS_A_TURN
+    }
+
+    pub fn may_open_detour(&self) -> bool {
+        let (mut paid, now) = (self.detours_paid.lock(), Instant::now());
+        let next = now.max(*paid) + DETOUR_GAP;
+        let may = next <= now + DETOUR_GAP * DETOURS_AT_ONCE;
+        if may {
+            *paid = next;
+        }
+        may
     }
 
     /// A contact at random, since any node serves any call. It is a usable one if there is one.

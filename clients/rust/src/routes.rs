@@ -8,7 +8,7 @@ use stratum_table_api::pb::call::Request;
 use stratum_table_api::{partition_hash, pb};
 use tokio::time::Instant;
 
-use crate::nodes::{Node, first_usable};
+use crate::nodes::{Node, Nodes, first_usable};
 use crate::retry::{Effect, Retry, TRIED_MAX};
 use crate::{Client, Error};
 
@@ -41,6 +41,21 @@ struct Route {
     writers: Vec<Arc<Node>>,
 }
 
+impl Route {
+    /// A replica for a call that has had to pass the best ones by. Any other node could only pass
+    /// the call on to these, so that is left for when the client cannot reach them.
+    fn detour(&self, nodes: &Nodes, tried: &[Arc<Node>]) -> Option<Arc<Node>> {
+        let (open, closed): (Vec<_>, Vec<_>) =
+            self.writers.iter().cloned().partition(|node| node.is_open());
+        let again = || first_usable(&open, rand::random::<u32>() as usize, &[]);
+        first_usable(&open, 0, tried).or_else(|| match first_usable(&closed, 0, tried) {
+            Some(node) if nodes.may_open_detour() => Some(node),
+            Some(_) => again().or_else(|| self.writers.iter().find(|it| it.was_heard()).cloned()),
+            None => again().filter(|_| tried.len() < TRIED_MAX),
+        })
+    }
+}
+
 impl Routes {
     pub fn new(table: String) -> Self {
         Self { table, state: Mutex::default() }
@@ -66,14 +81,9 @@ impl Routes {
         let route = state.routes.get(state.routes.partition_point(|route| route.last_hash < hash));
         let hinted = route.and_then(|route| {
             let readers = if request.is_write() { &[][..] } else { &route.readers };
-            // Any other node could only pass the call on to these, so it is seldom worth asking.
-            let again = || {
-                let start = rand::random::<u32>() as usize;
-                first_usable(&route.writers, start, &[]).filter(|_| tried.len() < TRIED_MAX)
-            };
             first_usable(readers, client.nodes().turn(), tried)
-                .or_else(|| first_usable(&route.writers, 0, tried))
-                .or_else(again)
+                .or_else(|| first_usable(route.writers.get(..1)?, 0, tried))
+                .or_else(|| route.detour(client.nodes(), tried))
         });
         hinted.unwrap_or_else(|| client.nodes().any(tried))
     }
@@ -111,35 +121,41 @@ impl Routes {
 mod tests {
     use std::collections::BTreeSet;
 
-    use stratum_table_api::pb::Code;
+    use stratum_table_api::pb::{Code, GetRequest, Key};
 
     use super::*;
 
-    /// The nodes that a hundred calls try, if each is refused four times.
-    async fn nodes_tried(replicas: usize) -> Vec<usize> {
+    /// The nodes, of 200, that 1,000 calls try if each is refused four times. The table's shards
+    /// are on the first ones, and share none.
+    async fn nodes_tried(shards: u64, replicas: u64) -> BTreeSet<u64> {
         let address = |node| format!("127.0.0.1:{node}");
         let client = Client::new((0..200).map(address)).unwrap();
-        let writers = Vec::from_iter((0..replicas).map(|it| client.nodes().at(&address(it))));
-        let routes = Arc::new(Routes::new("hosts".into()));
-        let route = Route { last_hash: u64::MAX, readers: Vec::new(), writers };
-        *routes.state.lock() = State { routes: vec![route], is_fetching: true, ..State::default() };
-        let (get, mut nodes) = (Request::Get(Default::default()), BTreeSet::new());
-        let calls = (0..100).map(async |_| {
-            let (mut retry, mut ports) = (Retry::within(AGE_MAX * 10, Effect::Reads), Vec::new());
+        let route = |shard| {
+            let nodes = shard * replicas..(shard + 1) * replicas;
+            let writers = nodes.map(|node| client.nodes().at(&address(node))).collect();
+            Route { last_hash: u64::MAX / shards * (shard + 1), readers: Vec::new(), writers }
+        };
+        let routes = (0..shards).map(route).collect();
+        let state = Mutex::new(State { routes, is_fetching: true, ..State::default() });
+        let routes = Arc::new(Routes { table: "hosts".into(), state });
+        let calls = (0..1000).map(async |call: u32| {
+            let key = Key { partition: call.to_string().into(), ..Key::default() };
+            let get = Request::Get(GetRequest { key: Some(key), ..GetRequest::default() });
+            let (mut retry, mut nodes) = (Retry::within(AGE_MAX * 10, Effect::Reads), Vec::new());
             for _ in 0..4 {
                 let node = routes.pick(&client, &get, &retry.tried);
-                ports.push(node.address.rsplit(':').next().unwrap().parse::<usize>().unwrap());
+                nodes.push(node.address.rsplit(':').next().unwrap().parse().unwrap());
                 retry.after(&client, node, Code::Refused.because("busy")).await.unwrap();
             }
-            ports
+            nodes
         });
-        nodes.extend(futures::future::join_all(calls).await.concat());
-        Vec::from_iter(nodes)
+        BTreeSet::from_iter(futures::future::join_all(calls).await.concat())
     }
 
     #[tokio::test(start_paused = true)]
-    async fn refused_calls_stay_with_the_replicas_or_else_with_a_few_nodes() {
-        assert_eq!(nodes_tried(3).await, [0, 1, 2]);
-        assert!(nodes_tried(0).await.len() <= 5);
+    async fn calls_that_fail_everywhere_do_not_spread_over_the_cluster() {
+        // Besides the best node of each shard, there are eight detours and five contacts.
+        assert!(nodes_tried(40, 5).await.len() <= 40 + 8 + 5);
+        assert!(nodes_tried(0, 0).await.len() <= 5);
     }
 }

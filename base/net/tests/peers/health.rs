@@ -1,9 +1,11 @@
 //! How soon a node finds out, in virtual time, and that it blames nobody else.
 
+use futures::future::join_all;
 use stratum_net::CallError;
 use stratum_net::Health::{Gone, Silent, Unknown, Up};
+use stratum_types::NodeId;
 
-use crate::node::{Echo, N1, N2, N3, Node, ms, pair};
+use crate::node::{Echo, N1, N2, N3, Node, ms, pair, pair_for};
 
 #[test]
 fn a_killed_node_is_gone_at_once_and_returns_in_a_new_life() {
@@ -200,5 +202,39 @@ fn a_call_to_a_paused_node_does_not_wait_as_long_as_the_dial() {
         let began = sim.elapsed();
         assert_eq!(n1.echo(N3).await, Err(CallError::Unreachable(N3)));
         assert!(sim.elapsed() - began < ms(1100));
+    });
+}
+
+/// As on overloaded machines: each of six peers is now and then held up, for up to 0.7 s.
+#[test]
+fn while_many_peers_are_late_they_are_pinged_less_and_seldom_blamed() {
+    pair_for(0..20, async |sim, n1, _n2| {
+        let others = Vec::from_iter((4..10).map(NodeId));
+        let mut nodes = Vec::new();
+        for &other in &others {
+            nodes.push(Node::boot(sim, other).await);
+            n1.peers.set_address(other, format!("{other}:7000"));
+            n1.keep_busy(other);
+            n1.until(other, Up).await;
+        }
+        let hold_up = async |other: NodeId| {
+            let (machine, mut blames) = (sim.machine(&other.to_string()), 0);
+            for _ in 0..100 {
+                machine.pause();
+                sim.sleep(sim.between(ms(0)..ms(700))).await;
+                blames += u32::from(n1.peers.health(other).is_down());
+                machine.resume();
+                sim.sleep(ms(20)).await;
+            }
+            blames
+        };
+        let (began, pings) = (sim.elapsed(), sim.marked("net.pinged"));
+        let blames: u32 = join_all(others.iter().copied().map(hold_up)).await.iter().sum();
+        let each_second = (sim.marked("net.pinged") - pings) / (sim.elapsed() - began).as_secs();
+        assert!(blames < 30 && each_second < 40, "{blames} blames, {each_second} pings a second");
+
+        sim.sleep(ms(10_000)).await;
+        sim.machine("n4").pause();
+        assert!(n1.until(NodeId(4), Silent).await < ms(610));
     });
 }

@@ -18,7 +18,7 @@ _AVOID_SECONDS = 5.0
 # would have to serve every client, and to forward to every shard.
 _CONTACTS_MAX = 4
 # At most one contact is replaced in this time.
-_REPLACEMENT_SECONDS = 0.25
+_REPLACEMENT_SECONDS = 0.5
 _OPTIONS = [
     ("grpc.max_receive_message_length", 32 << 20),
     ("grpc.enable_http_proxy", 0),

@@ -40,6 +40,7 @@ impl<D: Dial> Driver<D> {
         let mut failures = 0;
         loop {
             self.until_wanted(failures).await;
+            self.shared.is_open.store(true, Relaxed);
             let (heard, has_answered) = (AtomicBool::new(false), AtomicBool::new(false));
             let first_silence_max =
                 self.silence_max.saturating_mul(1 << failures.min(SILENCE_DOUBLINGS_MAX));
@@ -48,6 +49,7 @@ impl<D: Dial> Driver<D> {
                 Err(broken) = self.converse(&heard, &has_answered) => Err(broken),
                 ended = self.watch(&heard, first_silence_max) => ended,
             };
+            self.shared.is_open.store(false, Relaxed);
             if has_answered.into_inner() {
                 failures = 0;
             }
@@ -89,6 +91,7 @@ impl<D: Dial> Driver<D> {
         while let Some(batch) = replies.message().await? {
             heard.store(true, Relaxed);
             has_answered.store(true, Relaxed);
+            self.shared.was_heard.store(true, Relaxed);
             self.shared.suspect.store(false, Relaxed);
             self.hand_out(batch)?;
         }

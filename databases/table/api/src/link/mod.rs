@@ -31,6 +31,10 @@ struct Shared {
     calls: Mutex<PendingCalls>,
     /// The last stream broke or this one is quiet, and the node has not been heard from since.
     suspect: AtomicBool,
+    /// A stream is open, or is being opened.
+    is_open: AtomicBool,
+    /// The node has answered, on any stream.
+    was_heard: AtomicBool,
     /// There is a call to watch over.
     needed: Notify,
     /// Somebody wants to know whether the node is back.
@@ -96,6 +100,16 @@ impl Link {
             let garbled = |why| Lost { may_have_arrived: true, why: format!("{why}").into() };
             reply.await.unwrap_or_else(closed)?.decode_rows().map_err(garbled)
         }
+    }
+
+    /// Whether a call would need no new connection.
+    pub fn is_open(&self) -> bool {
+        self.shared.is_open.load(Relaxed) || !self.shared.calls.lock().is_settled()
+    }
+
+    /// Whether the node has ever answered.
+    pub fn was_heard(&self) -> bool {
+        self.shared.was_heard.load(Relaxed)
     }
 
     /// Whether the node is better avoided. While it is, asking has the link try the node again,

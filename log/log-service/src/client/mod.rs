@@ -21,7 +21,9 @@ use crate::{HOSTS_KEY, MESSAGE_BYTES_MAX};
 
 /// How long a call goes on trying nodes, unless it is told otherwise.
 const PATIENCE: Duration = Duration::from_secs(10);
-const RETRY_PAUSE: Duration = Duration::from_millis(10);
+/// Each try takes a new connection, so between these the pause is a quarter of the time lost so far.
+const RETRY_PAUSE_MIN: Duration = Duration::from_millis(10);
+const RETRY_PAUSE_MAX: Duration = Duration::from_millis(500);
 const CONNECT_WAIT: Duration = Duration::from_secs(1);
 /// A node that leaves a ping unanswered for this long is paused or cut off.
 const SILENCE_MAX: Duration = Duration::from_secs(3);
@@ -122,7 +124,8 @@ impl Log {
         if since.elapsed() > self.patience {
             return Err(Code::Refused.because(format!("no node serves the log; {why}")));
         }
-        tokio::time::sleep(RETRY_PAUSE).await;
+        let pause = (since.elapsed() / 4).clamp(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
+        tokio::time::sleep(rand::random_range(pause / 2..=pause)).await;
         Ok(())
     }
 
@@ -178,4 +181,23 @@ fn kept(bounds: pb::Bounds) -> Range<Position> {
 fn root_cause(status: &Status) -> String {
     let causes = std::iter::successors(status.source(), |&error| error.source());
     causes.last().map_or_else(|| status.message().into(), ToString::to_string)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A busy machine only makes for fewer tries.
+    #[tokio::test]
+    async fn tries_grow_rarer_while_no_node_serves() {
+        let mut log = Log::new("events", vec!["127.0.0.1:1".into()]);
+        log.patience = Duration::from_secs(2);
+        let mut tries = 0;
+        let refuse = |_, _| {
+            tries += 1;
+            std::future::ready(Err::<Response<()>, _>(Status::unavailable("busy")))
+        };
+        assert!(log.call(refuse).await.is_err());
+        assert!(tries < 50, "{tries}");
+    }
 }

@@ -210,13 +210,19 @@ fn a_watch_of_the_wrong_keys_or_with_the_wrong_cursor_is_refused() {
 #[test]
 fn watchers_see_no_gap_and_no_repeat_under_load_and_faults() {
     let seeds = std::env::var("SEEDS").map_or(8, |it| it.parse().unwrap());
-    let report = runner::run(simulate, 0..seeds, 4, |_, _| {});
-    assert!(report.failures.is_empty(), "{:#?}", report.failures);
     let paths = "watch.resumed watch.followed_split serving.forwarded snapshot.installed \
                  client.saw_timer client.cursor_too_old";
-    for path in paths.split(' ') {
-        assert!(report.marks.contains_key(path), "no seed reached {path}");
+    let mut unreached = Vec::from_iter(paths.split(' '));
+    // Any change of timing alters which seeds reach a rare path, so more are added until all have.
+    for round in 0..8 {
+        let report = runner::run(simulate, round * seeds..(round + 1) * seeds, 4, |_, _| {});
+        assert!(report.failures.is_empty(), "{:#?}", report.failures);
+        unreached.retain(|path| !report.marks.contains_key(path));
+        if unreached.is_empty() {
+            return;
+        }
     }
+    panic!("no seed reached {unreached:?}");
 }
 
 fn simulate(sim: &Sim) -> Result<(), String> {

@@ -4,7 +4,7 @@
 //! routine messages or is waiting for rarely, and the rest never: their links are *dormant*, and
 //! cost a tick nothing. A pong proves both directions, so a one-way cut shows too.
 
-use std::mem::replace;
+use std::mem::{replace, take};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use stratum_host::Instant;
 use stratum_types::{Incarnation, NodeId};
 
 use crate::link::Link;
-use crate::pace::{Pace, TICKS_TO_LATE};
+use crate::pace::{Lateness, TICKS_TO_LATE};
 use crate::{Identity, Peers};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -60,8 +60,8 @@ pub(crate) struct Vitals {
     /// When a connection to it last timed out, though it answered pings.
     blocked_at: Option<Instant>,
     ticks_unanswered: u32,
-    /// Whether it has answered late, though in time, since the last idle tick.
-    was_late: bool,
+    /// Since the last idle tick.
+    lateness: Lateness,
     /// How many more ticks the link counts as busy, after its last message.
     ticks_busy: u32,
     /// Whether the next tick is to ping it, however quiet the link is.
@@ -164,6 +164,13 @@ impl Peers {
         known
     }
 
+    /// For work that can be refused. While many peers are late, it may bring only a few new ones,
+    /// since connecting to a node and watching it costs far more than a call.
+    pub fn admit_peer(&self, node: NodeId) -> bool {
+        self.existing_link(node).is_some_and(|link| !link.is_dormant())
+            || self.pace().lock().admit_new_peer()
+    }
+
     /// Has `node` pinged at the next tick, and then until it answers or is found silent. It is for
     /// whoever misses the reply to a [routine](crate::Message::IS_ROUTINE) request.
     pub fn probe(&self, node: NodeId) {
@@ -194,7 +201,13 @@ impl Peers {
 
     pub(crate) fn found_up(&self, link: &Link, incarnation: Incarnation, has_bad_disk: bool) {
         self.update(link, |vitals| {
-            vitals.was_late |= !vitals.health.is_down() && vitals.ticks_unanswered >= TICKS_TO_LATE;
+            vitals.lateness = vitals.lateness.max(match vitals.health {
+                Health::Silent => Lateness::Returned,
+                Health::Up | Health::Unknown if vitals.ticks_unanswered >= TICKS_TO_LATE => {
+                    Lateness::Late
+                }
+                _ => Lateness::Prompt,
+            });
             vitals.health = Health::Up;
             vitals.incarnation = Some(incarnation);
             vitals.has_bad_disk = has_bad_disk;
@@ -220,7 +233,7 @@ impl Peers {
             tracing::info!("{} is {:?}{disk}", link.node, after.0);
             self.announce_health_change();
         }
-        if after.0.is_down() && !before.0.is_down() {
+        if after.0.is_down() && !before.0.is_down() && !self.pace().lock().is_stretched() {
             self.look_again_at_the_lost();
         }
     }
@@ -236,7 +249,7 @@ impl Peers {
 
     pub(crate) async fn watch_health(self) {
         let (mut next_idle_tick, mut had_bad_disk) = (self.host().now(), false);
-        let (mut pace, mut idle_ticks) = (Pace::default(), 0_u32);
+        let mut idle_ticks = 0_u32;
         loop {
             if replace(&mut had_bad_disk, self.host().has_bad_disk()) != had_bad_disk {
                 self.announce_health_change();
@@ -245,15 +258,17 @@ impl Peers {
             if idle_tick {
                 next_idle_tick = self.host().now() + IDLE_TICK;
                 idle_ticks = idle_ticks.wrapping_add(1);
-                let was_late = |link: &&Arc<Link>| replace(&mut link.vitals.lock().was_late, false);
-                pace.adjust(self.active_links().iter().filter(was_late).count());
+                let lateness = |link: Arc<Link>| take(&mut link.vitals.lock().lateness);
+                let peers = Vec::from_iter(self.active_links().into_iter().map(lateness));
+                self.pace().lock().adjust(&peers);
             }
-            let pings_idle = idle_tick && idle_ticks % pace.stretch() == 0;
+            let stretch = self.pace().lock().stretch();
+            let pings_idle = idle_tick && idle_ticks.is_multiple_of(stretch);
             self.active_links().iter().for_each(|link| self.tick(link, pings_idle));
             if idle_tick {
                 self.age_watches();
             }
-            self.host().sleep(TICK * pace.stretch()).await;
+            self.host().sleep(TICK * stretch).await;
             if !self.active_links().iter().any(|link| link.vitals.lock().needs_every_tick()) {
                 let rest = next_idle_tick - self.host().now();
                 let _ = self.host().timeout(rest, self.until_used()).await;

@@ -1,20 +1,35 @@
 //! How often a node pings, and so how soon it finds a peer silent.
 //!
 //! When many peers answer late, they are not failing: the machines or the network are overloaded.
-//! Pings would add to that, and so would the seals and elections that follow each false alarm. So
-//! the ticks grow longer. A peer that stops outright answers nothing late, and slows no tick.
+//! Pings and new connections would add to that, and so would the seals and elections that follow
+//! each false alarm. So the ticks grow longer, and the node takes on few new peers.
 
 /// In the ticks that were counted since a ping. It is two whole ones at least.
 pub(crate) const TICKS_TO_LATE: u32 = 3;
 /// Fewer may have troubles of their own.
 const LATE_PEERS_MIN: usize = 3;
+/// More than a log has servers, since these also come back together when a cut is healed.
+const RETURNED_PEERS_MIN: usize = 6;
 const STRETCH_MAX: u32 = 8;
 const CALM_SECONDS_TO_HALVE: u32 = 3;
+/// While ticks are stretched, there may be so many at first, and then one a second.
+const NEW_PEERS_AT_ONCE: u32 = 5;
+
+/// The worst of a peer's answers in one second.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Lateness {
+    #[default]
+    Prompt,
+    /// It had been found silent.
+    Returned,
+    Late,
+}
 
 #[derive(Default)]
 pub(crate) struct Pace {
     doublings: u32,
     calm_seconds: u32,
+    new_peers: u32,
 }
 
 impl Pace {
@@ -23,14 +38,27 @@ impl Pace {
         1 << self.doublings
     }
 
-    /// Takes the number of peers that answered late in the last second.
-    pub fn adjust(&mut self, late_peers: usize) {
+    pub fn is_stretched(&self) -> bool {
+        self.doublings > 0
+    }
+
+    pub fn admit_new_peer(&mut self) -> bool {
+        let is_admitted = !self.is_stretched() || self.new_peers < NEW_PEERS_AT_ONCE;
+        self.new_peers += u32::from(is_admitted && self.is_stretched());
+        is_admitted
+    }
+
+    /// Takes how each peer answered in the last second.
+    pub fn adjust(&mut self, peers: &[Lateness]) {
+        let count = |least| peers.iter().filter(|&&it| it >= least).count();
+        self.new_peers = self.new_peers.saturating_sub(1);
         self.calm_seconds += 1;
-        if late_peers >= LATE_PEERS_MIN {
-            *self =
-                Self { doublings: STRETCH_MAX.ilog2().min(self.doublings + 1), calm_seconds: 0 };
+        if count(Lateness::Late) >= LATE_PEERS_MIN
+            || count(Lateness::Returned) >= RETURNED_PEERS_MIN
+        {
+            (self.doublings, self.calm_seconds) = (STRETCH_MAX.ilog2().min(self.doublings + 1), 0);
         } else if self.calm_seconds >= CALM_SECONDS_TO_HALVE {
-            *self = Self { doublings: self.doublings.saturating_sub(1), calm_seconds: 0 };
+            (self.doublings, self.calm_seconds) = (self.doublings.saturating_sub(1), 0);
         }
     }
 }

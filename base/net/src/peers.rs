@@ -15,6 +15,7 @@ use crate::calls::{CallId, Calls};
 use crate::frame::{Envelope, Route};
 use crate::inbound::Handlers;
 use crate::link::Link;
+use crate::pace::Pace;
 use crate::strand::Strand;
 use crate::{Affiliation, CallError, Handler, Identity, Lane, Message, Request, Responder};
 
@@ -39,6 +40,7 @@ struct Shared {
     active_links: Mutex<BTreeMap<NodeId, Arc<Link>>>,
     handlers: Handlers,
     calls: Calls,
+    pace: Mutex<Pace>,
     health_changes: watch::Sender<()>,
     last_complaint: Mutex<String>,
     duplicate_refusals: watch::Sender<String>,
@@ -75,6 +77,7 @@ impl Peers {
             links: RwLock::default(),
             active_links: Mutex::default(),
             handlers: Handlers::default(),
+            pace: Mutex::default(),
             health_changes: watch::Sender::new(()),
             last_complaint: Mutex::default(),
             duplicate_refusals: watch::Sender::default(),
@@ -304,6 +307,10 @@ impl Peers {
     pub(crate) fn is_new_complaint(&self, complaint: &io::Error) -> bool {
         let complaint = complaint.to_string();
         std::mem::replace(&mut *self.shared.last_complaint.lock(), complaint.clone()) != complaint
+    }
+
+    pub(crate) fn pace(&self) -> &Mutex<Pace> {
+        &self.shared.pace
     }
 
     pub(crate) fn calls(&self) -> &Calls {

@@ -238,3 +238,27 @@ fn while_many_peers_are_late_they_are_pinged_less_and_seldom_blamed() {
         assert!(n1.until(NodeId(4), Silent).await < ms(610));
     });
 }
+
+/// As when an overload sets in at once: no peer is ever merely late.
+#[test]
+fn while_many_peers_fall_silent_and_return_few_new_ones_are_taken_on() {
+    pair_for(0..20, async |sim, n1, _n2| {
+        let others = Vec::from_iter((4..16).map(NodeId));
+        let mut nodes = Vec::new();
+        for &other in &others {
+            nodes.push(Node::boot(sim, other).await);
+            n1.peers.set_address(other, format!("{other}:7000"));
+            n1.keep_busy(other);
+            n1.until(other, Up).await;
+        }
+        let admitted = || (100..200).filter(|&node| n1.peers.admit_peer(NodeId(node))).count();
+        assert_eq!(admitted(), 100);
+        others.iter().for_each(|other| sim.machine(&other.to_string()).pause());
+        sim.sleep(ms(900)).await;
+        others.iter().for_each(|other| sim.machine(&other.to_string()).resume());
+        sim.sleep(ms(1300)).await;
+        assert!(admitted() <= 5 && n1.peers.admit_peer(others[0]));
+        sim.sleep(ms(5000)).await;
+        assert_eq!(admitted(), 100);
+    });
+}

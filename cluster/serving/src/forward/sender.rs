@@ -193,6 +193,9 @@ impl<T: Wire> Sender<T> {
     /// Waits to learn whether a node is up, and then for room. A write that is sent to a dead node
     /// has an unknown outcome, but one that is held back can go to the next.
     async fn is_open(&self, (node, is_large): Way) -> bool {
+        if !self.peers.admit_peer(node) {
+            return false;
+        }
         self.until_health(node, |health| health != Health::Unknown).await;
         until_room(&self.peers, (node, lane(is_large)), TURN_BYTES_MAX).await;
         !self.peers.health(node).is_down()

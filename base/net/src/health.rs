@@ -4,7 +4,7 @@
 //! routine messages or is waiting for rarely, and the rest never: their links are *dormant*, and
 //! cost a tick nothing. A pong proves both directions, so a one-way cut shows too.
 
-use std::mem::replace;
+use std::mem::{replace, take};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use stratum_host::Instant;
 use stratum_types::{Incarnation, NodeId};
 
 use crate::link::Link;
+use crate::pace::{Lateness, TICKS_TO_LATE};
 use crate::{Identity, Peers};
 
 const TICK: Duration = Duration::from_millis(100);
@@ -34,7 +35,8 @@ pub enum Health {
     #[default]
     Unknown,
     Up,
-    /// It has not answered for half a second: paused, cut off, or without power.
+    /// It has not answered for half a second, or for longer while many peers are late: it is
+    /// paused, cut off, or without power.
     Silent,
     /// Nothing listens at its address, or it hung up on us as a dying process does.
     Gone,
@@ -58,8 +60,12 @@ pub(crate) struct Vitals {
     /// When a connection to it last timed out, though it answered pings.
     blocked_at: Option<Instant>,
     ticks_unanswered: u32,
+    /// Since the last idle tick.
+    lateness: Lateness,
     /// How many more ticks the link counts as busy, after its last message.
     ticks_busy: u32,
+    /// Whether the next tick is to ping it, however quiet the link is.
+    is_probed: bool,
     /// How many more idle ticks it is watched for, since somebody asked about the node.
     idle_ticks_watched: u32,
     /// How many more it is pinged for, after a routine message.
@@ -80,7 +86,9 @@ impl Vitals {
     }
 
     fn needs_every_tick(&self) -> bool {
-        self.ticks_busy > 0 || (self.ticks_unanswered > 0 && !self.health.is_down())
+        self.ticks_busy > 0
+            || self.is_probed
+            || (self.ticks_unanswered > 0 && !self.health.is_down())
     }
 }
 
@@ -150,10 +158,25 @@ impl Peers {
         let known = vitals.known();
         drop(vitals);
         if is_new {
-            self.note_use(&link);
+            self.probe(node);
             link.ping();
         }
         known
+    }
+
+    /// For work that can be refused. While many peers are late, it may bring only a few new ones,
+    /// since connecting to a node and watching it costs far more than a call.
+    pub fn admit_peer(&self, node: NodeId) -> bool {
+        self.existing_link(node).is_some_and(|link| !link.is_dormant())
+            || self.pace().lock().admit_new_peer()
+    }
+
+    /// Has `node` pinged at the next tick, and then until it answers or is found silent. It is for
+    /// whoever misses the reply to a [routine](crate::Message::IS_ROUTINE) request.
+    pub fn probe(&self, node: NodeId) {
+        let link = self.link(node);
+        link.vitals.lock().is_probed = true;
+        self.hasten(&link);
     }
 
     pub(crate) fn note_routine_use(&self, link: &Arc<Link>) {
@@ -178,6 +201,13 @@ impl Peers {
 
     pub(crate) fn found_up(&self, link: &Link, incarnation: Incarnation, has_bad_disk: bool) {
         self.update(link, |vitals| {
+            vitals.lateness = vitals.lateness.max(match vitals.health {
+                Health::Silent => Lateness::Returned,
+                Health::Up | Health::Unknown if vitals.ticks_unanswered >= TICKS_TO_LATE => {
+                    Lateness::Late
+                }
+                _ => Lateness::Prompt,
+            });
             vitals.health = Health::Up;
             vitals.incarnation = Some(incarnation);
             vitals.has_bad_disk = has_bad_disk;
@@ -203,7 +233,7 @@ impl Peers {
             tracing::info!("{} is {:?}{disk}", link.node, after.0);
             self.announce_health_change();
         }
-        if after.0.is_down() && !before.0.is_down() {
+        if after.0.is_down() && !before.0.is_down() && !self.pace().lock().is_stretched() {
             self.look_again_at_the_lost();
         }
     }
@@ -219,6 +249,7 @@ impl Peers {
 
     pub(crate) async fn watch_health(self) {
         let (mut next_idle_tick, mut had_bad_disk) = (self.host().now(), false);
+        let mut idle_ticks = 0_u32;
         loop {
             if replace(&mut had_bad_disk, self.host().has_bad_disk()) != had_bad_disk {
                 self.announce_health_change();
@@ -226,12 +257,18 @@ impl Peers {
             let idle_tick = self.host().now() >= next_idle_tick;
             if idle_tick {
                 next_idle_tick = self.host().now() + IDLE_TICK;
+                idle_ticks = idle_ticks.wrapping_add(1);
+                let lateness = |link: Arc<Link>| take(&mut link.vitals.lock().lateness);
+                let peers = Vec::from_iter(self.active_links().into_iter().map(lateness));
+                self.pace().lock().adjust(&peers);
             }
-            self.active_links().iter().for_each(|link| self.tick(link, idle_tick));
+            let stretch = self.pace().lock().stretch();
+            let pings_idle = idle_tick && idle_ticks.is_multiple_of(stretch);
+            self.active_links().iter().for_each(|link| self.tick(link, pings_idle));
             if idle_tick {
                 self.age_watches();
             }
-            self.host().sleep(TICK).await;
+            self.host().sleep(TICK * stretch).await;
             if !self.active_links().iter().any(|link| link.vitals.lock().needs_every_tick()) {
                 let rest = next_idle_tick - self.host().now();
                 let _ = self.host().timeout(rest, self.until_used()).await;
@@ -255,13 +292,14 @@ impl Peers {
         self.set_dormant_links_aside();
     }
 
-    fn tick(&self, link: &Link, idle_tick: bool) {
+    fn tick(&self, link: &Link, pings_idle: bool) {
         self.update(link, |vitals| {
             let busy = if link.take_use() { TICKS_TO_IDLE } else { vitals.ticks_busy };
             vitals.ticks_busy = busy.saturating_sub(1);
-            if !(vitals.needs_every_tick() || (idle_tick && vitals.needs_idle_ticks())) {
+            if !(vitals.needs_every_tick() || (pings_idle && vitals.needs_idle_ticks())) {
                 return;
             }
+            vitals.is_probed = false;
             if vitals.ticks_unanswered < TICKS_TO_SILENT {
                 vitals.ticks_unanswered += 1;
             } else {

@@ -8,11 +8,12 @@ use stratum_table_api::pb::call::Request;
 use stratum_table_api::{partition_hash, pb};
 use tokio::time::Instant;
 
-use crate::nodes::{Node, first_usable};
-use crate::retry::{Effect, Retry};
+use crate::nodes::{Node, Nodes, first_usable};
+use crate::retry::{Effect, Retry, TRIED_MAX};
 use crate::{Client, Error};
 
-/// Routes that are in use are fetched again at this age, or at the lesser one if calls are failing.
+/// Routes that are in use are fetched again at this age, or at a lesser one if calls are failing.
+/// That doubles for as long as they go on failing.
 const AGE_MAX: Duration = Duration::from_secs(1);
 const AGE_MAX_IN_TROUBLE: Duration = Duration::from_millis(50);
 const FETCH_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -30,12 +31,29 @@ struct State {
     known: Arc<[pb::Route]>,
     fetched: Option<Instant>,
     is_fetching: bool,
+    /// How many fetches in a row were made for a call that had failed.
+    fetches_in_trouble: u32,
 }
 
 struct Route {
     last_hash: u64,
     readers: Vec<Arc<Node>>,
     writers: Vec<Arc<Node>>,
+}
+
+impl Route {
+    /// A replica for a call that has had to pass the best ones by. Any other node could only pass
+    /// the call on to these, so that is left for when the client cannot reach them.
+    fn detour(&self, nodes: &Nodes, tried: &[Arc<Node>]) -> Option<Arc<Node>> {
+        let (open, closed): (Vec<_>, Vec<_>) =
+            self.writers.iter().cloned().partition(|node| node.is_open());
+        let again = || first_usable(&open, rand::random::<u32>() as usize, &[]);
+        first_usable(&open, 0, tried).or_else(|| match first_usable(&closed, 0, tried) {
+            Some(node) if nodes.may_open_detour() => Some(node),
+            Some(_) => again().or_else(|| self.writers.iter().find(|it| it.was_heard()).cloned()),
+            None => again().filter(|_| tried.len() < TRIED_MAX),
+        })
+    }
 }
 
 impl Routes {
@@ -51,9 +69,12 @@ impl Routes {
         tried: &[Arc<Node>],
     ) -> Arc<Node> {
         let mut state = self.state.lock();
-        let age_max = if tried.is_empty() { AGE_MAX } else { AGE_MAX_IN_TROUBLE };
+        let sooner = AGE_MAX.min(AGE_MAX_IN_TROUBLE * (1 << state.fetches_in_trouble.min(8)));
+        let age_max = if tried.is_empty() { AGE_MAX } else { sooner };
         if !state.is_fetching && state.fetched.is_none_or(|fetched| fetched.elapsed() > age_max) {
             state.is_fetching = true;
+            state.fetches_in_trouble =
+                if tried.is_empty() { 0 } else { state.fetches_in_trouble + 1 };
             tokio::spawn(self.clone().fetch(client.clone()));
         }
         let hash = partition_hash(request.partition());
@@ -61,7 +82,8 @@ impl Routes {
         let hinted = route.and_then(|route| {
             let readers = if request.is_write() { &[][..] } else { &route.readers };
             first_usable(readers, client.nodes().turn(), tried)
-                .or_else(|| first_usable(&route.writers, 0, tried))
+                .or_else(|| first_usable(route.writers.get(..1)?, 0, tried))
+                .or_else(|| route.detour(client.nodes(), tried))
         });
         hinted.unwrap_or_else(|| client.nodes().any(tried))
     }
@@ -92,5 +114,48 @@ impl Routes {
             }));
             state.known = routes.into();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use stratum_table_api::pb::{Code, GetRequest, Key};
+
+    use super::*;
+
+    /// The nodes, of 200, that 1,000 calls try if each is refused four times. The table's shards
+    /// are on the first ones, and share none.
+    async fn nodes_tried(shards: u64, replicas: u64) -> BTreeSet<u64> {
+        let address = |node| format!("127.0.0.1:{node}");
+        let client = Client::new((0..200).map(address)).unwrap();
+        let route = |shard| {
+            let nodes = shard * replicas..(shard + 1) * replicas;
+            let writers = nodes.map(|node| client.nodes().at(&address(node))).collect();
+            Route { last_hash: u64::MAX / shards * (shard + 1), readers: Vec::new(), writers }
+        };
+        let routes = (0..shards).map(route).collect();
+        let state = Mutex::new(State { routes, is_fetching: true, ..State::default() });
+        let routes = Arc::new(Routes { table: "hosts".into(), state });
+        let calls = (0..1000).map(async |call: u32| {
+            let key = Key { partition: call.to_string().into(), ..Key::default() };
+            let get = Request::Get(GetRequest { key: Some(key), ..GetRequest::default() });
+            let (mut retry, mut nodes) = (Retry::within(AGE_MAX * 10, Effect::Reads), Vec::new());
+            for _ in 0..4 {
+                let node = routes.pick(&client, &get, &retry.tried);
+                nodes.push(node.address.rsplit(':').next().unwrap().parse().unwrap());
+                retry.after(&client, node, Code::Refused.because("busy")).await.unwrap();
+            }
+            nodes
+        });
+        BTreeSet::from_iter(futures::future::join_all(calls).await.concat())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_that_fail_everywhere_do_not_spread_over_the_cluster() {
+        // Besides the best node of each shard, there are eight detours and five contacts.
+        assert!(nodes_tried(40, 5).await.len() <= 40 + 8 + 5);
+        assert!(nodes_tried(0, 0).await.len() <= 5);
     }
 }

@@ -1,9 +1,11 @@
 //! How soon a node finds out, in virtual time, and that it blames nobody else.
 
+use futures::future::join_all;
 use stratum_net::CallError;
 use stratum_net::Health::{Gone, Silent, Unknown, Up};
+use stratum_types::NodeId;
 
-use crate::node::{Echo, N1, N2, N3, Node, ms, pair};
+use crate::node::{Echo, N1, N2, N3, Node, ms, pair, pair_for};
 
 #[test]
 fn a_killed_node_is_gone_at_once_and_returns_in_a_new_life() {
@@ -164,5 +166,99 @@ fn a_long_call_fails_soon_after_its_callee_does_though_nobody_watches() {
         let paused = sim.elapsed();
         assert_eq!(call.await, Err(CallError::Unreachable(N3)));
         assert!(sim.elapsed() - paused < ms(2000));
+    });
+}
+
+/// As a seed is that hundreds of nodes call at once: it gets to each caller after two seconds.
+#[test]
+fn a_node_that_is_slow_to_take_a_connection_is_waited_for() {
+    pair(async |sim, n1, _n2| {
+        let _n3 = Node::boot(sim, N3).await;
+        sim.delay("n3", "n1", ms(700));
+        assert!(sim.host().timeout(ms(10_000), n1.until(N3, Up)).await.is_ok());
+    });
+}
+
+#[test]
+fn a_node_that_is_slow_again_and_again_is_not_dialled_anew_each_time() {
+    pair(async |sim, n1, _n2| {
+        n1.keep_busy(N2);
+        for _ in 0..30 {
+            sim.machine("n2").pause();
+            sim.sleep(ms(800)).await;
+            sim.machine("n2").resume();
+            sim.sleep(ms(200)).await;
+        }
+        // Of the connection for pings, and of that for parcels.
+        assert!(sim.marked("net.reset") <= 2 * 8, "{}", sim.marked("net.reset"));
+    });
+}
+
+#[test]
+fn a_call_to_a_paused_node_does_not_wait_as_long_as_the_dial() {
+    pair(async |sim, n1, _n2| {
+        let _n3 = Node::boot(sim, N3).await;
+        sim.machine("n3").pause();
+        let began = sim.elapsed();
+        assert_eq!(n1.echo(N3).await, Err(CallError::Unreachable(N3)));
+        assert!(sim.elapsed() - began < ms(1100));
+    });
+}
+
+/// As on overloaded machines: each of six peers is now and then held up, for up to 0.7 s.
+#[test]
+fn while_many_peers_are_late_they_are_pinged_less_and_seldom_blamed() {
+    pair_for(0..20, async |sim, n1, _n2| {
+        let others = Vec::from_iter((4..10).map(NodeId));
+        let mut nodes = Vec::new();
+        for &other in &others {
+            nodes.push(Node::boot(sim, other).await);
+            n1.peers.set_address(other, format!("{other}:7000"));
+            n1.keep_busy(other);
+            n1.until(other, Up).await;
+        }
+        let hold_up = async |other: NodeId| {
+            let (machine, mut blames) = (sim.machine(&other.to_string()), 0);
+            for _ in 0..100 {
+                machine.pause();
+                sim.sleep(sim.between(ms(0)..ms(700))).await;
+                blames += u32::from(n1.peers.health(other).is_down());
+                machine.resume();
+                sim.sleep(ms(20)).await;
+            }
+            blames
+        };
+        let (began, pings) = (sim.elapsed(), sim.marked("net.pinged"));
+        let blames: u32 = join_all(others.iter().copied().map(hold_up)).await.iter().sum();
+        let each_second = (sim.marked("net.pinged") - pings) / (sim.elapsed() - began).as_secs();
+        assert!(blames < 30 && each_second < 40, "{blames} blames, {each_second} pings a second");
+
+        sim.sleep(ms(10_000)).await;
+        sim.machine("n4").pause();
+        assert!(n1.until(NodeId(4), Silent).await < ms(610));
+    });
+}
+
+/// As when an overload sets in at once: no peer is ever merely late.
+#[test]
+fn while_many_peers_fall_silent_and_return_few_new_ones_are_taken_on() {
+    pair_for(0..20, async |sim, n1, _n2| {
+        let others = Vec::from_iter((4..16).map(NodeId));
+        let mut nodes = Vec::new();
+        for &other in &others {
+            nodes.push(Node::boot(sim, other).await);
+            n1.peers.set_address(other, format!("{other}:7000"));
+            n1.keep_busy(other);
+            n1.until(other, Up).await;
+        }
+        let admitted = || (100..200).filter(|&node| n1.peers.admit_peer(NodeId(node))).count();
+        assert_eq!(admitted(), 100);
+        others.iter().for_each(|other| sim.machine(&other.to_string()).pause());
+        sim.sleep(ms(900)).await;
+        others.iter().for_each(|other| sim.machine(&other.to_string()).resume());
+        sim.sleep(ms(1300)).await;
+        assert!(admitted() <= 5 && n1.peers.admit_peer(others[0]));
+        sim.sleep(ms(5000)).await;
+        assert_eq!(admitted(), 100);
     });
 }

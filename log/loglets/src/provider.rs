@@ -1,13 +1,15 @@
 //! A node's loglets, of every kind.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use stratum_host::Task;
 use stratum_log::{
-    Chain, Change, Loglet, LogletConfig, LogletId, LogletProvider, SegmentNumber, Unavailable,
+    Chain, Change, Loglet, LogletConfig, LogletId, LogletProvider, Offset, Record, SegmentNumber,
+    Unavailable,
 };
 use stratum_net::{Handler, Peers};
 use stratum_types::{LogId, NodeId};
@@ -82,6 +84,16 @@ impl Loglets {
     /// What this node's disk has had of each segment of `log`, from that one on.
     pub fn summaries(&self, log: LogId, segment: SegmentNumber) -> Vec<(SegmentNumber, Summary)> {
         self.copies.storage.summaries(LogletId { log, segment })
+    }
+
+    /// Some records from the start of `range`, as one of `holders` has them, committed or not.
+    pub async fn fetch(
+        &self,
+        loglet: LogletId,
+        holders: Vec<NodeId>,
+        range: Range<Offset>,
+    ) -> Result<Vec<Record>, Unavailable> {
+        self.copies.fetch::<true>(loglet, holders, range, usize::MAX).await
     }
 
     /// The logs that are quarantined here, and why. None ever leaves this.

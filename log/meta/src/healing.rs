@@ -61,7 +61,7 @@ impl MemberSlots {
             MemberSlot::open(peers.clone(), settings.clone(), directory.clone(), standing.clone())
                 .await?;
         let mut handlers = slot.listen();
-        handlers.push(recovery_survey::answer_probes(peers, slot.clone(), self.watches.clone()));
+        handlers.extend(recovery_survey::answer_probes(peers, slot.clone(), self.watches.clone()));
         let failed = self.current.lock().replace((slot, handlers));
         failed.iter().for_each(|(slot, _)| slot.close());
         Ok(())

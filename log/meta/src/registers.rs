@@ -142,6 +142,10 @@ impl Registers {
         newer.map(|(key, register)| (register.written_at, key, &register.current))
     }
 
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        self.by_key.values_mut().map(|register| &mut register.current.value)
+    }
+
     /// Takes on `values`, with every counter `leap` ahead, so that all who watch hear of each.
     pub fn rebuild(&mut self, values: BTreeMap<String, Versioned>, leap: u64) {
         self.revision += leap;

@@ -112,11 +112,42 @@ impl Split {
         self.due.send_replace(due);
     }
 
+    /// For a store that skips lost entries, to go on at `position`. The splits among them must stand,
+    /// so `given` has what each child shard took. If the last may have no store, that is `due`, and
+    /// the replica forks before it plays on. So it never answers for those rows again.
+    pub fn after_loss(
+        txn: &mut LayerTxn,
+        position: Position,
+        given: Vec<(LogId, Vec<Slice>)>,
+        due: Option<Fork>,
+    ) {
+        for (child, slices) in given {
+            let mut ownership = txn.ownership().clone();
+            if !ownership.has_child(child) {
+                ownership.cede(&slices, child);
+                txn.set_ownership(ownership);
+            }
+        }
+        if let Some(fork) = due.filter(|fork| !txn.ownership().has_child(fork.child)) {
+            let _its_entry_fails_too = Self::record_fork(txn, &fork, position);
+        }
+    }
+
     fn apply_fork(&self, txn: &mut LayerTxn, fork: Fork) -> Result<(), Failure> {
-        let (mut ownership, after) = (txn.ownership().clone(), txn.position() + 1);
-        if ownership.has_child(fork.child) {
+        let after = txn.position() + 1;
+        if txn.ownership().has_child(fork.child) {
             return Ok(());
         }
+        Self::record_fork(txn, &fork, after)?;
+        txn.end_batch();
+        self.is_sweeping.send_replace(true);
+        self.stop_at(Some((fork, after)));
+        Ok(())
+    }
+
+    /// The child shard is to copy the state at `after`.
+    fn record_fork(txn: &mut LayerTxn, fork: &Fork, after: Position) -> Result<(), Failure> {
+        let mut ownership = txn.ownership().clone();
         let are_own = fork.slices.iter().all(|&slice| ownership.can_cede(slice));
         if after >= fork.start || !are_own {
             return Err(FailureKind::Invalid.because("the split does not fit the shard's state"));
@@ -124,11 +155,8 @@ impl Split {
         ownership.cede(&fork.slices, fork.child);
         ownership.has_dependant = true;
         txn.set_ownership(ownership);
-        txn.put_value(FORK, &(&fork, after));
+        txn.put_value(FORK, &(fork, after));
         txn.put_value(SWEEP, &Sweep::default());
-        txn.end_batch();
-        self.is_sweeping.send_replace(true);
-        self.stop_at(Some((fork, after)));
         Ok(())
     }
 

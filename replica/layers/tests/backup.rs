@@ -61,7 +61,9 @@ impl Rig {
         let replica = self.shard.replica(node);
         let time = replica.layer::<Time>().unwrap();
         let (vault, clock) = (self.vault.clone(), Arc::new(move || time.stamp()));
-        let job = Job { shard: SHARD, vault, schedule: self.schedule, clock };
+        let time = replica.layer::<Time>().unwrap();
+        let latest_before = Arc::new(move |position| time.latest_before(position));
+        let job = Job { shard: SHARD, vault, schedule: self.schedule, clock, latest_before };
         replica.service::<Backup>().unwrap().assign(Some(job));
     }
 
@@ -343,9 +345,7 @@ fn a_shard_that_has_gone_back_and_is_trimmed_to_the_archives_very_end_is_restore
     });
 }
 
-/// An open bug: see `journal/bug-a4-backup-unrestorable.md`.
 #[test]
-#[should_panic = "it is given from the lost history"]
 fn a_moment_between_such_a_rollback_and_the_next_snapshot_is_refused() {
     let sim = Sim::new(1);
     sim.clone().run(async move {
@@ -366,5 +366,53 @@ fn a_new_leader_of_an_idle_shard_takes_no_snapshot() {
         rig.shard.log.set_leader(NodeId(2));
         sim.sleep(10 * SECOND).await;
         assert_eq!(rig.catalog().await.windows().len(), 1);
+    });
+}
+
+/// No entry is left to compare, and the shard is written to before the new job has looked.
+#[test]
+fn an_idle_shard_loses_no_moment_to_a_restart_of_all_or_a_new_plan() {
+    for restarts in [false, true] {
+        let sim = Sim::new(1);
+        sim.clone().run(async move {
+            let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+            rig.write_for(1, 5).await;
+            sim.sleep(10 * SECOND).await;
+            assert_eq!(rig.shard.log.trimmed(), rig.shard.log.tail());
+            rig.archive.is_down.store(true, Relaxed);
+            if restarts {
+                (1..=3).for_each(|node| rig.shard.machine(node).lose_power());
+                for node in 1..=3 {
+                    rig.shard.restart(node).await;
+                }
+            }
+            rig.schedule.ship_every /= 2;
+            (1..=3).for_each(|node| rig.assign(node));
+            rig.write_for(1, 3).await;
+            rig.archive.is_down.store(false, Relaxed);
+            rig.write_for(1, 5).await;
+            assert_eq!(rig.catalog().await.windows().len(), 1);
+            rig.check_restore(rig.rung[55]).await;
+        });
+    }
+}
+
+/// The stores have flushed more than was shipped, so the log is trimmed as far as the backup lets it.
+#[test]
+fn a_busy_shard_loses_no_moment_to_a_restart_of_all() {
+    let sim = Sim::new(1);
+    sim.clone().run(async move {
+        let mut rig = Rig::start(&sim, 3600 * SECOND, Duration::MAX).await;
+        rig.write_for(1, 5).await;
+        rig.archive.is_down.store(true, Relaxed);
+        rig.write_for(1, 5).await;
+        (1..=3).for_each(|node| rig.shard.machine(node).lose_power());
+        rig.archive.is_down.store(false, Relaxed);
+        for node in 1..=3 {
+            rig.shard.restart(node).await;
+            rig.assign(node);
+        }
+        rig.write_for(1, 5).await;
+        rig.check_restore(rig.rung[80]).await;
     });
 }

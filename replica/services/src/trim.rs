@@ -180,7 +180,9 @@ impl Trim {
         loop {
             host.sleep(self.settings.flush_every / 4).await;
             self.take_sample(&mut samples);
-            if log.members().leader != self.context.me() || log.trimmed() == log.committed() {
+            // A log may be down for want of a trim, and then its dead leader is never replaced.
+            let may_trim = log.members().leader == self.context.me() || log.check().is_err();
+            if !may_trim || log.trimmed() == log.committed() {
                 claimants.clear();
                 continue;
             }

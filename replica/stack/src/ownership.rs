@@ -140,6 +140,11 @@ impl Ownership {
         self.ceded.iter().find(|(slice, _)| slice.contains(place)).map(|&(_, child)| child)
     }
 
+    /// What its parent gave it. That is nothing if it was not born of a split.
+    pub fn inherited(&self) -> &[Slice] {
+        self.inherited.as_deref().unwrap_or_default()
+    }
+
     /// What each child took, oldest first.
     pub fn ceded(&self) -> Vec<(LogId, Vec<Slice>)> {
         let splits = self.ceded.chunk_by(|one, next| one.1 == next.1);

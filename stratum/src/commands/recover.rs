@@ -58,7 +58,7 @@ fn print_risk(shard: &ShardStatus) {
     );
 }
 
-fn print_outcome(Recovered { meta_store, shards }: Recovered) {
+fn print_outcome(Recovered { meta_store, shards, caveats }: Recovered) {
     if meta_store {
         println!("The MetaStore was rebuilt.");
     }
@@ -70,4 +70,5 @@ fn print_outcome(Recovered { meta_store, shards }: Recovered) {
             None => println!("{shard} serves again, with what its servers still hold."),
         }
     }
+    caveats.iter().for_each(|caveat| println!("! {caveat}."));
 }

@@ -1,29 +1,49 @@
 //! Segments that the map does not account for.
 //!
-//! If no node has saved a move, the rebuilt chain ends before it, and the entries at the other end
-//! would be left out. Log files number their segments, but do not say where each ended. A server
-//! that joined later was told, though, and filled its copy up to just there. So `recover` follows
-//! the log for as long as such copies show the ends, and never guesses a position.
+//! If no node has saved a seal, the rebuilt chain ends before it, and the later entries would be left
+//! out. Log files number their segments, but do not say where each ended. Two things show it:
+//! - A server that joined later was told, and filled its copy up to just there.
+//! - A writer appends again whatever a seal cut off, before anything else. So its first record in
+//!   a later segment says which of its last ones had got in.
+//!
+//! Where neither does, a bare log goes on from the likeliest end, since its positions would be given
+//! out again otherwise. A shard of databases stops there: a store that is further on would skip
+//! entries, or apply them twice. Either way the operator is told.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use stratum_log::{Chain, Offset, SegmentNumber, Versioned};
+use stratum_log::{AppendId, Chain, LogletConfig, LogletId, Offset, SegmentNumber, Versioned};
 use stratum_loglets::native;
 use stratum_loglets::storage::Summary;
 use stratum_net::{Handler, Message, Request};
 use stratum_types::{LogId, NodeId};
 
-use crate::Node;
 use crate::map::{Key, to_json};
-use crate::placement::union;
+use crate::placement::{majority, union};
+use crate::{Node, Purpose};
 
 const ANSWER_WAIT: Duration = Duration::from_secs(5);
+/// How far later segments are searched for a writer's next record.
+const SEARCH_BYTES_MAX: usize = 64 << 20;
+/// A longer run of numbers with no entries was skipped by an earlier recovery.
+const EMPTY_SEGMENTS_MAX: u64 = 10_000;
 
-/// Each node's copy of each segment of one log. None is empty.
-pub(super) type Copies = BTreeMap<SegmentNumber, BTreeMap<NodeId, Summary>>;
+/// Each node's copy of one segment. None is empty.
+type Held = BTreeMap<NodeId, Summary>;
+/// Of each segment of one log.
+pub(super) type Copies = BTreeMap<SegmentNumber, Held>;
+
+/// Where a segment ended.
+struct End {
+    /// All before this was in it.
+    least: Offset,
+    likeliest: Offset,
+    is_certain: bool,
+}
 
 /// Each log from that segment on.
 #[derive(Serialize, Deserialize)]
@@ -50,19 +70,28 @@ impl Node {
         })
     }
 
-    /// Amends the registers that the MetaStore is about to be rebuilt from. The servers of what is
-    /// found become replicas, since those that the records name may be gone.
+    /// Amends the registers that the MetaStore is about to be rebuilt from, and returns what the
+    /// operator must know of that. The servers of what is found become replicas, since those that
+    /// the records name may be gone.
     pub(super) async fn add_lost_segments(
         &self,
         registers: &mut BTreeMap<String, Versioned>,
         shards: Vec<LogId>,
-    ) {
-        let map = self.map_of(registers);
+    ) -> Vec<String> {
+        let (map, mut caveats) = (self.map_of(registers), Vec::new());
         let live = |shard| Some((shard, map.chains.get(&shard)?.live().number));
         let logs = shards.into_iter().filter_map(live);
         for (shard, copies) in self.find_copies(logs.collect()).await {
-            let Some(chain) = with_later_segments(&map.chains[&shard], &copies) else { continue };
-            let Some(mut record) = map.shards.get(&shard).cloned() else { continue };
+            let (chain, Some(mut record)) = (&map.chains[&shard], map.shards.get(&shard).cloned())
+            else {
+                continue;
+            };
+            if chain.is_doubted() || copies.keys().all(|&number| number == chain.live().number) {
+                continue;
+            }
+            let may_guess = matches!(record.purpose, Purpose::Bare(_));
+            let (chain, caveat) = self.with_all_found(shard, chain, &copies, may_guess).await;
+            caveats.extend(caveat);
             let servers = &chain.live().config.servers;
             tracing::warn!("{shard} went on at {servers:?}, which the map had lost");
             record.servers = record.placement().servers;
@@ -70,6 +99,7 @@ impl Node {
             registers.entry(Key::Shard(shard).to_string()).or_default().value = to_json(&record);
             registers.entry(Key::Chain(shard).to_string()).or_default().value = chain.encode();
         }
+        caveats
     }
 
     /// What the nodes hold of each log, from that segment on.
@@ -86,52 +116,188 @@ impl Node {
         }
         found
     }
-}
 
-/// `chain` with the segments that followed its live one, if a newcomer shows where that ended.
-fn with_later_segments(chain: &Chain, copies: &Copies) -> Option<Chain> {
-    let live = chain.live();
-    let has_moved = copies.contains_key(&(live.number + 1))
-        && copies.get(&live.number).is_some_and(|it| told_end(it, &live.config.servers).is_some());
-    with_all_found(chain.clone(), copies).filter(|_| has_moved && !chain.is_doubted())
-}
-
-/// `chain` with all of `copies` whose positions are certain, and then an empty segment on the
-/// servers of the last. `None` if there is no copy of its live segment.
-pub(super) fn with_all_found(mut chain: Chain, copies: &Copies) -> Option<Chain> {
-    let (servers, mut trimmed) = (chain.live().config.servers.clone(), chain.trimmed());
-    let on = |held: &BTreeMap<NodeId, Summary>| {
-        let servers = Vec::from_iter(held.keys().copied());
-        native::founding(servers.clone(), servers[0])
-    };
-    loop {
-        let (live, reason) = (chain.live().clone(), "recover found it");
-        let (held, next) = (copies.get(&live.number)?, copies.get(&(live.number + 1)));
-        let most = |of: fn(&Summary) -> Offset| held.values().map(of).max().unwrap_or_default();
-        let told = next.and_then(|_| told_end(held, &servers));
-        // A tail that was not committed may have been appended again, to a later segment.
-        let is_last = copies.keys().next_back() == Some(&live.number);
-        let end =
-            told.unwrap_or(if is_last { most(|it| it.tail) } else { most(|it| it.committed) });
-        if most(|it| it.trimmed) > Offset::ZERO {
-            trimmed = trimmed.max(live.position(end.min(most(|it| it.trimmed))));
+    /// `known` with all of `copies` that can be placed, and then an empty segment on the servers
+    /// of the last. It also says what was guessed or left out, if anything.
+    pub(super) async fn with_all_found(
+        &self,
+        log: LogId,
+        known: &Chain,
+        copies: &Copies,
+        may_guess: bool,
+    ) -> (Chain, Option<String>) {
+        let (mut chain, mut trimmed, mut caveat) = (known.clone(), known.trimmed(), None);
+        let (config, none, reason) = (&known.live().config, Held::new(), "recover found it");
+        loop {
+            let live = chain.live().clone();
+            let held = copies.get(&live.number).unwrap_or(&none);
+            let next = copies.range(live.number + 1..).next();
+            let end = match next {
+                Some(_) => self.find_end(log, live.number, &config.servers, copies).await,
+                // No writer has appended any of it again.
+                None => End::at(most(held, |it| it.tail)),
+            };
+            // An outside engine has entries that no node does.
+            let is_near = |&(&number, _): &(&SegmentNumber, _)| {
+                number - live.number <= EMPTY_SEGMENTS_MAX && !config.servers.is_empty()
+            };
+            let followed = next.filter(is_near).filter(|_| end.is_certain || may_guess);
+            let (doubted, last) = (live.position(end.least), live.position(end.likeliest));
+            match followed {
+                None if next.is_some() => {
+                    caveat = Some(format!(
+                        "{log} lacks its entries from position {last} on, except those that a \
+                         store had flushed. Its servers hold later ones, but nothing shows where \
+                         they belong"
+                    ));
+                }
+                Some(_) if !end.is_certain && caveat.is_none() => {
+                    caveat = Some(format!(
+                        "{log} has all that its servers hold, but from position {doubted} on the \
+                         entries may have moved. Check the positions that its readers have saved"
+                    ));
+                }
+                _ => {}
+            }
+            let end = end.likeliest;
+            if most(held, |it| it.trimmed) > Offset::ZERO {
+                trimmed = trimmed.max(live.position(end.min(most(held, |it| it.trimmed))));
+            }
+            match followed {
+                Some((_, next)) => chain = chain.extended(end, on(next, config), reason),
+                None if held.is_empty() && live.number == known.live().number => {
+                    return (chain, caveat);
+                }
+                None => {
+                    // The next number may have been used.
+                    chain.doubt(0);
+                    let empty = on(held, &live.config);
+                    return (chain.extended(end, empty, reason).trimmed_to(trimmed), caveat);
+                }
+            }
         }
-        if let (Some(next), Some(_)) = (next, told) {
-            chain = chain.extended(end, on(next), reason);
-            continue;
-        }
-        if !is_last {
-            tracing::error!("what followed segment {} is lost, since its end is", live.number);
-        }
-        // The next number may have been used.
-        chain.doubt(0);
-        return Some(chain.extended(end, on(held), reason).trimmed_to(trimmed));
     }
+
+    /// Of a segment that others followed. `servers` are the last that the map knew of.
+    async fn find_end(
+        &self,
+        log: LogId,
+        segment: SegmentNumber,
+        servers: &[NodeId],
+        copies: &Copies,
+    ) -> End {
+        // Most likely it was empty, but all of its servers may be gone.
+        let Some(held) = copies.get(&segment) else {
+            return End { is_certain: false, ..End::at(Offset::ZERO) };
+        };
+        if let Some(end) = told_end(held, servers) {
+            return End::at(end);
+        }
+        let mut tails = Vec::from_iter(held.values().map(|it| it.tail));
+        tails.sort_unstable_by(|a, b| b.cmp(a));
+        let trimmed = most(held, |it| it.trimmed);
+        let first = most(held, |it| it.committed);
+        let first = if trimmed == Offset::MAX { first } else { first.max(trimmed) };
+        let (mut least, mut greatest) = (first, tails[0].max(first));
+
+        let mut doubted = Vec::new();
+        let note = |id, _| {
+            doubted.push(id);
+            true
+        };
+        self.scan(LogletId { log, segment }, held, least..greatest, note).await;
+        let writers = doubted.iter().map(|id| id.writer).collect();
+        let resumed = self.first_sequences(log, segment + 1, copies, writers).await;
+        for (id, index) in doubted.iter().zip(0..) {
+            match resumed.get(&id.writer) {
+                Some(&sequence) if sequence > id.sequence => least = first + index + 1,
+                Some(_) => {
+                    greatest = first + index;
+                    break;
+                }
+                None => {}
+            }
+        }
+        // What a seal keeps is on a majority, and what is on a majority is kept, unless its sequencer
+        // was stopped just before it heard so.
+        let on_majority = tails.get(majority(servers.len().max(tails.len())) - 1);
+        let is_certain = least == greatest && (on_majority.is_some() || greatest < tails[0]);
+        End {
+            least,
+            likeliest: (*on_majority.unwrap_or(&tails[0])).clamp(least, greatest),
+            is_certain,
+        }
+    }
+
+    /// With which of its records each of `writers` first appears, from that segment on.
+    async fn first_sequences(
+        &self,
+        log: LogId,
+        from: SegmentNumber,
+        copies: &Copies,
+        writers: BTreeSet<u64>,
+    ) -> BTreeMap<u64, u64> {
+        let (mut firsts, mut searched) = (BTreeMap::new(), 0);
+        for (&segment, held) in copies.range(from..) {
+            let note = |id: AppendId, bytes| {
+                if writers.contains(&id.writer) {
+                    firsts.entry(id.writer).or_insert(id.sequence);
+                }
+                searched += bytes;
+                firsts.len() < writers.len() && searched < SEARCH_BYTES_MAX
+            };
+            let all = Offset::ZERO..most(held, |it| it.tail);
+            if writers.is_empty() || !self.scan(LogletId { log, segment }, held, all, note).await {
+                break;
+            }
+        }
+        firsts
+    }
+
+    /// Shows `note` each record's ID and size, until it says no or one cannot be read. Returns
+    /// whether it came to the end.
+    async fn scan(
+        &self,
+        loglet: LogletId,
+        held: &Held,
+        mut range: Range<Offset>,
+        mut note: impl FnMut(AppendId, usize) -> bool,
+    ) -> bool {
+        while !range.is_empty() {
+            let holders = held.keys().copied().collect();
+            let Ok(records) = self.loglets().fetch(loglet, holders, range.clone()).await else {
+                return false;
+            };
+            range.start += records.len() as u64;
+            if !records.iter().all(|record| note(record.id, record.weight())) {
+                return false;
+            }
+        }
+        true
+    }
+}
+
+impl End {
+    fn at(end: Offset) -> Self {
+        Self { least: end, likeliest: end, is_certain: true }
+    }
+}
+
+fn most(held: &Held, of: fn(&Summary) -> Offset) -> Offset {
+    held.values().map(of).max().unwrap_or_default()
+}
+
+/// A loglet that is read from those who hold it, and takes no entries. It stays on the servers of
+/// `before` unless the log has left them, since some may only have been behind.
+fn on(held: &Held, before: &LogletConfig) -> LogletConfig {
+    let has_stayed = held.keys().all(|node| before.servers.contains(node));
+    let servers = if has_stayed { before.servers.clone() } else { held.keys().copied().collect() };
+    native::founding(servers.clone(), servers[0])
 }
 
 /// Where a segment ended, if all its holders that are not among `servers` copied it afterwards.
 /// One that served it would show that: no write is stored with the news of its own commit.
-fn told_end(held: &BTreeMap<NodeId, Summary>, servers: &[NodeId]) -> Option<Offset> {
+fn told_end(held: &Held, servers: &[NodeId]) -> Option<Offset> {
     let end = held.values().map(|it| it.committed).max()?;
     let mut newcomers = held.iter().filter(|(node, _)| !servers.contains(node)).peekable();
     newcomers.peek()?;

@@ -2,32 +2,32 @@
 //!
 //! If no node has saved a split, the rebuilt map routes the child's rows to the parent, which
 //! refuses them. But the parent's store says what it gave away, and to whom. So `recover` puts the
-//! child back on the map, and then recovers it like any shard that is down.
+//! child back on the map, and then recovers it like any shard that is down. If the parent has
+//! lost the split too, the child's own store says what it was given, and the map says whose that was.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stratum_layers::split::Fork;
-use stratum_log::{Chain, MetaStore, Offset, SegmentNumber};
+use stratum_log::{Chain, MetaStore, Offset};
 use stratum_loglets::native;
 use stratum_net::{CallError, Handler, Message, Request};
-use stratum_stack::Ownership;
+use stratum_stack::{Slice, StoredState};
 use stratum_types::{LogId, NodeId, Position};
 
-use super::lost_segments::with_all_found;
-use super::recovery::GAP;
+use super::recovery::{Findings, GAP};
+use super::strays::OPEN_WAIT;
 use super::{AdminError, unavailable};
 use crate::Node;
-use crate::map::{Key, ShardRecord, SplitPlan};
+use crate::map::{Key, Map, ShardRecord, SplitPlan};
 use crate::placement::union;
-use crate::split::child_start;
+use crate::split::{child_start, start_of_log_at};
 
 const ANSWER_WAIT: Duration = Duration::from_secs(10);
 
 /// An error until the replica is open, and `None` if its store cannot be used.
-type Description = Result<Option<(Position, Ownership)>, AdminError>;
+type Description = Result<Option<StoredState>, AdminError>;
 
 #[derive(Serialize, Deserialize)]
 struct DescribeStore(LogId);
@@ -40,7 +40,55 @@ impl Request for DescribeStore {
     type Reply = Description;
 }
 
+/// Asks for a node's stores of any shards but these.
+#[derive(Serialize, Deserialize)]
+struct ListOrphans(Vec<LogId>);
+
+impl Message for ListOrphans {
+    const NAME: &'static str = "cluster.orphans";
+}
+
+impl Request for ListOrphans {
+    type Reply = Result<Vec<(LogId, StoredState)>, String>;
+}
+
 impl Node {
+    pub(super) fn serve_orphan_lists(&self) -> Handler {
+        let node = self.clone();
+        self.peers().serve(move |_, ListOrphans(known), responder| {
+            let lister = node.clone();
+            node.host()
+                .spawn(async move { responder.reply(&lister.orphans(known).await) })
+                .detach();
+        })
+    }
+
+    async fn orphans(&self, known: Vec<LogId>) -> Result<Vec<(LogId, StoredState)>, String> {
+        let mut held = self.list_stores().await.map_err(|why| why.to_string())?;
+        held.retain(|&shard| !known.contains(&shard) && !self.is_quarantined(shard));
+        let mut orphans = Vec::new();
+        for shard in held {
+            let reading = || async {
+                let node = self.clone();
+                let open = move || {
+                    let store = node.settings().stores.open(shard)?;
+                    node.claim_store(shard, &*store)?;
+                    StoredState::of(&*store)
+                };
+                match self.replica(shard) {
+                    Some(replica) => replica.stored_state().await,
+                    None => self.host().unblock(open).await,
+                }
+            };
+            let state = self.retry_for(OPEN_WAIT, reading).await;
+            orphans.push((
+                shard,
+                state.map_err(|why| format!("it cannot read stores/{shard}: {why}"))?,
+            ));
+        }
+        Ok(orphans)
+    }
+
     pub(super) fn serve_store_descriptions(&self) -> Handler {
         let node = self.clone();
         self.peers().serve(move |_, DescribeStore(shard), responder| {
@@ -48,8 +96,7 @@ impl Node {
                 let why = format!("{} has no replica of {shard}", node.id());
                 return responder.reply(&Err(unavailable(why)));
             };
-            let reading =
-                async move { responder.reply(&Ok(replica.stored_ownership().await.ok())) };
+            let reading = async move { responder.reply(&Ok(replica.stored_state().await.ok())) };
             node.host().spawn(reading).detach();
         })
     }
@@ -70,11 +117,12 @@ impl Node {
         &self,
         parent: LogId,
         replicas: &[NodeId],
-        found: &mut BTreeSet<LogId>,
+        found: &mut Findings,
     ) -> Result<(), AdminError> {
         let stores = self.describe_stores(parent, replicas).await.into_iter();
         let stores = stores.collect::<Result<Vec<_>, _>>()?.into_iter().flatten();
-        let Some((position, ownership)) = stores.max_by_key(|&(position, _)| position) else {
+        let Some(StoredState { position, ownership, .. }) = stores.max_by_key(|it| it.position)
+        else {
             return Ok(());
         };
         // A child that this node had merely not heard of must be left alone.
@@ -82,38 +130,77 @@ impl Node {
         let children = ownership.ceded();
         let unreleased = children.last().filter(|_| ownership.has_dependant).map(|it| it.0);
         for (child, slices) in children {
-            let record = self.map().shards.get(&parent).cloned();
-            let record = record.ok_or_else(|| unavailable("it has left the map"))?;
-            let has_record = self.map().shards.contains_key(&child);
-            if has_record && record.lineage.children.contains(&child) {
-                continue;
-            }
-            if self.map().shards.get(&child).is_some_and(|it| it.lineage.parent != Some(parent)) {
-                tracing::error!("{parent} gave rows to a {child} whose ID is now another shard's");
-                continue;
-            }
             let fork = Fork { child, start: child_start(position), slices };
-            let plan = SplitPlan { parent, fork };
-            let split = match record.lineage.split.clone() {
-                Some(known) => Some(known).filter(|it| it.fork.child == child),
-                None => Some(plan.clone()).filter(|_| unreleased == Some(child)),
-            };
-            found.insert(child);
-            if !has_record {
-                tracing::warn!("{parent} has given rows to {child}, which the map had lost");
-                self.record_lost_child(&record, &plan, split.clone()).await?;
-            }
-            self.reroute(&plan).await.map_err(unavailable)?;
-            let adopt = |record: Option<ShardRecord>| {
-                let mut record = record?;
-                record.lineage.children.retain(|&it| it != child);
-                record.lineage.children.push(child);
-                record.lineage.split = record.lineage.split.or(split.clone());
-                Some(record)
-            };
-            self.update(Key::Shard(parent), adopt).await.map_err(unavailable)?;
+            self.record_lost_split(SplitPlan { parent, fork }, unreleased == Some(child), found)
+                .await?;
         }
         Ok(())
+    }
+
+    /// The same for the children that only their own stores tell of. `parent` is about to go on
+    /// from its store on `node`.
+    pub(super) async fn record_orphans(
+        &self,
+        parent: LogId,
+        node: NodeId,
+        found: &mut Findings,
+    ) -> Result<(), AdminError> {
+        let Some(own) = self.describe_stores(parent, &[node]).await.remove(0)? else {
+            return Ok(());
+        };
+        let known = accounted_for(&self.map());
+        let mut orphans = self.ask_for_stores(ListOrphans(known)).await?;
+        // In another era, an earlier recovery went on without that child, and the parent has served
+        // its rows since.
+        orphans.retain(|(_, (_, it))| it.era == own.era || own.position == Position::ZERO);
+        // IDs rise, so a child comes before its own children, and before the parent's next.
+        orphans.sort_by_key(|(_, (child, _))| *child);
+        for (_, (child, state)) in orphans {
+            let slices = state.ownership.inherited().to_vec();
+            let is_own = is_top_of(&self.map(), parent, child, &slices);
+            if is_own {
+                let fork = Fork { child, start: start_of_log_at(state.position), slices };
+                self.record_lost_split(SplitPlan { parent, fork }, false, found).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn record_lost_split(
+        &self,
+        plan: SplitPlan,
+        is_unreleased: bool,
+        found: &mut Findings,
+    ) -> Result<(), AdminError> {
+        let (parent, child) = (plan.parent, plan.fork.child);
+        let record = self.map().shards.get(&parent).cloned();
+        let record = record.ok_or_else(|| unavailable("it has left the map"))?;
+        let has_record = self.map().shards.contains_key(&child);
+        if has_record && record.lineage.children.contains(&child) {
+            return Ok(());
+        }
+        if self.map().shards.get(&child).is_some_and(|it| it.lineage.parent != Some(parent)) {
+            tracing::error!("{parent} gave rows to a {child} whose ID is now another shard's");
+            return Ok(());
+        }
+        let split = match record.lineage.split.clone() {
+            Some(known) => Some(known).filter(|it| it.fork.child == child),
+            None => Some(plan.clone()).filter(|_| is_unreleased),
+        };
+        found.children.insert(child);
+        if !has_record {
+            tracing::warn!("{parent} has given rows to {child}, which the map had lost");
+            self.record_lost_child(&record, &plan, split.clone(), found).await?;
+        }
+        self.reroute(&plan).await.map_err(unavailable)?;
+        let adopt = |record: Option<ShardRecord>| {
+            let mut record = record?;
+            record.lineage.children.retain(|&it| it != child);
+            record.lineage.children.push(child);
+            record.lineage.split = record.lineage.split.or(split.clone());
+            Some(record)
+        };
+        self.update(Key::Shard(parent), adopt).await.map(drop).map_err(unavailable)
     }
 
     /// Its chain is doubted, so that it is down until it has been recovered.
@@ -122,6 +209,7 @@ impl Node {
         parent: &ShardRecord,
         plan: &SplitPlan,
         split: Option<SplitPlan>,
+        found: &mut Findings,
     ) -> Result<(), AdminError> {
         let Fork { child, start, .. } = plan.fork;
         let servers = self.chain(plan.parent).await?.home().config.servers.clone();
@@ -129,9 +217,10 @@ impl Node {
         let loglet = native::founding(servers.clone(), servers[0]);
         // A log's very first segment takes no entries.
         let first = Chain::starting_at(start, loglet.clone()).extended(Offset::ZERO, loglet, "");
-        let copies = self.find_copies(vec![(child, SegmentNumber::ZERO)]).await;
-        let found = copies.get(&child).and_then(|it| with_all_found(first.clone(), it));
-        let mut chain = found.unwrap_or(first);
+        let mut copies = self.find_copies(vec![(child, first.live().number)]).await;
+        let copies = copies.remove(&child).unwrap_or_default();
+        let (mut chain, caveat) = self.with_all_found(child, &first, &copies, false).await;
+        found.caveats.extend(caveat);
         chain.doubt(GAP);
         let key = Key::Chain(child).to_string();
         let claimed = self.meta().read(&key).await.map_err(unavailable)?;
@@ -148,4 +237,30 @@ impl Node {
         let recording = self.update(Key::Shard(child), |it| it.is_none().then(|| record.clone()));
         recording.await.map(drop).map_err(unavailable)
     }
+}
+
+/// The shards that the map has, but for a child that its parent's record does not name yet.
+fn accounted_for(map: &Map) -> Vec<LogId> {
+    let names = |parent, child| {
+        map.shards.get(&parent).is_some_and(|it| it.lineage.children.contains(child))
+    };
+    let shards = map.shards.iter();
+    shards
+        .filter(|(id, it)| it.lineage.parent.is_none_or(|parent| names(parent, *id)))
+        .map(|(&id, _)| id)
+        .collect()
+}
+
+/// Whether a split of `parent` may have given `child` these: the top of its range of each dataset
+/// that is left. A `recover` that was cut short may have rerouted some.
+fn is_top_of(map: &Map, parent: LogId, child: LogId, slices: &[Slice]) -> bool {
+    let datasets = map.datasets.values().flat_map(|by_name| by_name.values());
+    let fits = Vec::from_iter(datasets.filter_map(|dataset| {
+        let slice = slices.iter().find(|slice| slice.dataset == dataset.id)?;
+        let range = dataset.ranges.iter().find(|range| range.last_hash == slice.last_hash);
+        Some(range.is_some_and(|it| {
+            it.shard == child || (it.shard == parent && it.first_hash < slice.first_hash)
+        }))
+    }));
+    !fits.is_empty() && !fits.contains(&false)
 }

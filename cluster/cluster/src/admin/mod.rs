@@ -63,6 +63,7 @@ impl Node {
             self.serve_address_lists(),
             self.serve_store_lists(),
             self.serve_store_descriptions(),
+            self.serve_orphan_lists(),
             self.serve_segment_lists(),
         ]
     }

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stratum_layers::checksum::Checksum;
+use stratum_layers::split::Split;
 use stratum_log::{Change, SegmentNumber};
 use stratum_net::{Handler, Message, Request};
-use stratum_stack::{DatasetId, DatasetState, FailureKind, StuckEntry};
+use stratum_stack::{DatasetId, DatasetState, FailureKind, LayerTxn, StuckEntry};
 use stratum_types::{LogId, NodeId, Position};
 
 use super::recovery::PROBE_WAIT;
@@ -173,10 +174,11 @@ impl Node {
             }
             Task::SkipGap => {
                 let start = log()?.chain().live().start;
-                let given = self.given_away_by(shard).await?;
+                let (given, due) = self.given_away_by(shard).await?;
                 log()?.trim(start).await.map_err(unavailable)?;
                 let datasets = self.map().datasets_on(shard);
-                replica()?.skip_to(start, given, datasets).await.map_err(unavailable)?;
+                let amend = move |txn: &mut LayerTxn| Split::after_loss(txn, start, given, due);
+                replica()?.skip_to::<Split>(start, amend, datasets).await.map_err(unavailable)?;
             }
         }
         Ok(Done::Plainly)

@@ -10,7 +10,7 @@
 //!    replaced by a snapshot.
 //!
 //! The child of an unfinished split may have no store yet. So it comes after its parent, which
-//! forks into it before step 2.
+//! forks into it as it skips the gap.
 //!
 //! If this is cut short the shard is still down, and the same command starts it over.
 
@@ -54,16 +54,27 @@ pub struct Recovered {
     /// With the node whose store it goes on from, and how far that had got, unless it is a bare
     /// log.
     pub shards: BTreeMap<LogId, Option<(NodeId, Position)>>,
+    /// What was guessed or left out, though running nodes hold it.
+    #[serde(default)]
+    pub caveats: Vec<String>,
+}
+
+/// What the recovery of one shard turns up.
+#[derive(Default)]
+pub(super) struct Findings {
+    /// Its children that the map had lost, which are yet to be recovered.
+    pub children: BTreeSet<LogId>,
+    pub caveats: Vec<String>,
 }
 
 impl Node {
     /// An overview of only the shards that [`recover`](Self::recover) would act on.
     pub async fn assess_losses(&self) -> Overview {
-        let mut overview = self.overview().await;
+        let mut overview = self.overview_within(RECOVERY_SURVEY_WAIT).await;
         if overview.meta_store_down.is_some() || overview.shards.iter().any(|it| it.down.is_some())
         {
             self.host().sleep(PROBE_WAIT).await;
-            overview = self.overview().await;
+            overview = self.overview_within(RECOVERY_SURVEY_WAIT).await;
         }
         let probes = overview.shards.iter_mut().map(async |shard| {
             let failure = self.probe(shard, PROBE_WAIT).await.err();
@@ -79,9 +90,10 @@ impl Node {
     pub async fn recover(&self) -> Result<Recovered, AdminError> {
         let Overview { meta_store_down, shards, .. } = self.assess_losses().await;
         let mut gaps: BTreeMap<_, _> = shards.iter().map(|it| (it.id, gap(&it.purpose))).collect();
+        let mut caveats = Vec::new();
         if meta_store_down.is_some() {
             gaps.extend(self.find_further_losses(&gaps).await);
-            self.rebuild_meta_store(&gaps).await?;
+            caveats = self.rebuild_meta_store(&gaps).await?;
         }
         // No replica could play such a shard out, and skipping its entry loses far less.
         let is_stuck = |it: &&ShardStatus| !it.stuck.is_empty() && it.replicas.is_empty();
@@ -94,19 +106,20 @@ impl Node {
                 .partition(|&(shard, _)| self.map().split_making(shard).is_some());
             for generation in [others, children] {
                 let recoveries = generation.into_iter().map(async |(shard, gap)| {
-                    let mut found = BTreeSet::new();
+                    let mut found = Findings::default();
                     (shard, self.recover_shard(shard, gap, &mut found).await, found)
                 });
                 for (shard, source, found) in join_all(recoveries).await {
                     let source = source.map_err(|why| unavailable(format!("{shard}: {why}")))?;
                     shards.insert(shard, source);
-                    gaps.extend(found.into_iter().map(|child| (child, GAP)));
+                    gaps.extend(found.children.into_iter().map(|child| (child, GAP)));
+                    caveats.extend(found.caveats);
                 }
             }
             gaps.retain(|shard, _| !shards.contains_key(shard));
         }
         self.until_all_serve().await?;
-        Ok(Recovered { meta_store: meta_store_down.is_some(), shards })
+        Ok(Recovered { meta_store: meta_store_down.is_some(), shards, caveats })
     }
 
     async fn until_all_serve(&self) -> Result<(), AdminError> {
@@ -172,12 +185,18 @@ impl Node {
     }
 
     /// The chain of a shard that is down may be an old one, so it is doubted from the start.
-    async fn rebuild_meta_store(&self, gaps: &BTreeMap<LogId, u64>) -> Result<(), AdminError> {
+    /// Returns the caveats.
+    async fn rebuild_meta_store(
+        &self,
+        gaps: &BTreeMap<LogId, u64>,
+    ) -> Result<Vec<String>, AdminError> {
         let recovery_survey = self.survey_all_nodes().await;
         // No shard of such a map has been assessed.
         let mut registers = recovery_survey.registers();
         self.check_seeds(&self.map_of(&registers)).map_err(unavailable)?;
-        self.add_lost_segments(&mut registers, gaps.keys().copied().collect()).await;
+        let caveats = self.add_lost_segments(&mut registers, gaps.keys().copied().collect()).await;
+        // A repeat would not find them again.
+        caveats.iter().for_each(|caveat| tracing::error!("{caveat}"));
         for (&shard, &gap) in gaps {
             if let Some(register) = registers.get_mut(&Key::Chain(shard).to_string()) {
                 register.value = doubted(register, gap)?.encode();
@@ -189,19 +208,17 @@ impl Node {
         let skipped = self.map_of(&registers).last_shard_id() + SHARD_IDS_SKIPPED;
         registers.entry(Key::LastSkippedShardId.to_string()).or_default().value = to_json(&skipped);
         recovery_survey.rebuild(registers).await.map_err(unavailable)?;
-        self.retry_for(START_WAIT, || self.refresh_map()).await.map_err(unavailable)
+        self.retry_for(START_WAIT, || self.refresh_map()).await.map_err(unavailable)?;
+        Ok(caveats)
     }
 
-    /// `found` gets its children that the map had lost, which are yet to be recovered.
     async fn recover_shard(
         &self,
         shard: LogId,
         gap: u64,
-        found: &mut BTreeSet<LogId>,
+        found: &mut Findings,
     ) -> Result<Option<(NodeId, Position)>, AdminError> {
-        self.doubt_chain(shard, gap).await?;
-        let change = Change { accept_loss: true, ..Change::because("an operator accepted a loss") };
-        self.retry_for(START_WAIT, || self.reconfigure(shard, change.clone())).await?;
+        self.seal_with_gap(shard, gap).await?;
         if !self.runs_stack(shard) {
             return Ok(None);
         }
@@ -226,6 +243,7 @@ impl Node {
             }
         };
         self.record_lost_children(shard, &[node], found).await?;
+        self.record_orphans(shard, node, found).await?;
         tracing::warn!("{shard} goes on from the store of {node}, at {position}");
         self.order(node, Order(shard, Task::SkipGap)).await?;
         self.until_settled(shard, &replicas).await?;
@@ -255,11 +273,12 @@ impl Node {
         }
     }
 
-    /// What splits have taken from a shard, by the map, oldest first.
+    /// What splits have taken from a shard, by the map, oldest first, and the fork that it must
+    /// still make for a child that has no store.
     pub(super) async fn given_away_by(
         &self,
         shard: LogId,
-    ) -> Result<Vec<(LogId, Vec<Slice>)>, AdminError> {
+    ) -> Result<(Vec<(LogId, Vec<Slice>)>, Option<Fork>), AdminError> {
         self.refresh_own_map().await?;
         let (mut given, unfinished) = {
             let map = self.map();
@@ -270,15 +289,21 @@ impl Node {
             let children = lineage.children.into_iter().filter(is_finished);
             (Vec::from_iter(children.map(|child| (child, map.inheritance_of(child)))), unfinished)
         };
-        // A child that has no store needs the parent to fork into it.
-        if let Some(Fork { child, start, slices }) = unfinished
-            && let Ok(nodes) = self.replicas_of(child).await
-            && (self.probe_through(child, &nodes, PROBE_WAIT).await.is_ok()
-                || self.retry_for(START_WAIT, || self.has_store(child, &nodes, start)).await?)
+        let Some(fork) = unfinished.filter(|it| self.map().shards.contains_key(&it.child)) else {
+            return Ok((given, None));
+        };
+        let (child, nodes) = (fork.child, self.replicas_of(fork.child).await?);
+        if self.probe_through(child, &nodes, PROBE_WAIT).await.is_ok()
+            || self.retry_for(START_WAIT, || self.has_store(child, &nodes, fork.start)).await?
         {
-            given.push((child, slices));
+            given.push((child, fork.slices));
+            return Ok((given, None));
         }
-        Ok(given)
+        // A store from the lost fork may yet turn up, and must not serve beside those from this one.
+        self.seal_with_gap(child, GAP).await?;
+        // A replica gets past the fork only with one of the child's beside it.
+        self.add_replicas(child, &self.replicas_of(shard).await?).await?;
+        Ok((given, Some(fork)))
     }
 
     /// Whether one of `nodes` has a store of `child` that has begun. The fork passes such a store by.
@@ -291,7 +316,7 @@ impl Node {
         let mut nodes = nodes.to_vec();
         nodes.retain(|&node| !self.peers().health(node).is_down());
         let stores = self.describe_stores(child, &nodes).await;
-        if stores.iter().flatten().flatten().any(|&(position, _)| position >= start) {
+        if stores.iter().flatten().flatten().any(|store| store.position >= start) {
             return Ok(true);
         }
         stores.into_iter().try_for_each(|store| store.map(drop)).map(|()| false)
@@ -315,6 +340,12 @@ impl Node {
             self.order(node, fork()).await?;
         }
         Ok(())
+    }
+
+    async fn seal_with_gap(&self, shard: LogId, gap: u64) -> Result<(), AdminError> {
+        self.doubt_chain(shard, gap).await?;
+        let change = Change { accept_loss: true, ..Change::because("an operator accepted a loss") };
+        self.retry_for(START_WAIT, || self.reconfigure(shard, change.clone())).await
     }
 
     async fn doubt_chain(&self, shard: LogId, gap: u64) -> Result<(), AdminError> {

@@ -91,11 +91,16 @@ type Reports<'a> = BTreeMap<NodeId, &'a Report>;
 
 impl Node {
     pub async fn overview(&self) -> Overview {
+        self.overview_within(REPORT_WAIT).await
+    }
+
+    /// If the MetaStore is down, each node has `survey_wait` to say what it holds of it.
+    pub(super) async fn overview_within(&self, survey_wait: Duration) -> Overview {
         let mut meta_store = self.meta().status();
         let (mut meta_store_down, mut surviving_map) = (None, None);
         if !meta_store.caught_up {
             // A node that has just started has no map, so it shows what the members' disks hold.
-            let recovery_survey = self.meta().recovery_survey(&[], REPORT_WAIT).await;
+            let recovery_survey = self.meta().recovery_survey(&[], survey_wait).await;
             meta_store_down = recovery_survey.outage();
             meta_store.members = recovery_survey.members().collect();
             surviving_map = Some(self.map_of(&recovery_survey.registers()));

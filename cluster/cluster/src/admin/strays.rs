@@ -21,7 +21,7 @@ use crate::placement::union;
 const ANSWER_WAIT: Duration = Duration::from_secs(30);
 const ADDRESSES_WAIT: Duration = Duration::from_secs(5);
 /// A reader may still hold the store of a shard that has just left.
-const OPEN_WAIT: Duration = Duration::from_secs(3);
+pub(super) const OPEN_WAIT: Duration = Duration::from_secs(3);
 
 /// Asks which of these shards a node has a store of.
 #[derive(Serialize, Deserialize)]
@@ -96,15 +96,45 @@ impl Node {
         Ok(held)
     }
 
-    /// Makes a replica of every running node that has a store of one of `shards`. It fails if one
-    /// cannot tell, since whatever that node has would be deleted afterwards.
+    /// Makes a replica of every running node that has a store of one of `shards`.
     pub(super) async fn adopt_stray_stores(&self, shards: &[LogId]) -> Result<(), AdminError> {
+        let mut holders = BTreeMap::<_, Vec<NodeId>>::new();
+        for (node, shard) in self.ask_for_stores(ListStores(shards.to_vec())).await? {
+            holders.entry(shard).or_default().push(node);
+        }
+        for (shard, holders) in holders {
+            if self.add_replicas(shard, &holders).await? {
+                tracing::warn!("{shard} has stores on {holders:?}, so they all count as replicas");
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether any was new. The controller takes the extra ones off again.
+    pub(super) async fn add_replicas(
+        &self,
+        shard: LogId,
+        nodes: &[NodeId],
+    ) -> Result<bool, AdminError> {
+        let add = |record: Option<ShardRecord>| {
+            let record = record?;
+            let (replicas, servers) = (union(&record.replicas, nodes), record.placement().servers);
+            (replicas != record.replicas).then_some(ShardRecord { replicas, servers, ..record })
+        };
+        self.update(Key::Shard(shard), add).await.map_err(unavailable)
+    }
+
+    /// Asks every running node about its stores. It fails if one cannot tell, since what that node
+    /// has would be passed over for good.
+    pub(super) async fn ask_for_stores<T, R: Request<Reply = Result<Vec<T>, String>>>(
+        &self,
+        request: R,
+    ) -> Result<Vec<(NodeId, T)>, AdminError> {
         let is_down = |node| self.peers().health(node).is_down();
         let mut nodes = self.all_nodes().await;
         nodes.retain(|&node| !is_down(node));
-        let request = ListStores(shards.to_vec());
         let ask = async |&node| (node, self.peers().call(node, &request, ANSWER_WAIT).await);
-        let mut holders = BTreeMap::<_, Vec<NodeId>>::new();
+        let mut found = Vec::new();
         for (node, answer) in join_all(nodes.iter().map(ask)).await {
             let stores = match answer {
                 Ok(stores) => stores,
@@ -118,21 +148,8 @@ impl Node {
                      that node, or stop it to go on without, and give this command again"
                 ))
             };
-            for shard in stores.map_err(doubt)? {
-                holders.entry(shard).or_default().push(node);
-            }
+            found.extend(stores.map_err(doubt)?.into_iter().map(|store| (node, store)));
         }
-        for (shard, holders) in holders {
-            let adopt = |record: Option<ShardRecord>| {
-                let record = record?;
-                let (replicas, servers) =
-                    (union(&record.replicas, &holders), record.placement().servers);
-                (replicas != record.replicas).then_some(ShardRecord { replicas, servers, ..record })
-            };
-            if self.update(Key::Shard(shard), adopt).await.map_err(unavailable)? {
-                tracing::warn!("{shard} has stores on {holders:?}, so they all count as replicas");
-            }
-        }
-        Ok(())
+        Ok(found)
     }
 }

@@ -71,7 +71,9 @@ impl Backups {
     async fn carry_out(&self, vault: &Vault, schedule: Schedule) {
         let job = |replica: &Replica| {
             let (shard, vault) = (replica.shard(), vault.clone());
-            Some(Job { shard, vault, schedule, clock: clock_of(replica)? })
+            let time = replica.layer::<Time>()?;
+            let latest_before = Arc::new(move |position| time.latest_before(position));
+            Some(Job { shard, vault, schedule, clock: clock_of(replica)?, latest_before })
         };
         let assigning = async {
             let mut hosted = self.node.hosted().subscribe();

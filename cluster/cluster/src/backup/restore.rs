@@ -16,6 +16,7 @@ use stratum_types::{LogId, NodeId, Position};
 use super::map_copies::SavedShard;
 use super::{Backups, Contents, Destination};
 use crate::AdminError;
+use crate::access::GRANTS;
 use crate::admin::unavailable;
 use crate::map::{DATASET_IDS_SKIPPED, Key, ShardRecord, to_json};
 
@@ -98,9 +99,14 @@ impl Backups {
         join_all(rebuilds).await.into_iter().collect::<Result<(), _>>()?;
         self.restore_datasets(&point.candidates, time).await?;
 
-        // Last, so that an attempt which is cut short grants nothing that is then revoked.
+        // A client's register is written only if it never was, so a repeat undoes no revocation.
         for (client, grants) in &map.grants {
-            self.node.change_grants(client, |held| held.clone_from(grants)).await?;
+            let key = format!("{GRANTS}{client}");
+            self.node
+                .meta()
+                .swap(&key, Version::ZERO, to_json(grants))
+                .await
+                .map_err(unavailable)?;
         }
         let ending = self.node.meta().swap(ENDED, Version::ZERO, to_json(&true));
         ending.await.map(|_| Restored::Now).map_err(unavailable)

@@ -32,6 +32,7 @@ use stratum_types::{LogId, NodeId};
 
 use self::absences::Absences;
 use self::job::Job;
+use self::mover::Progress;
 use self::plan::{Planner, Shard, Step};
 use self::tally::Tally;
 use crate::map::{Key, Map, Roll, ShardRecord};
@@ -90,7 +91,7 @@ struct Controller {
 
 struct Mover {
     move_id: u64,
-    began: Instant,
+    progress: Progress,
     _task: Task,
 }
 
@@ -179,15 +180,12 @@ impl Controller {
         self.shunned.retain(|_, since| now - *since < MOVE_TIME_MAX);
         for (&shard, moving) in map.shards.keys().filter_map(|id| Some((id, moving(id)?))) {
             let mover = self.movers.entry(shard).or_insert_with(|| {
-                let task =
-                    self.node.host().spawn(self.node.clone().finish_move(shard, moving.clone()));
-                Mover { move_id: moving.id, began: now, _task: task }
+                let progress = Progress::new(now);
+                let work = self.node.clone().finish_move(shard, moving.clone(), progress.unready());
+                Mover { move_id: moving.id, progress, _task: self.node.host().spawn(work) }
             });
-            if now - mover.began > MOVE_TIME_MAX {
-                mover.began = now;
-                self.shunned
-                    .extend(moving.to.newcomers(&moving.from).into_iter().map(|it| (it, now)));
-            }
+            let failed = mover.progress.overdue(now, self.tally.down_shards.contains(&shard));
+            self.shunned.extend(failed.into_iter().map(|it| (it, now)));
         }
     }
 

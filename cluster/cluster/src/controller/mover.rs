@@ -5,13 +5,17 @@
 //! fails unless the record still names this very move.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
+use stratum_host::Instant;
 use stratum_log::{Chain, Change, MetaStore, SegmentNumber, chain_key};
 use stratum_loglets::{local, native};
 use stratum_types::{LogId, NodeId};
 
+use super::MOVE_TIME_MAX;
 use crate::admin::unavailable;
 use crate::map::{Key, Move, Reason, ShardRecord};
 use crate::placement::majority;
@@ -25,22 +29,55 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const ANSWER_WAIT_MIN: Duration = Duration::from_secs(5);
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(600);
 
+/// The newcomers that a move is waiting for.
+type Unready = Mutex<Vec<NodeId>>;
+
+pub(super) struct Progress {
+    /// When the move began, or its shard was last down, which is no fault of the newcomers.
+    since: Instant,
+    unready: Arc<Unready>,
+}
+
+impl Progress {
+    pub fn new(now: Instant) -> Self {
+        Self { since: now, unready: Arc::default() }
+    }
+
+    pub fn unready(&self) -> Arc<Unready> {
+        self.unready.clone()
+    }
+
+    /// The newcomers that have held the move up for too long. Their time then starts over.
+    pub fn overdue(&mut self, now: Instant, is_shard_down: bool) -> Vec<NodeId> {
+        let is_late = !is_shard_down && now - self.since > MOVE_TIME_MAX;
+        if is_shard_down || is_late {
+            self.since = now;
+        }
+        if is_late { self.unready.lock().clone() } else { Vec::new() }
+    }
+}
+
 impl Node {
     /// Tries until the move is over. If it cannot be, the planner puts another in its place.
-    pub(super) async fn finish_move(self, shard: LogId, moving: Move) {
-        while let Err(why) = self.try_moving(shard, &moving).await {
+    pub(super) async fn finish_move(self, shard: LogId, moving: Move, unready: Arc<Unready>) {
+        while let Err(why) = self.try_moving(shard, &moving, &unready).await {
             tracing::warn!("cannot move {shard} yet: {why}");
             self.host().sleep(self.host().jitter(RETRY_PAUSE)).await;
         }
     }
 
-    async fn try_moving(&self, shard: LogId, moving: &Move) -> Result<(), AdminError> {
+    async fn try_moving(
+        &self,
+        shard: LogId,
+        moving: &Move,
+        unready: &Unready,
+    ) -> Result<(), AdminError> {
         let Move { to, reason, .. } = moving;
         let is_current = |record: &ShardRecord| record.moving.as_ref() == Some(moving);
         // Only its owner can follow a local loglet, so there the log goes first.
         let live = self.read_chain(shard).await?.live().config.clone();
         if live.kind != local::KIND {
-            self.until_ready(shard, moving, &to.replicas, SegmentNumber::ZERO).await;
+            self.until_ready(shard, moving, &to.replicas, SegmentNumber::ZERO, unready).await;
             self.host().mark("move.replicas_ready");
         }
 
@@ -57,7 +94,7 @@ impl Node {
         // A mere log server never opens a log that is all on an outside engine.
         let is_outside = chain.home().config.servers.is_empty();
         let holders = if is_outside { to.replicas.clone() } else { to.nodes() };
-        self.until_ready(shard, moving, &holders, chain.live().number).await;
+        self.until_ready(shard, moving, &holders, chain.live().number, unready).await;
 
         if !has_servers(&self.read_chain(shard).await?, moving) {
             return Err(unavailable("its log was sent elsewhere meanwhile"));
@@ -102,6 +139,7 @@ impl Node {
         moving: &Move,
         nodes: &[NodeId],
         since: SegmentNumber,
+        unready: &Unready,
     ) {
         let Move { from, to, reason, .. } = moving;
         let (newcomers, quorum) = (to.newcomers(from), majority(to.servers.len()));
@@ -117,6 +155,11 @@ impl Node {
                     newcomers.contains(&node) || (*reason == Reason::Operator && !is_down(node));
                 is_needed && !ready.contains_key(&node)
             };
+            *unready.lock() = newcomers
+                .iter()
+                .copied()
+                .filter(|it| nodes.contains(it) && is_awaited(it))
+                .collect();
             let has_quorum = |group: &[NodeId]| {
                 let asked = group.iter().filter(|node| nodes.contains(node));
                 asked.clone().filter(|node| ready.contains_key(node)).count()
@@ -126,9 +169,9 @@ impl Node {
             {
                 return;
             }
-            let unready =
+            let unasked =
                 nodes.iter().filter(|&&node| !ready.contains_key(&node) && !is_down(node));
-            let asking = unready.map(async |&node| {
+            let asking = unasked.map(async |&node| {
                 let incarnation = self.peers().incarnation(node);
                 let settling = self.settle(shard, node, to.replicas.contains(&node), since);
                 let answer = self.host().timeout(wait, settling).await;
@@ -153,4 +196,20 @@ fn has_servers(chain: &Chain, Move { to, .. }: &Move) -> bool {
     let mut servers = chain.home().config.servers.clone();
     servers.sort();
     servers == to.servers || servers.is_empty()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stuck_move_blames_only_the_newcomers_that_it_awaited_while_its_shard_served() {
+        let after = |hours| Instant::default() + (MOVE_TIME_MAX + RETRY_PAUSE) * hours;
+        let mut progress = Progress::new(after(0));
+        assert_eq!(progress.overdue(after(1), false), []);
+        progress.unready().lock().push(NodeId(7));
+        assert_eq!(progress.overdue(after(2), true), []);
+        assert_eq!(progress.overdue(after(2) + RETRY_PAUSE, false), []);
+        assert_eq!(progress.overdue(after(3), false), [NodeId(7)]);
+    }
 }

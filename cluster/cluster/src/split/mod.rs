@@ -20,7 +20,7 @@ use std::time::Duration;
 use stratum_types::LogId;
 
 pub(crate) use self::on_replicas::SplitStep;
-pub(crate) use self::plan::{DATASETS_MAX, child_start};
+pub(crate) use self::plan::{DATASETS_MAX, child_start, start_of_log_at};
 use crate::placement::majority;
 use crate::{AdminError, Node};
 

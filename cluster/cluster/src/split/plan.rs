@@ -83,6 +83,11 @@ pub(crate) fn child_start(parent: Position) -> Position {
     Position((parent.0 + GENERATION / 2).next_multiple_of(GENERATION))
 }
 
+/// Where the log of a child began, if that is at this position.
+pub(crate) fn start_of_log_at(position: Position) -> Position {
+    Position(position.0 - position.0 % GENERATION)
+}
+
 fn check(shard: LogId, record: &ShardRecord, slices: &[Slice]) -> Result<(), AdminError> {
     if record.moving.is_some() {
         return Err(unavailable(format!("{shard} is moving; try again once it has arrived")));

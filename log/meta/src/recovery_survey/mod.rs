@@ -2,6 +2,7 @@
 //! needs no leader and changes nothing. Its findings explain an outage, and an operator may
 //! [`rebuild`] on them.
 
+mod digests;
 mod rebuild;
 mod surviving_state;
 
@@ -12,9 +13,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use stratum_log::Versioned;
-use stratum_net::{Handler, Lane, Peers};
+use stratum_net::{CallError, Handler, Lane, Peers};
 use stratum_types::{ClusterId, NodeId};
 
+use self::digests::{BriefProbe, ReadValues, Values};
 use self::rebuild::LEAP;
 use self::surviving_state::SurvivingState;
 use crate::MEMBERS_MAX;
@@ -24,6 +26,7 @@ use crate::protocol::request;
 use crate::raft::MemberId;
 use crate::reach::Reach;
 
+/// What the first release asks and answers, in place of a [`BriefProbe`].
 #[derive(Serialize, Deserialize)]
 struct RecoveryProbe;
 request!(RecoveryProbe, "meta.recovery_probe", ProbeReply, Lane::Data);
@@ -38,20 +41,28 @@ struct ProbeReply {
     heard: BTreeMap<String, Versioned>,
 }
 
-pub fn answer_probes(peers: &Peers, slot: Arc<MemberSlot>, watches: Arc<Watches>) -> Handler {
+pub fn answer_probes(peers: &Peers, slot: Arc<MemberSlot>, watches: Arc<Watches>) -> [Handler; 3] {
     let owner = peers.owner().clone();
-    peers.serve(move |_, RecoveryProbe, responder| {
+    let look = move || {
         let standing = slot.standing().borrow().clone();
-        if !matches!(standing, Standing::Failed(_)) {
-            responder.reply(&ProbeReply {
-                cluster: owner.cluster(),
-                occupancy: slot.occupancy(),
-                has_leader: standing.is_current(),
-                surviving_state: slot.contents().and_then(SurvivingState::of),
-                heard: newest_of(&[&watches.known(), &watches.remembered.lock()]),
-            });
-        }
-    })
+        (!matches!(standing, Standing::Failed(_))).then(|| ProbeReply {
+            cluster: owner.cluster(),
+            occupancy: slot.occupancy(),
+            has_leader: standing.is_current(),
+            surviving_state: slot.contents().and_then(SurvivingState::of),
+            heard: newest_of(&[&watches.known(), &watches.remembered.lock()]),
+        })
+    };
+    let [whole, brief, page] = std::array::from_fn(|_| look.clone());
+    [
+        peers.serve(move |_, RecoveryProbe, responder| _ = whole().map(|it| responder.reply(&it))),
+        peers.serve(move |_, BriefProbe, responder| {
+            _ = brief().map(|it| responder.reply(&it.abridged()));
+        }),
+        peers.serve(move |_, wanted: ReadValues, responder| {
+            _ = page().map(|it| responder.reply(&it.page(wanted)));
+        }),
+    ]
 }
 
 pub struct RecoverySurvey {
@@ -69,12 +80,24 @@ impl RecoverySurvey {
         let mut recovery_survey = Self { peers: peers.clone(), presumed, replies: BTreeMap::new() };
         let mut nodes = client.directory.view().nodes();
         nodes.extend(client.seeds.iter().chain(others).copied().chain([peers.me()]));
+        let mut values = Values::new();
         while !nodes.is_empty() {
-            let summon = async |&node| {
-                let answer = peers.call_unless_down(node, RecoveryProbe, wait);
-                (node, peers.host().timeout(wait, answer).await.ok().and_then(Result::ok))
+            let probe = async |node| match peers.call_unless_down(node, BriefProbe, wait).await {
+                Err(CallError::Unhandled(_)) => {
+                    peers.call(node, &RecoveryProbe, wait).await.map(|reply| (reply, false))
+                }
+                answer => answer,
             };
-            recovery_survey.replies.extend(join_all(nodes.iter().map(summon)).await);
+            let summon = async |&node| {
+                (node, peers.host().timeout(wait, probe(node)).await.ok().and_then(Result::ok))
+            };
+            for (node, answer) in join_all(nodes.iter().map(summon)).await {
+                let reply = match answer {
+                    Some((reply, true)) => reply.filled(peers, node, &mut values).await,
+                    answer => answer.map(|(reply, _)| reply),
+                };
+                recovery_survey.replies.insert(node, reply);
+            }
             let roster = recovery_survey.best().into_iter().flat_map(|best| &best.registers.roster);
             roster.for_each(|(&node, address)| peers.suggest_address(node, address));
             nodes = recovery_survey

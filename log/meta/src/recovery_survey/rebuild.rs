@@ -20,6 +20,8 @@ use crate::storage::{Contents, Snapshot};
 
 /// More elections, entries or writes than the lost members can have had without the others.
 pub(super) const LEAP: u64 = 1_000_000_000;
+/// It goes in one message.
+const STATE_BYTES_MAX: usize = 63 << 20;
 const REPLACE_STATE_TIME_MAX: Duration = Duration::from_secs(30);
 
 impl RecoverySurvey {
@@ -42,6 +44,14 @@ impl RecoverySurvey {
             return refuse(format!("most members must run; start more of {absent}, if only empty"));
         }
         let snapshot = self.snapshot(best, values);
+        if snapshot.registers.len() > STATE_BYTES_MAX {
+            let size = snapshot.registers.len() >> 20;
+            return refuse(format!(
+                "it has {size} MiB, and at most {} can be handed out; bring back the disks that it \
+                 awaits, or restore a backup",
+                STATE_BYTES_MAX >> 20
+            ));
+        }
         let last = snapshot.meta.last_log_id;
         let vote = last.map(|last| Vote::new(last.leader_id.term, last.leader_id.node_id));
         let replace_state = async |me: MemberId| {

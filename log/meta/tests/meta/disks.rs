@@ -128,6 +128,29 @@ fn another_nodes_disk_is_refused() {
     });
 }
 
+/// The survivor has each value twice, as a member and as a watcher.
+#[test]
+fn a_store_that_takes_most_of_a_message_is_rebuilt() {
+    for_seeds(0..1, 3, async |cluster| {
+        cluster.found(3).await;
+        let value = |key| bytes::Bytes::from(vec![key; 1_000_000]);
+        let _watching = cluster.meta(1).watch_prefix("k");
+        for key in 0..40 {
+            cluster.put(1, &format!("k{key}"), value(key)).await.unwrap();
+        }
+        cluster.sim.sleep(millis(5_000)).await;
+        for node in [2, 3] {
+            cluster.machine(node).wipe();
+            cluster.boot(node).await;
+        }
+        cluster.sim.sleep(millis(5_000)).await;
+        cluster.rebuild(2).await.unwrap();
+        cluster.until_caught_up(1..=3).await;
+        let listed = cluster.on(3, async |meta| meta.list("k").await).await.unwrap();
+        assert!((0..40).all(|key| listed[&format!("k{key}")].value == value(key)));
+    });
+}
+
 #[test]
 fn an_operator_rebuilds_the_store_from_one_member_and_the_absent_catch_up_later() {
     for_seeds(0..20, 5, async |cluster| {

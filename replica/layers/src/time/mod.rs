@@ -11,8 +11,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use stratum_stack::{
-    Addressed, Applied, Context, Entry, Fault, Layer, LayerTxn, Proposal, Read, Roles, Rule, Tag,
-    View, WallTime,
+    Addressed, Applied, Context, Entry, Fault, Layer, LayerTxn, Position, Proposal, Read, Roles,
+    Rule, Tag, View, WallTime,
 };
 use stratum_types::wire;
 use tokio::sync::Notify;
@@ -72,6 +72,8 @@ pub struct Time {
 struct State {
     now: WallTime,
     saved: WallTime,
+    /// Where the store was when it was loaded, and its time there.
+    loaded: (Position, WallTime),
     /// Every timer's row, by when it is due.
     timers: BTreeSet<(WallTime, Bytes)>,
     /// This node's own, and no part of the replicated state.
@@ -98,6 +100,12 @@ impl Time {
     /// read the wall clocks, since the log's own time has missed any outage.
     pub fn stamp(&self) -> Option<WallTime> {
         self.best_known().filter(|_| self.state.lock().clock.is_set())
+    }
+
+    /// No entry before `position` has a later time than this. This replica must have applied them.
+    pub fn latest_before(&self, position: Position) -> WallTime {
+        let state = self.state.lock();
+        if position <= state.loaded.0 { state.loaded.1 } else { state.now }
     }
 
     fn best_known(&self) -> Option<WallTime> {
@@ -227,6 +235,7 @@ impl Layer for Time {
         let now = view.get_value(NOW)?.unwrap_or_default();
         let mut state = self.state.lock();
         (state.now, state.saved, state.timers) = (now, now, timers);
+        state.loaded = (view.position(), now);
         self.follow_log(&mut state);
         self.rescheduled.notify_one();
         Ok(())

@@ -29,6 +29,7 @@ use tokio::sync::watch;
 pub use self::archive::{Archive, MemoryArchive};
 pub use self::catalog::{Catalog, Reach};
 pub use self::restore::Recipe;
+use self::shipper::just_before;
 pub use self::vault::{BackupError, BackupId, Vault};
 
 /// How soon a replica notices that it has come to lead, or has ceased to.
@@ -48,6 +49,9 @@ pub struct Schedule {
 /// The time that an entry would be given now, once that is known.
 pub type Clock = Arc<dyn Fn() -> Option<WallTime> + Send + Sync>;
 
+/// A time that no entry before that position is later than.
+pub type LatestBefore = Arc<dyn Fn(Position) -> WallTime + Send + Sync>;
+
 /// What to back up to. Every replica of the shard should be given the same.
 #[derive(Clone)]
 pub struct Job {
@@ -55,6 +59,7 @@ pub struct Job {
     pub vault: Vault,
     pub schedule: Schedule,
     pub clock: Clock,
+    pub latest_before: LatestBefore,
 }
 
 /// The archive needs nothing before this position.
@@ -71,6 +76,8 @@ pub struct Backup {
     /// Up to where some leader has shipped this job's log, as this replica last heard since it
     /// started.
     heard_shipped: watch::Sender<Position>,
+    /// Where this replica last saw that all was shipped, under any job, and the log's time there.
+    idle_at: Mutex<Option<(Position, WallTime)>>,
     /// While this replica leads: when the archive should next be up to date.
     due: Mutex<Option<Instant>>,
     /// Since when each other part that a restore needs has been failing.
@@ -79,9 +86,9 @@ pub struct Backup {
 
 impl Backup {
     pub fn new(context: Context<Self>) -> Self {
-        let (due, held_up) = Default::default();
+        let (idle_at, due, held_up) = Default::default();
         let heard_shipped = watch::Sender::new(Position::ZERO);
-        Self { context, job: watch::Sender::new(None), heard_shipped, due, held_up }
+        Self { context, job: watch::Sender::new(None), heard_shipped, idle_at, due, held_up }
     }
 
     /// How far the archive is behind its schedule. Only the replica that ships knows.
@@ -117,12 +124,22 @@ impl Backup {
 
     /// Every replica pins what is not shipped yet, so that a failover leaves no hole. The pin is a
     /// request: whoever trims gives up on one that does not move.
-    async fn keep_pinning(&self) {
+    ///
+    /// The next leader must also [tell](Self::starting_point) that the archive has this log. So one
+    /// entry more is pinned, unless the shard is idle. Then its time is noted instead.
+    async fn keep_pinning(&self, job: &Job) {
         let told = self.heard_shipped.clone();
         let _hearing = self.context.peers().on(move |_, Shipped(at)| _ = told.send_replace(at));
         loop {
-            let needed = self.context.log().trimmed().max(*self.heard_shipped.borrow());
-            let _pin = self.context.view().is_ok().then(|| self.context.pin(needed));
+            let shipped = *self.heard_shipped.borrow();
+            let _pin = self.context.view().ok().map(|view| {
+                let is_idle = view.position() == shipped;
+                if is_idle {
+                    *self.idle_at.lock() = Some((shipped, (job.latest_before)(shipped)));
+                }
+                let needed = if is_idle { shipped } else { just_before(shipped) };
+                self.context.pin(needed.max(self.context.log().trimmed()))
+            });
             self.context.host().sleep(TICK).await;
         }
     }
@@ -178,7 +195,7 @@ impl Service for Backup {
             self.heard_shipped.send_replace(Position::ZERO);
             let working = async {
                 let Some(job) = &job else { return std::future::pending().await };
-                futures::join!(self.keep_pinning(), self.ship_while_leading(job));
+                futures::join!(self.keep_pinning(job), self.ship_while_leading(job));
             };
             tokio::select! {
                 biased;

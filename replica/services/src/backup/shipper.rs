@@ -28,9 +28,9 @@ impl Backup {
     pub(super) async fn ship(&self, job: &Job) -> Result<Infallible, BackupError> {
         job.vault.check().await?;
         let catalog = Catalog::read(&job.vault, job.shard).await?;
-        let (from, is_certain) = self.starting_point(job, &catalog).await?;
+        let from = self.starting_point(job, &catalog).await?;
         let forks = self.noted_forks(job, &catalog).await?;
-        let mut latest = catalog.bases.last().copied().filter(|_| is_certain);
+        let mut latest = catalog.bases.last().copied();
         if let Some(base) = latest
             && !is_there(catalog.check_from(&job.vault, base, from).await)?
         {
@@ -47,13 +47,7 @@ impl Backup {
 
     /// Positions alone do not tell that the archive has this log: after more rollbacks than are
     /// tolerated, a shard gives them to other entries. Those must never follow on from the old.
-    ///
-    /// It also says whether it could tell. If not, the present needs a base of its own.
-    async fn starting_point(
-        &self,
-        job: &Job,
-        catalog: &Catalog,
-    ) -> Result<(Position, bool), BackupError> {
+    async fn starting_point(&self, job: &Job, catalog: &Catalog) -> Result<Position, BackupError> {
         let mut position = self.context.barrier().await?.position();
         let trimmed = self.context.log().trimmed();
         if let Some(end) = catalog.end().filter(|&end| end >= trimmed) {
@@ -64,12 +58,12 @@ impl Backup {
                         .into(),
                 ));
             }
-            // No entry is left to compare. That is usual when idle, and so must leave no hole.
-            if end == trimmed {
-                return Ok((end, *self.heard_shipped.borrow() == end));
-            }
-            if self.has_last_entry_of(job, catalog, end).await? {
-                return Ok((end, true));
+            let is_own = match end == trimmed {
+                true => self.is_older_than(job, catalog, end),
+                false => self.has_last_entry_of(job, catalog, end).await?,
+            };
+            if is_own {
+                return Ok(end);
             }
             tracing::warn!("the backup of {} may be of another history; starting anew", job.shard);
             while position <= end + 1 {
@@ -78,7 +72,14 @@ impl Backup {
             }
         }
         // One entry early, so that the next leader has one to compare.
-        Ok((just_before(position).max(trimmed), true))
+        Ok(just_before(position).max(trimmed))
+    }
+
+    /// For when no entry is left to compare, as is usual when idle. A shard that went back has
+    /// written its entries before `end` since the archive last heard of it.
+    fn is_older_than(&self, job: &Job, catalog: &Catalog, end: Position) -> bool {
+        let noted = self.idle_at.lock().filter(|&(at, _)| at == end);
+        noted.map_or_else(|| (job.latest_before)(end), |(_, time)| time) <= catalog.last_reach()
     }
 
     /// Entries carry their time and their proposer's numbers, so one stands for all before it.
@@ -166,6 +167,6 @@ impl Backup {
     }
 }
 
-fn just_before(position: Position) -> Position {
+pub(super) fn just_before(position: Position) -> Position {
     Position(position.0.saturating_sub(1))
 }

@@ -3,16 +3,35 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use stratum_store::{Change, StoreError};
-use stratum_types::{LogId, Position, wire};
+use serde::{Deserialize, Serialize};
+use stratum_store::{Change, Store, StoreError};
+use stratum_types::{Position, wire};
 
 use super::{Condition, Replica};
-use crate::state::{CURSOR, ERA, PLAYER};
-use crate::{DatasetId, Era, Fault, LayerTxn, Ownership, Slice};
+use crate::state::{CURSOR, ERA, OWNERSHIP, PLAYER};
+use crate::{DatasetId, Era, Fault, Layer, LayerTxn, Ownership, Read, Tag, View};
 
 /// An entry that no server supplies in this time is taken to be lost.
 const ENTRY_WAIT: Duration = Duration::from_secs(3);
 const PLAY_CHECK: Duration = Duration::from_millis(100);
+
+/// Where a store is, and what it owns there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoredState {
+    pub position: Position,
+    pub era: Era,
+    pub ownership: Ownership,
+}
+
+impl StoredState {
+    /// Of a store that no replica has open. It may block.
+    pub fn of(store: &dyn Store) -> Result<Self, Fault> {
+        let view = View::new(store.snapshot(), Position::ZERO, PLAYER);
+        let position = view.get_value(CURSOR)?.unwrap_or_default();
+        let ownership = view.get_value(OWNERSHIP)?.unwrap_or_default();
+        Ok(Self { position, era: view.era()?, ownership })
+    }
+}
 
 impl Replica {
     /// Waits until this replica has played all that can be read, and says where its store is then.
@@ -31,35 +50,30 @@ impl Replica {
         }
     }
 
-    /// Where the store is and what it owns there, even while this replica cannot play.
-    pub async fn stored_ownership(&self) -> Result<(Position, Ownership), Fault> {
+    /// It works even while this replica cannot play.
+    pub async fn stored_state(&self) -> Result<StoredState, Fault> {
         let replica = self.clone();
-        let reading = move || replica.stored().map(|it| (it.position(), it.ownership().clone()));
+        let reading =
+            move || replica.stored().and_then(|_| StoredState::of(&*replica.shared.store));
         self.shared.peers.host().unblock(reading).await
     }
 
     /// Once the log is trimmed past this replica, has it play on from `position` as if nothing lay
     /// between. Only one replica may: the others must copy its store.
     ///
-    /// The splits among the lost entries must stand, so `given` has what each child shard took.
+    /// In the same write, `amend` does for the layer `L` what must stand of the lost entries.
     /// `datasets` are the shard's, by the name of their database.
-    pub async fn skip_to(
+    pub async fn skip_to<L: Layer>(
         &self,
         position: Position,
-        given: Vec<(LogId, Vec<Slice>)>,
+        amend: impl FnOnce(&mut LayerTxn) + Send + 'static,
         datasets: BTreeMap<String, Vec<DatasetId>>,
     ) -> Result<(), Fault> {
         let _ = self.condition().wait_for(|now| matches!(now, Condition::NeedsSnapshot(_))).await;
         let replica = self.clone();
         let amending = move || {
             let mut txn = LayerTxn::new(replica.stored()?, std::iter::empty());
-            for (child, slices) in given {
-                let mut ownership = txn.ownership().clone();
-                if !ownership.has_child(child) {
-                    ownership.cede(&slices, child);
-                    txn.set_ownership(ownership);
-                }
-            }
+            txn.as_owner(Tag::of(L::NAME), amend);
             for level in replica.levels.iter() {
                 let datasets = datasets.get(level.name).map_or(&[][..], Vec::as_slice);
                 txn.as_owner(level.tag, |txn| level.machine.on_loss(txn, position.0, datasets))?;

@@ -96,3 +96,26 @@ fn a_restore_that_was_cut_short_goes_on_though_the_old_cluster_has_made_a_table_
     printed(&new, &words(&restoring(1)));
     assert_eq!(printed(&new, &words("table list")), "t\n");
 }
+
+#[test]
+fn a_restore_that_was_cut_short_after_its_grants_revives_no_right() {
+    let (folder, old, new) = (TempDir::new().unwrap(), start(1, &[]), empty_node());
+    let (place, node) = (folder.path().display(), &new.file.nodes[0].http);
+    let grant =
+        |cluster, client| printed(cluster, &words(&format!("access grant {client} admin cluster")));
+    grant(&old, "mallory");
+    grant(&old, "alice");
+    printed(&old, &words(&format!("backup start {place} --ship-every 200ms")));
+    let time = wait(&old);
+    let restoring = |nodes| format!("restore {place} --at {time} --nodes {nodes} --node {node}");
+    let mut first = stratum(&new, &words(&restoring(2))).stdout(Stdio::null()).spawn().unwrap();
+    eventually(|| new.admin().get::<serde_json::Value>("/v1/access")).unwrap();
+    first.kill().and_then(|()| first.wait()).unwrap();
+    // No kill can be aimed between two writes, so this stands in for the attempt's first grant.
+    grant(&new, "mallory");
+
+    printed(&new, &words("access remove mallory"));
+    printed(&new, &words(&restoring(1)));
+    let granted = printed(&new, &words("access list"));
+    assert!(granted.contains("alice") && !granted.contains("mallory"), "{granted}");
+}

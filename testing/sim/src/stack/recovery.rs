@@ -4,9 +4,10 @@
 use std::path::Path;
 
 use stratum_access::{Grant, Right};
-use stratum_cluster::{AdminError, Node, Purpose};
+use stratum_cluster::{AdminError, Node, Purpose, Recovered};
 use stratum_host::sim::{DiskCopy, Sim};
-use stratum_log::VirtualLog;
+use stratum_log::{Change, MetaStore, Offset, REGISTER_BYTES_MAX, VirtualLog, chain_key};
+use stratum_loglets::native;
 use stratum_serving::Directory;
 use stratum_stack::{FailureKind, Fault, Replica};
 use stratum_table::{Partition, Table};
@@ -72,11 +73,6 @@ pub fn recover_finds_the_entries_of_a_log_that_moved_unknown_to_any_map(
         sim.sleep(ms(1000)).await;
         node.move_shard(id, SECOND_FIVE.into()).await.expect("all is well");
         let log = || scene.cluster.nodes.iter().rev().find_map(|&it| scene.node(it).log(id));
-        let append = async |log: VirtualLog, text: String| {
-            let (tell, told) = tokio::sync::oneshot::channel();
-            log.append(text.clone().into(), |outcome| _ = tell.send(outcome));
-            Some((told.await.ok()?.ok()?, text))
-        };
         let log_on = |node| scene.node(node).log(id).expect("it is there");
         let mut acknowledged = Vec::new();
         for index in 0..5 {
@@ -112,6 +108,136 @@ pub fn recover_finds_the_entries_of_a_log_that_moved_unknown_to_any_map(
             assert!(kept.contains(&position), "{text} is lost: the log has {kept:?}");
             assert_eq!(log.read(position, 1).await.expect("it is kept")[0], text, "at {position}");
         }
+    })
+}
+
+/// Some seals catch entries on their way, some segments stay empty, and each writer stops at last.
+/// On odd seeds the log moves first.
+pub fn recover_finds_the_entries_of_a_log_that_was_sealed_unknown_to_any_map(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        let node = scene.node(MEMBERS[0]);
+        let id = node.create_bare_log("events").await.expect("all is well");
+        sim.sleep(ms(1000)).await;
+        node.move_shard(id, SECOND_FIVE.into()).await.expect("all is well");
+        let servers = if sim.seed().is_multiple_of(2) { SECOND_FIVE } else { THIRD_FIVE };
+        let log_on = |node| scene.node(node).log(id).expect("it is there");
+        let sealing = async |node: &Node| {
+            let mut acknowledged =
+                Vec::from_iter(append(log_on(SECOND_FIVE[0]), "first".into()).await);
+            node.move_shard(id, servers.into()).await?;
+            for round in 0..8 {
+                let writers = &servers[..if round == 0 { 5 } else { sim.below(4) as usize }];
+                let appends = writers.iter().flat_map(|&writer| {
+                    (0..20).map(move |index| async move {
+                        sim.sleep(sim.between(ms(0)..ms(30))).await;
+                        append(log_on(writer), format!("{round} {writer} {index}")).await
+                    })
+                });
+                let seal = async {
+                    sim.sleep(sim.between(ms(0)..ms(40))).await;
+                    node.reconfigure(id, Change::because("a test says so")).await
+                };
+                let (appended, sealed) = futures::join!(futures::future::join_all(appends), seal);
+                acknowledged.extend(appended.into_iter().map(|it| it.expect("all run")));
+                sealed?;
+            }
+            acknowledged.extend(append(log_on(servers[0]), "last".into()).await);
+            scene.lose_saved_maps();
+            Ok::<_, AdminError>(acknowledged)
+        };
+        let acknowledged = scene.recover_after(sealing).await;
+        sim.sleep(ms(20_000)).await;
+        let log = scene.cluster.nodes.iter().rev().find_map(|&it| scene.node(it).log(id));
+        let log = log.expect("it serves");
+        assert_eq!(log.bounds().await.expect("it serves").end.0, acknowledged.len() as u64);
+        for (position, text) in acknowledged {
+            assert_eq!(log.read(position, 1).await.expect("it is kept")[0], text, "at {position}");
+        }
+    })
+}
+
+/// The end of a segment is trimmed away, and with it all that showed where that was.
+pub fn recover_says_where_it_had_to_guess_a_position(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let node = scene.node(MEMBERS[0]);
+        let id = node.create_bare_log("events").await.expect("all is well");
+        sim.sleep(ms(1000)).await;
+        node.move_shard(id, SECOND_FIVE.into()).await.expect("all is well");
+        let log = || scene.node(SECOND_FIVE[0]).log(id).expect("it is there");
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        append(log(), "trimmed".into()).await.expect("its servers run");
+        sim.sleep(ms(3000)).await;
+        node.reconfigure(id, Change::because("a test says so")).await.expect("a majority runs");
+        let (position, text) = append(log(), "kept".into()).await.expect("its servers run");
+        log().trim(position).await.expect("a majority runs");
+        sim.sleep(ms(3000)).await;
+        scene.lose_saved_maps();
+        let caveats = scene.lose_members_and_recover().await.caveats;
+        assert!(caveats.iter().any(|it| it.contains("may have moved")), "{caveats:?}");
+        assert_eq!(log().read(position, 1).await.expect("it is kept")[0], text);
+    })
+}
+
+/// The rows are only in the log, on both sides of seals that no map has.
+pub fn recover_finds_the_unflushed_rows_of_a_shard_that_was_sealed_unknown_to_any_map(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let (node, stage) = (scene.node(MEMBERS[0]), &scene.system.stage);
+        node.move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
+        let sealing = async |node: &Node| {
+            let served = stage.served::<Table>(SECOND_FIVE[0]).expect("it is up");
+            for (index, name) in partitions().enumerate() {
+                if index % 8 == 4 {
+                    node.reconfigure(SHARD, Change::because("a test says so")).await?;
+                }
+                let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
+                written.expect("a majority runs").expect("a plain put");
+            }
+            scene.lose_saved_maps();
+            Ok::<_, AdminError>(())
+        };
+        scene.recover_after(sealing).await;
+        scene.assert_rows().await;
+    })
+}
+
+/// All that is left of the parent is from before it split twice. The first child has split too.
+pub fn recover_finds_the_children_that_nothing_of_their_parent_tells_of(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        let (node, stage) = (scene.node(MEMBERS[0]), &scene.system.stage);
+        node.move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
+        let dataset = stage.newest::<Table>(table::NAME).expect("it was made");
+        let splitting = async |node: &Node| {
+            let before = scene.cluster.machine(SECOND_FIVE[0]).copy_disk();
+            let children = [node.split_shard(SHARD).await?, node.split_shard(SHARD).await?];
+            for child in children {
+                node.move_shard(child, THIRD_FIVE.into()).await?;
+            }
+            node.split_shard(children[0]).await?;
+            let divided = Directory::<Table>::find(node, table::NAME).expect("it was made");
+            let is_given = |name: &String| {
+                let hash = table::place_of(name.as_bytes()).hash;
+                divided.shard_of(hash) != dataset.shard_of(hash)
+            };
+            let given = Vec::from_iter(partitions().filter(is_given));
+            let served = stage.served::<Table>(THIRD_FIVE[0]).expect("it is up");
+            for name in given.clone() {
+                let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
+                written.expect("a majority runs").expect("a plain put");
+            }
+            sim.sleep(ms(12_000)).await;
+            scene.cluster.machine(SECOND_FIVE[0]).restore_disk(&before);
+            SECOND_FIVE[1..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
+            scene.lose_saved_maps();
+            Ok::<_, AdminError>(given)
+        };
+        let given = scene.recover_after(splitting).await;
+        scene.assert_rows_of(given).await;
     })
 }
 
@@ -162,7 +288,7 @@ pub fn recover_finishes_a_split_that_no_map_knows_of(sim: &Sim) -> Result<(), St
     Scene::play(sim, 10, async |scene| {
         scene.fill_shards_on(SECOND_FIVE).await;
         let splitting = async |_: &Node| {
-            scene.split_until_forked().await;
+            scene.split_until_forked(SECOND_FIVE[0]).await;
             scene.lose_saved_maps();
             Ok::<_, AdminError>(())
         };
@@ -177,21 +303,44 @@ pub fn recover_finishes_a_split_that_no_map_knows_of(sim: &Sim) -> Result<(), St
 pub fn a_parent_takes_no_write_that_its_unfinished_child_would_lack(
     sim: &Sim,
 ) -> Result<(), String> {
+    recover_both_halves(sim, SECOND_FIVE[0])
+}
+
+/// That store of the child is on a second node, which starts only once both halves serve again.
+pub fn a_parent_takes_no_write_that_a_late_store_of_its_child_would_lack(
+    sim: &Sim,
+) -> Result<(), String> {
+    recover_both_halves(sim, SECOND_FIVE[1])
+}
+
+fn recover_both_halves(sim: &Sim, holder: NodeId) -> Result<(), String> {
     Scene::play(sim, 10, async |scene| {
         scene.fill_shards_on(SECOND_FIVE).await;
-        let (stage, kept) = (&scene.system.stage, scene.cluster.machine(SECOND_FIVE[0]));
-        let before = kept.copy_disk();
-        let child = scene.split_until_forked().await;
+        let (stage, kept) = (&scene.system.stage, [SECOND_FIVE[0], holder]);
+        let mut disks = kept.map(|it| scene.cluster.machine(it).copy_disk());
+        let child = scene.split_until_forked(holder).await;
         child.flush().await.expect("its disk is sound");
         let is_childs = |path: &Path| path.to_string_lossy().ends_with(&child.shard().to_string());
-        let disk = before.with_files_of(&kept.copy_disk(), is_childs);
+        disks[1] = disks[1].with_files_of(&scene.cluster.machine(holder).copy_disk(), is_childs);
         let view = child.database::<Table>().and_then(|it| it.read_stale().ok()).expect("it plays");
         let is_given = |name: &String| view.ownership().owns(table::place_of(name.as_bytes()));
         let name = partitions().find(is_given).expect("each half has some");
+        let (child_id, forked_at) = (child.shard(), view.position());
         drop((child, view));
-        SECOND_FIVE[1..].iter().for_each(|&it| scene.cluster.machine(it).wipe());
-        kept.restore_disk(&disk);
+        let lost = SECOND_FIVE.iter().filter(|it| !kept.contains(it));
+        lost.for_each(|&it| scene.cluster.machine(it).wipe());
+        kept.iter()
+            .zip(&disks)
+            .for_each(|(&it, disk)| scene.cluster.machine(it).restore_disk(disk));
         scene.cluster.release_all();
+        // The second fork starts another, at the same position.
+        let forget_childs_history =
+            || scene.system.digests.lock().retain(|key, _| key.0 != child_id);
+        let mut is_away = holder != SECOND_FIVE[0];
+        if is_away {
+            scene.kill(holder);
+            forget_childs_history();
+        }
         assert!(scene.node(MEMBERS[1]).is_splitting(SHARD));
 
         let writing = async {
@@ -203,12 +352,24 @@ pub fn a_parent_takes_no_write_that_its_unfinished_child_would_lack(
                     let outcome = sim.host().timeout(ms(100), proposing).await;
                     assert!(!matches!(outcome, Ok(Ok(_))), "the parent took a row of the child's");
                 }
+                let mut children = stage.ids.iter().filter_map(|&it| stage.replica(it, child_id));
+                let has_skipped = |it: Replica| {
+                    it.condition()
+                        .borrow()
+                        .view()
+                        .is_ok_and(|it| it.position() > forked_at + 1_000_000)
+                };
+                if is_away && children.any(has_skipped) {
+                    is_away = false;
+                    forget_childs_history();
+                    scene.cluster.release_all();
+                }
                 sim.sleep(ms(2)).await;
             }
         };
         tokio::select! {
             biased;
-            () = scene.recover() => {}
+            _ = scene.recover() => {}
             () = writing => {}
         }
         sim.sleep(ms(10_000)).await;
@@ -479,6 +640,91 @@ pub fn a_repair_does_not_wait_for_a_disk_that_hangs(sim: &Sim) -> Result<(), Str
     })
 }
 
+async fn append(log: VirtualLog, text: String) -> Option<(Position, String)> {
+    let (tell, told) = tokio::sync::oneshot::channel();
+    log.append(text.clone().into(), |outcome| _ = tell.send(outcome));
+    Some((told.await.ok()?.ok()?, text))
+}
+
+/// One segment with very many servers stands in for thousands that were never trimmed. The sequencer
+/// is dead, and the chain has no room for the failover.
+pub fn a_shard_whose_chain_is_full_is_trimmed_without_its_sequencer(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        let (log, meta) =
+            (scene.node(SECOND_FIVE[0]).log(SHARD), scene.node(MEMBERS[0]).meta().clone());
+        let log = log.expect("it is open");
+        let table = scene.replica(SECOND_FIVE[0]).database::<Table>().expect("it has it");
+        table.propose(&table::ballast("p".into())).await.expect("all run").expect("a plain put");
+        let (chain, end) = (log.chain(), log.barrier().await.expect("all run"));
+        drop((log, table));
+        let dead = chain.live().config.sequencer.expect("it is native");
+        let padded = |count: usize| {
+            let many = SECOND_FIVE.into_iter().chain((1 << 20..).map(NodeId).take(count));
+            let long = native::founding(many.collect(), dead);
+            let chain = chain.extended(chain.live().offset(end), long, "");
+            chain.extended(Offset::ZERO, native::founding(SECOND_FIVE.into(), dead), "").encode()
+        };
+        let room = REGISTER_BYTES_MAX - 64 - padded(100_000).len();
+        let full = padded(100_000 + room / (padded(100_001).len() - padded(100_000).len()));
+        scene.kill(dead);
+        let version = meta.read(&chain_key(SHARD)).await.expect("it is up").version;
+        meta.swap(&chain_key(SHARD), version, full).await.expect("it is up");
+        sim.sleep(ms(40_000)).await;
+        let shard = scene.node(MEMBERS[0]).overview().await.shards.remove(0);
+        assert_eq!(shard.down, None);
+    })
+}
+
+/// Any changes, which the members may miss and the nodes not save. Then some of the shards' nodes
+/// lose their disks too, and the first `recover` may be cut short.
+pub fn recover_ends_after_any_changes(sim: &Sim) -> Result<(), String> {
+    Scene::play(sim, 15, async |scene| {
+        scene.fill_shards_on(SECOND_FIVE).await;
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        let (node, mut others) = (scene.node(MEMBERS[0]), [SECOND_FIVE, THIRD_FIVE].concat());
+        let changing = async {
+            let mut shards = vec![SHARD];
+            loop {
+                let (shard, mut to) = (*sim.pick(&shards), others.clone());
+                sim.shuffle(&mut to);
+                match sim.below(4) {
+                    0 => _ = node.move_shard(shard, to[..5].into()).await,
+                    1 if shards.len() < 4 => shards.extend(node.split_shard(shard).await),
+                    2 => _ = node.reconfigure(shard, Change::because("a test says so")).await,
+                    _ => {
+                        let served = scene.system.stage.served::<Table>(to[0]).expect("it is up");
+                        let name = format!("p{}", sim.below(PARTITIONS as u64));
+                        let _ =
+                            served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
+                    }
+                }
+                sim.sleep(sim.between(ms(0)..ms(1000))).await;
+            }
+        };
+        let _: Result<(), _> = sim.host().timeout(sim.between(ms(0)..ms(20_000)), changing).await;
+        drop(node);
+        if sim.chance(0.7) {
+            scene.lose_saved_maps();
+        }
+        scene.cluster.nodes.iter().for_each(|&node| scene.cluster.machine(node).lose_power());
+        sim.shuffle(&mut others);
+        let lost = MEMBERS[..3].iter().chain(&others[..sim.below(3) as usize]);
+        lost.for_each(|&node| scene.cluster.machine(node).wipe());
+        scene.cluster.release_all();
+        if sim.chance(0.5) {
+            sim.sleep(ms(5000)).await;
+            let node = scene.node(MEMBERS[4]);
+            let _ = sim.host().timeout(sim.between(ms(10_000)..ms(30_000)), node.recover()).await;
+        }
+        scene.recover().await;
+        sim.sleep(ms(20_000)).await;
+        scene.assert_rows().await;
+    })
+}
+
 fn partitions() -> impl Iterator<Item = String> {
     (0..PARTITIONS).map(|index| format!("p{index}"))
 }
@@ -518,8 +764,8 @@ impl Scene {
     }
 
     /// Returns the child's replica on one node, as soon as that has forked. The split is left there.
-    async fn split_until_forked(&self) -> Replica {
-        let (driver, node) = (self.node(MEMBERS[0]), self.node(SECOND_FIVE[0]));
+    async fn split_until_forked(&self, on: NodeId) -> Replica {
+        let (driver, node) = (self.node(MEMBERS[0]), self.node(on));
         let child = LogId(self.system.stage.shards.len() as u32 + 1);
         let forked = async {
             loop {
@@ -546,31 +792,36 @@ impl Scene {
             .restore_disk(&machine.copy_disk().with_files_of(source, |it| it == Path::new(name)));
     }
 
-    async fn lose_members_and_recover(&self) {
+    async fn lose_members_and_recover(&self) -> Recovered {
         self.cluster.nodes.iter().for_each(|&node| self.cluster.machine(node).lose_power());
         MEMBERS[..3].iter().for_each(|&node| self.cluster.machine(node).wipe());
         self.cluster.release_all();
-        self.recover().await;
+        self.recover().await
     }
 
-    async fn recover(&self) {
+    async fn recover(&self) -> Recovered {
         self.cluster.sim.sleep(ms(5000)).await;
         let node = self.node(*self.cluster.sim.pick(&MEMBERS));
         let recovered =
             self.cluster.sim.host().timeout(2 * RECOVERY_TIME_MAX, node.recover()).await;
-        recovered.expect("it ends").expect("every node runs");
+        let recovered = recovered.expect("it ends").expect("every node runs");
         self.cluster.expect_health("after the recovery").await;
+        recovered
     }
 
     /// At the shard that the map names, which must agree that they are its own.
     async fn assert_rows(&self) {
+        self.assert_rows_of(partitions().collect()).await;
+    }
+
+    async fn assert_rows_of(&self, names: Vec<String>) {
         let stage = &self.system.stage;
         let dataset = stage.newest::<Table>(table::NAME).expect("it was made");
         let replica_of = |shard: LogId| {
             let mut replicas = stage.ids.iter().filter_map(|&node| stage.replica(node, shard));
             replicas.next_back().expect("it has replicas")
         };
-        for name in partitions() {
+        for name in names {
             let place = table::place_of(name.as_bytes());
             let shard = dataset.shard_of(place.hash);
             let mut replica = replica_of(shard);

@@ -41,10 +41,8 @@ A snapshot is finished up to one round later. `backup wait` lists each shard onc
   this log was shipped up to there. Otherwise it takes a new snapshot before it counts as up to date.
   `a_shard_that_has_gone_back_and_is_trimmed_to_the_archives_very_end_is_restored_as_it_is` failed before that.
   `a_new_leader_of_an_idle_shard_takes_no_snapshot` guards the cost, which is a snapshot when all replicas of an idle shard restart.
-- **Still open, in that same coincidence.** The moments between the rollback and the new snapshot are given from the old history, and a
-  leader that fails during that snapshot leaves the next one trusting. Refusing those moments would put a hole in the backup at every
-  restart of an idle shard. Keeping the last entry in the log would do, but `Trim` gives up on a pin that stays behind.
-  `a_moment_between_such_a_rollback_and_the_next_snapshot_is_refused` shows it, and is expected to fail.
+- **Run, and broken, in that same coincidence.** The moments between the rollback and the new snapshot were given from the old history.
+  [Mended](bug-new-moments-after-a-rollback.md), by a rule that replaces the one above.
 - **Run, and held.** Twelve `backup wait`s under writes and across four splits took 3 to 7 s, and `verify` passed each moment. With 120,000
   more segments in a folder, one took 4 s. No bucket of that size was tried.
 - **Read.** Refused deletes show in the log and in `stratum_backup_failures`, but not in status. That stays: a bucket may refuse them on

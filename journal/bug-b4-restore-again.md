@@ -27,7 +27,7 @@ e51ed8b began cannot be finished by this build: empty the nodes, and give it aga
 
 ## Attacked
 Both scripts were run again, and pass. The rest was read. An attempt that dies between its grants and its last register, and is given
-again after a right was revoked, still revives that right. The guide says to keep clients away until a restore has ended.
+again after a right was revoked, revived that right. [Mended](bug-new-restore-revives-a-right.md).
 
 `a_large_restore_onto_more_nodes_can_be_given_again_after_they_were_all_killed` is as strict as it was. "Already ended" is said only where
 the old build said "Restored" and did nothing, which the test took too. Its kill, its workload and its checks of rows, health and

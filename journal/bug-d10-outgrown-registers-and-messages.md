@@ -32,10 +32,9 @@ log's refusal of entries, and its trim while it is down.
 - The limits above. A bare log that has over about 6,000 segments already takes no entries until it is trimmed.
 - An answer that has more pages has a new field, which e51ed8b cannot read. So a node of that build cannot start on a map of 56 to
   64 MiB once the members are upgraded. Smaller answers are as they were.
-- Not mended: `stratum recover` still asks each node for its whole map in one message, so it fails on a map of over about 30 MiB.
 
 ## Attacked
-**Broken, and not mended.** `recover_large_map` (run): with 40 MB of chains and three disks lost, `recover` says that no node holds
+**Broken, and [mended up to 63 MiB](bug-new-recover-large-map.md).** `recover_large_map` (run): with 40 MB of chains and three disks lost, `recover` says that no node holds
 any of the MetaStore. It changes nothing, and with 4 MB it works. Both its probe and the state that it hands out would need pages.
 
 **Held.**
@@ -45,5 +44,5 @@ any of the MetaStore. It changes nothing, and with 4 MB it works. Both its probe
 - Run: a crowded bare log outlives its failovers, and one that is down is trimmed (the two new tests). That trim's answer may be an
   error until the failover has come. The client asks again.
 - Read: only a halted segment is sealed without a check of room. A shard is never refused entries for its chain. But one that went
-  untrimmed for all of its 7,000 seals would be down, and nothing here could trim it. Nor is a loglet's config bounded: one of
-  hundreds of kilobytes fills a chain in a few failovers. Neither was run.
+  untrimmed for all of its 7,000 seals would be down, and nothing here could trim it ([since mended](bug-new-full-chain-of-a-shard.md)). Nor is a loglet's config bounded: one of
+  hundreds of kilobytes fills a chain in a few failovers. That was not run.

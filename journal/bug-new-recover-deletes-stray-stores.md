@@ -37,3 +37,5 @@ cluster's is refused by its stamp. One of an ID that e51ed8b gave out twice is i
 Run on real processes, and mended: **the shard had moved to nodes that had joined unknown to the members.** Nobody asked them, so all 20 rows
 were lost, and the five stores deleted. `recover` now also asks every node that has called on a member or a seed (a new request).
 `members::recover_finds_a_shard_that_moved_to_nodes_that_no_map_knows_of` failed with the build before that.
+
+Run in the second session, and held: [random changes](bug-new-recover-loses-a-moved-log.md#attacked).

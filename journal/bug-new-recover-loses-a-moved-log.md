@@ -12,14 +12,34 @@ A server that joins a log copies the earlier segments up to their very ends, so 
 `recover` asks every node what it holds, and extends the chain for as long as such copies give each end. The log of a child that the map had
 lost is found in the same way.
 
-**Still open, and only with no saved map:** if the log was sealed again after the move, or the segment before the move was empty or all
-trimmed, nobody copied that segment, and what follows it is lost. Its own servers know only that it ended between their commit point and their tail, and
-a wrong guess would shift every later position, or have a store apply entries twice. The next segment's fingerprint would tell, but it covers
-the servers' boot IDs, which are gone. Run on real processes: with one seal after the move, two entries of three are lost.
+Nobody copies a segment that a plain seal ended (`recover_log_sealed_after_move`). Its servers know only that it ended between their commit point and
+their tail. But a writer appends again whatever a seal cut off, in order and before anything else. So `recover` reads the records in doubt, and each
+writer's first in the later segments: a higher number shows that the record got in, and the same or a lower one that it did not.
+
+**What is left cannot be mended.** If those records are trimmed, or their writer never wrote again, two histories leave the same records and
+counters: the sequencer committed its last record before the seal, or just failed to. The next segment's fingerprint differs, but it covers the servers'
+boot IDs, which are gone. A segment of which no node has anything may likewise have been empty, or be lost. This needs a seal that no node has saved. Then:
+- A bare log goes on from the likeliest end, which is what a majority holds. Its positions would be given out again otherwise, so that is no worse.
+- A shard of databases stops at that end, since a store that is further on would skip entries or apply them twice. It loses what no store had flushed.
+
+Either way the command says so. `recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of` shows the loss, and is expected to fail.
 
 ## Tests
 `recover_finds_the_entries_of_a_log_that_moved_unknown_to_any_map` and `recover_finds_the_unflushed_rows_of_shards_that_no_map_knows_of` failed
 without the fix on each of four seeds, and pass on 32. The bare log's case on real processes failed before, and passes.
+`recover_finds_the_entries_of_a_log_that_was_sealed_unknown_to_any_map` and `recover_finds_the_unflushed_rows_of_a_shard_that_was_sealed_unknown_to_any_map`
+failed on each of four seeds before writers' numbers were read. `recover_says_where_it_had_to_guess_a_position` holds the warning.
 
 ## Cost
 A new request between nodes, sent only by `recover`. A node of e51ed8b fails it, and so its segments are not found.
+`POST /v1/recover` has a new field, `caveats`.
+
+## Attacked
+Run, and mended: **the log had not moved at all, and the members had only missed a seal.** The chain was extended only after a move, so all that
+followed the seal was lost. The even seeds of the bare log's new test show it.
+
+Run, and a limit: a seal cut off all of a log's first segment, which was therefore dropped like a trimmed one. The guess was one entry too long, on 2 seeds of 8.
+
+Run, and held: `recover_ends_after_any_changes` makes random moves, splits, seals and writes that the members miss, cuts the power in their midst,
+mostly loses the saved maps, wipes up to two more disks, and half of the time cuts the first `recover` short. On 200 seeds it always ended, with every
+flushed row. So the one hang that the list of defects tells of did not show again. It may have been [the wait for a leaver](bug-d13-recover-waits-for-leaver.md).

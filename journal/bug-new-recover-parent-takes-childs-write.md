@@ -9,11 +9,14 @@ The parent gave up those rows only if the child served. Otherwise it kept them u
 that has begun.
 
 ## Fix
-It gives them up also if any running replica of the child has such a store. One that starts between the two halves' recoveries, which are
-seconds apart, is still not seen (by reading).
+It gives them up also if any running replica of the child has such a store. If none has, the very write that takes the parent across its gap
+also records the fork, so it never owns those rows again, whatever store turns up later. The child's log is sealed with a gap first, so that a
+late store does not serve beside those of the new fork.
 
 ## Tests
 `a_parent_takes_no_write_that_its_unfinished_child_would_lack` failed without the fix on each of four seeds, and passes on 32.
+`a_parent_takes_no_write_that_a_late_store_of_its_child_would_lack` has that store's node down. It failed on each of four seeds before the fork was
+part of the skip.
 
 ## Cost
-None.
+The child's rows are refused from the parent's recovery until its own, which follows. No entry is applied differently, and e51ed8b reads the store.

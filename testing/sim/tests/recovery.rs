@@ -43,3 +43,13 @@ stories!(
     a_store_that_cannot_be_opened_is_replaced,
     a_replica_with_no_room_for_its_store_is_replaced,
 );
+
+/// An open bug: see `journal/bug-new-recover-loses-a-moved-log.md`. It fails only after `recover` has
+/// said what it left out.
+#[test]
+#[should_panic = "failed: of p"]
+fn recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of() {
+    use stratum_sim::stack::recovery::recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}

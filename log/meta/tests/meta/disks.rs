@@ -131,11 +131,22 @@ fn another_nodes_disk_is_refused() {
 /// The survivor has each value twice, as a member and as a watcher.
 #[test]
 fn a_store_that_takes_most_of_a_message_is_rebuilt() {
+    rebuild_a_store_of(40);
+}
+
+/// An open bug: see `journal/bug-new-recover-large-map.md`.
+#[test]
+#[should_panic = "can be handed out"]
+fn a_store_that_is_larger_than_a_message_is_rebuilt() {
+    rebuild_a_store_of(70);
+}
+
+fn rebuild_a_store_of(megabytes: u8) {
     for_seeds(0..1, 3, async |cluster| {
         cluster.found(3).await;
         let value = |key| bytes::Bytes::from(vec![key; 1_000_000]);
         let _watching = cluster.meta(1).watch_prefix("k");
-        for key in 0..40 {
+        for key in 0..megabytes {
             cluster.put(1, &format!("k{key}"), value(key)).await.unwrap();
         }
         cluster.sim.sleep(millis(5_000)).await;
@@ -147,7 +158,7 @@ fn a_store_that_takes_most_of_a_message_is_rebuilt() {
         cluster.rebuild(2).await.unwrap();
         cluster.until_caught_up(1..=3).await;
         let listed = cluster.on(3, async |meta| meta.list("k").await).await.unwrap();
-        assert!((0..40).all(|key| listed[&format!("k{key}")].value == value(key)));
+        assert!((0..megabytes).all(|key| listed[&format!("k{key}")].value == value(key)));
     });
 }
 

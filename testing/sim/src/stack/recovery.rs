@@ -204,6 +204,32 @@ pub fn recover_finds_the_unflushed_rows_of_a_shard_that_was_sealed_unknown_to_an
     })
 }
 
+/// The log is trimmed past the seal, so nothing shows at which position the rows' segment begins.
+pub fn recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of(
+    sim: &Sim,
+) -> Result<(), String> {
+    Scene::play(sim, 10, async |scene| {
+        let (node, stage) = (scene.node(MEMBERS[0]), &scene.system.stage);
+        node.move_shard(SHARD, SECOND_FIVE.into()).await.expect("all is well");
+        MEMBERS[3..].iter().for_each(|&node| scene.kill(node));
+        let write = async |name| {
+            let served = stage.served::<Table>(SECOND_FIVE[0]).expect("it is up");
+            let written = served.within(RECOVERY_TIME_MAX).propose(table::ballast(name)).await;
+            written.expect("a majority runs").expect("a plain put");
+        };
+        write("early".into()).await;
+        node.reconfigure(SHARD, Change::because("a test says so")).await.expect("a majority runs");
+        sim.sleep(ms(30_000)).await;
+        for name in partitions() {
+            write(name).await;
+        }
+        scene.lose_saved_maps();
+        let caveats = scene.lose_members_and_recover().await.caveats;
+        assert!(caveats.iter().any(|it| it.contains("s1 lacks its entries")), "{caveats:?}");
+        scene.assert_rows().await;
+    })
+}
+
 /// All that is left of the parent is from before it split twice. The first child has split too.
 pub fn recover_finds_the_children_that_nothing_of_their_parent_tells_of(
     sim: &Sim,

@@ -1,0 +1,19 @@
+# A shard with a full chain could not be trimmed
+
+## How it showed
+By reading, in the attack on [D10](bug-d10-outgrown-registers-and-messages.md), and then in the simulator: the chain had no room for a failover, the
+sequencer was dead, and the shard stayed down.
+
+## Cause
+Only the shard's leader trims, and that is the sequencer until a failover replaces it.
+
+## Fix
+While a replica finds the log down, it trims too. The rule for how far is the same: a quorum's flushes, and what the others still need.
+
+By reading, one case is left. A split that is unfinished forbids any trim, and only an entry ends it. That takes 7,000 seals, each after some entry, during one split.
+
+## Tests
+`a_shard_whose_chain_is_full_is_trimmed_without_its_sequencer` failed without the fix on each of four seeds.
+
+## Cost
+During an outage each replica asks the others for their progress, and not only one.

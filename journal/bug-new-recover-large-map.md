@@ -8,7 +8,7 @@ Each node answered with its store and with all that it had heard, so with the ma
 
 ## Fix
 An answer with over 1 MiB of values names each by its digest. The asker then fetches each value once, in pages, so hundreds of nodes do not each send
-the map either. `recover` waits 5 s for the answers.
+the map either. `recover` waits 5 s for the answers. That uncovered [another bug](bug-new-member-deaf-on-a-large-map.md).
 
 **Still open:** the rebuilt store goes to each member in one message. Over 63 MiB `recover` now refuses, says why, and changes nothing. The mend is to send
 `ReplaceState` in pieces, as a snapshot is. That was not tried, since the members' code was being changed for other bugs at the time.

@@ -16,8 +16,9 @@ use crate::reach::Reach;
 
 /// A poll is renewed this often, in case its reply was lost.
 const REMOTE_POLL_TIME: Duration = Duration::from_secs(2);
-/// A node's messages to itself are not lost.
-const LOCAL_POLL_TIME: Duration = Duration::from_secs(3600);
+/// A node's answer to itself is lost only if a large one is still queued, as when it starts on a
+/// large map.
+const LOCAL_POLL_TIME: Duration = Duration::from_secs(10);
 /// A node that has had to pass its first relay by tries it again after about this long.
 const DETOUR_TIME: Duration = Duration::from_secs(5);
 /// A relay keeps its nodes through this many failed rounds, which is longer than an election.

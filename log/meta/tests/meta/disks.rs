@@ -128,7 +128,7 @@ fn another_nodes_disk_is_refused() {
     });
 }
 
-/// The survivor has each value twice, as a member and as a watcher.
+/// The survivor has each value twice, as a member and in its saved map.
 #[test]
 fn a_store_that_takes_most_of_a_message_is_rebuilt() {
     rebuild_a_store_of(40);
@@ -145,13 +145,15 @@ fn rebuild_a_store_of(megabytes: u8) {
     for_seeds(0..1, 3, async |cluster| {
         cluster.found(3).await;
         let value = |key| bytes::Bytes::from(vec![key; 1_000_000]);
-        let _watching = cluster.meta(1).watch_prefix("k");
         for key in 0..megabytes {
             cluster.put(1, &format!("k{key}"), value(key)).await.unwrap();
         }
-        cluster.sim.sleep(millis(5_000)).await;
+        let heard = cluster.on(1, async |meta| meta.list("k").await).await.unwrap();
+        [2, 3].into_iter().for_each(|node| cluster.machine(node).wipe());
+        // A leader would send them its copy.
+        cluster.boot(1).await;
+        cluster.meta(1).remember(heard);
         for node in [2, 3] {
-            cluster.machine(node).wipe();
             cluster.boot(node).await;
         }
         cluster.sim.sleep(millis(5_000)).await;

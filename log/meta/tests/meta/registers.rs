@@ -137,3 +137,35 @@ fn registers_that_do_not_fit_in_one_message_are_heard_all_at_once() {
         assert_eq!(cluster.meta(4).watch_prefix("k").take().len(), 70);
     });
 }
+
+/// Each new watch starts the poll over, and a node drops an answer while a large one is queued.
+#[test]
+fn a_member_that_drops_an_answer_to_itself_asks_again() {
+    for_seeds(0..2, 2, async |cluster| {
+        cluster.found(1).await;
+        let value = bytes::Bytes::from(vec![0; 1_000_000]);
+        for key in 0..20 {
+            cluster.put(1, &format!("k{key}"), value.clone()).await.unwrap();
+        }
+        for burst in 2..12 {
+            let watching = cluster.on(1, async move |meta| {
+                let (all, mut others) = (meta.watch_prefix("k"), Vec::new());
+                for key in 0..burst {
+                    others.push(meta.watch(&format!("other{key}")));
+                    stratum_host::yield_now().await;
+                }
+                (all, others)
+            });
+            let watches = watching.await;
+            cluster.sim.sleep(millis(100)).await;
+            cluster.put(2, "k", burst.to_string()).await.unwrap();
+            let has_heard =
+                || watches.0.take().get("k").is_some_and(|it| it.value == burst.to_string());
+            cluster.until("it hears", has_heard).await;
+            drop(watches);
+            // Until it has forgotten them.
+            let _other = cluster.meta(1).watch("another");
+            cluster.sim.sleep(millis(100)).await;
+        }
+    });
+}

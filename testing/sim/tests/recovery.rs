@@ -22,6 +22,13 @@ stories!(
     recover_finds_the_splits_that_no_map_knows_of,
     recover_finishes_a_split_that_no_map_knows_of,
     a_parent_takes_no_write_that_its_unfinished_child_would_lack,
+    a_parent_takes_no_write_that_a_late_store_of_its_child_would_lack,
+    recover_finds_the_entries_of_a_log_that_was_sealed_unknown_to_any_map,
+    recover_finds_the_unflushed_rows_of_a_shard_that_was_sealed_unknown_to_any_map,
+    recover_finds_the_children_that_nothing_of_their_parent_tells_of,
+    recover_ends_after_any_changes,
+    a_shard_whose_chain_is_full_is_trimmed_without_its_sequencer,
+    recover_says_where_it_had_to_guess_a_position,
     recover_names_a_stray_store_that_cannot_be_opened,
     recover_does_not_wait_for_a_store_in_quarantine,
     recover_passes_over_no_node_that_is_slow_to_list_its_stores,
@@ -36,3 +43,13 @@ stories!(
     a_store_that_cannot_be_opened_is_replaced,
     a_replica_with_no_room_for_its_store_is_replaced,
 );
+
+/// An open bug: see `journal/bug-new-recover-loses-a-moved-log.md`. It fails only after `recover` has
+/// said what it left out.
+#[test]
+#[should_panic = "failed: of p"]
+fn recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of() {
+    use stratum_sim::stack::recovery::recover_finds_the_unflushed_rows_after_a_trimmed_seal_that_no_map_knows_of as story;
+    let report = runner::run(story, 0..4, 2, |_, _| {});
+    assert!(report.failures.is_empty(), "{:#?}", report.failures);
+}

@@ -128,6 +128,42 @@ fn another_nodes_disk_is_refused() {
     });
 }
 
+/// The survivor has each value twice, as a member and in its saved map.
+#[test]
+fn a_store_that_takes_most_of_a_message_is_rebuilt() {
+    rebuild_a_store_of(40);
+}
+
+/// An open bug: see `journal/bug-new-recover-large-map.md`.
+#[test]
+#[should_panic = "can be handed out"]
+fn a_store_that_is_larger_than_a_message_is_rebuilt() {
+    rebuild_a_store_of(70);
+}
+
+fn rebuild_a_store_of(megabytes: u8) {
+    for_seeds(0..1, 3, async |cluster| {
+        cluster.found(3).await;
+        let value = |key| bytes::Bytes::from(vec![key; 1_000_000]);
+        for key in 0..megabytes {
+            cluster.put(1, &format!("k{key}"), value(key)).await.unwrap();
+        }
+        let heard = cluster.on(1, async |meta| meta.list("k").await).await.unwrap();
+        [2, 3].into_iter().for_each(|node| cluster.machine(node).wipe());
+        // A leader would send them its copy.
+        cluster.boot(1).await;
+        cluster.meta(1).remember(heard);
+        for node in [2, 3] {
+            cluster.boot(node).await;
+        }
+        cluster.sim.sleep(millis(5_000)).await;
+        cluster.rebuild(2).await.unwrap();
+        cluster.until_caught_up(1..=3).await;
+        let listed = cluster.on(3, async |meta| meta.list("k").await).await.unwrap();
+        assert!((0..megabytes).all(|key| listed[&format!("k{key}")].value == value(key)));
+    });
+}
+
 #[test]
 fn an_operator_rebuilds_the_store_from_one_member_and_the_absent_catch_up_later() {
     for_seeds(0..20, 5, async |cluster| {
